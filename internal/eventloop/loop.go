@@ -1,0 +1,88 @@
+// Package eventloop runs protocol code on one logical thread. Time, timers and blocking
+// work reach that code only through Loop, so that a seeded simulation can replace them.
+package eventloop
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// Clock is a source of time.
+type Clock interface {
+	// GetMonotonicTime returns the time since an arbitrary origin, including any suspension of the machine.
+	GetMonotonicTime() time.Duration
+	// GetWallTime returns the time for reports. It decides nothing.
+	GetWallTime() time.Time
+}
+
+// Loop runs callbacks one at a time. Its methods never block, and may be called on any goroutine.
+type Loop interface {
+	Clock
+	// Post runs callback after every callback that is already queued.
+	Post(callback func())
+	// PostAfter runs callback after about delay. Code that needs an exact duration reads the clock.
+	PostAfter(delay time.Duration, callback func())
+	// RunBlocking runs work outside the loop, and then done on it.
+	RunBlocking(work, done func())
+}
+
+// Runner is the Loop of a real process.
+type Runner struct {
+	Clock
+
+	mutex  sync.Mutex
+	queue  []func() // Bounded by the callers' own limits on requests and messages in flight.
+	wakeup chan struct{}
+}
+
+// NewRunner returns a loop that queues callbacks until Run is called.
+func NewRunner(clock Clock) *Runner {
+	return &Runner{Clock: clock, wakeup: make(chan struct{}, 1)}
+}
+
+// Run executes callbacks until ctx is done.
+func (r *Runner) Run(ctx context.Context) {
+	stop := context.AfterFunc(ctx, func() { r.Post(func() {}) })
+	defer stop()
+	var batch []func()
+	for range r.wakeup {
+		if ctx.Err() != nil {
+			return
+		}
+		r.mutex.Lock()
+		batch, r.queue = r.queue, batch[:0]
+		r.mutex.Unlock()
+		for index, callback := range batch {
+			batch[index] = nil
+			callback()
+		}
+	}
+}
+
+// Post implements Loop.
+func (r *Runner) Post(callback func()) {
+	r.mutex.Lock()
+	wasEmpty := len(r.queue) == 0
+	r.queue = append(r.queue, callback)
+	r.mutex.Unlock()
+	if wasEmpty {
+		select {
+		case r.wakeup <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// PostAfter implements Loop.
+func (r *Runner) PostAfter(delay time.Duration, callback func()) {
+	time.AfterFunc(delay, func() { r.Post(callback) })
+}
+
+// RunBlocking implements Loop.
+func (r *Runner) RunBlocking(work, done func()) {
+	go func() {
+		work()
+		r.Post(done)
+	}()
+}

@@ -1,0 +1,144 @@
+package eventloop
+
+import (
+	"iter"
+	"time"
+)
+
+// Scheduler runs tasks on a Loop. Its methods, and those of its tasks, are called only on that loop.
+type Scheduler struct {
+	Loop
+	tasks     map[*Task]struct{}
+	isStopped bool
+}
+
+// Task is a coroutine: a multi-step procedure that runs on the loop and gives it up only while it waits.
+// Any state may change during a wait.
+type Task struct {
+	scheduler *Scheduler
+	resume    func() (struct{}, bool)
+	stop      func()
+	suspend   func(struct{}) bool
+}
+
+// taskStopped unwinds the stack of a task whose scheduler was stopped.
+type taskStopped struct{}
+
+// NewScheduler returns a scheduler without tasks.
+func NewScheduler(loop Loop) *Scheduler {
+	return &Scheduler{Loop: loop, tasks: map[*Task]struct{}{}}
+}
+
+// Spawn runs body as a task, until its first wait. It does nothing after Stop.
+func (s *Scheduler) Spawn(body func(*Task)) {
+	if s.isStopped {
+		return
+	}
+	task := &Task{scheduler: s}
+	task.resume, task.stop = iter.Pull(func(suspend func(struct{}) bool) {
+		defer func() {
+			delete(s.tasks, task)
+			if value := recover(); value != nil && value != (taskStopped{}) {
+				panic(value)
+			}
+		}()
+		task.suspend = suspend
+		body(task)
+	})
+	s.tasks[task] = struct{}{}
+	task.resume()
+}
+
+// Stop ends every task at its present wait; deferred calls run. It must not be called from a task.
+func (s *Scheduler) Stop() {
+	s.isStopped = true
+	for task := range s.tasks {
+		task.stop()
+	}
+}
+
+// Await calls start and waits until the function that it passed to start is first called.
+func (t *Task) Await(start func(wake func())) {
+	isWoken, isSuspended := false, false
+	start(func() {
+		if isWoken {
+			return
+		}
+		isWoken = true
+		if isSuspended {
+			// Resuming through the queue keeps the waker's own state consistent until it returns.
+			t.scheduler.Post(func() { t.resume() })
+		}
+	})
+	if isWoken {
+		return
+	}
+	isSuspended = true
+	if !t.suspend(struct{}{}) {
+		panic(taskStopped{})
+	}
+}
+
+// Sleep waits for about delay.
+func (t *Task) Sleep(delay time.Duration) {
+	t.Await(func(wake func()) { t.scheduler.PostAfter(delay, wake) })
+}
+
+// RunBlocking runs work outside the loop and waits for it.
+func (t *Task) RunBlocking(work func()) {
+	t.Await(func(wake func()) { t.scheduler.RunBlocking(work, wake) })
+}
+
+// RunParallel runs body for each index below count, in at most concurrency tasks, and waits for all.
+func (t *Task) RunParallel(count, concurrency int, body func(task *Task, index int)) {
+	if count == 0 {
+		return
+	}
+	t.Await(func(wake func()) {
+		nextIndex, finishedCount := 0, 0
+		for range min(count, concurrency) {
+			t.scheduler.Spawn(func(task *Task) {
+				for nextIndex < count {
+					index := nextIndex
+					nextIndex++
+					body(task, index)
+					if finishedCount++; finishedCount == count {
+						wake()
+					}
+				}
+			})
+		}
+	})
+}
+
+// Signal wakes the tasks that wait for a change of state. The zero value is ready to use.
+type Signal struct{ waiters []func() }
+
+// Notify wakes every task that waits for s.
+func (s *Signal) Notify() {
+	waiters := s.waiters
+	s.waiters = nil
+	for _, wake := range waiters {
+		wake()
+	}
+}
+
+// WaitUntil evaluates condition now and after each notification of signal. It returns
+// true once condition holds, and false if timeout passes first.
+func (t *Task) WaitUntil(signal *Signal, timeout time.Duration, condition func() bool) bool {
+	if condition() {
+		return true
+	}
+	hasTimedOut := false
+	t.scheduler.PostAfter(timeout, func() {
+		hasTimedOut = true
+		signal.Notify()
+	})
+	for !hasTimedOut {
+		t.Await(func(wake func()) { signal.waiters = append(signal.waiters, wake) })
+		if condition() {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,124 @@
+package store
+
+import "hash/crc32"
+
+// BlockSizeBytes is the unit of storage, of checksums and of the index.
+const BlockSizeBytes = 4096
+
+type (
+	// GroupID identifies a group, and so the one replica of it that a store holds.
+	GroupID uint64
+	// VolumeID identifies a volume within its group. An ID is never reused.
+	VolumeID uint32
+	// Sequence is an index in one group's write order; the first write is 1.
+	Sequence uint64
+	// Epoch is one group's ownership number; each recovery increments it.
+	Epoch uint64
+	// Position counts the mutations of a store. It increases across restarts.
+	Position uint64
+)
+
+// RecordKind is the operation that a Record logs.
+type RecordKind uint8
+
+const (
+	// KindWrite stores Data in every block that [Offset, Offset+Length) touches.
+	KindWrite RecordKind = iota + 1
+	// KindZero zeroes every block that [Offset, Offset+Length) covers whole. Data holds
+	// the new content of the at most two blocks that it covers in part, in block order.
+	KindZero
+	// KindMarker takes a sequence and changes no block. The store does not interpret Offset.
+	KindMarker
+)
+
+// Record is one entry of a group's log. It is immutable once appended.
+type Record struct {
+	Sequence Sequence
+	Epoch    Epoch
+	Kind     RecordKind
+	Volume   VolumeID
+	// Offset and Length are the byte range of the client's request.
+	Offset, Length uint64
+	// UnixNanoseconds is the owner's wall-clock time. It is reported and decides nothing.
+	UnixNanoseconds int64
+	// Data holds whole blocks, and Checksums the CRC-32C of each.
+	Data      []byte
+	Checksums []uint32
+}
+
+// Version is the content of BlockCount consecutive blocks as written at Sequence.
+type Version struct {
+	Volume     VolumeID
+	Block      uint64
+	BlockCount uint64
+	Sequence   Sequence
+	// Data and Checksums are nil if the blocks were zeroed.
+	Data      []byte
+	Checksums []uint32
+}
+
+// Range is the sequences (Start, End]. It is empty if Start equals End.
+type Range struct{ Start, End Sequence }
+
+// AppendVersions appends the at most three versions that r creates, in block order.
+// They share r's Data and Checksums.
+func (r *Record) AppendVersions(versions []Version) []Version {
+	if r.Kind == KindMarker || r.Length == 0 {
+		return versions
+	}
+	endOffset := r.Offset + r.Length
+	block, endBlock := r.Offset/BlockSizeBytes, (endOffset+BlockSizeBytes-1)/BlockSizeBytes
+	dataIndex := uint64(0)
+	appendData := func(blockCount uint64) {
+		versions = append(versions, Version{
+			Volume: r.Volume, Block: block, BlockCount: blockCount, Sequence: r.Sequence,
+			Data:      r.Data[dataIndex*BlockSizeBytes : (dataIndex+blockCount)*BlockSizeBytes],
+			Checksums: r.Checksums[dataIndex : dataIndex+blockCount],
+		})
+		block += blockCount
+		dataIndex += blockCount
+	}
+	if r.Kind == KindWrite {
+		appendData(endBlock - block)
+		return versions
+	}
+	if r.Offset%BlockSizeBytes != 0 {
+		appendData(1)
+	}
+	if zeroEnd := endOffset / BlockSizeBytes; zeroEnd > block {
+		versions = append(versions, Version{Volume: r.Volume, Block: block, BlockCount: zeroEnd - block, Sequence: r.Sequence})
+		block = zeroEnd
+	}
+	if block < endBlock {
+		appendData(1)
+	}
+	return versions
+}
+
+// CountDataBlocks returns the number of blocks that Data must hold, given Kind, Offset and Length.
+func (r *Record) CountDataBlocks() uint64 {
+	if r.Kind == KindMarker || r.Length == 0 {
+		return 0
+	}
+	endOffset := r.Offset + r.Length
+	touchedCount := (endOffset+BlockSizeBytes-1)/BlockSizeBytes - r.Offset/BlockSizeBytes
+	firstWhole, endWhole := (r.Offset+BlockSizeBytes-1)/BlockSizeBytes, endOffset/BlockSizeBytes
+	if r.Kind == KindZero && endWhole > firstWhole {
+		return touchedCount - (endWhole - firstWhole)
+	}
+	return touchedCount
+}
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// ComputeChecksum returns the CRC-32C of data.
+func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
+
+// ComputeBlockChecksums returns the CRC-32C of each block of data.
+func ComputeBlockChecksums(data []byte) []uint32 {
+	checksums := make([]uint32, len(data)/BlockSizeBytes)
+	for index := range checksums {
+		checksums[index] = ComputeChecksum(data[index*BlockSizeBytes : (index+1)*BlockSizeBytes])
+	}
+	return checksums
+}
