@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+
+	"github.com/spf13/cobra"
+)
+
+// addJSONFlag adds --json to command and returns its value.
+func addJSONFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("json", false, "print JSON")
+}
+
+// printJSON writes value to standard output as one indented JSON document.
+func (a *application) printJSON(value any) error {
+	encoder := json.NewEncoder(a.stdout)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(value); err != nil {
+		return fmt.Errorf("write JSON to standard output: %w", err)
+	}
+	return nil
+}
+
+// printLine formats text, escapes its control characters, and writes it and a newline to standard output.
+func (a *application) printLine(format string, arguments ...any) {
+	_, _ = fmt.Fprintln(a.stdout, escapeLines(fmt.Sprintf(format, arguments...)))
+}
+
+// printNotice is printLine for standard error.
+func (a *application) printNotice(format string, arguments ...any) {
+	_, _ = fmt.Fprintln(a.stderr, escapeLines(fmt.Sprintf(format, arguments...)))
+}
+
+// printTable writes aligned columns to standard output. header may be nil. An empty cell is printed as "-".
+func (a *application) printTable(header []string, rows [][]string) error {
+	writer := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
+	if header != nil {
+		rows = append([][]string{header}, rows...)
+	}
+	for _, row := range rows {
+		cells := make([]string, len(row))
+		for index, cell := range row {
+			if cell == "" {
+				cell = "-"
+			}
+			cells[index] = escapeText(cell)
+		}
+		if _, err := fmt.Fprintln(writer, strings.Join(cells, "\t")); err != nil {
+			return fmt.Errorf("write table to standard output: %w", err)
+		}
+	}
+	if err := writer.Flush(); err != nil {
+		return fmt.Errorf("write table to standard output: %w", err)
+	}
+	return nil
+}
+
+// escapeText replaces each character that a terminal could interpret with its Go escape sequence.
+// Invalid UTF-8 becomes U+FFFD.
+func escapeText(text string) string {
+	var builder strings.Builder
+	for _, character := range text {
+		if unicode.IsPrint(character) {
+			builder.WriteRune(character)
+		} else {
+			builder.WriteString(strings.Trim(strconv.QuoteRuneToASCII(character), "'"))
+		}
+	}
+	return builder.String()
+}
+
+// escapeLines is escapeText that preserves newlines.
+func escapeLines(text string) string {
+	lines := strings.Split(text, "\n")
+	for index, line := range lines {
+		lines[index] = escapeText(line)
+	}
+	return strings.Join(lines, "\n")
+}
