@@ -1,7 +1,11 @@
 // Package config defines the cluster's configuration file, which every process and command reads.
 package config
 
-import "time"
+import (
+	"fmt"
+	"strings"
+	"time"
+)
 
 // Cluster is the content of cluster.yaml.
 type Cluster struct {
@@ -84,5 +88,42 @@ type Emulation struct {
 	ClockFile string `yaml:"clock_file"`
 }
 
-// ByteSize is a number of bytes.
-type ByteSize uint64
+// CurrentVersion is the newest version of the file's format that this build reads.
+const CurrentVersion = 1
+
+// NewCluster returns a configuration that holds only the defaults.
+func NewCluster() *Cluster {
+	return &Cluster{
+		Version: CurrentVersion,
+		Timeouts: Timeouts{
+			RegionTimeout: 10 * time.Second,
+			NodeTimeout:   30 * time.Second,
+			RebuildDelay:  10 * time.Minute,
+		},
+		Replication: Replication{Mirror: true, BackfillRate: 256 * MiB, ScrubRate: 8 * MiB},
+	}
+}
+
+// FindNode returns the node with the given name.
+func (c *Cluster) FindNode(name string) (Node, error) {
+	names := make([]string, 0, len(c.Nodes))
+	for _, node := range c.Nodes {
+		if node.Name == name {
+			return node, nil
+		}
+		names = append(names, node.Name)
+	}
+	return Node{}, fmt.Errorf("node %q is not in the configuration; its nodes are: %s", name, strings.Join(names, ", "))
+}
+
+// FindController returns the controller with the given name.
+func (c *Cluster) FindController(name string) (Controller, error) {
+	names := make([]string, 0, len(c.Controllers))
+	for _, controller := range c.Controllers {
+		if controller.Name == name {
+			return controller, nil
+		}
+		names = append(names, controller.Name)
+	}
+	return Controller{}, fmt.Errorf("controller %q is not in the configuration; its controllers are: %s", name, strings.Join(names, ", "))
+}

@@ -1,0 +1,130 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/epochvol/epochvol/internal/atomicfile"
+)
+
+const maxFileBytes = 4 * MiB
+
+// Load reads and validates the file at path. It applies the defaults, and resolves
+// relative paths against the file's directory.
+func Load(path string) (*Cluster, error) {
+	cluster, err := readCluster(path)
+	if err != nil {
+		return nil, fmt.Errorf("load configuration %s: %w", path, err)
+	}
+	return cluster, nil
+}
+
+func readCluster(path string) (*Cluster, error) {
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.Open(absolutePath)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, int64(maxFileBytes)+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(content) > int(maxFileBytes) {
+		return nil, fmt.Errorf("the file is larger than %s", maxFileBytes)
+	}
+	cluster, err := decodeCluster(content)
+	if err != nil {
+		return nil, err
+	}
+	cluster.completeAddresses()
+	cluster.resolvePaths(filepath.Dir(absolutePath))
+	if err := cluster.Validate(); err != nil {
+		return nil, err
+	}
+	return cluster, nil
+}
+
+func decodeCluster(content []byte) (*Cluster, error) {
+	// The version is checked first, so that the keys of a newer format are not reported as unknown.
+	header := struct {
+		Version int `yaml:"version"`
+	}{Version: CurrentVersion}
+	if err := yaml.Unmarshal(content, &header); err != nil {
+		return nil, err
+	}
+	if err := validateVersion(header.Version); err != nil {
+		return nil, err
+	}
+
+	cluster := NewCluster()
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(cluster); errors.Is(err, io.EOF) {
+		return nil, errors.New("the file is empty")
+	} else if err != nil {
+		return nil, err
+	}
+	var nextDocument any
+	if err := decoder.Decode(&nextDocument); nextDocument != nil || (err != nil && !errors.Is(err, io.EOF)) {
+		return nil, errors.New("the file has more than one YAML document")
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) completeAddresses() {
+	for index := range c.Controllers {
+		controller := &c.Controllers[index]
+		controller.APIAddress = CompleteAddress(controller.APIAddress)
+		controller.QuorumAddress = CompleteAddress(controller.QuorumAddress)
+	}
+	for index := range c.Nodes {
+		node := &c.Nodes[index]
+		node.NBDAddress = CompleteAddress(node.NBDAddress)
+		node.PeerAddress = CompleteAddress(node.PeerAddress)
+		node.ControlAddress = CompleteAddress(node.ControlAddress)
+	}
+	if c.Emulation != nil {
+		for region, address := range c.Emulation.WANProxies {
+			c.Emulation.WANProxies[region] = CompleteAddress(address)
+		}
+	}
+}
+
+func (c *Cluster) resolvePaths(directory string) {
+	paths := []*string{&c.Security.CertificateDirectory}
+	for index := range c.Controllers {
+		paths = append(paths, &c.Controllers[index].DataDirectory)
+	}
+	for index := range c.Nodes {
+		paths = append(paths, &c.Nodes[index].DataDirectory)
+	}
+	if c.Emulation != nil {
+		paths = append(paths, &c.Emulation.ClockFile)
+	}
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(directory, *path)
+		}
+	}
+}
+
+// Save replaces the file at path atomically.
+func (c *Cluster) Save(path string) error {
+	var content bytes.Buffer
+	encoder := yaml.NewEncoder(&content)
+	encoder.SetIndent(2)
+	if err := errors.Join(encoder.Encode(c), encoder.Close()); err != nil {
+		return fmt.Errorf("encode configuration %s: %w", path, err)
+	}
+	return atomicfile.WriteFile(path, content.Bytes(), 0o644)
+}
