@@ -1,0 +1,92 @@
+package nbd
+
+import (
+	"bufio"
+	"net"
+	"sync"
+)
+
+const (
+	coalescingBufferBytes = 64 << 10
+	// maxRetainedHeaderBytes and maxRetainedVectorCount bound what an idle connection keeps of its largest batch.
+	maxRetainedHeaderBytes = 4 << 10
+	maxRetainedVectorCount = 128
+)
+
+var coalescingWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, coalescingBufferBytes) }}
+
+// outputBatch is a series of messages that are sent together. It references payloads without copying them.
+type outputBatch struct {
+	headers  []byte
+	payloads []outputPayload
+	vectors  [][]byte
+	// unsent is a field so that WriteTo, which takes its address, does not allocate.
+	unsent net.Buffers
+}
+
+type outputPayload struct {
+	// headerOffset is the length of the headers that precede data.
+	headerOffset int
+	data         []byte
+}
+
+func (b *outputBatch) appendPayload(data []byte) {
+	if len(data) > 0 {
+		b.payloads = append(b.payloads, outputPayload{headerOffset: len(b.headers), data: data})
+	}
+}
+
+// send writes the batch to socket and empties it. A kernel socket receives one writev.
+func (b *outputBatch) send(socket net.Conn) error {
+	headerOffset := 0
+	for _, payload := range b.payloads {
+		b.vectors = append(b.vectors, b.headers[headerOffset:payload.headerOffset], payload.data)
+		headerOffset = payload.headerOffset
+	}
+	if headerOffset < len(b.headers) {
+		b.vectors = append(b.vectors, b.headers[headerOffset:])
+	}
+	b.unsent = b.vectors
+	err := writeVectors(socket, &b.unsent)
+	b.unsent = nil
+	b.headers = resetSlice(b.headers, maxRetainedHeaderBytes)
+	b.payloads = resetSlice(b.payloads, maxRetainedVectorCount)
+	b.vectors = resetSlice(b.vectors, maxRetainedVectorCount)
+	return err
+}
+
+func writeVectors(socket net.Conn, vectors *net.Buffers) error {
+	switch socket.(type) {
+	case *net.TCPConn, *net.UnixConn:
+		_, err := vectors.WriteTo(socket)
+		return err
+	}
+	// Without coalescing, TLS would send a record for each header.
+	writer, _ := coalescingWriterPool.Get().(*bufio.Writer)
+	writer.Reset(socket)
+	defer func() {
+		writer.Reset(nil)
+		coalescingWriterPool.Put(writer)
+	}()
+	if _, err := vectors.WriteTo(writer); err != nil {
+		return err
+	}
+	return writer.Flush()
+}
+
+// resetSlice empties elements, and keeps its storage if the capacity is at most maxCapacity.
+func resetSlice[T any](elements []T, maxCapacity int) []T {
+	if cap(elements) > maxCapacity {
+		return nil
+	}
+	clear(elements)
+	return elements[:0]
+}
+
+// notify wakes the receiver of signal, a channel with capacity 1, without blocking.
+func notify(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
