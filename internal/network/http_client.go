@@ -1,0 +1,80 @@
+package network
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const maxIdleConnectionsPerHost = 32
+
+// GetURL returns the base URL of the node or controller at address.
+func (n *Network) GetURL(address string) string {
+	if n.UsesClusterTLS() {
+		return "https://" + address
+	}
+	return "http://" + address
+}
+
+// NewHTTPClient returns a client for the nodes and controllers of region. It ignores proxy environment
+// variables and follows no redirect. Each call's context supplies its timeout.
+//
+// It uses HTTP/1.1, in which a call that times out closes its connection. With HTTP/2, later calls
+// would share a connection that a partition has left in retransmission backoff.
+func (n *Network) NewHTTPClient(region string) *http.Client {
+	return &http.Client{
+		Transport: &hostTransports{
+			transports: make(map[string]*http.Transport),
+			dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+				return n.Dial(ctx, region, address)
+			},
+		},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// hostTransports keeps one connection pool per host, so that a failed call can discard that host's
+// idle connections, which are probably unusable too, and no other host's.
+type hostTransports struct {
+	dial       func(ctx context.Context, network, address string) (net.Conn, error)
+	mutex      sync.Mutex
+	transports map[string]*http.Transport // Bounded by the processes of the cluster.
+}
+
+func (h *hostTransports) RoundTrip(request *http.Request) (*http.Response, error) {
+	transport := h.getTransport(request.URL.Host)
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		transport.CloseIdleConnections()
+	}
+	return response, err
+}
+
+func (h *hostTransports) getTransport(host string) *http.Transport {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	transport := h.transports[host]
+	if transport == nil {
+		transport = &http.Transport{
+			DialContext:            h.dial,
+			DialTLSContext:         h.dial,
+			MaxIdleConnsPerHost:    maxIdleConnectionsPerHost,
+			IdleConnTimeout:        serverIdleTimeout - 30*time.Second, // The client closes first.
+			MaxResponseHeaderBytes: maxHeaderBytes,
+			DisableCompression:     true,
+		}
+		h.transports[host] = transport
+	}
+	return transport
+}
+
+// CloseIdleConnections serves http.Client.CloseIdleConnections.
+func (h *hostTransports) CloseIdleConnections() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, transport := range h.transports {
+		transport.CloseIdleConnections()
+	}
+}

@@ -1,0 +1,68 @@
+package network
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+
+	"github.com/epochvol/epochvol/internal/security"
+)
+
+// Listen accepts cluster traffic at address, whose host listenHost replaces unless it is empty. With TLS,
+// a client must have one of roles (any role if none is given), and its handshake runs on the first read.
+func (n *Network) Listen(address, listenHost string, roles ...security.Role) (net.Listener, error) {
+	listenAddress, err := n.ResolveListenAddress(address, listenHost)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := listenTCP(listenAddress)
+	if err != nil || !n.UsesClusterTLS() {
+		return listener, err
+	}
+	return tls.NewListener(batchingListener{listener}, n.credentials.NewServerConfig(tls.VersionTLS13, roles...)), nil
+}
+
+// ListenNBD returns a TCP listener, and the configuration for NBD_OPT_STARTTLS or nil for plaintext.
+func (n *Network) ListenNBD(address, listenHost string) (net.Listener, *tls.Config, error) {
+	listenAddress, err := n.resolveListenAddress(address, listenHost, n.cluster.Security.AllowPlaintextNBD, "allow_plaintext_nbd")
+	if err != nil {
+		return nil, nil, err
+	}
+	listener, err := listenTCP(listenAddress)
+	if err != nil || !n.UsesNBDTLS() {
+		return listener, nil, err
+	}
+	return listener, n.credentials.NewServerConfig(tls.VersionTLS12, security.RoleTenant, security.RoleAdministrator), nil
+}
+
+// ResolveListenAddress returns the IP:PORT that Listen binds, or the error with which it refuses plaintext.
+// It serves etcd, which makes its own listener.
+func (n *Network) ResolveListenAddress(address, listenHost string) (string, error) {
+	return n.resolveListenAddress(address, listenHost, n.cluster.Security.AllowPlaintextCluster, "allow_plaintext_cluster")
+}
+
+func (n *Network) resolveListenAddress(address, listenHost string, allowsPlaintext bool, settingName string) (string, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", fmt.Errorf("listen: %w", err)
+	}
+	if listenHost != "" {
+		host = listenHost
+	}
+	resolved, err := net.ResolveTCPAddr("tcp", net.JoinHostPort(host, port))
+	if err != nil {
+		return "", fmt.Errorf("listen on %s: %w", address, err)
+	}
+	if n.cluster.Security.CertificateDirectory == "" && !allowsPlaintext && !resolved.IP.IsLoopback() {
+		return "", fmt.Errorf("listen on %s: plaintext is refused on a non-loopback address: set security.certificate_directory, or security.%s", resolved, settingName)
+	}
+	return resolved.String(), nil
+}
+
+func listenTCP(address string) (net.Listener, error) {
+	listenConfig := net.ListenConfig{KeepAliveConfig: keepAlive}
+	// Go listens with Multipath TCP by default, which lacks some TCP socket options.
+	listenConfig.SetMultipathTCP(false)
+	return listenConfig.Listen(context.Background(), "tcp", address)
+}

@@ -1,0 +1,146 @@
+package security
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+)
+
+// reloadInterval bounds how often handshakes read the files again.
+const reloadInterval = time.Second
+
+// Credentials holds one identity's key, certificate and trusted CAs, and follows changes to their files.
+// Established connections are not affected by a change.
+type Credentials struct {
+	identity Identity
+	files    Files
+
+	mutex    sync.Mutex
+	current  *keyMaterial
+	loadTime time.Time
+}
+
+type keyMaterial struct {
+	certificate tls.Certificate
+	roots       *x509.CertPool
+}
+
+// LoadCredentials reads and verifies the files of identity under certificateDirectory.
+func LoadCredentials(certificateDirectory string, identity Identity) (*Credentials, error) {
+	if err := identity.Validate(); err != nil {
+		return nil, err
+	}
+	credentials := &Credentials{identity: identity, files: GetFiles(certificateDirectory, identity), loadTime: time.Now()}
+	var err error
+	if credentials.current, err = credentials.readFiles(); err != nil {
+		return nil, fmt.Errorf("load certificate of %s from %s: %w", identity, credentials.files.Directory, err)
+	}
+	return credentials, nil
+}
+
+func (c *Credentials) readFiles() (*keyMaterial, error) {
+	certificate, err := tls.LoadX509KeyPair(c.files.CertificateFile, c.files.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	if name := certificate.Leaf.Subject.CommonName; name != c.identity.String() {
+		return nil, fmt.Errorf("the certificate belongs to %q", name)
+	}
+	bundle, err := ReadCertificates(c.files.BundleFile)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	for _, root := range bundle {
+		roots.AddCert(root)
+	}
+	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
+		return nil, err
+	}
+	return &keyMaterial{certificate: certificate, roots: roots}, nil
+}
+
+// getKeyMaterial keeps the previous material while the files are inconsistent, as during a copy.
+func (c *Credentials) getKeyMaterial() *keyMaterial {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.loadTime) >= reloadInterval {
+		c.loadTime = time.Now()
+		if material, err := c.readFiles(); err != nil {
+			slog.Warn("certificate reload failed; the previous certificate remains in use", "directory", c.files.Directory, "error", err)
+		} else {
+			c.current = material
+		}
+	}
+	return c.current
+}
+
+// GetExpiryTime returns the end of the current certificate's validity.
+func (c *Credentials) GetExpiryTime() time.Time { return c.getKeyMaterial().certificate.Leaf.NotAfter }
+
+// NewServerConfig returns a configuration that requires a client certificate with one of clientRoles,
+// or with any role if none is given.
+func (c *Credentials) NewServerConfig(minVersion uint16, clientRoles ...Role) *tls.Config {
+	if len(clientRoles) == 0 {
+		clientRoles = allRoles
+	}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12,
+		ClientAuth: tls.RequireAndVerifyClientCert,
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			material := c.getKeyMaterial()
+			return &tls.Config{
+				MinVersion:   max(minVersion, tls.VersionTLS12),
+				Certificates: []tls.Certificate{material.certificate},
+				ClientAuth:   tls.RequireAndVerifyClientCert,
+				ClientCAs:    material.roots,
+				// Every connection presents its certificate to the current bundle.
+				SessionTicketsDisabled:      true,
+				DynamicRecordSizingDisabled: true,
+				VerifyConnection: func(state tls.ConnectionState) error {
+					return checkRole(state.PeerCertificates[0], clientRoles)
+				},
+			}, nil
+		},
+	}
+}
+
+// NewClientConfig returns a TLS 1.3 configuration that accepts only a server of this cluster with one of serverRoles.
+func (c *Credentials) NewClientConfig(serverRoles ...Role) *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		DynamicRecordSizingDisabled: true,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &c.getKeyMaterial().certificate, nil
+		},
+		// The default verification cannot reload RootCAs, and checks a host name instead of a role.
+		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection verifies the chain.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if len(state.PeerCertificates) == 0 {
+				return errors.New("the server sent no certificate")
+			}
+			certificate := state.PeerCertificates[0]
+			options := x509.VerifyOptions{Roots: c.getKeyMaterial().roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}}
+			if _, err := certificate.Verify(options); err != nil {
+				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+			}
+			return checkRole(certificate, serverRoles)
+		},
+	}
+}
+
+func checkRole(certificate *x509.Certificate, roles []Role) error {
+	identity, err := GetCertificateIdentity(certificate)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(roles, identity.Role) {
+		return fmt.Errorf("the certificate of %s is refused: expected a role in %v", identity, roles)
+	}
+	return nil
+}
