@@ -78,7 +78,7 @@ func WriteBuffers(connection net.Conn, buffers net.Buffers) error {
 		return err
 	}
 	// A handshake inside the batch would wait for replies to records that were not yet sent.
-	if err := tlsConnection.Handshake(); err != nil { //nolint:noctx // The connection's deadline bounds it.
+	if err := tlsConnection.Handshake(); err != nil {
 		return err
 	}
 	batching := tlsConnection.NetConn().(*batchingConnection)

@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/security"
@@ -52,15 +51,21 @@ func RequireRole(handler http.Handler, roles ...security.Role) http.Handler {
 // ServeHTTP serves handler until ctx is done, and then returns nil. It refuses requests that a web page
 // of another origin makes, and bounds the size and duration of what a client sends.
 func (n *Network) ServeHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	limiter := connectionLimiter{counts: make(map[string]int)}
+	limiter := NewClientLimiter(maxConnectionsPerClient)
 	server := &http.Server{
 		Handler:           n.guardHandler(handler),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       requestReadTimeout,
 		IdleTimeout:       serverIdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		ConnState:         limiter.trackConnection,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if state == http.StateNew && !limiter.AddConnection(connection) {
+				_ = connection.Close()
+			} else if state == http.StateClosed || state == http.StateHijacked {
+				limiter.RemoveConnection(connection)
+			}
+		},
 	}
 	result := make(chan error, 1)
 	go func() { result <- server.Serve(listener) }()
@@ -127,28 +132,4 @@ func getHostName(address string) string {
 		host = strings.Trim(address, "[]")
 	}
 	return strings.ToLower(host)
-}
-
-// connectionLimiter closes a client's connections beyond maxConnectionsPerClient.
-type connectionLimiter struct {
-	mutex  sync.Mutex
-	counts map[string]int // By IP address.
-}
-
-func (l *connectionLimiter) trackConnection(connection net.Conn, state http.ConnState) {
-	if state == http.StateActive || state == http.StateIdle {
-		return
-	}
-	host := getHostName(connection.RemoteAddr().String())
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if state != http.StateNew {
-		if l.counts[host]--; l.counts[host] == 0 {
-			delete(l.counts, host)
-		}
-		return
-	}
-	if l.counts[host]++; l.counts[host] > maxConnectionsPerClient {
-		_ = connection.Close()
-	}
 }

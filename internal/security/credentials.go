@@ -119,7 +119,7 @@ func (c *Credentials) NewClientConfig(serverRoles ...Role) *tls.Config {
 			return &c.getKeyMaterial().certificate, nil
 		},
 		// The default verification cannot reload RootCAs, and checks a host name instead of a role.
-		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection verifies the chain.
+		InsecureSkipVerify: true, // VerifyConnection verifies the chain.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if len(state.PeerCertificates) == 0 {
 				return errors.New("the server sent no certificate")

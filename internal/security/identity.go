@@ -34,7 +34,7 @@ const (
 )
 
 // DefaultAdministratorName names the administrator that `epochvol init` creates.
-const DefaultAdministratorName = "admin"
+const DefaultAdministratorName = "administrator"
 
 // ControllerHostName is a DNS name in every controller's certificate and in no other. It lets etcd,
 // which checks names and not roles, admit only controllers (transport.TLSInfo.AllowedHostnames).

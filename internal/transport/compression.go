@@ -1,0 +1,99 @@
+package transport
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+)
+
+// Compression selects when a node compresses the chunks that it sends to another region.
+// Every node can receive compressed chunks. journal/compression.md has the measurements.
+type Compression uint8
+
+const (
+	// CompressionAuto compresses only while a session has a backlog on all the stripes that it may open.
+	CompressionAuto Compression = iota
+	// CompressionOff never compresses. Use it if the size of encrypted traffic must not depend on the data.
+	CompressionOff
+	// CompressionAlways also saves WAN bytes on a link with spare capacity. It is not the default because
+	// it multiplies the sender's CPU time per byte. Use it where traffic between regions is billed.
+	CompressionAlways
+)
+
+var compressionNames = []string{"auto", "off", "always"}
+
+// String implements pflag.Value.
+func (c *Compression) String() string { return compressionNames[*c] }
+
+// Type implements pflag.Value.
+func (c *Compression) Type() string { return "mode" }
+
+// Set implements pflag.Value.
+func (c *Compression) Set(name string) error {
+	index := slices.Index(compressionNames, name)
+	if index < 0 {
+		return fmt.Errorf("expected one of %v", compressionNames)
+	}
+	*c = Compression(index)
+	return nil
+}
+
+const (
+	// compressionDuration is how long automatic compression continues after the backlog that it removed.
+	compressionDuration = time.Second
+	minCompressedBytes  = 2048
+	// minSavedFraction is the inverse of the smallest saving that is worth the receiver's time.
+	minSavedFraction = 8
+	maxSkipCount     = 32
+)
+
+// compressor backs off exponentially while chunks turn out to be incompressible.
+type compressor struct {
+	input, output                 []byte
+	skipCount, remainingSkipCount int
+}
+
+// resetOutput invalidates the results of compressPayload.
+func (c *compressor) resetOutput() { c.output = c.output[:0] }
+
+// compressPayload returns one s2 block, or nil if the payload should be sent as it is.
+func (c *compressor) compressPayload(payload [][]byte, payloadBytes int) []byte {
+	if payloadBytes < minCompressedBytes {
+		return nil
+	}
+	if c.remainingSkipCount > 0 {
+		c.remainingSkipCount--
+		return nil
+	}
+	c.input = c.input[:0]
+	for _, buffer := range payload {
+		c.input = append(c.input, buffer...)
+	}
+	c.output = slices.Grow(c.output, s2.MaxEncodedLen(payloadBytes))
+	compressed := s2.Encode(c.output[len(c.output):cap(c.output)], c.input)
+	if len(compressed) > payloadBytes-payloadBytes/minSavedFraction {
+		c.remainingSkipCount = c.skipCount
+		c.skipCount = min(2*c.skipCount+1, maxSkipCount)
+		return nil
+	}
+	c.skipCount = 0
+	c.output = c.output[:len(c.output)+len(compressed)]
+	return compressed
+}
+
+// decompressPayload fills destination exactly, or fails.
+func decompressPayload(destination, compressed []byte) error {
+	decodedBytes, err := s2.DecodedLen(compressed)
+	if err == nil && decodedBytes != len(destination) {
+		err = fmt.Errorf("decodedBytes=%d, expected %d", decodedBytes, len(destination))
+	}
+	if err == nil {
+		_, err = s2.Decode(destination, compressed)
+	}
+	if err != nil {
+		return fmt.Errorf("decompress chunk: %w", err)
+	}
+	return nil
+}

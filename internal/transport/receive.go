@@ -1,0 +1,143 @@
+package transport
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+)
+
+const (
+	// maxReorderBytes bounds the messages that wait for an earlier one. It covers 500 MB/s while one
+	// stripe repairs a lost packet at a round trip of 80 ms. At the bound, the other stripes stop reading.
+	maxReorderBytes = 64 << 20
+	// readBufferBytes lets one system call read many small chunks. Larger payloads bypass the buffer.
+	readBufferBytes = 16 << 10
+)
+
+type incomingMessage struct {
+	data                []byte
+	remainingChunkCount int
+	reservedChunks      [maxChunkCount / 64]uint64 // A bit set.
+}
+
+// receiver assembles the chunks of all stripes. The stripe that completes the next message delivers it,
+// so no goroutine lies between a socket and the handler.
+type receiver struct {
+	handler    Handler
+	chunkBytes int
+
+	mutex             sync.Mutex
+	progress          sync.Cond
+	messages          map[uint64]*incomingMessage
+	bufferedBytes     int
+	nextMessageNumber uint64
+	isDelivering      bool
+	isClosed          bool
+}
+
+func (r *receiver) initialize(chunkBytes int) {
+	r.chunkBytes = chunkBytes
+	r.progress.L = &r.mutex
+	r.messages = make(map[uint64]*incomingMessage)
+}
+
+func (r *receiver) close() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isClosed, r.messages = true, nil
+	r.progress.Broadcast()
+}
+
+// readChunks reads one stripe until an error, and passes each valid header to observeHeader.
+func (r *receiver) readChunks(stripe io.Reader, observeHeader func(chunkHeader)) error {
+	reader := bufio.NewReaderSize(stripe, readBufferBytes)
+	encodedHeader := make([]byte, headerBytes)
+	var compressed []byte
+	for {
+		if _, err := io.ReadFull(reader, encodedHeader); err != nil {
+			return err
+		}
+		header, err := decodeHeader(encodedHeader, r.chunkBytes)
+		if err != nil {
+			return err
+		}
+		observeHeader(header)
+		message, err := r.reserveChunk(header)
+		if err != nil {
+			return err
+		}
+		start, end := header.getRange(r.chunkBytes)
+		if header.flags&chunkFlagCompressed == 0 {
+			_, err = io.ReadFull(reader, message.data[start:end])
+		} else {
+			compressed = slices.Grow(compressed[:0], header.payloadBytes)[:header.payloadBytes]
+			if _, err = io.ReadFull(reader, compressed); err == nil {
+				err = decompressPayload(message.data[start:end:end], compressed)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if err := r.completeChunk(message); err != nil {
+			return err
+		}
+	}
+}
+
+// reserveChunk returns the chunk's message, and waits if allocating it would exceed maxReorderBytes. The next
+// message never waits. That prevents deadlock, because its chunks precede later ones on every stripe.
+func (r *receiver) reserveChunk(header chunkHeader) (*incomingMessage, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	requiredBytes := header.messageBytes + messageOverheadBytes
+	message := r.messages[header.messageNumber]
+	for !r.isClosed && message == nil && header.messageNumber > r.nextMessageNumber && r.bufferedBytes+requiredBytes > maxReorderBytes {
+		r.progress.Wait()
+		message = r.messages[header.messageNumber]
+	}
+	if r.isClosed {
+		return nil, ErrClosed
+	}
+	if header.messageNumber < r.nextMessageNumber {
+		return nil, fmt.Errorf("messageNumber=%d was already delivered", header.messageNumber)
+	}
+	if message == nil {
+		message = &incomingMessage{data: make([]byte, header.messageBytes), remainingChunkCount: countChunks(header.messageBytes, r.chunkBytes)}
+		r.messages[header.messageNumber] = message
+		r.bufferedBytes += requiredBytes
+	}
+	word, bit := &message.reservedChunks[header.chunkIndex/64], uint64(1)<<(header.chunkIndex%64)
+	if len(message.data) != header.messageBytes || *word&bit != 0 {
+		return nil, fmt.Errorf("chunk %+v is a duplicate, or its message has messageBytes=%d", header, len(message.data))
+	}
+	*word |= bit
+	return message, nil
+}
+
+// completeChunk delivers every message that is complete and next, unless another stripe is doing so.
+func (r *receiver) completeChunk(message *incomingMessage) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	message.remainingChunkCount--
+	for !r.isDelivering {
+		next := r.messages[r.nextMessageNumber]
+		if next == nil || next.remainingChunkCount > 0 {
+			break
+		}
+		delete(r.messages, r.nextMessageNumber)
+		r.nextMessageNumber++
+		r.bufferedBytes -= len(next.data) + messageOverheadBytes
+		r.progress.Broadcast()
+		r.isDelivering = true
+		r.mutex.Unlock()
+		err := r.handler.HandleMessage(next.data)
+		r.mutex.Lock()
+		if err != nil {
+			return err // isDelivering stays set, so no later message is delivered.
+		}
+		r.isDelivering = false
+	}
+	return nil
+}

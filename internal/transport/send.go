@@ -1,0 +1,182 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/network"
+)
+
+// maxBatchChunkCount bounds the chunks of one write. With two buffers each, they fit one writev.
+const maxBatchChunkCount = 512
+
+type outgoingMessage struct {
+	buffers   [][]byte
+	byteCount int
+}
+
+// sendQueue divides messages into chunks, without copying their bytes.
+type sendQueue struct {
+	messages    []outgoingMessage
+	queuedBytes int
+	// The remaining fields locate the next chunk, which is in messages[0].
+	messageNumber             uint64
+	chunkIndex                int
+	bufferIndex, bufferOffset int
+}
+
+func (q *sendQueue) isEmpty() bool { return len(q.messages) == 0 }
+
+func (q *sendQueue) pushMessage(buffers [][]byte, byteCount int) {
+	q.messages = append(q.messages, outgoingMessage{buffers, byteCount})
+	q.queuedBytes += byteCount + messageOverheadBytes
+}
+
+// popChunk appends the payload of the next chunk to payloads.
+func (q *sendQueue) popChunk(chunkBytes int, payloads [][]byte) (chunkHeader, [][]byte) {
+	message := q.messages[0]
+	header := chunkHeader{messageNumber: q.messageNumber, messageBytes: message.byteCount, chunkIndex: q.chunkIndex}
+	start, end := header.getRange(chunkBytes)
+	header.payloadBytes = end - start
+	for remainingBytes := header.payloadBytes; remainingBytes > 0; {
+		buffer := message.buffers[q.bufferIndex][q.bufferOffset:]
+		if len(buffer) > remainingBytes {
+			buffer = buffer[:remainingBytes]
+			q.bufferOffset += remainingBytes
+		} else {
+			q.bufferIndex, q.bufferOffset = q.bufferIndex+1, 0
+		}
+		payloads = append(payloads, buffer)
+		remainingBytes -= len(buffer)
+	}
+	q.chunkIndex++
+	if end == message.byteCount {
+		q.messages[0] = outgoingMessage{}
+		remainingMessages := q.messages[1:]
+		if len(remainingMessages) == 0 {
+			remainingMessages = q.messages[:0] // Keeps the capacity, so that the next Send does not allocate.
+		}
+		*q = sendQueue{
+			messages:      remainingMessages,
+			queuedBytes:   q.queuedBytes - message.byteCount - messageOverheadBytes,
+			messageNumber: q.messageNumber + 1,
+		}
+	}
+	return header, payloads
+}
+
+type outgoingChunk struct {
+	header chunkHeader
+	// payloadEndIndex is the end of the chunk's buffers in stripeWriter.payloads.
+	payloadEndIndex int
+}
+
+// stripeWriter takes chunks from the session's queue whenever its connection has accepted the previous
+// ones, so a stripe that is backed up takes none.
+type stripeWriter struct {
+	session    *Session
+	connection net.Conn
+	wakeup     chan struct{}
+	isIdle     bool // Guarded by session.mutex.
+	compressor compressor
+
+	// The current batch. The slices are reused.
+	chunks         []outgoingChunk
+	payloads       [][]byte
+	headers        []byte
+	buffers        net.Buffers
+	shouldCompress bool
+}
+
+func (w *stripeWriter) writeChunks() error {
+	session := w.session
+	done := session.ctx.Done()
+	for {
+		if !w.takeBatch() {
+			select {
+			case <-w.wakeup:
+				continue
+			case <-done:
+				return context.Cause(session.ctx)
+			}
+		}
+		byteCount := w.encodeBatch()
+		if err := network.WriteBuffers(w.connection, w.buffers); err != nil {
+			return err
+		}
+		session.traffic.sentBytes.Add(uint64(byteCount))
+		clear(w.payloads)
+		clear(w.buffers)
+	}
+}
+
+// takeBatch takes about one chunk's worth of bytes from the queue, or marks the writer idle and returns false.
+func (w *stripeWriter) takeBatch() bool {
+	session := w.session
+	chunkBytes := session.parameters.getChunkBytes()
+	session.mutex.Lock()
+	defer session.mutex.Unlock()
+	if session.queue.isEmpty() {
+		w.isIdle = true
+		return false
+	}
+	w.chunks, w.payloads = w.chunks[:0], w.payloads[:0]
+	for byteCount := 0; byteCount < chunkBytes && len(w.chunks) < maxBatchChunkCount && !session.queue.isEmpty(); {
+		var header chunkHeader
+		header, w.payloads = session.queue.popChunk(chunkBytes, w.payloads)
+		w.chunks = append(w.chunks, outgoingChunk{header, len(w.payloads)})
+		byteCount += header.payloadBytes
+	}
+	if session.hasBacklog() {
+		if len(session.writers) == session.parameters.maxStripeCount {
+			session.recordSaturation()
+		} else if session.destination == nil {
+			w.chunks[0].header.flags |= chunkFlagBacklog
+		}
+		session.openStripes()
+	}
+	w.shouldCompress = session.shouldCompress()
+	if !session.queue.isEmpty() {
+		session.wakeWriter()
+	}
+	return true
+}
+
+// encodeBatch fills buffers, and returns their total size.
+func (w *stripeWriter) encodeBatch() int {
+	w.headers, w.buffers = w.headers[:0], w.buffers[:0]
+	w.compressor.resetOutput()
+	byteCount, payloadStartIndex := 0, 0
+	for _, chunk := range w.chunks {
+		header, payload := chunk.header, w.payloads[payloadStartIndex:chunk.payloadEndIndex]
+		payloadStartIndex = chunk.payloadEndIndex
+		if w.shouldCompress {
+			if compressed := w.compressor.compressPayload(payload, header.payloadBytes); compressed != nil {
+				w.session.transport.compressionSavedBytes.Add(uint64(header.payloadBytes - len(compressed)))
+				header.flags |= chunkFlagCompressed
+				header.payloadBytes, payload = len(compressed), append(payload[:0], compressed)
+			}
+		}
+		w.headers = appendHeader(w.headers, header)
+		w.buffers = append(append(w.buffers, w.headers[len(w.headers)-headerBytes:]), payload...)
+		byteCount += headerBytes + header.payloadBytes
+	}
+	return byteCount
+}
+
+// recordSaturation enables automatic compression if no stripe can take the backlog. It requires the mutex.
+func (s *Session) recordSaturation() {
+	for _, writer := range s.writers {
+		if writer.isIdle {
+			return
+		}
+	}
+	s.compressionEndTime = time.Now().Add(compressionDuration)
+}
+
+// shouldCompress requires the mutex.
+func (s *Session) shouldCompress() bool {
+	mode := s.transport.options.Compression
+	return s.parameters.isCrossRegion && (mode == CompressionAlways || mode == CompressionAuto && time.Now().Before(s.compressionEndTime))
+}

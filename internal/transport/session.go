@@ -1,0 +1,215 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/network"
+)
+
+const (
+	// maxQueuedBytes bounds the unsent messages of one session.
+	maxQueuedBytes = 512 << 20
+	// messageOverheadBytes is added to a message's size, so that the limits also bound empty messages.
+	messageOverheadBytes = 128
+
+	// backlogDelay is how long the send queue must stay non-empty to count as a backlog.
+	backlogDelay       = 10 * time.Millisecond
+	stripeGrowthFactor = 4
+	stripeRetryDelay   = time.Second
+	// maxUnsentBytes keeps chunks out of a stripe that is backed up, where the kernel would queue megabytes.
+	maxUnsentBytes = crossRegionChunkBytes
+)
+
+// Session is an ordered, bidirectional stream of messages. Its methods never block, on any goroutine.
+type Session struct {
+	transport   *Transport
+	parameters  hello
+	peerAddress string
+	destination *Destination // Nil if the peer opened the session.
+	traffic     *trafficCounters
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
+	goroutines  sync.WaitGroup
+	receiver    receiver
+
+	mutex sync.Mutex
+	queue sendQueue
+	// queueStartTime is when the queue last became non-empty.
+	queueStartTime time.Time
+	writers        []*stripeWriter
+	// stripeCount includes the stripes whose handshake is in progress.
+	stripeCount int
+	// compressionEndTime is when automatic compression stops unless the link is saturated again.
+	compressionEndTime time.Time
+}
+
+func newSession(transport *Transport, parameters hello, peerAddress string) *Session {
+	session := &Session{transport: transport, parameters: parameters, peerAddress: peerAddress, stripeCount: 1}
+	session.ctx, session.cancel = context.WithCancelCause(transport.ctx)
+	session.traffic = &transport.sameRegionTraffic
+	if parameters.isCrossRegion {
+		session.traffic = &transport.crossRegionTraffic
+	}
+	session.receiver.initialize(parameters.getChunkBytes())
+	return session
+}
+
+// GetPeerAddress returns the address of the other side, for logs.
+func (s *Session) GetPeerAddress() string { return s.peerAddress }
+
+// Send queues the concatenation of buffers as one message. The caller must not modify buffers or their
+// bytes afterwards. A message above MaxMessageBytes or a full queue closes the session, and a closed
+// session discards the message.
+func (s *Session) Send(buffers [][]byte) {
+	messageBytes := 0
+	for _, buffer := range buffers {
+		messageBytes += len(buffer)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.ctx.Err() != nil:
+	case messageBytes > MaxMessageBytes:
+		s.cancel(fmt.Errorf("send: messageBytes=%d exceeds %d", messageBytes, MaxMessageBytes))
+	case s.queue.queuedBytes+messageBytes > maxQueuedBytes:
+		s.cancel(fmt.Errorf("send: queuedBytes=%d messageBytes=%d: %w", s.queue.queuedBytes, messageBytes, ErrQueueFull))
+	case s.queue.isEmpty():
+		s.queueStartTime = time.Now()
+		s.queue.pushMessage(buffers, messageBytes)
+		s.wakeWriter()
+	default: // A writer is already awake, and wakes the next if it leaves chunks in the queue.
+		s.queue.pushMessage(buffers, messageBytes)
+		if s.hasBacklog() {
+			s.openStripes()
+		}
+	}
+}
+
+// Close ends the session, and discards the messages that are not yet sent.
+func (s *Session) Close() { s.cancel(ErrClosed) }
+
+// run calls serveFirstStripe, which returns only when the session is closed, and then reports the close.
+func (s *Session) run(serveFirstStripe func()) {
+	s.transport.sessionCount.Add(1)
+	context.AfterFunc(s.ctx, s.receiver.close)
+	serveFirstStripe()
+	// Goroutines are added under the mutex while ctx is not done, so none is added after this.
+	s.mutex.Lock()
+	s.queue = sendQueue{}
+	s.mutex.Unlock()
+	s.goroutines.Wait()
+	s.transport.sessionCount.Add(-1)
+	s.receiver.handler.HandleClose(context.Cause(s.ctx))
+}
+
+// hasBacklog requires the mutex.
+func (s *Session) hasBacklog() bool {
+	return !s.queue.isEmpty() && time.Since(s.queueStartTime) >= backlogDelay
+}
+
+// wakeWriter wakes the first idle writer, so that light traffic stays on one stripe and is not reordered.
+// It requires the mutex.
+func (s *Session) wakeWriter() {
+	for _, writer := range s.writers {
+		if writer.isIdle {
+			writer.isIdle = false
+			writer.wakeup <- struct{}{}
+			return
+		}
+	}
+}
+
+// openStripes multiplies the stripes of a session that this node opened, unless a handshake is in progress.
+// It requires the mutex.
+func (s *Session) openStripes() {
+	if s.destination == nil || s.stripeCount != len(s.writers) || s.ctx.Err() != nil {
+		return
+	}
+	for range min(s.stripeCount*stripeGrowthFactor, s.parameters.maxStripeCount) - s.stripeCount {
+		s.stripeCount++
+		s.goroutines.Go(s.joinStripe)
+	}
+}
+
+// joinStripe leaves the session open if the handshake fails, since this side has sent no chunk on the stripe.
+func (s *Session) joinStripe() {
+	connection, err := s.dialStripe(true)
+	if err == nil {
+		s.serveStripe(connection)
+		return
+	}
+	select {
+	case <-s.ctx.Done():
+	case <-time.After(stripeRetryDelay):
+		s.transport.options.Logger.Warn("opening a further stripe failed", "error", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.stripeCount--
+}
+
+func (s *Session) reserveAcceptedStripe() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := context.Cause(s.ctx); err != nil {
+		return fmt.Errorf("join session: %w", err)
+	}
+	if s.stripeCount == s.parameters.maxStripeCount {
+		return fmt.Errorf("join session: stripeCount=%d maxStripeCount=%d", s.stripeCount, s.parameters.maxStripeCount)
+	}
+	s.stripeCount++
+	s.goroutines.Add(1)
+	return nil
+}
+
+func (s *Session) dialStripe(isJoin bool) (net.Conn, error) {
+	connection, err := s.transport.options.Dial(s.ctx, s.destination.Region, s.destination.Address)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(s.ctx, func() { network.Abort(connection) })()
+	parameters := s.parameters
+	parameters.isJoin = isJoin
+	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
+	if _, err = connection.Write(encodeHello(parameters)); err == nil {
+		err = readReply(connection)
+	}
+	if err != nil {
+		network.Abort(connection)
+		return nil, fmt.Errorf("handshake with %s: %w", s.peerAddress, err)
+	}
+	return connection, nil
+}
+
+// serveStripe carries chunks until the session is closed. An error of the stripe closes the session.
+func (s *Session) serveStripe(connection net.Conn) {
+	s.transport.stripeCount.Add(1)
+	defer s.transport.stripeCount.Add(-1)
+	context.AfterFunc(s.ctx, func() { network.Abort(connection) })
+	_ = connection.SetDeadline(time.Time{})
+	if s.parameters.isCrossRegion {
+		// Both only improve throughput, and a kernel may refuse BBR.
+		_ = network.RequestBBR(connection)
+		_ = network.LimitUnsentBytes(connection, maxUnsentBytes)
+	}
+	writer := &stripeWriter{session: s, connection: connection, wakeup: make(chan struct{}, 1)}
+	s.mutex.Lock()
+	if s.ctx.Err() == nil {
+		s.writers = append(s.writers, writer)
+		s.goroutines.Go(func() { s.cancel(fmt.Errorf("send to %s: %w", s.peerAddress, writer.writeChunks())) })
+	}
+	s.mutex.Unlock()
+	err := s.receiver.readChunks(connection, func(header chunkHeader) {
+		s.traffic.receivedBytes.Add(uint64(headerBytes + header.payloadBytes))
+		if header.flags&chunkFlagBacklog != 0 {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.openStripes()
+		}
+	})
+	s.cancel(fmt.Errorf("receive from %s: %w", s.peerAddress, err))
+}

@@ -1,0 +1,200 @@
+// Package transport carries ordered messages between nodes, in sessions that are striped over several TCP
+// connections because one connection cannot fill a link between regions. format.go specifies the wire format.
+//
+// A session behaves like one TCP connection: each side receives a prefix of what the other sent, and the
+// failure of any stripe closes the session for good.
+package transport
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/network"
+)
+
+const (
+	handshakeTimeout       = 5 * time.Second
+	maxHandshakesPerClient = 1024
+	acceptRetryDelay       = 50 * time.Millisecond
+)
+
+var (
+	// ErrClosed is the cause of a session that Session.Close or Transport.Close ended.
+	ErrClosed = errors.New("session closed locally")
+	// ErrQueueFull is the cause of a session whose unsent messages exceeded the limit.
+	ErrQueueFull = errors.New("send queue is full")
+)
+
+// Handler receives the events of one session, one at a time.
+type Handler interface {
+	// HandleMessage may keep data. Reception pauses while it blocks, and an error closes the session.
+	HandleMessage(data []byte) error
+	// HandleClose is the last call, and is made exactly once, also after Session.Close.
+	HandleClose(cause error)
+}
+
+// Options configures a Transport.
+type Options struct {
+	// Dial is network.Network.Dial.
+	Dial func(ctx context.Context, region, address string) (net.Conn, error)
+	// Accept returns the handler of a session that a peer opened. It must not block.
+	Accept      func(*Session) Handler
+	Region      string
+	Compression Compression
+	Logger      *slog.Logger
+}
+
+// Destination describes a session to open.
+type Destination struct {
+	Region, Address string
+	// MaxStripeCount is between 1 and the constant MaxStripeCount. A session starts with one stripe,
+	// and opens more only while one of its sides has a backlog.
+	MaxStripeCount int
+}
+
+// Statistics holds a Transport's counters. Bytes include chunk headers, after compression and before TLS.
+type Statistics struct {
+	CrossRegionSentBytes, CrossRegionReceivedBytes uint64
+	SameRegionSentBytes, SameRegionReceivedBytes   uint64
+	CompressionSavedBytes                          uint64
+	SessionCount, StripeCount                      int
+}
+
+type trafficCounters struct{ sentBytes, receivedBytes atomic.Uint64 }
+
+// Transport holds one node's sessions.
+type Transport struct {
+	options Options
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+
+	crossRegionTraffic, sameRegionTraffic trafficCounters
+	compressionSavedBytes                 atomic.Uint64
+	sessionCount, stripeCount             atomic.Int64
+
+	mutex            sync.Mutex
+	acceptedSessions map[sessionID]*Session
+}
+
+// New returns a transport without sessions.
+func New(options Options) *Transport {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	return &Transport{options: options, ctx: ctx, cancel: cancel, acceptedSessions: make(map[sessionID]*Session)}
+}
+
+// Close closes every session, including later ones, and ends Serve. It does not wait.
+func (t *Transport) Close() { t.cancel(ErrClosed) }
+
+// GetStatistics returns the current counters.
+func (t *Transport) GetStatistics() Statistics {
+	return Statistics{
+		CrossRegionSentBytes:     t.crossRegionTraffic.sentBytes.Load(),
+		CrossRegionReceivedBytes: t.crossRegionTraffic.receivedBytes.Load(),
+		SameRegionSentBytes:      t.sameRegionTraffic.sentBytes.Load(),
+		SameRegionReceivedBytes:  t.sameRegionTraffic.receivedBytes.Load(),
+		CompressionSavedBytes:    t.compressionSavedBytes.Load(),
+		SessionCount:             int(t.sessionCount.Load()),
+		StripeCount:              int(t.stripeCount.Load()),
+	}
+}
+
+// OpenSession returns at once, and connects in the background. It never calls handler itself.
+func (t *Transport) OpenSession(destination Destination, handler Handler) *Session {
+	if destination.MaxStripeCount < 1 || destination.MaxStripeCount > MaxStripeCount {
+		panic(fmt.Sprintf("MaxStripeCount=%d is outside [1, %d]", destination.MaxStripeCount, MaxStripeCount))
+	}
+	parameters := hello{isCrossRegion: destination.Region != t.options.Region, maxStripeCount: destination.MaxStripeCount}
+	_, _ = rand.Read(parameters.sessionID[:]) // It never fails.
+	session := newSession(t, parameters, destination.Address)
+	session.destination = &destination
+	session.receiver.handler = handler
+	go session.run(func() {
+		connection, err := session.dialStripe(false)
+		if err != nil {
+			session.cancel(err)
+			return
+		}
+		session.serveStripe(connection)
+	})
+	return session
+}
+
+// Serve accepts sessions from a listener of package network until Close, which closes the listener.
+func (t *Transport) Serve(listener net.Listener) error {
+	defer context.AfterFunc(t.ctx, func() { _ = listener.Close() })()
+	limiter := network.NewClientLimiter(maxHandshakesPerClient)
+	for {
+		connection, err := listener.Accept()
+		switch {
+		case err == nil:
+			go t.acceptStripe(connection, limiter)
+		case t.ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept peer connection: %w", err)
+		default: // For example EMFILE.
+			t.options.Logger.Warn("accepting a peer connection failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (t *Transport) acceptStripe(connection net.Conn, limiter *network.ClientLimiter) {
+	defer network.Abort(connection)
+	if !limiter.AddConnection(connection) {
+		limiter.RemoveConnection(connection)
+		return
+	}
+	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
+	parameters, err := readHello(connection)
+	limiter.RemoveConnection(connection)
+	var session *Session
+	if err == nil {
+		session, err = t.reserveStripe(parameters, connection.RemoteAddr().String())
+	}
+	if err != nil {
+		t.options.Logger.Warn("refused a peer connection", "address", connection.RemoteAddr().String(), "error", err)
+		_, _ = connection.Write(encodeReply(statusRefused))
+		return
+	}
+	serve := func() {
+		if _, err := connection.Write(encodeReply(statusAccepted)); err != nil {
+			session.cancel(fmt.Errorf("reply to hello: %w", err))
+			return
+		}
+		session.serveStripe(connection)
+	}
+	if parameters.isJoin {
+		defer session.goroutines.Done()
+		serve()
+		return
+	}
+	session.run(serve)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.acceptedSessions, parameters.sessionID)
+}
+
+// reserveStripe creates the session of a first stripe, or counts a further stripe in session.goroutines.
+func (t *Transport) reserveStripe(parameters hello, peerAddress string) (*Session, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	session, exists := t.acceptedSessions[parameters.sessionID]
+	if exists != parameters.isJoin {
+		return nil, fmt.Errorf("isJoin=%t, but sessionExists=%t", parameters.isJoin, exists)
+	}
+	if exists {
+		return session, session.reserveAcceptedStripe()
+	}
+	session = newSession(t, parameters, peerAddress)
+	session.receiver.handler = t.options.Accept(session)
+	t.acceptedSessions[parameters.sessionID] = session
+	return session, nil
+}
