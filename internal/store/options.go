@@ -1,0 +1,65 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+const (
+	minSegmentBytes = 64 << 10
+	maxSegmentBytes = 1 << 30
+	minSegmentCount = 32
+	// maxBlockCount bounds block numbers: a volume has at most 256 TiB.
+	maxBlockCount    = 1 << 36
+	maxRecordBytes   = 64 << 20
+	maxMetadataBytes = 1 << 20
+	maxPinCount      = 1024
+	// defaultNodeEntryCount is the size at which an index node splits.
+	defaultNodeEntryCount = 64
+)
+
+// Options configures Open. A size of 0 is derived from CapacityBytes.
+type Options struct {
+	Filesystem vfs.Filesystem
+	Directory  string
+	// CapacityBytes limits the size of all files together. It must hold 32 segments, so at least 2 MiB.
+	CapacityBytes uint64
+	// SegmentBytes is the size of each file: a multiple of 4 KiB from 64 KiB to 1 GiB.
+	// An existing store keeps the value that it was created with.
+	SegmentBytes uint64
+	// IndexCacheBytes limits the index pages in memory.
+	IndexCacheBytes uint64
+	// TailCacheBytes limits the data of committed tail records that stays in memory.
+	TailCacheBytes uint64
+	// CheckpointIntervalBytes is the amount of log between checkpoints. It bounds the restart time.
+	CheckpointIntervalBytes uint64
+
+	// nodeEntryCount lets a test build deep trees from few blocks.
+	nodeEntryCount int
+}
+
+func (o Options) applyDefaults() Options {
+	segmentBytes := max(min(o.CapacityBytes/256, 64<<20), o.CapacityBytes/32768, minSegmentBytes)
+	o.SegmentBytes = cmp.Or(o.SegmentBytes, min(uint64(1)<<(bits.Len64(segmentBytes)-1), maxSegmentBytes))
+	o.IndexCacheBytes = cmp.Or(o.IndexCacheBytes, min(o.CapacityBytes/32, 256<<20))
+	o.TailCacheBytes = cmp.Or(o.TailCacheBytes, min(o.CapacityBytes/64, 64<<20))
+	o.CheckpointIntervalBytes = cmp.Or(o.CheckpointIntervalBytes, min(o.CapacityBytes/16, 512<<20))
+	o.nodeEntryCount = cmp.Or(o.nodeEntryCount, defaultNodeEntryCount)
+	return o
+}
+
+func (o Options) validateSizes() error {
+	switch {
+	case o.Filesystem == nil || o.Directory == "":
+		return errors.New("options Filesystem and Directory are required")
+	case o.SegmentBytes < minSegmentBytes || o.SegmentBytes > maxSegmentBytes || o.SegmentBytes%BlockSizeBytes != 0:
+		return fmt.Errorf("segmentBytes=%d is not a multiple of %d from %d to %d", o.SegmentBytes, BlockSizeBytes, minSegmentBytes, maxSegmentBytes)
+	case o.CapacityBytes/o.SegmentBytes < minSegmentCount:
+		return fmt.Errorf("capacityBytes=%d is less than %d segments of segmentBytes=%d", o.CapacityBytes, minSegmentCount, o.SegmentBytes)
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package vfs
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	maxParallelReadCount = 32
+	zeroChunkBytes       = 256 << 10
+)
+
+// OS is the kernel's filesystem.
+type OS struct{}
+
+// NewOS returns the kernel's filesystem.
+func NewOS() *OS { return &OS{} }
+
+// LockDirectory implements Filesystem with flock(2), which the kernel releases when the process ends.
+func (o *OS) LockDirectory(directory string) (io.Closer, error) {
+	if err := o.createDirectory(filepath.Clean(directory)); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", directory, err), file.Close())
+	}
+	return file, nil
+}
+
+// createDirectory is os.MkdirAll with a sync of each parent that gains an entry.
+func (o *OS) createDirectory(directory string) error {
+	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(directory)
+	if err := o.createDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return o.SyncDirectory(parent)
+}
+
+// ListDirectory implements Filesystem.
+func (*OS) ListDirectory(directory string) ([]string, error) {
+	entries, err := os.ReadDir(directory)
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Name()
+	}
+	return names, err
+}
+
+// SyncDirectory implements Filesystem.
+func (*OS) SyncDirectory(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// OpenFile implements Filesystem. It uses the page cache only if the filesystem refuses O_DIRECT.
+func (*OS) OpenFile(path string) (File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_DIRECT, 0o600)
+	if errors.Is(err, unix.EINVAL) {
+		file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+// RemoveFile implements Filesystem.
+func (*OS) RemoveFile(path string) error { return os.Remove(path) }
+
+// ReadBatch implements Filesystem with at most maxParallelReadCount reads in progress.
+func (*OS) ReadBatch(requests []Request) {
+	if len(requests) == 1 {
+		requests[0].Err = requests[0].File.ReadRange(requests[0].Buffer, requests[0].Offset)
+		return
+	}
+	var startedCount atomic.Int64
+	var workers sync.WaitGroup
+	for range min(len(requests), maxParallelReadCount) {
+		workers.Go(func() {
+			for count := startedCount.Add(1); count <= int64(len(requests)); count = startedCount.Add(1) {
+				request := &requests[count-1]
+				request.Err = request.File.ReadRange(request.Buffer, request.Offset)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// GenerateNonce implements Filesystem.
+func (*OS) GenerateNonce() uint64 {
+	var nonce [8]byte
+	_, _ = rand.Read(nonce[:]) // It never returns an error.
+	return binary.LittleEndian.Uint64(nonce[:])
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) ReadRange(buffer []byte, offset int64) error {
+	readBytes, err := f.ReadAt(buffer, offset)
+	if errors.Is(err, io.EOF) {
+		clear(buffer[readBytes:])
+		return nil
+	}
+	return err
+}
+
+func (f osFile) WriteRange(buffer []byte, offset int64) error {
+	_, err := f.WriteAt(buffer, offset)
+	return err
+}
+
+func (f osFile) AllocateSpace(sizeBytes int64, writesZeros bool) error {
+	err := f.callWithDescriptor("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, sizeBytes) })
+	if err != nil || !writesZeros {
+		return err
+	}
+	zeros := AllocateBuffer(zeroChunkBytes)
+	for offset := int64(0); offset < sizeBytes; offset += zeroChunkBytes {
+		if err := f.WriteRange(zeros[:min(zeroChunkBytes, sizeBytes-offset)], offset); err != nil {
+			return err
+		}
+	}
+	return f.SyncData()
+}
+
+func (f osFile) SyncData() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
+
+// callWithDescriptor keeps the descriptor open during call, and repeats call after EINTR.
+func (f osFile) callWithDescriptor(operation string, call func(descriptor int) error) error {
+	connection, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var callErr error = unix.EINTR
+	err = connection.Control(func(descriptor uintptr) {
+		for errors.Is(callErr, unix.EINTR) {
+			callErr = call(int(descriptor))
+		}
+	})
+	if err == nil {
+		err = callErr
+	}
+	if err != nil {
+		return &fs.PathError{Op: operation, Path: f.Name(), Err: err}
+	}
+	return nil
+}

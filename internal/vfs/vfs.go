@@ -1,0 +1,73 @@
+// Package vfs is the store's only access to files. OS uses the kernel's filesystem with direct
+// I/O. Memory is deterministic, and can crash, fail an operation or corrupt data on request.
+package vfs
+
+import (
+	"errors"
+	"io"
+	"unsafe"
+)
+
+// AlignmentBytes divides the offset, the length and the buffer address of every read and write.
+const AlignmentBytes = 4096
+
+// ErrLocked reports that another open store holds the lock of a directory.
+var ErrLocked = errors.New("directory is in use by another process")
+
+// Filesystem is safe for concurrent use.
+type Filesystem interface {
+	// LockDirectory durably creates directory if it does not exist, and locks it until the
+	// result is closed. It returns an error that wraps ErrLocked if the lock is held.
+	LockDirectory(directory string) (io.Closer, error)
+	// ListDirectory returns the sorted names of the files in directory.
+	ListDirectory(directory string) ([]string, error)
+	// SyncDirectory makes the earlier creations and removals of files in directory durable.
+	SyncDirectory(directory string) error
+	// OpenFile opens path for reading and writing, and creates it if it does not exist.
+	OpenFile(path string) (File, error)
+	// RemoveFile removes path.
+	RemoveFile(path string) error
+	// ReadBatch performs the requests, possibly in parallel, and sets the Err of each.
+	ReadBatch(requests []Request)
+	// GenerateNonce returns a value that differs from all earlier ones and, except in Memory,
+	// cannot be predicted.
+	GenerateNonce() uint64
+}
+
+// File is safe for concurrent use.
+type File interface {
+	// ReadRange fills buffer from offset. Bytes beyond the end of the file read as zeros.
+	ReadRange(buffer []byte, offset int64) error
+	// WriteRange writes buffer at offset. Until SyncData returns, a crash can keep any subset
+	// of its sectors.
+	WriteRange(buffer []byte, offset int64) error
+	// AllocateSpace reserves sizeBytes for a new file. If writesZeros is true it also writes
+	// that range, so that SyncData after a later write needs no filesystem metadata update.
+	AllocateSpace(sizeBytes int64, writesZeros bool) error
+	// SyncData makes all completed writes durable.
+	SyncData() error
+	io.Closer
+}
+
+// Request is one read of a batch.
+type Request struct {
+	File   File
+	Buffer []byte
+	Offset int64
+	Err    error
+}
+
+// AllocateBuffer returns sizeBytes of zeros at an address that is a multiple of AlignmentBytes.
+func AllocateBuffer(sizeBytes int) []byte {
+	// The Go allocator aligns the size classes that are multiples of 4 KiB, but does not promise to.
+	if buffer := make([]byte, sizeBytes); getMisalignment(buffer) == 0 || sizeBytes == 0 {
+		return buffer
+	}
+	buffer := make([]byte, sizeBytes+AlignmentBytes)
+	start := (AlignmentBytes - getMisalignment(buffer)) % AlignmentBytes
+	return buffer[start : start+sizeBytes : start+sizeBytes]
+}
+
+func getMisalignment(buffer []byte) int {
+	return int(uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % AlignmentBytes)
+}
