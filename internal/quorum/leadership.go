@@ -1,0 +1,68 @@
+package quorum
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	confirmationInterval = 200 * time.Millisecond
+	// confirmationValidity bounds how old the state of a leader that is cut off or paused can be when it answers.
+	confirmationValidity = 2 * time.Second
+)
+
+// Leadership is one uninterrupted period in which the member is the Raft leader.
+type Leadership struct {
+	done chan struct{}
+	// confirmedTime is the start of the last read for which a majority confirmed this leader.
+	confirmedTime atomic.Pointer[time.Time]
+}
+
+// WaitForLeadership returns once a majority has confirmed this member as its leader, or nil when
+// ctx is done. The Leadership ends when the member loses it or ctx is done.
+func (m *Member) WaitForLeadership(ctx context.Context) *Leadership {
+	leadership := &Leadership{done: make(chan struct{})}
+	for sleep(ctx, statePollInterval) {
+		if server := m.server.Load(); server != nil && server.isLeader() && leadership.confirmWithMajority(ctx, server) {
+			go leadership.monitorServer(ctx, server)
+			return leadership
+		}
+	}
+	return nil
+}
+
+// Done is closed when the leadership has ended.
+func (l *Leadership) Done() <-chan struct{} { return l.done }
+
+// IsConfirmed reports whether a majority has confirmed the leadership within confirmationValidity.
+func (l *Leadership) IsConfirmed() bool {
+	return !isClosed(l.done) && time.Since(*l.confirmedTime.Load()) < confirmationValidity
+}
+
+func (l *Leadership) monitorServer(ctx context.Context, server *runningServer) {
+	defer close(l.done)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for sleep(ctx, confirmationInterval) {
+			l.confirmWithMajority(ctx, server)
+		}
+	}()
+	for server.isLeader() {
+		if !sleep(ctx, statePollInterval) {
+			return
+		}
+	}
+}
+
+func (l *Leadership) confirmWithMajority(ctx context.Context, server *runningServer) bool {
+	ctx, cancel := context.WithTimeout(ctx, confirmationValidity)
+	defer cancel()
+	startTime := time.Now()
+	if server.LinearizableReadNotify(ctx) != nil || !server.isLeader() {
+		return false
+	}
+	l.confirmedTime.Store(&startTime)
+	return true
+}

@@ -1,0 +1,53 @@
+package quorum
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+)
+
+// newEtcdLogger passes etcd's warnings and errors to logger, each message at most once a minute.
+func newEtcdLogger(logger *slog.Logger) *zap.Logger {
+	return zap.New(zapcore.NewSamplerWithOptions(slogCore{LevelEnabler: zapcore.WarnLevel, logger: logger}, time.Minute, 1, 0))
+}
+
+// slogCore is a zapcore.Core that writes to a slog.Logger.
+type slogCore struct {
+	zapcore.LevelEnabler
+	logger *slog.Logger
+	fields []zapcore.Field
+}
+
+func (c slogCore) With(fields []zapcore.Field) zapcore.Core {
+	c.fields = slices.Concat(c.fields, fields)
+	return c
+}
+
+func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
+	if !c.Enabled(entry.Level) {
+		return checked
+	}
+	return checked.AddCore(entry, c)
+}
+
+func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
+	encoder := zapcore.NewMapObjectEncoder()
+	for _, field := range slices.Concat(c.fields, fields) {
+		// A slow request's description lists every transaction in it.
+		if field.Key != "request" && field.Key != "response" {
+			field.AddTo(encoder)
+		}
+	}
+	level := slog.LevelWarn
+	if entry.Level >= zapcore.ErrorLevel {
+		level = slog.LevelError
+	}
+	c.logger.Log(context.Background(), level, entry.Message, "details", encoder.Fields)
+	return nil
+}
+
+func (slogCore) Sync() error { return nil }

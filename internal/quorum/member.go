@@ -1,0 +1,266 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/internal/wire/wireconnect"
+)
+
+const (
+	// memberFormatVersion is the version of wire.MemberState and wire.ObservationFile.
+	memberFormatVersion = 1
+	// statePollInterval separates the checks of local state for which etcd has no notification.
+	statePollInterval = 25 * time.Millisecond
+)
+
+// ErrNotRunning means that the etcd member has not joined the quorum, or has stopped.
+var ErrNotRunning = errors.New("the quorum member is not running")
+
+// Options configures a Member.
+type Options struct {
+	Cluster *config.Cluster
+	// Name selects one of Cluster.Controllers.
+	Name string
+	// Bootstrap permits forming a new quorum if every controller has it and an empty directory.
+	Bootstrap bool
+	Logger    *slog.Logger
+	// Listener accepts etcd's peer traffic, and terminates TLS if PeerTLS is set. Run closes it.
+	Listener net.Listener
+	// PeerTLS configures the connections that etcd opens. Nil selects plaintext.
+	PeerTLS *PeerTLS
+	// Peers holds a client of each other controller, by name.
+	Peers map[string]wireconnect.QuorumServiceClient
+	// Registerer receives the member's metrics.
+	Registerer prometheus.Registerer
+}
+
+// Member is one controller's etcd member. It implements wireconnect.QuorumServiceHandler.
+type Member struct {
+	options    Options
+	logger     *slog.Logger
+	controller config.Controller
+	directory  dataDirectory
+	metrics    *metrics
+
+	// server is nil until the member has joined.
+	server atomic.Pointer[runningServer]
+	// requestSlots bounds the commit requests in flight.
+	requestSlots chan struct{}
+	// membershipMutex serializes the leader's membership changes.
+	membershipMutex sync.Mutex
+
+	mutex              sync.Mutex
+	logPosition        *wire.LogPosition
+	bootstrapProcessID uint64
+	bootstrap          *wire.Bootstrap
+	waitingReason      string
+	observedIndexes    map[uint64]uint64
+	// peerStates holds each peer's answer to the latest poll. A peer that did not answer is absent.
+	peerStates map[string]*wire.MemberState
+}
+
+// NewMember opens the data directory. The member takes part in nothing until Run.
+func NewMember(options Options) (*Member, error) {
+	controller, err := options.Cluster.FindController(options.Name)
+	if err != nil {
+		return nil, err
+	}
+	m := &Member{
+		options:       options,
+		logger:        options.Logger.With("component", "quorum"),
+		controller:    controller,
+		directory:     dataDirectory{path: controller.DataDirectory, clusterID: options.Cluster.ClusterID, name: options.Name},
+		requestSlots:  make(chan struct{}, maxRequestsInFlight),
+		waitingReason: "starting",
+		peerStates:    map[string]*wire.MemberState{},
+	}
+	if m.observedIndexes, err = m.directory.loadObservations(); err != nil {
+		return nil, err
+	}
+	// A directory that has observed a quorum is not empty, even if its log is gone.
+	if options.Bootstrap && !m.directory.hasLog() && len(m.observedIndexes) == 0 {
+		m.bootstrapProcessID = rand.Uint64() | 1
+	}
+	m.metrics = newMetrics(m, options.Registerer)
+	return m, nil
+}
+
+// Run joins the quorum, and joins again whenever the member is removed. When ctx is done
+// it transfers leadership, stops the member and returns nil.
+func (m *Member) Run(ctx context.Context) error {
+	peerTransport, err := m.startPeerTransport()
+	if err != nil {
+		return err
+	}
+	defer peerTransport.close()
+	group, ctx := errgroup.WithContext(ctx)
+	for name, peer := range m.options.Peers {
+		group.Go(func() error {
+			m.pollPeer(ctx, name, peer)
+			return nil
+		})
+	}
+	group.Go(func() error { return m.saveObservations(ctx) })
+	group.Go(func() error {
+		for ctx.Err() == nil {
+			if err := m.joinAndServe(ctx, peerTransport); err != nil && ctx.Err() == nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// joinAndServe runs one etcd server, until it stops by itself or ctx is done.
+func (m *Member) joinAndServe(ctx context.Context, peerTransport *peerTransport) error {
+	plan, err := m.waitForAdmission(ctx)
+	if err != nil {
+		return err
+	}
+	server, err := m.startServer(plan, peerTransport)
+	if err != nil {
+		if plan.isLearner {
+			// Starting a learner reads the membership from a peer, so a partition can fail it.
+			m.logger.Warn("starting as a learner failed; retrying", "error", err)
+			sleep(ctx, time.Second)
+			return nil
+		}
+		return fmt.Errorf("start quorum member: name=%s directory=%s: %w", m.options.Name, m.directory.path, err)
+	}
+	m.server.Store(server)
+	m.logger.Info("quorum member started", "member_id", server.MemberID().String(), "is_learner", server.IsLearner())
+	m.maintainServer(ctx, server)
+	transferLeadership(server, m.getHealthyVoters(server))
+	m.setLogPosition(nil)
+	m.server.Store(nil)
+	server.stop()
+	if ctx.Err() == nil {
+		m.logger.Warn("quorum member stopped; joining again")
+		sleep(ctx, peerPollIntervalRunning)
+	}
+	return nil
+}
+
+// GetState describes the member.
+func (m *Member) GetState() *wire.MemberState {
+	m.mutex.Lock()
+	state := &wire.MemberState{
+		FormatVersion:      memberFormatVersion,
+		ClusterId:          m.options.Cluster.ClusterID,
+		Name:               m.options.Name,
+		Log:                m.logPosition,
+		ObservedIndexes:    maps.Clone(m.observedIndexes),
+		BootstrapProcessId: m.bootstrapProcessID,
+		Bootstrap:          m.bootstrap,
+		WaitingReason:      m.waitingReason,
+	}
+	m.mutex.Unlock()
+	if server := m.server.Load(); server != nil {
+		state.Log, state.WaitingReason = nil, ""
+		state.Raft = &wire.RaftState{
+			RaftClusterId: uint64(server.Cluster().ID()),
+			MemberId:      uint64(server.MemberID()),
+			LeaderId:      server.Lead(),
+			Term:          server.Term(),
+			AppliedIndex:  server.AppliedIndex(),
+			IsCaughtUp:    isClosed(server.ReadyNotify()),
+			DatabaseBytes: uint64(server.Backend().Size()),
+			Members:       listMembers(server.EtcdServer),
+		}
+	}
+	return state
+}
+
+// GetLeaderName returns the name of the leader that this member knows, or "".
+func (m *Member) GetLeaderName() string {
+	if server := m.server.Load(); server != nil {
+		if leader := server.Cluster().Member(server.Leader()); leader != nil {
+			return leader.Name
+		}
+	}
+	return ""
+}
+
+// CheckReady returns nil if the member is a voter that has caught up and knows a leader.
+func (m *Member) CheckReady() error {
+	state := m.GetState()
+	switch {
+	case state.Raft == nil:
+		return fmt.Errorf("%w: %s", ErrNotRunning, state.WaitingReason)
+	case state.Raft.LeaderId == 0:
+		return errors.New("the quorum has no leader")
+	case !IsVoter(state) || !state.Raft.IsCaughtUp:
+		return errors.New("the quorum member is catching up")
+	}
+	return nil
+}
+
+// IsLeader reports whether state describes a member that considers itself the leader.
+func IsLeader(state *wire.MemberState) bool {
+	return state.GetRaft() != nil && state.Raft.LeaderId == state.Raft.MemberId
+}
+
+// IsVoter reports whether state describes a running member that lists itself as a voter.
+func IsVoter(state *wire.MemberState) bool {
+	member := FindMember(state.GetRaft().GetMembers(), state.GetName())
+	return member != nil && member.Id == state.Raft.MemberId && !member.IsLearner
+}
+
+// FindMember returns the member with the given name, or nil.
+func FindMember(members []*wire.RaftMember, name string) *wire.RaftMember {
+	for _, member := range members {
+		if member.Name == name {
+			return member
+		}
+	}
+	return nil
+}
+
+func listMembers(server *etcdserver.EtcdServer) []*wire.RaftMember {
+	var members []*wire.RaftMember
+	for _, member := range server.Cluster().Members() {
+		members = append(members, &wire.RaftMember{Id: uint64(member.ID), Name: member.Name, PeerUrl: member.PeerURLs[0], IsLearner: member.IsLearner})
+	}
+	return members
+}
+
+func (m *Member) setLogPosition(position *wire.LogPosition) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.logPosition = position
+}
+
+// sleep returns true after duration, or false as soon as ctx is done.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}

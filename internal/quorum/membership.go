@@ -1,0 +1,187 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"expvar"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/raft/v3"
+
+	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const (
+	membershipTimeout         = 3 * time.Second
+	leadershipTransferTimeout = time.Second
+	// barrierKey is never written. Deleting it commits a log entry without advancing the revision.
+	barrierKey = "/barrier"
+)
+
+// GetMemberState implements wireconnect.QuorumServiceHandler.
+func (m *Member) GetMemberState(context.Context, *wire.GetMemberStateRequest) (*wire.MemberState, error) {
+	return m.GetState(), nil
+}
+
+// AdmitMember implements wireconnect.QuorumServiceHandler.
+func (m *Member) AdmitMember(ctx context.Context, request *wire.AdmitMemberRequest) (*wire.AdmitMemberResponse, error) {
+	response := &wire.AdmitMemberResponse{}
+	err := m.changeMembership(ctx, request.Name, request.ListedMemberId, func(ctx context.Context, server *runningServer, controller config.Controller) error {
+		log := request.Log
+		listed := FindMember(listMembers(server.EtcdServer), request.Name)
+		if log != nil && listed != nil && log.RaftClusterId == uint64(server.Cluster().ID()) && log.MemberId == listed.Id &&
+			listed.PeerUrl == m.getPeerURL(controller) && log.LastIndex >= getMatchIndex(server, listed.Id) {
+			return nil
+		}
+		if err := m.replaceWithLearner(ctx, server, controller, request.ListedMemberId); err != nil {
+			return err
+		}
+		response.Members = listMembers(server.EtcdServer)
+		return nil
+	})
+	return response, err
+}
+
+// ReplaceMember implements wireconnect.QuorumServiceHandler.
+func (m *Member) ReplaceMember(ctx context.Context, request *wire.ReplaceMemberRequest) (*wire.ReplaceMemberResponse, error) {
+	return &wire.ReplaceMemberResponse{}, m.changeMembership(ctx, request.Name, request.ListedMemberId,
+		func(ctx context.Context, server *runningServer, controller config.Controller) error {
+			return m.replaceWithLearner(ctx, server, controller, request.ListedMemberId)
+		})
+}
+
+// changeMembership calls change on the leader, after it has committed a barrier entry. A member
+// that is not running cannot have acknowledged the barrier, so a majority without that member
+// then holds every committed entry, and whatever the member has forgotten is harmless.
+func (m *Member) changeMembership(ctx context.Context, name string, listedMemberID uint64,
+	change func(context.Context, *runningServer, config.Controller) error) error {
+	controller, err := m.options.Cluster.FindController(name)
+	if err != nil {
+		return connect.NewError(connect.CodeNotFound, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
+	defer cancel()
+	m.membershipMutex.Lock()
+	defer m.membershipMutex.Unlock()
+	server := m.server.Load()
+	if server == nil {
+		return connect.NewError(connect.CodeUnavailable, ErrNotRunning)
+	}
+	if _, err := server.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte(barrierKey)}); err != nil {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("commit barrier: %w", err))
+	}
+	if !server.isLeader() {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("controller %s is not the leader", m.options.Name))
+	}
+	if actualID := FindMember(listMembers(server.EtcdServer), name).GetId(); actualID != listedMemberID {
+		return connect.NewError(connect.CodeAborted, fmt.Errorf("member %s has ID %x, expected %x", name, actualID, listedMemberID))
+	}
+	err = change(ctx, server, controller)
+	if err != nil && connect.CodeOf(err) == connect.CodeUnknown {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	return err
+}
+
+// replaceWithLearner removes the member oldID, unless that is 0, and adds controller as a learner.
+func (m *Member) replaceWithLearner(ctx context.Context, server *runningServer, controller config.Controller, oldID uint64) error {
+	if oldID != 0 {
+		isOld := func(id uint64) bool { return id == oldID }
+		healthyVoters := slices.DeleteFunc(m.getHealthyVoters(server), isOld)
+		remainingCount := 0
+		for _, member := range listMembers(server.EtcdServer) {
+			if !member.IsLearner && !isOld(member.Id) {
+				remainingCount++
+			}
+		}
+		if len(healthyVoters) < remainingCount/2+1 {
+			return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
+				"replacing %s would stop the quorum: %d of the other %d voters are healthy", controller.Name, len(healthyVoters), remainingCount))
+		}
+		if isOld(uint64(server.MemberID())) {
+			transferLeadership(server, healthyVoters)
+			return errors.New("the member to replace was the leader; retry on the new leader")
+		}
+		if _, err := server.RemoveMember(ctx, oldID); err != nil {
+			return fmt.Errorf("remove member %s: %w", controller.Name, err)
+		}
+	}
+	// etcd derives IDs from the time in seconds, and rejects the reuse of a removed ID.
+	learner := membership.Member{
+		ID:             types.ID(rand.Uint64() | 1),
+		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{m.getPeerURL(controller)}, IsLearner: true},
+		Attributes:     membership.Attributes{Name: controller.Name},
+	}
+	if _, err := server.AddMember(ctx, learner); err != nil {
+		return fmt.Errorf("add learner %s: %w", controller.Name, err)
+	}
+	m.metrics.replacements.Inc()
+	m.logger.Warn("replaced a quorum member with a learner", "peer", controller.Name, "old_member_id", types.ID(oldID).String(), "member_id", learner.ID.String())
+	return nil
+}
+
+// promoteLearners makes each learner that has caught up a voter.
+func (m *Member) promoteLearners(ctx context.Context, server *runningServer) {
+	for _, peer := range m.getPeerStates() {
+		member := FindMember(listMembers(server.EtcdServer), peer.Name)
+		if !member.GetIsLearner() || member.Id != peer.Raft.GetMemberId() || !peer.Raft.IsCaughtUp {
+			continue
+		}
+		err := m.changeMembership(ctx, peer.Name, member.Id, func(ctx context.Context, server *runningServer, _ config.Controller) error {
+			_, err := server.PromoteMember(ctx, member.Id)
+			return err
+		})
+		if err != nil {
+			m.logger.Info("promoting a learner failed; retrying", "peer", peer.Name, "error", err)
+		} else {
+			m.logger.Info("promoted a learner to a voter", "peer", peer.Name)
+		}
+	}
+}
+
+// getHealthyVoters returns the IDs of the voters that run and follow this member, including its own.
+func (m *Member) getHealthyVoters(server *runningServer) []uint64 {
+	ids := []uint64{uint64(server.MemberID())}
+	members := listMembers(server.EtcdServer)
+	for _, peer := range m.getPeerStates() {
+		if member := FindMember(members, peer.Name); member != nil && !member.IsLearner && member.Id == peer.Raft.GetMemberId() &&
+			peer.Raft.LeaderId == ids[0] {
+			ids = append(ids, member.Id)
+		}
+	}
+	return ids
+}
+
+// transferLeadership offers leadership to at most two of candidates, if server is the leader.
+func transferLeadership(server *runningServer, candidates []uint64) {
+	attemptCount := 0
+	for _, id := range candidates {
+		if id == uint64(server.MemberID()) || !server.isLeader() || attemptCount == 2 {
+			continue
+		}
+		attemptCount++
+		ctx, cancel := context.WithTimeout(context.Background(), leadershipTransferTimeout)
+		// After a failed transfer, the others hold an election.
+		_ = server.MoveLeader(ctx, uint64(server.MemberID()), id)
+		cancel()
+	}
+}
+
+// getMatchIndex returns the highest index that memberID has acknowledged to this leader. A member
+// that started with a shorter log would panic at the first heartbeat. etcd exposes Raft's
+// progress only through expvar, and only for the server that the process started last.
+func getMatchIndex(server *runningServer, memberID uint64) uint64 {
+	status := expvar.Get("raft.status").(expvar.Func).Value().(raft.Status)
+	if status.ID != uint64(server.MemberID()) {
+		return 0
+	}
+	return status.Progress[memberID].Match
+}

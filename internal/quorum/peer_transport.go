@@ -1,0 +1,125 @@
+package quorum
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.uber.org/zap"
+
+	"github.com/epochvol/epochvol/internal/config"
+)
+
+// emulationCertificateYears is the validity of the self-signed certificate of an emulated cluster.
+const emulationCertificateYears = 10
+
+// PeerTLS names the files with which etcd connects to its peers. etcd reads the certificate
+// and key at each handshake. A change of the authority file restarts the etcd server.
+type PeerTLS struct {
+	AuthorityFile, CertificateFile, KeyFile string
+	// ServerName is a DNS name in the certificate of every controller, and of nothing else.
+	ServerName string
+}
+
+// peerTransport serves etcd's peer traffic for the lifetime of the process.
+type peerTransport struct {
+	server    *http.Server
+	clientTLS transport.TLSInfo
+}
+
+// getPeerURL returns the URL by which the other members reach controller.
+func (m *Member) getPeerURL(controller config.Controller) string {
+	switch {
+	case m.options.Cluster.Emulation != nil:
+		// net/http uses CONNECT only for https, and no proxy for loopback addresses.
+		_, port, _ := net.SplitHostPort(controller.QuorumAddress) // Validated with the configuration.
+		return "https://" + net.JoinHostPort(controller.Name+".invalid", port)
+	case m.options.PeerTLS != nil:
+		return "https://" + controller.QuorumAddress
+	}
+	return "http://" + controller.QuorumAddress
+}
+
+func (m *Member) startPeerTransport() (*peerTransport, error) {
+	result := &peerTransport{}
+	var listener net.Listener = writeTimeoutListener{m.options.Listener}
+	if files := m.options.PeerTLS; files != nil {
+		result.clientTLS = transport.TLSInfo{
+			TrustedCAFile: files.AuthorityFile, CertFile: files.CertificateFile, KeyFile: files.KeyFile,
+			ServerName: files.ServerName, MinVersion: tls.VersionTLS13, Logger: zap.NewNop(),
+		}
+	} else if m.options.Cluster.Emulation != nil {
+		// This TLS authenticates nothing. It only makes net/http tunnel through the WAN proxy.
+		files, err := transport.SelfCert(zap.NewNop(), filepath.Join(m.directory.path, "emulation"), []string{m.controller.QuorumAddress}, emulationCertificateYears)
+		if err != nil {
+			return nil, fmt.Errorf("create the emulation certificate: %w", err)
+		}
+		certificate, err := tls.LoadX509KeyPair(files.CertFile, files.KeyFile)
+		if err != nil {
+			return nil, fmt.Errorf("load the emulation certificate %s: %w", files.CertFile, err)
+		}
+		listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}})
+		result.clientTLS = transport.TLSInfo{InsecureSkipVerify: true}
+	}
+	result.server = &http.Server{
+		Handler:           http.HandlerFunc(m.servePeer),
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       5 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(m.logger.Handler(), slog.LevelDebug),
+	}
+	go func() { _ = result.server.Serve(listener) }() // Returns when the server is closed.
+	return result, nil
+}
+
+// readAuthorities returns the content of PeerTLS.AuthorityFile, or "" unless it holds a certificate.
+func (m *Member) readAuthorities() string {
+	if m.options.PeerTLS == nil {
+		return ""
+	}
+	content, err := os.ReadFile(m.options.PeerTLS.AuthorityFile)
+	if err != nil || !x509.NewCertPool().AppendCertsFromPEM(content) {
+		return ""
+	}
+	return string(content)
+}
+
+func (t *peerTransport) close() { _ = t.server.Close() }
+
+func (m *Member) servePeer(writer http.ResponseWriter, request *http.Request) {
+	// Browsers add one of these headers to every POST, and etcd never does.
+	if request.Header.Get("Origin") != "" || request.Header.Get("Sec-Fetch-Mode") != "" {
+		http.Error(writer, "this address serves only etcd peers", http.StatusForbidden)
+	} else if server := m.server.Load(); server != nil {
+		server.peerHandler.ServeHTTP(writer, request)
+	} else {
+		http.Error(writer, ErrNotRunning.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+// writeTimeoutListener makes a Raft stream to a peer that stopped reading fail instead of block.
+type writeTimeoutListener struct{ net.Listener }
+
+func (l writeTimeoutListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return writeTimeoutConnection{connection}, nil
+}
+
+type writeTimeoutConnection struct{ net.Conn }
+
+func (c writeTimeoutConnection) Write(data []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(rafthttp.ConnWriteTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(data)
+}

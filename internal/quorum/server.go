@@ -1,0 +1,134 @@
+package quorum
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	serverconfig "go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/features"
+)
+
+const (
+	heartbeatInterval = 100 * time.Millisecond
+	electionTimeout   = time.Second
+	// historyRetention is how long overwritten values stay in the database, at least.
+	historyRetention   = 10 * time.Second
+	databaseQuotaBytes = 8 << 30
+	// minReclaimableBytes is the least free space for which the database is defragmented.
+	minReclaimableBytes = 128 << 20
+	// retainedEntryCount is the number of log entries between snapshots, and the number kept in
+	// memory after one. It is below etcd's default because one entry holds many transactions.
+	retainedEntryCount  = 1000
+	maintenanceInterval = 200 * time.Millisecond
+)
+
+// runningServer is one start of an etcd server.
+type runningServer struct {
+	*etcdserver.EtcdServer
+	client      *clientv3.Client
+	peerHandler http.Handler
+	// authorities is the content of PeerTLS.AuthorityFile at the start.
+	authorities string
+}
+
+// startServer uses etcdserver rather than embed, so that the listener and its TLS
+// configuration are the same as those of every other socket of the process.
+func (m *Member) startServer(plan startPlan, peerTransport *peerTransport) (*runningServer, error) {
+	ownURLs, err := types.NewURLs([]string{m.getPeerURL(m.controller)})
+	if err != nil {
+		return nil, err
+	}
+	initialURLs, err := types.NewURLsMapFromStringMap(plan.peerURLs, ",")
+	if err != nil {
+		return nil, err
+	}
+	authorities := m.readAuthorities()
+	logger := newEtcdLogger(m.options.Logger.With("component", "etcd"))
+	server, err := etcdserver.NewServer(serverconfig.ServerConfig{
+		Name:                m.options.Name,
+		DataDir:             m.directory.path,
+		PeerURLs:            ownURLs,
+		PeerTLSInfo:         peerTransport.clientTLS,
+		InitialPeerURLsMap:  initialURLs,
+		InitialClusterToken: plan.bootstrapToken,
+		NewCluster:          plan.bootstrapToken != "",
+		// etcd's own check for a repeated bootstrap costs round trips and is weaker than decideJoin.
+		BootstrapTimeout: time.Nanosecond,
+		// replaceWithLearner checks for a majority without etcd's delay of 5 s.
+		StrictReconfigCheck: false,
+		MaxLearners:         len(m.options.Cluster.Controllers),
+
+		TickMs:                     uint(heartbeatInterval.Milliseconds()),
+		ElectionTicks:              int(electionTimeout / heartbeatInterval),
+		InitialElectionTickAdvance: true,
+		PreVote:                    true,
+
+		SnapshotCount:           retainedEntryCount,
+		SnapshotCatchUpEntries:  retainedEntryCount,
+		MaxSnapFiles:            2,
+		MaxWALFiles:             2,
+		AutoCompactionMode:      "periodic",
+		AutoCompactionRetention: historyRetention,
+		QuotaBackendBytes:       databaseQuotaBytes,
+		BackendFreelistType:     bbolt.FreelistMapType,
+		MaxRequestBytes:         2 * maxTransactionBytes,
+
+		Logger:                      logger,
+		WarningApplyDuration:        time.Second,
+		WarningUnaryRequestDuration: time.Second,
+		DowngradeCheckTime:          time.Minute,
+		AuthToken:                   "simple",
+		BcryptCost:                  10, // Unused, but etcd logs a warning about 0.
+		V2Deprecation:               serverconfig.V2DeprDefault,
+		ServerFeatureGate:           features.NewDefaultServerFeatureGate(m.options.Name, logger),
+	})
+	if err != nil {
+		return nil, err
+	}
+	server.Start()
+	return &runningServer{
+		EtcdServer: server, client: v3client.New(server), peerHandler: etcdhttp.NewPeerHandler(logger, server), authorities: authorities,
+	}, nil
+}
+
+func (s *runningServer) isLeader() bool {
+	return s.Leader() == s.MemberID() && !isClosed(s.StoppingNotify())
+}
+
+func (s *runningServer) stop() {
+	_ = s.client.Close() // An in-process client returns only the error of its own cancellation.
+	s.HardStop()
+}
+
+// maintainServer promotes learners and defragments the database, until ctx is done, server stops,
+// or server must restart.
+func (m *Member) maintainServer(ctx context.Context, server *runningServer) {
+	for sleep(ctx, maintenanceInterval) && !isClosed(server.StoppingNotify()) {
+		if authorities := m.readAuthorities(); authorities != "" && authorities != server.authorities {
+			m.logger.Info("the trusted certificate authorities changed, and etcd reads them only at its start")
+			return
+		}
+		if server.isLeader() {
+			m.promoteLearners(ctx, server)
+		}
+		// Free pages are reused, so only a lasting decrease of the data leaves this many.
+		totalBytes, usedBytes := server.Backend().Size(), server.Backend().SizeInUse()
+		if totalBytes-usedBytes < max(minReclaimableBytes, usedBytes) {
+			continue
+		}
+		startTime := time.Now()
+		if err := server.Defragment(); err != nil {
+			m.logger.Error("defragmenting the database failed", "error", err)
+			sleep(ctx, historyRetention)
+			continue
+		}
+		m.logger.Info("defragmented the database", "old_bytes", totalBytes, "bytes", server.Backend().Size(), "seconds", time.Since(startTime).Seconds())
+	}
+}
