@@ -236,7 +236,7 @@ func (c *Client) sendRequests() {
 		batch, c.unsent = c.unsent, batch
 		isClosing := c.closeError != nil
 		c.mutex.Unlock()
-		if err := batch.send(c.stream); err != nil {
+		if err := batch.sendMessages(c.stream); err != nil {
 			// Replies that have already arrived are acknowledgements, so the receiver reads them first.
 			_ = c.socket.SetReadDeadline(time.Now().Add(disconnectTimeout))
 			c.mutex.Lock()

@@ -4,10 +4,13 @@ import (
 	"bufio"
 	"net"
 	"sync"
+	"time"
 )
 
 const (
 	coalescingBufferBytes = 64 << 10
+	// maxBatchBytes ends a batch of replies, so that one timeout covers a bounded amount.
+	maxBatchBytes = 4 << 20
 	// maxRetainedHeaderBytes and maxRetainedVectorCount bound what an idle connection keeps of its largest batch.
 	maxRetainedHeaderBytes = 4 << 10
 	maxRetainedVectorCount = 128
@@ -36,8 +39,8 @@ func (b *outputBatch) appendPayload(data []byte) {
 	}
 }
 
-// send writes the batch to socket and empties it. A kernel socket receives one writev.
-func (b *outputBatch) send(socket net.Conn) error {
+// sendMessages writes the batch to socket and empties it. A kernel socket receives one writev.
+func (b *outputBatch) sendMessages(socket net.Conn) error {
 	headerOffset := 0
 	for _, payload := range b.payloads {
 		b.vectors = append(b.vectors, b.headers[headerOffset:payload.headerOffset], payload.data)
@@ -53,6 +56,23 @@ func (b *outputBatch) send(socket net.Conn) error {
 	b.payloads = resetSlice(b.payloads, maxRetainedVectorCount)
 	b.vectors = resetSlice(b.vectors, maxRetainedVectorCount)
 	return err
+}
+
+// replySender sends batches under a timeout.
+type replySender struct {
+	socket   net.Conn
+	timeout  time.Duration
+	deadline time.Time
+	batch    outputBatch
+}
+
+func (s *replySender) sendBatch() error {
+	// The deadline has slack so that most batches do not have to move its timer.
+	if time.Until(s.deadline) < s.timeout {
+		s.deadline = time.Now().Add(s.timeout + s.timeout/8)
+		_ = s.socket.SetWriteDeadline(s.deadline)
+	}
+	return s.batch.sendMessages(s.socket)
 }
 
 func writeVectors(socket net.Conn, vectors *net.Buffers) error {

@@ -1,0 +1,203 @@
+package nbd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+// lingerTimeout bounds the wait for the client's end of an orderly close.
+const lingerTimeout = time.Second
+
+// errDisconnectRequested ends the requests of a connection after NBD_CMD_DISC or NBD_OPT_ABORT.
+var errDisconnectRequested = errors.New("the client requested a disconnection")
+
+// connection is the server's end of one socket. One goroutine negotiates and then receives
+// requests, and a second sends replies.
+type connection struct {
+	server *Server
+	socket net.Conn
+	// stream is socket, or the TLS connection over it.
+	stream  net.Conn
+	account *clientAccount
+	budget  connectionBudget
+	// stopContext ends when stopConnection is called.
+	stopContext context.Context
+	cancel      context.CancelFunc
+	sendSignal  chan struct{}
+
+	// The handshake sets these.
+	export   Export
+	info     ExportInfo
+	features negotiatedFeatures
+
+	mutex      sync.Mutex
+	completed  []*serverRequest
+	isStopping bool
+}
+
+type negotiatedFeatures struct {
+	hasStructuredReplies bool
+	hasBlockStatus       bool
+	hasSequences         bool
+}
+
+// serverRequest is never reused, since the export may still reference it after its completion.
+type serverRequest struct {
+	Request
+	// header is what the client sent, whatever the export does to Request.
+	header     requestHeader
+	usage      budgetUsage
+	connection *connection
+}
+
+func newConnection(server *Server, socket net.Conn, account *clientAccount) *connection {
+	c := &connection{server: server, socket: socket, stream: socket, account: account, sendSignal: make(chan struct{}, 1)}
+	c.stopContext, c.cancel = context.WithCancel(context.Background())
+	return c
+}
+
+func (c *connection) serveClient(ctx context.Context) {
+	defer func() { c.server.removeConnection(c.account) }()
+	defer context.AfterFunc(ctx, c.abortConnection)()
+	defer c.abortConnection()
+
+	if err := c.negotiateExport(ctx); err != nil {
+		if c.export != nil {
+			c.export.Close()
+		}
+		c.logFailure("NBD handshake failed", err)
+		c.closeOrderly()
+		return
+	}
+	c.budget = connectionBudget{
+		limits:     &c.server.limits,
+		clientPool: c.account.bytePool,
+		serverPool: c.server.bytePool,
+		released:   make(chan struct{}, 1),
+	}
+	var sender sync.WaitGroup
+	sender.Go(c.sendReplies)
+
+	decoder := requestDecoder{connection: c}
+	err := c.receiveRequests(&decoder)
+	decoder.discardPartialRequest()
+	if errors.Is(err, errDisconnectRequested) {
+		c.budget.waitUntilIdle(c.stopContext)
+	} else if c.stopContext.Err() == nil {
+		c.logFailure("NBD connection failed", err)
+		c.abortConnection()
+	}
+	c.stopConnection()
+	c.export.Close()
+	sender.Wait()
+	c.closeOrderly()
+	// Pending requests keep the connection counted, so that reconnecting does not multiply the limits.
+	c.budget.waitUntilIdle(ctx)
+}
+
+func (c *connection) logFailure(message string, err error) {
+	isExpired := errors.Is(err, os.ErrDeadlineExceeded)
+	var socketError *net.OpError
+	isClosedByPeer := errors.Is(err, io.EOF) || errors.As(err, &socketError) && (socketError.Op == "read" || socketError.Op == "write" || socketError.Op == "writev")
+	if c.stopContext.Err() == nil && !errors.Is(err, errDisconnectRequested) && (isExpired || !isClosedByPeer) {
+		c.server.logWarning(message, c.socket.RemoteAddr(), err)
+	}
+}
+
+// stopConnection ends the receipt of requests. Replies that are already complete are still sent.
+// It makes no system call.
+func (c *connection) stopConnection() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isStopping {
+		c.isStopping = true
+		c.cancel()
+		_ = c.socket.SetReadDeadline(time.Now())
+		notify(c.sendSignal)
+	}
+}
+
+// abortConnection also discards the unsent replies.
+func (c *connection) abortConnection() {
+	c.stopConnection()
+	_ = c.socket.Close()
+}
+
+// setReadDeadline does not undo the interruption by stopConnection.
+func (c *connection) setReadDeadline(deadline time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isStopping {
+		_ = c.socket.SetReadDeadline(deadline)
+	}
+}
+
+// closeOrderly reads until the client closes, because closing a socket with unread input resets it
+// and discards the replies that are still in transit.
+func (c *connection) closeOrderly() {
+	c.stopConnection()
+	_ = c.socket.SetDeadline(time.Now().Add(lingerTimeout))
+	if stream, canCloseWrite := c.stream.(interface{ CloseWrite() error }); canCloseWrite && stream.CloseWrite() == nil {
+		_, _ = io.Copy(io.Discard, c.socket)
+	}
+	_ = c.socket.Close()
+}
+
+// enqueueReply is the OnComplete of every request.
+func (r *serverRequest) enqueueReply(*Request) {
+	c := r.connection
+	if r.Err != nil && errors.Is(r.Err, ErrDisconnected) {
+		c.stopConnection()
+	}
+	c.mutex.Lock()
+	if c.isStopping {
+		c.mutex.Unlock()
+		c.budget.releaseUsage(r.usage)
+		return
+	}
+	c.completed = append(c.completed, r)
+	isFirst := len(c.completed) == 1
+	c.mutex.Unlock()
+	if isFirst {
+		notify(c.sendSignal)
+	}
+}
+
+// sendReplies returns once the connection is stopping and every queued reply is sent or discarded.
+func (c *connection) sendReplies() {
+	sender := replySender{socket: c.stream, timeout: c.server.limits.TransferTimeout}
+	var requests []*serverRequest
+	var sendError error
+	for isStopping := false; !isStopping; {
+		<-c.sendSignal
+		c.mutex.Lock()
+		requests, c.completed = c.completed, requests
+		isStopping = c.isStopping
+		c.mutex.Unlock()
+
+		var usage budgetUsage
+		for index, request := range requests {
+			appendReply(&sender.batch, request, c.features)
+			usage.addUsage(request.usage)
+			requests[index] = nil
+			if index < len(requests)-1 && usage.pooledBytes < maxBatchBytes {
+				continue
+			}
+			// After a failure the socket is closed, so further sends only empty the batch.
+			if err := sender.sendBatch(); err != nil && sendError == nil {
+				sendError = fmt.Errorf("send replies: %w", err)
+				c.logFailure("NBD connection failed", sendError)
+				c.abortConnection()
+			}
+			c.budget.releaseUsage(usage)
+			usage = budgetUsage{}
+		}
+		requests = resetSlice(requests, maxRetainedVectorCount)
+	}
+}

@@ -1,0 +1,326 @@
+package nbd
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+)
+
+// exportNamePaddingBytes follows the reply to NBD_OPT_EXPORT_NAME unless the client declines it.
+const exportNamePaddingBytes = 124
+
+// serverHandshake is the option phase of one connection. It reads without a buffer, so no byte
+// that was sent in plaintext is interpreted after TLS starts.
+type serverHandshake struct {
+	*connection
+	client      ClientInfo
+	isTLS       bool
+	omitsZeroes bool
+	// statusExportName is the export for which base:allocation was selected.
+	statusExportName string
+
+	option uint32
+	// output holds the unsent replies to option.
+	output []byte
+}
+
+// negotiateExport sets c.export, which the caller must close even after an error.
+func (c *connection) negotiateExport(ctx context.Context) error {
+	timeout := c.server.limits.HandshakeTimeout
+	c.setReadDeadline(time.Now().Add(timeout))
+	_ = c.socket.SetWriteDeadline(time.Now().Add(timeout))
+	// The backend's deadline is earlier, so that its error still reaches the client.
+	ctx, cancel := context.WithTimeout(ctx, timeout-timeout/10)
+	defer cancel()
+
+	handshake := serverHandshake{connection: c}
+	if err := handshake.exchangeGreeting(); err != nil {
+		return err
+	}
+	for c.export == nil {
+		if err := errors.Join(handshake.receiveOption(ctx), handshake.flushOutput()); err != nil {
+			return err
+		}
+	}
+	c.setReadDeadline(time.Time{})
+	_ = c.socket.SetWriteDeadline(time.Time{})
+	return nil
+}
+
+func (h *serverHandshake) exchangeGreeting() error {
+	h.output = byteOrder.AppendUint64(byteOrder.AppendUint64(nil, magicGreeting), magicOption)
+	h.output = byteOrder.AppendUint16(h.output, handshakeFixedNewstyle|handshakeNoZeroes)
+	if err := h.flushOutput(); err != nil {
+		return err
+	}
+	var encoded [4]byte
+	if _, err := io.ReadFull(h.stream, encoded[:]); err != nil {
+		return fmt.Errorf("read client flags: %w", err)
+	}
+	flags := byteOrder.Uint32(encoded[:])
+	if flags&^handshakeNoZeroes != handshakeFixedNewstyle {
+		return fmt.Errorf("%w: clientFlags=%#x, expected fixed newstyle", ErrProtocol, flags)
+	}
+	h.omitsZeroes = flags&handshakeNoZeroes != 0
+	return nil
+}
+
+func (h *serverHandshake) flushOutput() error {
+	if len(h.output) == 0 {
+		return nil
+	}
+	_, err := h.stream.Write(h.output)
+	h.output = nil
+	return err
+}
+
+func (h *serverHandshake) appendOptionReply(replyType uint32, payload []byte) {
+	h.output = byteOrder.AppendUint32(byteOrder.AppendUint64(h.output, magicOptionReply), h.option)
+	h.output = appendString(byteOrder.AppendUint32(h.output, replyType), string(payload))
+}
+
+func (h *serverHandshake) refuseOption(replyType uint32, format string, arguments ...any) {
+	message := fmt.Sprintf(format, arguments...)
+	h.appendOptionReply(replyType, []byte(strings.ToValidUTF8(message[:min(len(message), maxStringBytes)], "?")))
+}
+
+func (h *serverHandshake) reportBackendError(err error) {
+	replyType := replyErrorShutdown
+	if errors.Is(err, ErrUnknownExport) {
+		replyType = replyErrorUnknown
+	} else if errors.Is(err, ErrExportRefused) {
+		replyType = replyErrorPolicy
+	}
+	h.refuseOption(replyType, "%v", err)
+}
+
+// receiveOption handles one option. An error ends the connection.
+func (h *serverHandshake) receiveOption(ctx context.Context) error {
+	var header [optionHeaderBytes]byte
+	if _, err := io.ReadFull(h.stream, header[:]); err != nil {
+		return fmt.Errorf("read option: %w", err)
+	}
+	if magic := byteOrder.Uint64(header[:]); magic != magicOption {
+		return fmt.Errorf("%w: option magic=%#x", ErrProtocol, magic)
+	}
+	h.option = byteOrder.Uint32(header[8:])
+	length := byteOrder.Uint32(header[12:])
+	if length > maxOptionBytes {
+		err := fmt.Errorf("%w: option=%d has length=%d, expected at most %d", ErrProtocol, h.option, length, maxOptionBytes)
+		if h.option != optionExportName {
+			h.refuseOption(replyErrorTooBig, "%v", err)
+		}
+		return err
+	}
+	data := make([]byte, length)
+	if _, err := io.ReadFull(h.stream, data); err != nil {
+		return fmt.Errorf("read option %d: %w", h.option, err)
+	}
+	return h.handleOption(ctx, data)
+}
+
+func (h *serverHandshake) handleOption(ctx context.Context, data []byte) error {
+	isTLSMissing := h.server.tlsConfig != nil && !h.isTLS
+	switch option := h.option; {
+	case option == optionAbort:
+		h.appendOptionReply(replyAck, nil)
+		return errDisconnectRequested
+	case option == optionExportName && isTLSMissing:
+		return errors.New("NBD_OPT_EXPORT_NAME without TLS, which this server requires")
+	case option != optionStartTLS && isTLSMissing:
+		h.refuseOption(replyErrorTLSRequired, "this server requires TLS: use an nbds:// URI")
+	case len(data) > 0 && (option == optionStartTLS || option == optionList || option == optionStructuredReply):
+		h.refuseOption(replyErrorInvalid, "option %d has length=%d, expected 0", option, len(data))
+	case option == optionStartTLS:
+		return h.startTLS(ctx)
+	case option == optionExportName:
+		return h.handleExportName(ctx, string(data))
+	case option == optionList:
+		h.handleList(ctx)
+	case option == optionInfo || option == optionGo:
+		h.handleInfo(ctx, data)
+	case option == optionStructuredReply:
+		h.features.hasStructuredReplies = true
+		h.appendOptionReply(replyAck, nil)
+	case option == optionListMetaContext || option == optionSetMetaContext:
+		h.handleMetaContext(data)
+	case option == optionSession:
+		h.handleSession(data)
+	default:
+		h.refuseOption(replyErrorUnsupported, "option %d is not supported", option)
+	}
+	return nil
+}
+
+func (h *serverHandshake) startTLS(ctx context.Context) error {
+	if h.server.tlsConfig == nil {
+		h.refuseOption(replyErrorPolicy, "this server does not offer TLS: use an nbd:// URI")
+		return nil
+	}
+	if h.isTLS {
+		h.refuseOption(replyErrorInvalid, "TLS has already started")
+		return nil
+	}
+	h.appendOptionReply(replyAck, nil)
+	if err := h.flushOutput(); err != nil {
+		return err
+	}
+	stream := tls.Server(h.socket, h.server.tlsConfig)
+	if err := stream.HandshakeContext(ctx); err != nil {
+		return fmt.Errorf("TLS handshake: %w", err)
+	}
+	h.stream, h.isTLS = stream, true
+	if chains := stream.ConnectionState().VerifiedChains; len(chains) > 0 {
+		h.client.Certificate = chains[0][0]
+		account, err := h.server.transferConnection(h.account, getCertificateIdentity(h.client.Certificate))
+		if err != nil {
+			return err
+		}
+		h.account = account
+	}
+	return nil
+}
+
+func (h *serverHandshake) handleSession(data []byte) {
+	switch {
+	case len(data) >= 4 && byteOrder.Uint32(data) != sessionOptionVersion:
+		h.refuseOption(replyErrorUnsupported, "session option has version=%d, expected %d", byteOrder.Uint32(data), sessionOptionVersion)
+	case len(data) != sessionOptionBytes:
+		h.refuseOption(replyErrorInvalid, "session option has length=%d, expected %d", len(data), sessionOptionBytes)
+	default:
+		h.client.SessionID, h.client.ConnectionNumber = byteOrder.Uint64(data[4:]), byteOrder.Uint64(data[12:])
+		h.features.hasSequences = true
+		h.appendOptionReply(replyAck, nil)
+	}
+}
+
+func (h *serverHandshake) handleList(ctx context.Context) {
+	names, err := h.server.backend.ListExports(ctx, h.client)
+	if err != nil {
+		h.reportBackendError(err)
+		return
+	}
+	for _, name := range names {
+		h.appendOptionReply(replyServer, appendString(nil, name))
+	}
+	h.appendOptionReply(replyAck, nil)
+}
+
+func (h *serverHandshake) openExport(ctx context.Context, name string) (ExportInfo, error) {
+	export, err := h.server.backend.OpenExport(ctx, name, h.client, h.stopConnection)
+	if err != nil {
+		return ExportInfo{}, err
+	}
+	h.export, h.info = export, export.GetInfo()
+	h.features.hasBlockStatus = h.features.hasBlockStatus && name == h.statusExportName
+	return h.info, nil
+}
+
+// queryExport opens the export without the session, so that it replaces no connection.
+func (h *serverHandshake) queryExport(ctx context.Context, name string) (ExportInfo, error) {
+	export, err := h.server.backend.OpenExport(ctx, name, ClientInfo{Certificate: h.client.Certificate}, func() {})
+	if err != nil {
+		return ExportInfo{}, err
+	}
+	defer export.Close()
+	return export.GetInfo(), nil
+}
+
+// handleExportName can refuse only by closing the connection.
+func (h *serverHandshake) handleExportName(ctx context.Context, name string) error {
+	if len(name) > maxStringBytes {
+		return fmt.Errorf("%w: export name has %d bytes, expected at most %d", ErrProtocol, len(name), maxStringBytes)
+	}
+	info, err := h.openExport(ctx, name)
+	if err != nil {
+		return err
+	}
+	h.output = appendExportInfo(h.output, info)
+	if !h.omitsZeroes {
+		h.output = append(h.output, make([]byte, exportNamePaddingBytes)...)
+	}
+	return nil
+}
+
+func (h *serverHandshake) handleInfo(ctx context.Context, data []byte) {
+	name, infoRequests, isValid := cutString(data)
+	if !isValid || len(infoRequests) < 2 || len(infoRequests) != 2+2*int(byteOrder.Uint16(infoRequests)) {
+		h.refuseOption(replyErrorInvalid, "option %d with length=%d is malformed", h.option, len(data))
+		return
+	}
+	getInfo := h.queryExport
+	if h.option == optionGo {
+		getInfo = h.openExport
+	}
+	info, err := getInfo(ctx, name)
+	if err != nil {
+		h.reportBackendError(err)
+		return
+	}
+	h.appendOptionReply(replyInfo, appendExportInfo(byteOrder.AppendUint16(nil, infoExport), info))
+	blockSizes := byteOrder.AppendUint16(nil, infoBlockSize)
+	for _, sizeBytes := range []uint32{1, preferredBlockBytes, MaxPayloadBytes} {
+		blockSizes = byteOrder.AppendUint32(blockSizes, sizeBytes)
+	}
+	h.appendOptionReply(replyInfo, blockSizes)
+	h.appendOptionReply(replyAck, nil)
+}
+
+func appendExportInfo(output []byte, info ExportInfo) []byte {
+	flags := exportHasFlags | exportSendFlush | exportSendFUA | exportCanMultiConn
+	if info.IsReadOnly {
+		flags |= exportReadOnly
+	} else {
+		flags |= exportSendTrim | exportSendWriteZeroes | exportSendFastZero
+	}
+	return byteOrder.AppendUint16(byteOrder.AppendUint64(output, info.SizeBytes), flags)
+}
+
+func (h *serverHandshake) handleMetaContext(data []byte) {
+	isSelection := h.option == optionSetMetaContext
+	if isSelection {
+		// Even a refused selection replaces the previous one.
+		h.features.hasBlockStatus = false
+	}
+	name, queries, isValid := parseMetaContextOption(data)
+	if !isValid {
+		h.refuseOption(replyErrorInvalid, "option %d with length=%d is malformed", h.option, len(data))
+		return
+	}
+	if isSelection && !h.features.hasStructuredReplies {
+		h.refuseOption(replyErrorInvalid, "NBD_OPT_SET_META_CONTEXT requires NBD_OPT_STRUCTURED_REPLY")
+		return
+	}
+	isMatch := !isSelection && len(queries) == 0
+	for _, query := range queries {
+		isMatch = isMatch || query == allocationContextName || !isSelection && query == "base:"
+	}
+	if isMatch {
+		var contextID uint32
+		if isSelection {
+			contextID, h.features.hasBlockStatus, h.statusExportName = allocationContextID, true, name
+		}
+		h.appendOptionReply(replyMetaContext, append(byteOrder.AppendUint32(nil, contextID), allocationContextName...))
+	}
+	h.appendOptionReply(replyAck, nil)
+}
+
+func parseMetaContextOption(data []byte) (exportName string, queries []string, isValid bool) {
+	exportName, data, isValid = cutString(data)
+	if !isValid || len(data) < 4 {
+		return "", nil, false
+	}
+	queryCount, data := byteOrder.Uint32(data), data[4:]
+	for range queryCount {
+		var query string
+		if query, data, isValid = cutString(data); !isValid {
+			return "", nil, false
+		}
+		queries = append(queries, query)
+	}
+	return exportName, queries, len(data) == 0
+}

@@ -1,0 +1,184 @@
+package nbd
+
+import (
+	"context"
+	"io"
+	"time"
+)
+
+// requestDecoder turns input, in pieces of any size, into submitted requests.
+type requestDecoder struct {
+	connection *connection
+
+	header      [requestHeaderBytes]byte
+	headerBytes int
+	// partial is the write whose payload lacks missingBytes. If it has an Err, the payload is discarded.
+	partial      *serverRequest
+	missingBytes uint32
+	// deadline is when the incomplete header or payload times out, and zero between requests.
+	deadline time.Time
+}
+
+// readInput calls input.Read once, and decodes the result. It reads directly into a payload that
+// lacks at least minDirectBytes, and otherwise into buffer. It blocks under backpressure.
+func (d *requestDecoder) readInput(input io.Reader, buffer []byte, minDirectBytes int) (isShort bool, err error) {
+	isDirect := d.partial != nil && d.partial.Err == nil && int(d.missingBytes) >= minDirectBytes
+	if isDirect {
+		buffer = d.getMissingPayload()
+	}
+	byteCount, readError := input.Read(buffer)
+	if isDirect {
+		err = d.advancePayload(byteCount)
+	} else {
+		err = d.decodeBytes(buffer[:byteCount])
+	}
+	if d.deadline.IsZero() && (d.partial != nil || d.headerBytes > 0) {
+		d.deadline = time.Now().Add(d.connection.server.limits.TransferTimeout)
+	}
+	if err == nil {
+		err = readError
+	}
+	return byteCount < len(buffer), err
+}
+
+func (d *requestDecoder) decodeBytes(input []byte) (err error) {
+	for len(input) > 0 && err == nil {
+		var byteCount int
+		if d.partial != nil {
+			byteCount = min(len(input), int(d.missingBytes))
+			if d.partial.Err == nil {
+				copy(d.getMissingPayload(), input)
+			}
+			err = d.advancePayload(byteCount)
+		} else {
+			byteCount = copy(d.header[d.headerBytes:], input)
+			if d.headerBytes += byteCount; d.headerBytes == requestHeaderBytes {
+				d.headerBytes, d.deadline = 0, time.Time{}
+				err = d.startRequest()
+			}
+		}
+		input = input[byteCount:]
+	}
+	return err
+}
+
+func (d *requestDecoder) getMissingPayload() []byte {
+	return d.partial.Data[d.partial.Length-d.missingBytes:]
+}
+
+func (d *requestDecoder) startRequest() error {
+	c := d.connection
+	header, err := parseRequestHeader(&d.header)
+	if err != nil {
+		return err
+	}
+	if header.command == commandDisconnect {
+		return errDisconnectRequested
+	}
+	refusal := validateRequest(header, c.info, c.features)
+	var payloadBytes uint32
+	if refusal == nil {
+		payloadBytes = getPayloadBytes(header)
+	}
+	usage, err := c.budget.acquireRequest(c.stopContext, payloadBytes)
+	if err != nil {
+		return err
+	}
+	request := &serverRequest{
+		Request: Request{
+			Command: header.command,
+			IsFUA:   header.flags&flagFUA != 0 && header.command.IsModification(),
+			Offset:  header.offset,
+			Length:  header.length,
+			Err:     refusal,
+		},
+		header:     header,
+		usage:      usage,
+		connection: c,
+	}
+	request.OnComplete = request.enqueueReply
+	d.partial = request
+	if header.command == CommandWrite {
+		d.missingBytes = header.length
+		request.Data = make([]byte, payloadBytes)
+	}
+	return d.advancePayload(0)
+}
+
+// advancePayload accounts for byteCount received bytes, and submits the request once it is complete.
+func (d *requestDecoder) advancePayload(byteCount int) error {
+	if d.missingBytes -= uint32(byteCount); d.missingBytes > 0 {
+		return nil
+	}
+	c, request := d.connection, d.partial
+	if c.stopContext.Err() != nil {
+		return context.Cause(c.stopContext)
+	}
+	d.partial, d.deadline = nil, time.Time{}
+	if request.Err != nil {
+		request.Complete(request.Err)
+	} else {
+		c.export.Submit(&request.Request)
+	}
+	return nil
+}
+
+func (d *requestDecoder) discardPartialRequest() {
+	if d.partial != nil {
+		d.connection.budget.releaseUsage(d.partial.usage)
+		d.partial = nil
+	}
+}
+
+// getPayloadBytes returns the memory that the data of a valid request or of its reply takes.
+func getPayloadBytes(header requestHeader) uint32 {
+	switch header.command {
+	case CommandRead, CommandWrite:
+		return header.length
+	case CommandBlockStatus:
+		return maxExtentCount * extentBytes
+	default:
+		return 0
+	}
+}
+
+// validateRequest returns the error that the protocol specifies for header, or nil.
+func validateRequest(header requestHeader, info ExportInfo, features negotiatedFeatures) error {
+	// The protocol requires a server that advertises FUA to accept it on every command.
+	allowedFlags := flagFUA
+	switch header.command {
+	case CommandRead, CommandWrite:
+		if header.length > MaxPayloadBytes {
+			return ErrInvalid
+		}
+	case CommandFlush, CommandTrim:
+	case CommandWriteZeroes:
+		allowedFlags |= flagNoHole | flagFastZero
+	case CommandBlockStatus:
+		if !features.hasBlockStatus {
+			return ErrInvalid
+		}
+		allowedFlags |= flagRequestOne
+	default:
+		return ErrInvalid
+	}
+	switch {
+	case header.flags&^allowedFlags != 0:
+		return ErrInvalid
+	case header.command == CommandFlush:
+		if header.offset != 0 || header.length != 0 {
+			return ErrInvalid
+		}
+		return nil
+	case info.IsReadOnly && header.command.IsModification():
+		return ErrNotPermitted
+	case header.length == 0:
+		return ErrInvalid
+	case isRangeWithin(header.offset, uint64(header.length), info.SizeBytes):
+		return nil
+	case header.command == CommandWrite || header.command == CommandWriteZeroes:
+		return ErrNoSpace
+	default:
+		return ErrInvalid
+	}
+}
