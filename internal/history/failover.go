@@ -1,0 +1,76 @@
+package history
+
+import "time"
+
+// checkFailover checks what report removes from the lineage, before it is cut. The reads of the
+// next era then check that the volume matches the report.
+func (r *replay) checkFailover(report *Report, previous *era) {
+	fork := report.LastSurvivingSequence
+	r.checkForkExists(report, previous)
+	if r.durableSequence > fork && !report.IsForced {
+		r.result.addViolation(PromiseSynchronousDurability, r.durableProof.connection.volume,
+			"%s covered sequence=%d, but newEpoch=%d has lastSurvivingSequence=%d", r.durableProof, r.durableSequence, report.NewEpoch, fork)
+	}
+	failureTime := r.findFailureTime(report)
+	for _, operation := range previous.operations {
+		if operation.isAcknowledgedMutation() && failureTime-operation.completeTime >= LossWindow && !report.IsForced {
+			r.result.countCase(PromiseLossWindow)
+		}
+	}
+	for _, write := range r.lineage[r.countWrites(fork):] {
+		age := failureTime - write.completeTime
+		r.result.MaxLossSeconds = max(r.result.MaxLossSeconds, age.Seconds())
+		if age >= LossWindow && !report.IsForced {
+			r.result.addViolation(PromiseLossWindow, write.connection.volume, "%s was acknowledged %s before the failure, but newEpoch=%d has lastSurvivingSequence=%d",
+				write, age, report.NewEpoch, fork)
+		}
+	}
+}
+
+// findFailureTime returns the time of the fault that caused report: the first fault of the old
+// region between LossWindow before the last acknowledgement and the first sign of the new epoch.
+// An earlier fault evidently did not stop the owner. Without a fault it is the last acknowledgement.
+func (r *replay) findFailureTime(report *Report) time.Duration {
+	var lastAcknowledgementTime time.Duration
+	for _, write := range r.lineage[r.countWrites(max(report.LastSurvivingSequence, 1)-1):] {
+		lastAcknowledgementTime = max(lastAcknowledgementTime, write.completeTime)
+	}
+	newEpochTime, failureTime := r.findSupersededTime(report.NewEpoch-1), infiniteTime
+	for _, fault := range r.faults {
+		faultTime := fault.time.Sub(r.history.StartTime)
+		if (fault.region == "" || fault.region == report.OldRegion) && faultTime >= lastAcknowledgementTime-LossWindow && faultTime <= newEpochTime {
+			failureTime = min(failureTime, faultTime)
+		}
+	}
+	if failureTime == infiniteTime {
+		return lastAcknowledgementTime
+	}
+	return failureTime
+}
+
+// checkForkExists checks that enough operations were sent to reach the reported sequence.
+func (r *replay) checkForkExists(report *Report, previous *era) {
+	volume := r.volumes[0]
+	// Volumes and runs outside the history also take sequences.
+	if volume.Group != "" || (volume.IsReused && len(r.lineage) == 0) {
+		return
+	}
+	highestSequence := r.visibleSequence
+	for _, operation := range previous.operations {
+		if operation.outcome == OutcomeUnknown {
+			highestSequence++
+		}
+	}
+	sizes := map[uint64]bool{}
+	for _, ownership := range volume.ownerships {
+		if ownership.ServedSizeBytes > 0 {
+			sizes[ownership.ServedSizeBytes] = true
+		}
+	}
+	highestSequence += uint64(max(len(sizes)-1, 0) + len(volume.snapshots))
+	r.result.countCase(PromiseLossReport)
+	if report.LastSurvivingSequence > highestSequence {
+		r.result.addViolation(PromiseLossReport, volume, "newEpoch=%d has lastSurvivingSequence=%d, but the operations sent reach only sequence=%d",
+			report.NewEpoch, report.LastSurvivingSequence, highestSequence)
+	}
+}
