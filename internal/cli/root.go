@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/epochvol/epochvol/client"
 )
 
 const configEnvironmentVariable = "EPOCHVOL_CONFIG"
@@ -29,7 +31,7 @@ type application struct {
 	stderr io.Writer
 
 	configPath string
-	// retryTimeout bounds the retries of one administration call; 0 selects the client's default.
+	// retryTimeout bounds the retries of one administration call.
 	retryTimeout time.Duration
 }
 
@@ -85,6 +87,7 @@ func newRootCommand(app *application) *cobra.Command {
 	root.SetOut(app.stdout)
 	root.SetErr(app.stderr)
 	root.PersistentFlags().StringVar(&app.configPath, "config", "", "cluster configuration `file` (default $"+configEnvironmentVariable+")")
+	root.PersistentFlags().DurationVar(&app.retryTimeout, "retry-timeout", client.DefaultRetryTimeout, "how long to retry while no controller answers")
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
 	})

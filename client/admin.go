@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"iter"
+
+	"google.golang.org/protobuf/proto"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/api/epochvol/v1/epochvolv1connect"
+)
+
+// MaxNamesPerRequest is the largest number of volume names that one request should carry.
+const MaxNamesPerRequest = 4000
+
+type adminService = epochvolv1connect.AdminServiceClient
+
+var _ adminService = (*Client)(nil)
+
+// GenerateID returns a random non-zero value for a request_id or a drill_id.
+func GenerateID() uint64 {
+	var randomBytes [8]byte
+	_, _ = rand.Read(randomBytes[:]) // Never returns an error.
+	return max(binary.LittleEndian.Uint64(randomBytes[:]), 1)
+}
+
+// CreateVolumes records the volumes; WaitUntilServing waits until they are served.
+// A zero request.RequestId is replaced, in a copy of request, with a random value.
+func (c *Client) CreateVolumes(ctx context.Context, request *epochvolv1.CreateVolumesRequest) (*epochvolv1.CreateVolumesResponse, error) {
+	if request.GetRequestId() == 0 {
+		request = proto.CloneOf(request)
+		request.RequestId = GenerateID()
+	}
+	return callHedged(ctx, c, adminService.CreateVolumes, request)
+}
+
+// ListVolumes returns the named volumes, or every volume if request.Names is empty.
+func (c *Client) ListVolumes(ctx context.Context, request *epochvolv1.ListVolumesRequest) (*epochvolv1.ListVolumesResponse, error) {
+	return callHedged(ctx, c, adminService.ListVolumes, request)
+}
+
+// DeleteVolumes deletes the named volumes and their data.
+// A zero request.RequestId is replaced, in a copy of request, with a random value.
+func (c *Client) DeleteVolumes(ctx context.Context, request *epochvolv1.DeleteVolumesRequest) (*epochvolv1.DeleteVolumesResponse, error) {
+	if request.GetRequestId() == 0 {
+		request = proto.CloneOf(request)
+		request.RequestId = GenerateID()
+	}
+	return callHedged(ctx, c, adminService.DeleteVolumes, request)
+}
+
+// ResizeVolume records a larger size; WaitUntilServing waits until it is served.
+func (c *Client) ResizeVolume(ctx context.Context, request *epochvolv1.ResizeVolumeRequest) (*epochvolv1.ResizeVolumeResponse, error) {
+	return callHedged(ctx, c, adminService.ResizeVolume, request)
+}
+
+// VerifyVolume compares the digests of the owner's and the standby's copy at one sequence.
+func (c *Client) VerifyVolume(ctx context.Context, request *epochvolv1.VerifyVolumeRequest) (*epochvolv1.VerifyVolumeResponse, error) {
+	return callMonitored(ctx, c, adminService.VerifyVolume, request)
+}
+
+// MoveVolumes starts lossless changes of owner; WaitUntilMoved waits until they finish.
+// A zero request.RequestId is replaced, in a copy of request, with a random value.
+func (c *Client) MoveVolumes(ctx context.Context, request *epochvolv1.MoveVolumesRequest) (*epochvolv1.MoveVolumesResponse, error) {
+	if request.GetRequestId() == 0 {
+		request = proto.CloneOf(request)
+		request.RequestId = GenerateID()
+	}
+	return callHedged(ctx, c, adminService.MoveVolumes, request)
+}
+
+// PromoteVolume fails a volume over to its standby, or previews the result.
+func (c *Client) PromoteVolume(ctx context.Context, request *epochvolv1.PromoteVolumeRequest) (*epochvolv1.PromoteVolumeResponse, error) {
+	return callMonitored(ctx, c, adminService.PromoteVolume, request)
+}
+
+// ListFailovers returns failover reports, oldest first for each volume.
+func (c *Client) ListFailovers(ctx context.Context, request *epochvolv1.ListFailoversRequest) (*epochvolv1.ListFailoversResponse, error) {
+	return callHedged(ctx, c, adminService.ListFailovers, request)
+}
+
+// ListLostWrites returns one page of a complete report; IterateLostWrites visits all pages.
+func (c *Client) ListLostWrites(ctx context.Context, request *epochvolv1.ListLostWritesRequest) (*epochvolv1.ListLostWritesResponse, error) {
+	return callHedged(ctx, c, adminService.ListLostWrites, request)
+}
+
+// GetStatus returns the state of the regions, links and nodes, and a summary of the volumes.
+func (c *Client) GetStatus(ctx context.Context, request *epochvolv1.GetStatusRequest) (*epochvolv1.GetStatusResponse, error) {
+	return callHedged(ctx, c, adminService.GetStatus, request)
+}
+
+// CreateSnapshot records a snapshot; WaitUntilSnapshotReady waits until it is replicated.
+// A zero request.RequestId is replaced, in a copy of request, with a random value.
+func (c *Client) CreateSnapshot(ctx context.Context, request *epochvolv1.CreateSnapshotRequest) (*epochvolv1.CreateSnapshotResponse, error) {
+	if request.GetRequestId() == 0 {
+		request = proto.CloneOf(request)
+		request.RequestId = GenerateID()
+	}
+	return callHedged(ctx, c, adminService.CreateSnapshot, request)
+}
+
+// ListSnapshots returns the snapshots of a volume or group, or of every volume.
+func (c *Client) ListSnapshots(ctx context.Context, request *epochvolv1.ListSnapshotsRequest) (*epochvolv1.ListSnapshotsResponse, error) {
+	return callHedged(ctx, c, adminService.ListSnapshots, request)
+}
+
+// DeleteSnapshot deletes a snapshot of a volume or group.
+func (c *Client) DeleteSnapshot(ctx context.Context, request *epochvolv1.DeleteSnapshotRequest) (*epochvolv1.DeleteSnapshotResponse, error) {
+	return callHedged(ctx, c, adminService.DeleteSnapshot, request)
+}
+
+// UpdateDrill opens, renews or closes a read-only copy at the standby.
+func (c *Client) UpdateDrill(ctx context.Context, request *epochvolv1.UpdateDrillRequest) (*epochvolv1.UpdateDrillResponse, error) {
+	return callHedged(ctx, c, adminService.UpdateDrill, request)
+}
+
+// AddNode adds a storage node to the quorum's list of nodes.
+func (c *Client) AddNode(ctx context.Context, request *epochvolv1.AddNodeRequest) (*epochvolv1.AddNodeResponse, error) {
+	return callHedged(ctx, c, adminService.AddNode, request)
+}
+
+// DrainNode starts or cancels moving every role off a node.
+func (c *Client) DrainNode(ctx context.Context, request *epochvolv1.DrainNodeRequest) (*epochvolv1.DrainNodeResponse, error) {
+	return callHedged(ctx, c, adminService.DrainNode, request)
+}
+
+// RemoveNode removes a drained node from the quorum's list of nodes.
+func (c *Client) RemoveNode(ctx context.Context, request *epochvolv1.RemoveNodeRequest) (*epochvolv1.RemoveNodeResponse, error) {
+	return callHedged(ctx, c, adminService.RemoveNode, request)
+}
+
+// GetVolume returns one volume. An unknown name is an error with connect.CodeNotFound.
+func (c *Client) GetVolume(ctx context.Context, name string) (*epochvolv1.Volume, error) {
+	response, err := c.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: []string{name}})
+	if err != nil {
+		return nil, err
+	}
+	if volumeCount := len(response.GetVolumes()); volumeCount != 1 {
+		return nil, fmt.Errorf("get volume %q: the response has %d volumes, expected 1", name, volumeCount)
+	}
+	return response.GetVolumes()[0], nil
+}
+
+// IterateLostWrites yields, in sequence order, every lost write of the volume name in the
+// complete report whose new epoch is newEpoch. It ends after yielding an error.
+func (c *Client) IterateLostWrites(ctx context.Context, name string, newEpoch uint64, includeData bool) iter.Seq2[*epochvolv1.LostWrite, error] {
+	return func(yield func(*epochvolv1.LostWrite, error) bool) {
+		for afterSequence := uint64(0); ; {
+			page, err := c.ListLostWrites(ctx, &epochvolv1.ListLostWritesRequest{
+				Name: name, NewEpoch: newEpoch, AfterSequence: afterSequence, IncludeData: includeData,
+			})
+			if err != nil {
+				yield(nil, fmt.Errorf("list lost writes: volume=%s newEpoch=%d afterSequence=%d: %w", name, newEpoch, afterSequence, err))
+				return
+			}
+			for _, lostWrite := range page.GetLostWrites() {
+				if !yield(lostWrite, nil) {
+					return
+				}
+			}
+			nextSequence := page.GetNextAfterSequence()
+			if nextSequence == 0 {
+				return
+			}
+			if nextSequence <= afterSequence {
+				yield(nil, fmt.Errorf("list lost writes: volume=%s: next_after_sequence=%d does not exceed after_sequence=%d", name, nextSequence, afterSequence))
+				return
+			}
+			afterSequence = nextSequence
+		}
+	}
+}

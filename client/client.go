@@ -1,0 +1,99 @@
+// Package client administers an epochvol cluster and performs block I/O on its volumes.
+//
+// Every administration call is retried across the cluster's controllers until one answers, so an
+// election or a dead, paused or partitioned controller costs time but causes no error. Use
+// connect.CodeOf to classify an error; connect.CodeUnavailable means that no controller answered,
+// and the call may or may not have taken effect.
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/epochvol/epochvol/api/epochvol/v1/epochvolv1connect"
+	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/security"
+)
+
+// DefaultRetryTimeout bounds the retries of a call whose context has no deadline.
+const DefaultRetryTimeout = 30 * time.Second
+
+// maxResponseBytes accommodates a listing of a million volumes.
+const maxResponseBytes = 1 << 30
+
+// Client is a connection to one cluster. It is safe for concurrent use.
+type Client struct {
+	network     *network.Network
+	httpClient  *http.Client
+	controllers []controllerEndpoint
+	// preferredIndex is the index in controllers of the one that answered last.
+	preferredIndex atomic.Int32
+	retryTimeout   time.Duration
+}
+
+type controllerEndpoint struct {
+	name    string
+	address string
+	service epochvolv1connect.AdminServiceClient
+}
+
+// Option changes a default of Open and New.
+type Option func(*settings)
+
+type settings struct {
+	retryTimeout time.Duration
+}
+
+// WithRetryTimeout replaces DefaultRetryTimeout.
+func WithRetryTimeout(timeout time.Duration) Option {
+	return func(s *settings) { s.retryTimeout = timeout }
+}
+
+// Open returns a client of the cluster that the file configPath describes. It opens no connection yet.
+func Open(configPath string, options ...Option) (*Client, error) {
+	cluster, err := config.Load(configPath)
+	if err != nil {
+		return nil, err
+	}
+	return New(cluster, options...)
+}
+
+// New is Open for a configuration that is already loaded.
+func New(cluster *config.Cluster, options ...Option) (*Client, error) {
+	selected := settings{retryTimeout: DefaultRetryTimeout}
+	for _, option := range options {
+		option(&selected)
+	}
+	if selected.retryTimeout <= 0 {
+		return nil, fmt.Errorf("create client: retry timeout %s is not positive", selected.retryTimeout)
+	}
+	if len(cluster.Controllers) == 0 {
+		return nil, errors.New("create client: the configuration names no controller")
+	}
+	// An empty name selects the certificate that this machine holds.
+	clusterNetwork, err := network.New(cluster, security.Identity{Role: security.RoleAdministrator}, "")
+	if err != nil {
+		return nil, fmt.Errorf("create client: %w", err)
+	}
+	c := &Client{network: clusterNetwork, httpClient: clusterNetwork.NewHTTPClient(""), retryTimeout: selected.retryTimeout}
+	for _, controller := range cluster.Controllers {
+		c.controllers = append(c.controllers, controllerEndpoint{
+			name:    controller.Name,
+			address: controller.APIAddress,
+			service: epochvolv1connect.NewAdminServiceClient(c.httpClient, clusterNetwork.GetURL(controller.APIAddress),
+				connect.WithReadMaxBytes(maxResponseBytes)),
+		})
+	}
+	return c, nil
+}
+
+// Close releases the idle connections to the controllers.
+func (c *Client) Close() {
+	c.httpClient.CloseIdleConnections()
+}

@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"github.com/epochvol/epochvol/client"
+	"github.com/epochvol/epochvol/internal/config"
+)
+
+// loadConfig reads and validates the selected cluster's configuration.
+func (a *application) loadConfig() (*config.Cluster, error) {
+	path, err := a.getConfigPath()
+	if err != nil {
+		return nil, err
+	}
+	return config.Load(path)
+}
+
+// openClient returns a client of the selected cluster.
+func (a *application) openClient() (*client.Client, error) {
+	path, err := a.getConfigPath()
+	if err != nil {
+		return nil, err
+	}
+	return client.Open(path, client.WithRetryTimeout(a.retryTimeout))
+}

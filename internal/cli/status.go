@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/client"
+)
+
+var protectionStates = []string{"protected", "degraded", "exposed", "unknown"}
+
+func init() { registerCommand(newStatusCommand) }
+
+func newStatusCommand(app *application) *cobra.Command {
+	command := &cobra.Command{Use: "status", Short: "Show regions, links, nodes, protection and lag", Args: requireArguments(0)}
+	isJSON := addJSONFlag(command)
+	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, _ []string) error {
+		status, err := admin.GetStatus(ctx, &epochvolv1.GetStatusRequest{})
+		if err != nil {
+			return fmt.Errorf("get status: %w", err)
+		}
+		protectionCounts := map[string]uint32{}
+		for _, state := range protectionStates {
+			protectionCounts[state] = status.GetProtectionCounts()[state]
+		}
+		status.ProtectionCounts = protectionCounts
+		if *isJSON {
+			return app.printJSON(convertMessage(status))
+		}
+		return app.printClusterStatus(status)
+	})
+	return command
+}
+
+func (a *application) printClusterStatus(status *epochvolv1.GetStatusResponse) error {
+	if err := a.printFields(summarizeClusterStatus(status)); err != nil {
+		return err
+	}
+	a.printLine("")
+	if err := a.printRegions(status.GetRegions()); err != nil {
+		return err
+	}
+	a.printLine("")
+	err := a.printTable([]string{"LINK", "STATE", "ROUND TRIP"}, formatRows(status.GetLinks(), func(link *epochvolv1.Link) []string {
+		state := "down"
+		if link.GetIsUp() {
+			state = "up"
+		}
+		return []string{link.GetFromRegion() + " -> " + link.GetToRegion(), state, formatOptionalSeconds(link.RoundTripSeconds)}
+	}))
+	if err != nil {
+		return err
+	}
+	a.printLine("")
+	if err := a.printNodes(status.GetNodes()); err != nil {
+		return err
+	}
+	if len(status.GetWarnings()) > 0 {
+		a.printLine("")
+	}
+	for _, warning := range status.GetWarnings() {
+		a.printLine("Warning: %s", escapeText(warning))
+	}
+	return nil
+}
+
+func summarizeClusterStatus(status *epochvolv1.GetStatusResponse) [][2]string {
+	var protection []string
+	for _, state := range protectionStates {
+		protection = append(protection, fmt.Sprintf("%d %s", status.GetProtectionCounts()[state], state))
+	}
+	maxLag := formatOptionalSeconds(&status.MaxLagSeconds)
+	if unknownCount := status.GetProtectionCounts()["unknown"]; unknownCount > 0 && unknownCount == status.GetVolumeCount() {
+		maxLag = unknownCell
+	} else if unknownCount > 0 {
+		maxLag += " (unknown for " + formatQuantity(unknownCount, "volume") + ")"
+	}
+	awayCount := 0
+	for _, region := range status.GetRegions() {
+		awayCount += int(region.GetAwayVolumeCount())
+	}
+	return [][2]string{
+		{"Active controller", status.GetActiveController()},
+		{"Volumes", fmt.Sprintf("%d (%s)", status.GetVolumeCount(), strings.Join(protection, ", "))},
+		{"Maximum lag", maxLag},
+		{"Lag breaches", formatInteger(status.GetLagBreachCount())},
+		{"Throttled volumes", formatInteger(status.GetThrottledVolumeCount())},
+		{"Open failovers", formatInteger(status.GetOpenFailoverCount())},
+		{"Away from home", summarizeNames(status.GetAwayVolumes(), awayCount)},
+		{"Backfill", formatBackfill(status.GetBackfill())},
+	}
+}

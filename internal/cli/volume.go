@@ -1,0 +1,188 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/client"
+)
+
+func init() { registerCommand(newVolumeCommand) }
+
+func newVolumeCommand(app *application) *cobra.Command {
+	command := &cobra.Command{Use: "volume", Short: "Create, inspect, move and delete volumes"}
+	command.AddCommand(
+		newVolumeCreateCommand(app), newVolumeListCommand(app), newVolumeURICommand(app), newVolumeShowCommand(app),
+		newVolumeDeleteCommand(app), newVolumeResizeCommand(app), newVolumeVerifyCommand(app),
+		newVolumeSwitchoverCommand(app), newVolumePromoteCommand(app))
+	return command
+}
+
+func newVolumeListCommand(app *application) *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List volumes", Args: requireArguments(0)}
+	isJSON := addJSONFlag(command)
+	var region, tenant string
+	app.addRegionFlag(command, &region, "region", "list only the volumes that this region owns")
+	command.Flags().Var(nameFlag{"tenant", &tenant}, "tenant", "list only this tenant's volumes")
+	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, _ []string) error {
+		if region != "" {
+			if err := app.checkRegionExists(region); err != nil {
+				return err
+			}
+		}
+		response, err := admin.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{})
+		if err != nil {
+			return fmt.Errorf("list volumes: %w", err)
+		}
+		volumes := slices.DeleteFunc(response.GetVolumes(), func(volume *epochvolv1.Volume) bool {
+			return (region != "" && volume.GetRegion() != region) || (tenant != "" && volume.GetTenant() != tenant)
+		})
+		if *isJSON {
+			return app.printJSON(convertMessages(volumes))
+		}
+		return app.printTable(
+			[]string{"NAME", "SIZE", "MODE", "REGION", "NODE", "STANDBY", "EPOCH", "PROTECTION", "LAG", "STATE", "URI"},
+			formatRows(volumes, func(volume *epochvolv1.Volume) []string {
+				return []string{
+					volume.GetName(), humanize.IBytes(volume.GetSizeBytes()), volume.GetMode(), volume.GetRegion(), volume.GetNode(),
+					volume.GetStandbyRegion(), formatInteger(volume.GetEpoch()), volume.GetProtection(),
+					formatOptionalSeconds(volume.LagSeconds), formatVolumeState(volume), volume.GetUri(),
+				}
+			}))
+	})
+	return command
+}
+
+func formatVolumeState(volume *epochvolv1.Volume) string {
+	switch {
+	case volume.GetBlockedReason() != "":
+		return "blocked"
+	case volume.GetTargetRegion() != "":
+		return "moving"
+	case !volume.GetIsServing():
+		return "unavailable"
+	case volume.GetIsThrottled():
+		return "throttled"
+	}
+	return "serving"
+}
+
+func newVolumeURICommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use: "uri NAME", Short: "Print a volume's current NBD URI",
+		Args: requireNames("volume", 1, 1), ValidArgsFunction: app.completeVolumeNames,
+		RunE: app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+			volume, err := admin.GetVolume(ctx, arguments[0])
+			if err != nil {
+				return fmt.Errorf("get volume %s: %w", arguments[0], err)
+			}
+			app.printLine("%s", escapeText(volume.GetUri()))
+			return nil
+		}),
+	}
+}
+
+func newVolumeShowCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use: "show NAME", Short: "Show a volume's placement and replication state",
+		Args: requireNames("volume", 1, 1), ValidArgsFunction: app.completeVolumeNames,
+	}
+	isJSON := addJSONFlag(command)
+	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+		volume, err := admin.GetVolume(ctx, arguments[0])
+		if err != nil {
+			return fmt.Errorf("get volume %s: %w", arguments[0], err)
+		}
+		if *isJSON {
+			return app.printJSON(convertMessage(volume))
+		}
+		mirror := "none; losing the owner's disk can lose the writes in the loss window"
+		if volume.GetMirrorNode() != "" {
+			mirror = volume.GetMirrorNode()
+			if !volume.GetIsMirrorSynchronized() {
+				mirror += " (not yet synchronized)"
+			}
+		}
+		return app.printFields([][2]string{
+			{"Name", volume.GetName()},
+			{"URI", volume.GetUri()},
+			{"Size", fmt.Sprintf("%s (%d bytes)", humanize.IBytes(volume.GetSizeBytes()), volume.GetSizeBytes())},
+			{"Mode", volume.GetMode()},
+			{"Group", volume.GetGroup()},
+			{"Tenant", volume.GetTenant()},
+			{"State", formatVolumeState(volume)},
+			{"Blocked", volume.GetBlockedReason()},
+			{"Moving to", volume.GetTargetRegion()},
+			{"Home region", volume.GetHomeRegion()},
+			{"Owner", formatPlacement(volume.GetNode(), volume.GetRegion())},
+			{"Standby", formatPlacement(volume.GetStandbyNode(), volume.GetStandbyRegion())},
+			{"Witness", volume.GetWitnessNode()},
+			{"Mirror", mirror},
+			{"Protection", volume.GetProtection()},
+			{"Lag", formatOptionalSeconds(volume.LagSeconds)},
+			{"Backfill", formatBackfill(volume.GetBackfill())},
+			{"Epoch", formatInteger(volume.GetEpoch())},
+			{"Generation", formatInteger(volume.GetGeneration())},
+			{"Last sequence", formatInteger(volume.GetLastSequence())},
+			{"Confirmed sequence", formatInteger(volume.GetConfirmedSequence())},
+		})
+	})
+	return command
+}
+
+func formatPlacement(node, region string) string {
+	if node == "" {
+		return region
+	}
+	return node + " in " + region
+}
+
+func newVolumeVerifyCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use: "verify NAME", Short: "Compare the owner's and the standby's copy of a volume",
+		Long: "Reads every block on the owner and on the standby at one sequence, while writes continue.\n" +
+			"The exit status is non-zero if the copies differ.",
+		Args: requireNames("volume", 1, 1), ValidArgsFunction: app.completeVolumeNames,
+	}
+	isJSON := addJSONFlag(command)
+	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+		name := arguments[0]
+		result, err := admin.VerifyVolume(ctx, &epochvolv1.VerifyVolumeRequest{Name: name})
+		if err != nil {
+			return fmt.Errorf("verify volume %s: %w", name, err)
+		}
+		if *isJSON {
+			if err := app.printJSON(convertMessage(result)); err != nil {
+				return err
+			}
+		}
+		if !result.GetIsIdentical() {
+			return fmt.Errorf("the copies of volume %s differ at sequence %d: digest %016x on owner %s, %016x on standby %s",
+				name, result.GetSequence(), result.GetOwnerDigest(), result.GetOwnerNode(), result.GetStandbyDigest(), result.GetStandbyNode())
+		}
+		if !*isJSON {
+			app.printLine("%s is identical on %s and %s at sequence %d (%s, digest %016x)", name, result.GetOwnerNode(),
+				result.GetStandbyNode(), result.GetSequence(), formatQuantity(result.GetBlockCount(), "block"), result.GetOwnerDigest())
+		}
+		return nil
+	})
+	return command
+}
+
+// checkRegionExists returns an error unless the selected cluster has the region.
+func (a *application) checkRegionExists(region string) error {
+	cluster, err := a.loadConfig()
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(cluster.Regions, region) {
+		return fmt.Errorf("unknown region %s; the regions are %s", strconv.Quote(region), summarizeNames(cluster.Regions, len(cluster.Regions)))
+	}
+	return nil
+}

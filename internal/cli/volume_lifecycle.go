@@ -1,0 +1,206 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/client"
+	"github.com/epochvol/epochvol/internal/config"
+)
+
+const (
+	maxVolumeSeriesCount                 = 100_000
+	volumeSizeAlignment  config.ByteSize = 512
+	maxVolumeSize        config.ByteSize = 64 << 40
+)
+
+func validateVolumeSize(size config.ByteSize) error {
+	if size == 0 || size%volumeSizeAlignment != 0 || size > maxVolumeSize {
+		return fmt.Errorf("invalid --size of %d bytes: expected a positive multiple of %d, at most %s", uint64(size), uint64(volumeSizeAlignment), maxVolumeSize)
+	}
+	return nil
+}
+
+// expandVolumeNames returns the distinct names, or with --count the series NAME-1 ... NAME-count.
+func expandVolumeNames(command *cobra.Command, names []string, count int) ([]string, error) {
+	if !command.Flags().Changed("count") {
+		return slices.Compact(slices.Sorted(slices.Values(names))), nil
+	}
+	if count < 1 || count > maxVolumeSeriesCount {
+		return nil, fmt.Errorf("invalid --count %d: expected 1 to %d", count, maxVolumeSeriesCount)
+	}
+	if len(names) != 1 {
+		return nil, errors.New("--count takes exactly one NAME")
+	}
+	series := make([]string, count)
+	for index := range series {
+		series[index] = fmt.Sprintf("%s-%d", names[0], index+1)
+	}
+	// The last name is the longest.
+	return series, config.ValidateName("volume", series[count-1])
+}
+
+// sendInBatches calls sendBatch with at most client.MaxNamesPerRequest names at a time. Its error says how many succeeded.
+func (a *application) sendInBatches(operation string, names []string, sendBatch func([]string) error) error {
+	reporter := a.startProgress(operation, int64(len(names)))
+	defer reporter.Close()
+	completedCount := 0
+	for batch := range slices.Chunk(names, client.MaxNamesPerRequest) {
+		if err := sendBatch(batch); err != nil {
+			if completedCount > 0 {
+				return fmt.Errorf("%s: succeeded for %d of %d, through %s: %w", operation, completedCount, len(names), names[completedCount-1], err)
+			}
+			return fmt.Errorf("%s: %w", operation, err)
+		}
+		completedCount += len(batch)
+		reporter.setCompleted(int64(completedCount), "")
+	}
+	return nil
+}
+
+func newVolumeCreateCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use: "create NAME --size SIZE --region REGION", Short: "Create volumes, and print their NBD URIs once they are served",
+		Example: "  epochvol volume create db --size 200GiB --region east\n" +
+			"  epochvol volume create db --size 200GiB --region east --standby west --mode sync --count 3 --group orders",
+		Args: requireNames("volume", 1, 1), ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	request := &epochvolv1.CreateVolumesRequest{}
+	var size config.ByteSize
+	flags := command.Flags()
+	flags.Var(&size, "size", "size of each volume, such as 200GiB (required)")
+	app.addRegionFlag(command, &request.Region, "region", "home region (required)")
+	app.addRegionFlag(command, &request.StandbyRegion, "standby", "region of the full copy (default: spread over the other two)")
+	flags.StringVar(&request.Mode, "mode", "async", "async, or sync for flushes that survive the loss of a region")
+	flags.Var(nameFlag{"group", &request.Group}, "group", "consistency group, whose volumes fail over to one common point")
+	flags.Var(nameFlag{"tenant", &request.Tenant}, "tenant", "tenant whose certificate may open the volume")
+	count := flags.Int("count", 0, "create `N` volumes, NAME-1 ... NAME-N")
+	isJSON, wait := addJSONFlag(command), addWaitFlags(command)
+	// These fail only for an unknown flag.
+	_, _ = command.MarkFlagRequired("size"), command.MarkFlagRequired("region")
+	command.MarkFlagsMutuallyExclusive("json", "no-wait")
+
+	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+		names, err := expandVolumeNames(command, arguments, *count)
+		if err != nil {
+			return err
+		}
+		if err := validateVolumeSize(size); err != nil {
+			return err
+		}
+		if request.Mode != "async" && request.Mode != "sync" {
+			return fmt.Errorf("invalid --mode %q: expected async or sync", request.Mode)
+		}
+		if len(names) > client.MaxNamesPerRequest {
+			if err := checkVolumeNamesUnused(ctx, admin, names); err != nil {
+				return err
+			}
+		}
+		request.SizeBytes = uint64(size)
+		err = app.sendInBatches("create volumes", names, func(batch []string) error {
+			request.Names = batch
+			_, err := admin.CreateVolumes(ctx, request)
+			return err
+		})
+		if err != nil || wait.isDisabled {
+			return err
+		}
+		volumes, err := app.waitForVolumes(ctx, wait.timeout, "wait until served", names, admin.WaitUntilServing)
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return app.printJSON(convertMessages(volumes))
+		}
+		for _, volume := range volumes {
+			app.printLine("%s", escapeText(volume.GetUri()))
+		}
+		return nil
+	})
+	return command
+}
+
+// checkVolumeNamesUnused finds a duplicate before the first of several requests, since only each single request is atomic.
+func checkVolumeNamesUnused(ctx context.Context, admin *client.Client, names []string) error {
+	response, err := admin.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{})
+	if err != nil {
+		return fmt.Errorf("list volumes: %w", err)
+	}
+	sortedNames := slices.Sorted(slices.Values(names))
+	for _, volume := range response.GetVolumes() {
+		if _, isDuplicate := slices.BinarySearch(sortedNames, volume.GetName()); isDuplicate {
+			return fmt.Errorf("create volumes: volume %q already exists", volume.GetName())
+		}
+	}
+	return nil
+}
+
+func newVolumeDeleteCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use: "delete NAME...", Short: "Delete volumes and their data",
+		Args: requireNames("volume", 1, math.MaxInt), ValidArgsFunction: app.completeVolumeNames,
+	}
+	count := command.Flags().Int("count", 0, "delete `N` volumes, NAME-1 ... NAME-N")
+	isPreconfirmed := addYesFlag(command)
+	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+		names, err := expandVolumeNames(command, arguments, *count)
+		if err != nil {
+			return err
+		}
+		// An unknown name fails before the prompt and before the first batch.
+		for batch := range slices.Chunk(names, client.MaxNamesPerRequest) {
+			if _, err := admin.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: batch}); err != nil {
+				return fmt.Errorf("delete volumes: %w", err)
+			}
+		}
+		summary := fmt.Sprintf("%s (%s)", formatQuantity(len(names), "volume"), summarizeNames(names, len(names)))
+		if err := app.requestConfirmation(ctx, *isPreconfirmed, "Permanently delete "+summary+" in every region?"); err != nil {
+			return err
+		}
+		err = app.sendInBatches("delete volumes", names, func(batch []string) error {
+			_, err := admin.DeleteVolumes(ctx, &epochvolv1.DeleteVolumesRequest{Names: batch})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		app.printLine("Deleted %s", summary)
+		return nil
+	})
+	return command
+}
+
+func newVolumeResizeCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use: "resize NAME --size SIZE", Short: "Grow a volume while it is in use",
+		Long: "Grows a volume, and returns once the new size is served. An NBD client sees it when it next connects.\nShrinking is refused.",
+		Args: requireNames("volume", 1, 1), ValidArgsFunction: app.completeVolumeNames,
+	}
+	var size config.ByteSize
+	command.Flags().Var(&size, "size", "new size, such as 400GiB (required)")
+	_ = command.MarkFlagRequired("size") // This fails only for an unknown flag.
+	wait := addWaitFlags(command)
+	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, names []string) error {
+		if err := validateVolumeSize(size); err != nil {
+			return err
+		}
+		if _, err := admin.ResizeVolume(ctx, &epochvolv1.ResizeVolumeRequest{Name: names[0], SizeBytes: uint64(size)}); err != nil {
+			return fmt.Errorf("resize volume %s: %w", names[0], err)
+		}
+		if wait.isDisabled {
+			return nil
+		}
+		if _, err := app.waitForVolumes(ctx, wait.timeout, "wait until served", names, admin.WaitUntilServing); err != nil {
+			return err
+		}
+		app.printLine("Resized %s to %s", names[0], size)
+		return nil
+	})
+	return command
+}
