@@ -23,8 +23,7 @@ const (
 	// clockSkewAllowance backdates certificates, so that a peer with a slow clock accepts a new one.
 	clockSkewAllowance = 24 * time.Hour
 
-	authorityDirectoryName = "authority"
-	authorityKeyFileName   = "ca-key.pem"
+	authorityKeyFileName = "ca-key.pem"
 )
 
 // Authority is the cluster's CA. Only the commands that issue certificates open it.
@@ -70,8 +69,13 @@ func OpenAuthority(certificateDirectory string) (*Authority, error) {
 	return nil, fmt.Errorf("open certificate authority: no certificate in %s matches %s", authority.getPath(bundleFileName), authorityKeyFileName)
 }
 
+// GetAuthorityDirectory returns the directory that holds the CA's key.
+func GetAuthorityDirectory(certificateDirectory string) string {
+	return filepath.Join(certificateDirectory, "authority")
+}
+
 func (a *Authority) getPath(fileName string) string {
-	return filepath.Join(a.certificateDirectory, authorityDirectoryName, fileName)
+	return filepath.Join(GetAuthorityDirectory(a.certificateDirectory), fileName)
 }
 
 // Issue writes a new key and certificate for identity, replacing any that exist. A node's or a

@@ -17,9 +17,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/epochvol/epochvol/internal/config"
 )
 
 // Role determines what the holder of a certificate may do.
@@ -42,10 +43,7 @@ const ControllerHostName = "_controller.epochvol.invalid"
 
 const bundleFileName = "ca-cert.pem"
 
-var (
-	allRoles    = []Role{RoleNode, RoleController, RoleAdministrator, RoleTenant}
-	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-)
+var allRoles = []Role{RoleNode, RoleController, RoleAdministrator, RoleTenant}
 
 // IsServer reports whether the role accepts connections.
 func (r Role) IsServer() bool { return r == RoleNode || r == RoleController }
@@ -64,10 +62,7 @@ func (i Identity) Validate() error {
 	if !slices.Contains(allRoles, i.Role) {
 		return fmt.Errorf("role %q is unknown: expected one of %v", i.Role, allRoles)
 	}
-	if !namePattern.MatchString(i.Name) {
-		return fmt.Errorf("%s name %q is invalid: expected a match of %s", i.Role, i.Name, namePattern)
-	}
-	return nil
+	return config.ValidateName(string(i.Role), i.Name)
 }
 
 // ParseIdentity parses ROLE:NAME.

@@ -4,11 +4,10 @@ import (
 	"crypto/ecdsa"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
+
+	"github.com/epochvol/epochvol/internal/atomicfile"
 )
 
 // ReadCertificates returns the certificates in a PEM file, of which there is at least one.
@@ -36,7 +35,7 @@ func writeCertificates(path string, certificates ...*x509.Certificate) error {
 	for _, certificate := range certificates {
 		content = append(content, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})...)
 	}
-	return replaceFile(path, content, 0o644)
+	return atomicfile.WriteFile(path, content, 0o644)
 }
 
 func readKey(path string) (*ecdsa.PrivateKey, error) {
@@ -60,25 +59,5 @@ func writeKey(path string, key *ecdsa.PrivateKey) error {
 	if err != nil {
 		return fmt.Errorf("encode key for %s: %w", path, err)
 	}
-	return replaceFile(path, pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: encoded}), 0o600)
-}
-
-// replaceFile writes path atomically, because running processes reload it, and durably.
-func replaceFile(path string, content []byte, mode fs.FileMode) error {
-	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(file.Name())))
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return fmt.Errorf("sync directory of %s: %w", path, err)
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return atomicfile.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: encoded}), 0o600)
 }

@@ -1,0 +1,165 @@
+package transport
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/security"
+	"github.com/epochvol/epochvol/internal/wan"
+)
+
+const testTimeout = time.Minute
+
+func requireSuccess(tb testing.TB, err error) {
+	tb.Helper()
+	if err != nil {
+		tb.Fatal(err)
+	}
+}
+
+func receiveValue[T any](tb testing.TB, channel <-chan T) T {
+	tb.Helper()
+	select {
+	case value := <-channel:
+		return value
+	case <-time.After(testTimeout):
+		tb.Fatalf("no %T arrived within %s", *new(T), testTimeout)
+		panic("unreachable")
+	}
+}
+
+// endpoint is one side of a session. A second HandleClose panics.
+type endpoint struct {
+	*Session
+	messages chan []byte
+	causes   chan error
+	// onMessage replaces messages if it is set.
+	onMessage func(session *Session, data []byte)
+}
+
+func newEndpoint() *endpoint {
+	return &endpoint{messages: make(chan []byte, 4096), causes: make(chan error, 1)}
+}
+
+func (e *endpoint) HandleMessage(data []byte) error {
+	if e.onMessage != nil {
+		e.onMessage(e.Session, data)
+	} else {
+		e.messages <- data
+	}
+	return nil
+}
+
+func (e *endpoint) HandleClose(cause error) {
+	e.causes <- cause
+	close(e.causes)
+}
+
+type fixtureOptions struct {
+	usesTLS, isCrossRegion bool
+	compression            Compression
+	// link puts the emulated WAN between the regions if its RoundTrip is set.
+	link            wan.Link
+	onServerMessage func(session *Session, data []byte)
+}
+
+// fixture is a client transport in the region east and a server transport on loopback.
+type fixture struct {
+	client, server *Transport
+	destination    Destination
+	accepted       chan *endpoint
+}
+
+func createFixture(tb testing.TB, options fixtureOptions) *fixture {
+	tb.Helper()
+	cluster := &config.Cluster{ClusterID: "test", Regions: []string{"east", "west", "north"}}
+	identity := security.Identity{Role: security.RoleNode, Name: "test"}
+	if options.usesTLS {
+		cluster.Security.CertificateDirectory = tb.TempDir()
+		authority, err := security.CreateAuthority(cluster.Security.CertificateDirectory, cluster.ClusterID)
+		requireSuccess(tb, err)
+		requireSuccess(tb, authority.Issue(identity, nil, time.Hour))
+	}
+	nodeNetwork, err := network.New(cluster, identity, "east")
+	requireSuccess(tb, err)
+	listener, err := nodeNetwork.Listen("127.0.0.1:0", "", security.RoleNode)
+	requireSuccess(tb, err)
+	f := &fixture{destination: Destination{Region: "east", Address: listener.Addr().String()}, accepted: make(chan *endpoint, 16)}
+	if options.isCrossRegion {
+		f.destination.Region = "west"
+	}
+	if options.link.RoundTrip > 0 {
+		cluster.Nodes = []config.Node{{Region: "west", PeerAddress: f.destination.Address}}
+		startWAN(tb, cluster, options.link)
+	}
+	transportOptions := Options{
+		Dial: nodeNetwork.Dial, Region: "east", Compression: options.compression, Logger: slog.New(slog.DiscardHandler),
+		Accept: func(session *Session) Handler {
+			accepted := newEndpoint()
+			accepted.Session, accepted.onMessage = session, options.onServerMessage
+			f.accepted <- accepted
+			return accepted
+		},
+	}
+	f.client, f.server = New(transportOptions), New(transportOptions)
+	result := make(chan error, 1)
+	go func() { result <- f.server.Serve(listener) }()
+	tb.Cleanup(func() {
+		f.client.Close()
+		f.server.Close()
+		requireSuccess(tb, <-result)
+		waitUntil(tb, "every session and stripe has ended", func() bool {
+			client, server := f.client.GetStatistics(), f.server.GetStatistics()
+			return client.SessionCount+client.StripeCount+server.SessionCount+server.StripeCount == 0
+		})
+	})
+	return f
+}
+
+func startWAN(tb testing.TB, cluster *config.Cluster, link wan.Link) {
+	tb.Helper()
+	listeners := make([]net.Listener, len(cluster.Regions)+1)
+	for index := range listeners {
+		var err error
+		listeners[index], err = net.Listen("tcp", "127.0.0.1:0")
+		requireSuccess(tb, err)
+	}
+	cluster.Emulation = &config.Emulation{WANProxies: map[string]string{}}
+	proxyListeners := map[string]net.Listener{}
+	var links []wan.Link
+	for index, region := range cluster.Regions {
+		proxyListeners[region], cluster.Emulation.WANProxies[region] = listeners[index], listeners[index].Addr().String()
+		link.Regions = [2]string{region, cluster.Regions[(index+1)%len(cluster.Regions)]}
+		links = append(links, link)
+	}
+	server, err := wan.NewServer(cluster, links)
+	requireSuccess(tb, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() { result <- server.Serve(ctx, proxyListeners, listeners[len(cluster.Regions)]) }()
+	tb.Cleanup(func() {
+		cancel()
+		requireSuccess(tb, <-result)
+	})
+}
+
+func (f *fixture) openSession(maxStripeCount int) *endpoint {
+	opened, destination := newEndpoint(), f.destination
+	destination.MaxStripeCount = maxStripeCount
+	opened.Session = f.client.OpenSession(destination, opened)
+	return opened
+}
+
+func waitUntil(tb testing.TB, description string, isMet func() bool) {
+	tb.Helper()
+	for deadline := time.Now().Add(testTimeout); !isMet(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			tb.Fatalf("timeout of %s while waiting until %s", testTimeout, description)
+		}
+	}
+}
