@@ -70,6 +70,9 @@ func (c *Client) GetInfo() ExportInfo { return c.info }
 // HasSequences reports whether the server sets Epoch and Sequence in its replies.
 func (c *Client) HasSequences() bool { return c.hasSequences }
 
+// HasBlockStatus reports whether CommandBlockStatus was negotiated.
+func (c *Client) HasBlockStatus() bool { return c.hasBlockStatus }
+
 // GetClosedChannel returns a channel that is closed once the connection has ended and every
 // pending request has completed.
 func (c *Client) GetClosedChannel() <-chan struct{} { return c.closed }
@@ -245,6 +248,8 @@ func (c *Client) sendRequests() {
 			return
 		}
 		if isClosing {
+			// The server's own close is not awaited: it may be paused or unreachable.
+			_ = c.socket.Close()
 			return
 		}
 	}

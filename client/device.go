@@ -1,0 +1,272 @@
+package client
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/nbd"
+)
+
+// Request is one asynchronous operation of a Device. The caller sets Command, Offset, Length,
+// OnComplete, and optionally IsFUA. Data is a write's payload, and a read's buffer or nil.
+// The results are Err, Data for a read, Extents for block status, and Epoch and Sequence for a
+// write, trim or write-zeroes.
+type Request = nbd.Request
+
+// Command is the operation of a Request.
+type Command = nbd.Command
+
+// Extent is one run of a block status result: LengthBytes, and IsZero if it is unallocated.
+type Extent = nbd.Extent
+
+// The commands of a Request.
+const (
+	CommandRead        = nbd.CommandRead
+	CommandWrite       = nbd.CommandWrite
+	CommandFlush       = nbd.CommandFlush
+	CommandTrim        = nbd.CommandTrim
+	CommandWriteZeroes = nbd.CommandWriteZeroes
+	CommandBlockStatus = nbd.CommandBlockStatus
+)
+
+const (
+	// MaxPayloadBytes is the largest read or write of one Request.
+	MaxPayloadBytes = nbd.MaxPayloadBytes
+	// MaxPendingRequestCount bounds the incomplete requests of one Device.
+	MaxPendingRequestCount = nbd.MaxPendingRequestCount / 2
+)
+
+var (
+	// ErrGenerationChanged means that acknowledged writes may be missing from the volume, or that it
+	// was deleted. It ends the Device. Discard everything cached from it before opening it again.
+	ErrGenerationChanged = errors.New("the volume's generation has changed")
+	// ErrDeviceClosed is the result of every request that is incomplete at Close, or follows it.
+	ErrDeviceClosed = errors.New("the device is closed")
+	// ErrNoSpace means that a write extends past the end of the volume, or that its store is full.
+	ErrNoSpace = nbd.ErrNoSpace
+	// ErrInvalid means that a request is malformed, or that a read or trim extends past the end.
+	ErrInvalid = nbd.ErrInvalid
+	// ErrIO means that the owner could not perform the request, for example because of corruption.
+	ErrIO = nbd.ErrIO
+	// ErrQueueFull means that MaxPendingRequestCount requests are incomplete.
+	ErrQueueFull = nbd.ErrQueueFull
+)
+
+// Device performs block I/O on one generation of a volume, wherever its owner is. While no owner
+// answers, requests wait; they are then resent in their original order. It is safe for concurrent use.
+type Device struct {
+	client     *Client
+	watcher    *volumeWatcher
+	name       string
+	volumeID   string
+	generation uint64
+	sessionID  uint64
+	// connected is closed by the first connection.
+	connected chan struct{}
+	// done is closed once failure is set and every request has completed.
+	done chan struct{}
+
+	mutex sync.Mutex
+	// uri and epoch are the newest that the cluster has reported.
+	uri   string
+	epoch uint64
+	// sizeBytes is the size that the newest connection serves.
+	sizeBytes uint64
+	// connection is nil between connections.
+	connection *nbd.Client
+	// cancelAttempt ends the present connection, handshake or retry delay.
+	cancelAttempt context.CancelFunc
+	// outageTime is when the last connection ended, or when the owner changed after that.
+	outageTime    time.Time
+	lastDialError error
+	// pending holds each incomplete *deviceRequest, in the order of submission.
+	pending       list.List
+	lastReplyTime time.Time
+	journal       writeJournal
+	failure       error
+}
+
+type deviceRequest struct {
+	device   *Device
+	original *Request
+	// attempt is what the present connection holds. The next connection reuses it.
+	attempt    Request
+	element    *list.Element
+	submitTime time.Time
+}
+
+// OpenDevice connects to the present generation of the volume name. ctx, or the client's retry
+// timeout if ctx has no deadline, bounds only the opening.
+func (c *Client) OpenDevice(ctx context.Context, name string) (*Device, error) {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.retryTimeout)
+		defer cancel()
+	}
+	volume, err := c.GetVolume(ctx, name)
+	if err != nil {
+		return nil, fmt.Errorf("open volume %q: %w", name, err)
+	}
+	device := newDevice(c, volume)
+	watchDevice(device)
+	go device.followOwner()
+	select {
+	case <-device.connected:
+		return device, nil
+	case <-device.done:
+		return nil, fmt.Errorf("open volume %q: %w", name, device.GetError())
+	case <-ctx.Done():
+		_ = device.Close()
+		return nil, fmt.Errorf("open volume %q: %w", name, errors.Join(context.Cause(ctx), device.lastDialError))
+	}
+}
+
+func newDevice(c *Client, volume *epochvolv1.Volume) *Device {
+	return &Device{
+		client:        c,
+		name:          volume.GetName(),
+		volumeID:      volume.GetId(),
+		generation:    volume.GetGeneration(),
+		sessionID:     GenerateID(),
+		connected:     make(chan struct{}),
+		done:          make(chan struct{}),
+		uri:           volume.GetUri(),
+		epoch:         volume.GetEpoch(),
+		cancelAttempt: func() {},
+		outageTime:    time.Now(),
+	}
+}
+
+// GetName returns the volume's name.
+func (d *Device) GetName() string { return d.name }
+
+// GetGeneration returns the generation that was opened.
+func (d *Device) GetGeneration() uint64 { return d.generation }
+
+// GetSize returns the size in bytes. It follows a resize within a few seconds; see RefreshSize.
+func (d *Device) GetSize() int64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return int64(d.sizeBytes)
+}
+
+// GetDoneChannel returns a channel that is closed once the device has ended, by Close or by a
+// change of generation, and every request has completed.
+func (d *Device) GetDoneChannel() <-chan struct{} { return d.done }
+
+// GetError returns why the device has ended, or nil.
+func (d *Device) GetError() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.failure
+}
+
+// Close fails the incomplete requests with ErrDeviceClosed, and waits for their OnComplete, which
+// therefore must not call it. Such a write may or may not take effect.
+func (d *Device) Close() error {
+	d.mutex.Lock()
+	d.failDevice(ErrDeviceClosed)
+	d.mutex.Unlock()
+	<-d.done
+	return nil
+}
+
+// failDevice requires d.mutex. followOwner fails the pending requests once no connection holds them.
+func (d *Device) failDevice(cause error) {
+	if d.failure == nil {
+		d.failure = cause
+		d.cancelAttempt()
+	}
+}
+
+// Submit starts request without blocking. The device uses request and its Data until it calls
+// OnComplete, exactly once and possibly inside Submit. OnComplete may call Submit, but must not block.
+func (d *Device) Submit(request *Request) {
+	if err := d.enqueueRequest(request); err != nil {
+		request.Complete(err)
+	}
+}
+
+func (d *Device) enqueueRequest(request *Request) error {
+	pending := &deviceRequest{device: d, original: request, attempt: *request, submitTime: time.Now()}
+	pending.attempt.OnComplete = pending.handleReply
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.failure != nil {
+		return d.failure
+	}
+	if err := validateDeviceRequest(request, d.sizeBytes); err != nil {
+		return err
+	}
+	if d.pending.Len() == MaxPendingRequestCount {
+		return ErrQueueFull
+	}
+	pending.element = d.pending.PushBack(pending)
+	if d.connection != nil {
+		d.connection.Submit(&pending.attempt)
+	}
+	return nil
+}
+
+// validateDeviceRequest refuses, among others, every request that nbd.Client.Submit would refuse.
+func validateDeviceRequest(request *Request, sizeBytes uint64) error {
+	switch request.Command {
+	case CommandFlush:
+		if request.Offset != 0 || request.Length != 0 {
+			return fmt.Errorf("%w: a flush has offset=%d length=%d, expected 0", ErrInvalid, request.Offset, request.Length)
+		}
+		return nil
+	case CommandRead, CommandWrite:
+		if request.Length > MaxPayloadBytes {
+			return fmt.Errorf("%w: length=%d exceeds %d", ErrInvalid, request.Length, MaxPayloadBytes)
+		}
+	case CommandTrim, CommandWriteZeroes, CommandBlockStatus:
+	default:
+		return fmt.Errorf("%w: unknown %s", ErrInvalid, request.Command)
+	}
+	if request.Length == 0 || request.Command == CommandWrite && len(request.Data) != int(request.Length) {
+		return fmt.Errorf("%w: %s has length=%d and %d bytes of data", ErrInvalid, request.Command, request.Length, len(request.Data))
+	}
+	return checkDeviceRange(request.Command, request.Offset, uint64(request.Length), sizeBytes)
+}
+
+func checkDeviceRange(command Command, offset, length, sizeBytes uint64) error {
+	if offset <= sizeBytes && length <= sizeBytes-offset {
+		return nil
+	}
+	cause := ErrInvalid
+	if command == CommandWrite || command == CommandWriteZeroes {
+		cause = ErrNoSpace
+	}
+	return fmt.Errorf("%w: offset=%d length=%d extends past sizeBytes=%d", cause, offset, length, sizeBytes)
+}
+
+// handleReply is the OnComplete of every attempt. A request that it leaves pending is resent.
+func (r *deviceRequest) handleReply(attempt *Request) {
+	// nbd.Client.Submit reports this error synchronously, while the submitter holds d.mutex.
+	if errors.Is(attempt.Err, nbd.ErrDisconnected) {
+		return
+	}
+	d, now := r.device, time.Now()
+	d.mutex.Lock()
+	// A fenced owner replies EPERM. After a failure the lost writes are final, so nothing more is acknowledged.
+	if d.failure != nil || errors.Is(attempt.Err, nbd.ErrNotPermitted) || errors.Is(attempt.Err, nbd.ErrUnavailable) {
+		d.cancelAttempt()
+		d.mutex.Unlock()
+		return
+	}
+	d.pending.Remove(r.element)
+	d.lastReplyTime = now
+	if attempt.Err == nil && attempt.Command.IsModification() {
+		d.journal.recordWrite(attempt, now)
+	}
+	d.mutex.Unlock()
+	r.original.Data, r.original.Extents = attempt.Data, attempt.Extents
+	r.original.Epoch, r.original.Sequence = attempt.Epoch, attempt.Sequence
+	r.original.Complete(attempt.Err)
+}

@@ -1,0 +1,182 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/nbd"
+)
+
+const (
+	// The delay between attempts to find the owner is a tenth of the outage so far, within these bounds.
+	minReconnectDelay = 25 * time.Millisecond
+	maxReconnectDelay = 500 * time.Millisecond
+	// handshakeTimeout exceeds the time for which an owner may hold a handshake.
+	handshakeTimeout = 15 * time.Second
+	// silenceTimeout replaces a connection that answers nothing although its owner is unchanged.
+	// TCP would retransmit into a broken path for a quarter of an hour.
+	silenceTimeout = 30 * time.Second
+)
+
+func getReconnectDelay(outage time.Duration) time.Duration {
+	return min(max(outage/10, minReconnectDelay), maxReconnectDelay)
+}
+
+// followOwner connects to the last known URI, again and again, until the device ends. It never
+// waits for a controller. The URI names the generation, so no owner of another generation accepts it.
+func (d *Device) followOwner() {
+	for connectionNumber := uint64(1); ; connectionNumber++ {
+		ctx, cancel := context.WithCancel(context.Background())
+		d.mutex.Lock()
+		d.cancelAttempt = cancel
+		uri, failure := d.uri, d.failure
+		d.mutex.Unlock()
+		if failure != nil {
+			cancel()
+			d.finishDevice(failure)
+			return
+		}
+
+		startTime := time.Now()
+		connection, err := d.dialOwner(ctx, uri, connectionNumber)
+		if err == nil {
+			d.useConnection(ctx, connection)
+			// An owner that accepts connections only to end them is not redialed without a delay.
+			time.Sleep(minReconnectDelay - time.Since(startTime))
+		} else {
+			d.mutex.Lock()
+			if ctx.Err() == nil || d.lastDialError == nil {
+				d.lastDialError = err
+			}
+			outage := time.Since(d.outageTime)
+			d.mutex.Unlock()
+			sleepWithContext(ctx, getReconnectDelay(outage))
+		}
+		cancel()
+	}
+}
+
+func (d *Device) dialOwner(ctx context.Context, uri string, connectionNumber uint64) (*nbd.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	connection, err := nbd.Dial(ctx, uri, nbd.DialOptions{
+		TLSConfig:        d.client.network.GetNBDClientTLSConfig(),
+		SessionID:        d.sessionID,
+		ConnectionNumber: connectionNumber,
+		UseBlockStatus:   true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	switch info := connection.GetInfo(); {
+	case !connection.HasSequences() || !connection.HasBlockStatus():
+		err = errors.New("the server does not support the session option and block status")
+	case info.IsReadOnly:
+		err = errors.New("the export is read-only")
+	case info.SizeBytes < uint64(d.GetSize()):
+		err = fmt.Errorf("the export has sizeBytes=%d, expected at least %d", info.SizeBytes, d.GetSize())
+	default:
+		return connection, nil
+	}
+	_ = connection.Close()
+	return nil, fmt.Errorf("connect to %s: %w", uri, err)
+}
+
+// useConnection sends the pending requests and then the new ones, until the connection or ctx ends.
+// When it returns, the connection references no request.
+func (d *Device) useConnection(ctx context.Context, connection *nbd.Client) {
+	d.mutex.Lock()
+	if ctx.Err() == nil {
+		select {
+		case <-d.connected:
+		default:
+			close(d.connected)
+		}
+		d.connection, d.sizeBytes, d.lastReplyTime = connection, connection.GetInfo().SizeBytes, time.Now()
+		for element := d.pending.Front(); element != nil; element = element.Next() {
+			connection.Submit(&element.Value.(*deviceRequest).attempt)
+		}
+	}
+	d.mutex.Unlock()
+
+	silenceCheck := time.NewTicker(silenceTimeout / 3)
+	defer silenceCheck.Stop()
+	for isUsable := true; isUsable; {
+		select {
+		case <-silenceCheck.C:
+			isUsable = !d.isSilent()
+		case <-connection.GetClosedChannel():
+			isUsable = false
+		case <-ctx.Done():
+			isUsable = false
+		}
+	}
+
+	d.mutex.Lock()
+	d.connection, d.outageTime = nil, time.Now()
+	d.mutex.Unlock()
+	d.watcher.requestRound()
+	_ = connection.Close()
+	<-connection.GetClosedChannel()
+}
+
+func (d *Device) isSilent() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return min(d.getOldestRequestAge(time.Now()), time.Since(d.lastReplyTime)) >= silenceTimeout
+}
+
+// getOldestRequestAge requires d.mutex.
+func (d *Device) getOldestRequestAge(now time.Time) time.Duration {
+	if oldest := d.pending.Front(); oldest != nil {
+		return now.Sub(oldest.Value.(*deviceRequest).submitTime)
+	}
+	return 0
+}
+
+func (d *Device) finishDevice(failure error) {
+	unwatchDevice(d)
+	d.mutex.Lock()
+	var requests []*Request
+	for d.pending.Len() > 0 {
+		requests = append(requests, d.pending.Remove(d.pending.Front()).(*deviceRequest).original)
+	}
+	d.journal.discardOldest(len(d.journal.records))
+	d.mutex.Unlock()
+	for _, request := range requests {
+		request.Complete(failure)
+	}
+	close(d.done)
+}
+
+// applyVolume acts on the cluster's description of the volume, which is nil if it does not exist.
+// A description older than one already applied has no effect.
+func (d *Device) applyVolume(volume *epochvolv1.Volume) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	switch {
+	case d.failure != nil:
+	case volume == nil:
+		d.failDevice(fmt.Errorf("%w: volume %q was deleted", ErrGenerationChanged, d.name))
+	case volume.GetGeneration() < d.generation:
+	case volume.GetId() != d.volumeID:
+		d.failDevice(fmt.Errorf("%w: volume %q was deleted and created again", ErrGenerationChanged, d.name))
+	case volume.GetGeneration() > d.generation:
+		// This case precedes pruning: the new generation reuses the sequences of the lost writes.
+		d.journal.collectLostWrites(volume.GetForks())
+		d.failDevice(fmt.Errorf("%w: volume %q went from generation %d to %d, in region %s",
+			ErrGenerationChanged, d.name, d.generation, volume.GetGeneration(), volume.GetRegion()))
+	case volume.GetEpoch() >= d.epoch:
+		d.journal.pruneConfirmed(volume.GetConfirmedSequence())
+		hasMoved := volume.GetEpoch() != d.epoch || volume.GetUri() != d.uri
+		// A server fixes a connection's size in the handshake.
+		hasGrown := d.connection != nil && volume.GetIsServing() && volume.GetSizeBytes() > d.sizeBytes
+		if hasMoved || hasGrown {
+			d.uri, d.epoch, d.outageTime = volume.GetUri(), volume.GetEpoch(), time.Now()
+			d.cancelAttempt()
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+)
+
+const (
+	// maxSharedRecordCount bounds the records of all devices of one Client, at 40 bytes each. It is
+	// reached only if no controller reports confirmations for a long time.
+	maxSharedRecordCount = 4 << 20
+	// reservedRecordCount is what each device may keep beyond that bound.
+	reservedRecordCount = 1024
+)
+
+// LostWrite is a write, trim or write-zeroes that a Device acknowledged and that did not survive a failover.
+type LostWrite struct {
+	Sequence uint64 `json:"sequence"`
+	Epoch    uint64 `json:"epoch"`
+	Offset   uint64 `json:"offset"`
+	Length   uint64 `json:"length"`
+	// Time is when the acknowledgement arrived, on this machine's clock.
+	Time time.Time `json:"time"`
+}
+
+// GetLostWrites returns this device's own lost writes, in sequence order, once it has ended with
+// ErrGenerationChanged. It needs nothing from the old region. A deleted volume has none.
+//
+// isComplete is false if earlier writes are lost too, and their records were already discarded:
+// because a forced promotion lost confirmed writes, or because of the bound on memory.
+func (d *Device) GetLostWrites() (lostWrites []LostWrite, isComplete bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Clone(d.journal.lostWrites), !d.journal.hasUnlistedLoss
+}
+
+type writeRecord struct {
+	epoch, sequence, offset, length uint64
+	unixNanoseconds                 int64
+}
+
+func (r writeRecord) isLost(forks []*epochvolv1.Fork) bool {
+	return slices.ContainsFunc(forks, func(fork *epochvolv1.Fork) bool {
+		return fork.GetEpoch() > r.epoch && fork.GetSequence() < r.sequence
+	})
+}
+
+// writeJournal holds one device's acknowledged writes that are not known to be confirmed.
+type writeJournal struct {
+	sharedRecordCount *atomic.Int64
+	// records is in the order of acknowledgement, which is nearly that of the sequences.
+	records []writeRecord
+	// newestDiscarded is the discarded record with the highest sequence.
+	newestDiscarded writeRecord
+
+	lostWrites      []LostWrite
+	hasUnlistedLoss bool
+}
+
+func (j *writeJournal) recordWrite(request *Request, now time.Time) {
+	j.records = append(j.records, writeRecord{request.Epoch, request.Sequence, request.Offset, uint64(request.Length), now.UnixNano()})
+	if j.sharedRecordCount.Add(1) > maxSharedRecordCount && len(j.records) > reservedRecordCount {
+		// The oldest write is the one most likely to be confirmed.
+		j.discardOldest(1)
+	}
+}
+
+func (j *writeJournal) pruneConfirmed(confirmedSequence uint64) {
+	recordCount := 0
+	for recordCount < len(j.records) && j.records[recordCount].sequence <= confirmedSequence {
+		recordCount++
+	}
+	j.discardOldest(recordCount)
+	if recordCount > len(j.records) {
+		// The copy releases the array that holds the discarded majority.
+		j.records = append([]writeRecord(nil), j.records...)
+	}
+}
+
+func (j *writeJournal) discardOldest(recordCount int) {
+	for _, record := range j.records[:recordCount] {
+		if record.sequence > j.newestDiscarded.sequence {
+			j.newestDiscarded = record
+		}
+	}
+	j.records = j.records[recordCount:]
+	j.sharedRecordCount.Add(-int64(recordCount))
+}
+
+func (j *writeJournal) collectLostWrites(forks []*epochvolv1.Fork) {
+	j.hasUnlistedLoss = j.newestDiscarded.isLost(forks)
+	for _, record := range j.records {
+		if record.isLost(forks) {
+			j.lostWrites = append(j.lostWrites, LostWrite{
+				Sequence: record.sequence,
+				Epoch:    record.epoch,
+				Offset:   record.offset,
+				Length:   record.length,
+				Time:     time.Unix(0, record.unixNanoseconds).UTC(),
+			})
+		}
+	}
+	slices.SortFunc(j.lostWrites, func(a, b LostWrite) int { return cmp.Compare(a.Sequence, b.Sequence) })
+}
