@@ -13,10 +13,7 @@ import (
 )
 
 func init() {
-	registerSubcommand("node", newNodeListCommand)
-	registerSubcommand("node", newNodeAddCommand)
-	registerSubcommand("node", newNodeDrainCommand)
-	registerSubcommand("node", newNodeRemoveCommand)
+	registerSubcommands("node", newNodeListCommand, newNodeAddCommand, newNodeDrainCommand, newNodeRemoveCommand)
 }
 
 func newNodeListCommand(app *application) *cobra.Command {

@@ -3,10 +3,12 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 	"text/tabwriter"
 	"unicode"
+	"unicode/utf16"
 
 	"github.com/spf13/cobra"
 )
@@ -18,13 +20,33 @@ func addJSONFlag(command *cobra.Command) *bool {
 
 // printJSON writes value to standard output as one indented JSON document.
 func (a *application) printJSON(value any) error {
-	encoder := json.NewEncoder(a.stdout)
+	var document strings.Builder
+	encoder := json.NewEncoder(&document)
 	encoder.SetIndent("", "  ")
 	encoder.SetEscapeHTML(false)
 	if err := encoder.Encode(value); err != nil {
+		return fmt.Errorf("encode JSON: %w", err)
+	}
+	if _, err := io.WriteString(a.stdout, escapeJSONControls(document.String())); err != nil {
 		return fmt.Errorf("write JSON to standard output: %w", err)
 	}
 	return nil
+}
+
+// escapeJSONControls escapes the unprintable characters that encoding/json leaves in strings: DEL and those beyond ASCII.
+func escapeJSONControls(document string) string {
+	var builder strings.Builder
+	builder.Grow(len(document))
+	for _, character := range document {
+		if character < unicode.MaxASCII || unicode.IsPrint(character) {
+			builder.WriteRune(character)
+			continue
+		}
+		for _, codeUnit := range utf16.AppendRune(nil, character) {
+			fmt.Fprintf(&builder, `\u%04x`, codeUnit)
+		}
+	}
+	return builder.String()
 }
 
 // printLine formats text, escapes its control characters, and writes it and a newline to standard output.

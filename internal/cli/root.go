@@ -50,10 +50,12 @@ func registerCommand(constructor commandConstructor) {
 	topLevelRegistrations = append(topLevelRegistrations, commandRegistration{constructor: constructor})
 }
 
-// registerSubcommand adds a command below the top-level command parentName, which
-// another file may register. Call it from init.
-func registerSubcommand(parentName string, constructor commandConstructor) {
-	subcommandRegistrations = append(subcommandRegistrations, commandRegistration{parentName, constructor})
+// registerSubcommands adds commands below the top-level command parentName, which another
+// file may register; otherwise it only groups them. Call it from init.
+func registerSubcommands(parentName string, constructors ...commandConstructor) {
+	for _, constructor := range constructors {
+		subcommandRegistrations = append(subcommandRegistrations, commandRegistration{parentName, constructor})
+	}
 }
 
 // Run executes one command line, without the program name, and returns its exit status.
