@@ -1,0 +1,94 @@
+# Prometheus alert rules. Scrape every node and controller of one cluster with a job name that starts with "epochvol".
+groups:
+  - name: epochvol-nodes
+    rules:
+      - alert: EpochvolLossWindowBreached
+        expr: increase(epochvol_lag_breaches_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Lag exceeded the 5 s loss window on {{ $labels.instance }}."
+      - alert: EpochvolLagHigh
+        expr: epochvol_lag_seconds > 2.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Lag on {{ $labels.instance }} is near the 3 s at which writes stop; check the links in `epochvol status`."
+      - alert: EpochvolWritersThrottled
+        expr: epochvol_throttled_groups > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} delays writes, because they exceed what replication carries."
+      - alert: EpochvolStoreFilling
+        expr: epochvol_store_live_bytes / epochvol_store_usable_bytes > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The store of {{ $labels.instance }} is over 80% full."
+      - alert: EpochvolStoreAlmostFull
+        expr: epochvol_store_live_bytes / epochvol_store_usable_bytes > 0.95
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The store of {{ $labels.instance }} is over 95% full; add a node, or delete volumes or snapshots."
+      - alert: EpochvolCorruptBlocks
+        expr: increase(epochvol_corrupt_blocks_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} read blocks that failed their checksum; check its disk."
+
+  # Only the active controller observes the cluster. Aggregation keeps an alert pending across an election.
+  - name: epochvol-cluster
+    rules:
+      - alert: EpochvolNoActiveController
+        expr: absent(epochvol_controller_active == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller is active. I/O continues, but nothing can fail over."
+      - alert: EpochvolRegionFailed
+        expr: max by (region) (epochvol_region_state{state="failed"} and on (instance) epochvol_controller_active == 1) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Region {{ $labels.region }} has failed; see `epochvol failover list`."
+      - alert: EpochvolRegionResyncingSlowly
+        expr: max by (region) (epochvol_region_state{state="resyncing"} and on (instance) epochvol_controller_active == 1) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Region {{ $labels.region }} has been resynchronizing for an hour."
+      - alert: EpochvolRecoveryBlocked
+        expr: max(epochvol_blocked_groups and on (instance) epochvol_controller_active == 1) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A recovery or a move cannot proceed; `epochvol volume show` gives the reason."
+      - alert: EpochvolVolumesUnprotected
+        expr: max by (protection) (epochvol_volumes{protection=~"exposed|unknown"} and on (instance) epochvol_controller_active == 1) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Volumes are {{ $labels.protection }}: they may not recover from the loss of their owner's region."
+      - alert: EpochvolVolumesDegraded
+        expr: max(epochvol_volumes{protection="degraded"} and on (instance) epochvol_controller_active == 1) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Volumes depend on a remote replica that is down."
+      - alert: EpochvolFailoverReportOpen
+        expr: max(epochvol_open_failovers and on (instance) epochvol_controller_active == 1) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A failover may have lost writes that are not yet itemized; see `epochvol failover list`."
+      - alert: EpochvolNodesDown
+        expr: max(epochvol_nodes{state="down"} and on (instance) epochvol_controller_active == 1) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Storage nodes are down; see `epochvol node list`."
+      - alert: EpochvolProcessUnreachable
+        expr: up{job=~"epochvol.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Prometheus cannot scrape {{ $labels.instance }}."

@@ -1,0 +1,50 @@
+# Run with: promtool test rules packaging/alerts_test.yaml
+rule_files: [alerts.yaml]
+tests:
+  - name: a healthy cluster raises no alert, whatever an inactive controller reports
+    interval: 1m
+    input_series:
+      - {series: 'epochvol_controller_active{instance="east"}', values: 1x30}
+      - {series: 'epochvol_controller_active{instance="west"}', values: 0x30}
+      - {series: 'epochvol_region_state{instance="east",region="north",state="failed"}', values: 0x30}
+      - {series: 'epochvol_region_state{instance="west",region="north",state="failed"}', values: 1x30}
+      - {series: 'epochvol_volumes{instance="east",protection="protected"}', values: 4000x30}
+      - {series: 'epochvol_lag_seconds{instance="east-1"}', values: 0.1x30}
+      - {series: 'epochvol_lag_breaches_total{instance="east-1"}', values: 3x30}
+      - {series: 'epochvol_store_live_bytes{instance="east-1"}', values: 50x30}
+      - {series: 'epochvol_store_usable_bytes{instance="east-1"}', values: 100x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+
+  - name: each fault raises its alert
+    interval: 1m
+    input_series:
+      - {series: 'epochvol_controller_active{instance="east"}', values: 1x70}
+      - {series: 'epochvol_region_state{instance="east",region="north",state="failed"}', values: 1x70}
+      - {series: 'epochvol_region_state{instance="east",region="west",state="resyncing"}', values: 1x70}
+      - {series: 'epochvol_volumes{instance="east",protection="exposed"}', values: 2x70}
+      - {series: 'epochvol_volumes{instance="east",protection="degraded"}', values: 2x70}
+      - {series: 'epochvol_blocked_groups{instance="east"}', values: 1x70}
+      - {series: 'epochvol_open_failovers{instance="east"}', values: 1x70}
+      - {series: 'epochvol_nodes{instance="east",state="down"}', values: 2x70}
+      - {series: 'up{instance="north-1",job="epochvol-nodes"}', values: 0x70}
+      - {series: 'epochvol_lag_seconds{instance="east-1"}', values: 3x70}
+      - {series: 'epochvol_lag_breaches_total{instance="east-1"}', values: 0+1x70}
+      - {series: 'epochvol_corrupt_blocks_total{instance="east-1"}', values: 0+1x70}
+      - {series: 'epochvol_throttled_groups{instance="east-1"}', values: 1x70}
+      - {series: 'epochvol_store_live_bytes{instance="east-1"}', values: 96x70}
+      - {series: 'epochvol_store_usable_bytes{instance="east-1"}', values: 100x70}
+    promql_expr_test:
+      # Every rule except EpochvolNoActiveController.
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 65m
+        exp_samples: [{labels: "{}", value: 14}]
+
+  - name: the loss of the quorum raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'epochvol_controller_active{instance="east"}', values: 1 1 0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="EpochvolNoActiveController"}', value: 1}]
