@@ -161,9 +161,9 @@ func (d *Device) applyVolume(volume *epochvolv1.Volume) {
 	case d.failure != nil:
 	case volume == nil:
 		d.failDevice(fmt.Errorf("%w: volume %q was deleted", ErrGenerationChanged, d.name))
-	case volume.GetGeneration() < d.generation:
 	case volume.GetId() != d.volumeID:
 		d.failDevice(fmt.Errorf("%w: volume %q was deleted and created again", ErrGenerationChanged, d.name))
+	case volume.GetGeneration() < d.generation:
 	case volume.GetGeneration() > d.generation:
 		// This case precedes pruning: the new generation reuses the sequences of the lost writes.
 		d.journal.collectLostWrites(volume.GetForks())

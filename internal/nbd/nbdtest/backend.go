@@ -3,6 +3,7 @@ package nbdtest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -150,5 +151,32 @@ func WaitUntil(t testing.TB, description string, isSatisfied func() bool) {
 		if time.Now().After(deadline) {
 			t.Fatalf("timeout of %s expired before %s", waitTimeout, description)
 		}
+	}
+}
+
+// ReceiveValue returns the next value of channel, and fails the test unless one arrives within 30 s.
+func ReceiveValue[T any](t testing.TB, channel <-chan T) (value T) {
+	t.Helper()
+	select {
+	case value = <-channel:
+	case <-time.After(waitTimeout):
+		t.Fatalf("timeout of %s expired before a %T arrived", waitTimeout, value)
+	}
+	return value
+}
+
+// RequireSuccess fails the test if err is not nil.
+func RequireSuccess(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatalf("unexpected error: %v", err)
+	}
+}
+
+// RequireError fails the test unless actual matches expected, which may be nil.
+func RequireError(t testing.TB, actual, expected error) {
+	t.Helper()
+	if !errors.Is(actual, expected) {
+		t.Fatalf("error is %v, expected %v", actual, expected)
 	}
 }

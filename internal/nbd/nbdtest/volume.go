@@ -149,3 +149,10 @@ func visitBlocks(offset, length uint64, visit func(index, start, end, position u
 		position += end - start
 	}
 }
+
+// HoldRequests leaves each new request pending, and sends it to the returned channel, which holds 4,096.
+func (v *Volume) HoldRequests() <-chan *nbd.Request {
+	requests := make(chan *nbd.Request, 4096)
+	v.SetInterceptor(func(request *nbd.Request) { requests <- request })
+	return requests
+}

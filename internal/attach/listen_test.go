@@ -1,0 +1,43 @@
+package attach
+
+import (
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
+)
+
+func TestOpenListenerRefusesBadAddresses(t *testing.T) {
+	for address, expectedText := range map[string]string{
+		":0":        "allow_plaintext_nbd",
+		"0.0.0.0:0": "allow_plaintext_nbd",
+		"db.sock":   "expected HOST:PORT",
+		"unix:":     "path is missing",
+	} {
+		if _, err := OpenListener(address, false); err == nil || !strings.Contains(err.Error(), expectedText) {
+			t.Errorf("OpenListener(%q) returned %v, expected %q", address, err, expectedText)
+		}
+	}
+}
+
+func TestOpenListenerReplacesOnlyStaleSockets(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "s")
+	first, err := OpenListener(path, false)
+	nbdtest.RequireSuccess(t, err)
+	_, err = OpenListener("unix:"+path, false)
+	nbdtest.RequireError(t, err, syscall.EADDRINUSE)
+
+	first.(*net.UnixListener).SetUnlinkOnClose(false)
+	nbdtest.RequireSuccess(t, first.Close())
+	second, err := OpenListener("unix:"+path, false)
+	nbdtest.RequireSuccess(t, err)
+	nbdtest.RequireSuccess(t, second.Close())
+
+	nbdtest.RequireSuccess(t, os.WriteFile(path, nil, 0o600))
+	_, err = OpenListener(path, false)
+	nbdtest.RequireError(t, err, syscall.EADDRINUSE)
+}

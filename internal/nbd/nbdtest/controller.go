@@ -1,0 +1,113 @@
+package nbdtest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/api/epochvol/v1/epochvolv1connect"
+	"github.com/epochvol/epochvol/internal/config"
+)
+
+// Controller is a mock of the administration API that answers only ListVolumes.
+type Controller struct {
+	epochvolv1connect.UnimplementedAdminServiceHandler
+	// Cluster names three loopback endpoints of the mock as its controllers.
+	Cluster *config.Cluster
+
+	mutex     sync.Mutex
+	volumes   map[string]*epochvolv1.Volume
+	isDown    bool
+	callCount int
+}
+
+// StartController serves the mock until the test ends.
+func StartController(t testing.TB) *Controller {
+	t.Helper()
+	controller := &Controller{Cluster: config.NewCluster(), volumes: map[string]*epochvolv1.Volume{}}
+	controller.Cluster.ClusterID = "test"
+	controller.Cluster.Regions = []string{"east", "west", "north"}
+	router := http.NewServeMux()
+	router.Handle(epochvolv1connect.NewAdminServiceHandler(controller))
+	for index, region := range controller.Cluster.Regions {
+		server := httptest.NewUnstartedServer(router)
+		server.Config.Protocols = new(http.Protocols)
+		server.Config.Protocols.SetHTTP1(true)
+		server.Config.Protocols.SetUnencryptedHTTP2(true)
+		server.Start()
+		t.Cleanup(server.Close)
+		// A valid configuration needs these addresses, which no client dials.
+		getUnusedAddress := func(number int) string { return fmt.Sprintf("127.0.0.1:%d", 10*index+number) }
+		controller.Cluster.Controllers = append(controller.Cluster.Controllers, config.Controller{
+			Name: region + "-controller", Region: region, DataDirectory: t.TempDir(),
+			APIAddress: server.Listener.Addr().String(), QuorumAddress: getUnusedAddress(1),
+		})
+		controller.Cluster.Nodes = append(controller.Cluster.Nodes, config.Node{
+			Name: region + "-1", Region: region, DataDirectory: t.TempDir(), Capacity: 8 << 30,
+			NBDAddress: getUnusedAddress(2), PeerAddress: getUnusedAddress(3), ControlAddress: getUnusedAddress(4),
+		})
+	}
+	return controller
+}
+
+// UpdateVolume changes the description of name. A new one starts served, in epoch 1 and generation 1.
+func (c *Controller) UpdateVolume(name string, update func(*epochvolv1.Volume)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.volumes[name] == nil {
+		c.volumes[name] = &epochvolv1.Volume{Name: name, Id: "1", Epoch: 1, Generation: 1, IsServing: true}
+	}
+	update(c.volumes[name])
+}
+
+// RemoveVolume makes name unknown.
+func (c *Controller) RemoveVolume(name string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.volumes, name)
+}
+
+// SetDown makes every call fail as it does without a quorum.
+func (c *Controller) SetDown(isDown bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isDown = isDown
+}
+
+// GetCallCount returns the number of ListVolumes calls so far.
+func (c *Controller) GetCallCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.callCount
+}
+
+func (c *Controller) ListVolumes(_ context.Context, request *epochvolv1.ListVolumesRequest) (*epochvolv1.ListVolumesResponse, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.callCount++
+	if c.isDown {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the quorum has no leader"))
+	}
+	names := request.GetNames()
+	if len(names) == 0 {
+		names = slices.Sorted(maps.Keys(c.volumes))
+	}
+	response := &epochvolv1.ListVolumesResponse{}
+	for _, name := range names {
+		if c.volumes[name] == nil {
+			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("volume %q does not exist", name))
+		}
+		response.Volumes = append(response.Volumes, proto.CloneOf(c.volumes[name]))
+	}
+	return response, nil
+}
