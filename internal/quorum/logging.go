@@ -10,6 +10,13 @@ import (
 	"go.uber.org/zap/zapcore"
 )
 
+// ignoredMessages holds the warnings that etcd logs at every healthy start or stop.
+var ignoredMessages = []string{
+	"simple token is not cryptographically signed", // There is no client listener.
+	"exceeded recommended request limit",           // See maxTransactionBytes.
+	"closed TCP streaming connection with remote peer",
+}
+
 // newEtcdLogger passes etcd's warnings and errors to logger, each message at most once a minute.
 func newEtcdLogger(logger *slog.Logger) *zap.Logger {
 	return zap.New(zapcore.NewSamplerWithOptions(slogCore{LevelEnabler: zapcore.WarnLevel, logger: logger}, time.Minute, 1, 0))
@@ -28,7 +35,7 @@ func (c slogCore) With(fields []zapcore.Field) zapcore.Core {
 }
 
 func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
-	if !c.Enabled(entry.Level) {
+	if !c.Enabled(entry.Level) || slices.Contains(ignoredMessages, entry.Message) {
 		return checked
 	}
 	return checked.AddCore(entry, c)

@@ -204,7 +204,7 @@ func (m *Member) CheckReady() error {
 	case state.Raft == nil:
 		return fmt.Errorf("%w: %s", ErrNotRunning, state.WaitingReason)
 	case state.Raft.LeaderId == 0:
-		return errors.New("the quorum has no leader")
+		return ErrNoLeader
 	case !IsVoter(state) || !state.Raft.IsCaughtUp:
 		return errors.New("the quorum member is catching up")
 	}

@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/security"
+	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/internal/wire/wireconnect"
+)
+
+func init() { registerCommand(newQuorumCommand) }
+
+// quorumMemberRow is one element of the output of `quorum status --json`.
+type quorumMemberRow struct {
+	Name   string `json:"name"`
+	Region string `json:"region"`
+	// State is leader, voter, learner, waiting or unreachable.
+	State         string `json:"state"`
+	MemberID      string `json:"member_id,omitempty"`
+	Term          uint64 `json:"term,omitempty"`
+	AppliedIndex  uint64 `json:"applied_index,omitempty"`
+	DatabaseBytes uint64 `json:"database_bytes,omitempty"`
+	Detail        string `json:"detail,omitempty"`
+}
+
+func newQuorumCommand(app *application) *cobra.Command {
+	command := &cobra.Command{Use: "quorum", Short: "Inspect and repair the controllers' quorum"}
+	command.AddCommand(newQuorumStatusCommand(app), newQuorumReplaceCommand(app))
+	return command
+}
+
+func (a *application) openQuorumOperator() (*config.Cluster, quorum.Operator, error) {
+	cluster, err := a.loadConfig()
+	if err != nil {
+		return nil, nil, err
+	}
+	clusterNetwork, err := network.New(cluster, security.Identity{Role: security.RoleAdministrator}, "")
+	if err != nil {
+		return nil, nil, err
+	}
+	operator := quorum.Operator{}
+	for _, controller := range cluster.Controllers {
+		operator[controller.Name] = wireconnect.NewQuorumServiceClient(clusterNetwork.NewHTTPClient(""), clusterNetwork.GetURL(controller.APIAddress))
+	}
+	return cluster, operator, nil
+}
+
+func newQuorumStatusCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show each controller's quorum member; fail if there is no leader",
+		Args:  requireArguments(0),
+	}
+	isJSON := addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		cluster, operator, err := app.openQuorumOperator()
+		if err != nil {
+			return err
+		}
+		states, failures := operator.FetchStates(command.Context())
+		var rows []quorumMemberRow
+		for _, controller := range cluster.Controllers {
+			rows = append(rows, newQuorumMemberRow(controller, states[controller.Name], failures[controller.Name]))
+		}
+		if *isJSON {
+			err = app.printJSON(rows)
+		} else {
+			err = app.printQuorumMembers(rows)
+		}
+		if err == nil && quorum.FindLeader(slices.Collect(maps.Values(states))) == nil {
+			return quorum.ErrNoLeader
+		}
+		return err
+	}
+	return command
+}
+
+func newQuorumMemberRow(controller config.Controller, state *wire.MemberState, failure error) quorumMemberRow {
+	row := quorumMemberRow{Name: controller.Name, Region: controller.Region}
+	switch {
+	case failure != nil:
+		row.State, row.Detail = "unreachable", failure.Error()
+		return row
+	case state.Raft == nil:
+		row.State, row.Detail = "waiting", state.WaitingReason
+		return row
+	case quorum.IsLeader(state):
+		row.State = "leader"
+	case quorum.IsVoter(state):
+		row.State = "voter"
+	default:
+		row.State = "learner"
+	}
+	if state.Raft.LeaderId == 0 {
+		row.Detail = "knows no leader"
+	}
+	row.MemberID = strconv.FormatUint(state.Raft.MemberId, 16)
+	row.Term, row.AppliedIndex, row.DatabaseBytes = state.Raft.Term, state.Raft.AppliedIndex, state.Raft.DatabaseBytes
+	return row
+}
+
+func (a *application) printQuorumMembers(rows []quorumMemberRow) error {
+	var cells [][]string
+	for _, row := range rows {
+		var term, appliedIndex, databaseSize string
+		if row.MemberID != "" {
+			term, appliedIndex = strconv.FormatUint(row.Term, 10), strconv.FormatUint(row.AppliedIndex, 10)
+			databaseSize = config.ByteSize(row.DatabaseBytes).String()
+		}
+		cells = append(cells, []string{row.Name, row.Region, row.State, row.MemberID, term, appliedIndex, databaseSize, row.Detail})
+	}
+	return a.printTable([]string{"NAME", "REGION", "STATE", "MEMBER ID", "TERM", "APPLIED INDEX", "DATABASE", "DETAIL"}, cells)
+}
+
+func newQuorumReplaceCommand(app *application) *cobra.Command {
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "replace NAME",
+		Short: "Remove a controller's member, add it as a learner, and promote it",
+		Long: "Makes controller NAME discard its copy of the quorum and fetch a new one. It needs a healthy\n" +
+			"majority of the other controllers. A controller that starts with an empty or an old directory\n" +
+			"does this by itself; use the command if you distrust a directory for another reason.",
+		Args: requireArguments(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			cluster, operator, err := app.openQuorumOperator()
+			if err != nil {
+				return err
+			}
+			name := arguments[0]
+			if _, err := cluster.FindController(name); err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
+			defer cancel()
+			isPromoted, err := operator.ReplaceMember(ctx, name)
+			if err != nil {
+				return err
+			}
+			if isPromoted {
+				app.printLine("%s was replaced and is a voter again", name)
+			} else {
+				app.printLine("%s was replaced with a learner; start it, and it becomes a voter once it has caught up", name)
+			}
+			return nil
+		},
+	}
+	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "how long to wait for the replacement and the promotion")
+	return command
+}
