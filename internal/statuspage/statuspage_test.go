@@ -1,0 +1,193 @@
+package statuspage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/api/epochvol/v1/epochvolv1connect"
+)
+
+const (
+	markupText = `<img src=x onerror="document.title='changed'">`
+	// lastSurvivingSequence cannot be represented as a JavaScript number.
+	lastSurvivingSequence = 1<<53 + 1
+	lostWriteCount        = 130
+)
+
+// mockService describes 4,000 volumes after the region east failed and returned.
+type mockService struct {
+	epochvolv1connect.UnimplementedAdminServiceHandler
+	isUnavailable atomic.Bool
+}
+
+func (s *mockService) checkAvailable() error {
+	if s.isUnavailable.Load() {
+		return connect.NewError(connect.CodeUnavailable, errors.New("the quorum has no leader"))
+	}
+	return nil
+}
+
+func (s *mockService) GetStatus(context.Context, *epochvolv1.GetStatusRequest) (*epochvolv1.GetStatusResponse, error) {
+	status := &epochvolv1.GetStatusResponse{
+		ActiveController: "west-controller", VolumeCount: 4000, ThrottledVolumeCount: 40, MaxLagSeconds: 1.4, OpenFailoverCount: 650,
+		ProtectionCounts: map[string]uint32{"protected": 3996, "degraded": 3, "unknown": 1},
+		Backfill:         &epochvolv1.Backfill{TransferredBytes: 310 << 30, EstimatedTotalBytes: 480 << 30, EstimatedRemainingSeconds: new(400.0)},
+		Warnings:         []string{"node north-2 is down: " + markupText},
+		Regions: []*epochvolv1.Region{
+			{Name: "east", State: "resyncing", AwayVolumeCount: 1300, PendingReplicaCount: 3},
+			{Name: "west", State: "active", OwnedVolumeCount: 2000}, {Name: "north", State: "active", OwnedVolumeCount: 2000},
+		},
+		Links: []*epochvolv1.Link{
+			{FromRegion: "east", ToRegion: "west", IsUp: true, RoundTripSeconds: new(0.04)}, {FromRegion: "east", ToRegion: "north"},
+			{FromRegion: "west", ToRegion: "east", IsUp: true, RoundTripSeconds: new(0.041)},
+			{FromRegion: "west", ToRegion: "north", IsUp: true, RoundTripSeconds: new(0.08)},
+			{FromRegion: "north", ToRegion: "west", IsUp: true, RoundTripSeconds: new(0.08)},
+		},
+	}
+	for index := range 6 {
+		region := status.Regions[index/2]
+		status.Nodes = append(status.Nodes, &epochvolv1.Node{
+			Name: fmt.Sprintf("%s-%d", region.Name, index%2+1), Region: region.Name, State: "up",
+			CapacityBytes: 64 << 40, LiveBytes: uint64(20+5*index) << 40, OwnerCount: region.OwnedVolumeCount / 2, StandbyCount: 660,
+		})
+	}
+	status.Nodes[5].State = "down"
+	return status, s.checkAvailable()
+}
+
+func (s *mockService) ListVolumes(context.Context, *epochvolv1.ListVolumesRequest) (*epochvolv1.ListVolumesResponse, error) {
+	volumes := make([]*epochvolv1.Volume, 4000)
+	for index := range volumes {
+		volumes[index] = &epochvolv1.Volume{
+			Name: fmt.Sprintf("db-%d", index+1), Tenant: fmt.Sprintf("tenant-%d", index%37), Region: "west", HomeRegion: "west", Node: "west-1",
+			StandbyNode: "east-2", Epoch: 1, Mode: "async", SizeBytes: 200 << 30, Protection: "protected", IsServing: true,
+			IsThrottled: index%100 == 7, LagSeconds: new(float64(index%15) / 10),
+		}
+	}
+	for _, volume := range volumes[:3] {
+		volume.Protection, volume.Backfill = "degraded", &epochvolv1.Backfill{TransferredBytes: 3, EstimatedTotalBytes: 5, EstimatedRemainingSeconds: new(95.0)}
+	}
+	last := volumes[3999]
+	last.Protection, last.LagSeconds, last.IsServing, last.BlockedReason = "unknown", nil, false, markupText
+	return &epochvolv1.ListVolumesResponse{Volumes: volumes}, s.checkAvailable()
+}
+
+func getMockTime(milliseconds int) *timestamppb.Timestamp {
+	return timestamppb.New(time.Date(2026, 3, 2, 14, 0, 0, 0, time.UTC).Add(time.Duration(milliseconds) * time.Millisecond))
+}
+
+func (s *mockService) ListFailovers(context.Context, *epochvolv1.ListFailoversRequest) (*epochvolv1.ListFailoversResponse, error) {
+	failovers := make([]*epochvolv1.Failover, 1300)
+	for index := range failovers {
+		failovers[index] = &epochvolv1.Failover{
+			Volume: fmt.Sprintf("db-%d", index+1), OldEpoch: 1, NewEpoch: 2, OldRegion: "east", NewRegion: "west", OldNode: "east-1", NewNode: "west-1",
+			Reason: "region_loss", State: "open", IsLossPossible: true, LastSurvivingSequence: lastSurvivingSequence,
+			LastContactTime: getMockTime(0), DetectedTime: getMockTime(10200), SealedTime: getMockTime(10450), LastSurvivingWriteTime: getMockTime(-60),
+		}
+		if index%2 == 0 {
+			failovers[index].State, failovers[index].LostWriteCount, failovers[index].LostBytes = "complete", lostWriteCount, lostWriteCount*4096
+		}
+	}
+	return &epochvolv1.ListFailoversResponse{Failovers: failovers}, s.checkAvailable()
+}
+
+func (s *mockService) ListLostWrites(_ context.Context, request *epochvolv1.ListLostWritesRequest) (*epochvolv1.ListLostWritesResponse, error) {
+	response := &epochvolv1.ListLostWritesResponse{}
+	for sequence := max(request.AfterSequence, lastSurvivingSequence) + 1; sequence <= lastSurvivingSequence+lostWriteCount; sequence++ {
+		response.LostWrites = append(response.LostWrites, &epochvolv1.LostWrite{
+			Sequence: sequence, Kind: "write", Offset: sequence % 977 * 4096, Length: 4096, Time: getMockTime(-20), Checksum: uint32(sequence * 2654435761),
+		})
+	}
+	return response, nil
+}
+
+func TestPageInBrowser(t *testing.T) {
+	service := &mockService{}
+	mux := http.NewServeMux()
+	mux.Handle("/", NewHandler())
+	mux.Handle(epochvolv1connect.NewAdminServiceHandler(service))
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	b := startBrowser(t)
+	b.callMethod("Page.navigate", map[string]any{"url": server.URL}, nil)
+
+	b.waitForText("#volumes .range", "1–15 of 4,000")
+	b.waitForText("#failovers .range", "1–10 of 1,300")
+	b.waitForText("#summary", "Worst lag1.4 sunknown for 1 of 4,000")
+	b.waitForText("#links tbody", "from eastup40 msdown")
+	b.waitForText("#links tbody", "from northunknown")
+	b.waitForText("#nodes tbody tr", "north-2northdownunknown")
+	b.waitForText("#resynchronization", "310 GiB of about 480 GiB")
+	b.waitForText("#lag-plot", "5 s loss window")
+	b.waitForText("#volumes tbody tr", "unknownnot servingunknown")
+	b.waitForText("#volumes tbody tr", markupText)
+	b.waitForText("#notices", markupText)
+	if actual := b.evaluateScript("[document.querySelectorAll('main img').length, document.querySelectorAll('.lag-line').length]"); actual != "0,1" {
+		t.Errorf("the counts of images and plotted lines are %s, expected 0,1", actual)
+	}
+	b.saveScreenshot("overview.png")
+
+	b.clickElement("#volumes .next")
+	b.waitForText("#volumes .range", "16–30 of 4,000")
+	b.selectOption("#volumes select", "Throttled")
+	b.waitForText("#volumes .range", "1–15 of 40")
+	b.typeText("#volumes input", "DB-3908")
+	b.waitForText("#volumes .range", "1–1 of 1")
+	b.typeText("#volumes input", "db-3909")
+	b.waitForText("#volumes .range", "No match")
+
+	b.clickElement("#failovers tbody tr:nth-child(2) button")
+	b.waitForText("#lost-writes", "Every write after sequence 9,007,199,254,740,993 is lost")
+	b.clickElement("#report-close")
+	b.clickElement("#failovers tbody button")
+	b.waitForText(".timeline", "Failure detected+10.2 s")
+	b.waitForText(".timeline", "Standby completeunknown")
+	b.waitForText("#lost-writes tbody tr", "9,007,199,254,740,994")
+	b.clickElement("#lost-writes .next")
+	b.waitForText("#lost-writes tbody tr", "9,007,199,254,741,094")
+	b.saveScreenshot("report.png")
+	b.clickElement("#report-close")
+
+	service.isUnavailable.Store(true)
+	b.waitForText("#notices", "the quorum has no leader")
+	b.waitForText("#summary", "Worst lagunknown")
+	b.waitForText("#volumes .notice", "Outdated")
+	b.setViewport(420, 900)
+	if b.evaluateScript("document.documentElement.scrollWidth <= innerWidth") != "true" {
+		t.Error("the page is wider than a viewport of 420 pixels")
+	}
+	b.saveScreenshot("unavailable.png")
+	service.isUnavailable.Store(false)
+	b.waitForText("#summary", "Worst lag1.4 s")
+	if actual := b.evaluateScript("document.querySelectorAll('.lag-line').length"); actual == "1" {
+		t.Error("the plot has one line, expected a gap for the outage")
+	}
+	if len(b.problems) > 0 {
+		t.Errorf("the browser reported %v", b.problems)
+	}
+}
+
+func TestHandlerServesOnlyThePage(t *testing.T) {
+	for request, expectedStatus := range map[string]int{
+		"GET /": http.StatusOK, "GET /assets/page.js": http.StatusOK, "POST /": http.StatusMethodNotAllowed,
+		"GET /assets/": http.StatusNotFound, "GET /statuspage.go": http.StatusNotFound,
+	} {
+		method, path, _ := strings.Cut(request, " ")
+		recorder := httptest.NewRecorder()
+		NewHandler().ServeHTTP(recorder, httptest.NewRequest(method, path, nil))
+		if policy := recorder.Header().Get("Content-Security-Policy"); recorder.Code != expectedStatus || policy != contentSecurityPolicy {
+			t.Errorf("%s: status is %d with policy %q, expected %d with the page's policy", request, recorder.Code, policy, expectedStatus)
+		}
+	}
+}
