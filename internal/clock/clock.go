@@ -3,12 +3,9 @@ package clock
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/epochvol/epochvol/internal/config"
 )
@@ -98,14 +95,4 @@ func (c *Clock) followFile(ctx context.Context, path, processName string) {
 		}
 		wasReadable = err == nil
 	}
-}
-
-// readBootTime is one system call. Go's own monotonic clock is cheaper, but stops while the
-// machine is suspended, which would extend a lease.
-func readBootTime() time.Duration {
-	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", err))
-	}
-	return time.Duration(now.Nano())
 }

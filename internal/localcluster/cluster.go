@@ -6,6 +6,7 @@
 //	cluster.yaml    the configuration of every process and client
 //	state.json      the processes and the conditions of the links
 //	clocks.json     the clock offset and rate of each process
+//	launches.jsonl  every process ever started, for the WAN process to clean up
 //	lock            held during each operation that changes the cluster
 //	data/NAME       the data directory of each node and controller
 //	logs/NAME.log   the output of each process
@@ -30,6 +31,7 @@ const (
 	configFileName           = "cluster.yaml"
 	stateFileName            = "state.json"
 	clockFileName            = "clocks.json"
+	launchFileName           = "launches.jsonl"
 	lockFileName             = "lock"
 	dataDirectoryName        = "data"
 	logDirectoryName         = "logs"

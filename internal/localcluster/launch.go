@@ -40,7 +40,7 @@ func (c *Cluster) launchProcess(s *state, name string, arguments []string, inher
 	// The PID cannot be reused before Wait.
 	defer func() { go func() { _ = command.Wait() }() }()
 	if s.Processes[name], _, err = inspectProcess(command.Process.Pid); err == nil {
-		err = c.saveState(s)
+		err = errors.Join(c.recordLaunch(s.Processes[name]), c.saveState(s))
 	}
 	if err != nil {
 		return fmt.Errorf("start %s: %w", name, errors.Join(err, command.Process.Kill()))

@@ -19,7 +19,7 @@ import (
 const shutdownTimeout = 10 * time.Second
 
 // createdNames lists what creating a cluster adds to its directory, except for the logs and the lock.
-var createdNames = []string{configFileName, clockFileName, dataDirectoryName, certificateDirectoryName, stateFileName}
+var createdNames = []string{configFileName, clockFileName, dataDirectoryName, certificateDirectoryName, launchFileName, stateFileName}
 
 // Up creates the cluster in options.Directory, or reopens the one that is there, and starts or
 // resumes every process that is not running. It returns when the active controller reports

@@ -2,21 +2,14 @@ package localcluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"maps"
 	"net"
-	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/epochvol/epochvol/internal/wan"
 )
-
-const watchInterval = 250 * time.Millisecond
 
 // ServeWAN is the body of the WAN process. It returns when ctx is done, or after killing the
 // other processes because the cluster's owner has exited or its directory has been deleted.
@@ -25,6 +18,11 @@ func (c *Cluster) ServeWAN(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	launchFile, err := c.openLaunchFile()
+	if err != nil {
+		return err
+	}
+	defer launchFile.Close()
 	server, err := wan.NewServer(c.config, s.Links)
 	if err != nil {
 		return err
@@ -43,7 +41,7 @@ func (c *Cluster) ServeWAN(ctx context.Context) error {
 	slog.Info("serving the emulated WAN", "control_address", s.WANControlAddress)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(groupContext, proxyListeners, controlListener) })
-	group.Go(func() error { return c.watchOwner(groupContext, s) })
+	group.Go(func() error { return c.watchOwner(groupContext, s, launchFile) })
 	return group.Wait()
 }
 
@@ -54,28 +52,4 @@ func listenOnLoopback(address string) (net.Listener, error) {
 		return nil, fmt.Errorf("the emulated WAN cannot listen on %s: expected an IPv4 loopback address", address)
 	}
 	return net.Listen("tcp4", resolved.String())
-}
-
-func (c *Cluster) watchOwner(ctx context.Context, s *state) error {
-	ticker := time.NewTicker(watchInterval)
-	defer ticker.Stop()
-	var reason error
-	for reason == nil {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
-		current, err := c.loadState()
-		if err == nil {
-			s = current
-		}
-		if errors.Is(err, fs.ErrNotExist) {
-			reason = fmt.Errorf("%s has been deleted", c.getStatePath())
-		} else if s.Owner != nil && s.Owner.isStopped() {
-			reason = fmt.Errorf("the owner, process %d, has exited", s.Owner.PID)
-		}
-	}
-	delete(s.Processes, wanMember.name)
-	return fmt.Errorf("stopped the cluster: %w", errors.Join(reason, killProcesses(ctx, slices.Collect(maps.Values(s.Processes)))))
 }

@@ -7,11 +7,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/epochvol/epochvol/internal/config"
 )
 
-// burstDuration is the unused link time that a path may make up for, which hides late wake-ups.
-const burstDuration = 5 * time.Millisecond
+const (
+	// burstDuration is the unused link time that a path may make up for, which hides late wake-ups.
+	burstDuration = 5 * time.Millisecond
+	// timerResolution is the granularity of the epoll_wait timeout, plus the time to wake a thread.
+	timerResolution = 1200 * time.Microsecond
+)
 
 // path is one direction of a link. It shares the bandwidth by fair queueing: each waiting
 // chunk is tagged with the byte count of its stream in virtual time, and the lowest tag is
@@ -135,13 +141,8 @@ func (p *path) grantFlows() {
 // case the bytes count as retransmitted, and arrive one delay after it heals.
 func (p *path) waitForArrival(ctx context.Context, timer *time.Timer, arrivalTime time.Time) error {
 	for {
-		if delay := time.Until(arrivalTime); delay > 0 {
-			timer.Reset(delay)
-			select {
-			case <-timer.C:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+		if err := sleepUntil(ctx, timer, arrivalTime); err != nil {
+			return err
 		}
 		state := p.state.Load()
 		if !state.IsPartitioned {
@@ -154,6 +155,25 @@ func (p *path) waitForArrival(ctx context.Context, timer *time.Timer, arrivalTim
 			return ctx.Err()
 		}
 	}
+}
+
+// sleepUntil ends a long wait in the kernel, because a Go timer in an idle process is up to
+// timerResolution late. Short waits, which are those of busy streams, occupy no thread.
+func sleepUntil(ctx context.Context, timer *time.Timer, wakeTime time.Time) error {
+	delay := time.Until(wakeTime)
+	if delay > 10*timerResolution {
+		timer.Reset(delay - timerResolution)
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if remainder := unix.NsecToTimespec(int64(time.Until(wakeTime))); remainder.Nano() > 0 {
+			_ = unix.Nanosleep(&remainder, nil) // After EINTR, the sleep below completes the wait.
+		}
+	}
+	time.Sleep(time.Until(wakeTime))
+	return nil
 }
 
 // flowQueue implements heap.Interface, ordered by finish tag.
