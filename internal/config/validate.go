@@ -87,8 +87,11 @@ func (c *Cluster) Validate() error {
 	if err := validateVersion(c.Version); err != nil {
 		return err
 	}
-	if !namePattern.MatchString(c.ClusterID) {
-		return fmt.Errorf("cluster_id: %w", ValidateName("cluster", c.ClusterID))
+	if c.ClusterID == "" {
+		return errors.New("cluster_id is missing")
+	}
+	if err := ValidateName("cluster", c.ClusterID); err != nil {
+		return fmt.Errorf("cluster_id: %w", err)
 	}
 	for _, check := range []func() error{v.checkRegions, v.checkControllers, v.checkNodes, v.checkLimits, v.checkEmulation} {
 		if err := check(); err != nil {
