@@ -1,0 +1,78 @@
+# The embedded quorum member
+
+## Problem
+etcd assumes that a member never forgets what it acknowledged. A region that returns with an empty or restored disk
+breaks that in two ways. The member panics (`tocommit is out of range`) if the leader remembers more than it has. Worse,
+if A lags, B and C commit a record, B is lost and C is restored, then A and C elect a leader without the record.
+etcd's own guard against a repeated bootstrap passes when no peer answers. Yet a cold start of a majority must work.
+
+## Options for an old disk
+Only the last was built; the others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| Count starts, as nodes do | A disk snapshot taken while the process runs has the current count. |
+| Replace the member at every start | Needs no detection, but every restart copies the database and passes through a two-voter quorum. It says nothing about a cold start. |
+| Start etcd, and drop its votes until it has caught up | etcd has no hook for incoming stream messages, and the panic remains. |
+| Store each member's progress in etcd | In a cold start, it is needed before etcd runs. |
+| **Ask the peers before starting etcd** | Chosen. |
+
+With a leader, the answer is exact. The leader commits a barrier while the caller is stopped, so a majority without
+the caller holds everything. It then compares the caller's last log index with Raft's `Match`, which prevents the panic.
+etcd exposes `Match` only through the expvar `raft.status`; that is the one unofficial interface in use.
+
+Without a leader, exact detection is impossible: if A has heard nothing from C since the backup, no message tells the
+two histories apart. Each controller therefore polls and saves the applied index of the others, which covers every
+backup older than the last contact. For newer ones, the members with the longest logs start first.
+
+Bootstrap lists the random IDs of the processes that had the flag and an empty directory. That separates "I am the
+last to notice a bootstrap that includes me" from "I was wiped", without timing. Its price is that all controllers must be up.
+
+A wrong first guess: that `quorum replace` would be the normal path. Once the leader checks each starting member,
+replacing it is the same call, and it is safe whenever the barrier commits. The command remains for other doubts.
+
+## What etcd's source showed
+- The conditions of all nested transactions are evaluated before any change. Two packed transactions that each read the
+  other's key would both commit. `packTransactions` starts a new request at such a dependency.
+- A joining learner compares every pair of peer URLs, and resolves both names when they differ, retrying for 30 s. The
+  emulated WAN's names end in `.invalid`, so an emulated controller answers those queries in process.
+- The peer transport takes no dialer, only `HTTPS_PROXY`, and tunnels only `https`. An emulated cluster without
+  certificates therefore uses a self-signed one that nobody verifies.
+- The peer transport reads the trusted authorities once. The server restarts in process when that file changes; all
+  controllers were ready 1.4 to 3.6 s after a rotation combined with one process restart.
+- The default retains 10,000 to 15,000 entries in memory. Entries here hold up to 512 KiB, so it is 1,000 to 2,000.
+- `etcdserver` is used without `embed`, so the listener is the process's usual one, and transactions skip the gRPC
+  layer with its limit of 128 operations.
+
+## Measurements
+One shared 32-core AMD EPYC machine. Three members in one process, no added delay, one run of `TestLoad`:
+
+| Case | Result |
+|---|---|
+| 40,000 conditional puts of 300 bytes, 512 per request, 16 requests in flight | 636, 663, 719 ms |
+| The same with 1,600 bytes | 1.84 s |
+| Linearizable snapshot of 160,000 keys (100 MB of values) | 1.25 s |
+| 300 puts/s of 4 KiB on top, open loop, for 120 s | 163 MiB after 20 s, 176 MiB from 40 s on; median 2.7 to 2.8 ms and maximum 11 ms in six sampled seconds |
+| A wiped member is a voter again | 1.7 s |
+| Defragmentation after deleting the records | 185 MB to 32 to 49 MB, in 0.75 to 0.87 s on each member |
+
+Three processes, round trips of 40, 60 and 80 ms, nearly empty database; five concurrent runs of the tests of
+`internal/controller`. Times run until every running controller is ready and answers through the leader.
+
+| Event | Seconds |
+|---|---|
+| Bootstrap (20 samples, half with TLS) | 0.8 to 1.5 |
+| Leader partitioned | 1.5, 1.6, 1.7, 1.9, 3.9 |
+| Leader paused | 1.5, 1.6, 1.7, 1.9, 2.0 |
+| Leader receives SIGTERM | 0.1 to 0.2 until it exits, then 0.1 to 0.2 |
+| Follower killed and restarted | 0.6 to 0.8 |
+| Follower restored, or wiped | 1.8 to 2.3, or 1.7 to 2.1 |
+| Cold start | 2.1 to 2.7 |
+| One link cut, until node calls are relayed | 0.8 to 0.9 |
+
+The 3.9 s election was not investigated; a split vote would explain it.
+
+## Routing around one cut link
+A timeout per call cannot select the route, because a fetch legitimately takes minutes, and one dead node looks like a
+cut link. The router instead tracks silence per region and route: after 500 ms in which a route answers none of its
+calls, calls also start on the other one. The constant polling of all nodes makes that signal continuous.
