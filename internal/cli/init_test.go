@@ -47,7 +47,7 @@ func TestInitWritesUsableCluster(t *testing.T) {
 
 func TestInitRejectsBadInputWithoutWriting(t *testing.T) {
 	for arguments, expectedText := range map[string]string{
-		" --capacity 1GiB --nodes east=a --nodes west=b":   "exactly three",
+		"--capacity 1GiB --nodes east=a --nodes west=b":    "exactly three",
 		testInitHosts + " --nodes east":                    "invalid host",
 		testInitHosts + " --nodes east=host:80":            "no ports",
 		testInitHosts + " --controllers south=a":           "south",
@@ -58,7 +58,7 @@ func TestInitRejectsBadInputWithoutWriting(t *testing.T) {
 		testInitHosts + " --nodes west=controller.invalid": "reserved domain",
 	} {
 		directory := t.TempDir()
-		expectSetupOutput(t, "init --dir "+directory+arguments, 1, expectedText)
+		expectSetupOutput(t, "init --dir "+directory+" "+arguments, 1, expectedText)
 		if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
 			t.Errorf("%s: entries=%v err=%v, expected an empty directory", arguments, entries, err)
 		}

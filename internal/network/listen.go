@@ -25,7 +25,7 @@ func (n *Network) Listen(address, listenHost string, roles ...security.Role) (ne
 
 // ListenNBD returns a TCP listener, and the configuration for NBD_OPT_STARTTLS or nil for plaintext.
 func (n *Network) ListenNBD(address, listenHost string) (net.Listener, *tls.Config, error) {
-	listenAddress, err := n.resolveListenAddress(address, listenHost, n.cluster.Security.AllowPlaintextNBD, "allow_plaintext_nbd")
+	listenAddress, err := n.ResolveNBDListenAddress(address, listenHost)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -37,9 +37,13 @@ func (n *Network) ListenNBD(address, listenHost string) (net.Listener, *tls.Conf
 }
 
 // ResolveListenAddress returns the IP:PORT that Listen binds, or the error with which it refuses plaintext.
-// It serves etcd, which makes its own listener.
 func (n *Network) ResolveListenAddress(address, listenHost string) (string, error) {
 	return n.resolveListenAddress(address, listenHost, n.cluster.Security.AllowPlaintextCluster, "allow_plaintext_cluster")
+}
+
+// ResolveNBDListenAddress is ResolveListenAddress for ListenNBD.
+func (n *Network) ResolveNBDListenAddress(address, listenHost string) (string, error) {
+	return n.resolveListenAddress(address, listenHost, n.cluster.Security.AllowPlaintextNBD, "allow_plaintext_nbd")
 }
 
 func (n *Network) resolveListenAddress(address, listenHost string, allowsPlaintext bool, settingName string) (string, error) {

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/epochvol/epochvol/internal/node"
+)
+
+func init() { registerCommand(newNodeCommand) }
+
+// A node allocates up to 1 GB/s of short-lived buffers over a small live heap, so the default of 100%
+// would collect dozens of times a second. The limit keeps the process under 2 GiB when the live heap is large.
+const (
+	nodeGCPercent        = 400
+	nodeMemoryLimitBytes = 1792 << 20
+)
+
+func newNodeCommand(app *application) *cobra.Command {
+	var options node.Options
+	command := &cobra.Command{
+		Use:   "node --name NAME",
+		Short: "Run a storage node, or administer nodes",
+		Long: "With --name, run that node of the configuration until SIGTERM. It logs JSON to standard error.\n" +
+			"GOGC and GOMEMLIMIT replace its memory settings.",
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Name == "" {
+				return fmt.Errorf("missing --name or subcommand; see `%s --help`", command.CommandPath())
+			}
+			if options.Cluster, err = app.loadConfig(); err != nil {
+				return err
+			}
+			options.Logger = slog.New(slog.NewJSONHandler(app.stderr, nil)).With("node", options.Name)
+			slog.SetDefault(options.Logger)
+			// The Go runtime has already raised the limit of open files to its hard limit.
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(nodeGCPercent)
+			}
+			if os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetMemoryLimit(nodeMemoryLimitBytes)
+			}
+			if err := node.Run(command.Context(), options); err != nil {
+				return fmt.Errorf("run node %s: %w", options.Name, err)
+			}
+			options.Logger.Info("node stopped")
+			return nil
+		},
+	}
+	command.Flags().StringVar(&options.Name, "name", "", "`name` of the node in the configuration")
+	command.Flags().Var(&options.Compression, "compression", "compression between regions: auto (while the link is saturated), off or always")
+	return command
+}

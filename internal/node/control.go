@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/security"
+	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/internal/wire/wireconnect"
+)
+
+// probeTimeout bounds the wait of a health check or a scrape for the loop.
+const probeTimeout = 2 * time.Second
+
+// newControlHandler serves the control address. Metrics and health need no role beyond the listener's.
+func (i *instance) newControlHandler() http.Handler {
+	// Without gzip, the bound of network.ServeHTTP on a body also bounds its message.
+	servicePath, service := wireconnect.NewNodeServiceHandler(i, connect.WithCompression("gzip", nil, nil))
+	profiles := http.NewServeMux()
+	profiles.HandleFunc("/debug/pprof/", pprof.Index)
+	profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
+
+	router := http.NewServeMux()
+	router.Handle(servicePath, network.RequireRole(service, security.RoleController))
+	router.Handle("GET /debug/pprof/", network.RequireRole(profiles, security.RoleAdministrator))
+	router.Handle("GET /metrics", i.newMetricsHandler())
+	router.Handle("GET /healthz", i.newProbeHandler(false))
+	router.Handle("GET /readyz", i.newProbeHandler(true))
+	return router
+}
+
+// Call implements wireconnect.NodeServiceHandler.
+func (i *instance) Call(ctx context.Context, request *wire.NodeRequest) (*wire.NodeResponse, error) {
+	response, err := callEngine(ctx, i, func(reply func(*wire.NodeResponse)) { i.engine.HandleRequest(request, reply) })
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	return response, nil
+}
+
+// newProbeHandler answers 200 if the loop responds and, with requiresReadiness, the node serves.
+func (i *instance) newProbeHandler(requiresReadiness bool) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		ctx, cancel := context.WithTimeout(request.Context(), probeTimeout)
+		defer cancel()
+		isReady, err := callEngine(ctx, i, func(reply func(bool)) { reply(i.engine.IsReady()) })
+		switch {
+		case err != nil:
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		case requiresReadiness && !isReady:
+			http.Error(writer, "no controller has registered this node since it started", http.StatusServiceUnavailable)
+		default:
+			_, _ = fmt.Fprintln(writer, "ok")
+		}
+	}
+}

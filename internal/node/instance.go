@@ -1,0 +1,165 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/security"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/transport"
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+// shutdownTimeout bounds the engine's own shutdown, which only a stalled disk prolongs.
+const shutdownTimeout = 10 * time.Second
+
+// instance is one store with its engine and servers.
+type instance struct {
+	*process
+	// ctx is done once the engine has stopped.
+	ctx       context.Context
+	loop      *trackedLoop
+	store     *store.Store
+	engine    *replication.Engine
+	transport *transport.Transport
+	nbdServer *nbd.Server
+	// sessionWarnings keeps the retries to an unreachable peer from flooding the log.
+	sessionWarnings rate.Sometimes
+}
+
+// trackedLoop counts blocking work, so that the store is closed only after its last call.
+type trackedLoop struct {
+	*eventloop.Runner
+	blockingWork sync.WaitGroup
+}
+
+func (l *trackedLoop) RunBlocking(work, done func()) {
+	l.blockingWork.Go(func() {
+		work()
+		l.Post(done)
+	})
+}
+
+// runInstance serves the store in the data directory until ctx is done or the store fails.
+func (p *process) runInstance(ctx context.Context) (err error) {
+	settings := p.settings
+	nbdListener, nbdTLSConfig, err := p.network.ListenNBD(settings.NBDAddress, settings.ListenHost)
+	if err != nil {
+		return err
+	}
+	defer nbdListener.Close()
+	peerListener, err := p.network.Listen(settings.PeerAddress, settings.ListenHost, security.RoleNode)
+	if err != nil {
+		return err
+	}
+	defer peerListener.Close()
+	controlListener, err := p.network.Listen(settings.ControlAddress, settings.ListenHost, security.RoleController, security.RoleAdministrator, security.RoleNode)
+	if err != nil {
+		return err
+	}
+	defer controlListener.Close()
+
+	i := &instance{process: p, loop: &trackedLoop{Runner: eventloop.NewRunner(p.clock)}, sessionWarnings: rate.Sometimes{First: 10, Interval: 10 * time.Second}}
+	if i.store, err = store.Open(store.Options{Filesystem: vfs.NewOS(), Directory: p.directory.getStorePath(), CapacityBytes: uint64(settings.Capacity)}); err != nil {
+		return err
+	}
+	defer func() {
+		i.loop.blockingWork.Wait()
+		if closeErr := i.store.Close(); err == nil {
+			err = closeErr
+		}
+	}()
+	i.nbdServer = nbd.NewServer(nbd.ServerOptions{Backend: backend{i}, TLSConfig: nbdTLSConfig, Logger: p.Logger})
+	i.transport = transport.New(transport.Options{
+		Dial: p.network.Dial, Accept: i.acceptSession, Region: settings.Region, Compression: p.Compression, Logger: p.Logger,
+	})
+	storeFailures := make(chan error, 1)
+	if i.engine, err = replication.NewEngine(replication.Options{
+		Loop: i.loop, Network: i, Store: i.store, Logger: p.Logger,
+		ClusterID: p.Cluster.ClusterID, NodeName: p.Name, ProcessID: max(rand.Uint64(), 1),
+		BackfillBytesPerSecond: uint64(p.Cluster.Replication.BackfillRate), ScrubBytesPerSecond: uint64(p.Cluster.Replication.ScrubRate),
+		OnFailure: func(err error) { storeFailures <- err },
+	}); err != nil {
+		return fmt.Errorf("load %s: %w", p.directory.getStorePath(), err)
+	}
+	p.Logger.Info("node started", "region", settings.Region, "data_directory", settings.DataDirectory,
+		"nbd_address", nbdListener.Addr().String(), "peer_address", peerListener.Addr().String(), "control_address", controlListener.Addr().String(),
+		"uses_cluster_tls", p.network.UsesClusterTLS(), "uses_nbd_tls", p.network.UsesNBDTLS())
+	return i.serveListeners(ctx, storeFailures, nbdListener, peerListener, controlListener)
+}
+
+// serveListeners stops the engine first, then the servers, and last the loop, to which both post.
+func (i *instance) serveListeners(ctx context.Context, storeFailures <-chan error, nbdListener, peerListener, controlListener net.Listener) error {
+	var stopServers context.CancelFunc
+	i.ctx, stopServers = context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServers()
+
+	var loopGoroutine sync.WaitGroup
+	defer loopGoroutine.Wait()
+	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopLoop()
+	loopGoroutine.Go(func() { i.loop.Run(loopContext) })
+
+	servers, serverContext := errgroup.WithContext(i.ctx)
+	servers.Go(func() error { return i.nbdServer.Serve(i.ctx, nbdListener) })
+	servers.Go(func() error { return i.transport.Serve(peerListener) })
+	servers.Go(func() error { return i.network.ServeHTTP(i.ctx, controlListener, i.newControlHandler()) })
+
+	var err error
+	select {
+	case err = <-storeFailures:
+	case <-serverContext.Done():
+		err = i.shutDownEngine(storeFailures)
+	case <-ctx.Done():
+		err = i.shutDownEngine(storeFailures)
+	}
+	stopServers()
+	i.transport.Close()
+	return errors.Join(err, servers.Wait())
+}
+
+func (i *instance) shutDownEngine(storeFailures <-chan error) error {
+	i.Logger.Info("node is stopping")
+	done := make(chan struct{})
+	i.loop.Post(func() { i.engine.Shutdown(func() { close(done) }) })
+	select {
+	case <-done:
+	case <-time.After(shutdownTimeout):
+		i.loop.Post(i.engine.Stop)
+		return fmt.Errorf("shut down: the last commit did not finish within %s", shutdownTimeout)
+	}
+	select {
+	case err := <-storeFailures:
+		return err
+	default:
+		return nil
+	}
+}
+
+// errStopping is the result of a call that the engine will not answer.
+var errStopping = errors.New("the node is stopping")
+
+// callEngine runs start on the loop, and waits until it calls reply, which it does at most once.
+func callEngine[T any](ctx context.Context, i *instance, start func(reply func(T))) (result T, err error) {
+	results := make(chan T, 1)
+	i.loop.Post(func() { start(func(result T) { results <- result }) })
+	select {
+	case result = <-results:
+		return result, nil
+	case <-ctx.Done():
+		return result, fmt.Errorf("wait for the replication engine: %w", context.Cause(ctx))
+	case <-i.ctx.Done():
+		return result, errStopping
+	}
+}

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/epochvol/epochvol/internal/replication"
+)
+
+func (i *instance) newMetricsHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(), metricsCollector{i})
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+// metricsCollector reads each source once per scrape.
+type metricsCollector struct{ instance *instance }
+
+// Describe describes nothing, which makes the collector unchecked: registering it must not wait for the loop.
+func (metricsCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c metricsCollector) Collect(metrics chan<- prometheus.Metric) {
+	c.instance.collectEngineMetrics(metrics)
+	c.instance.collectStoreMetrics(metrics)
+	c.instance.collectNetworkMetrics(metrics)
+}
+
+type metricSink chan<- prometheus.Metric
+
+func (s metricSink) addCounter(name, help string, value uint64) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("epochvol_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
+}
+
+func (s metricSink) addGauge(name, help string, value float64) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("epochvol_"+name, help, nil, nil), prometheus.GaugeValue, value)
+}
+
+// collectEngineMetrics fails the scrape if the loop does not respond, so that a stalled node does not look healthy.
+func (i *instance) collectEngineMetrics(s metricSink) {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	m, err := callEngine(ctx, i, func(reply func(replication.Metrics)) { reply(i.engine.GetMetrics()) })
+	if err != nil {
+		s <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	s.addCounter("writes_total", "Write, trim and write-zeroes requests of this node's clients.", m.WriteCount)
+	s.addCounter("written_blocks_total", "4 KiB blocks that this node's clients wrote.", m.WrittenBlockCount)
+	s.addCounter("reads_total", "Read requests of this node's clients.", m.ReadCount)
+	s.addCounter("backfilled_bytes_total", "Bytes received by backfill.", m.BackfilledBytes)
+	s.addCounter("lag_breaches_total", "Times that a group's lag exceeded the loss window.", m.LagBreachCount)
+	s.addCounter("scrubbed_bytes_total", "Bytes read to find corruption.", m.ScrubbedBytes)
+	s.addCounter("corrupt_blocks_total", "Blocks that were unreadable or failed their checksum.", m.CorruptBlockCount)
+	s.addCounter("repaired_blocks_total", "Corrupt blocks replaced from another replica.", m.RepairedBlockCount)
+	s.addCounter("digest_mismatches_total", "Comparisons in which two replicas differed.", m.DigestMismatchCount)
+	s.addGauge("lag_seconds", "The worst lag of the groups that this node owns.", m.MaxLag.Seconds())
+	s.addGauge("owned_groups", "Groups that this node owns.", float64(m.OwnedGroupCount))
+	s.addGauge("replicas", "Groups of which this node holds a replica, in any role.", float64(m.ReplicaCount))
+	s.addGauge("throttled_groups", "Owned groups whose writes were delayed in the last second.", float64(m.ThrottledGroupCount))
+	s.addGauge("backfilling_groups", "Replicas that this node is backfilling.", float64(m.BackfillingGroupCount))
+	s.addGauge("groups_without_lease", "Owned groups that cannot be served now.", float64(m.GroupWithoutLeaseCount))
+	s.addGauge("witness_active_groups", "Owned groups whose log goes to the witness.", float64(m.WitnessActiveGroupCount))
+	s.addGauge("retained_log_bytes", "Log that the owned groups hold in memory.", float64(m.RetainedLogBytes))
+}
+
+func (i *instance) collectStoreMetrics(s metricSink) {
+	usage := i.store.GetUsage()
+	s.addCounter("disk_written_bytes_total", "All bytes that the store wrote.", usage.WrittenBytes)
+	s.addCounter("store_relocated_bytes_total", "Bytes that garbage collection copied.", usage.RelocatedBytes)
+	s.addCounter("store_checkpoint_bytes_total", "Bytes of index pages and metadata written.", usage.CheckpointBytes)
+	s.addCounter("store_commits_total", "Group commits.", usage.CommitCount)
+	s.addCounter("store_checkpoints_total", "Checkpoints of the index.", usage.CheckpointCount)
+	s.addCounter("store_replacements_total", "Corrupt stores that this process replaced with an empty one.", uint64(i.replacementCount))
+	s.addGauge("store_capacity_bytes", "The limit of epochvol_store_disk_bytes.", float64(usage.CapacityBytes))
+	s.addGauge("store_usable_bytes", "The limit of epochvol_store_live_bytes.", float64(usage.UsableBytes))
+	s.addGauge("store_live_bytes", "Retained blocks and their index.", float64(usage.LiveBytes))
+	s.addGauge("store_disk_bytes", "The size of the store's files.", float64(usage.DiskBytes))
+	s.addGauge("store_index_bytes", "Index pages and metadata on disk.", float64(usage.IndexBytes))
+	s.addGauge("store_index_cache_bytes", "Index pages in memory.", float64(usage.IndexCacheBytes))
+}
+
+func (i *instance) collectNetworkMetrics(s metricSink) {
+	statistics := i.transport.GetStatistics()
+	s.addCounter("wan_sent_bytes_total", "Bytes sent to nodes of other regions, after compression.", statistics.CrossRegionSentBytes)
+	s.addCounter("wan_received_bytes_total", "Bytes received from nodes of other regions.", statistics.CrossRegionReceivedBytes)
+	s.addCounter("wan_compression_saved_bytes_total", "Bytes that compression removed from what this node sent.", statistics.CompressionSavedBytes)
+	s.addCounter("lan_sent_bytes_total", "Bytes sent to nodes of this region.", statistics.SameRegionSentBytes)
+	s.addCounter("lan_received_bytes_total", "Bytes received from nodes of this region.", statistics.SameRegionReceivedBytes)
+	s.addGauge("peer_sessions", "Sessions with other nodes.", float64(statistics.SessionCount))
+	s.addGauge("peer_connections", "TCP connections of the sessions with other nodes.", float64(statistics.StripeCount))
+	s.addGauge("nbd_connections", "NBD connections.", float64(i.nbdServer.GetConnectionCount()))
+	if expiryTime, usesTLS := i.network.GetCertificateExpiryTime(); usesTLS {
+		s.addGauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(expiryTime.Unix()))
+	}
+}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"errors"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/transport"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const (
+	// decodedMessageOverheadBytes is added to a message's size, so that maxPostedBytes also bounds small messages.
+	decodedMessageOverheadBytes = 1024
+	// maxPostedBytes bounds one session's messages in the loop's queue. At the bound, the session stops reading.
+	maxPostedBytes = transport.MaxMessageBytes + decodedMessageOverheadBytes
+)
+
+// maxStripeCounts holds the limits of each lane. journal/transport.md has the measurements.
+var maxStripeCounts = map[replication.Lane]struct{ sameRegion, crossRegion int }{
+	replication.LaneLease: {1, 1},
+	replication.LaneLog:   {2, 32},
+	replication.LaneBulk:  {2, 16},
+}
+
+// peerSession is a replication.Session, and the transport.Handler that passes its events to the loop.
+type peerSession struct {
+	*transport.Session
+	instance    *instance
+	peerAddress string
+	postedBytes *semaphore.Weighted
+}
+
+func (i *instance) newPeerSession(peerAddress string) *peerSession {
+	return &peerSession{instance: i, peerAddress: peerAddress, postedBytes: semaphore.NewWeighted(maxPostedBytes)}
+}
+
+// OpenSession implements replication.Network.
+func (i *instance) OpenSession(peer *wire.NodeRecord, lane replication.Lane) replication.Session {
+	destination := transport.Destination{Region: peer.GetRegion(), Address: peer.GetPeerAddress(), MaxStripeCount: maxStripeCounts[lane].crossRegion}
+	if destination.Region == i.settings.Region {
+		destination.MaxStripeCount = maxStripeCounts[lane].sameRegion
+	}
+	session := i.newPeerSession(destination.Address)
+	session.Session = i.transport.OpenSession(destination, session)
+	return session
+}
+
+func (i *instance) acceptSession(accepted *transport.Session) transport.Handler {
+	session := i.newPeerSession(accepted.GetPeerAddress())
+	session.Session = accepted
+	return session
+}
+
+// HandleMessage decodes outside the loop, since verifying checksums is most of a message's cost.
+func (s *peerSession) HandleMessage(data []byte) error {
+	message, err := replication.DecodeMessage(data)
+	if err != nil {
+		s.instance.Logger.Error("a peer sent an invalid message", "peer_address", s.peerAddress, "error", err)
+		return err
+	}
+	byteCount := int64(len(data) + decodedMessageOverheadBytes)
+	if err := s.postedBytes.Acquire(s.instance.ctx, byteCount); err != nil {
+		return transport.ErrClosed
+	}
+	s.instance.loop.Post(func() {
+		s.postedBytes.Release(byteCount)
+		s.instance.engine.HandleMessage(s, message)
+	})
+	return nil
+}
+
+func (s *peerSession) HandleClose(cause error) {
+	s.instance.loop.Post(func() { s.instance.engine.HandleClose(s) })
+	if !errors.Is(cause, transport.ErrClosed) {
+		s.instance.sessionWarnings.Do(func() { s.instance.Logger.Info("a peer session closed", "peer_address", s.peerAddress, "cause", cause) })
+	}
+}
