@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/wan"
 )
 
@@ -42,7 +45,34 @@ func (c *Cluster) ServeWAN(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(groupContext, proxyListeners, controlListener) })
 	group.Go(func() error { return c.watchOwner(groupContext, s, launchFile) })
+	group.Go(func() error {
+		c.followConfig(groupContext, server)
+		return nil
+	})
 	return group.Wait()
+}
+
+// followConfig lets a node that has been added to cluster.yaml be reached without a restart of the WAN.
+func (c *Cluster) followConfig(ctx context.Context, server *wan.Server) {
+	ticker := time.NewTicker(watchInterval)
+	defer ticker.Stop()
+	var loadedTime time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		info, err := os.Stat(c.GetConfigPath())
+		if err != nil || info.ModTime().Equal(loadedTime) {
+			continue
+		}
+		// A file that is being edited is tried again on the next tick.
+		if cluster, err := config.Load(c.GetConfigPath()); err == nil {
+			server.SetRoutes(cluster)
+			loadedTime = info.ModTime()
+		}
+	}
 }
 
 // listenOnLoopback refuses any other address, because the proxies authenticate nobody.

@@ -64,7 +64,7 @@ func (p *proxy) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 		http.Error(response, "the WAN proxy accepts only CONNECT", http.StatusMethodNotAllowed)
 		return
 	}
-	destination, isKnown := p.server.routes[strings.ToLower(request.Host)]
+	destination, isKnown := (*p.server.routes.Load())[strings.ToLower(request.Host)]
 	if !isKnown {
 		slog.Warn("refused a CONNECT target", "region", p.region, "target", request.Host)
 		http.Error(response, fmt.Sprintf("target %q is not an address of this cluster", request.Host), http.StatusForbidden)

@@ -3,9 +3,12 @@ package wan
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,7 +21,7 @@ const readHeaderTimeout = 10 * time.Second
 // Server is the emulated WAN of one cluster.
 type Server struct {
 	cluster *config.Cluster
-	routes  map[string]route
+	routes  atomic.Pointer[map[string]route]
 	// paths is keyed by source and destination region. A path within a region has no conditions.
 	paths map[[2]string]*path
 
@@ -34,7 +37,8 @@ type SocketPorts struct {
 
 // NewServer returns a WAN for the cluster's addresses, with the given conditions.
 func NewServer(cluster *config.Cluster, links []Link) (*Server, error) {
-	s := &Server{cluster: cluster, routes: getRoutes(cluster), paths: map[[2]string]*path{}, connections: map[*connection]struct{}{}}
+	s := &Server{cluster: cluster, paths: map[[2]string]*path{}, connections: map[*connection]struct{}{}}
+	s.SetRoutes(cluster)
 	for _, fromRegion := range cluster.Regions {
 		for _, toRegion := range cluster.Regions {
 			s.paths[[2]string{fromRegion, toRegion}] = newPath()
@@ -62,6 +66,13 @@ func (s *Server) Serve(ctx context.Context, proxyListeners map[string]net.Listen
 		return fmt.Errorf("serve the emulated WAN: %w", err)
 	}
 	return nil
+}
+
+// SetRoutes replaces the accepted targets with the addresses that cluster has in the server's regions.
+func (s *Server) SetRoutes(cluster *config.Cluster) {
+	routes := getRoutes(cluster)
+	maps.DeleteFunc(routes, func(_ string, r route) bool { return !slices.Contains(s.cluster.Regions, r.region) })
+	s.routes.Store(&routes)
 }
 
 // SetLinks applies the conditions to new and existing connections. On an error it changes nothing.

@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/config"
 )
 
 func TestProxyAcceptsOnlyTheClustersAddresses(t *testing.T) {
@@ -31,6 +33,13 @@ func TestProxyAcceptsOnlyTheClustersAddresses(t *testing.T) {
 			t.Errorf("target %s: status is %d, expected %d", target, code, expectedCode)
 		}
 	}
+}
+
+func TestSetRoutesAdmitsAnAddedNode(t *testing.T) {
+	f := startFixture(t, Link{})
+	f.target = listenOnFreePort(t)
+	f.server.SetRoutes(&config.Cluster{Nodes: []config.Node{{Name: "west-2", Region: "west", PeerAddress: f.target.Addr().String()}}})
+	f.measureRoundTrip(f.openTunnel("east"))
 }
 
 func TestDelayAppliesToSetUpAndData(t *testing.T) {
