@@ -1,0 +1,167 @@
+package loadgen
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/client"
+	"github.com/epochvol/epochvol/internal/history"
+)
+
+const (
+	// The volumes are listed every pollInterval while any is disconnected or has been silent for
+	// pollingSilence, and otherwise every idlePollInterval.
+	pollInterval     = 100 * time.Millisecond
+	idlePollInterval = 2 * time.Second
+	pollingSilence   = 300 * time.Millisecond
+	// unwritableSilence is the silence after which a connected volume no longer counts as writable.
+	unwritableSilence  = time.Second
+	regionPollInterval = 250 * time.Millisecond
+)
+
+// sleepFor returns false if ctx ends before duration has passed.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// watchSessions classifies error replies, wakes the supervisors of obsolete sessions, and
+// maintains the counts that drive polling. It never waits for the API.
+func (r *Run) watchSessions(ctx context.Context) {
+	for sleepFor(ctx, pollInterval) {
+		now := r.getTime()
+		var recoveringCount, silentCount int64
+		for _, v := range r.volumes {
+			v.mutex.Lock()
+			if v.session == nil || v.isRecovering {
+				recoveringCount++
+			}
+			if v.isSilent(now, pollingSilence) {
+				silentCount++
+			}
+			if v.session != nil {
+				v.classifyErrorReplies(v.session, now)
+				if v.isSessionObsolete(v.session) {
+					v.signalListing()
+				}
+			}
+			v.mutex.Unlock()
+		}
+		r.recoveringCount.Store(recoveringCount)
+		r.silentCount.Store(silentCount)
+	}
+}
+
+func (v *volume) signalListing() {
+	select {
+	case v.listingSignal <- struct{}{}:
+	default:
+	}
+}
+
+// watchVolumes is the one poll that all volumes share. A failed poll is repeated, because I/O continues without the API.
+func (r *Run) watchVolumes(ctx context.Context) {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	for lastPollTime := r.getTime(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if r.recoveringCount.Load()+r.silentCount.Load() > 0 || r.getTime()-lastPollTime >= idlePollInterval {
+			if err := r.pollVolumes(ctx); err == nil {
+				lastPollTime = r.getTime()
+			}
+		}
+	}
+}
+
+func (r *Run) pollVolumes(ctx context.Context) error {
+	r.pollMutex.Lock()
+	defer r.pollMutex.Unlock()
+	for names := range slices.Chunk(r.names, client.MaxNamesPerRequest) {
+		requestTime := r.getTime()
+		response, err := r.client.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: names})
+		if err != nil {
+			return err
+		}
+		replyTime := r.getTime()
+		for _, listing := range response.GetVolumes() {
+			if v := r.volumesByName[listing.GetName()]; v != nil && v.updateListing(listing) {
+				r.recordOwnership(listing, requestTime, replyTime)
+			}
+		}
+	}
+	return nil
+}
+
+// updateListing returns false for a listing of an older epoch, which a deposed controller may return.
+func (v *volume) updateListing(listing *epochvolv1.Volume) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	previous := v.listing
+	if listing.GetEpoch() < previous.GetEpoch() {
+		return false
+	}
+	v.listing = listing
+	if listing.GetEpoch() != previous.GetEpoch() {
+		v.run.hasPendingReports.Store(true)
+	}
+	if listing.GetUri() != previous.GetUri() && v.cancelDial != nil {
+		v.cancelDial()
+	}
+	if listing.GetUri() != previous.GetUri() || listing.GetEpoch() != previous.GetEpoch() || listing.GetIsServing() != previous.GetIsServing() {
+		v.signalListing()
+	}
+	return true
+}
+
+// recordOwnership records the first and the last observation of each state. It requires r.pollMutex.
+func (r *Run) recordOwnership(listing *epochvolv1.Volume, requestTime, replyTime time.Duration) {
+	if r.recorder == nil {
+		return
+	}
+	current := history.Ownership{Volume: listing.GetName(), Region: listing.GetRegion(), Epoch: listing.GetEpoch(), Generation: listing.GetGeneration()}
+	if listing.GetIsServing() {
+		current.ServedSizeBytes = listing.GetSizeBytes()
+	}
+	last, isKnown := r.lastOwnerships[current.Volume]
+	current.RequestTime, current.ReplyTime = last.RequestTime, last.ReplyTime
+	isChanged := current != last
+	current.RequestTime, current.ReplyTime = requestTime, replyTime
+	r.lastOwnerships[current.Volume] = current
+	if isChanged && isKnown {
+		r.recordEvent(history.Event{Ownership: &last})
+	}
+	if isChanged {
+		r.recordEvent(history.Event{Ownership: &current})
+	}
+}
+
+// watchRegions records the region states. A failed poll only leaves a change of owner unchecked.
+func (r *Run) watchRegions(ctx context.Context) {
+	for isRunning := true; isRunning; isRunning = sleepFor(ctx, regionPollInterval) {
+		_ = r.pollRegions(ctx)
+	}
+}
+
+func (r *Run) pollRegions(ctx context.Context) error {
+	observation := &history.Regions{States: map[string]string{}, RequestTime: r.getTime()}
+	status, err := r.client.GetStatus(ctx, &epochvolv1.GetStatusRequest{})
+	if err != nil {
+		return err
+	}
+	observation.ReplyTime = r.getTime()
+	for _, region := range status.GetRegions() {
+		observation.States[region.GetName()] = region.GetState()
+	}
+	r.recordEvent(history.Event{Regions: observation})
+	return nil
+}
