@@ -36,6 +36,8 @@ replacing it is the same call, and it is safe whenever the barrier commits. The 
   other's key would both commit. `packTransactions` starts a new request at such a dependency.
 - A joining learner compares every pair of peer URLs, and resolves both names when they differ, retrying for 30 s. The
   emulated WAN's names end in `.invalid`, so an emulated controller answers those queries in process.
+- A joining member takes its ID from the first peer that answers. If that peer lags, it is the ID of the replaced voter,
+  so the ID is compared with the leader's before the server sends anything.
 - The peer transport takes no dialer, only `HTTPS_PROXY`, and tunnels only `https`. An emulated cluster without
   certificates therefore uses a self-signed one that nobody verifies.
 - The peer transport reads the trusted authorities once. The server restarts in process when that file changes; all

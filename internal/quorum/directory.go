@@ -110,11 +110,13 @@ func (d dataDirectory) readLogPosition() (*wire.LogPosition, error) {
 	return position, nil
 }
 
+func (d dataDirectory) removeMember() error { return os.RemoveAll(datadir.ToMemberDir(d.path)) }
+
 // archiveMember renames member/ to member.replaced/, so that etcd starts with no state.
 func (d dataDirectory) archiveMember() error {
 	memberDirectory := datadir.ToMemberDir(d.path)
 	if !d.hasLog() {
-		return os.RemoveAll(memberDirectory)
+		return d.removeMember()
 	}
 	if err := os.RemoveAll(memberDirectory + ".replaced"); err != nil {
 		return err

@@ -18,7 +18,8 @@ type startPlan struct {
 	peerURLs map[string]string
 	// bootstrapToken is set for the voters of a new quorum.
 	bootstrapToken string
-	isLearner      bool
+	// learnerID is the ID that the leader gave a replaced member.
+	learnerID uint64
 }
 
 // waitForAdmission returns once the member may start. Until then no etcd server runs, so the member cannot vote.
@@ -107,7 +108,7 @@ func (m *Member) adoptAdmission(members []*wire.RaftMember) (startPlan, error) {
 	if err := m.directory.archiveMember(); err != nil {
 		return startPlan{}, fmt.Errorf("archive the replaced member: %w", err)
 	}
-	plan := startPlan{peerURLs: map[string]string{}, isLearner: true}
+	plan := startPlan{peerURLs: map[string]string{}, learnerID: FindMember(members, m.options.Name).GetId()}
 	for _, member := range members {
 		plan.peerURLs[member.Name] = member.PeerUrl
 	}

@@ -198,3 +198,19 @@ func TestDecideJoinWithoutALeader(t *testing.T) {
 		}
 	}
 }
+
+// The peers still list the old voter, as one that has not applied the replacement does.
+func TestLearnerDoesNotAdoptTheReplacedID(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	member, members := c.members[0], c.members[0].GetState().Raft.Members
+	c.stopMembers(0)
+	FindMember(members, member.options.Name).Id = 7
+	plan, err := member.adoptAdmission(members)
+	c.checkError(err)
+	if _, err := member.startServer(plan, &peerTransport{}); err == nil || !strings.Contains(err.Error(), "expected 7") || member.directory.hasLog() {
+		t.Fatalf("error is %v and hasLog is %t, expected a refusal that leaves no log", err, member.directory.hasLog())
+	}
+	c.startMembers(false, 0)
+	c.waitUntilReady(0)
+}

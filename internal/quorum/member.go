@@ -135,7 +135,7 @@ func (m *Member) joinAndServe(ctx context.Context, peerTransport *peerTransport)
 	}
 	server, err := m.startServer(plan, peerTransport)
 	if err != nil {
-		if plan.isLearner {
+		if plan.learnerID != 0 {
 			// Starting a learner reads the membership from a peer, so a partition can fail it.
 			m.logger.Warn("starting as a learner failed; retrying", "error", err)
 			sleep(ctx, time.Second)
@@ -144,7 +144,7 @@ func (m *Member) joinAndServe(ctx context.Context, peerTransport *peerTransport)
 		return fmt.Errorf("start quorum member: name=%s directory=%s: %w", m.options.Name, m.directory.path, err)
 	}
 	m.server.Store(server)
-	m.logger.Info("quorum member started", "member_id", server.MemberID().String(), "is_learner", server.IsLearner())
+	m.logger.Info("quorum member started", "member_id", server.MemberID().String(), "is_replacement", plan.learnerID != 0)
 	m.maintainServer(ctx, server)
 	transferLeadership(server, m.getHealthyVoters(server))
 	m.setLogPosition(nil)

@@ -2,6 +2,8 @@ package quorum
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -91,6 +93,13 @@ func (m *Member) startServer(plan startPlan, peerTransport *peerTransport) (*run
 	})
 	if err != nil {
 		return nil, err
+	}
+	// etcd takes its ID from any peer's membership, and a peer that lags still lists the replaced voter.
+	if plan.learnerID != 0 && uint64(server.MemberID()) != plan.learnerID {
+		server.PauseSending()
+		server.Start() // Only a started server releases its files.
+		server.HardStop()
+		return nil, errors.Join(fmt.Errorf("a peer lists this member as %s, expected %x", server.MemberID(), plan.learnerID), m.directory.removeMember())
 	}
 	server.Start()
 	return &runningServer{
