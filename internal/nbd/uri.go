@@ -39,6 +39,8 @@ func ParseURI(text string) (URI, error) {
 		}
 	case parsed.Hostname() == "":
 		return URI{}, fmt.Errorf("parse NBD URI %q: the host is missing", text)
+	case strings.Contains(parsed.Hostname(), ":") && !strings.HasPrefix(parsed.Host, "["):
+		return URI{}, fmt.Errorf("parse NBD URI %q: an IPv6 host requires brackets", text)
 	default:
 		uri.Address = net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPort))
 	}
