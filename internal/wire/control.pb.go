@@ -559,9 +559,9 @@ func (x *Registration) GetIncarnation() uint64 {
 
 // The changes to the records that name a node, from base_revision to revision.
 type Assignment struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	QuorumId        uint64                 `protobuf:"fixed64,1,opt,name=quorum_id,json=quorumId,proto3" json:"quorum_id,omitempty"`
-	IsQuorumRebuilt bool                   `protobuf:"varint,2,opt,name=is_quorum_rebuilt,json=isQuorumRebuilt,proto3" json:"is_quorum_rebuilt,omitempty"`
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	QuorumId         uint64                 `protobuf:"fixed64,1,opt,name=quorum_id,json=quorumId,proto3" json:"quorum_id,omitempty"`
+	QuorumGeneration uint64                 `protobuf:"varint,2,opt,name=quorum_generation,json=quorumGeneration,proto3" json:"quorum_generation,omitempty"`
 	// 0: `groups` holds every record that names the node.
 	BaseRevision    int64          `protobuf:"varint,3,opt,name=base_revision,json=baseRevision,proto3" json:"base_revision,omitempty"`
 	Revision        int64          `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -610,11 +610,11 @@ func (x *Assignment) GetQuorumId() uint64 {
 	return 0
 }
 
-func (x *Assignment) GetIsQuorumRebuilt() bool {
+func (x *Assignment) GetQuorumGeneration() uint64 {
 	if x != nil {
-		return x.IsQuorumRebuilt
+		return x.QuorumGeneration
 	}
-	return false
+	return 0
 }
 
 func (x *Assignment) GetBaseRevision() int64 {
@@ -663,12 +663,12 @@ type NodeStatus struct {
 	// The revision of the last applied Assignment; 0 until the node serves.
 	Revision      int64  `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	StorePosition uint64 `protobuf:"varint,6,opt,name=store_position,json=storePosition,proto3" json:"store_position,omitempty"`
-	// True if the store lost durable mutations, so that it cannot keep its store ID.
-	IsStoreDamaged bool   `protobuf:"varint,7,opt,name=is_store_damaged,json=isStoreDamaged,proto3" json:"is_store_damaged,omitempty"`
-	IsDiskStalled  bool   `protobuf:"varint,8,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
-	IsFull         bool   `protobuf:"varint,9,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
-	CapacityBytes  uint64 `protobuf:"varint,10,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	LiveBytes      uint64 `protobuf:"varint,11,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	// What the process found on its disk when it started.
+	Found         *FoundStore `protobuf:"bytes,7,opt,name=found,proto3" json:"found,omitempty"`
+	IsDiskStalled bool        `protobuf:"varint,8,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
+	IsFull        bool        `protobuf:"varint,9,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	CapacityBytes uint64      `protobuf:"varint,10,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	LiveBytes     uint64      `protobuf:"varint,11,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	// Time since the node began to serve.
 	UptimeNanoseconds int64          `protobuf:"varint,12,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
 	Contacts          []*PeerContact `protobuf:"bytes,13,rep,name=contacts,proto3" json:"contacts,omitempty"`
@@ -676,8 +676,11 @@ type NodeStatus struct {
 	ConnectedNanoseconds int64          `protobuf:"varint,14,opt,name=connected_nanoseconds,json=connectedNanoseconds,proto3" json:"connected_nanoseconds,omitempty"`
 	Groups               []*GroupStatus `protobuf:"bytes,15,rep,name=groups,proto3" json:"groups,omitempty"`
 	LagBreachCount       uint64         `protobuf:"varint,16,opt,name=lag_breach_count,json=lagBreachCount,proto3" json:"lag_breach_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The quorum whose records the node has stored, and their highest revision.
+	QuorumId       uint64 `protobuf:"fixed64,17,opt,name=quorum_id,json=quorumId,proto3" json:"quorum_id,omitempty"`
+	QuorumRevision int64  `protobuf:"varint,18,opt,name=quorum_revision,json=quorumRevision,proto3" json:"quorum_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -752,11 +755,11 @@ func (x *NodeStatus) GetStorePosition() uint64 {
 	return 0
 }
 
-func (x *NodeStatus) GetIsStoreDamaged() bool {
+func (x *NodeStatus) GetFound() *FoundStore {
 	if x != nil {
-		return x.IsStoreDamaged
+		return x.Found
 	}
-	return false
+	return nil
 }
 
 func (x *NodeStatus) GetIsDiskStalled() bool {
@@ -822,6 +825,81 @@ func (x *NodeStatus) GetLagBreachCount() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetQuorumId() uint64 {
+	if x != nil {
+		return x.QuorumId
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetQuorumRevision() int64 {
+	if x != nil {
+		return x.QuorumRevision
+	}
+	return 0
+}
+
+type FoundStore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 for an empty store, and for one that has lost durable mutations.
+	StoreId       uint64 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Incarnation   uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundStore) Reset() {
+	*x = FoundStore{}
+	mi := &file_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundStore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundStore) ProtoMessage() {}
+
+func (x *FoundStore) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundStore.ProtoReflect.Descriptor instead.
+func (*FoundStore) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FoundStore) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *FoundStore) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *FoundStore) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type PeerContact struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -834,7 +912,7 @@ type PeerContact struct {
 
 func (x *PeerContact) Reset() {
 	*x = PeerContact{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +924,7 @@ func (x *PeerContact) String() string {
 func (*PeerContact) ProtoMessage() {}
 
 func (x *PeerContact) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +937,7 @@ func (x *PeerContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerContact.ProtoReflect.Descriptor instead.
 func (*PeerContact) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerContact) GetNode() string {
@@ -908,13 +986,14 @@ type GroupStatus struct {
 	// The snapshots that the record lists as pending and whose marker is confirmed.
 	ConfirmedSnapshots []*SnapshotPin    `protobuf:"bytes,16,rep,name=confirmed_snapshots,json=confirmedSnapshots,proto3" json:"confirmed_snapshots,omitempty"`
 	Backfill           *BackfillProgress `protobuf:"bytes,17,opt,name=backfill,proto3" json:"backfill,omitempty"`
+	StandbyCompleteEnd uint64            `protobuf:"varint,18,opt,name=standby_complete_end,json=standbyCompleteEnd,proto3" json:"standby_complete_end,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1005,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1018,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupStatus) GetId() uint64 {
@@ -1061,6 +1140,13 @@ func (x *GroupStatus) GetBackfill() *BackfillProgress {
 	return nil
 }
 
+func (x *GroupStatus) GetStandbyCompleteEnd() uint64 {
+	if x != nil {
+		return x.StandbyCompleteEnd
+	}
+	return 0
+}
+
 type BackfillProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Since the follower's process started.
@@ -1075,7 +1161,7 @@ type BackfillProgress struct {
 
 func (x *BackfillProgress) Reset() {
 	*x = BackfillProgress{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1173,7 @@ func (x *BackfillProgress) String() string {
 func (*BackfillProgress) ProtoMessage() {}
 
 func (x *BackfillProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1186,7 @@ func (x *BackfillProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillProgress.ProtoReflect.Descriptor instead.
 func (*BackfillProgress) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BackfillProgress) GetTotalTransferredBytes() uint64 {
@@ -1143,7 +1229,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1241,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1254,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SealRequest) GetRecords() []*GroupRecord {
@@ -1202,7 +1288,7 @@ type SealResult struct {
 
 func (x *SealResult) Reset() {
 	*x = SealResult{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1300,7 @@ func (x *SealResult) String() string {
 func (*SealResult) ProtoMessage() {}
 
 func (x *SealResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1313,7 @@ func (x *SealResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResult.ProtoReflect.Descriptor instead.
 func (*SealResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SealResult) GetIsSuperseded() bool {
@@ -1283,7 +1369,7 @@ type FetchSource struct {
 
 func (x *FetchSource) Reset() {
 	*x = FetchSource{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1381,7 @@ func (x *FetchSource) String() string {
 func (*FetchSource) ProtoMessage() {}
 
 func (x *FetchSource) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1394,7 @@ func (x *FetchSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSource.ProtoReflect.Descriptor instead.
 func (*FetchSource) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FetchSource) GetNode() string {
@@ -1344,7 +1430,7 @@ type GroupFetch struct {
 
 func (x *GroupFetch) Reset() {
 	*x = GroupFetch{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1442,7 @@ func (x *GroupFetch) String() string {
 func (*GroupFetch) ProtoMessage() {}
 
 func (x *GroupFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1455,7 @@ func (x *GroupFetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupFetch.ProtoReflect.Descriptor instead.
 func (*GroupFetch) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupFetch) GetGroupId() uint64 {
@@ -1410,7 +1496,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1508,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1521,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FetchRequest) GetGroups() []*GroupFetch {
@@ -1452,14 +1538,16 @@ type VerifyRequest struct {
 	// 0: every volume of the group.
 	VolumeId uint32 `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	// Read each block and check it against its checksum, instead of comparing only the stored checksums.
-	ReadsData     bool `protobuf:"varint,3,opt,name=reads_data,json=readsData,proto3" json:"reads_data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadsData bool `protobuf:"varint,3,opt,name=reads_data,json=readsData,proto3" json:"reads_data,omitempty"`
+	// A standby whose digest differs discards its replica and is backfilled.
+	ResetsOnMismatch bool `protobuf:"varint,4,opt,name=resets_on_mismatch,json=resetsOnMismatch,proto3" json:"resets_on_mismatch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1559,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1572,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VerifyRequest) GetGroupIds() []uint64 {
@@ -1508,6 +1596,13 @@ func (x *VerifyRequest) GetReadsData() bool {
 	return false
 }
 
+func (x *VerifyRequest) GetResetsOnMismatch() bool {
+	if x != nil {
+		return x.ResetsOnMismatch
+	}
+	return false
+}
+
 type GroupResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -1521,7 +1616,7 @@ type GroupResult struct {
 
 func (x *GroupResult) Reset() {
 	*x = GroupResult{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1628,7 @@ func (x *GroupResult) String() string {
 func (*GroupResult) ProtoMessage() {}
 
 func (x *GroupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1641,7 @@ func (x *GroupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupResult.ProtoReflect.Descriptor instead.
 func (*GroupResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupResult) GetError() string {
@@ -1597,7 +1692,7 @@ type ArchiveQuery struct {
 
 func (x *ArchiveQuery) Reset() {
 	*x = ArchiveQuery{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1704,7 @@ func (x *ArchiveQuery) String() string {
 func (*ArchiveQuery) ProtoMessage() {}
 
 func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1717,7 @@ func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveQuery.ProtoReflect.Descriptor instead.
 func (*ArchiveQuery) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ArchiveQuery) GetGroupId() uint64 {
@@ -1663,7 +1758,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1770,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1783,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ArchiveRequest) GetQueries() []*ArchiveQuery {
@@ -1716,7 +1811,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1823,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1836,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogRecord) GetSequence() uint64 {
@@ -1823,7 +1918,7 @@ type ArchivePage struct {
 
 func (x *ArchivePage) Reset() {
 	*x = ArchivePage{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1930,7 @@ func (x *ArchivePage) String() string {
 func (*ArchivePage) ProtoMessage() {}
 
 func (x *ArchivePage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1943,7 @@ func (x *ArchivePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePage.ProtoReflect.Descriptor instead.
 func (*ArchivePage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ArchivePage) GetIsReady() bool {
@@ -1905,7 +2000,7 @@ type DrillRequest struct {
 
 func (x *DrillRequest) Reset() {
 	*x = DrillRequest{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2012,7 @@ func (x *DrillRequest) String() string {
 func (*DrillRequest) ProtoMessage() {}
 
 func (x *DrillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2025,7 @@ func (x *DrillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrillRequest.ProtoReflect.Descriptor instead.
 func (*DrillRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DrillRequest) GetGroupId() uint64 {
@@ -1971,7 +2066,7 @@ type DrillResult struct {
 
 func (x *DrillResult) Reset() {
 	*x = DrillResult{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2078,7 @@ func (x *DrillResult) String() string {
 func (*DrillResult) ProtoMessage() {}
 
 func (x *DrillResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2091,7 @@ func (x *DrillResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrillResult.ProtoReflect.Descriptor instead.
 func (*DrillResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DrillResult) GetSequence() uint64 {
@@ -2022,7 +2117,7 @@ type DumpRequest struct {
 
 func (x *DumpRequest) Reset() {
 	*x = DumpRequest{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2129,7 @@ func (x *DumpRequest) String() string {
 func (*DumpRequest) ProtoMessage() {}
 
 func (x *DumpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2142,7 @@ func (x *DumpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpRequest.ProtoReflect.Descriptor instead.
 func (*DumpRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 type DumpResult struct {
@@ -2060,7 +2155,7 @@ type DumpResult struct {
 
 func (x *DumpResult) Reset() {
 	*x = DumpResult{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2167,7 @@ func (x *DumpResult) String() string {
 func (*DumpResult) ProtoMessage() {}
 
 func (x *DumpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2180,7 @@ func (x *DumpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpResult.ProtoReflect.Descriptor instead.
 func (*DumpResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DumpResult) GetNode() *NodeMetadata {
@@ -2145,16 +2240,16 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xa7\x02\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xa8\x02\n" +
 	"\n" +
 	"Assignment\x12\x1b\n" +
-	"\tquorum_id\x18\x01 \x01(\x06R\bquorumId\x12*\n" +
-	"\x11is_quorum_rebuilt\x18\x02 \x01(\bR\x0fisQuorumRebuilt\x12#\n" +
+	"\tquorum_id\x18\x01 \x01(\x06R\bquorumId\x12+\n" +
+	"\x11quorum_generation\x18\x02 \x01(\x04R\x10quorumGeneration\x12#\n" +
 	"\rbase_revision\x18\x03 \x01(\x03R\fbaseRevision\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x122\n" +
 	"\x06groups\x18\x05 \x03(\v2\x1a.epochvol.wire.GroupRecordR\x06groups\x12*\n" +
 	"\x11removed_group_ids\x18\x06 \x03(\x06R\x0fremovedGroupIds\x12/\n" +
-	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\"\xf9\x04\n" +
+	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\"\xc6\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2163,8 +2258,8 @@ const file_control_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12!\n" +
 	"\fhas_identity\x18\x04 \x01(\bR\vhasIdentity\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x03R\brevision\x12%\n" +
-	"\x0estore_position\x18\x06 \x01(\x04R\rstorePosition\x12(\n" +
-	"\x10is_store_damaged\x18\a \x01(\bR\x0eisStoreDamaged\x12&\n" +
+	"\x0estore_position\x18\x06 \x01(\x04R\rstorePosition\x12/\n" +
+	"\x05found\x18\a \x01(\v2\x19.epochvol.wire.FoundStoreR\x05found\x12&\n" +
 	"\x0fis_disk_stalled\x18\b \x01(\bR\risDiskStalled\x12\x17\n" +
 	"\ais_full\x18\t \x01(\bR\x06isFull\x12%\n" +
 	"\x0ecapacity_bytes\x18\n" +
@@ -2175,11 +2270,18 @@ const file_control_proto_rawDesc = "" +
 	"\bcontacts\x18\r \x03(\v2\x1a.epochvol.wire.PeerContactR\bcontacts\x123\n" +
 	"\x15connected_nanoseconds\x18\x0e \x01(\x03R\x14connectedNanoseconds\x122\n" +
 	"\x06groups\x18\x0f \x03(\v2\x1a.epochvol.wire.GroupStatusR\x06groups\x12(\n" +
-	"\x10lag_breach_count\x18\x10 \x01(\x04R\x0elagBreachCount\"\x88\x01\n" +
+	"\x10lag_breach_count\x18\x10 \x01(\x04R\x0elagBreachCount\x12\x1b\n" +
+	"\tquorum_id\x18\x11 \x01(\x06R\bquorumId\x12'\n" +
+	"\x0fquorum_revision\x18\x12 \x01(\x03R\x0equorumRevision\"e\n" +
+	"\n" +
+	"FoundStore\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\x88\x01\n" +
 	"\vPeerContact\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12/\n" +
 	"\x13silence_nanoseconds\x18\x02 \x01(\x03R\x12silenceNanoseconds\x124\n" +
-	"\x16round_trip_nanoseconds\x18\x03 \x01(\x03R\x14roundTripNanoseconds\"\xd2\x05\n" +
+	"\x16round_trip_nanoseconds\x18\x03 \x01(\x03R\x14roundTripNanoseconds\"\x84\x06\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2201,7 +2303,8 @@ const file_control_proto_rawDesc = "" +
 	"\x16is_mirror_synchronized\x18\x0e \x01(\bR\x14isMirrorSynchronized\x124\n" +
 	"\x16is_mirror_unresponsive\x18\x0f \x01(\bR\x14isMirrorUnresponsive\x12K\n" +
 	"\x13confirmed_snapshots\x18\x10 \x03(\v2\x1a.epochvol.wire.SnapshotPinR\x12confirmedSnapshots\x12;\n" +
-	"\bbackfill\x18\x11 \x01(\v2\x1f.epochvol.wire.BackfillProgressR\bbackfill\"\xdc\x01\n" +
+	"\bbackfill\x18\x11 \x01(\v2\x1f.epochvol.wire.BackfillProgressR\bbackfill\x120\n" +
+	"\x14standby_complete_end\x18\x12 \x01(\x04R\x12standbyCompleteEnd\"\xdc\x01\n" +
 	"\x10BackfillProgress\x126\n" +
 	"\x17total_transferred_bytes\x18\x01 \x01(\x04R\x15totalTransferredBytes\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x04R\x10transferredBytes\x122\n" +
@@ -2230,12 +2333,13 @@ const file_control_proto_rawDesc = "" +
 	"\x04fork\x18\x03 \x01(\x04R\x04fork\x124\n" +
 	"\asources\x18\x04 \x03(\v2\x1a.epochvol.wire.FetchSourceR\asources\"A\n" +
 	"\fFetchRequest\x121\n" +
-	"\x06groups\x18\x01 \x03(\v2\x19.epochvol.wire.GroupFetchR\x06groups\"h\n" +
+	"\x06groups\x18\x01 \x03(\v2\x19.epochvol.wire.GroupFetchR\x06groups\"\x96\x01\n" +
 	"\rVerifyRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\x06R\bgroupIds\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12\x1d\n" +
 	"\n" +
-	"reads_data\x18\x03 \x01(\bR\treadsData\"\xaa\x01\n" +
+	"reads_data\x18\x03 \x01(\bR\treadsData\x12,\n" +
+	"\x12resets_on_mismatch\x18\x04 \x01(\bR\x10resetsOnMismatch\"\xaa\x01\n" +
 	"\vGroupResult\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
@@ -2307,7 +2411,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_control_proto_goTypes = []any{
 	(Protection)(0),            // 0: epochvol.wire.Protection
 	(*RelayRequest)(nil),       // 1: epochvol.wire.RelayRequest
@@ -2317,74 +2421,76 @@ var file_control_proto_goTypes = []any{
 	(*Registration)(nil),       // 5: epochvol.wire.Registration
 	(*Assignment)(nil),         // 6: epochvol.wire.Assignment
 	(*NodeStatus)(nil),         // 7: epochvol.wire.NodeStatus
-	(*PeerContact)(nil),        // 8: epochvol.wire.PeerContact
-	(*GroupStatus)(nil),        // 9: epochvol.wire.GroupStatus
-	(*BackfillProgress)(nil),   // 10: epochvol.wire.BackfillProgress
-	(*SealRequest)(nil),        // 11: epochvol.wire.SealRequest
-	(*SealResult)(nil),         // 12: epochvol.wire.SealResult
-	(*FetchSource)(nil),        // 13: epochvol.wire.FetchSource
-	(*GroupFetch)(nil),         // 14: epochvol.wire.GroupFetch
-	(*FetchRequest)(nil),       // 15: epochvol.wire.FetchRequest
-	(*VerifyRequest)(nil),      // 16: epochvol.wire.VerifyRequest
-	(*GroupResult)(nil),        // 17: epochvol.wire.GroupResult
-	(*ArchiveQuery)(nil),       // 18: epochvol.wire.ArchiveQuery
-	(*ArchiveRequest)(nil),     // 19: epochvol.wire.ArchiveRequest
-	(*LogRecord)(nil),          // 20: epochvol.wire.LogRecord
-	(*ArchivePage)(nil),        // 21: epochvol.wire.ArchivePage
-	(*DrillRequest)(nil),       // 22: epochvol.wire.DrillRequest
-	(*DrillResult)(nil),        // 23: epochvol.wire.DrillResult
-	(*DumpRequest)(nil),        // 24: epochvol.wire.DumpRequest
-	(*DumpResult)(nil),         // 25: epochvol.wire.DumpResult
-	(*GroupRecord)(nil),        // 26: epochvol.wire.GroupRecord
-	(*NodeRecord)(nil),         // 27: epochvol.wire.NodeRecord
-	(*SnapshotPin)(nil),        // 28: epochvol.wire.SnapshotPin
-	(*SequenceRange)(nil),      // 29: epochvol.wire.SequenceRange
-	(*NodeMetadata)(nil),       // 30: epochvol.wire.NodeMetadata
-	(*ReplicaMetadata)(nil),    // 31: epochvol.wire.ReplicaMetadata
+	(*FoundStore)(nil),         // 8: epochvol.wire.FoundStore
+	(*PeerContact)(nil),        // 9: epochvol.wire.PeerContact
+	(*GroupStatus)(nil),        // 10: epochvol.wire.GroupStatus
+	(*BackfillProgress)(nil),   // 11: epochvol.wire.BackfillProgress
+	(*SealRequest)(nil),        // 12: epochvol.wire.SealRequest
+	(*SealResult)(nil),         // 13: epochvol.wire.SealResult
+	(*FetchSource)(nil),        // 14: epochvol.wire.FetchSource
+	(*GroupFetch)(nil),         // 15: epochvol.wire.GroupFetch
+	(*FetchRequest)(nil),       // 16: epochvol.wire.FetchRequest
+	(*VerifyRequest)(nil),      // 17: epochvol.wire.VerifyRequest
+	(*GroupResult)(nil),        // 18: epochvol.wire.GroupResult
+	(*ArchiveQuery)(nil),       // 19: epochvol.wire.ArchiveQuery
+	(*ArchiveRequest)(nil),     // 20: epochvol.wire.ArchiveRequest
+	(*LogRecord)(nil),          // 21: epochvol.wire.LogRecord
+	(*ArchivePage)(nil),        // 22: epochvol.wire.ArchivePage
+	(*DrillRequest)(nil),       // 23: epochvol.wire.DrillRequest
+	(*DrillResult)(nil),        // 24: epochvol.wire.DrillResult
+	(*DumpRequest)(nil),        // 25: epochvol.wire.DumpRequest
+	(*DumpResult)(nil),         // 26: epochvol.wire.DumpResult
+	(*GroupRecord)(nil),        // 27: epochvol.wire.GroupRecord
+	(*NodeRecord)(nil),         // 28: epochvol.wire.NodeRecord
+	(*SnapshotPin)(nil),        // 29: epochvol.wire.SnapshotPin
+	(*SequenceRange)(nil),      // 30: epochvol.wire.SequenceRange
+	(*NodeMetadata)(nil),       // 31: epochvol.wire.NodeMetadata
+	(*ReplicaMetadata)(nil),    // 32: epochvol.wire.ReplicaMetadata
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.RelayRequest.request:type_name -> epochvol.wire.NodeRequest
 	4,  // 1: epochvol.wire.NodeRequest.synchronize:type_name -> epochvol.wire.SynchronizeRequest
-	11, // 2: epochvol.wire.NodeRequest.seal:type_name -> epochvol.wire.SealRequest
-	15, // 3: epochvol.wire.NodeRequest.fetch:type_name -> epochvol.wire.FetchRequest
-	16, // 4: epochvol.wire.NodeRequest.verify:type_name -> epochvol.wire.VerifyRequest
-	19, // 5: epochvol.wire.NodeRequest.archive:type_name -> epochvol.wire.ArchiveRequest
-	22, // 6: epochvol.wire.NodeRequest.drill:type_name -> epochvol.wire.DrillRequest
-	24, // 7: epochvol.wire.NodeRequest.dump:type_name -> epochvol.wire.DumpRequest
+	12, // 2: epochvol.wire.NodeRequest.seal:type_name -> epochvol.wire.SealRequest
+	16, // 3: epochvol.wire.NodeRequest.fetch:type_name -> epochvol.wire.FetchRequest
+	17, // 4: epochvol.wire.NodeRequest.verify:type_name -> epochvol.wire.VerifyRequest
+	20, // 5: epochvol.wire.NodeRequest.archive:type_name -> epochvol.wire.ArchiveRequest
+	23, // 6: epochvol.wire.NodeRequest.drill:type_name -> epochvol.wire.DrillRequest
+	25, // 7: epochvol.wire.NodeRequest.dump:type_name -> epochvol.wire.DumpRequest
 	7,  // 8: epochvol.wire.NodeResponse.status:type_name -> epochvol.wire.NodeStatus
-	12, // 9: epochvol.wire.NodeResponse.seals:type_name -> epochvol.wire.SealResult
-	17, // 10: epochvol.wire.NodeResponse.results:type_name -> epochvol.wire.GroupResult
-	21, // 11: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
-	23, // 12: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
-	25, // 13: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
+	13, // 9: epochvol.wire.NodeResponse.seals:type_name -> epochvol.wire.SealResult
+	18, // 10: epochvol.wire.NodeResponse.results:type_name -> epochvol.wire.GroupResult
+	22, // 11: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
+	24, // 12: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
+	26, // 13: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
 	5,  // 14: epochvol.wire.SynchronizeRequest.registration:type_name -> epochvol.wire.Registration
 	6,  // 15: epochvol.wire.SynchronizeRequest.assignment:type_name -> epochvol.wire.Assignment
-	26, // 16: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
-	27, // 17: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
-	8,  // 18: epochvol.wire.NodeStatus.contacts:type_name -> epochvol.wire.PeerContact
-	9,  // 19: epochvol.wire.NodeStatus.groups:type_name -> epochvol.wire.GroupStatus
-	0,  // 20: epochvol.wire.GroupStatus.protection:type_name -> epochvol.wire.Protection
-	28, // 21: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
-	10, // 22: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
-	26, // 23: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
-	29, // 24: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
-	29, // 25: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
-	13, // 26: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
-	14, // 27: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
-	18, // 28: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
-	29, // 29: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
-	20, // 30: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
-	30, // 31: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
-	31, // 32: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
-	2,  // 33: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
-	1,  // 34: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
-	3,  // 35: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
-	3,  // 36: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
-	35, // [35:37] is the sub-list for method output_type
-	33, // [33:35] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	27, // 16: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
+	28, // 17: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
+	8,  // 18: epochvol.wire.NodeStatus.found:type_name -> epochvol.wire.FoundStore
+	9,  // 19: epochvol.wire.NodeStatus.contacts:type_name -> epochvol.wire.PeerContact
+	10, // 20: epochvol.wire.NodeStatus.groups:type_name -> epochvol.wire.GroupStatus
+	0,  // 21: epochvol.wire.GroupStatus.protection:type_name -> epochvol.wire.Protection
+	29, // 22: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
+	11, // 23: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
+	27, // 24: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
+	30, // 25: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
+	30, // 26: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
+	14, // 27: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
+	15, // 28: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
+	19, // 29: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
+	30, // 30: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
+	21, // 31: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
+	31, // 32: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
+	32, // 33: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
+	2,  // 34: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
+	1,  // 35: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
+	3,  // 36: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
+	3,  // 37: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
+	36, // [36:38] is the sub-list for method output_type
+	34, // [34:36] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2408,7 +2514,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

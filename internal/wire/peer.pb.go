@@ -34,6 +34,8 @@ const (
 	SourceOperation_SOURCE_OPERATION_DIGEST SourceOperation = 2
 	// The version of the cursor's block that was written at sequence `through`.
 	SourceOperation_SOURCE_OPERATION_BLOCK SourceOperation = 3
+	// Releases the digest's pin at sequence `through`.
+	SourceOperation_SOURCE_OPERATION_UNPIN SourceOperation = 4
 )
 
 // Enum value maps for SourceOperation.
@@ -43,12 +45,14 @@ var (
 		1: "SOURCE_OPERATION_RECORDS",
 		2: "SOURCE_OPERATION_DIGEST",
 		3: "SOURCE_OPERATION_BLOCK",
+		4: "SOURCE_OPERATION_UNPIN",
 	}
 	SourceOperation_value = map[string]int32{
 		"SOURCE_OPERATION_SCAN":    0,
 		"SOURCE_OPERATION_RECORDS": 1,
 		"SOURCE_OPERATION_DIGEST":  2,
 		"SOURCE_OPERATION_BLOCK":   3,
+		"SOURCE_OPERATION_UNPIN":   4,
 	}
 )
 
@@ -249,8 +253,10 @@ type Hello struct {
 	Incarnation   uint64                 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The node that the sender expects to reach.
 	DestinationNode string `protobuf:"bytes,5,opt,name=destination_node,json=destinationNode,proto3" json:"destination_node,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// 0: leases, 1: the log, 2: reads from replicas. A session replaces the previous one of its lane.
+	Lane          uint32 `protobuf:"varint,6,opt,name=lane,proto3" json:"lane,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -316,6 +322,13 @@ func (x *Hello) GetDestinationNode() string {
 		return x.DestinationNode
 	}
 	return ""
+}
+
+func (x *Hello) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
 }
 
 type LeaseRequest struct {
@@ -510,9 +523,10 @@ type StreamStart struct {
 	// The owner's last sequence. A mirror is synchronized once it reaches it.
 	OwnerEnd uint64 `protobuf:"varint,3,opt,name=owner_end,json=ownerEnd,proto3" json:"owner_end,omitempty"`
 	// Only ask for the follower's ranges; no records follow.
-	IsProbe       bool `protobuf:"varint,4,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsProbe        bool   `protobuf:"varint,4,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	FollowerNumber uint64 `protobuf:"varint,5,opt,name=follower_number,json=followerNumber,proto3" json:"follower_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StreamStart) Reset() {
@@ -571,6 +585,13 @@ func (x *StreamStart) GetIsProbe() bool {
 		return x.IsProbe
 	}
 	return false
+}
+
+func (x *StreamStart) GetFollowerNumber() uint64 {
+	if x != nil {
+		return x.FollowerNumber
+	}
+	return 0
 }
 
 // The entries of one group are ordered. At most one of the optional parts is set.
@@ -1231,14 +1252,15 @@ const file_peer_proto_rawDesc = "" +
 	"\tlog_reply\x18\x05 \x01(\v2\x17.epochvol.wire.LogReplyH\x00R\blogReply\x12E\n" +
 	"\x0esource_request\x18\x06 \x01(\v2\x1c.epochvol.wire.SourceRequestH\x00R\rsourceRequest\x12?\n" +
 	"\fsource_reply\x18\a \x01(\v2\x1a.epochvol.wire.SourceReplyH\x00R\vsourceReplyB\x06\n" +
-	"\x04kind\"\xae\x01\n" +
+	"\x04kind\"\xc2\x01\n" +
 	"\x05Hello\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12)\n" +
-	"\x10destination_node\x18\x05 \x01(\tR\x0fdestinationNode\"i\n" +
+	"\x10destination_node\x18\x05 \x01(\tR\x0fdestinationNode\x12\x12\n" +
+	"\x04lane\x18\x06 \x01(\rR\x04lane\"i\n" +
 	"\fLeaseRequest\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12.\n" +
 	"\x13applied_seal_number\x18\x02 \x01(\x04R\x11appliedSealNumber\"<\n" +
@@ -1252,12 +1274,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x05seals\x18\x03 \x03(\v2\x18.epochvol.wire.GroupSealR\x05seals\x12\x1f\n" +
 	"\vseal_number\x18\x04 \x01(\x04R\n" +
 	"sealNumber\x12\x17\n" +
-	"\ais_full\x18\x05 \x01(\bR\x06isFull\"\x95\x01\n" +
+	"\ais_full\x18\x05 \x01(\bR\x06isFull\"\xbe\x01\n" +
 	"\vStreamStart\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\towner_end\x18\x03 \x01(\x04R\bownerEnd\x12\x19\n" +
-	"\bis_probe\x18\x04 \x01(\bR\aisProbe\"\xdb\x02\n" +
+	"\bis_probe\x18\x04 \x01(\bR\aisProbe\x12'\n" +
+	"\x0ffollower_number\x18\x05 \x01(\x04R\x0efollowerNumber\"\xdb\x02\n" +
 	"\bLogEntry\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -1319,12 +1342,13 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\x04R\x0eestimatedBytes\x12\x16\n" +
 	"\x06digest\x18\v \x01(\x06R\x06digest\x12\x1f\n" +
 	"\vblock_count\x18\f \x01(\x04R\n" +
-	"blockCount*\x83\x01\n" +
+	"blockCount*\x9f\x01\n" +
 	"\x0fSourceOperation\x12\x19\n" +
 	"\x15SOURCE_OPERATION_SCAN\x10\x00\x12\x1c\n" +
 	"\x18SOURCE_OPERATION_RECORDS\x10\x01\x12\x1b\n" +
 	"\x17SOURCE_OPERATION_DIGEST\x10\x02\x12\x1a\n" +
-	"\x16SOURCE_OPERATION_BLOCK\x10\x03B,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
+	"\x16SOURCE_OPERATION_BLOCK\x10\x03\x12\x1a\n" +
+	"\x16SOURCE_OPERATION_UNPIN\x10\x04B,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once

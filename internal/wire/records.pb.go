@@ -178,10 +178,10 @@ type ClusterRecord struct {
 	ClusterId     string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Random at bootstrap. Revisions are comparable only within one quorum ID.
 	QuorumId uint64 `protobuf:"fixed64,3,opt,name=quorum_id,json=quorumId,proto3" json:"quorum_id,omitempty"`
-	// True if the records were rebuilt from the nodes' stores.
-	IsRebuilt     bool `protobuf:"varint,4,opt,name=is_rebuilt,json=isRebuilt,proto3" json:"is_rebuilt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// 0 at bootstrap. A quorum that is rebuilt from the nodes' stores gets a higher one than any node knows.
+	QuorumGeneration uint64 `protobuf:"varint,4,opt,name=quorum_generation,json=quorumGeneration,proto3" json:"quorum_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -235,11 +235,11 @@ func (x *ClusterRecord) GetQuorumId() uint64 {
 	return 0
 }
 
-func (x *ClusterRecord) GetIsRebuilt() bool {
+func (x *ClusterRecord) GetQuorumGeneration() uint64 {
 	if x != nil {
-		return x.IsRebuilt
+		return x.QuorumGeneration
 	}
-	return false
+	return 0
 }
 
 type RegionRecord struct {
@@ -298,6 +298,8 @@ type NodeRecord struct {
 	Incarnation   uint64 `protobuf:"varint,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	IsDraining    bool   `protobuf:"varint,8,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	CapacityBytes uint64 `protobuf:"varint,9,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	// The process that registered this incarnation.
+	ProcessId     uint64 `protobuf:"fixed64,10,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +393,13 @@ func (x *NodeRecord) GetIsDraining() bool {
 func (x *NodeRecord) GetCapacityBytes() uint64 {
 	if x != nil {
 		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
 	}
 	return 0
 }
@@ -1076,7 +1085,7 @@ type GroupRecord struct {
 	OwnerIncarnation   uint64      `protobuf:"varint,8,opt,name=owner_incarnation,json=ownerIncarnation,proto3" json:"owner_incarnation,omitempty"`
 	Followers          []*Follower `protobuf:"bytes,9,rep,name=followers,proto3" json:"followers,omitempty"`
 	LastFollowerNumber uint64      `protobuf:"varint,10,opt,name=last_follower_number,json=lastFollowerNumber,proto3" json:"last_follower_number,omitempty"`
-	// In ascending order, and without gaps up to `epoch`. Old entries are removed.
+	// Every committed epoch up to `epoch`, in ascending order. Old entries are removed.
 	History []*EpochEntry `protobuf:"bytes,11,rep,name=history,proto3" json:"history,omitempty"`
 	// A lower bound for the next fork. At the start of an epoch it is the owner's initial `confirmed`.
 	Floor          uint64            `protobuf:"varint,12,opt,name=floor,proto3" json:"floor,omitempty"`
@@ -1089,7 +1098,9 @@ type GroupRecord struct {
 	TargetRegion  string `protobuf:"bytes,18,opt,name=target_region,json=targetRegion,proto3" json:"target_region,omitempty"`
 	MoveRequestId uint64 `protobuf:"fixed64,19,opt,name=move_request_id,json=moveRequestId,proto3" json:"move_request_id,omitempty"`
 	// The quorum's revision of this value. It is set when the value is read, not stored in the quorum.
-	Revision      int64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision int64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
+	// After a rebuild of the quorum: the next epoch is at least this, above any that an unreachable node may know.
+	MinNextEpoch  uint64 `protobuf:"varint,21,opt,name=min_next_epoch,json=minNextEpoch,proto3" json:"min_next_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1260,6 +1271,13 @@ func (x *GroupRecord) GetMoveRequestId() uint64 {
 func (x *GroupRecord) GetRevision() int64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *GroupRecord) GetMinNextEpoch() uint64 {
+	if x != nil {
+		return x.MinNextEpoch
 	}
 	return 0
 }
@@ -1603,9 +1621,10 @@ type NodeMetadata struct {
 	Incarnation   uint64                 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	QuorumId      uint64                 `protobuf:"fixed64,6,opt,name=quorum_id,json=quorumId,proto3" json:"quorum_id,omitempty"`
 	// The highest revision of that quorum whose records the node has applied.
-	QuorumRevision int64 `protobuf:"varint,7,opt,name=quorum_revision,json=quorumRevision,proto3" json:"quorum_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	QuorumRevision   int64  `protobuf:"varint,7,opt,name=quorum_revision,json=quorumRevision,proto3" json:"quorum_revision,omitempty"`
+	QuorumGeneration uint64 `protobuf:"varint,8,opt,name=quorum_generation,json=quorumGeneration,proto3" json:"quorum_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeMetadata) Reset() {
@@ -1687,20 +1706,26 @@ func (x *NodeMetadata) GetQuorumRevision() int64 {
 	return 0
 }
 
+func (x *NodeMetadata) GetQuorumGeneration() uint64 {
+	if x != nil {
+		return x.QuorumGeneration
+	}
+	return 0
+}
+
 var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
 	"\n" +
-	"\rrecords.proto\x12\repochvol.wire\"\x91\x01\n" +
+	"\rrecords.proto\x12\repochvol.wire\"\x9f\x01\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x1b\n" +
-	"\tquorum_id\x18\x03 \x01(\x06R\bquorumId\x12\x1d\n" +
-	"\n" +
-	"is_rebuilt\x18\x04 \x01(\bR\tisRebuilt\"@\n" +
+	"\tquorum_id\x18\x03 \x01(\x06R\bquorumId\x12+\n" +
+	"\x11quorum_generation\x18\x04 \x01(\x04R\x10quorumGeneration\"@\n" +
 	"\fRegionRecord\x120\n" +
-	"\x05state\x18\x01 \x01(\x0e2\x1a.epochvol.wire.RegionStateR\x05state\"\xaa\x02\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1a.epochvol.wire.RegionStateR\x05state\"\xc9\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1713,7 +1738,10 @@ const file_records_proto_rawDesc = "" +
 	"\vincarnation\x18\a \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vis_draining\x18\b \x01(\bR\n" +
 	"isDraining\x12%\n" +
-	"\x0ecapacity_bytes\x18\t \x01(\x04R\rcapacityBytes\"\x9c\x01\n" +
+	"\x0ecapacity_bytes\x18\t \x01(\x04R\rcapacityBytes\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\n" +
+	" \x01(\x06R\tprocessId\"\x9c\x01\n" +
 	"\vFloorRecord\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12%\n" +
 	"\x0estore_position\x18\x02 \x01(\x04R\rstorePosition\x12\x1b\n" +
@@ -1780,7 +1808,7 @@ const file_records_proto_rawDesc = "" +
 	"\x0fvoid_guarantees\x18\x0f \x03(\tR\x0evoidGuarantees\x12.\n" +
 	"\x13last_known_sequence\x18\x10 \x01(\x04R\x11lastKnownSequence\x12)\n" +
 	"\x10itemization_note\x18\x11 \x01(\tR\x0fitemizationNote\x12$\n" +
-	"\x0elast_volume_id\x18\x12 \x01(\rR\flastVolumeId\"\x8e\x06\n" +
+	"\x0elast_volume_id\x18\x12 \x01(\rR\flastVolumeId\"\xb4\x06\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -1803,7 +1831,8 @@ const file_records_proto_rawDesc = "" +
 	"\areports\x18\x11 \x03(\v2\x1d.epochvol.wire.FailoverReportR\areports\x12#\n" +
 	"\rtarget_region\x18\x12 \x01(\tR\ftargetRegion\x12&\n" +
 	"\x0fmove_request_id\x18\x13 \x01(\x06R\rmoveRequestId\x12\x1a\n" +
-	"\brevision\x18\x14 \x01(\x03R\brevision\"7\n" +
+	"\brevision\x18\x14 \x01(\x03R\brevision\x12$\n" +
+	"\x0emin_next_epoch\x18\x15 \x01(\x04R\fminNextEpoch\"7\n" +
 	"\rSequenceRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"J\n" +
@@ -1829,7 +1858,7 @@ const file_records_proto_rawDesc = "" +
 	"\fsealed_epoch\x18\x02 \x01(\x04R\vsealedEpoch\x12?\n" +
 	"\rpending_seals\x18\x03 \x03(\v2\x1a.epochvol.wire.PendingSealR\fpendingSeals\x12.\n" +
 	"\x04pins\x18\x04 \x03(\v2\x1a.epochvol.wire.SnapshotPinR\x04pins\x12)\n" +
-	"\x05holes\x18\x05 \x03(\v2\x13.epochvol.wire.HoleR\x05holes\"\xf4\x01\n" +
+	"\x05holes\x18\x05 \x03(\v2\x13.epochvol.wire.HoleR\x05holes\"\xa1\x02\n" +
 	"\fNodeMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1838,7 +1867,8 @@ const file_records_proto_rawDesc = "" +
 	"\bstore_id\x18\x04 \x01(\x06R\astoreId\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12\x1b\n" +
 	"\tquorum_id\x18\x06 \x01(\x06R\bquorumId\x12'\n" +
-	"\x0fquorum_revision\x18\a \x01(\x03R\x0equorumRevision*[\n" +
+	"\x0fquorum_revision\x18\a \x01(\x03R\x0equorumRevision\x12+\n" +
+	"\x11quorum_generation\x18\b \x01(\x04R\x10quorumGeneration*[\n" +
 	"\vRegionState\x12\x17\n" +
 	"\x13REGION_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13REGION_STATE_FAILED\x10\x01\x12\x1a\n" +

@@ -1,0 +1,162 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/store"
+)
+
+// Two gates slow a writer, and neither fails a request. A write gets its sequence when the node's
+// disk and memory have room, in turn with other groups. It is acknowledged when the link has room.
+
+type admissionState struct {
+	// owners take turns, one write each.
+	owners        queue[*owner]
+	retainedBytes uint64
+	// isFull means that owners refuse data.
+	isFull           bool
+	isRetryScheduled bool
+}
+
+// write is a write, trim or write-zeroes that has no sequence yet.
+type write struct {
+	request *nbd.Request
+	export  *Export
+	record  store.Record
+	// edges are the blocks that the request covers in part.
+	edges []writeEdge
+}
+
+func (e *Engine) updateSpaceState() {
+	usage := e.store.GetUsage()
+	e.admission.isFull = usage.LiveBytes > usage.UsableBytes/100*ownerFullPercent
+}
+
+func (o *owner) enqueueWrite(w *write) {
+	o.waitingWrites.pushBack(w)
+	o.loadEdges(w)
+	o.scheduleAdmission()
+}
+
+func (o *owner) scheduleAdmission() {
+	if !o.isAdmitting && o.waitingWrites.count > 0 {
+		o.isAdmitting = true
+		o.engine.admission.owners.pushBack(o)
+		o.engine.scheduleFlush()
+	}
+}
+
+// admitWrites gives sequences to waiting writes.
+func (e *Engine) admitWrites(now time.Duration) {
+	a := &e.admission
+	if a.owners.count == 0 || e.isShuttingDown {
+		return
+	}
+	space := e.store.GetSpaceState()
+	if space == store.SpaceThrottled {
+		if !a.isRetryScheduled {
+			a.isRetryScheduled = true
+			e.scheduler.PostAfter(spaceRetryInterval, func() {
+				a.isRetryScheduled = false
+				e.scheduleFlush()
+			})
+		}
+		return
+	}
+	// A heavy group that finds the next commit full keeps its turn.
+	var deferred []*owner
+	for a.owners.count > 0 {
+		o := a.owners.popFront()
+		switch {
+		case o.waitingWrites.count == 0 || !o.canServe(now) || !(*o.waitingWrites.getItem(0)).hasEdgesLoaded() ||
+			a.retainedBytes > maxRetainedBytes && !o.isLightAfter(o.logStart):
+			o.isAdmitting = false // A lease, an edge block, a confirmation or a tick schedules it again.
+		case e.commit.pendingBytes >= maxPendingCommitBytes && !o.isLightAfter(o.durable):
+			deferred = append(deferred, o)
+		default:
+			o.admitWrite(o.waitingWrites.popFront(), a.isFull || space == store.SpaceFull)
+			a.owners.pushBack(o)
+		}
+	}
+	for _, o := range deferred {
+		a.owners.pushBack(o)
+	}
+}
+
+// isLightAfter reports whether the log after sequence and the next waiting write are small together.
+func (o *owner) isLightAfter(sequence store.Sequence) bool {
+	return o.getEndBytes(o.appended)-o.getEndBytes(sequence)+uint64(len((*o.waitingWrites.getItem(0)).record.Data)) <= lightGroupBytes
+}
+
+func (o *owner) admitWrite(w *write, isStoreFull bool) {
+	defer o.releaseEdges(w)
+	if w.record.Kind == store.KindWrite && (isStoreFull || o.standby.isFullOrAbsent() && o.witness.isFullOrAbsent()) {
+		w.request.Complete(nbd.ErrNoSpace)
+		return
+	}
+	if err := w.mergeEdges(); err != nil {
+		w.request.Complete(err)
+		return
+	}
+	needsConfirmation := w.request.IsFUA && w.export.isSynchronous
+	o.appendRecord(logEntry{record: &w.record, request: w.request, needsConfirmation: needsConfirmation})
+	o.updateEdgeBlocks(&w.record)
+	o.engine.metrics.WriteCount++
+	o.engine.metrics.WrittenBlockCount += uint64(len(w.record.Checksums))
+}
+
+// cancelWrites drops the waiting writes of a closed export, so that none takes effect after a later connection's.
+func (o *owner) cancelWrites(export *Export) {
+	for range o.waitingWrites.count {
+		if w := o.waitingWrites.popFront(); w.export != export {
+			o.waitingWrites.pushBack(w)
+		} else {
+			o.releaseEdges(w)
+			w.request.Complete(nbd.ErrDisconnected)
+		}
+	}
+	o.scheduleAdmission()
+}
+
+// isWithinLossWindow reports whether acknowledging sequence keeps the lag bounded. The standby's
+// link sets the pace, and the witness's while the standby is not current.
+func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) bool {
+	if o.getLag(now) >= maxLag {
+		return false
+	}
+	if o.standby.hasRoomFor(sequence, now) {
+		return true
+	}
+	return o.witness != nil && o.witness.isActive && !o.standby.isCurrent(now) && o.witness.hasRoomFor(sequence, now)
+}
+
+// hasRoomFor reports whether the record at sequence is on the wire, which the sender's window bounds,
+// or fits in the credit for records that are not. Once the credit is used up, each group keeps an equal share of it.
+func (s *stream) hasRoomFor(sequence store.Sequence, now time.Duration) bool {
+	if s == nil || !s.isActive || s.isStopped {
+		return false
+	}
+	o, sender := s.owner, &s.peer.sender
+	if sequence <= s.position {
+		return true
+	}
+	if s.position < o.logStart || o.getAgeAfter(s.position, now) >= maxCreditAge {
+		return false
+	}
+	unsentBytes, creditLimit := o.getEndBytes(sequence)-o.getEndBytes(s.position), sender.getCreditLimit()
+	return sender.creditBytes-s.creditBytes+unsentBytes <= creditLimit || unsentBytes <= creditLimit/uint64(max(1, sender.ready.count))
+}
+
+// updateCredit accounts for the acknowledged bytes that the stream has not sent.
+func (s *stream) updateCredit() {
+	if s == nil {
+		return
+	}
+	var creditBytes uint64
+	if o := s.owner; s.isActive && s.position < o.acknowledged {
+		creditBytes = o.getEndBytes(o.acknowledged) - o.getEndBytes(s.position)
+	}
+	s.peer.sender.creditBytes += creditBytes - s.creditBytes
+	s.creditBytes = creditBytes
+}

@@ -1,0 +1,248 @@
+package replication
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A standby that lacks history receives the live log at once, in a new range, and fills the holes
+// between its ranges from the owner's index. First copy, catch-up and resynchronization are all this.
+
+type backfillState struct {
+	// groups are the standby replicas that have holes.
+	groups    []*group
+	taskCount int
+	// nextRequestTime enforces the node's rate limit.
+	nextRequestTime time.Duration
+	// isInserting holds back further data once pendingBytes fills a piece, until that is committed.
+	pendingBytes int
+	isInserting  bool
+	insertDone   eventloop.Signal
+}
+
+type groupBackfill struct {
+	isListed, isRunning bool
+	retryTime           time.Duration
+	totalBytes          uint64
+	// The progress of the holes that are open now.
+	startTime                        time.Duration
+	transferredBytes, estimatedBytes uint64
+}
+
+func (g *group) isStandby() bool {
+	return g.membership != nil && g.membership.Role == wire.Role_ROLE_STANDBY
+}
+
+// reconcileHoles makes the holes match the gaps between a standby's ranges, and keeps the progress of unchanged ones.
+func (g *group) reconcileHoles() {
+	previous := g.metadata.Holes
+	g.metadata.Holes = nil
+	if !g.isStandby() {
+		return
+	}
+	ranges := g.getRanges()
+	for index := 1; index < len(ranges); index++ {
+		hole := &wire.Hole{Start: uint64(ranges[index-1].End), End: uint64(ranges[index].Start)}
+		for _, candidate := range previous {
+			if candidate.Start == hole.Start && candidate.End == hole.End {
+				hole = candidate
+			}
+		}
+		g.metadata.Holes = append(g.metadata.Holes, hole)
+	}
+	if e := g.engine; len(g.metadata.Holes) > 0 && !g.backfill.isListed {
+		g.backfill = groupBackfill{isListed: true, isRunning: g.backfill.isRunning, totalBytes: g.backfill.totalBytes, startTime: e.getTime()}
+		e.backfill.groups = append(e.backfill.groups, g)
+	}
+}
+
+func (g *group) getBackfillProgress() *wire.BackfillProgress {
+	b := &g.backfill
+	switch {
+	case len(g.metadata.Holes) > 0:
+		return &wire.BackfillProgress{
+			TotalTransferredBytes: b.totalBytes, TransferredBytes: b.transferredBytes,
+			EstimatedTotalBytes: max(b.estimatedBytes, b.transferredBytes), ElapsedNanoseconds: int64(max(1, g.engine.getTime()-b.startTime)),
+		}
+	case b.totalBytes > 0:
+		return &wire.BackfillProgress{TotalTransferredBytes: b.totalBytes}
+	}
+	return nil
+}
+
+// advanceBackfills closes the holes that are filled, and starts scans for the others.
+func (e *Engine) advanceBackfills() {
+	now := e.getTime()
+	e.backfill.groups = slices.DeleteFunc(e.backfill.groups, func(g *group) bool {
+		g.closeHoles()
+		g.backfill.isListed = len(g.metadata.Holes) > 0
+		return !g.backfill.isListed
+	})
+	next := 0
+	takeGroup := func() *group {
+		for ; next < len(e.backfill.groups); next++ {
+			if g := e.backfill.groups[next]; !g.backfill.isRunning && g.backfill.retryTime <= now && g.findUnscannedHole() != nil {
+				return g
+			}
+		}
+		return nil
+	}
+	for e.backfill.taskCount < maxBackfillTaskCount && takeGroup() != nil {
+		e.backfill.taskCount++
+		e.scheduler.Spawn(func(task *eventloop.Task) {
+			for g := takeGroup(); g != nil; g = takeGroup() {
+				g.runBackfill(task)
+			}
+			e.backfill.taskCount--
+		})
+	}
+}
+
+// findUnscannedHole returns nil unless the owner's stream is flowing, since a scan needs the owner.
+func (g *group) findUnscannedHole() *wire.Hole {
+	index := slices.IndexFunc(g.metadata.Holes, func(hole *wire.Hole) bool { return !hole.IsScanned })
+	if index < 0 || !g.inbound.isFlowing || g.inbound.receiver.link.isClosed {
+		return nil
+	}
+	return g.metadata.Holes[index]
+}
+
+func (g *group) runBackfill(task *eventloop.Task) {
+	e := g.engine
+	g.backfill.isRunning = true
+	defer func() { g.backfill.isRunning = false }()
+	rate := float64(max(e.options.BackfillBytesPerSecond, store.BlockSizeBytes))
+	getTransferTime := func(byteCount int) time.Duration {
+		return time.Duration(float64(byteCount) / rate * float64(time.Second))
+	}
+	requestBytes := minSourceBytes
+	for g.findUnscannedHole() != nil {
+		// The request's size is reserved from the rate limit, and what it leaves unused is returned.
+		requestBytes = min(requestBytes, int(rate/4), max(minSourceBytes, 2*maxSourceBytes/e.backfill.taskCount))
+		now := e.getTime()
+		startTime := max(e.backfill.nextRequestTime, now)
+		e.backfill.nextRequestTime = startTime + getTransferTime(requestBytes)
+		if startTime > now {
+			task.Sleep(startTime - now)
+		}
+		hole := g.findUnscannedHole()
+		if hole == nil {
+			return
+		}
+		result, err := g.scanHole(task, g.metadata.Record.Owner.Node, hole, requestBytes)
+		if err != nil {
+			if !errors.Is(err, errReplicaChanged) {
+				e.logger.Debug("backfill will be retried", "group", g.id, "error", err)
+			}
+			g.backfill.retryTime = e.getTime() + retryInterval
+			return
+		}
+		e.backfill.nextRequestTime -= getTransferTime(requestBytes - result.dataBytes)
+		if e.getTime()-startTime < time.Second {
+			requestBytes = min(2*requestBytes, maxSourceBytes)
+		} else {
+			requestBytes = max(requestBytes/2, minSourceBytes)
+		}
+		if result.EstimatedBytes > 0 {
+			g.backfill.estimatedBytes = g.backfill.transferredBytes + result.EstimatedBytes
+		}
+		g.backfill.transferredBytes += uint64(result.dataBytes)
+		g.backfill.totalBytes += uint64(result.dataBytes)
+		g.saveMetadata()
+		g.scheduleConfirmation()
+	}
+	g.closeHoles()
+}
+
+// scanHole inserts the next versions of hole from node, and advances the hole's cursor.
+func (g *group) scanHole(task *eventloop.Task, node string, hole *wire.Hole, maxBytes int) (*sourceResult, error) {
+	result, err := g.callSource(task, node, &wire.SourceRequest{
+		Operation: wire.SourceOperation_SOURCE_OPERATION_SCAN, After: hole.Start, Through: hole.End,
+		CursorVolume: hole.CursorVolume, CursorBlock: hole.CursorBlock, MaxBytes: uint32(maxBytes),
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, pin := range result.Pins {
+		if pin.Sequence <= hole.End {
+			g.pinSnapshot(pin.SnapshotId, store.Sequence(pin.Sequence))
+		}
+	}
+	if err := g.insertVersions(task, result.versions); err != nil {
+		return nil, err
+	}
+	hole.CursorVolume, hole.CursorBlock, hole.IsScanned = result.CursorVolume, result.CursorBlock, result.IsDone
+	hole.RequiredEnd = max(hole.RequiredEnd, result.Horizon)
+	return result, nil
+}
+
+var errStoreFull = errors.New("the store is full")
+
+// insertVersions adds versions to the replica's holes, a small piece in each commit.
+func (g *group) insertVersions(task *eventloop.Task, versions []store.Version) error {
+	e, changeCount := g.engine, g.changeCount
+	b := &e.backfill
+	for len(versions) > 0 {
+		if b.isInserting {
+			task.WaitUntil(&b.insertDone, sourceTimeout, func() bool { return !b.isInserting })
+			continue
+		}
+		switch space := e.store.GetSpaceState(); {
+		case g.changeCount != changeCount:
+			return errReplicaChanged
+		case space == store.SpaceFull:
+			return errStoreFull
+		case space == store.SpaceThrottled:
+			task.Sleep(maintenanceInterval)
+			continue
+		}
+		var piece []store.Version
+		pieceBytes := 0
+		for ; len(versions) > 0 && pieceBytes < backfillCommitBytes; versions = versions[1:] {
+			if version := versions[0]; version.Sequence <= g.horizon && !g.isVolumeDeleted(version.Volume) {
+				piece = append(piece, version)
+				pieceBytes += len(version.Data) + entryOverheadBytes
+			}
+		}
+		e.store.InsertVersions(g.id, piece)
+		e.metrics.BackfilledBytes += uint64(pieceBytes - len(piece)*entryOverheadBytes)
+		if b.pendingBytes += pieceBytes; b.pendingBytes >= backfillCommitBytes {
+			b.isInserting = true
+			e.awaitDurable(task)
+			b.isInserting, b.pendingBytes = false, 0
+			b.insertDone.Notify()
+		}
+	}
+	if g.changeCount != changeCount {
+		return errReplicaChanged
+	}
+	return nil
+}
+
+// closeHoles joins the ranges once every hole is scanned. The owner may have discarded versions of a hole
+// that were overwritten during the scan, so the replica must also hold everything that overwrote them.
+func (g *group) closeHoles() {
+	var requiredEnd store.Sequence
+	for _, hole := range g.metadata.Holes {
+		if !hole.IsScanned {
+			return
+		}
+		requiredEnd = max(requiredEnd, store.Sequence(hole.RequiredEnd))
+	}
+	if len(g.metadata.Holes) == 0 || g.end < requiredEnd || g.isSealed() {
+		return
+	}
+	g.raiseHorizon(requiredEnd)
+	// From the top, so that a crash in between leaves no range that lacks what a later hole holds.
+	for _, hole := range slices.Backward(g.metadata.Holes) {
+		g.addRange(store.Range{Start: store.Sequence(hole.Start), End: store.Sequence(hole.End)})
+	}
+	g.metadata.Holes = nil
+	g.saveMetadata()
+	g.scheduleConfirmation()
+}

@@ -1,0 +1,107 @@
+package replication
+
+import (
+	"errors"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+)
+
+// commitState is the group commit. One commit runs at a time, and the next collects what arrives meanwhile.
+type commitState struct {
+	isRunning       bool
+	startTime       time.Duration
+	durablePosition store.Position
+
+	// What waits for the next commit.
+	pendingBytes int
+	owners       []*owner
+	receivers    []*receiver
+	callbacks    []func()
+}
+
+// afterDurable calls callback once every mutation of the store so far is durable.
+func (e *Engine) afterDurable(callback func()) {
+	e.commit.callbacks = append(e.commit.callbacks, callback)
+	e.scheduleFlush()
+}
+
+func (e *Engine) awaitDurable(task *eventloop.Task) { task.Await(e.afterDurable) }
+
+func (e *Engine) isDiskStalled(now time.Duration) bool {
+	return e.commit.isRunning && now-e.commit.startTime > diskStallTimeout
+}
+
+func (e *Engine) startCommit(now time.Duration) {
+	c := &e.commit
+	if c.isRunning || len(c.owners)+len(c.receivers)+len(c.callbacks) == 0 {
+		return
+	}
+	owners, receivers, callbacks := c.owners, c.receivers, c.callbacks
+	*c = commitState{isRunning: true, startTime: now, durablePosition: c.durablePosition, owners: make([]*owner, 0, len(owners))}
+	for _, o := range owners {
+		o.isAwaitingCommit, o.committing = false, o.appended
+	}
+	for _, r := range receivers {
+		r.prepareReply()
+	}
+	var position store.Position
+	var err error
+	e.scheduler.RunBlocking(func() { position, err = e.store.Commit() }, func() {
+		if err != nil {
+			e.failStore(err)
+		}
+		if err != nil || e.isStopped {
+			return
+		}
+		c.isRunning, c.durablePosition = false, position
+		for _, o := range owners {
+			o.finishCommit()
+		}
+		for _, r := range receivers {
+			r.sendReply()
+		}
+		for _, callback := range callbacks {
+			callback()
+		}
+		e.scheduleFlush()
+	})
+}
+
+// startMaintenance starts the store's background work.
+func (e *Engine) startMaintenance() {
+	for _, runStep := range []func() (bool, error){e.store.RunIndexStep, e.store.RunGarbageCollectionStep} {
+		e.scheduler.Spawn(func(task *eventloop.Task) {
+			interval := maintenanceInterval
+			for {
+				var hasMoreWork bool
+				var err error
+				position := e.store.GetPosition()
+				task.RunBlocking(func() { hasMoreWork, err = runStep() })
+				if err != nil {
+					e.failStore(err)
+					return
+				}
+				if !hasMoreWork {
+					task.Sleep(interval)
+				}
+				if interval = maintenanceInterval; e.store.GetPosition() == position {
+					interval = tickInterval
+				}
+			}
+		})
+	}
+	if e.options.ScrubBytesPerSecond > 0 {
+		e.scheduler.Spawn(e.runScrubber)
+	}
+}
+
+// checkStoreError stops the engine if err means that the store is unusable, and returns err.
+func (e *Engine) checkStoreError(err error) error {
+	var corruption *store.CorruptionError
+	if !errors.As(err, &corruption) && (errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrFailed)) {
+		e.failStore(err)
+	}
+	return err
+}

@@ -1,0 +1,187 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// archivePageBytes bounds the data of one page of lost writes.
+const archivePageBytes = 8 << 20
+
+// HandleRequest serves a controller's call. It may never call reply if the engine stops.
+func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeResponse)) {
+	if err := e.checkRequest(request); err != nil {
+		reply(&wire.NodeResponse{Error: describeError(err)})
+		return
+	}
+	switch kind := request.Kind.(type) {
+	case *wire.NodeRequest_Synchronize:
+		e.synchronizeNode(kind.Synchronize, reply)
+	case *wire.NodeRequest_Seal:
+		e.sealGroups(kind.Seal, reply)
+	case *wire.NodeRequest_Fetch:
+		e.scheduler.Spawn(func(task *eventloop.Task) { reply(e.fetchGroups(task, kind.Fetch)) })
+	case *wire.NodeRequest_Verify:
+		e.scheduler.Spawn(func(task *eventloop.Task) { reply(e.verifyGroups(task, kind.Verify)) })
+	case *wire.NodeRequest_Archive:
+		e.scheduler.Spawn(func(task *eventloop.Task) { reply(e.readArchives(task, kind.Archive)) })
+	case *wire.NodeRequest_Drill:
+		if result, err := e.updateDrill(kind.Drill); err != nil {
+			reply(&wire.NodeResponse{Error: describeError(err)})
+		} else {
+			reply(&wire.NodeResponse{Drill: result})
+		}
+	case *wire.NodeRequest_Dump:
+		dump := &wire.DumpResult{Node: proto.CloneOf(e.identity)}
+		for _, g := range e.listGroups() {
+			dump.Replicas = append(dump.Replicas, proto.CloneOf(g.metadata))
+		}
+		reply(&wire.NodeResponse{Dump: dump, Status: e.getStatus(&wire.SynchronizeRequest{IncludeGroups: true})})
+	default:
+		reply(&wire.NodeResponse{Error: "unknown kind of request"})
+	}
+}
+
+func (e *Engine) checkRequest(request *wire.NodeRequest) error {
+	switch {
+	case request.FormatVersion != wire.FormatVersion:
+		return fmt.Errorf("the request has format version %d, and node %s speaks version %d", request.FormatVersion, e.options.NodeName, wire.FormatVersion)
+	case request.ClusterId != e.options.ClusterID || request.NodeName != e.options.NodeName:
+		return fmt.Errorf("this is node %q of cluster %q, not node %q of cluster %q", e.options.NodeName, e.options.ClusterID, request.NodeName, request.ClusterId)
+	case e.isStopped:
+		return errors.New("the node has stopped")
+	case request.GetSynchronize() == nil && request.GetDump() == nil && (!e.IsReady() || request.StoreId != e.identity.StoreId):
+		return fmt.Errorf("node %s is not registered with store ID %x", e.options.NodeName, request.StoreId)
+	}
+	return nil
+}
+
+func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, reply func(*wire.NodeResponse)) {
+	// A start increments the incarnation on disk, then in the quorum, and only then serves.
+	if r := request.Registration; r != nil && e.revision == 0 && r.ProcessId == e.options.ProcessID && r.Incarnation > e.identity.Incarnation {
+		e.identity.StoreId, e.identity.Incarnation, e.hasIdentity = r.StoreId, r.Incarnation, false
+		e.saveIdentity()
+		e.afterDurable(func() {
+			e.hasIdentity = e.identity.Incarnation == r.Incarnation
+			reply(&wire.NodeResponse{Status: e.getStatus(request)})
+		})
+		return
+	}
+	response := &wire.NodeResponse{}
+	if request.Assignment != nil {
+		if err := e.applyAssignment(request.Assignment); err != nil {
+			response.Error = describeError(err)
+		}
+	}
+	response.Status = e.getStatus(request)
+	reply(response)
+}
+
+func (e *Engine) applyAssignment(assignment *wire.Assignment) error {
+	isComplete, isNewQuorum := assignment.BaseRevision == 0, assignment.QuorumId != e.identity.QuorumId
+	switch {
+	case isNewQuorum && e.identity.QuorumId != 0 && assignment.QuorumGeneration <= e.identity.QuorumGeneration:
+		return fmt.Errorf("the node's records come from quorum %x, and quorum %x was not rebuilt from them", e.identity.QuorumId, assignment.QuorumId)
+	case !isNewQuorum && assignment.Revision < e.identity.QuorumRevision:
+		return fmt.Errorf("the quorum is at revision %d, below the node's revision %d", assignment.Revision, e.identity.QuorumRevision)
+	case !isNewQuorum && assignment.Revision <= e.revision, !isComplete && (isNewQuorum || assignment.BaseRevision > e.revision):
+		return nil // The status tells the controller which revision the node has.
+	case isComplete && !slices.ContainsFunc(assignment.Nodes, e.isOwnRecord):
+		return errors.New("the quorum has not registered this process")
+	}
+	wasReady := e.IsReady()
+	if isNewQuorum {
+		e.revision = 0
+		for _, g := range e.groups {
+			if g.metadata.Record != nil {
+				g.metadata.Record = proto.CloneOf(g.metadata.Record)
+				g.metadata.Record.Revision = 0
+			}
+		}
+	}
+	if len(assignment.Nodes) > 0 {
+		e.applyDirectory(assignment.Nodes)
+	}
+	isNamed := make(map[store.GroupID]bool, len(assignment.Groups))
+	for _, record := range assignment.Groups {
+		isNamed[store.GroupID(record.Id)] = true
+		if g := e.adoptRecord(record); g != nil && g.getEpoch() > store.Epoch(record.Epoch) && g.metadata.Record.Revision <= assignment.Revision {
+			e.logger.Error("the quorum has a lower epoch than this node; its record is ignored", "group", g.id, "quorum_epoch", record.Epoch, "stored_epoch", g.getEpoch())
+		}
+	}
+	var removed []*group
+	if isComplete {
+		removed = e.listGroups()
+	}
+	for _, id := range assignment.RemovedGroupIds {
+		removed = append(removed, e.groups[store.GroupID(id)])
+	}
+	for _, g := range removed {
+		// A record that arrived with a stream or a seal can be newer than the assignment.
+		if g != nil && g.metadata.Record != nil && !isNamed[g.id] && g.metadata.Record.Revision <= assignment.Revision {
+			e.removeGroup(g)
+		}
+	}
+	e.revision = assignment.Revision
+	e.identity.QuorumId, e.identity.QuorumGeneration, e.identity.QuorumRevision = assignment.QuorumId, assignment.QuorumGeneration, assignment.Revision
+	e.saveIdentity()
+	e.afterDurable(e.stateChanged.Notify)
+	if !wasReady {
+		e.readyTime = e.getTime()
+		e.connectedTime = e.readyTime
+		e.logger.Info("serving", "incarnation", e.identity.Incarnation, "store_id", fmt.Sprintf("%x", e.identity.StoreId), "group_count", len(e.groups))
+		for _, p := range e.peerList {
+			p.runTick(e.readyTime)
+		}
+	}
+	return nil
+}
+
+func (e *Engine) isOwnRecord(node *wire.NodeRecord) bool {
+	return e.hasIdentity && node.Name == e.options.NodeName && node.ProcessId == e.options.ProcessID &&
+		node.StoreId == e.identity.StoreId && node.Incarnation == e.identity.Incarnation
+}
+
+// readArchives reads the lost writes that this node saved as an old owner.
+func (e *Engine) readArchives(task *eventloop.Task, request *wire.ArchiveRequest) *wire.NodeResponse {
+	response := &wire.NodeResponse{}
+	for _, query := range request.Queries {
+		page, epoch := &wire.ArchivePage{}, store.Epoch(query.NewEpoch)
+		response.Archives = append(response.Archives, page)
+		g := e.groups[store.GroupID(query.GroupId)]
+		if page.IsReady = g != nil && g.getEpoch() >= epoch; !page.IsReady {
+			continue
+		}
+		archives := e.store.GetReplica(g.id).Archives
+		index := slices.IndexFunc(archives, func(archive store.ArchiveState) bool { return archive.Epoch == epoch })
+		if index < 0 {
+			continue
+		}
+		page.WriteCount, page.ByteCount, page.Range = archives[index].WriteCount, archives[index].ByteCount, encodeRange(archives[index].Range)
+		if !query.IncludeRecords {
+			continue
+		}
+		var records []*store.Record
+		var err error
+		task.RunBlocking(func() {
+			records, err = e.store.ReadArchive(g.id, epoch, store.Sequence(query.AfterSequence), archivePageBytes)
+		})
+		if e.checkStoreError(err) != nil {
+			page.Error = describeError(err)
+		}
+		for _, record := range records {
+			encoded := encodeRecord(record)
+			encoded.Data = record.Data
+			page.Records = append(page.Records, encoded)
+		}
+	}
+	e.awaitDurable(task)
+	return response
+}

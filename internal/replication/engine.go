@@ -1,0 +1,266 @@
+// Package replication is the protocol of one storage node: the owner and follower state machines,
+// leases, seals, admission, backfill and the exports. It runs on one event loop and reaches time,
+// the network and the disk only through its Options, so that a simulation runs the same code.
+//
+// A write passes through export.go (validation, checksums), admission.go (its sequence), commit.go
+// (the owner's disk), stream.go and sender.go (the wire), receiver.go (the follower's disk) and
+// owner.go (the acknowledgement).
+package replication
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// Options are the dependencies and settings of an Engine.
+type Options struct {
+	Loop    eventloop.Loop
+	Network Network
+	Store   *store.Store
+	Logger  *slog.Logger
+
+	ClusterID, NodeName string
+	// ProcessID is random at each start.
+	ProcessID uint64
+
+	BackfillBytesPerSecond uint64
+	// ScrubBytesPerSecond disables scrubbing if it is 0.
+	ScrubBytesPerSecond uint64
+	// OnFailure is called once, after the engine has stopped because the store failed.
+	OnFailure func(error)
+}
+
+// Engine is one node's protocol state. Its methods are called on the loop.
+type Engine struct {
+	options   Options
+	scheduler *eventloop.Scheduler
+	store     *store.Store
+	logger    *slog.Logger
+
+	identity    *wire.NodeMetadata
+	found       *wire.FoundStore
+	hasIdentity bool
+	// revision is that of the last applied assignment. The node serves once it is not 0.
+	revision                         int64
+	isShuttingDown, isStopped        bool
+	startTime, readyTime             time.Duration
+	lastTickTime                     time.Duration
+	tickCount                        uint64
+	connectedTime, lastRemoteContact time.Duration
+
+	groups         map[store.GroupID]*group
+	groupsByVolume map[string]*group
+	// owners lists the groups that this process serves; a tick removes the fenced ones.
+	owners []*owner
+	// sealedOwnerEpochs holds the seals that lease grants delivered, also for unknown groups and epochs.
+	sealedOwnerEpochs map[store.GroupID]store.Epoch
+	// stateChanged is notified after records change and at each tick.
+	stateChanged eventloop.Signal
+
+	region     string
+	peers      map[string]*peer
+	peerList   []*peer
+	sessions   map[Session]*link
+	sealNumber uint64
+
+	isFlushScheduled bool
+	touchedOwners    []*owner
+	activeSenders    []*sender
+
+	admission admissionState
+	commit    commitState
+	reads     readState
+	backfill  backfillState
+	metrics   Metrics
+}
+
+// nodeMetadataGroup is the store key of the node's own metadata.
+const nodeMetadataGroup store.GroupID = 0
+
+// NewEngine loads the node's state from its store and starts its periodic work. It is called before the loop runs.
+func NewEngine(options Options) (*Engine, error) {
+	now := options.Loop.GetMonotonicTime()
+	e := &Engine{
+		options: options, scheduler: eventloop.NewScheduler(options.Loop), store: options.Store, logger: options.Logger,
+		startTime: now, lastTickTime: now,
+		groups: map[store.GroupID]*group{}, groupsByVolume: map[string]*group{},
+		sealedOwnerEpochs: map[store.GroupID]store.Epoch{},
+		peers:             map[string]*peer{}, sessions: map[Session]*link{},
+	}
+	if err := e.loadIdentity(); err != nil {
+		return nil, err
+	}
+	for _, id := range e.store.ListGroups() {
+		if id == nodeMetadataGroup {
+			continue
+		}
+		if err := e.loadGroup(id); err != nil {
+			return nil, err
+		}
+	}
+	e.scheduler.Post(func() {
+		e.startMaintenance()
+		e.runTick()
+	})
+	return e, nil
+}
+
+func (e *Engine) loadIdentity() error {
+	e.identity = &wire.NodeMetadata{FormatVersion: wire.FormatVersion, ClusterId: e.options.ClusterID, NodeName: e.options.NodeName}
+	if value := e.store.GetReplica(nodeMetadataGroup).Metadata; len(value) > 0 {
+		if err := proto.Unmarshal(value, e.identity); err != nil {
+			return fmt.Errorf("decode node metadata: %w: %w", store.ErrCorrupt, err)
+		}
+	}
+	if e.identity.FormatVersion != wire.FormatVersion {
+		return fmt.Errorf("node metadata has format version %d, and this release reads version %d: run a newer release",
+			e.identity.FormatVersion, wire.FormatVersion)
+	}
+	if e.identity.ClusterId != e.options.ClusterID || e.identity.NodeName != e.options.NodeName {
+		return fmt.Errorf("the data directory belongs to node %q of cluster %q, not to node %q of cluster %q",
+			e.identity.NodeName, e.identity.ClusterId, e.options.NodeName, e.options.ClusterID)
+	}
+	position := e.store.GetPosition()
+	if e.store.HasLostData() {
+		e.logger.Error("the store lost durable data; it takes a new store ID and catches up before it counts")
+		e.identity.StoreId = 0
+		e.saveIdentity()
+		if _, err := e.store.Commit(); err != nil {
+			return fmt.Errorf("discard the store ID: %w", err)
+		}
+	}
+	e.found = &wire.FoundStore{StoreId: e.identity.StoreId, Incarnation: e.identity.Incarnation, Position: uint64(position)}
+	e.commit.durablePosition = position
+	return nil
+}
+
+func (e *Engine) saveIdentity() { e.store.SetMetadata(nodeMetadataGroup, wire.Marshal(e.identity)) }
+
+// IsReady reports whether the node is registered in the quorum and serves.
+func (e *Engine) IsReady() bool { return e.revision != 0 && !e.isStopped }
+
+func (e *Engine) getTime() time.Duration { return e.scheduler.GetMonotonicTime() }
+
+// listGroups returns the groups in a fixed order, which keeps a simulation reproducible.
+func (e *Engine) listGroups() []*group {
+	groups := make([]*group, 0, len(e.groups))
+	for _, id := range slices.Sorted(maps.Keys(e.groups)) {
+		groups = append(groups, e.groups[id])
+	}
+	return groups
+}
+
+// runTick does all work that the passing of time causes.
+func (e *Engine) runTick() {
+	if e.isStopped {
+		return
+	}
+	e.scheduler.PostAfter(tickInterval, e.runTick)
+	now := e.getTime()
+	if now-e.lastTickTime > pauseThreshold {
+		// This process was not running, so the silence that it observed says nothing about its peers.
+		e.connectedTime = now
+	}
+	e.lastTickTime = now
+	e.tickCount++
+	e.updateSpaceState()
+	if e.IsReady() {
+		for _, p := range e.peerList {
+			p.runTick(now)
+		}
+		e.owners = slices.DeleteFunc(e.owners, func(o *owner) bool { return o.isFenced })
+		for _, o := range e.owners {
+			o.runTick(now)
+		}
+		e.advanceBackfills()
+	}
+	e.scheduleFlush()
+	e.stateChanged.Notify()
+}
+
+// scheduleFlush runs flushWork after the events that are queued now, so that they share one commit and one batch.
+func (e *Engine) scheduleFlush() {
+	if !e.isFlushScheduled {
+		e.isFlushScheduled = true
+		e.scheduler.Post(e.flushWork)
+	}
+}
+
+func (e *Engine) flushWork() {
+	if e.isStopped {
+		return
+	}
+	now := e.getTime()
+	// Sending permits acknowledgements, and those free memory for more admissions.
+	for isFirst := true; isFirst || len(e.touchedOwners)+len(e.activeSenders) > 0; isFirst = false {
+		e.admitWrites(now)
+		e.startCommit(now)
+		for _, s := range e.activeSenders {
+			s.isScheduled = false
+			s.sendBatches(now)
+		}
+		e.activeSenders = e.activeSenders[:0]
+		for _, o := range e.touchedOwners {
+			o.isTouched = false
+			o.acknowledgeRequests(now)
+		}
+		clear(e.touchedOwners)
+		e.touchedOwners = e.touchedOwners[:0]
+	}
+	e.isFlushScheduled = false
+}
+
+// Shutdown stops admitting writes, waits a bounded time for the followers to confirm the log, stops
+// the engine and calls done.
+func (e *Engine) Shutdown(done func()) {
+	if e.isStopped {
+		done()
+		return
+	}
+	e.isShuttingDown = true
+	e.scheduler.Spawn(func(task *eventloop.Task) {
+		defer e.scheduler.Post(func() {
+			e.Stop()
+			done()
+		})
+		task.WaitUntil(&e.stateChanged, shutdownTimeout, func() bool {
+			return !slices.ContainsFunc(e.owners, func(o *owner) bool { return !o.isFenced && o.confirmed < o.appended })
+		})
+		e.awaitDurable(task)
+	})
+}
+
+// Stop ends all activity at once: it closes every export and session. It must not be called from a task.
+func (e *Engine) Stop() {
+	if e.isStopped {
+		return
+	}
+	e.isStopped = true
+	for _, g := range e.listGroups() {
+		g.stopOwner()
+		g.closeInvalidExports()
+	}
+	for _, p := range e.peerList {
+		p.closeSessions()
+	}
+	e.scheduler.Stop()
+}
+
+// failStore stops the engine after an error that leaves the store unusable.
+func (e *Engine) failStore(err error) {
+	e.scheduler.Post(func() {
+		if !e.isStopped {
+			e.Stop()
+			e.options.OnFailure(err)
+		}
+	})
+}

@@ -1,0 +1,241 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// Client identifies the peer of an NBD connection.
+type Client struct {
+	// IsRestricted limits the client to the volumes of Tenant.
+	IsRestricted bool
+	Tenant       string
+	// A connection replaces those with the same SessionID, if that is not 0, and a lower ConnectionNumber.
+	SessionID, ConnectionNumber uint64
+}
+
+// Export is one connection's handle of a volume, a snapshot or a drill. It implements nbd.Export,
+// whose methods may be called on any goroutine.
+type Export struct {
+	group         *group
+	volume        store.VolumeID
+	info          nbd.ExportInfo
+	isSynchronous bool
+	client        Client
+	disconnect    func()
+
+	// owner serves a live volume. It is nil for a read-only export of pinnedSequence.
+	owner          *owner
+	pinnedSequence store.Sequence
+	// isSourceHeld reports whether the replica still holds what the export serves.
+	isSourceHeld func() bool
+	isClosed     bool
+}
+
+func (c Client) canAccess(g *group) bool {
+	return g != nil && (!c.IsRestricted || c.Tenant != "" && c.Tenant == g.metadata.Record.Tenant)
+}
+
+// ListExports returns the names of the volumes and snapshots that client can open on this node.
+func (e *Engine) ListExports(client Client) []string {
+	var names []string
+	for _, o := range e.owners {
+		if o.isFenced || !client.canAccess(o.group) {
+			continue
+		}
+		record := o.group.metadata.Record
+		for _, volume := range record.Volumes {
+			names = append(names, volume.GetExportName())
+			for _, snapshot := range record.Snapshots {
+				if snapshot.Sequence != 0 && snapshot.SizeBytesByVolume[volume.Id] != 0 {
+					names = append(names, volume.GetSnapshotExportName(snapshot.Name))
+				}
+			}
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// OpenExport opens the export called name. While the node starts or the volume's recovery is under way it
+// waits for the outcome, because a refused client may not retry for many seconds.
+func (e *Engine) OpenExport(name string, client Client, disconnect func(), reply func(*Export, error)) {
+	var export *Export
+	err := fmt.Errorf("%w: node %s is stopping", nbd.ErrUnavailable, e.options.NodeName)
+	if e.isStopped || e.isShuttingDown {
+		reply(nil, err)
+		return
+	}
+	e.scheduler.Spawn(func(task *eventloop.Task) {
+		defer func() { reply(export, err) }()
+		task.WaitUntil(&e.stateChanged, openExportTimeout, func() bool {
+			g := e.groupsByVolume[wire.GetVolumeName(name)]
+			switch {
+			case !e.IsReady():
+				return false
+			case !client.canAccess(g) || strings.Contains(name, "+"+wire.DrillPrefix):
+				return true
+			case g.owner != nil:
+				return g.owner.canServe(e.getTime())
+			}
+			return !g.isSealed() && g.metadata.Record.Owner.Node != e.options.NodeName
+		})
+		export, err = e.createExport(name, client, disconnect)
+	})
+}
+
+func (e *Engine) createExport(name string, client Client, disconnect func()) (*Export, error) {
+	if !e.IsReady() {
+		return nil, fmt.Errorf("%w: node %s has not reached a controller since it started", nbd.ErrUnavailable, e.options.NodeName)
+	}
+	volumeName := wire.GetVolumeName(name)
+	g := e.groupsByVolume[volumeName]
+	if !client.canAccess(g) {
+		return nil, fmt.Errorf("%w: node %s does not serve %q; `epochvol volume uri` prints a volume's current URI", nbd.ErrUnknownExport, e.options.NodeName, name)
+	}
+	volume := g.metadata.Record.FindVolume(volumeName)
+	x := &Export{
+		group: g, volume: store.VolumeID(volume.Id), info: nbd.ExportInfo{SizeBytes: volume.SizeBytes},
+		isSynchronous: volume.IsSynchronous, client: client, disconnect: disconnect,
+	}
+	var err error
+	if suffix, isPinned := strings.CutPrefix(name, volumeName+"+"); isPinned {
+		err = x.bindPin(name, suffix, volume)
+	} else {
+		err = x.bindOwner(name, volume)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, other := range slices.Clone(g.exports) {
+		if client.SessionID == 0 || other.client.SessionID != client.SessionID || other.volume != x.volume {
+			continue
+		}
+		if other.client.ConnectionNumber > client.ConnectionNumber {
+			return nil, fmt.Errorf("%w: connection %d of the session has replaced connection %d", nbd.ErrExportRefused, other.client.ConnectionNumber, client.ConnectionNumber)
+		}
+		if other.client.ConnectionNumber < client.ConnectionNumber {
+			other.closeExport()
+			other.disconnect()
+		}
+	}
+	g.exports = append(g.exports, x)
+	return x, nil
+}
+
+func (x *Export) bindOwner(name string, volume *wire.VolumeRecord) error {
+	g := x.group
+	e, record := g.engine, g.metadata.Record
+	if current := volume.GetExportName(); name != current && (volume.Generation != 1 || name != volume.Name+"@1") {
+		return fmt.Errorf("%w: export name %q is outdated: the volume was recreated or may have lost writes in a failover, so remount or reboot "+
+			"whatever used it. The current name is %q, on node %s; `epochvol failover show %s` prints the report",
+			nbd.ErrExportRefused, name, current, record.Owner.Node, volume.Name)
+	}
+	if err := g.checkServing(name); err != nil {
+		return err
+	}
+	x.owner = g.owner
+	x.isSourceHeld = func() bool { return !x.owner.isFenced && !e.isStopped }
+	return nil
+}
+
+func (g *group) checkServing(name string) error {
+	e, owner := g.engine, g.metadata.Record.Owner.Node
+	if owner != e.options.NodeName {
+		return fmt.Errorf("%w: %q is served by node %s at %s", nbd.ErrUnknownExport, name, owner, e.getPeer(owner).record.GetNbdAddress())
+	}
+	if g.owner == nil || !g.owner.canServe(e.getTime()) {
+		return fmt.Errorf("%w: node %s is fenced or has no lease for %q", nbd.ErrUnavailable, e.options.NodeName, name)
+	}
+	return nil
+}
+
+// bindPin makes x a read-only export of a drill or a snapshot.
+func (x *Export) bindPin(name, suffix string, volume *wire.VolumeRecord) error {
+	g := x.group
+	x.info.IsReadOnly = true
+	if pin := g.findTemporaryPin(func(pin *temporaryPin) bool {
+		return pin.drillID != 0 && volume.GetDrillExportName(pin.drillID) == name
+	}); pin != nil {
+		x.pinnedSequence = pin.sequence
+		x.isSourceHeld = func() bool { return g.hasTemporaryPin(pin) && !g.engine.isStopped }
+		return nil
+	}
+	snapshot := g.metadata.Record.FindSnapshot(suffix)
+	if snapshot.GetSizeBytesByVolume()[volume.Id] == 0 || snapshot.Sequence == 0 {
+		return fmt.Errorf("%w: volume %s has no snapshot or drill %q", nbd.ErrUnknownExport, volume.Name, suffix)
+	}
+	if err := g.checkServing(name); err != nil {
+		return err
+	}
+	x.pinnedSequence, x.info.SizeBytes = store.Sequence(snapshot.Sequence), snapshot.SizeBytesByVolume[volume.Id]
+	x.isSourceHeld = func() bool {
+		return g.findSnapshotPin(snapshot.Id) == x.pinnedSequence && g.getCompleteEnd() >= x.pinnedSequence && !g.engine.isStopped
+	}
+	return nil
+}
+
+// closeInvalidExports disconnects the clients of a fenced epoch, a deleted volume or a released pin.
+func (g *group) closeInvalidExports() {
+	for _, x := range slices.Clone(g.exports) {
+		if g.metadata.Record == nil || g.isVolumeDeleted(x.volume) || !x.isSourceHeld() {
+			x.closeExport()
+			x.disconnect()
+		}
+	}
+}
+
+func (x *Export) closeExport() {
+	if x.isClosed {
+		return
+	}
+	x.isClosed = true
+	x.group.exports = slices.DeleteFunc(x.group.exports, func(other *Export) bool { return other == x })
+	if x.owner != nil {
+		x.owner.cancelWrites(x)
+	}
+}
+
+// GetInfo implements nbd.Export.
+func (x *Export) GetInfo() nbd.ExportInfo { return x.info }
+
+// Close implements nbd.Export.
+func (x *Export) Close() { x.group.engine.scheduler.Post(x.closeExport) }
+
+// Submit implements nbd.Export. It computes a write's checksums on the caller's goroutine.
+func (x *Export) Submit(request *nbd.Request) {
+	var w *write
+	if command := request.Command; command == nbd.CommandWrite || command == nbd.CommandTrim || command == nbd.CommandWriteZeroes {
+		w = &write{request: request, export: x, record: store.Record{Kind: store.KindZero, Volume: x.volume, Offset: request.Offset, Length: uint64(request.Length)}}
+		if command == nbd.CommandWrite {
+			w.record.Kind = store.KindWrite
+		}
+		if request.Length > 0 {
+			w.prepareRecord()
+		}
+	}
+	x.group.engine.scheduler.Post(func() {
+		switch o := x.owner; {
+		case x.isClosed:
+			request.Complete(nbd.ErrDisconnected)
+		case w != nil && o == nil:
+			request.Complete(nbd.ErrNotPermitted)
+		case w != nil:
+			o.enqueueWrite(w)
+		case request.Command != nbd.CommandFlush && request.Length > 0:
+			x.serveRead(request)
+		case o == nil:
+			request.Complete(nil)
+		case x.isSynchronous:
+			o.replyWhenServing(request, o.acknowledged)
+		default:
+			o.replyWhenServing(request, 0) // Every acknowledged write is already durable.
+		}
+	})
+}

@@ -1,0 +1,121 @@
+package replication
+
+import (
+	"fmt"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const maxFetchTaskCount = 256
+
+// fetchGroups completes each candidate replica through its fork, from sealed replicas. It only adds
+// data, since another recovery may commit a different fork.
+func (e *Engine) fetchGroups(task *eventloop.Task, request *wire.FetchRequest) *wire.NodeResponse {
+	results := make([]*wire.GroupResult, len(request.Groups))
+	requestBytes := min(max(4*maxSourceBytes/max(1, len(results)), minSourceBytes), maxSourceBytes)
+	task.RunParallel(len(results), maxFetchTaskCount, func(task *eventloop.Task, index int) {
+		results[index] = &wire.GroupResult{}
+		if err := e.fetchGroup(task, request.Groups[index], requestBytes); err != nil {
+			results[index].Error = describeError(err)
+		}
+	})
+	e.awaitDurable(task)
+	return &wire.NodeResponse{Results: results}
+}
+
+func (e *Engine) fetchGroup(task *eventloop.Task, fetch *wire.GroupFetch, requestBytes int) error {
+	g := e.groups[store.GroupID(fetch.GroupId)]
+	if g != nil && !task.WaitUntil(&e.stateChanged, sourceTimeout, func() bool { return !g.isFetching }) {
+		return fmt.Errorf("node %s is still fetching the writes through sequence %d", e.options.NodeName, fetch.Fork)
+	}
+	if g == nil || g.getEpoch() != store.Epoch(fetch.Epoch) || !g.isSealed() || g.mirror != nil {
+		return errReplicaChanged
+	}
+	g.isFetching = true
+	defer func() { g.isFetching = false }()
+	for g.getCompleteEnd() < store.Sequence(fetch.Fork) {
+		err := g.fetchNextRange(task, fetch, requestBytes)
+		g.reconcileHoles()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchNextRange extends the range that starts at 0, from the source that reaches furthest.
+func (g *group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, requestBytes int) error {
+	ranges := g.getRanges()
+	start, end := ranges[0].End, ranges[0].End
+	var source *wire.FetchSource
+	for _, candidate := range fetch.Sources {
+		for _, held := range candidate.Ranges {
+			if heldEnd := store.Sequence(min(held.End, fetch.Fork)); store.Sequence(held.Start) <= start && heldEnd > end {
+				source, end = candidate, heldEnd
+			}
+		}
+	}
+	if source == nil {
+		return fmt.Errorf("no sealed replica holds sequence %d", start+1)
+	}
+	if indexedEnd := min(end, store.Sequence(source.Horizon)); start < indexedEnd {
+		// The source has these only as versions. They are all confirmed, so no fork lies among them.
+		if indexedEnd > g.end {
+			g.addRange(store.Range{Start: indexedEnd, End: indexedEnd})
+		}
+		g.raiseHorizon(indexedEnd)
+		for hole := (&wire.Hole{Start: uint64(start), End: uint64(indexedEnd)}); !hole.IsScanned; {
+			if _, err := g.scanHole(task, source.Node, hole, requestBytes); err != nil {
+				return err
+			}
+		}
+		g.addRange(store.Range{Start: start, End: indexedEnd})
+		return nil
+	}
+	if len(ranges) > 1 {
+		end = min(end, ranges[1].Start)
+	}
+	result, err := g.callSource(task, source.Node, &wire.SourceRequest{
+		Operation: wire.SourceOperation_SOURCE_OPERATION_RECORDS, After: uint64(start), Through: uint64(end), MaxBytes: uint32(requestBytes),
+	})
+	if err != nil {
+		return err
+	}
+	return g.addFetchedRecords(task, start, result.records)
+}
+
+// addFetchedRecords appends the records after start, or inserts them as versions if they lie in a hole.
+func (g *group) addFetchedRecords(task *eventloop.Task, start store.Sequence, records []*store.Record) error {
+	for index, record := range records {
+		if record.Sequence != start+store.Sequence(index)+1 {
+			return fmt.Errorf("fetched sequence %d at index %d after sequence %d", record.Sequence, index, start)
+		}
+	}
+	changeCount := g.changeCount
+	for g.engine.store.GetSpaceState() == store.SpaceThrottled {
+		task.Sleep(maintenanceInterval)
+	}
+	switch {
+	case g.changeCount != changeCount || len(records) == 0:
+		return errReplicaChanged
+	case start == g.end:
+		for _, record := range records {
+			g.appendRecord(record)
+		}
+		return nil
+	}
+	var versions []store.Version
+	for _, record := range records {
+		if record.Kind == store.KindMarker {
+			g.pinSnapshot(record.Offset, record.Sequence)
+		}
+		versions = record.AppendVersions(versions)
+	}
+	if err := g.insertVersions(task, versions); err != nil {
+		return err
+	}
+	g.addRange(store.Range{Start: start, End: start + store.Sequence(len(records))})
+	return nil
+}

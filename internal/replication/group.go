@@ -1,0 +1,284 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// group is a node's replica of one group, in any role.
+type group struct {
+	engine *Engine
+	id     store.GroupID
+	// metadata.Record is nil if the group remains only to deliver its seals.
+	metadata *wire.ReplicaMetadata
+	// end and horizon repeat the store's values, for the hot path.
+	end, horizon store.Sequence
+	// changeCount is incremented whenever work in progress on the replica becomes invalid.
+	changeCount uint64
+	// leaseExpiry is when every lease that this node granted without the seal has expired.
+	leaseExpiry time.Duration
+
+	// owner is not nil while this process serves the group.
+	owner *owner
+	// membership is the record's entry for this store, if it is a counted follower.
+	membership *wire.Follower
+	inbound    inboundStream
+	mirror     *mirrorTail
+	backfill   groupBackfill
+	isFetching bool
+
+	temporaryPins []*temporaryPin
+	exports       []*Export
+}
+
+func (e *Engine) loadGroup(id store.GroupID) error {
+	g := &group{engine: e, id: id, metadata: &wire.ReplicaMetadata{}, leaseExpiry: e.startTime + leaseWait}
+	if err := proto.Unmarshal(e.store.GetReplica(id).Metadata, g.metadata); err != nil {
+		return fmt.Errorf("decode metadata of group %x: %w: %w", id, store.ErrCorrupt, err)
+	}
+	e.groups[id] = g
+	if record := g.metadata.Record; record != nil {
+		record.Revision = 0 // The first assignment decides whether the record still names this node.
+	}
+	for _, seal := range g.metadata.PendingSeals {
+		e.getPeer(seal.OwnerNode).addSeal(g, seal)
+	}
+	g.reloadRanges()
+	g.applyPins() // Releases the temporary pins of the previous process.
+	return nil
+}
+
+func (g *group) getEpoch() store.Epoch { return store.Epoch(g.metadata.Record.GetEpoch()) }
+
+func (g *group) isSealed() bool { return store.Epoch(g.metadata.SealedEpoch) >= g.getEpoch() }
+
+func (g *group) saveMetadata() { g.engine.store.SetMetadata(g.id, wire.Marshal(g.metadata)) }
+
+func (g *group) getRanges() []store.Range { return g.engine.store.GetReplica(g.id).Ranges }
+
+// getCompleteEnd returns the end of the range that starts at 0.
+func (g *group) getCompleteEnd() store.Sequence { return g.getRanges()[0].End }
+
+func (g *group) reloadRanges() {
+	replica := g.engine.store.GetReplica(g.id)
+	g.end, g.horizon = replica.Ranges[len(replica.Ranges)-1].End, replica.Horizon
+}
+
+func (g *group) raiseHorizon(horizon store.Sequence) {
+	if horizon = min(horizon, g.end); horizon > g.horizon {
+		g.horizon = horizon
+		g.engine.store.SetHorizon(g.id, horizon)
+	}
+}
+
+func (g *group) addRange(r store.Range) {
+	g.engine.store.AddRange(g.id, r)
+	g.reloadRanges()
+}
+
+func (g *group) isVolumeDeleted(volume store.VolumeID) bool {
+	record := g.metadata.Record
+	return uint32(volume) <= record.LastVolumeId && record.FindVolumeByID(uint32(volume)) == nil
+}
+
+// appendRecord adds the next record to the replica.
+func (g *group) appendRecord(record *store.Record) {
+	if record.Kind == store.KindMarker {
+		g.pinSnapshot(record.Offset, record.Sequence)
+	} else if g.isVolumeDeleted(record.Volume) {
+		record = &store.Record{Sequence: record.Sequence, Epoch: record.Epoch, Kind: store.KindMarker, UnixNanoseconds: record.UnixNanoseconds}
+	}
+	g.engine.store.Append(g.id, record)
+	g.end = record.Sequence
+}
+
+// discardData empties the replica. Its metadata and saved lost writes remain.
+func (g *group) discardData() {
+	g.changeCount++
+	g.temporaryPins, g.metadata.Holes = nil, nil
+	g.saveMetadata()
+	g.engine.store.Cut(g.id, 0, 0)
+	g.reloadRanges()
+	g.applyPins()
+	g.closeInvalidExports()
+}
+
+// adoptRecord applies a committed record, from any source. It returns the group, or nil if
+// the node knows that the record no longer names it.
+func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
+	id := store.GroupID(record.Id)
+	g := e.groups[id]
+	if g == nil || g.metadata.Record == nil {
+		if record.Revision <= e.revision {
+			return nil
+		}
+		if g == nil {
+			g = &group{engine: e, id: id, metadata: &wire.ReplicaMetadata{}}
+			e.groups[id] = g
+		}
+	}
+	previous := g.metadata.Record
+	if record.Epoch < previous.GetEpoch() || record.Version < previous.GetVersion() ||
+		record.Version == previous.GetVersion() && record.Revision <= previous.GetRevision() {
+		return g
+	}
+	if record.Epoch > previous.GetEpoch() {
+		g.stopOwner()
+		g.inbound = inboundStream{}
+		g.changeCount++
+		if previous != nil {
+			g.cutToHistory(store.Epoch(previous.Epoch), record)
+		}
+	}
+	g.metadata.Record = record
+	g.applyCatalog(previous)
+	g.applyRole()
+	g.saveMetadata()
+	g.closeInvalidExports()
+	e.stateChanged.Notify()
+	return g
+}
+
+// cutToHistory removes every write that an epoch after adoptedEpoch did not inherit. Forks can
+// decrease, so each one counts. The old owner of a failover saves what it cuts for the report.
+func (g *group) cutToHistory(adoptedEpoch store.Epoch, record *wire.GroupRecord) {
+	if store.Epoch(record.History[0].Epoch) > adoptedEpoch+1 {
+		g.cutAfter(0, 0) // The forks in between are no longer known.
+	}
+	for _, entry := range record.History {
+		if store.Epoch(entry.Epoch) <= adoptedEpoch {
+			continue
+		}
+		var archive store.Epoch
+		if report := record.FindReport(entry.Epoch); report.GetIsLossPossible() && report.OldOwner.Node == g.engine.options.NodeName {
+			archive = store.Epoch(entry.Epoch)
+		}
+		g.cutAfter(store.Sequence(entry.Fork), archive)
+	}
+}
+
+func (g *group) cutAfter(fork store.Sequence, archive store.Epoch) {
+	g.metadata.Pins = slices.DeleteFunc(g.metadata.Pins, func(pin *wire.SnapshotPin) bool { return store.Sequence(pin.Sequence) > fork })
+	g.temporaryPins = slices.DeleteFunc(g.temporaryPins, func(pin *temporaryPin) bool { return pin.sequence > fork })
+	if fork < g.horizon || slices.ContainsFunc(g.metadata.Holes, func(hole *wire.Hole) bool { return store.Sequence(hole.RequiredEnd) > fork }) {
+		// Only a forced promotion goes below `confirmed`. What was scanned may then lack versions that are needed again.
+		g.metadata.Holes, g.temporaryPins = nil, nil
+		g.saveMetadata()
+	}
+	if g.mirror != nil {
+		g.mirror.cutAfter(fork)
+	}
+	if fork < g.end {
+		g.engine.store.Cut(g.id, fork, archive)
+		g.reloadRanges()
+	}
+}
+
+// applyCatalog applies the record's volumes, snapshots and reports.
+func (g *group) applyCatalog(previous *wire.GroupRecord) {
+	e, record := g.engine, g.metadata.Record
+	g.unregisterVolumes(previous)
+	for _, volume := range record.Volumes {
+		// A name that was deleted and created again belongs to the later generation.
+		if other := e.groupsByVolume[volume.Name]; other == nil || other.metadata.Record.FindVolume(volume.Name).Generation < volume.Generation {
+			e.groupsByVolume[volume.Name] = g
+		}
+	}
+	// The store can hold volumes that `previous` did not list yet, since the log may outrun the records.
+	for id := uint32(1); id <= record.LastVolumeId; id++ {
+		if record.FindVolumeByID(id) == nil && (id > previous.GetLastVolumeId() || previous.FindVolumeByID(id) != nil) {
+			e.store.DeleteVolume(g.id, store.VolumeID(id))
+		}
+	}
+	for _, report := range previous.GetReports() {
+		if report.OldOwner.Node == e.options.NodeName && record.FindReport(report.NewEpoch) == nil {
+			e.store.DeleteArchive(g.id, store.Epoch(report.NewEpoch))
+		}
+	}
+	g.applySnapshots()
+}
+
+func (g *group) unregisterVolumes(record *wire.GroupRecord) {
+	for _, volume := range record.GetVolumes() {
+		if g.engine.groupsByVolume[volume.Name] == g {
+			delete(g.engine.groupsByVolume, volume.Name)
+		}
+	}
+}
+
+// isNamedOwner reports whether the record's epoch belongs to this process.
+func (g *group) isNamedOwner() bool {
+	record, identity := g.metadata.Record, g.engine.identity
+	return record.GetOwner().GetNode() == identity.NodeName && record.Owner.StoreId == identity.StoreId &&
+		record.OwnerIncarnation == identity.Incarnation
+}
+
+// applyRole starts, changes or ends the node's role in the group, as the record says.
+func (g *group) applyRole() {
+	e, record := g.engine, g.metadata.Record
+	entry := record.FindFollower(e.options.NodeName)
+	membership := entry
+	if entry.GetState() != wire.FollowerState_FOLLOWER_STATE_COUNTED || entry.GetMember().GetStoreId() != e.identity.StoreId {
+		membership = nil
+	}
+	if membership.GetNumber() != g.membership.GetNumber() {
+		g.inbound = inboundStream{}
+	}
+	if membership.GetNumber() != g.membership.GetNumber() || membership.GetRole() != g.membership.GetRole() {
+		g.changeCount++
+	}
+	g.membership = membership
+	if membership.GetRole() != wire.Role_ROLE_MIRROR {
+		g.mirror = nil
+	} else if g.mirror == nil {
+		g.mirror = &mirrorTail{}
+	}
+	keepsData := record.Owner.Node == e.options.NodeName || entry != nil && entry.Role != wire.Role_ROLE_MIRROR
+	if !keepsData && g.end > 0 {
+		g.discardData()
+	}
+	g.reconcileHoles()
+
+	if e.sealedOwnerEpochs[g.id] < g.getEpoch() {
+		delete(e.sealedOwnerEpochs, g.id)
+	}
+	switch {
+	case g.owner != nil:
+		g.owner.applyRecord()
+	case !g.isNamedOwner() || g.isSealed() || e.sealedOwnerEpochs[g.id] != 0 || e.isStopped:
+	case g.getCompleteEnd() != store.Sequence(record.GetFork()) || g.end != store.Sequence(record.GetFork()):
+		e.logger.Error("the replica does not end at the fork; the group needs another recovery",
+			"group", g.id, "epoch", record.Epoch, "fork", record.GetFork(), "ranges", g.getRanges())
+	default:
+		g.startOwner()
+	}
+}
+
+// removeGroup deletes the replica of a group whose record no longer names this node. Its seals remain.
+func (e *Engine) removeGroup(g *group) {
+	g.stopOwner()
+	g.unregisterVolumes(g.metadata.Record)
+	g.metadata = &wire.ReplicaMetadata{SealedEpoch: g.metadata.SealedEpoch, PendingSeals: g.metadata.PendingSeals}
+	g.membership, g.mirror, g.inbound, g.temporaryPins, g.end, g.horizon = nil, nil, inboundStream{}, nil, 0, 0
+	g.changeCount++
+	g.closeInvalidExports()
+	delete(e.sealedOwnerEpochs, g.id)
+	if len(g.metadata.PendingSeals) == 0 {
+		e.store.DeleteReplica(g.id)
+		delete(e.groups, g.id)
+		return
+	}
+	// The seals must survive a crash between any two mutations, which rules out DeleteReplica.
+	e.store.Cut(g.id, 0, 0)
+	for _, archive := range e.store.GetReplica(g.id).Archives {
+		e.store.DeleteArchive(g.id, archive.Epoch)
+	}
+	g.applyPins()
+	g.saveMetadata()
+}

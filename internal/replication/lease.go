@@ -1,0 +1,143 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// leaseState is the lease that a node holds from one peer, for all of its groups.
+// The same messages are the heartbeats of the failure detector.
+type leaseState struct {
+	leaseLink *link
+	// leaseProgressTime is when leaseLink was opened or last delivered a grant.
+	leaseProgressTime time.Duration
+	appliedSealNumber uint64
+	// The lease counts for the groups whose record names leaseStoreID.
+	leaseStoreID uint64
+	leaseExpiry  time.Duration
+	isFull       bool
+
+	heartbeatStartTime      time.Duration
+	hasContact              bool
+	lastContactTime         time.Duration
+	roundTrip, minRoundTrip time.Duration
+}
+
+// grantState is what a node has granted to one peer.
+type grantState struct {
+	// incarnation is the highest that is known of the peer. No lower one gets a grant.
+	incarnation uint64
+	// The last grants to that incarnation and to any lower one. Both begin at this node's start,
+	// since its previous process may have granted until then.
+	lastGrantTime, earlierGrantTime time.Duration
+	seals                           []pendingSeal
+}
+
+func (p *peer) raiseIncarnation(incarnation uint64) {
+	if incarnation > p.incarnation {
+		p.incarnation, p.earlierGrantTime = incarnation, p.lastGrantTime
+	}
+}
+
+func (p *peer) getLastGrantTime(incarnation uint64) time.Duration {
+	if incarnation < p.incarnation {
+		return p.earlierGrantTime
+	}
+	return p.lastGrantTime
+}
+
+func (p *peer) noteContact(now time.Duration) {
+	p.hasContact, p.lastContactTime = true, now
+	if e := p.engine; p.isRemote() {
+		if now-e.lastRemoteContact > isolationTimeout {
+			e.connectedTime = now
+		}
+		e.lastRemoteContact = now
+	}
+}
+
+// getSilence returns the time since the last lease message from the peer, or since the first one to it.
+func (p *peer) getSilence(now time.Duration) time.Duration {
+	switch {
+	case p.hasContact:
+		return now - p.lastContactTime
+	case p.heartbeatStartTime != 0:
+		return now - p.heartbeatStartTime
+	}
+	return 0
+}
+
+func (p *peer) isReachable(now time.Duration) bool {
+	return p.record != nil && p.getSilence(now) < contactTimeout+p.minRoundTrip
+}
+
+func (p *peer) requestLease(now time.Duration) {
+	e := p.engine
+	if p.record == nil || e.isDiskStalled(now) {
+		return
+	}
+	if now-p.leaseProgressTime > leaseSessionTimeout {
+		e.closeLink(p.leaseLink)
+	}
+	if p.heartbeatStartTime == 0 {
+		p.heartbeatStartTime = now
+	}
+	if p.leaseLink == nil {
+		p.leaseLink, p.leaseProgressTime, p.appliedSealNumber = p.openLink(LaneLease), now, 0
+	}
+	p.leaseLink.send(&wire.PeerMessage{Kind: &wire.PeerMessage_LeaseRequest{LeaseRequest: &wire.LeaseRequest{
+		SendNanoseconds: int64(now), AppliedSealNumber: p.appliedSealNumber,
+	}}}, nil)
+}
+
+func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
+	e := p.engine
+	now := e.getTime()
+	if l.incarnation < p.incarnation {
+		e.closeLink(l)
+		return
+	}
+	p.noteContact(now)
+	if e.isDiskStalled(now) {
+		return
+	}
+	p.forgetSeals(request.AppliedSealNumber)
+	grant := &wire.LeaseGrant{
+		SendNanoseconds: request.SendNanoseconds, StoreId: e.identity.StoreId, SealNumber: e.sealNumber,
+		IsFull: e.store.GetSpaceState() == store.SpaceFull,
+	}
+	for _, pending := range p.seals {
+		grant.Seals = append(grant.Seals, &wire.GroupSeal{GroupId: uint64(pending.group.id), Epoch: pending.seal.Epoch})
+	}
+	p.lastGrantTime = now
+	l.send(&wire.PeerMessage{Kind: &wire.PeerMessage_LeaseGrant{LeaseGrant: grant}}, nil)
+}
+
+// applyGrant applies the seals first, and then extends the lease from the time at which it was requested.
+func (p *peer) applyGrant(grant *wire.LeaseGrant) {
+	e := p.engine
+	now, sendTime := e.getTime(), time.Duration(grant.SendNanoseconds)
+	for _, seal := range grant.Seals {
+		e.applySeal(store.GroupID(seal.GroupId), store.Epoch(seal.Epoch))
+	}
+	hadLease := p.leaseExpiry > now && p.leaseStoreID == grant.StoreId
+	p.appliedSealNumber, p.leaseStoreID, p.isFull = grant.SealNumber, grant.StoreId, grant.IsFull
+	p.leaseExpiry, p.leaseProgressTime = min(sendTime, now)+LeaseDuration, now
+	p.noteContact(now)
+
+	p.roundTrip = max(now-sendTime, time.Microsecond)
+	if p.minRoundTrip == 0 || p.roundTrip < p.minRoundTrip {
+		p.minRoundTrip = p.roundTrip
+	} else {
+		// Follows a route that has become longer, within a minute or two.
+		p.minRoundTrip += min(p.roundTrip-p.minRoundTrip, 200*time.Microsecond)
+	}
+	if !hadLease {
+		for _, o := range e.owners {
+			o.resumeRequests()
+		}
+		e.stateChanged.Notify()
+	}
+}

@@ -1,0 +1,90 @@
+package replication
+
+import "time"
+
+// Leases and failure detection.
+const (
+	tickInterval = 100 * time.Millisecond
+	// A lease is requested at every second tick.
+	leaseTickCount = 2
+	// LeaseDuration is the validity of a grant on the owner's clock, from the sending of its request.
+	LeaseDuration = 3 * time.Second
+	// leaseWait is the same on the grantor's clock. It covers clock rates that are each within 10% of true.
+	leaseWait = LeaseDuration * 5 / 4
+	// A peer without a lease message for contactTimeout is treated as unreachable.
+	contactTimeout = time.Second
+	// A lease session without a grant for this long is reopened, since TCP's own retries back off.
+	leaseSessionTimeout = 2 * time.Second
+	// A node that hears no other region for this long is isolated, and no judge of other nodes.
+	isolationTimeout = 3 * time.Second
+	pauseThreshold   = time.Second
+	diskStallTimeout = 2 * time.Second
+
+	shutdownTimeout   = 2 * time.Second
+	openExportTimeout = 5 * time.Second
+)
+
+// The loss window. journal/admission.md explains the values.
+const (
+	// LossWindow is the promised bound of the lag.
+	LossWindow = 5 * time.Second
+	// At maxLag a group acknowledges no more writes.
+	maxLag = 3 * time.Second
+
+	// The unconfirmed bytes on the wire to a peer are what it drains in two round trips plus windowSlack.
+	windowSlack       = 200 * time.Millisecond
+	minWindowBytes    = 512 << 10
+	mirrorWindowBytes = 64 << 20
+	drainDecayTime    = 500 * time.Millisecond
+	// Writes that are not on the wire yet may be acknowledged up to what the peer drains in creditTime,
+	// and only while the oldest of them was acknowledged less than maxCreditAge ago.
+	creditTime     = 750 * time.Millisecond
+	minCreditBytes = 1 << 20
+	maxCreditAge   = time.Second
+
+	// A peer that confirms nothing for silenceTimeout plus two round trips is silent.
+	silenceTimeout    = 400 * time.Millisecond
+	logSessionTimeout = 5 * time.Second
+	// A standby that lacks a write acknowledged standbyLagLimit ago is not current, and the witness gets the log.
+	standbyLagLimit = 2 * time.Second
+	minWitnessTime  = time.Second
+	// The log is retained this long for a standby that is behind; after that it is backfilled.
+	standbyRetentionTime = 5 * time.Second
+	streamRetryInterval  = time.Second
+)
+
+// Batches and memory.
+const (
+	// entryOverheadBytes is the weight of a log entry besides its data.
+	entryOverheadBytes = 64
+	minBatchBytes      = 64 << 10
+	maxBatchBytes      = 1 << 20
+	minQuantumBytes    = 16 << 10
+	// A batch for another region waits this long for more records, unless a flush waits for it.
+	batchInterval = 4 * time.Millisecond
+
+	// Beyond maxRetainedBytes of log in memory, only groups below lightGroupBytes get sequences.
+	maxRetainedBytes = 512 << 20
+	// Beyond maxPendingCommitBytes waiting for the next commit, the same holds.
+	maxPendingCommitBytes = 2 << 20
+	lightGroupBytes       = 64 << 10
+	// Owners refuse data at this percentage of the store's usable bytes, which leaves the rest to followers.
+	ownerFullPercent   = 94
+	spaceRetryInterval = 2 * time.Millisecond
+
+	maxConcurrentReadCount = 96
+	maintenanceInterval    = 20 * time.Millisecond
+	maxTemporaryPinCount   = 16
+)
+
+// Backfill and other reads from peers.
+const (
+	maxBackfillTaskCount = 64
+	minSourceBytes       = 256 << 10
+	maxSourceBytes       = 16 << 20
+	// Backfilled data enters the store in pieces of this size, one for each commit, so that commits stay short.
+	backfillCommitBytes = 512 << 10
+	sourceTimeout       = 20 * time.Second
+	retryInterval       = 250 * time.Millisecond
+	digestPinLifetime   = 30 * time.Second
+)

@@ -1,0 +1,355 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// owner serves one epoch of one group.
+type owner struct {
+	engine *Engine
+	group  *group
+	epoch  store.Epoch
+	fork   store.Sequence
+
+	// A record is appended, then durable on this node, then acknowledged to its client.
+	// It is confirmed once a remote follower has it durably, which may precede the acknowledgement.
+	appended, committing, durable, acknowledged, confirmed store.Sequence
+	// Nothing is answered until a remote follower has confirmed the fork.
+	isForkConfirmed bool
+	// isLoading is true while the unconfirmed records of earlier epochs are read from the store.
+	isLoading bool
+	isFenced  bool
+
+	// log holds the records (logStart, appended], and logStartBytes is the endBytes of logStart.
+	log           queue[logEntry]
+	logStart      store.Sequence
+	logStartBytes uint64
+
+	// Each is nil unless the record counts such a follower.
+	standby, witness, mirror *stream
+	witnessStartTime         time.Duration
+
+	waitingWrites queue[*write]
+	edgeBlocks    map[blockAddress]*edgeBlock
+	// heldReplies are flushes and reads that wait for a lease or for a confirmation.
+	heldReplies []heldReply
+
+	isTouched, isAwaitingCommit, isAdmitting bool
+	lastThrottleTime                         time.Duration
+	isInBreach                               bool
+}
+
+type logEntry struct {
+	record *store.Record
+	// request is nil once it is answered, and for a record without a client.
+	request *nbd.Request
+	// needsConfirmation is true for a FUA write in synchronous mode.
+	needsConfirmation bool
+	acknowledgeTime   time.Duration
+	// endBytes is the weight of the epoch's log through this record.
+	endBytes uint64
+}
+
+type heldReply struct {
+	request *nbd.Request
+	// requiredSequence must be confirmed before the reply.
+	requiredSequence store.Sequence
+}
+
+func (g *group) startOwner() {
+	e, record := g.engine, g.metadata.Record
+	g.raiseHorizon(store.Sequence(record.Floor))
+	o := &owner{
+		engine: e, group: g, epoch: g.getEpoch(), fork: g.end,
+		appended: g.horizon, durable: g.horizon, acknowledged: g.horizon, confirmed: g.horizon, logStart: g.horizon,
+		isLoading: g.horizon < g.end,
+	}
+	g.owner = o
+	e.owners = append(e.owners, o)
+	o.applyRecord()
+	if o.isLoading {
+		e.scheduler.Spawn(o.loadLog)
+	}
+}
+
+// loadLog reads the inherited records that no remote follower is known to hold.
+func (o *owner) loadLog(task *eventloop.Task) {
+	e := o.engine
+	for o.appended < o.fork {
+		var records []*store.Record
+		after := o.appended
+		err := o.group.readWithRepair(task, func() (err error) {
+			records, err = e.store.ReadRecords(o.group.id, after, o.fork, maxSourceBytes)
+			return err
+		})
+		if o.isFenced {
+			return
+		}
+		if err != nil {
+			e.logger.Error("read the unconfirmed log", "group", o.group.id, "after", after, "error", err)
+			task.Sleep(time.Second)
+			continue
+		}
+		now := e.getTime()
+		for _, record := range records {
+			o.appendEntry(logEntry{record: record, acknowledgeTime: now})
+		}
+		o.durable, o.acknowledged = o.appended, o.appended
+	}
+	o.isLoading = false
+	o.applyRecord()
+}
+
+// stopOwner ends this process's ownership. No pending request is answered: a client learns
+// from the closed connection that their outcome is unknown.
+func (g *group) stopOwner() {
+	o := g.owner
+	if o == nil {
+		return
+	}
+	g.owner, o.isFenced = nil, true
+	for _, s := range o.listStreams() {
+		s.closeStream()
+	}
+	o.engine.admission.retainedBytes -= o.getRetainedBytes()
+	for o.log.count > 0 {
+		if request := o.log.popFront().request; request != nil {
+			request.Complete(nbd.ErrDisconnected)
+		}
+	}
+	for o.waitingWrites.count > 0 {
+		o.waitingWrites.popFront().request.Complete(nbd.ErrDisconnected)
+	}
+	for _, held := range o.heldReplies {
+		held.request.Complete(nbd.ErrDisconnected)
+	}
+	o.heldReplies, o.edgeBlocks = nil, nil
+}
+
+// applyRecord follows the record's counted followers and starts its pending snapshots.
+func (o *owner) applyRecord() {
+	record := o.group.metadata.Record
+	previous := o.listStreams()
+	findStream := func(role wire.Role) *stream {
+		follower := record.FindCountedFollower(role)
+		if follower == nil {
+			return nil
+		}
+		index := slices.IndexFunc(previous, func(s *stream) bool { return s.follower.Number == follower.Number })
+		if index < 0 {
+			return newStream(o, follower)
+		}
+		s := previous[index]
+		s.follower, previous = follower, slices.Delete(previous, index, index+1)
+		return s
+	}
+	o.standby, o.witness, o.mirror = findStream(wire.Role_ROLE_STANDBY), findStream(wire.Role_ROLE_WITNESS), findStream(wire.Role_ROLE_MIRROR)
+	for _, s := range previous {
+		s.closeStream()
+	}
+	if o.isLoading {
+		return
+	}
+	o.startSnapshots()
+	o.updateStreams(o.engine.getTime())
+	o.resumeRequests()
+}
+
+// startSnapshots logs a marker for each snapshot that has none.
+func (o *owner) startSnapshots() {
+	for _, snapshot := range o.group.metadata.Record.Snapshots {
+		if o.isForkConfirmed && o.group.findSnapshotPin(snapshot.Id) == 0 {
+			o.appendRecord(logEntry{record: &store.Record{Kind: store.KindMarker, Offset: snapshot.Id}})
+		}
+	}
+}
+
+func (o *owner) listStreams() []*stream {
+	return slices.DeleteFunc([]*stream{o.standby, o.witness, o.mirror}, func(s *stream) bool { return s == nil })
+}
+
+func (o *owner) getEntry(sequence store.Sequence) *logEntry {
+	return o.log.getItem(int(sequence - o.logStart - 1))
+}
+
+// getEndBytes returns the weight of the log through sequence, or through logStart if that is higher.
+func (o *owner) getEndBytes(sequence store.Sequence) uint64 {
+	if sequence <= o.logStart {
+		return o.logStartBytes
+	}
+	return o.getEntry(sequence).endBytes
+}
+
+func (o *owner) getRetainedBytes() uint64 { return o.getEndBytes(o.appended) - o.logStartBytes }
+
+// getAgeAfter returns how long ago the record after sequence was acknowledged, or 0 if it has not been.
+func (o *owner) getAgeAfter(sequence store.Sequence, now time.Duration) time.Duration {
+	if sequence = max(sequence, o.logStart); sequence >= o.acknowledged {
+		return 0
+	}
+	return now - o.getEntry(sequence+1).acknowledgeTime
+}
+
+// getLag returns the age of the oldest acknowledged write that no remote follower has confirmed.
+func (o *owner) getLag(now time.Duration) time.Duration { return o.getAgeAfter(o.confirmed, now) }
+
+// getHorizon returns the sequence at or below which overwritten versions may be discarded.
+func (o *owner) getHorizon() store.Sequence { return min(o.confirmed, o.acknowledged) }
+
+// canServe reports whether the owner may answer requests at time now.
+func (o *owner) canServe(now time.Duration) bool {
+	return !o.isFenced && o.isForkConfirmed && (o.standby.hasLease(now) || o.witness.hasLease(now))
+}
+
+func (o *owner) appendEntry(entry logEntry) {
+	weight := uint64(len(entry.record.Data) + entryOverheadBytes)
+	entry.endBytes = o.getEndBytes(o.appended) + weight
+	o.log.pushBack(entry)
+	o.appended++
+	o.engine.admission.retainedBytes += weight
+}
+
+// appendRecord gives entry's record the next sequence. From here on its request is never answered with an error.
+func (o *owner) appendRecord(entry logEntry) {
+	e, record := o.engine, entry.record
+	record.Sequence, record.Epoch, record.UnixNanoseconds = o.appended+1, o.epoch, e.scheduler.GetWallTime().UnixNano()
+	o.group.appendRecord(record)
+	o.appendEntry(entry)
+	e.commit.pendingBytes += len(record.Data) + entryOverheadBytes
+	if !o.isAwaitingCommit {
+		o.isAwaitingCommit = true
+		e.commit.owners = append(e.commit.owners, o)
+	}
+	o.mirror.scheduleSend()
+	e.scheduleFlush()
+}
+
+// finishCommit ships what has become durable. Remote followers receive nothing earlier.
+func (o *owner) finishCommit() {
+	if o.isFenced {
+		return
+	}
+	o.durable = o.committing
+	o.standby.scheduleSend()
+	o.witness.scheduleSend()
+	o.scheduleAcknowledge()
+}
+
+func (o *owner) scheduleAcknowledge() {
+	if !o.isTouched {
+		o.isTouched = true
+		o.engine.touchedOwners = append(o.engine.touchedOwners, o)
+		o.engine.scheduleFlush()
+	}
+}
+
+// resumeRequests reconsiders every request that waits.
+func (o *owner) resumeRequests() {
+	if o.acknowledged < o.durable || len(o.heldReplies) > 0 {
+		o.scheduleAcknowledge()
+	}
+	o.scheduleAdmission()
+}
+
+// acknowledgeRequests answers every request that the invariants permit, writes in sequence order.
+func (o *owner) acknowledgeRequests(now time.Duration) {
+	if !o.canServe(now) {
+		return
+	}
+	limit := o.durable
+	if o.mirror != nil {
+		limit = min(limit, max(o.confirmed, o.mirror.end))
+	}
+	for o.acknowledged < limit {
+		sequence := o.acknowledged + 1
+		entry := o.getEntry(sequence)
+		if entry.needsConfirmation && sequence > o.confirmed {
+			break
+		}
+		if !o.isWithinLossWindow(sequence, now) {
+			o.lastThrottleTime = now
+			break
+		}
+		o.acknowledged, entry.acknowledgeTime = sequence, now
+		o.standby.updateCredit()
+		o.witness.updateCredit()
+		if request := entry.request; request != nil {
+			entry.request = nil
+			request.Epoch, request.Sequence = uint64(o.epoch), uint64(sequence)
+			request.Complete(nil)
+		}
+	}
+	o.heldReplies = slices.DeleteFunc(o.heldReplies, func(held heldReply) bool {
+		isDue := held.requiredSequence <= o.confirmed
+		if isDue {
+			held.request.Complete(nil)
+		}
+		return isDue
+	})
+	o.trimLog(now)
+}
+
+// replyWhenServing answers a successful flush or read, under a lease, once requiredSequence is confirmed.
+func (o *owner) replyWhenServing(request *nbd.Request, requiredSequence store.Sequence) {
+	if o.isFenced {
+		request.Complete(nbd.ErrDisconnected)
+		return
+	}
+	o.heldReplies = append(o.heldReplies, heldReply{request, requiredSequence})
+	o.scheduleAcknowledge()
+}
+
+// trimLog raises the store's horizon and frees the records that no follower will be sent.
+func (o *owner) trimLog(now time.Duration) {
+	newStart := o.getHorizon()
+	o.group.raiseHorizon(newStart)
+	if s := o.standby; s != nil && s.end < newStart && s.position >= o.logStart &&
+		o.engine.admission.retainedBytes < maxRetainedBytes/2 && o.getAgeAfter(s.end, now) < standbyRetentionTime {
+		newStart = s.end // A standby that is briefly behind continues from the log, without a hole.
+	}
+	// A follower that receives the log is not interrupted merely because another has confirmed first.
+	for _, s := range [...]*stream{o.standby, o.witness} {
+		if s != nil && s.isFlowing() && s.position < newStart && o.getAgeAfter(s.position, now) < standbyRetentionTime &&
+			o.engine.admission.retainedBytes < maxRetainedBytes*3/4 {
+			newStart = s.position
+		}
+	}
+	if newStart <= o.logStart {
+		return
+	}
+	newStartBytes := o.getEndBytes(newStart)
+	o.engine.admission.retainedBytes -= newStartBytes - o.logStartBytes
+	for ; o.logStart < newStart; o.logStart++ {
+		o.log.popFront()
+	}
+	o.logStartBytes = newStartBytes
+	for _, s := range [...]*stream{o.standby, o.witness, o.mirror} {
+		if s != nil && s.isFlowing() && s.position < o.logStart {
+			s.restartStream()
+		}
+	}
+}
+
+func (o *owner) runTick(now time.Duration) {
+	if o.isLoading {
+		return
+	}
+	o.updateStreams(now)
+	o.trimLog(now)
+	o.resumeRequests()
+	o.log.releaseMemory()
+	o.waitingWrites.releaseMemory()
+	lag := o.getLag(now)
+	if lag > LossWindow && !o.isInBreach {
+		o.engine.metrics.LagBreachCount++
+		o.engine.logger.Error("the lag exceeds the loss window", "group", o.group.id, "volume", o.group.metadata.Record.Volumes[0].Name,
+			"lag_seconds", lag.Seconds(), "acknowledged", o.acknowledged, "confirmed", o.confirmed)
+	}
+	o.isInBreach = lag > LossWindow
+}

@@ -1,0 +1,173 @@
+package replication
+
+import (
+	"github.com/epochvol/epochvol/internal/store"
+)
+
+// Records hold whole blocks, so a request that covers a block in part needs the block's newest
+// content, which may be unacknowledged. That content is read while the request waits, and is kept
+// current as earlier writes get their sequences.
+
+type blockAddress struct {
+	volume store.VolumeID
+	block  uint64
+}
+
+// edgeBlock is the content of a block as of the owner's last sequence.
+type edgeBlock struct {
+	address        blockAddress
+	referenceCount int
+	// Both are nil until the block is loaded.
+	data []byte
+	err  error
+}
+
+// writeEdge is a block of which a write replaces the bytes [start, end).
+type writeEdge struct {
+	block      uint64
+	dataIndex  int
+	start, end int
+	content    *edgeBlock
+}
+
+// recentRecordCount is how far back the log in memory is searched for an edge block. A database
+// that appends to its log in sectors finds the block in one of the last records.
+const recentRecordCount = 32
+
+var zeroBlock = make([]byte, store.BlockSizeBytes)
+
+// prepareRecord fills the record's data and checksums, except for what its edges lack. It runs outside the loop.
+func (w *write) prepareRecord() {
+	record := &w.record
+	endOffset := record.Offset + record.Length
+	headBytes, tailBytes := int(record.Offset%store.BlockSizeBytes), int(endOffset%store.BlockSizeBytes)
+	if headBytes == 0 && tailBytes == 0 {
+		if record.Kind == store.KindWrite {
+			record.Data, record.Checksums = w.request.Data, store.ComputeBlockChecksums(w.request.Data)
+		}
+		return
+	}
+	blockCount := int(record.CountDataBlocks())
+	record.Data = make([]byte, blockCount*store.BlockSizeBytes)
+	if record.Kind == store.KindWrite {
+		copy(record.Data[headBytes:], w.request.Data)
+	}
+	record.Checksums = store.ComputeBlockChecksums(record.Data)
+	firstBlock, lastBlock := record.Offset/store.BlockSizeBytes, endOffset/store.BlockSizeBytes
+	if firstBlock == lastBlock {
+		w.edges = []writeEdge{{block: firstBlock, start: headBytes, end: tailBytes}}
+		return
+	}
+	if headBytes != 0 {
+		w.edges = append(w.edges, writeEdge{block: firstBlock, start: headBytes, end: store.BlockSizeBytes})
+	}
+	if tailBytes != 0 {
+		w.edges = append(w.edges, writeEdge{block: lastBlock, dataIndex: blockCount - 1, end: tailBytes})
+	}
+}
+
+// findBlockData returns the content that record gives the block, or nil if it does not touch it.
+func findBlockData(record *store.Record, address blockAddress) []byte {
+	if record.Volume != address.volume {
+		return nil
+	}
+	var versions [3]store.Version
+	for _, version := range record.AppendVersions(versions[:0]) {
+		if index := address.block - version.Block; address.block >= version.Block && index < version.BlockCount {
+			if version.Data == nil {
+				return zeroBlock
+			}
+			return version.Data[index*store.BlockSizeBytes : (index+1)*store.BlockSizeBytes]
+		}
+	}
+	return nil
+}
+
+func (o *owner) loadEdges(w *write) {
+	for index := range w.edges {
+		address := blockAddress{w.record.Volume, w.edges[index].block}
+		content := o.edgeBlocks[address]
+		if content == nil {
+			content = &edgeBlock{address: address}
+			if o.edgeBlocks == nil {
+				o.edgeBlocks = map[blockAddress]*edgeBlock{}
+			}
+			o.edgeBlocks[address] = content
+			o.loadEdgeBlock(content)
+		}
+		content.referenceCount++
+		w.edges[index].content = content
+	}
+}
+
+func (o *owner) loadEdgeBlock(content *edgeBlock) {
+	for index := o.log.count - 1; !o.isLoading && index >= max(0, o.log.count-recentRecordCount); index-- {
+		if content.data = findBlockData(o.log.getItem(index).record, content.address); content.data != nil {
+			return
+		}
+	}
+	var data []byte
+	g, at := o.group, o.group.end
+	g.startRead(func() (err error) {
+		data, err = o.engine.store.ReadBlocks(g.id, content.address.volume, content.address.block, 1, at)
+		return err
+	}, func(err error) {
+		if content.data == nil { // Otherwise a later record has replaced the block.
+			content.data, content.err = data, err
+		}
+		o.scheduleAdmission()
+	})
+}
+
+func (w *write) hasEdgesLoaded() bool {
+	for _, edge := range w.edges {
+		if edge.content.data == nil && edge.content.err == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// mergeEdges completes the record's partly covered blocks.
+func (w *write) mergeEdges() error {
+	for _, edge := range w.edges {
+		if edge.content.err != nil {
+			return edge.content.err
+		}
+		block := w.record.Data[edge.dataIndex*store.BlockSizeBytes:][:store.BlockSizeBytes]
+		copy(block[:edge.start], edge.content.data)
+		copy(block[edge.end:], edge.content.data[edge.end:])
+		w.record.Checksums[edge.dataIndex] = store.ComputeChecksum(block)
+	}
+	return nil
+}
+
+// updateEdgeBlocks applies a new record to the edge blocks, visiting whichever of the two is smaller.
+func (o *owner) updateEdgeBlocks(record *store.Record) {
+	update := func(content *edgeBlock) {
+		if data := findBlockData(record, content.address); data != nil {
+			content.data, content.err = data, nil
+		}
+	}
+	firstBlock, lastBlock := record.Offset/store.BlockSizeBytes, (record.Offset+record.Length)/store.BlockSizeBytes
+	if uint64(len(o.edgeBlocks)) <= lastBlock-firstBlock {
+		for _, content := range o.edgeBlocks {
+			update(content)
+		}
+		return
+	}
+	for block := firstBlock; block <= lastBlock; block++ {
+		if content := o.edgeBlocks[blockAddress{record.Volume, block}]; content != nil {
+			update(content)
+		}
+	}
+}
+
+func (o *owner) releaseEdges(w *write) {
+	for _, edge := range w.edges {
+		if edge.content.referenceCount--; edge.content.referenceCount == 0 {
+			delete(o.edgeBlocks, edge.content.address)
+		}
+	}
+	w.edges = nil
+}

@@ -1,0 +1,206 @@
+package replication
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// peer is everything that a node knows of one other node.
+type peer struct {
+	engine *Engine
+	name   string
+	// record is nil while the quorum's list of nodes lacks the peer.
+	record *wire.NodeRecord
+	// Heartbeats go to a partner, and to any peer that follows a group of this node.
+	isPartner   bool
+	streamCount int
+
+	leaseState
+	grantState
+	sender sender
+	source sourceClient
+	// accepted holds the newest session of each lane that the peer opened.
+	accepted [LaneBulk + 1]*link
+}
+
+// link is one session with a peer.
+type link struct {
+	session Session
+	peer    *peer
+	lane    Lane
+	// incarnation is the peer's, for a session that it opened, and otherwise 0.
+	incarnation uint64
+	isClosed    bool
+	receiver    *receiver
+}
+
+func (e *Engine) getPeer(name string) *peer {
+	p := e.peers[name]
+	if p == nil {
+		p = &peer{engine: e, name: name, grantState: grantState{lastGrantTime: e.startTime, earlierGrantTime: e.startTime}}
+		p.sender.peer = p
+		e.peers[name] = p
+		e.peerList = append(e.peerList, p)
+	}
+	return p
+}
+
+func (p *peer) isRemote() bool { return p.record.GetRegion() != p.engine.region }
+
+// applyDirectory applies the quorum's list of nodes, which is sorted by name.
+func (e *Engine) applyDirectory(nodes []*wire.NodeRecord) {
+	byRegion := map[string][]*wire.NodeRecord{}
+	isListed := map[string]bool{}
+	for _, node := range nodes {
+		byRegion[node.Region] = append(byRegion[node.Region], node)
+		isListed[node.Name] = true
+		if node.Name == e.options.NodeName {
+			e.region = node.Region
+		}
+	}
+	ownIndex := slices.IndexFunc(byRegion[e.region], func(node *wire.NodeRecord) bool { return node.Name == e.options.NodeName })
+	for _, node := range nodes {
+		if node.Name == e.options.NodeName {
+			continue
+		}
+		p := e.getPeer(node.Name)
+		p.record = node
+		p.raiseIncarnation(node.Incarnation)
+		regionNodes := byRegion[node.Region]
+		partners := wire.ListPartners(ownIndex, len(byRegion[e.region]), len(regionNodes), node.Region == e.region)
+		p.isPartner = slices.Contains(partners, slices.Index(regionNodes, node))
+	}
+	for _, p := range e.peerList {
+		if p.record != nil && !isListed[p.name] {
+			p.closeSessions()
+			p.record = nil
+			p.forgetSeals(math.MaxUint64) // A removed node gets no grant.
+		}
+	}
+}
+
+func (p *peer) runTick(now time.Duration) {
+	if p.record == nil {
+		return
+	}
+	if !p.isPartner && p.streamCount == 0 {
+		p.engine.closeLink(p.leaseLink)
+		p.engine.closeLink(p.sender.link)
+		p.heartbeatStartTime = 0
+	} else if p.engine.tickCount%leaseTickCount == 0 || p.leaseLink == nil {
+		p.requestLease(now)
+	}
+	p.sender.runTick(now)
+	p.source.runTick(p, now)
+	for _, l := range p.accepted {
+		// Only an owner that has requested no lease for this long can have left a dead session behind.
+		if l != nil && l.lane != LaneBulk && p.getSilence(now) > sourceTimeout {
+			p.engine.closeLink(l)
+		}
+	}
+}
+
+func (p *peer) openLink(lane Lane) *link {
+	e := p.engine
+	l := &link{session: e.options.Network.OpenSession(p.record, lane), peer: p, lane: lane}
+	e.sessions[l.session] = l
+	l.send(&wire.PeerMessage{Kind: &wire.PeerMessage_Hello{Hello: &wire.Hello{
+		FormatVersion: wire.FormatVersion, ClusterId: e.options.ClusterID, Node: e.options.NodeName,
+		Incarnation: e.identity.Incarnation, DestinationNode: p.name, Lane: uint32(lane),
+	}}}, nil)
+	return l
+}
+
+func (l *link) send(header *wire.PeerMessage, payload [][]byte) {
+	if l.isClosed {
+		return
+	}
+	byteCount := sendMessage(l.session, header, payload)
+	if l.peer.isRemote() {
+		for _, buffer := range payload {
+			byteCount += len(buffer)
+		}
+		l.peer.engine.metrics.WANSentBytes += uint64(byteCount)
+	}
+}
+
+func (p *peer) closeSessions() {
+	for _, l := range append([]*link{p.leaseLink, p.sender.link, p.source.link}, p.accepted[:]...) {
+		p.engine.closeLink(l)
+	}
+}
+
+// closeLink closes l, if it is not nil, and resets the state that depends on it.
+func (e *Engine) closeLink(l *link) {
+	if l == nil || l.isClosed {
+		return
+	}
+	l.isClosed = true
+	l.session.Close()
+	delete(e.sessions, l.session)
+	switch p := l.peer; l {
+	case p.leaseLink:
+		p.leaseLink = nil
+	case p.sender.link:
+		p.sender.resetSession()
+	case p.source.link:
+		p.source.resetSession()
+	case p.accepted[l.lane]:
+		p.accepted[l.lane] = nil
+	}
+}
+
+// HandleClose reports that a session has ended.
+func (e *Engine) HandleClose(session Session) { e.closeLink(e.sessions[session]) }
+
+// HandleMessage handles the next message of a session.
+func (e *Engine) HandleMessage(session Session, message *Message) {
+	l := e.sessions[session]
+	if l == nil {
+		e.acceptSession(session, message.header.GetHello())
+		return
+	}
+	p := l.peer
+	switch kind := message.header.Kind.(type) {
+	case *wire.PeerMessage_LeaseRequest:
+		p.grantLease(l, kind.LeaseRequest)
+	case *wire.PeerMessage_LeaseGrant:
+		p.applyGrant(kind.LeaseGrant)
+	case *wire.PeerMessage_LogBatch:
+		if l.receiver != nil {
+			l.receiver.receiveBatch(message)
+		}
+	case *wire.PeerMessage_LogReply:
+		if l == p.sender.link {
+			p.sender.applyReply(kind.LogReply)
+		}
+	case *wire.PeerMessage_SourceRequest:
+		e.serveSource(l, kind.SourceRequest)
+	case *wire.PeerMessage_SourceReply:
+		p.source.applyReply(e.getTime(), message)
+	}
+}
+
+func (e *Engine) acceptSession(session Session, hello *wire.Hello) {
+	p := e.peers[hello.GetNode()]
+	if hello != nil && (hello.FormatVersion != wire.FormatVersion || hello.ClusterId != e.options.ClusterID || hello.DestinationNode != e.options.NodeName) {
+		e.logger.Warn("refused a peer", "peer", hello.Node, "cluster_id", hello.ClusterId,
+			"destination_node", hello.DestinationNode, "format_version", hello.FormatVersion)
+		p = nil
+	}
+	if !e.IsReady() || p == nil || p.record == nil || hello.Incarnation < p.incarnation || hello.Lane > uint32(LaneBulk) {
+		session.Close()
+		return
+	}
+	p.raiseIncarnation(hello.Incarnation)
+	l := &link{session: session, peer: p, lane: Lane(hello.Lane), incarnation: hello.Incarnation}
+	if l.lane == LaneLog {
+		l.receiver = &receiver{engine: e, link: l}
+	}
+	e.closeLink(p.accepted[l.lane])
+	p.accepted[l.lane], e.sessions[session] = l, l
+	p.noteContact(e.getTime())
+}

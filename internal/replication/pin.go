@@ -1,0 +1,127 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// temporaryPin keeps the state at a sequence for a digest or a drill. It ends with the process.
+type temporaryPin struct {
+	sequence store.Sequence
+	// drillID is 0 for a digest.
+	drillID         uint64
+	unixNanoseconds int64
+	expiry          time.Duration
+}
+
+func (g *group) applyPins() {
+	var sequences []store.Sequence
+	for _, pin := range g.metadata.Pins {
+		sequences = append(sequences, store.Sequence(pin.Sequence))
+	}
+	for _, pin := range g.temporaryPins {
+		sequences = append(sequences, pin.sequence)
+	}
+	slices.Sort(sequences)
+	g.engine.store.SetPins(g.id, slices.Compact(sequences))
+}
+
+// findSnapshotPin returns the sequence of a snapshot's marker, or 0 if the replica knows none.
+func (g *group) findSnapshotPin(snapshotID uint64) store.Sequence {
+	for _, pin := range g.metadata.Pins {
+		if pin.SnapshotId == snapshotID {
+			return store.Sequence(pin.Sequence)
+		}
+	}
+	return 0
+}
+
+func (g *group) isSnapshotDeleted(snapshotID uint64) bool {
+	return snapshotID <= g.metadata.Record.LastSnapshotId && g.metadata.Record.FindSnapshotByID(snapshotID) == nil
+}
+
+// pinSnapshot keeps the state at a snapshot's marker. Snapshot ID 0 is a marker without meaning.
+func (g *group) pinSnapshot(snapshotID uint64, sequence store.Sequence) {
+	if g.isSnapshotDeleted(snapshotID) || g.findSnapshotPin(snapshotID) != 0 {
+		return
+	}
+	g.metadata.Pins = append(g.metadata.Pins, &wire.SnapshotPin{SnapshotId: snapshotID, Sequence: uint64(sequence)})
+	g.saveMetadata()
+	g.applyPins()
+}
+
+// applySnapshots makes the pins match the record.
+func (g *group) applySnapshots() {
+	g.metadata.Pins = slices.DeleteFunc(g.metadata.Pins, func(pin *wire.SnapshotPin) bool { return g.isSnapshotDeleted(pin.SnapshotId) })
+	for _, snapshot := range g.metadata.Record.Snapshots {
+		if snapshot.Sequence != 0 {
+			g.pinSnapshot(snapshot.Id, store.Sequence(snapshot.Sequence))
+		}
+	}
+	g.applyPins()
+}
+
+// addTemporaryPin pins pin.sequence, which is at or above the horizon, until pin.expiry.
+func (g *group) addTemporaryPin(pin *temporaryPin) error {
+	if len(g.temporaryPins) >= maxTemporaryPinCount {
+		return fmt.Errorf("the group has reached the limit of %d drills and verifications at a time", maxTemporaryPinCount)
+	}
+	g.temporaryPins = append(g.temporaryPins, pin)
+	g.applyPins()
+	g.engine.scheduler.Spawn(func(task *eventloop.Task) {
+		for g.hasTemporaryPin(pin) && g.engine.getTime() < pin.expiry {
+			task.Sleep(time.Second)
+		}
+		g.removeTemporaryPin(pin)
+	})
+	return nil
+}
+
+func (g *group) hasTemporaryPin(pin *temporaryPin) bool { return slices.Contains(g.temporaryPins, pin) }
+
+func (g *group) findTemporaryPin(isMatch func(*temporaryPin) bool) *temporaryPin {
+	if index := slices.IndexFunc(g.temporaryPins, isMatch); index >= 0 {
+		return g.temporaryPins[index]
+	}
+	return nil
+}
+
+func (g *group) removeTemporaryPin(pin *temporaryPin) {
+	if index := slices.Index(g.temporaryPins, pin); index >= 0 {
+		g.temporaryPins = slices.Delete(g.temporaryPins, index, index+1)
+		g.applyPins()
+		g.closeInvalidExports()
+	}
+}
+
+// updateDrill opens, renews or closes a read-only copy of the replica's present state.
+func (e *Engine) updateDrill(request *wire.DrillRequest) (*wire.DrillResult, error) {
+	g := e.groups[store.GroupID(request.GroupId)]
+	if g == nil || g.metadata.Record == nil || request.DrillId == 0 {
+		return nil, fmt.Errorf("node %s holds no replica for drill %x", e.options.NodeName, request.DrillId)
+	}
+	pin := g.findTemporaryPin(func(pin *temporaryPin) bool { return pin.drillID == request.DrillId })
+	expiry := e.getTime() + time.Duration(request.LifetimeNanoseconds)
+	switch {
+	case request.LifetimeNanoseconds <= 0:
+		g.removeTemporaryPin(pin)
+		return &wire.DrillResult{}, nil
+	case pin != nil:
+		pin.expiry = expiry
+	case request.IsRenewal:
+		return nil, fmt.Errorf("drill %x has closed on node %s", request.DrillId, e.options.NodeName)
+	case g.getCompleteEnd() != g.end || uint64(g.end) < g.metadata.Record.Floor:
+		return nil, fmt.Errorf("the replica on node %s is not complete yet", e.options.NodeName)
+	default:
+		pin = &temporaryPin{sequence: g.end, drillID: request.DrillId, unixNanoseconds: e.store.GetReplica(g.id).EndUnixNanoseconds, expiry: expiry}
+		if err := g.addTemporaryPin(pin); err != nil {
+			return nil, err
+		}
+	}
+	return &wire.DrillResult{Sequence: uint64(pin.sequence), UnixNanoseconds: pin.unixNanoseconds}, nil
+}

@@ -1,0 +1,90 @@
+package replication
+
+import (
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/store"
+)
+
+// readState bounds the clients' reads that are in the store at once, since each occupies a thread.
+// The NBD server's limits on requests in flight bound the queue.
+type readState struct {
+	runningCount int
+	waiting      queue[pendingRead]
+}
+
+type pendingRead struct {
+	group *group
+	read  func() error
+	done  func(error)
+}
+
+// startRead runs read outside the loop, repairs corrupt blocks, and calls done on the loop.
+func (g *group) startRead(read func() error, done func(error)) {
+	g.engine.reads.waiting.pushBack(pendingRead{g, read, done})
+	g.engine.runReads()
+}
+
+func (e *Engine) runReads() {
+	for e.reads.runningCount < maxConcurrentReadCount && e.reads.waiting.count > 0 {
+		next := e.reads.waiting.popFront()
+		e.reads.runningCount++
+		var err error
+		e.scheduler.RunBlocking(func() { err = next.read() }, func() {
+			e.reads.runningCount--
+			e.runReads()
+			if err == nil || e.isStopped {
+				next.done(err)
+				return
+			}
+			e.scheduler.Spawn(func(task *eventloop.Task) {
+				defer func() { next.done(err) }() // Also when the engine stops during the repair.
+				err = next.group.retryAfterRepair(task, next.read, err)
+			})
+		})
+	}
+}
+
+// serveRead answers a read or a block status request from the acknowledged state, or from the export's pin.
+func (x *Export) serveRead(request *nbd.Request) {
+	g, at := x.group, x.pinnedSequence
+	if x.owner != nil {
+		at = max(x.owner.acknowledged, x.owner.fork)
+	}
+	skippedBytes := request.Offset % store.BlockSizeBytes
+	block := request.Offset / store.BlockSizeBytes
+	blockCount := (skippedBytes + uint64(request.Length) + store.BlockSizeBytes - 1) / store.BlockSizeBytes
+	g.engine.metrics.ReadCount++
+	g.startRead(func() error {
+		if request.Command == nbd.CommandBlockStatus {
+			runs, err := g.engine.store.GetAllocation(g.id, x.volume, block, blockCount, at)
+			request.Extents = convertAllocation(runs, skippedBytes, uint64(request.Length))
+			return err
+		}
+		data, err := g.engine.store.ReadBlocks(g.id, x.volume, block, blockCount, at)
+		if err == nil {
+			request.Data = data[skippedBytes:][:request.Length]
+		}
+		return err
+	}, func(err error) {
+		switch {
+		case x.isClosed: // The replica may have been cut or deleted during the read.
+			request.Complete(nbd.ErrDisconnected)
+		case err != nil || x.owner == nil:
+			request.Complete(err)
+		default:
+			x.owner.replyWhenServing(request, 0)
+		}
+	})
+}
+
+// convertAllocation returns the extents of lengthBytes, which start skippedBytes into the first run.
+func convertAllocation(runs []store.AllocationRun, skippedBytes, lengthBytes uint64) []nbd.Extent {
+	extents := make([]nbd.Extent, 0, len(runs))
+	for _, run := range runs {
+		runBytes := min(run.BlockCount*store.BlockSizeBytes-skippedBytes, lengthBytes)
+		extents = append(extents, nbd.Extent{LengthBytes: runBytes, IsZero: !run.HasData})
+		skippedBytes, lengthBytes = 0, lengthBytes-runBytes
+	}
+	return extents
+}

@@ -1,0 +1,221 @@
+package replication
+
+import (
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// receiver applies the log batches of one session from an owner, and confirms them once they are durable.
+type receiver struct {
+	engine *Engine
+	link   *link
+	// held are the batches that wait for space in the store. The sender's window bounds them.
+	held queue[*Message]
+	// appliedBytes is the sent_bytes of the last applied batch.
+	appliedBytes uint64
+	// changedGroups have a confirmation due.
+	changedGroups    []*group
+	isAwaitingCommit bool
+	// reply describes the state that the running commit makes durable.
+	reply *wire.LogReply
+}
+
+// inboundStream is a follower's end of a stream. A new epoch, a seal and a new membership reset it.
+type inboundStream struct {
+	receiver *receiver
+	// isFlowing is false after a probe, and after the follower has stopped the stream.
+	isFlowing, isStopped bool
+	isConfirmationDue    bool
+	// partial is a record whose data is still arriving.
+	partial *store.Record
+}
+
+func (r *receiver) receiveBatch(message *Message) {
+	r.held.pushBack(message)
+	if r.held.count == 1 {
+		r.applyHeldBatches()
+	}
+}
+
+func (r *receiver) applyHeldBatches() {
+	e := r.engine
+	for r.held.count > 0 && !r.link.isClosed {
+		if r.link.peer.isRemote() && e.store.GetSpaceState() == store.SpaceThrottled {
+			e.scheduler.PostAfter(spaceRetryInterval, r.applyHeldBatches)
+			return
+		}
+		message := r.held.popFront()
+		logBatch := message.header.GetLogBatch()
+		for _, entry := range logBatch.Entries {
+			r.applyEntry(entry, message.takePayload(int(entry.PayloadBytes)))
+		}
+		r.appliedBytes = logBatch.SentBytes
+		r.scheduleReply()
+	}
+}
+
+func (r *receiver) scheduleReply() {
+	e := r.engine
+	if r.isAwaitingCommit {
+		return
+	}
+	r.isAwaitingCommit = true
+	if r.link.peer.isRemote() {
+		e.commit.receivers = append(e.commit.receivers, r)
+		e.scheduleFlush()
+		return
+	}
+	// A peer in the same region sends only to mirrors, which confirm from memory.
+	e.scheduler.Post(func() {
+		r.prepareReply()
+		r.sendReply()
+	})
+}
+
+func (r *receiver) applyEntry(entry *wire.LogEntry, data []byte) {
+	if entry.Start != nil {
+		r.startStream(entry.Start)
+		return
+	}
+	g := r.engine.groups[store.GroupID(entry.GroupId)]
+	if g == nil || g.inbound.receiver != r || g.getEpoch() != store.Epoch(entry.Epoch) {
+		return
+	}
+	switch {
+	case entry.ReleaseThrough != 0:
+		if g.membership.Role == wire.Role_ROLE_WITNESS && !g.inbound.isFlowing && g.end <= store.Sequence(entry.ReleaseThrough) {
+			g.discardData()
+		}
+		g.scheduleConfirmation()
+	case entry.IsReset:
+		g.discardData()
+		g.stopStream()
+	case !g.inbound.isFlowing:
+	case entry.PinSequence != nil:
+		g.pinForDigest(store.Sequence(*entry.PinSequence))
+	default:
+		g.receiveData(entry.Record, data)
+		if g.mirror != nil {
+			g.mirror.dropThrough(store.Sequence(entry.Horizon))
+		} else {
+			g.raiseHorizon(store.Sequence(entry.Horizon))
+		}
+	}
+}
+
+func (r *receiver) startStream(start *wire.StreamStart) {
+	record := start.Record
+	if len(record.GetHistory()) == 0 || record.GetOwner().GetNode() != r.link.peer.name || record.OwnerIncarnation != r.link.incarnation {
+		return
+	}
+	g := r.engine.adoptRecord(record)
+	if g == nil || g.getEpoch() != store.Epoch(record.Epoch) || g.isSealed() || g.membership == nil || g.membership.Number != start.FollowerNumber {
+		return
+	}
+	g.inbound = inboundStream{receiver: r, isFlowing: !start.IsProbe}
+	position := store.Sequence(start.Position)
+	switch {
+	case start.IsProbe:
+	case g.mirror != nil:
+		g.mirror.startAt(position, mirrorTarget{g.getEpoch(), g.membership.Number, store.Sequence(start.OwnerEnd)})
+	case position > g.end:
+		g.addRange(store.Range{Start: position, End: position})
+		g.reconcileHoles()
+	}
+	g.scheduleConfirmation()
+}
+
+// receiveData takes the start or the continuation of a record, and appends the record once it is whole.
+func (g *group) receiveData(header *wire.LogRecord, data []byte) {
+	record := g.inbound.partial
+	switch {
+	case header != nil && len(data) == len(header.Checksums)*store.BlockSizeBytes:
+		g.inbound.partial = nil
+		g.receiveRecord(decodeRecord(header, data))
+		return
+	case header != nil:
+		record = decodeRecord(header, make([]byte, 0, len(header.Checksums)*store.BlockSizeBytes))
+		g.inbound.partial = record
+	case record == nil:
+		return
+	}
+	record.Data = append(record.Data, data...)
+	expectedBytes := len(record.Checksums) * store.BlockSizeBytes
+	if len(record.Data) < expectedBytes {
+		return
+	}
+	g.inbound.partial = nil
+	if len(record.Data) > expectedBytes || verifyChecksums(record.Data, record.Checksums) != nil {
+		g.engine.logger.Error("a record arrived corrupt", "group", g.id, "sequence", record.Sequence)
+		g.stopStream()
+		return
+	}
+	g.receiveRecord(record)
+}
+
+func (g *group) receiveRecord(record *store.Record) {
+	end := g.end
+	if g.mirror != nil {
+		end = g.mirror.getEnd()
+	}
+	switch {
+	case record.Sequence <= end: // Sent again after a restart of the stream.
+	case record.Sequence > end+1:
+		g.stopStream()
+	case g.mirror != nil:
+		g.mirror.appendRecord(record)
+	case record.Kind == store.KindWrite && g.engine.store.GetSpaceState() == store.SpaceFull:
+		g.stopStream()
+	default:
+		g.appendRecord(record)
+	}
+	g.scheduleConfirmation()
+}
+
+func (g *group) stopStream() {
+	g.inbound.isFlowing, g.inbound.isStopped, g.inbound.partial = false, true, nil
+	g.scheduleConfirmation()
+}
+
+func (g *group) scheduleConfirmation() {
+	if r := g.inbound.receiver; r != nil && !g.inbound.isConfirmationDue {
+		g.inbound.isConfirmationDue = true
+		r.changedGroups = append(r.changedGroups, g)
+		r.scheduleReply()
+	}
+}
+
+// prepareReply describes the changed replicas. It is called just before the commit that makes them durable.
+func (r *receiver) prepareReply() {
+	r.isAwaitingCommit = false
+	r.reply = &wire.LogReply{ReceivedBytes: r.appliedBytes, Confirmations: make([]*wire.Confirmation, 0, len(r.changedGroups))}
+	for _, g := range r.changedGroups {
+		if g.inbound.receiver != r || !g.inbound.isConfirmationDue {
+			continue
+		}
+		confirmation := &wire.Confirmation{
+			GroupId: uint64(g.id), Epoch: uint64(g.getEpoch()), FollowerNumber: g.membership.Number, IsStopped: g.inbound.isStopped,
+		}
+		g.inbound.isConfirmationDue, g.inbound.isStopped = false, false
+		switch {
+		case g.mirror != nil:
+			confirmation.RangeBounds = []uint64{uint64(g.mirror.start), uint64(g.mirror.getEnd())}
+			confirmation.IsMirrorSynchronized = g.isMirrorSynchronized()
+		case g.isStandby() && len(g.metadata.Holes) == 0:
+			confirmation.RangeBounds, confirmation.Backfill = []uint64{0, uint64(g.end)}, g.getBackfillProgress()
+		default:
+			for _, held := range g.getRanges() {
+				confirmation.RangeBounds = append(confirmation.RangeBounds, uint64(held.Start), uint64(held.End))
+			}
+			confirmation.Backfill = g.getBackfillProgress()
+		}
+		r.reply.Confirmations = append(r.reply.Confirmations, confirmation)
+	}
+	clear(r.changedGroups)
+	r.changedGroups = r.changedGroups[:0]
+}
+
+func (r *receiver) sendReply() {
+	r.link.send(&wire.PeerMessage{Kind: &wire.PeerMessage_LogReply{LogReply: r.reply}}, nil)
+	r.reply = nil
+}

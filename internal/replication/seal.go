@@ -1,0 +1,107 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// pendingSeal is a seal that every lease grant to its owner carries, until the owner acknowledges it.
+type pendingSeal struct {
+	number uint64
+	group  *group
+	seal   *wire.PendingSeal
+}
+
+// sealGroups seals each record's epoch and describes the replicas, in one step of the loop.
+// The reply waits until the seals, and everything that it describes, are durable.
+func (e *Engine) sealGroups(request *wire.SealRequest, reply func(*wire.NodeResponse)) {
+	now := e.getTime()
+	results := make([]*wire.SealResult, len(request.Records))
+	for index, record := range request.Records {
+		g := e.adoptRecord(record)
+		if g == nil || g.metadata.Record.Version != record.Version {
+			results[index] = &wire.SealResult{IsSuperseded: true}
+			continue
+		}
+		if !request.IsPreview {
+			g.sealEpoch()
+		}
+		results[index] = g.describeReplica(now)
+	}
+	e.afterDurable(func() { reply(&wire.NodeResponse{Seals: results}) })
+}
+
+func (g *group) sealEpoch() {
+	if g.isSealed() {
+		return
+	}
+	e, record := g.engine, g.metadata.Record
+	g.metadata.SealedEpoch = record.Epoch
+	g.inbound = inboundStream{}
+	g.changeCount++
+	g.stopOwner()
+	g.closeInvalidExports()
+	if record.Owner.Region != e.region {
+		p := e.getPeer(record.Owner.Node)
+		seal := &wire.PendingSeal{OwnerNode: p.name, OwnerIncarnation: record.OwnerIncarnation, Epoch: record.Epoch}
+		g.metadata.PendingSeals = append(g.metadata.PendingSeals, seal)
+		g.leaseExpiry = p.getLastGrantTime(record.OwnerIncarnation) + leaseWait
+		p.addSeal(g, seal)
+	}
+	g.saveMetadata()
+}
+
+func (g *group) describeReplica(now time.Duration) *wire.SealResult {
+	if m := g.mirror; m != nil {
+		return &wire.SealResult{
+			Ranges:  []*wire.SequenceRange{encodeRange(store.Range{Start: m.start, End: m.getEnd()})},
+			Horizon: uint64(m.start), EndUnixNanoseconds: m.endUnixNanoseconds, IsMirrorSynchronized: g.isMirrorSynchronized(),
+		}
+	}
+	replica := g.engine.store.GetReplica(g.id)
+	result := &wire.SealResult{
+		Horizon: uint64(replica.Horizon), EndUnixNanoseconds: replica.EndUnixNanoseconds,
+		LeaseRemainingNanoseconds: int64(max(0, g.leaseExpiry-now)),
+	}
+	for _, r := range replica.Ranges {
+		result.Ranges = append(result.Ranges, encodeRange(r))
+	}
+	return result
+}
+
+func (p *peer) addSeal(g *group, seal *wire.PendingSeal) {
+	p.engine.sealNumber++
+	p.seals = append(p.seals, pendingSeal{number: p.engine.sealNumber, group: g, seal: seal})
+	p.raiseIncarnation(seal.OwnerIncarnation)
+}
+
+// forgetSeals drops the seals through number. Their owner has applied them, and no later
+// incarnation of it serves the sealed epochs.
+func (p *peer) forgetSeals(number uint64) {
+	for len(p.seals) > 0 && p.seals[0].number <= number {
+		g, seal := p.seals[0].group, p.seals[0].seal
+		p.seals = p.seals[1:]
+		g.metadata.PendingSeals = slices.DeleteFunc(g.metadata.PendingSeals, func(other *wire.PendingSeal) bool { return other == seal })
+		if g.metadata.Record == nil {
+			p.engine.removeGroup(g)
+		} else {
+			g.saveMetadata()
+		}
+	}
+}
+
+// applySeal fences this process's ownership of an epoch, now or when it adopts that epoch.
+func (e *Engine) applySeal(id store.GroupID, epoch store.Epoch) {
+	g := e.groups[id]
+	if g != nil && g.getEpoch() > epoch {
+		return
+	}
+	e.sealedOwnerEpochs[id] = max(e.sealedOwnerEpochs[id], epoch)
+	if g != nil {
+		g.stopOwner()
+		g.closeInvalidExports()
+	}
+}

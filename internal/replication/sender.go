@@ -1,0 +1,202 @@
+package replication
+
+import (
+	"math"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// sender multiplexes the streams of all groups to one peer. Streams take turns, so a light group
+// never waits behind a heavy one's backlog, and the window keeps the wire's own queue short.
+type sender struct {
+	peer *peer
+	link *link
+
+	ready queue[*stream]
+	// isUrgent means that a client may be waiting for the ready streams.
+	isUrgent, isScheduled, isTimerSet bool
+	lastSendTime                      time.Duration
+
+	// The weight that the session has sent, and that the peer has made durable.
+	sentBytes, receivedBytes uint64
+	// progressTime is when receivedBytes last grew, or when sentBytes last left it behind.
+	progressTime time.Duration
+	// hasFailed means that the last session ended and the present one has not answered yet.
+	hasFailed bool
+	// creditBytes is what the streams have acknowledged and not sent.
+	creditBytes uint64
+
+	// drainRate is in bytes per second. It keeps its value while the peer is silent.
+	drainRate    float64
+	drainTime    time.Duration
+	drainSamples queue[drainSample]
+	drainedBytes uint64
+}
+
+// drainSample is an amount that the peer confirmed at one time.
+type drainSample struct {
+	time      time.Duration
+	byteCount uint64
+}
+
+type batch struct {
+	entries []*wire.LogEntry
+	payload [][]byte
+	weight  int
+}
+
+func (b *batch) appendEntry(entry *wire.LogEntry, data []byte) {
+	entry.PayloadBytes = uint32(len(data))
+	b.entries = append(b.entries, entry)
+	if len(data) > 0 {
+		b.payload = append(b.payload, data)
+	}
+	b.weight += len(data) + entryOverheadBytes
+}
+
+func (s *sender) getWindowTime() time.Duration { return 2*s.peer.minRoundTrip + windowSlack }
+
+func (s *sender) getWindowBytes() uint64 {
+	if !s.peer.isRemote() {
+		return mirrorWindowBytes
+	}
+	return minWindowBytes + uint64(s.drainRate*s.getWindowTime().Seconds())
+}
+
+func (s *sender) getCreditLimit() uint64 {
+	return minCreditBytes + uint64(s.drainRate*creditTime.Seconds())
+}
+
+// inheritDrainRate applies the estimate of a standby's link to the witness's, which carried nothing to measure.
+func (s *sender) inheritDrainRate(standby *sender) { s.drainRate = max(s.drainRate, standby.drainRate) }
+
+// measureDrain sets drainRate to the average over the window time, or lets it decay if that is lower.
+func (s *sender) measureDrain(now time.Duration, byteCount uint64) {
+	if byteCount > 0 {
+		s.drainSamples.pushBack(drainSample{now, byteCount})
+		s.drainedBytes += byteCount
+	}
+	windowTime := s.getWindowTime()
+	for s.drainSamples.count > 0 && now-s.drainSamples.getItem(0).time > windowTime {
+		s.drainedBytes -= s.drainSamples.popFront().byteCount
+	}
+	decay := math.Exp(-min(now-s.drainTime, tickInterval).Seconds() / drainDecayTime.Seconds())
+	s.drainRate, s.drainTime = max(s.drainRate*decay, float64(s.drainedBytes)/windowTime.Seconds()), now
+}
+
+func (s *sender) getSilence(now time.Duration) time.Duration {
+	if s.sentBytes == s.receivedBytes {
+		return 0
+	}
+	return now - s.progressTime
+}
+
+func (s *sender) isResponsive(now time.Duration) bool {
+	return !s.hasFailed && s.peer.isReachable(now) && s.getSilence(now) < silenceTimeout+2*s.peer.minRoundTrip
+}
+
+// isSaturated reports whether the window, and not the writers, limits the log.
+func (s *sender) isSaturated() bool {
+	return s.link != nil && s.ready.count > 0 && s.sentBytes-s.receivedBytes >= s.getWindowBytes()
+}
+
+func (s *sender) scheduleSend() {
+	if e := s.peer.engine; !s.isScheduled {
+		s.isScheduled = true
+		e.activeSenders = append(e.activeSenders, s)
+		e.scheduleFlush()
+	}
+}
+
+func (s *sender) runTick(now time.Duration) {
+	if s.getSilence(now) > logSessionTimeout || s.peer.getSilence(now) > logSessionTimeout {
+		s.peer.engine.closeLink(s.link)
+	}
+	if s.link == nil && now-s.progressTime > standbyRetentionTime || s.link != nil && s.sentBytes == s.receivedBytes {
+		s.measureDrain(now, 0)
+	}
+	if s.link == nil {
+		for range s.ready.count { // Without a session nothing else removes the streams that have closed.
+			if next := s.ready.popFront(); !next.isClosed {
+				s.ready.pushBack(next)
+			}
+		}
+	}
+	if s.ready.count > 0 {
+		s.scheduleSend()
+	}
+}
+
+// resetSession restarts every stream, since the peer may lack anything that it has not confirmed.
+func (s *sender) resetSession() {
+	s.link, s.sentBytes, s.receivedBytes, s.hasFailed = nil, 0, 0, s.peer.streamCount > 0
+	for _, o := range s.peer.engine.owners {
+		for _, next := range [...]*stream{o.standby, o.witness, o.mirror} {
+			if next != nil && next.peer == s.peer && !next.isClosed {
+				next.isSynchronized = false
+				next.restartStream()
+			}
+		}
+	}
+}
+
+func (s *sender) sendBatches(now time.Duration) {
+	if s.ready.count == 0 {
+		return
+	}
+	if s.link == nil {
+		if !s.peer.isReachable(now) || s.hasFailed && now-s.lastSendTime < tickInterval {
+			return
+		}
+		s.link = s.peer.openLink(LaneLog)
+	}
+	if delay := s.lastSendTime + batchInterval - now; delay > 0 && s.peer.isRemote() && !s.isUrgent && s.creditBytes < maxBatchBytes/2 {
+		if !s.isTimerSet {
+			s.isTimerSet = true
+			s.peer.engine.scheduler.PostAfter(delay, func() {
+				s.isTimerSet, s.isUrgent = false, true
+				s.scheduleSend()
+			})
+		}
+		return
+	}
+	s.isUrgent = false
+	windowBytes := s.getWindowBytes()
+	batchBytes := int(min(max(windowBytes/8, minBatchBytes), maxBatchBytes))
+	for s.ready.count > 0 && s.sentBytes-s.receivedBytes < windowBytes {
+		entryCount := min(s.ready.count, 256)
+		b := batch{entries: make([]*wire.LogEntry, 0, entryCount), payload: make([][]byte, 0, entryCount)}
+		for s.ready.count > 0 && b.weight < batchBytes {
+			quantumBytes := max(batchBytes/s.ready.count, minQuantumBytes)
+			next := s.ready.popFront()
+			if next.isReady = next.appendEntries(&b, quantumBytes); next.isReady {
+				s.ready.pushBack(next)
+			}
+		}
+		if b.weight == 0 {
+			return
+		}
+		if s.sentBytes == s.receivedBytes {
+			s.progressTime = now
+		}
+		s.sentBytes += uint64(b.weight)
+		s.lastSendTime = now
+		s.link.send(&wire.PeerMessage{Kind: &wire.PeerMessage_LogBatch{LogBatch: &wire.LogBatch{Entries: b.entries, SentBytes: s.sentBytes}}}, b.payload)
+	}
+}
+
+func (s *sender) applyReply(reply *wire.LogReply) {
+	e := s.peer.engine
+	now := e.getTime()
+	if reply.ReceivedBytes > s.receivedBytes && reply.ReceivedBytes <= s.sentBytes {
+		s.measureDrain(now, reply.ReceivedBytes-s.receivedBytes)
+		s.receivedBytes, s.progressTime, s.hasFailed = reply.ReceivedBytes, now, false
+	}
+	for _, confirmation := range reply.Confirmations {
+		e.applyConfirmation(s.peer, confirmation, now)
+	}
+	if s.ready.count > 0 {
+		s.scheduleSend()
+	}
+}

@@ -1,0 +1,108 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// sourceClient reads from one peer's replicas, for backfill, recovery, verification and repair.
+type sourceClient struct {
+	link         *link
+	calls        []*sourceCall
+	lastNumber   uint64
+	progressTime time.Duration
+	// backfillTime paces the scans that this node serves to the peer while the live log needs the link.
+	backfillTime time.Duration
+}
+
+type sourceCall struct {
+	number uint64
+	wake   func()
+	// reply stays nil if the session ends first.
+	reply *Message
+}
+
+// sourceResult is a decoded wire.SourceReply.
+type sourceResult struct {
+	*wire.SourceReply
+	versions  []store.Version
+	records   []*store.Record
+	dataBytes int
+}
+
+var errReplicaChanged = errors.New("the replica changed its epoch or role")
+
+func (c *sourceClient) runTick(p *peer, now time.Duration) {
+	silence := now - c.progressTime
+	if silence > sourceTimeout || len(c.calls) > 0 && silence > isolationTimeout && p.heartbeatStartTime != 0 && p.getSilence(now) > isolationTimeout {
+		p.engine.closeLink(c.link)
+	}
+}
+
+func (c *sourceClient) resetSession() {
+	calls := c.calls
+	c.link, c.calls = nil, nil
+	for _, call := range calls {
+		call.wake()
+	}
+}
+
+func (c *sourceClient) applyReply(now time.Duration, message *Message) {
+	number := message.header.GetSourceReply().RequestNumber
+	if index := slices.IndexFunc(c.calls, func(call *sourceCall) bool { return call.number == number }); index >= 0 {
+		call := c.calls[index]
+		c.calls, c.progressTime, call.reply = slices.Delete(c.calls, index, index+1), now, message
+		call.wake()
+	}
+}
+
+// callSource sends request for the group's epoch to node. It returns errReplicaChanged
+// if the reply no longer applies to this replica.
+func (g *group) callSource(task *eventloop.Task, node string, request *wire.SourceRequest) (*sourceResult, error) {
+	e := g.engine
+	p, changeCount := e.getPeer(node), g.changeCount
+	if p.record == nil || !e.IsReady() {
+		return nil, fmt.Errorf("read from node %s: it is not in the list of nodes", node)
+	}
+	c := &p.source
+	if c.link == nil {
+		c.link = p.openLink(LaneBulk)
+	}
+	if len(c.calls) == 0 {
+		c.progressTime = e.getTime()
+	}
+	c.lastNumber++
+	call := &sourceCall{number: c.lastNumber}
+	request.RequestNumber, request.GroupId, request.Epoch = call.number, uint64(g.id), uint64(g.getEpoch())
+	task.Await(func(wake func()) {
+		call.wake = wake
+		c.calls = append(c.calls, call)
+		c.link.send(&wire.PeerMessage{Kind: &wire.PeerMessage_SourceRequest{SourceRequest: request}}, nil)
+	})
+	switch {
+	case g.changeCount != changeCount:
+		return nil, errReplicaChanged
+	case call.reply == nil:
+		return nil, fmt.Errorf("read from node %s: the session ended", node)
+	}
+	result := &sourceResult{SourceReply: call.reply.header.GetSourceReply(), dataBytes: len(call.reply.payload)}
+	if result.Error != "" {
+		return nil, fmt.Errorf("read from node %s: %s", node, result.Error)
+	}
+	for _, header := range result.Records {
+		result.records = append(result.records, decodeRecord(header, call.reply.takePayload(len(header.Checksums)*store.BlockSizeBytes)))
+	}
+	for _, version := range result.Versions {
+		result.versions = append(result.versions, store.Version{
+			Volume: store.VolumeID(version.VolumeId), Block: version.Block, BlockCount: version.BlockCount, Sequence: store.Sequence(version.Sequence),
+			Data: call.reply.takePayload(len(version.Checksums) * store.BlockSizeBytes), Checksums: version.Checksums,
+		})
+	}
+	return result, nil
+}

@@ -1,0 +1,130 @@
+package replication
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// backfillShare is the fraction of a saturated link's drain rate that backfill gets, so that it still converges.
+const backfillShare = 0.25
+
+// serveSource answers a peer's read from a replica.
+func (e *Engine) serveSource(l *link, request *wire.SourceRequest) {
+	e.scheduler.Spawn(func(task *eventloop.Task) {
+		result := &sourceResult{SourceReply: &wire.SourceReply{}}
+		if err := e.readSource(task, l.peer, request, result); err != nil {
+			result = &sourceResult{SourceReply: &wire.SourceReply{Error: describeError(err)}}
+		}
+		result.RequestNumber = request.RequestNumber
+		var payload [][]byte
+		for _, record := range result.records {
+			result.Records, payload = append(result.Records, encodeRecord(record)), append(payload, record.Data)
+		}
+		for _, version := range result.versions {
+			result.Versions, payload = append(result.Versions, &wire.BlockVersion{
+				VolumeId: uint32(version.Volume), Block: version.Block, BlockCount: version.BlockCount,
+				Sequence: uint64(version.Sequence), Checksums: version.Checksums,
+			}), append(payload, version.Data)
+		}
+		l.send(&wire.PeerMessage{Kind: &wire.PeerMessage_SourceReply{SourceReply: result.SourceReply}}, payload)
+	})
+}
+
+// describeError returns the text of err for a message, which must be UTF-8 although a path need not be.
+func describeError(err error) string { return strings.ToValidUTF8(err.Error(), "?") }
+
+func (e *Engine) readSource(task *eventloop.Task, p *peer, request *wire.SourceRequest, result *sourceResult) error {
+	g := e.groups[store.GroupID(request.GroupId)]
+	if g == nil || g.metadata.Record == nil || g.getEpoch() != store.Epoch(request.Epoch) {
+		return fmt.Errorf("no replica of group %x in epoch %d", request.GroupId, request.Epoch)
+	}
+	changeCount := g.changeCount
+	span := store.Range{Start: store.Sequence(request.After), End: store.Sequence(request.Through)}
+	cursor := store.Cursor{Volume: store.VolumeID(request.CursorVolume), Block: request.CursorBlock}
+	maxBytes := int(min(max(request.MaxBytes, store.BlockSizeBytes), maxSourceBytes))
+	var err error
+	switch request.Operation {
+	case wire.SourceOperation_SOURCE_OPERATION_SCAN:
+		err = g.scanVersions(task, p, span, cursor, maxBytes, result)
+	case wire.SourceOperation_SOURCE_OPERATION_RECORDS:
+		result.records, err = g.readRecords(task, span, maxBytes)
+	case wire.SourceOperation_SOURCE_OPERATION_DIGEST:
+		err = g.serveDigest(task, span.End, cursor, request.ReadsData, result)
+	case wire.SourceOperation_SOURCE_OPERATION_UNPIN:
+		g.removeTemporaryPin(g.findDigestPin(span.End))
+	case wire.SourceOperation_SOURCE_OPERATION_BLOCK:
+		var version store.Version
+		version, err = g.readVersion(task, blockAddress{cursor.Volume, cursor.Block}, span.End)
+		result.versions = []store.Version{version}
+	default:
+		err = fmt.Errorf("unknown operation %d", request.Operation)
+	}
+	if err == nil && g.changeCount != changeCount {
+		return errReplicaChanged
+	}
+	return err
+}
+
+func (g *group) scanVersions(task *eventloop.Task, p *peer, span store.Range, cursor store.Cursor, maxBytes int, result *sourceResult) error {
+	e := g.engine
+	isHeld := false
+	for _, held := range g.getRanges() {
+		isHeld = isHeld || held.Start <= span.Start && span.End <= held.End
+	}
+	if !isHeld || span.Start >= span.End || span.End > g.horizon {
+		return fmt.Errorf("the sequences (%d, %d] are not in the index: ranges=%v horizon=%d", span.Start, span.End, g.getRanges(), g.horizon)
+	}
+	if g.owner != nil && p.sender.isSaturated() {
+		maxBytes = min(maxBytes, minSourceBytes)
+		now, rate := e.getTime(), max(p.sender.drainRate*backfillShare, minSourceBytes)
+		delay := min(max(p.source.backfillTime-now, 0), sourceTimeout/2)
+		p.source.backfillTime = now + delay + time.Duration(float64(maxBytes)/rate*float64(time.Second))
+		task.Sleep(delay)
+	}
+	var next store.Cursor
+	err := g.readWithRepair(task, func() (err error) {
+		if result.versions, next, result.IsDone, err = e.store.ScanVersions(g.id, span, cursor, maxBytes); err == nil && cursor == (store.Cursor{}) && !result.IsDone {
+			result.EstimatedBytes, err = e.store.EstimateScanBytes(g.id, span)
+		}
+		return err
+	})
+	result.CursorVolume, result.CursorBlock = uint32(next.Volume), next.Block
+	result.Horizon, result.Pins = uint64(g.horizon), g.metadata.Pins
+	return err
+}
+
+func (g *group) readRecords(task *eventloop.Task, span store.Range, maxBytes int) (records []*store.Record, err error) {
+	switch {
+	case g.mirror != nil:
+		records = g.mirror.getRecords(span.Start, span.End, maxBytes)
+	case span.Start < span.End && span.End <= g.end:
+		err = g.readWithRepair(task, func() (err error) {
+			records, err = g.engine.store.ReadRecords(g.id, span.Start, span.End, maxBytes)
+			return err
+		})
+	}
+	if err == nil && len(records) == 0 {
+		err = fmt.Errorf("the records (%d, %d] are not held", span.Start, span.End)
+	}
+	return records, err
+}
+
+func (g *group) readVersion(task *eventloop.Task, address blockAddress, sequence store.Sequence) (version store.Version, err error) {
+	if g.mirror == nil {
+		task.RunBlocking(func() { version, err = g.engine.store.ReadVersion(g.id, address.volume, address.block, sequence) })
+		return version, g.engine.checkStoreError(err)
+	}
+	for _, record := range g.mirror.getRecords(sequence-1, sequence, 1) {
+		if data := findBlockData(record, address); data != nil {
+			return store.Version{
+				Volume: address.volume, Block: address.block, BlockCount: 1, Sequence: sequence, Data: data, Checksums: store.ComputeBlockChecksums(data),
+			}, nil
+		}
+	}
+	return version, store.ErrNotRetained
+}

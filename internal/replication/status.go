@@ -1,0 +1,146 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// Metrics are a node's counters and gauges.
+type Metrics struct {
+	// Counters since the process started. Writes and reads are the clients' requests to this node.
+	WriteCount, WrittenBlockCount, ReadCount uint64
+	WANSentBytes, BackfilledBytes            uint64
+	LagBreachCount                           uint64
+	ScrubbedBytes                            uint64
+	CorruptBlockCount, RepairedBlockCount    uint64
+	DigestMismatchCount                      uint64
+
+	// MaxLag is the worst lag of the groups that the node serves.
+	MaxLag                                          time.Duration
+	OwnedGroupCount, ReplicaCount                   int
+	ThrottledGroupCount, BackfillingGroupCount      int
+	GroupWithoutLeaseCount, WitnessActiveGroupCount int
+	// RetainedLogBytes is the log that the owners hold in memory.
+	RetainedLogBytes uint64
+}
+
+// GetMetrics returns the present values.
+func (e *Engine) GetMetrics() Metrics {
+	now, metrics := e.getTime(), e.metrics
+	metrics.ReplicaCount, metrics.BackfillingGroupCount, metrics.RetainedLogBytes = len(e.groups), len(e.backfill.groups), e.admission.retainedBytes
+	for _, o := range e.owners {
+		if o.isFenced {
+			continue
+		}
+		metrics.OwnedGroupCount++
+		metrics.MaxLag = max(metrics.MaxLag, o.getLag(now))
+		if o.isThrottled(now) {
+			metrics.ThrottledGroupCount++
+		}
+		if !o.canServe(now) {
+			metrics.GroupWithoutLeaseCount++
+		}
+		if o.witness != nil && o.witness.isActive {
+			metrics.WitnessActiveGroupCount++
+		}
+	}
+	return metrics
+}
+
+func (o *owner) isThrottled(now time.Duration) bool {
+	return o.lastThrottleTime != 0 && now-o.lastThrottleTime < time.Second
+}
+
+func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
+	now, usage := e.getTime(), e.store.GetUsage()
+	status := &wire.NodeStatus{
+		ProcessId: e.options.ProcessID, StoreId: e.identity.StoreId, Incarnation: e.identity.Incarnation, HasIdentity: e.hasIdentity,
+		Revision: e.revision, StorePosition: uint64(e.commit.durablePosition), Found: e.found,
+		IsDiskStalled: e.isDiskStalled(now), IsFull: e.admission.isFull || e.store.GetSpaceState() == store.SpaceFull,
+		CapacityBytes: usage.UsableBytes, LiveBytes: usage.LiveBytes, LagBreachCount: e.metrics.LagBreachCount,
+		QuorumId: e.identity.QuorumId, QuorumRevision: e.identity.QuorumRevision,
+	}
+	if !e.IsReady() {
+		return status
+	}
+	status.UptimeNanoseconds = int64(now - e.readyTime)
+	if now-e.lastRemoteContact < isolationTimeout && now-e.lastTickTime < pauseThreshold {
+		status.ConnectedNanoseconds = int64(now - e.connectedTime)
+	}
+	for _, p := range e.peerList {
+		if p.hasContact && p.record != nil {
+			status.Contacts = append(status.Contacts, &wire.PeerContact{
+				Node: p.name, SilenceNanoseconds: int64(now - p.lastContactTime), RoundTripNanoseconds: int64(p.roundTrip),
+			})
+		}
+	}
+	var groups []*group
+	if len(request.GroupIds) == 0 && request.IncludeGroups {
+		groups = e.listGroups()
+	}
+	for _, id := range request.GroupIds {
+		groups = append(groups, e.groups[store.GroupID(id)])
+	}
+	for _, g := range groups {
+		if g != nil && g.isNamedOwner() {
+			status.Groups = append(status.Groups, g.getStatus(now))
+		}
+	}
+	return status
+}
+
+func (g *group) getStatus(now time.Duration) *wire.GroupStatus {
+	record, o := g.metadata.Record, g.owner
+	status := &wire.GroupStatus{Id: record.Id, Epoch: record.Epoch, Version: record.Version, IsSealed: o == nil}
+	if o == nil {
+		return status
+	}
+	status.IsServing, status.Acknowledged, status.Confirmed = o.canServe(now), uint64(o.acknowledged), uint64(o.confirmed)
+	status.LagNanoseconds, status.IsThrottled, status.Protection = int64(o.getLag(now)), o.isThrottled(now), o.getProtection(now)
+	status.IsWitnessNeeded = o.witness != nil && (o.witness.isActive || o.witness.end > 0)
+	if s := o.standby; s != nil {
+		status.IsStandbyComplete, status.IsStandbyCurrent, status.Backfill = s.isComplete(), s.hasConfirmation && s.isCurrent(now), s.backfill
+		status.StandbyCompleteEnd = uint64(s.getCompleteEnd())
+	}
+	if s := o.mirror; s != nil {
+		status.IsMirrorUnresponsive = !s.isResponsive(now)
+		status.IsMirrorSynchronized = s.isSynchronized && !status.IsMirrorUnresponsive
+	}
+	for _, snapshot := range record.Snapshots {
+		if sequence := g.findSnapshotPin(snapshot.Id); snapshot.Sequence == 0 && sequence != 0 && sequence <= o.confirmed {
+			status.ConfirmedSnapshots = append(status.ConfirmedSnapshots, &wire.SnapshotPin{SnapshotId: snapshot.Id, Sequence: uint64(sequence)})
+		}
+	}
+	return status
+}
+
+// getProtection reports whether the remote followers alone would rebuild the group through `confirmed`.
+func (o *owner) getProtection(now time.Duration) wire.Protection {
+	if o.isLoading {
+		return wire.Protection_PROTECTION_UNKNOWN
+	}
+	if s := o.standby; s.isComplete() && s.end >= o.confirmed && s.isResponsive(now) {
+		return wire.Protection_PROTECTION_PROTECTED
+	}
+	var reachable, all []*wire.SequenceRange
+	for _, s := range [...]*stream{o.standby, o.witness} {
+		for index := 0; s != nil && index < len(s.rangeBounds); index += 2 {
+			held := &wire.SequenceRange{Start: s.rangeBounds[index], End: s.rangeBounds[index+1]}
+			if all = append(all, held); s.isResponsive(now) {
+				reachable = append(reachable, held)
+			}
+		}
+	}
+	isStandbyUp := o.standby.isResponsive(now)
+	switch confirmed := uint64(o.confirmed); {
+	case isStandbyUp && !o.standby.hasConfirmation:
+		return wire.Protection_PROTECTION_UNKNOWN
+	case isStandbyUp && wire.GetChainEnd(reachable) >= confirmed:
+		return wire.Protection_PROTECTION_PROTECTED
+	case o.standby != nil && !o.standby.hasConfirmation, wire.GetChainEnd(all) >= confirmed:
+		return wire.Protection_PROTECTION_DEGRADED
+	}
+	return wire.Protection_PROTECTION_EXPOSED
+}

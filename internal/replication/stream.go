@@ -1,0 +1,289 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// stream is an owner's state for one counted follower. All three roles use it.
+type stream struct {
+	owner    *owner
+	follower *wire.Follower
+	peer     *peer
+
+	// isActive means that the follower is to receive the log. An inactive witness is only asked for its ranges.
+	isActive bool
+	// isStarted means that the sender's present session has carried a start for the present value of isActive.
+	isStarted bool
+	// isStopped means that the follower refused records at stopTime.
+	isStopped, isClosed, isReady bool
+	stopTime                     time.Duration
+	// position is the last record that was sent whole, and fragmentBytes what was sent of the next.
+	position      store.Sequence
+	fragmentBytes int
+	sentHorizon   store.Sequence
+	creditBytes   uint64
+	// commands are entries that precede the next record.
+	commands    []*wire.LogEntry
+	releaseTime time.Duration
+
+	// The follower's last confirmation in this epoch.
+	hasConfirmation bool
+	rangeBounds     []uint64
+	end             store.Sequence
+	isSynchronized  bool
+	backfill        *wire.BackfillProgress
+}
+
+func newStream(o *owner, follower *wire.Follower) *stream {
+	s := &stream{owner: o, follower: follower, peer: o.engine.getPeer(follower.Member.Node), position: o.logStart}
+	s.peer.streamCount++
+	if s.peer.leaseLink == nil {
+		s.peer.requestLease(o.engine.getTime())
+	}
+	return s
+}
+
+func (s *stream) closeStream() {
+	s.isClosed, s.isActive = true, false
+	s.updateCredit()
+	s.peer.streamCount--
+}
+
+func (s *stream) isMirror() bool { return s.follower.Role == wire.Role_ROLE_MIRROR }
+
+// isFlowing reports whether the next record that the follower expects is position+1.
+func (s *stream) isFlowing() bool { return s.isActive && s.isStarted && !s.isStopped }
+
+// The following four methods accept a nil stream: a follower that the record does not name.
+
+func (s *stream) hasLease(now time.Duration) bool {
+	return s != nil && now < s.peer.leaseExpiry && s.peer.leaseStoreID == s.follower.Member.StoreId
+}
+
+func (s *stream) isFullOrAbsent() bool { return s == nil || s.peer.isFull }
+
+// isResponsive reports whether the follower's store answers, as far as the owner can tell.
+func (s *stream) isResponsive(now time.Duration) bool {
+	return s != nil && !s.isStopped && s.peer.sender.isResponsive(now) &&
+		(s.peer.leaseStoreID == 0 || s.peer.leaseStoreID == s.follower.Member.StoreId)
+}
+
+// isCurrent reports whether the follower keeps up with the live log.
+func (s *stream) isCurrent(now time.Duration) bool {
+	return s.isResponsive(now) && s.position >= s.owner.logStart && s.owner.getAgeAfter(s.end, now) < standbyLagLimit
+}
+
+// getCompleteEnd returns the end of the follower's range that starts at 0.
+func (s *stream) getCompleteEnd() store.Sequence {
+	if len(s.rangeBounds) == 0 || s.rangeBounds[0] != 0 {
+		return 0
+	}
+	return store.Sequence(s.rangeBounds[1])
+}
+
+func (s *stream) isComplete() bool {
+	return s != nil && s.hasConfirmation && s.getCompleteEnd() == s.end
+}
+
+// updateStreams decides which followers receive the log.
+func (o *owner) updateStreams(now time.Duration) {
+	standby, witness := o.standby, o.witness
+	if witness != nil {
+		isNeeded := !standby.isCurrent(now) || standby.hasConfirmation && !standby.isComplete()
+		switch {
+		case isNeeded && !witness.isActive:
+			o.witnessStartTime = now
+			if standby != nil {
+				witness.peer.sender.inheritDrainRate(&standby.peer.sender)
+			}
+			witness.setActive(true)
+		case isNeeded:
+		case witness.isActive && standby.isComplete() && now-o.witnessStartTime >= minWitnessTime:
+			witness.setActive(false)
+		case !witness.isActive && witness.end > 0 && standby.getCompleteEnd() >= witness.end && now-witness.releaseTime > streamRetryInterval:
+			witness.releaseTime = now
+			witness.sendCommand(&wire.LogEntry{ReleaseThrough: uint64(standby.getCompleteEnd())})
+		}
+	}
+	for _, s := range [...]*stream{standby, witness, o.mirror} {
+		if s == nil {
+			continue
+		}
+		if s != witness && !s.isActive {
+			s.setActive(true)
+		}
+		if s.isStopped && !s.peer.isFull && now-s.stopTime >= streamRetryInterval {
+			s.isStopped = false
+			s.restartStream()
+		}
+		if !s.isStarted || s.isFlowing() && s.sentHorizon < o.getHorizon() && o.engine.tickCount%2 == 0 {
+			s.enqueueStream()
+		}
+	}
+}
+
+func (s *stream) setActive(isActive bool) {
+	s.isActive = isActive
+	s.restartStream()
+}
+
+// restartStream makes the next entry a start. The follower continues from its end if the log
+// still has that, and otherwise gets the tail first: a new range at the horizon.
+func (s *stream) restartStream() {
+	o := s.owner
+	s.isStarted, s.fragmentBytes, s.commands = false, 0, nil
+	switch {
+	case s.isMirror():
+		s.position = o.getHorizon()
+	case s.hasConfirmation && s.end >= o.logStart:
+		s.position = min(s.end, o.durable)
+	case s == o.standby && !s.hasConfirmation:
+		s.position = o.logStart
+	default:
+		s.position = o.getHorizon()
+	}
+	s.updateCredit()
+	s.enqueueStream()
+}
+
+// sendCommand sends entry ahead of the records that are not sent yet. It is lost if the stream restarts.
+func (s *stream) sendCommand(entry *wire.LogEntry) {
+	if s.isStarted {
+		s.commands = append(s.commands, entry)
+		s.enqueueStream()
+	}
+}
+
+// getLimit returns the last record that the follower may receive. The mirror's copy runs in parallel with the owner's disk.
+func (s *stream) getLimit() store.Sequence {
+	if s.isMirror() {
+		return s.owner.appended
+	}
+	return s.owner.durable
+}
+
+// scheduleSend notes that the log has grown.
+func (s *stream) scheduleSend() {
+	if s != nil && s.isFlowing() {
+		s.enqueueStream()
+	}
+}
+
+func (s *stream) enqueueStream() {
+	sender := &s.peer.sender
+	if s.isStopped || s.owner.isLoading {
+		return
+	}
+	if !s.isReady {
+		s.isReady = true
+		sender.ready.pushBack(s)
+	}
+	sender.isUrgent = sender.isUrgent || !s.isStarted || s.owner.group.hasSynchronousVolume()
+	sender.scheduleSend()
+}
+
+func (g *group) hasSynchronousVolume() bool {
+	for _, volume := range g.metadata.Record.Volumes {
+		if volume.IsSynchronous {
+			return true
+		}
+	}
+	return false
+}
+
+// appendEntries adds about quantumBytes of the stream to b, and reports whether more remains.
+func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
+	o := s.owner
+	if s.isClosed || s.isStopped {
+		return false
+	}
+	horizon := o.getHorizon()
+	appendEntry := func(entry *wire.LogEntry, data []byte) {
+		entry.GroupId, entry.Epoch = uint64(o.group.id), uint64(o.epoch)
+		b.appendEntry(entry, data)
+		quantumBytes -= len(data) + entryOverheadBytes
+	}
+	if !s.isStarted {
+		if s.position < o.logStart {
+			s.position = horizon
+		}
+		s.isStarted, s.sentHorizon = true, 0
+		appendEntry(&wire.LogEntry{Start: &wire.StreamStart{
+			Record: o.group.metadata.Record, FollowerNumber: s.follower.Number,
+			Position: uint64(s.position), OwnerEnd: uint64(o.appended), IsProbe: !s.isActive,
+		}}, nil)
+	}
+	for _, command := range s.commands {
+		appendEntry(command, nil)
+	}
+	s.commands = nil
+	if !s.isActive {
+		return false
+	}
+	limit := s.getLimit()
+	if s.position >= limit && s.sentHorizon < horizon {
+		appendEntry(&wire.LogEntry{Horizon: uint64(horizon)}, nil)
+		s.sentHorizon = horizon
+	}
+	for s.position < limit && quantumBytes > 0 {
+		record := o.getEntry(s.position + 1).record
+		entry, data := &wire.LogEntry{Horizon: uint64(horizon)}, record.Data[s.fragmentBytes:]
+		if s.fragmentBytes == 0 {
+			entry.Record = encodeRecord(record)
+		}
+		if fragmentBytes := max(quantumBytes, minQuantumBytes); len(data) > fragmentBytes {
+			data = data[:fragmentBytes]
+			s.fragmentBytes += fragmentBytes
+		} else {
+			s.fragmentBytes = 0
+			s.position++
+		}
+		// The follower applies a horizon only up to its end.
+		s.sentHorizon = min(horizon, s.position)
+		appendEntry(entry, data)
+	}
+	s.updateCredit()
+	if !s.isMirror() && o.acknowledged < o.durable {
+		o.scheduleAcknowledge()
+	}
+	return s.position < limit
+}
+
+// applyConfirmation records what a follower holds. Only a follower that the record counts has a stream.
+func (e *Engine) applyConfirmation(p *peer, confirmation *wire.Confirmation, now time.Duration) {
+	g := e.groups[store.GroupID(confirmation.GroupId)]
+	bounds := confirmation.RangeBounds
+	if g == nil || g.owner == nil || g.owner.epoch != store.Epoch(confirmation.Epoch) || len(bounds) == 0 || len(bounds)%2 != 0 {
+		return
+	}
+	o := g.owner
+	var s *stream
+	for _, candidate := range [...]*stream{o.standby, o.witness, o.mirror} {
+		if candidate != nil && candidate.peer == p && candidate.follower.Number == confirmation.FollowerNumber {
+			s = candidate
+		}
+	}
+	end := store.Sequence(bounds[len(bounds)-1])
+	if s == nil || end > o.appended {
+		return
+	}
+	s.hasConfirmation, s.rangeBounds, s.end = true, bounds, end
+	s.isSynchronized, s.backfill = confirmation.IsMirrorSynchronized, confirmation.Backfill
+	if confirmation.IsStopped && !s.isStopped {
+		s.isStopped, s.stopTime = true, now
+		o.updateStreams(now)
+	}
+	if !s.isMirror() {
+		o.confirmed = max(o.confirmed, end)
+		if !o.isForkConfirmed && end >= o.fork {
+			o.isForkConfirmed = true
+			o.startSnapshots()
+			e.stateChanged.Notify()
+		}
+		o.scheduleAdmission()
+	}
+	o.scheduleAcknowledge()
+}

@@ -1,0 +1,147 @@
+// Package wire defines the stored records and the messages between processes.
+package wire
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// FormatVersion is the version of the quorum's records, the nodes' metadata and all messages.
+const FormatVersion = 1
+
+// Marshal encodes message deterministically.
+func Marshal(message proto.Message) []byte { return MarshalAppend(nil, message) }
+
+// MarshalAppend appends the encoding of message to buffer. Encoding fails only for a string that
+// is not UTF-8, and every name is validated before it enters a message.
+func MarshalAppend(buffer []byte, message proto.Message) []byte {
+	buffer, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(buffer, message)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", message, err))
+	}
+	return buffer
+}
+
+// FindFollower returns the entry that names node, or nil.
+func (r *GroupRecord) FindFollower(node string) *Follower {
+	return findItem(r.GetFollowers(), func(f *Follower) bool { return f.Member.Node == node })
+}
+
+// FindCountedFollower returns the counted follower that has role, or nil.
+func (r *GroupRecord) FindCountedFollower(role Role) *Follower {
+	return findItem(r.GetFollowers(), func(f *Follower) bool { return f.Role == role && f.State == FollowerState_FOLLOWER_STATE_COUNTED })
+}
+
+// FindVolume returns the volume called name, or nil.
+func (r *GroupRecord) FindVolume(name string) *VolumeRecord {
+	return findItem(r.GetVolumes(), func(v *VolumeRecord) bool { return v.Name == name })
+}
+
+// FindVolumeByID returns the volume with id, or nil.
+func (r *GroupRecord) FindVolumeByID(id uint32) *VolumeRecord {
+	return findItem(r.GetVolumes(), func(v *VolumeRecord) bool { return v.Id == id })
+}
+
+// FindSnapshot returns the snapshot called name, or nil.
+func (r *GroupRecord) FindSnapshot(name string) *SnapshotRecord {
+	return findItem(r.GetSnapshots(), func(s *SnapshotRecord) bool { return s.Name == name })
+}
+
+// FindSnapshotByID returns the snapshot with id, or nil.
+func (r *GroupRecord) FindSnapshotByID(id uint64) *SnapshotRecord {
+	return findItem(r.GetSnapshots(), func(s *SnapshotRecord) bool { return s.Id == id })
+}
+
+// FindReport returns the report of the failover that began newEpoch, or nil.
+func (r *GroupRecord) FindReport(newEpoch uint64) *FailoverReport {
+	return findItem(r.GetReports(), func(report *FailoverReport) bool { return report.NewEpoch == newEpoch })
+}
+
+// GetFork returns the last sequence that the record's epoch inherited.
+func (r *GroupRecord) GetFork() uint64 { return r.History[len(r.History)-1].Fork }
+
+// ListNodes returns each node that the record names: the owner, the followers, and the old owners that keep lost writes.
+func (r *GroupRecord) ListNodes() []string {
+	nodes := []string{r.Owner.Node}
+	for _, follower := range r.Followers {
+		nodes = append(nodes, follower.Member.Node)
+	}
+	for _, report := range r.Reports {
+		if report.IsLossPossible && !slices.Contains(nodes, report.OldOwner.Node) {
+			nodes = append(nodes, report.OldOwner.Node)
+		}
+	}
+	return nodes
+}
+
+func findItem[T any](items []*T, isMatch func(*T) bool) *T {
+	if index := slices.IndexFunc(items, isMatch); index >= 0 {
+		return items[index]
+	}
+	return nil
+}
+
+// GetChainEnd returns the end of the longest chain of ranges that starts at 0, in which
+// each range starts at or before the end of those before it.
+func GetChainEnd(ranges []*SequenceRange) uint64 {
+	var end uint64
+	for hasGrown := true; hasGrown; {
+		hasGrown = false
+		for _, r := range ranges {
+			if r.Start <= end && r.End > end {
+				end, hasGrown = r.End, true
+			}
+		}
+	}
+	return end
+}
+
+// ListPartners returns the indexes of a node's partners among the nodeCount nodes of a region, given its own
+// index among the ownCount of its region. A node exchanges heartbeats with its partners, and placement prefers
+// them as its followers, which keeps batches large and the number of connections flat.
+func ListPartners(ownIndex, ownCount, nodeCount int, isSameRegion bool) []int {
+	const minPartnerCount = 2
+	if ownIndex < 0 {
+		return nil
+	}
+	first, count := ownIndex*nodeCount/ownCount, min(max(minPartnerCount, (nodeCount+ownCount-1)/ownCount), nodeCount)
+	if isSameRegion {
+		first, count = ownIndex+1, min(count, nodeCount-1)
+	}
+	partners := make([]int, count)
+	for index := range partners {
+		partners[index] = (first + index) % nodeCount
+	}
+	return partners
+}
+
+// DrillPrefix begins the suffix of a drill's export name. No snapshot's name begins with it.
+const DrillPrefix = "drill."
+
+// GetExportName returns the NBD export name of the volume's present generation.
+func (v *VolumeRecord) GetExportName() string {
+	if v.Generation == 1 {
+		return v.Name
+	}
+	return v.Name + "@" + strconv.FormatUint(v.Generation, 10)
+}
+
+// GetSnapshotExportName returns the NBD export name of the volume in a snapshot.
+func (v *VolumeRecord) GetSnapshotExportName(snapshot string) string { return v.Name + "+" + snapshot }
+
+// GetDrillExportName returns the NBD export name of the volume in a drill.
+func (v *VolumeRecord) GetDrillExportName(drillID uint64) string {
+	return v.GetSnapshotExportName(DrillPrefix + strconv.FormatUint(drillID, 16))
+}
+
+// GetVolumeName returns the volume that an export name refers to.
+func GetVolumeName(exportName string) string {
+	if index := strings.IndexAny(exportName, "@+"); index >= 0 {
+		return exportName[:index]
+	}
+	return exportName
+}
