@@ -168,13 +168,15 @@ func (x *Export) bindPin(name, suffix string, volume *wire.VolumeRecord) error {
 		return nil
 	}
 	snapshot := g.metadata.Record.FindSnapshot(suffix)
-	if snapshot.GetSizeBytesByVolume()[volume.Id] == 0 || snapshot.Sequence == 0 {
+	// The controller reports a snapshot as ready once its marker is confirmed, before this node has that record.
+	sequence := g.findSnapshotPin(snapshot.GetId())
+	if snapshot.GetSizeBytesByVolume()[volume.Id] == 0 || sequence == 0 || g.owner != nil && sequence > g.owner.confirmed {
 		return fmt.Errorf("%w: volume %s has no snapshot or drill %q", nbd.ErrUnknownExport, volume.Name, suffix)
 	}
 	if err := g.checkServing(name); err != nil {
 		return err
 	}
-	x.pinnedSequence, x.info.SizeBytes = store.Sequence(snapshot.Sequence), snapshot.SizeBytesByVolume[volume.Id]
+	x.pinnedSequence, x.info.SizeBytes = sequence, snapshot.SizeBytesByVolume[volume.Id]
 	x.isSourceHeld = func() bool {
 		return g.findSnapshotPin(snapshot.Id) == x.pinnedSequence && g.getCompleteEnd() >= x.pinnedSequence && !g.engine.isStopped
 	}

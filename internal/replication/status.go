@@ -102,7 +102,7 @@ func (g *group) getStatus(now time.Duration) *wire.GroupStatus {
 	status.IsWitnessNeeded = o.witness != nil && (o.witness.isActive || o.witness.end > 0)
 	if s := o.standby; s != nil {
 		status.IsStandbyComplete, status.IsStandbyCurrent, status.Backfill = s.isComplete(), s.hasConfirmation && s.isCurrent(now), s.backfill
-		status.StandbyCompleteEnd = uint64(s.getCompleteEnd())
+		status.StandbyNumber = s.follower.Number
 	}
 	if s := o.mirror; s != nil {
 		status.IsMirrorUnresponsive = !s.isResponsive(now)

@@ -986,9 +986,10 @@ type GroupStatus struct {
 	// The snapshots that the record lists as pending and whose marker is confirmed.
 	ConfirmedSnapshots []*SnapshotPin    `protobuf:"bytes,16,rep,name=confirmed_snapshots,json=confirmedSnapshots,proto3" json:"confirmed_snapshots,omitempty"`
 	Backfill           *BackfillProgress `protobuf:"bytes,17,opt,name=backfill,proto3" json:"backfill,omitempty"`
-	StandbyCompleteEnd uint64            `protobuf:"varint,18,opt,name=standby_complete_end,json=standbyCompleteEnd,proto3" json:"standby_complete_end,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The follower number of the standby that the status describes.
+	StandbyNumber uint64 `protobuf:"varint,18,opt,name=standby_number,json=standbyNumber,proto3" json:"standby_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
@@ -1140,9 +1141,9 @@ func (x *GroupStatus) GetBackfill() *BackfillProgress {
 	return nil
 }
 
-func (x *GroupStatus) GetStandbyCompleteEnd() uint64 {
+func (x *GroupStatus) GetStandbyNumber() uint64 {
 	if x != nil {
-		return x.StandbyCompleteEnd
+		return x.StandbyNumber
 	}
 	return 0
 }
@@ -2281,7 +2282,7 @@ const file_control_proto_rawDesc = "" +
 	"\vPeerContact\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12/\n" +
 	"\x13silence_nanoseconds\x18\x02 \x01(\x03R\x12silenceNanoseconds\x124\n" +
-	"\x16round_trip_nanoseconds\x18\x03 \x01(\x03R\x14roundTripNanoseconds\"\x84\x06\n" +
+	"\x16round_trip_nanoseconds\x18\x03 \x01(\x03R\x14roundTripNanoseconds\"\xf9\x05\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2303,8 +2304,8 @@ const file_control_proto_rawDesc = "" +
 	"\x16is_mirror_synchronized\x18\x0e \x01(\bR\x14isMirrorSynchronized\x124\n" +
 	"\x16is_mirror_unresponsive\x18\x0f \x01(\bR\x14isMirrorUnresponsive\x12K\n" +
 	"\x13confirmed_snapshots\x18\x10 \x03(\v2\x1a.epochvol.wire.SnapshotPinR\x12confirmedSnapshots\x12;\n" +
-	"\bbackfill\x18\x11 \x01(\v2\x1f.epochvol.wire.BackfillProgressR\bbackfill\x120\n" +
-	"\x14standby_complete_end\x18\x12 \x01(\x04R\x12standbyCompleteEnd\"\xdc\x01\n" +
+	"\bbackfill\x18\x11 \x01(\v2\x1f.epochvol.wire.BackfillProgressR\bbackfill\x12%\n" +
+	"\x0estandby_number\x18\x12 \x01(\x04R\rstandbyNumber\"\xdc\x01\n" +
 	"\x10BackfillProgress\x126\n" +
 	"\x17total_transferred_bytes\x18\x01 \x01(\x04R\x15totalTransferredBytes\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x04R\x10transferredBytes\x122\n" +

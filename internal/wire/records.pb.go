@@ -909,6 +909,7 @@ type FailoverReport struct {
 	ItemizationNote            string                 `protobuf:"bytes,17,opt,name=itemization_note,json=itemizationNote,proto3" json:"itemization_note,omitempty"`
 	// The report covers the volumes with an ID up to this one.
 	LastVolumeId  uint32 `protobuf:"varint,18,opt,name=last_volume_id,json=lastVolumeId,proto3" json:"last_volume_id,omitempty"`
+	OldEpoch      uint64 `protobuf:"varint,19,opt,name=old_epoch,json=oldEpoch,proto3" json:"old_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1065,6 +1066,13 @@ func (x *FailoverReport) GetItemizationNote() string {
 func (x *FailoverReport) GetLastVolumeId() uint32 {
 	if x != nil {
 		return x.LastVolumeId
+	}
+	return 0
+}
+
+func (x *FailoverReport) GetOldEpoch() uint64 {
+	if x != nil {
+		return x.OldEpoch
 	}
 	return 0
 }
@@ -1786,7 +1794,7 @@ const file_records_proto_rawDesc = "" +
 	"request_id\x18\x06 \x01(\x06R\trequestId\x1aD\n" +
 	"\x16SizeBytesByVolumeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa4\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc1\x06\n" +
 	"\x0eFailoverReport\x12\x1b\n" +
 	"\tnew_epoch\x18\x01 \x01(\x04R\bnewEpoch\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x122\n" +
@@ -1808,7 +1816,8 @@ const file_records_proto_rawDesc = "" +
 	"\x0fvoid_guarantees\x18\x0f \x03(\tR\x0evoidGuarantees\x12.\n" +
 	"\x13last_known_sequence\x18\x10 \x01(\x04R\x11lastKnownSequence\x12)\n" +
 	"\x10itemization_note\x18\x11 \x01(\tR\x0fitemizationNote\x12$\n" +
-	"\x0elast_volume_id\x18\x12 \x01(\rR\flastVolumeId\"\xb4\x06\n" +
+	"\x0elast_volume_id\x18\x12 \x01(\rR\flastVolumeId\x12\x1b\n" +
+	"\told_epoch\x18\x13 \x01(\x04R\boldEpoch\"\xb4\x06\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +

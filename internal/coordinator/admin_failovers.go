@@ -1,0 +1,216 @@
+package coordinator
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// MoveVolumes implements AdminService. It records the target; the planner builds a standby there and switches over.
+func (c *Coordinator) MoveVolumes(task *eventloop.Task, request *epochvolv1.MoveVolumesRequest) (*epochvolv1.MoveVolumesResponse, error) {
+	if request.RequestId == 0 {
+		request.RequestId = c.generateID()
+	}
+	response := &epochvolv1.MoveVolumesResponse{}
+	return response, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+		groups, target, err := c.selectMovedGroups(request)
+		if err != nil {
+			return nil, err
+		}
+		var transactions []quorum.Transaction
+		response.Names = nil
+		for _, g := range groups {
+			if g.record.MoveRequestId != request.RequestId {
+				next := (&recordEdit{record: g.record}).editRecord()
+				if next.TargetRegion, err = c.chooseTargetRegion(g.record, target); err != nil {
+					return nil, err
+				}
+				next.MoveRequestId = request.RequestId
+				transactions = append(transactions, createGroupPut(next))
+			}
+			for _, volume := range g.record.Volumes {
+				response.Names = append(response.Names, volume.Name)
+			}
+		}
+		return transactions, nil
+	})
+}
+
+// selectMovedGroups returns the groups that request moves, and their target, which is empty for the standby's region.
+func (c *Coordinator) selectMovedGroups(request *epochvolv1.MoveVolumesRequest) (groups []*group, target string, err error) {
+	var isMoved func(*wire.GroupRecord) bool
+	switch hasNames := len(request.Names) > 0; {
+	case hasNames && request.FailbackRegion == "" && request.EvacuateRegion == "":
+		isListed := map[*group]bool{}
+		for _, name := range request.Names {
+			g, err := c.findTarget(name)
+			if err != nil {
+				return nil, "", err
+			}
+			if !isListed[g] {
+				isListed[g], groups = true, append(groups, g)
+			}
+		}
+		return groups, request.TargetRegion, nil
+	case !hasNames && request.FailbackRegion != "" && request.EvacuateRegion == "":
+		target = request.FailbackRegion
+		_, err = c.findActiveRegion(target)
+		isMoved = func(record *wire.GroupRecord) bool {
+			return record.HomeRegion == target && (record.Owner.Region != target || record.TargetRegion != "")
+		}
+	case !hasNames && request.FailbackRegion == "" && request.EvacuateRegion != "":
+		_, err = c.findRegion(request.EvacuateRegion)
+		isMoved = func(record *wire.GroupRecord) bool { return record.Owner.Region == request.EvacuateRegion }
+	default:
+		return nil, "", createError(connect.CodeInvalidArgument, "exactly one of names, failback_region and evacuate_region must be set")
+	}
+	for _, g := range c.listGroups() {
+		if isMoved(g.record) || g.record.MoveRequestId == request.RequestId {
+			groups = append(groups, g)
+		}
+	}
+	return groups, target, err
+}
+
+func (c *Coordinator) chooseTargetRegion(record *wire.GroupRecord, target string) (string, error) {
+	if target == record.Owner.Region {
+		return "", nil
+	}
+	if target == "" {
+		standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+		if standby == nil {
+			return "", createError(connect.CodeUnavailable, "volume %s has no standby at present", record.Volumes[0].Name)
+		}
+		target = standby.Member.Region
+	}
+	_, err := c.findActiveRegion(target)
+	return target, err
+}
+
+// PromoteVolume implements AdminService.
+func (c *Coordinator) PromoteVolume(task *eventloop.Task, request *epochvolv1.PromoteVolumeRequest) (*epochvolv1.PromoteVolumeResponse, error) {
+	g, volume, err := c.findVolume(request.Name)
+	if err != nil {
+		return nil, err
+	}
+	if !task.WaitUntil(&c.stateChanged, fetchTimeout, func() bool { return !g.isBusy }) || g.isDeleted {
+		return nil, createError(connect.CodeUnavailable, "volume %s is being changed", volume.Name)
+	}
+	if request.Epoch != g.record.Epoch {
+		for _, report := range g.record.Reports {
+			if report.OldEpoch == request.Epoch {
+				return &epochvolv1.PromoteVolumeResponse{Failover: describeFailover(volume, report)}, nil
+			}
+		}
+		return nil, createError(connect.CodeFailedPrecondition, "volume %s is in epoch %d, not in epoch %d: nothing was promoted", volume.Name, g.record.Epoch, request.Epoch)
+	}
+	if c.getTime()-c.observationStart < replyTimeout && slices.ContainsFunc(c.nodeList, func(n *node) bool { return n.status == nil }) {
+		return nil, createError(connect.CodeUnavailable, "the controller has not heard from every node yet")
+	}
+	r := c.newRecovery(g, causePromote)
+	r.isForced, r.isPreview = request.Force, request.IsPreview
+	c.recoverGroups(task, []*recovery{r})
+	var blocked *blockedError
+	switch {
+	case errors.As(r.err, &blocked):
+		return nil, createError(connect.CodeFailedPrecondition, "promote volume %s: %w", volume.Name, r.err)
+	case r.err != nil:
+		return nil, createError(connect.CodeUnavailable, "promote volume %s: %w", volume.Name, r.err)
+	}
+	return &epochvolv1.PromoteVolumeResponse{Failover: describeFailover(volume, r.report)}, nil
+}
+
+func describeFailover(volume *wire.VolumeRecord, report *wire.FailoverReport) *epochvolv1.Failover {
+	state := "open"
+	if report.IsComplete {
+		state = "complete"
+	}
+	return &epochvolv1.Failover{
+		Volume: volume.Name, OldEpoch: report.OldEpoch, NewEpoch: report.NewEpoch, LastSurvivingSequence: report.Fork, State: state,
+		OldRegion: report.OldOwner.Region, NewRegion: report.NewOwner.Region, OldNode: report.OldOwner.Node, NewNode: report.NewOwner.Node,
+		Reason: report.Reason, IsLossPossible: report.IsLossPossible, LastSurvivingWriteTime: convertTime(report.ForkUnixNanoseconds),
+		LastContactTime: convertTime(report.LastContactUnixNanoseconds), DetectedTime: convertTime(report.DetectedUnixNanoseconds),
+		SealedTime: convertTime(report.SealedUnixNanoseconds), FetchedTime: convertTime(report.FetchedUnixNanoseconds),
+		LostWriteCount: report.LostWriteCount, LostBytes: report.LostBytes, VoidGuarantees: report.VoidGuarantees,
+		LastKnownSequence: report.LastKnownSequence, ItemizationNote: report.ItemizationNote,
+	}
+}
+
+// ListFailovers implements AdminService.
+func (c *Coordinator) ListFailovers(_ *eventloop.Task, request *epochvolv1.ListFailoversRequest) (*epochvolv1.ListFailoversResponse, error) {
+	var names []string
+	if request.Name != "" {
+		names = []string{request.Name}
+	}
+	volumes, err := c.selectVolumes(names)
+	response := &epochvolv1.ListFailoversResponse{}
+	for _, selected := range volumes {
+		for _, report := range selected.group.record.Reports {
+			if selected.volume.Id <= report.LastVolumeId {
+				response.Failovers = append(response.Failovers, describeFailover(selected.volume, report))
+			}
+		}
+	}
+	slices.SortStableFunc(response.Failovers, func(a, b *epochvolv1.Failover) int { return strings.Compare(a.Volume, b.Volume) })
+	return response, err
+}
+
+// ListLostWrites implements AdminService. The writes stay on the old owner, which must be reachable.
+func (c *Coordinator) ListLostWrites(task *eventloop.Task, request *epochvolv1.ListLostWritesRequest) (*epochvolv1.ListLostWritesResponse, error) {
+	g, volume, err := c.findVolume(request.Name)
+	if err != nil {
+		return nil, err
+	}
+	response, report := &epochvolv1.ListLostWritesResponse{}, g.record.FindReport(request.NewEpoch)
+	if report == nil {
+		return nil, createError(connect.CodeNotFound, "volume %s has no failover to epoch %d", volume.Name, request.NewEpoch)
+	}
+	if report.LostWriteCount == 0 {
+		return response, nil
+	}
+	n := c.findStore(report.OldOwner)
+	if n == nil || n.region.isFailed() {
+		return nil, createError(connect.CodeFailedPrecondition, "the %d lost writes were saved on node %s, whose store is lost or whose region has failed", report.LostWriteCount, report.OldOwner.Node)
+	}
+	query := &wire.ArchiveQuery{GroupId: g.record.Id, NewEpoch: report.NewEpoch, AfterSequence: max(request.AfterSequence, report.Fork), IncludeRecords: true}
+	reply, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Archive{Archive: &wire.ArchiveRequest{Queries: []*wire.ArchiveQuery{query}}}}, fetchTimeout)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	for _, page := range reply.Archives {
+		if page.Error != "" || page.Range == nil {
+			return nil, createError(connect.CodeDataLoss, "node %s cannot read the lost writes of volume %s: %s", n.record.Name, volume.Name, page.Error)
+		}
+		for _, record := range page.Records {
+			if record.VolumeId == volume.Id && store.RecordKind(record.Kind) != store.KindMarker {
+				response.LostWrites = append(response.LostWrites, describeLostWrite(volume.Name, record, request.IncludeData))
+			}
+			if response.NextAfterSequence = record.Sequence; record.Sequence == page.Range.End {
+				response.NextAfterSequence = 0
+			}
+		}
+	}
+	return response, nil
+}
+
+func describeLostWrite(volumeName string, record *wire.LogRecord, includesData bool) *epochvolv1.LostWrite {
+	lost := &epochvolv1.LostWrite{
+		Sequence: record.Sequence, Epoch: record.Epoch, Volume: volumeName, Offset: record.Offset, Length: record.Length,
+		Time: convertTime(record.UnixNanoseconds), Kind: "zero",
+	}
+	if store.RecordKind(record.Kind) == store.KindWrite {
+		data := record.Data[record.Offset%store.BlockSizeBytes:][:record.Length]
+		if lost.Kind, lost.Checksum = "write", store.ComputeChecksum(data); includesData {
+			lost.Data = data
+		}
+	}
+	return lost
+}

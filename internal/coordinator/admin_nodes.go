@@ -1,0 +1,103 @@
+package coordinator
+
+import (
+	"net"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const maxNodeCount = 999
+
+func listAddresses(record *wire.NodeRecord) []string {
+	return []string{record.ControlAddress, record.PeerAddress, record.NbdAddress}
+}
+
+// AddNode implements AdminService. For an existing node of the same region, it changes the addresses.
+func (c *Coordinator) AddNode(task *eventloop.Task, request *epochvolv1.AddNodeRequest) (*epochvolv1.AddNodeResponse, error) {
+	if err := validateName("node", request.Name); err != nil {
+		return nil, err
+	}
+	if _, err := c.findRegion(request.Region); err != nil {
+		return nil, err
+	}
+	return &epochvolv1.AddNodeResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+		next, revision := &wire.NodeRecord{Name: request.Name, Region: request.Region}, int64(0)
+		if n := c.nodes[request.Name]; n != nil {
+			next, revision = proto.CloneOf(n.record), n.revision
+		} else if len(c.nodes) >= maxNodeCount {
+			return nil, createError(connect.CodeResourceExhausted, "the cluster has reached the limit of %d nodes", maxNodeCount)
+		}
+		if next.Region != request.Region {
+			return nil, createError(connect.CodeAlreadyExists, "node %s already exists in region %s", next.Name, next.Region)
+		}
+		next.ControlAddress, next.PeerAddress, next.NbdAddress = request.ControlAddress, request.PeerAddress, request.NbdAddress
+		for _, address := range listAddresses(next) {
+			if _, _, err := net.SplitHostPort(address); err != nil {
+				return nil, createError(connect.CodeInvalidArgument, "invalid address %q of node %s: %w", address, next.Name, err)
+			}
+			for _, other := range c.nodeList {
+				if other.record.Name != next.Name && slices.Contains(listAddresses(other.record), address) {
+					return nil, createError(connect.CodeAlreadyExists, "node %s already has address %s", other.record.Name, address)
+				}
+			}
+		}
+		return []quorum.Transaction{createPut(quorum.TableNodes.GetKey(next.Name), revision, next)}, nil
+	})
+}
+
+func (c *Coordinator) findNode(name string) (*node, error) {
+	if n := c.nodes[name]; n != nil {
+		return n, nil
+	}
+	return nil, createError(connect.CodeNotFound, "node %q does not exist", name)
+}
+
+func checkOtherNodeExists(n *node) error {
+	if !slices.ContainsFunc(n.region.nodes, func(other *node) bool { return other != n && !other.record.IsDraining }) {
+		return createError(connect.CodeFailedPrecondition, "node %s is the last of region %s that takes replicas: add another node first", n.record.Name, n.region.name)
+	}
+	return nil
+}
+
+// DrainNode implements AdminService.
+func (c *Coordinator) DrainNode(task *eventloop.Task, request *epochvolv1.DrainNodeRequest) (*epochvolv1.DrainNodeResponse, error) {
+	return &epochvolv1.DrainNodeResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+		n, err := c.findNode(request.Name)
+		if err == nil && !request.IsCancelled {
+			err = checkOtherNodeExists(n)
+		}
+		if err != nil {
+			return nil, err
+		}
+		next := proto.CloneOf(n.record)
+		next.IsDraining = !request.IsCancelled
+		return []quorum.Transaction{createPut(quorum.TableNodes.GetKey(next.Name), n.revision, next)}, nil
+	})
+}
+
+// RemoveNode implements AdminService. It removes only a node that is drained.
+func (c *Coordinator) RemoveNode(task *eventloop.Task, request *epochvolv1.RemoveNodeRequest) (*epochvolv1.RemoveNodeResponse, error) {
+	return &epochvolv1.RemoveNodeResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+		n, err := c.findNode(request.Name)
+		if err == nil {
+			err = checkOtherNodeExists(n)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if !n.record.IsDraining && n.isUp(c.getTime()) || n.roleCounts != [roleCount]int{} {
+			return nil, createError(connect.CodeFailedPrecondition, "node %s is not drained: run `epochvol node drain %s` first", request.Name, request.Name)
+		}
+		floorsKey := quorum.TableFloors.GetKey(request.Name)
+		return []quorum.Transaction{joinTransactions(
+			createDelete(quorum.TableNodes.GetKey(request.Name), n.revision), createDelete(floorsKey, c.keyRevisions[floorsKey]),
+		)}, nil
+	})
+}

@@ -1,0 +1,153 @@
+package coordinator
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const (
+	maxSnapshotCount = 32
+	maxDrillLifetime = time.Hour
+)
+
+// CreateSnapshot implements AdminService. The owner logs a marker for the new entry, and the planner
+// stores the marker's sequence once a remote follower has confirmed it.
+func (c *Coordinator) CreateSnapshot(task *eventloop.Task, request *epochvolv1.CreateSnapshotRequest) (*epochvolv1.CreateSnapshotResponse, error) {
+	if err := validateName("snapshot", request.Name); err != nil {
+		return nil, err
+	}
+	if strings.HasPrefix(request.Name, wire.DrillPrefix) {
+		return nil, createError(connect.CodeInvalidArgument, "snapshot name %q begins with %q, which is reserved for drills", request.Name, wire.DrillPrefix)
+	}
+	if request.RequestId == 0 {
+		request.RequestId = c.generateID()
+	}
+	return &epochvolv1.CreateSnapshotResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+		g, err := c.findTarget(request.Target)
+		if err != nil {
+			return nil, err
+		}
+		switch existing := g.record.FindSnapshot(request.Name); {
+		case existing.GetRequestId() == request.RequestId:
+			return nil, nil
+		case existing != nil:
+			return nil, createError(connect.CodeAlreadyExists, "%s already has a snapshot %q", request.Target, request.Name)
+		case len(g.record.Snapshots) >= maxSnapshotCount:
+			return nil, createError(connect.CodeResourceExhausted, "%s has reached the limit of %d snapshots", request.Target, maxSnapshotCount)
+		}
+		next := (&recordEdit{record: g.record}).editRecord()
+		next.LastSnapshotId++
+		snapshot := &wire.SnapshotRecord{
+			Id: next.LastSnapshotId, Name: request.Name, CreateUnixNanoseconds: c.getUnixNanoseconds(), RequestId: request.RequestId,
+			SizeBytesByVolume: map[uint32]uint64{},
+		}
+		for _, volume := range next.Volumes {
+			snapshot.SizeBytesByVolume[volume.Id] = volume.SizeBytes
+		}
+		next.Snapshots = append(next.Snapshots, snapshot)
+		return []quorum.Transaction{createGroupPut(next)}, nil
+	})
+}
+
+// ListSnapshots implements AdminService.
+func (c *Coordinator) ListSnapshots(_ *eventloop.Task, request *epochvolv1.ListSnapshotsRequest) (*epochvolv1.ListSnapshotsResponse, error) {
+	var names []string
+	if request.Target != "" {
+		g, err := c.findTarget(request.Target)
+		if err != nil {
+			return nil, err
+		}
+		for _, volume := range g.record.Volumes {
+			if volume.Name == request.Target || g.record.FindVolume(request.Target) == nil {
+				names = append(names, volume.Name)
+			}
+		}
+	}
+	volumes, err := c.selectVolumes(names)
+	response := &epochvolv1.ListSnapshotsResponse{}
+	for _, selected := range volumes {
+		record, volume := selected.group.record, selected.volume
+		for _, snapshot := range record.Snapshots {
+			if sizeBytes := snapshot.SizeBytesByVolume[volume.Id]; sizeBytes != 0 {
+				response.Snapshots = append(response.Snapshots, &epochvolv1.Snapshot{
+					Name: snapshot.Name, Volume: volume.Name, Group: record.Name, Sequence: snapshot.Sequence, SizeBytes: sizeBytes,
+					CreateTime: convertTime(snapshot.CreateUnixNanoseconds), Uri: c.formatURI(record.Owner.Node, volume.GetSnapshotExportName(snapshot.Name)),
+					IsReady: snapshot.Sequence != 0,
+				})
+			}
+		}
+	}
+	slices.SortStableFunc(response.Snapshots, func(a, b *epochvolv1.Snapshot) int { return strings.Compare(a.Volume, b.Volume) })
+	return response, err
+}
+
+// DeleteSnapshot implements AdminService.
+func (c *Coordinator) DeleteSnapshot(task *eventloop.Task, request *epochvolv1.DeleteSnapshotRequest) (*epochvolv1.DeleteSnapshotResponse, error) {
+	return &epochvolv1.DeleteSnapshotResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+		g, err := c.findTarget(request.Target)
+		if err != nil {
+			return nil, err
+		}
+		if g.record.FindSnapshot(request.Name) == nil {
+			return nil, createError(connect.CodeNotFound, "%s has no snapshot %q", request.Target, request.Name)
+		}
+		next := (&recordEdit{record: g.record}).editRecord()
+		next.Snapshots = slices.DeleteFunc(next.Snapshots, func(snapshot *wire.SnapshotRecord) bool { return snapshot.Name == request.Name })
+		return []quorum.Transaction{createGroupPut(next)}, nil
+	})
+}
+
+// UpdateDrill implements AdminService. Neither the quorum nor the owner holds any state of a drill.
+func (c *Coordinator) UpdateDrill(task *eventloop.Task, request *epochvolv1.UpdateDrillRequest) (*epochvolv1.UpdateDrillResponse, error) {
+	g, err := c.findTarget(request.Target)
+	if err != nil {
+		return nil, err
+	}
+	lifetime := time.Duration(request.LifetimeSeconds) * time.Second
+	if lifetime > maxDrillLifetime || request.DrillId == 0 {
+		return nil, createError(connect.CodeInvalidArgument, "a drill needs an ID other than 0, and a lifetime of at most %s between renewals", maxDrillLifetime)
+	}
+	record := g.record
+	standby, owner := c.findStore(record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()), c.findStore(record.Owner)
+	if !standby.isReachable(c.getTime()) {
+		return nil, createError(connect.CodeUnavailable, "the standby of %s is unreachable", request.Target)
+	}
+	drill := &wire.DrillRequest{GroupId: record.Id, DrillId: request.DrillId, LifetimeNanoseconds: int64(lifetime), IsRenewal: request.IsRenewal}
+	var reply, ownerReply *wire.NodeResponse
+	task.RunParallel(2, 2, func(task *eventloop.Task, index int) {
+		if index == 0 {
+			reply, err = c.callNode(task, standby, &wire.NodeRequest{Kind: &wire.NodeRequest_Drill{Drill: drill}}, pollTimeout)
+		} else if !request.IsRenewal && owner.isReachable(c.getTime()) {
+			// Without an answer the loss is reported as unknown.
+			ownerReply, _ = c.callNode(task, owner, &wire.NodeRequest{Kind: &wire.NodeRequest_Synchronize{Synchronize: &wire.SynchronizeRequest{GroupIds: []uint64{record.Id}}}}, pollTimeout)
+		}
+	})
+	switch {
+	case reply.GetError() != "":
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	case err != nil:
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	response := &epochvolv1.UpdateDrillResponse{
+		Uris: map[string]string{}, Node: standby.record.Name, Region: standby.region.name,
+		Sequence: reply.Drill.GetSequence(), LastSurvivingWriteTime: convertTime(reply.Drill.GetUnixNanoseconds()),
+	}
+	for _, volume := range record.Volumes {
+		response.Uris[volume.Name] = c.formatURI(standby.record.Name, volume.GetDrillExportName(request.DrillId))
+	}
+	for _, status := range ownerReply.GetStatus().GetGroups() {
+		if status.IsServing {
+			response.LostWriteCount = new(status.Acknowledged - min(status.Acknowledged, response.Sequence))
+			response.LagSeconds = new(time.Duration(status.LagNanoseconds).Seconds())
+		}
+	}
+	return response, nil
+}

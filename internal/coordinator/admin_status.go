@@ -1,0 +1,295 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const maxAwayVolumeCount = 100
+
+var protectionNames = map[wire.Protection]string{
+	wire.Protection_PROTECTION_UNKNOWN: "unknown", wire.Protection_PROTECTION_PROTECTED: "protected",
+	wire.Protection_PROTECTION_DEGRADED: "degraded", wire.Protection_PROTECTION_EXPOSED: "exposed",
+}
+
+type selectedVolume struct {
+	group  *group
+	volume *wire.VolumeRecord
+}
+
+// selectVolumes returns the volumes called names, or every volume if there are no names.
+func (c *Coordinator) selectVolumes(names []string) ([]selectedVolume, error) {
+	if err := c.checkReady(); err != nil {
+		return nil, err
+	}
+	var volumes []selectedVolume
+	for _, name := range names {
+		g, volume, err := c.findVolume(name)
+		if err != nil {
+			return nil, err
+		}
+		volumes = append(volumes, selectedVolume{g, volume})
+	}
+	if len(names) == 0 {
+		for _, g := range c.listGroups() {
+			for _, volume := range g.record.Volumes {
+				volumes = append(volumes, selectedVolume{g, volume})
+			}
+		}
+	}
+	return volumes, nil
+}
+
+// ListVolumes implements AdminService.
+func (c *Coordinator) ListVolumes(task *eventloop.Task, request *epochvolv1.ListVolumesRequest) (*epochvolv1.ListVolumesResponse, error) {
+	volumes, err := c.selectVolumes(request.Names)
+	if err != nil {
+		return nil, err
+	}
+	groups := make([]*group, len(volumes))
+	for index, selected := range volumes {
+		groups[index] = selected.group
+	}
+	c.refreshStatuses(task, groups)
+	if volumes, err = c.selectVolumes(request.Names); err != nil {
+		return nil, err
+	}
+	response, now := &epochvolv1.ListVolumesResponse{}, c.getTime()
+	for _, selected := range volumes {
+		response.Volumes = append(response.Volumes, c.describeVolume(selected.group, selected.volume, now))
+	}
+	if len(request.Names) == 0 {
+		slices.SortFunc(response.Volumes, func(a, b *epochvolv1.Volume) int { return strings.Compare(a.Name, b.Name) })
+	}
+	return response, nil
+}
+
+// getProtection returns the owner's verdict, unless a follower that it relies on has lost its store since.
+func (c *Coordinator) getProtection(g *group, status *wire.GroupStatus) wire.Protection {
+	standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+	if status != nil && !status.IsSealed && c.findStore(standby.GetMember()) == nil {
+		return wire.Protection_PROTECTION_EXPOSED
+	}
+	if standby != nil && status.GetStandbyNumber() != standby.Number {
+		return wire.Protection_PROTECTION_UNKNOWN
+	}
+	return status.GetProtection()
+}
+
+func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now time.Duration) *epochvolv1.Volume {
+	record, status := g.record, c.getStatus(g, now)
+	standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()
+	described := &epochvolv1.Volume{
+		Id: fmt.Sprintf("%016x-%d", record.Id, volume.Id), Name: volume.Name, Uri: c.formatURI(record.Owner.Node, volume.GetExportName()),
+		Region: record.Owner.Region, Node: record.Owner.Node, HomeRegion: record.HomeRegion, Group: record.Name, Tenant: record.Tenant,
+		Epoch: record.Epoch, Generation: volume.Generation, Mode: modeAsync, SizeBytes: volume.SizeBytes,
+		StandbyRegion: standby.GetRegion(), StandbyNode: standby.GetNode(),
+		WitnessNode:  record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetNode(),
+		MirrorNode:   record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember().GetNode(),
+		TargetRegion: record.TargetRegion, BlockedReason: g.blockedReason, Protection: protectionNames[c.getProtection(g, status)],
+		IsServing: status.GetIsServing() && status.Version == record.Version, IsThrottled: status.GetIsThrottled(),
+		LastSequence: max(status.GetAcknowledged(), g.floor), ConfirmedSequence: g.floor,
+		BackfilledBytes: status.GetBackfill().GetTotalTransferredBytes(), Backfill: addBackfill(nil, status.GetBackfill()),
+	}
+	described.IsMirrorSynchronized = described.MirrorNode != "" && status.GetIsMirrorSynchronized()
+	if volume.IsSynchronous {
+		described.Mode = modeSync
+	}
+	if status != nil && !status.IsSealed {
+		described.LagSeconds = new(time.Duration(status.LagNanoseconds).Seconds())
+	}
+	for _, report := range record.Reports {
+		if report.IsLossPossible {
+			described.Forks = append(described.Forks, &epochvolv1.Fork{Epoch: report.NewEpoch, Sequence: report.Fork})
+		}
+	}
+	return described
+}
+
+// addBackfill adds one group's progress to total, which may be nil. The estimate is that of the slowest group.
+func addBackfill(total *epochvolv1.Backfill, progress *wire.BackfillProgress) *epochvolv1.Backfill {
+	if progress.GetElapsedNanoseconds() == 0 {
+		return total
+	}
+	if total == nil {
+		total = &epochvolv1.Backfill{}
+	}
+	total.TransferredBytes += progress.TransferredBytes
+	total.EstimatedTotalBytes += progress.EstimatedTotalBytes
+	if progress.TransferredBytes > 0 {
+		remaining := time.Duration(progress.ElapsedNanoseconds).Seconds() * float64(progress.EstimatedTotalBytes-progress.TransferredBytes) / float64(progress.TransferredBytes)
+		total.EstimatedRemainingSeconds = new(max(remaining, total.GetEstimatedRemainingSeconds()))
+	}
+	return total
+}
+
+// GetStatus implements AdminService.
+func (c *Coordinator) GetStatus(task *eventloop.Task, _ *epochvolv1.GetStatusRequest) (*epochvolv1.GetStatusResponse, error) {
+	if err := c.checkReady(); err != nil {
+		return nil, err
+	}
+	c.refreshStatuses(task, c.listGroups())
+	status, _ := c.summarizeCluster()
+	return status, nil
+}
+
+func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse, blockedGroupCount int) {
+	now := c.getTime()
+	response = &epochvolv1.GetStatusResponse{ActiveController: c.options.ControllerName, ProtectionCounts: map[string]uint32{}}
+	for _, name := range protectionNames {
+		response.ProtectionCounts[name] = 0
+	}
+	regions := map[string]*epochvolv1.Region{}
+	for _, r := range c.regionList {
+		regions[r.name] = &epochvolv1.Region{Name: r.name, State: regionStateNames[r.state]}
+		if !r.isActive() {
+			regions[r.name].PendingReplicaCount = uint32(r.pendingReplicaCount)
+		}
+		response.Regions, response.Links = append(response.Regions, regions[r.name]), append(response.Links, c.describeLinks(r, now)...)
+	}
+	var firstBlocked *group
+	unmirroredCount := uint32(0)
+	for _, g := range c.listGroups() {
+		record, status, volumeCount := g.record, c.getStatus(g, now), uint32(len(g.record.Volumes))
+		response.VolumeCount += volumeCount
+		response.ProtectionCounts[protectionNames[c.getProtection(g, status)]] += volumeCount
+		response.MaxLagSeconds = max(response.MaxLagSeconds, time.Duration(status.GetLagNanoseconds()).Seconds())
+		response.Backfill = addBackfill(response.Backfill, status.GetBackfill())
+		regions[record.Owner.Region].OwnedVolumeCount += volumeCount
+		if status.GetIsThrottled() {
+			response.ThrottledVolumeCount += volumeCount
+		}
+		if record.FindCountedFollower(wire.Role_ROLE_MIRROR) == nil {
+			unmirroredCount += volumeCount
+		}
+		if slices.ContainsFunc(record.Reports, isItemizable) {
+			response.OpenFailoverCount += volumeCount
+		}
+		if g.blockedReason != "" {
+			firstBlocked = g
+			blockedGroupCount++
+		}
+		if record.Owner.Region != record.HomeRegion {
+			regions[record.HomeRegion].AwayVolumeCount += volumeCount
+			for _, volume := range record.Volumes {
+				response.AwayVolumes = append(response.AwayVolumes, volume.Name)
+			}
+		}
+	}
+	slices.Sort(response.AwayVolumes)
+	response.AwayVolumes = response.AwayVolumes[:min(len(response.AwayVolumes), maxAwayVolumeCount)]
+	if firstBlocked != nil {
+		response.Warnings = append(response.Warnings, fmt.Sprintf("%d groups are blocked. For volume %s, %s", blockedGroupCount, firstBlocked.record.Volumes[0].Name, firstBlocked.blockedReason))
+	}
+	if unmirroredCount > 0 {
+		response.Warnings = append(response.Warnings, fmt.Sprintf("%d volumes have no mirror: the loss of their owner's disk can cost the loss window (5 s)", unmirroredCount))
+	}
+	c.describeNodes(response, now)
+	return response, blockedGroupCount
+}
+
+func (c *Coordinator) describeLinks(from *region, now time.Duration) (links []*epochvolv1.Link) {
+	for _, to := range c.regionList {
+		if to == from {
+			continue
+		}
+		link := &epochvolv1.Link{FromRegion: from.name, ToRegion: to.name}
+		for _, observer := range from.nodes {
+			if !observer.isReachable(now) {
+				continue
+			}
+			for _, contact := range observer.status.Contacts {
+				if n := c.nodes[contact.Node]; n == nil || n.region != to || time.Duration(contact.SilenceNanoseconds) >= contactTimeout {
+					continue
+				}
+				link.IsUp = true
+				if seconds := time.Duration(contact.RoundTripNanoseconds).Seconds(); seconds > 0 && (link.RoundTripSeconds == nil || seconds < *link.RoundTripSeconds) {
+					link.RoundTripSeconds = &seconds
+				}
+			}
+		}
+		links = append(links, link)
+	}
+	return links
+}
+
+func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, now time.Duration) {
+	var liveBytes uint64
+	for _, n := range c.nodeList {
+		state := "down"
+		switch {
+		case n.isUp(now) && n.record.IsDraining:
+			state = "draining"
+		case n.isUp(now):
+			state = "up"
+		case n.status == nil && now-c.observationStart < replyTimeout:
+			state = "unknown"
+		}
+		response.Nodes = append(response.Nodes, &epochvolv1.Node{
+			Name: n.record.Name, Region: n.record.Region, State: state, Incarnation: n.record.Incarnation,
+			CapacityBytes: n.record.CapacityBytes, LiveBytes: n.status.GetLiveBytes(), NbdAddress: n.record.NbdAddress, ControlAddress: n.record.ControlAddress,
+			OwnerCount: uint32(n.roleCounts[roleOwner]), StandbyCount: uint32(n.roleCounts[wire.Role_ROLE_STANDBY]),
+			WitnessCount: uint32(n.roleCounts[wire.Role_ROLE_WITNESS]), MirrorCount: uint32(n.roleCounts[wire.Role_ROLE_MIRROR]),
+		})
+		response.LagBreachCount += n.status.GetLagBreachCount()
+		liveBytes += n.status.GetLiveBytes()
+		if n.lastError != "" {
+			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s refuses its records: %s", n.record.Name, n.lastError))
+		}
+		if n.status.GetIsFull() {
+			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s is full: its volumes refuse writes until data is trimmed or deleted", n.record.Name))
+		}
+	}
+	// Each volume has two copies. With one region lost, each of the other two must hold one of every volume.
+	for _, r := range c.regionList {
+		var capacityBytes uint64
+		for _, n := range r.nodes {
+			if !n.record.IsDraining {
+				capacityBytes += n.record.CapacityBytes
+			}
+		}
+		if capacityBytes < liveBytes/2 {
+			response.Warnings = append(response.Warnings, fmt.Sprintf("region %s could not hold a failover: it has %s of capacity, and after the loss of another region "+
+				"it needs a copy of all %s of data", r.name, humanize.IBytes(capacityBytes), humanize.IBytes(liveBytes/2)))
+		}
+	}
+}
+
+// Metrics describe the cluster as the active controller sees it.
+type Metrics struct {
+	// VolumeCounts is by protection state, NodeCounts by node state, and RegionStates by region.
+	VolumeCounts, NodeCounts                                   map[string]int
+	RegionStates                                               map[string]string
+	OpenFailoverCount, BlockedGroupCount, ThrottledVolumeCount int
+	MaxLag                                                     time.Duration
+	// RecoveryCount is the number of epochs that this coordinator has committed.
+	RecoveryCount uint64
+}
+
+// GetMetrics returns the present values.
+func (c *Coordinator) GetMetrics() Metrics {
+	status, blockedGroupCount := c.summarizeCluster()
+	metrics := Metrics{
+		VolumeCounts: map[string]int{}, NodeCounts: map[string]int{"up": 0, "down": 0, "draining": 0, "unknown": 0}, RegionStates: map[string]string{},
+		OpenFailoverCount: int(status.OpenFailoverCount), BlockedGroupCount: blockedGroupCount, ThrottledVolumeCount: int(status.ThrottledVolumeCount),
+		MaxLag: time.Duration(status.MaxLagSeconds * float64(time.Second)), RecoveryCount: c.recoveryCount,
+	}
+	for name, count := range status.ProtectionCounts {
+		metrics.VolumeCounts[name] = int(count)
+	}
+	for _, n := range status.Nodes {
+		metrics.NodeCounts[n.State]++
+	}
+	for _, r := range status.Regions {
+		metrics.RegionStates[r.Name] = r.State
+	}
+	return metrics
+}

@@ -1,0 +1,268 @@
+package coordinator
+
+import (
+	"slices"
+
+	"connectrpc.com/connect"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const (
+	sectorBytes         = 512
+	maxVolumeBytes      = 64 << 40
+	maxRequestNameCount = 4000
+	maxGroupVolumeCount = 64
+	maxGroupCount       = 200_000
+
+	modeAsync = "async"
+	modeSync  = "sync"
+)
+
+func validateSize(sizeBytes uint64) error {
+	if sizeBytes == 0 || sizeBytes%sectorBytes != 0 || sizeBytes > maxVolumeBytes {
+		return createError(connect.CodeInvalidArgument, "invalid size of %d bytes: it must be a multiple of %d, from %d bytes to 64 TiB", sizeBytes, sectorBytes, sectorBytes)
+	}
+	return nil
+}
+
+func validateVolumeNames(names []string) error {
+	if len(names) == 0 || len(names) > maxRequestNameCount {
+		return createError(connect.CodeInvalidArgument, "the request names %d volumes: it must name 1 to %d", len(names), maxRequestNameCount)
+	}
+	isListed := make(map[string]bool, len(names))
+	for _, name := range names {
+		if err := validateName("volume", name); err != nil {
+			return err
+		}
+		if isListed[name] {
+			return createError(connect.CodeInvalidArgument, "the request names volume %q twice", name)
+		}
+		isListed[name] = true
+	}
+	return nil
+}
+
+func validateCreateRequest(request *epochvolv1.CreateVolumesRequest) error {
+	if request.Mode != "" && request.Mode != modeAsync && request.Mode != modeSync {
+		return createError(connect.CodeInvalidArgument, "invalid mode %q: it must be %s or %s", request.Mode, modeAsync, modeSync)
+	}
+	if request.Region == request.StandbyRegion && request.Region != "" {
+		return createError(connect.CodeInvalidArgument, "the standby region must differ from the home region %q", request.Region)
+	}
+	for _, optional := range [...][2]string{{"group", request.Group}, {"tenant", request.Tenant}} {
+		if err := validateName(optional[0], optional[1]); optional[1] != "" && err != nil {
+			return err
+		}
+	}
+	if err := validateSize(request.SizeBytes); err != nil {
+		return err
+	}
+	return validateVolumeNames(request.Names)
+}
+
+// CreateVolumes implements AdminService.
+func (c *Coordinator) CreateVolumes(task *eventloop.Task, request *epochvolv1.CreateVolumesRequest) (*epochvolv1.CreateVolumesResponse, error) {
+	if err := validateCreateRequest(request); err != nil {
+		return nil, err
+	}
+	if request.RequestId == 0 {
+		request.RequestId = c.generateID()
+	}
+	return &epochvolv1.CreateVolumesResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+		var names []string
+		for _, name := range request.Names {
+			switch entry := c.names[quorum.TableVolumeNames.GetKey(name)].record; {
+			case entry.GetGroupId() == 0:
+				names = append(names, name)
+			case entry.RequestId != request.RequestId:
+				return nil, createError(connect.CodeAlreadyExists, "volume %q already exists", name)
+			}
+		}
+		if len(c.groups)+len(names) > maxGroupCount {
+			return nil, createError(connect.CodeResourceExhausted, "the cluster has %d groups, and its limit is %d", len(c.groups), maxGroupCount)
+		}
+		groupSize, placement := 1, c.newPlacement(c.getTime())
+		if request.Group != "" {
+			groupSize = max(1, len(names))
+		}
+		var transactions []quorum.Transaction
+		for groupNames := range slices.Chunk(names, groupSize) {
+			transaction, err := c.planCreation(request, groupNames, placement)
+			if err != nil {
+				return nil, err
+			}
+			transactions = append(transactions, transaction)
+		}
+		return transactions, nil
+	})
+}
+
+// planCreation returns the transaction that adds the volumes to one new or existing group.
+func (c *Coordinator) planCreation(request *epochvolv1.CreateVolumesRequest, names []string, p *placement) (transaction quorum.Transaction, err error) {
+	var next *wire.GroupRecord
+	if g := c.findByName(quorum.TableGroupNames, request.Group); g != nil {
+		next = (&recordEdit{record: g.record}).editRecord()
+		standbyRegion := next.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetRegion()
+		if request.Region != next.HomeRegion || request.Tenant != next.Tenant || request.StandbyRegion != "" && request.StandbyRegion != standbyRegion {
+			return transaction, createError(connect.CodeFailedPrecondition, "group %s has home region %s, standby region %s and tenant %q, and its volumes must have the same",
+				next.Name, next.HomeRegion, standbyRegion, next.Tenant)
+		}
+	} else {
+		if next, err = c.placeGroup(request, p); err != nil {
+			return transaction, err
+		}
+		if key := quorum.TableGroupNames.GetKey(request.Group); request.Group != "" {
+			transaction = createPut(key, c.names[key].revision, &wire.NameRecord{GroupId: next.Id})
+		}
+	}
+	if len(next.Volumes)+len(names) > maxGroupVolumeCount {
+		return transaction, createError(connect.CodeResourceExhausted, "group %s would have %d volumes, and the limit is %d", next.Name, len(next.Volumes)+len(names), maxGroupVolumeCount)
+	}
+	for _, name := range names {
+		key := quorum.TableVolumeNames.GetKey(name)
+		next.LastVolumeId++
+		// A client of a deleted volume must not reconnect to the new, empty one.
+		generation := c.names[key].record.GetLastGeneration() + 1
+		next.Volumes = append(next.Volumes, &wire.VolumeRecord{
+			Id: next.LastVolumeId, Name: name, SizeBytes: request.SizeBytes, Generation: generation, IsSynchronous: request.Mode == modeSync,
+		})
+		transaction = joinTransactions(transaction, createPut(key, c.names[key].revision, &wire.NameRecord{GroupId: next.Id, RequestId: request.RequestId}))
+	}
+	return joinTransactions(transaction, createGroupPut(next)), nil
+}
+
+// placeGroup returns the first record of a group, without volumes.
+func (c *Coordinator) placeGroup(request *epochvolv1.CreateVolumesRequest, p *placement) (*wire.GroupRecord, error) {
+	home, err := c.findActiveRegion(request.Region)
+	if err != nil {
+		return nil, err
+	}
+	standbyRegions := p.listOtherRegions(home)
+	if request.StandbyRegion != "" {
+		r, err := c.findActiveRegion(request.StandbyRegion)
+		if err != nil {
+			return nil, err
+		}
+		standbyRegions = []*region{r}
+	}
+	owner := p.chooseNode(nil, home, roleOwner, nil)
+	if owner == nil {
+		return nil, createPlacementError([]*region{home}, p)
+	}
+	edit := recordEdit{isChanged: true, record: &wire.GroupRecord{
+		Id: c.generateID(), Name: request.Group, Tenant: request.Tenant, HomeRegion: home.name,
+		Epoch: 1, Owner: owner.getMember(), OwnerIncarnation: owner.record.Incarnation, History: []*wire.EpochEntry{{Epoch: 1}},
+	}}
+	for _, r := range standbyRegions {
+		if r.isActive() && len(edit.record.Followers) == 0 {
+			edit.addFollower(p.chooseNode(owner, r, wire.Role_ROLE_STANDBY, nil), wire.Role_ROLE_STANDBY)
+		}
+	}
+	if len(edit.record.Followers) == 0 {
+		return nil, createPlacementError(standbyRegions, p)
+	}
+	p.addMissingFollowers(&edit, owner, nil)
+	return edit.record, nil
+}
+
+func createPlacementError(regions []*region, p *placement) error {
+	var names []string
+	for _, r := range regions {
+		names = append(names, r.name)
+		if r.isActive() && slices.ContainsFunc(r.nodes, func(n *node) bool { return n.isUp(p.now) && n.status.IsFull }) {
+			return createError(connect.CodeResourceExhausted, "every available node of region %s is full", r.name)
+		}
+	}
+	return createError(connect.CodeUnavailable, "no node is up in an active region among %v", names)
+}
+
+// DeleteVolumes implements AdminService.
+func (c *Coordinator) DeleteVolumes(task *eventloop.Task, request *epochvolv1.DeleteVolumesRequest) (*epochvolv1.DeleteVolumesResponse, error) {
+	if err := validateVolumeNames(request.Names); err != nil {
+		return nil, err
+	}
+	if request.RequestId == 0 {
+		request.RequestId = c.generateID()
+	}
+	return &epochvolv1.DeleteVolumesResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+		var records []*wire.GroupRecord
+		var transactions []quorum.Transaction
+		indexes := map[*group]int{}
+		for _, name := range request.Names {
+			key := quorum.TableVolumeNames.GetKey(name)
+			if entry := c.names[key].record; entry.GetGroupId() == 0 && entry.GetRequestId() == request.RequestId {
+				continue
+			}
+			g, volume, err := c.findVolume(name)
+			if err != nil {
+				return nil, err
+			}
+			index, isListed := indexes[g]
+			if !isListed {
+				index, indexes[g] = len(records), len(records)
+				records, transactions = append(records, (&recordEdit{record: g.record}).editRecord()), append(transactions, quorum.Transaction{})
+			}
+			records[index].Volumes = slices.DeleteFunc(records[index].Volumes, func(other *wire.VolumeRecord) bool { return other.Id == volume.Id })
+			tombstone := &wire.NameRecord{LastGeneration: volume.Generation, RequestId: request.RequestId}
+			transactions[index] = joinTransactions(transactions[index], createPut(key, c.names[key].revision, tombstone))
+		}
+		for index, next := range records {
+			if len(next.Volumes) > 0 {
+				transactions[index] = joinTransactions(transactions[index], createGroupPut(next))
+				continue
+			}
+			transactions[index] = joinTransactions(transactions[index], createDelete(quorum.GetGroupKey(next.Id), next.Revision))
+			if key := quorum.TableGroupNames.GetKey(next.Name); next.Name != "" {
+				transactions[index] = joinTransactions(transactions[index], createDelete(key, c.names[key].revision))
+			}
+		}
+		return transactions, nil
+	})
+}
+
+// ResizeVolume implements AdminService. The owner accepts a write beyond the old size only after it has read
+// the committed record, so every epoch that inherits such a write also has the size.
+func (c *Coordinator) ResizeVolume(task *eventloop.Task, request *epochvolv1.ResizeVolumeRequest) (*epochvolv1.ResizeVolumeResponse, error) {
+	if err := validateSize(request.SizeBytes); err != nil {
+		return nil, err
+	}
+	return &epochvolv1.ResizeVolumeResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+		g, volume, err := c.findVolume(request.Name)
+		switch {
+		case err != nil || request.SizeBytes == volume.SizeBytes:
+			return nil, err
+		case request.SizeBytes < volume.SizeBytes:
+			return nil, createError(connect.CodeInvalidArgument, "volume %s has %d bytes, and cannot shrink to %d bytes", volume.Name, volume.SizeBytes, request.SizeBytes)
+		}
+		next := (&recordEdit{record: g.record}).editRecord()
+		next.FindVolume(request.Name).SizeBytes = request.SizeBytes
+		return []quorum.Transaction{createGroupPut(next)}, nil
+	})
+}
+
+// VerifyVolume implements AdminService.
+func (c *Coordinator) VerifyVolume(task *eventloop.Task, request *epochvolv1.VerifyVolumeRequest) (*epochvolv1.VerifyVolumeResponse, error) {
+	g, volume, err := c.findVolume(request.Name)
+	if err != nil {
+		return nil, err
+	}
+	record := g.record
+	owner := c.findStore(record.Owner)
+	if !owner.isReachable(c.getTime()) {
+		return nil, createError(connect.CodeUnavailable, "owner node %s of volume %s is unreachable", record.Owner.Node, volume.Name)
+	}
+	response, err := c.callVerify(task, owner, &wire.VerifyRequest{GroupIds: []uint64{record.Id}, VolumeId: volume.Id, ReadsData: true})
+	if err := getResultError(response, err, 0); err != nil {
+		return nil, createError(connect.CodeFailedPrecondition, "verify volume %s: %w", volume.Name, err)
+	}
+	result := response.Results[0]
+	return &epochvolv1.VerifyVolumeResponse{
+		IsIdentical: result.OwnerDigest == result.StandbyDigest, Sequence: result.Sequence, BlockCount: result.BlockCount,
+		OwnerNode: record.Owner.Node, StandbyNode: record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetNode(),
+		OwnerDigest: result.OwnerDigest, StandbyDigest: result.StandbyDigest,
+	}, nil
+}

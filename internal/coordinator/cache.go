@@ -1,0 +1,334 @@
+package coordinator
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// cache is the quorum's content at one revision, and what the coordinator has observed about each entry.
+type cache struct {
+	revision int64
+	// snapshotRevision is since when the cache has seen every change.
+	snapshotRevision  int64
+	directoryRevision int64
+	decodeError       error
+
+	cluster         *wire.ClusterRecord
+	clusterRevision int64
+	regions         map[string]*region
+	regionList      []*region
+	nodes           map[string]*node
+	nodeList        []*node // Sorted by name.
+	groups          map[uint64]*group
+	groupList       []*group // Sorted by ID; nil after a group is added or deleted.
+	// names holds the entries of both name tables, by key.
+	names map[string]nameEntry
+	// keyRevisions holds every key that the other fields do not give the revision of.
+	keyRevisions map[string]int64
+}
+
+type nameEntry struct {
+	record   *wire.NameRecord
+	revision int64
+}
+
+type region struct {
+	name     string
+	state    wire.RegionState
+	revision int64
+	// changeTime is when this coordinator saw the state change.
+	changeTime time.Duration
+	nodes      []*node // Sorted by name.
+	// standbyCounts holds, by region, how many groups that are owned here have their standby there.
+	standbyCounts       map[string]int
+	pendingReplicaCount int
+	isBusy              bool
+}
+
+// Indexes of node.roleCounts, after the values of wire.Role.
+const (
+	roleOwner = wire.Role_ROLE_MIRROR + 1
+	roleCount = roleOwner + 1
+)
+
+type node struct {
+	record   *wire.NodeRecord
+	revision int64
+	region   *region
+	// index is the node's position in region.nodes.
+	index      int
+	isRemoved  bool
+	roleCounts [roleCount]int
+	pollState
+}
+
+type group struct {
+	record    *wire.GroupRecord
+	isDeleted bool
+	// floor is the highest `confirmed` that is known of the record's epoch.
+	floor uint64
+	// status is the owner's last report, of any version of the record.
+	status     *wire.GroupStatus
+	statusTime time.Duration
+
+	// isBusy excludes the planner while a task changes the group.
+	isBusy        bool
+	retryTime     time.Duration
+	blockedReason string
+	// The times since which the owner has reported the follower as unusable, or 0.
+	standbyFailTime, mirrorFailTime time.Duration
+	// verifiedFollower is the number of the standby whose digest matched since its region returned.
+	verifiedFollower uint64
+	// isInspecting is true while the standby is verified or lost writes are counted.
+	isInspecting     bool
+	inspectRetryTime time.Duration
+}
+
+func newCache(regionNames []string) cache {
+	c := cache{
+		regions: map[string]*region{}, nodes: map[string]*node{}, groups: map[uint64]*group{},
+		names: map[string]nameEntry{}, keyRevisions: map[string]int64{},
+	}
+	for _, name := range regionNames {
+		c.regions[name] = &region{name: name, standbyCounts: map[string]int{}}
+		c.regionList = append(c.regionList, c.regions[name])
+	}
+	return c
+}
+
+func (c *cache) listGroups() []*group {
+	if c.groupList == nil {
+		for _, id := range slices.Sorted(maps.Keys(c.groups)) {
+			c.groupList = append(c.groupList, c.groups[id])
+		}
+	}
+	return c.groupList
+}
+
+// ApplyUpdate advances the cache. The first update is a snapshot.
+func (c *Coordinator) ApplyUpdate(update quorum.Update) {
+	events := update.Events
+	if update.IsSnapshot {
+		events = c.orderSnapshot(update)
+		c.snapshotRevision = update.Revision
+	}
+	c.revision = update.Revision
+	for _, event := range events {
+		if err := c.applyEvent(event); err != nil && c.decodeError == nil {
+			c.decodeError = fmt.Errorf("decode key %q of the quorum: %w", event.Key, err)
+		}
+	}
+	for _, n := range c.nodeList {
+		if !n.isPolling {
+			n.isPolling = true
+			c.Spawn(func(task *eventloop.Task) { c.pollNode(task, n) })
+		} else if c.hasChangesFor(n) {
+			n.wakeup.Notify()
+		}
+	}
+	if !c.isPlanning {
+		c.isPlanning = true
+		c.Spawn(c.runPlanner)
+	}
+	c.stateChanged.Notify()
+}
+
+// orderSnapshot returns the events that turn the cache into the snapshot: nodes before groups, and groups before floors.
+func (c *Coordinator) orderSnapshot(update quorum.Update) []quorum.Event {
+	removed := maps.Clone(c.keyRevisions)
+	for id := range c.groups {
+		removed[quorum.GetGroupKey(id)] = 0
+	}
+	for key := range c.names {
+		removed[key] = 0
+	}
+	events := slices.Clone(update.Events)
+	for _, event := range events {
+		delete(removed, event.Key)
+	}
+	for _, key := range slices.Sorted(maps.Keys(removed)) {
+		events = append(events, quorum.Event{Change: quorum.Change{Key: key, IsDelete: true}, Revision: update.Revision})
+	}
+	ranks := map[quorum.Table]int{quorum.TableNodes: -1, quorum.TableFloors: 1}
+	slices.SortStableFunc(events, func(a, b quorum.Event) int {
+		tableA, _ := quorum.ParseKey(a.Key)
+		tableB, _ := quorum.ParseKey(b.Key)
+		return ranks[tableA] - ranks[tableB]
+	})
+	return events
+}
+
+func (c *Coordinator) applyEvent(event quorum.Event) error {
+	table, name := quorum.ParseKey(event.Key)
+	switch table {
+	case quorum.TableGroups:
+		return c.applyGroup(name, event)
+	case quorum.TableVolumeNames, quorum.TableGroupNames:
+		entry := nameEntry{record: &wire.NameRecord{}, revision: event.Revision}
+		if c.names[event.Key] = entry; event.IsDelete {
+			delete(c.names, event.Key)
+		}
+		return proto.Unmarshal(event.Value, entry.record)
+	}
+	if c.keyRevisions[event.Key] = event.Revision; event.IsDelete {
+		delete(c.keyRevisions, event.Key)
+	}
+	switch table {
+	case quorum.TableCluster:
+		c.cluster, c.clusterRevision = &wire.ClusterRecord{}, event.Revision
+		return proto.Unmarshal(event.Value, c.cluster)
+	case quorum.TableRegions:
+		return c.applyRegion(name, event)
+	case quorum.TableNodes:
+		return c.applyNode(name, event)
+	case quorum.TableFloors:
+		return c.applyFloors(name, event)
+	}
+	return nil
+}
+
+func (c *Coordinator) applyRegion(name string, event quorum.Event) error {
+	r, record := c.regions[name], &wire.RegionRecord{}
+	if r == nil {
+		return fmt.Errorf("region %q is not in the configuration", name)
+	}
+	err := proto.Unmarshal(event.Value, record)
+	r.state, r.revision, r.changeTime = record.State, event.Revision, c.getTime()
+	for _, g := range c.groups {
+		if g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetRegion() == name {
+			g.verifiedFollower = 0
+		}
+	}
+	return err
+}
+
+func (c *Coordinator) applyNode(name string, event quorum.Event) error {
+	n, record := c.nodes[name], &wire.NodeRecord{}
+	if err := proto.Unmarshal(event.Value, record); err != nil {
+		return err
+	}
+	c.directoryRevision = c.revision
+	switch {
+	case event.IsDelete && n != nil:
+		n.isRemoved = true
+		delete(c.nodes, name)
+	case event.IsDelete:
+	case c.regions[record.Region] == nil:
+		return fmt.Errorf("region %q of node %q is not in the configuration", record.Region, name)
+	case n != nil:
+		n.record, n.revision = record, event.Revision
+		return nil
+	default:
+		n = &node{record: record, revision: event.Revision, region: c.regions[record.Region], pollState: newPollState(c.getTime())}
+		c.nodes[name] = n
+		for _, g := range c.groups { // A report can name a node that was removed and is added again.
+			if slices.Contains(g.record.ListNodes(), name) {
+				n.groups[g.record.Id] = g
+			}
+		}
+	}
+	c.nodeList = slices.SortedFunc(maps.Values(c.nodes), func(a, b *node) int { return strings.Compare(a.record.Name, b.record.Name) })
+	for _, r := range c.regionList {
+		r.nodes = nil
+	}
+	for _, listed := range c.nodeList {
+		listed.index, listed.region.nodes = len(listed.region.nodes), append(listed.region.nodes, listed)
+	}
+	return nil
+}
+
+func (c *Coordinator) applyFloors(name string, event quorum.Event) error {
+	floors := &wire.FloorRecord{}
+	if err := proto.Unmarshal(event.Value, floors); err != nil {
+		return err
+	}
+	if len(floors.Epochs) != len(floors.GroupIds) || len(floors.Floors) != len(floors.GroupIds) {
+		return fmt.Errorf("%d groups have %d epochs and %d floors", len(floors.GroupIds), len(floors.Epochs), len(floors.Floors))
+	}
+	if n := c.nodes[name]; n != nil {
+		n.floors = floors
+	}
+	for index, id := range floors.GroupIds {
+		if g := c.groups[id]; g != nil && g.record.Epoch == floors.Epochs[index] {
+			g.floor = max(g.floor, floors.Floors[index])
+		}
+	}
+	return nil
+}
+
+func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
+	id, err := strconv.ParseUint(name, 16, 64)
+	record := &wire.GroupRecord{}
+	if err == nil {
+		err = proto.Unmarshal(event.Value, record)
+	}
+	if err != nil {
+		return err
+	}
+	g := c.groups[id]
+	switch {
+	case g != nil:
+		c.indexGroup(g, -1)
+	case !event.IsDelete:
+		g = &group{}
+		c.groups[id], c.groupList = g, nil
+	default:
+		return nil
+	}
+	if event.IsDelete {
+		g.isDeleted, c.groupList = true, nil
+		delete(c.groups, id)
+		return nil
+	}
+	if record.Epoch != g.record.GetEpoch() {
+		g.floor, g.status, g.blockedReason, g.standbyFailTime, g.mirrorFailTime = 0, nil, "", 0, 0
+	}
+	record.Revision = event.Revision
+	g.record, g.floor = record, max(g.floor, record.Floor)
+	c.indexGroup(g, 1)
+	return nil
+}
+
+// indexGroup adds the group's record to the nodes that it names, or removes it if delta is -1.
+func (c *Coordinator) indexGroup(g *group, delta int) {
+	record := g.record
+	for _, name := range record.ListNodes() {
+		n := c.nodes[name]
+		if n == nil {
+			continue
+		}
+		if n.groups[record.Id], n.changedGroups[record.Id] = g, c.revision; delta < 0 {
+			delete(n.groups, record.Id)
+		}
+		if follower := record.FindFollower(name); follower != nil {
+			n.roleCounts[follower.Role] += delta
+		} else if name == record.Owner.Node {
+			n.roleCounts[roleOwner] += delta
+		}
+	}
+	if standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY); standby != nil {
+		c.regions[record.Owner.Region].standbyCounts[standby.Member.Region] += delta
+	}
+}
+
+// findStore returns the node of member, or nil if that store no longer exists.
+func (c *cache) findStore(member *wire.Member) *node {
+	if n := c.nodes[member.GetNode()]; n != nil && n.record.StoreId == member.StoreId {
+		return n
+	}
+	return nil
+}
+
+func (n *node) getMember() *wire.Member {
+	return &wire.Member{Node: n.record.Name, Region: n.record.Region, StoreId: n.record.StoreId}
+}

@@ -1,0 +1,221 @@
+// Package coordinator is the logic of the active controller: failure detection, recovery, placement and
+// administration. It runs on one event loop and reaches the quorum and the nodes only through its Options,
+// so that a simulation runs the same code. Every change is a compare-and-swap, so safety never
+// depends on there being only one coordinator.
+//
+// A failover passes through poll.go (what the nodes observe), regions.go (the verdict), planner.go
+// (which groups), recovery.go (seal, fetch, commit), fork.go (what survives) and epoch.go (the new record).
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const (
+	planInterval = 100 * time.Millisecond
+	// A longer gap between two plans means that this process was not running.
+	pauseThreshold = 2 * time.Second
+	// updateTimeout bounds the wait for a committed transaction to reach the cache.
+	updateTimeout = 3 * time.Second
+	retryInterval = 500 * time.Millisecond
+)
+
+// Options are the dependencies and settings of a Coordinator. The callbacks `done` run on the loop.
+type Options struct {
+	Loop           eventloop.Loop
+	Logger         *slog.Logger
+	Cluster        *config.Cluster
+	ControllerName string
+	Random         *rand.Rand
+	// NBDScheme is "nbd" or "nbds".
+	NBDScheme string
+
+	Commit   func(transactions []quorum.Transaction, done func([]quorum.Outcome))
+	CallNode func(node *wire.NodeRecord, request *wire.NodeRequest, timeout time.Duration, done func(*wire.NodeResponse, error))
+}
+
+// Coordinator lives for one term of leadership. Its methods are called on the loop.
+type Coordinator struct {
+	options   Options
+	scheduler *eventloop.Scheduler
+	logger    *slog.Logger
+	cache
+
+	// observationStart is since when this process has been watching the nodes without interruption.
+	observationStart time.Duration
+	// stateChanged is notified after each update of the cache and each status of a node.
+	stateChanged   eventloop.Signal
+	isPlanning     bool
+	moveBatchCount int
+	recoveryCount  uint64
+}
+
+// New returns a coordinator that starts to work with the first call of ApplyUpdate.
+func New(options Options) *Coordinator {
+	c := &Coordinator{options: options, scheduler: eventloop.NewScheduler(options.Loop), logger: options.Logger}
+	c.cache = newCache(options.Cluster.Regions)
+	c.observationStart = c.getTime()
+	return c
+}
+
+// Spawn runs body as a task, from which it may call the administration methods. Stop ends it.
+func (c *Coordinator) Spawn(body func(*eventloop.Task)) { c.scheduler.Spawn(body) }
+
+// Stop ends all activity.
+func (c *Coordinator) Stop() { c.scheduler.Stop() }
+
+func (c *Coordinator) getTime() time.Duration { return c.scheduler.GetMonotonicTime() }
+
+func (c *Coordinator) getUnixNanoseconds() int64 { return c.scheduler.GetWallTime().UnixNano() }
+
+// generateID returns a random value that is not 0.
+func (c *Coordinator) generateID() uint64 { return max(1, c.options.Random.Uint64()) }
+
+// initializeQuorum writes the first records of an empty quorum.
+func (c *Coordinator) initializeQuorum(task *eventloop.Task) {
+	cluster := c.options.Cluster
+	transaction := createPut(quorum.TableCluster.GetKey(""), 0,
+		&wire.ClusterRecord{FormatVersion: wire.FormatVersion, ClusterId: cluster.ClusterID, QuorumId: c.generateID()})
+	for _, n := range cluster.Nodes {
+		transaction = joinTransactions(transaction, createPut(quorum.TableNodes.GetKey(n.Name), 0, &wire.NodeRecord{
+			Name: n.Name, Region: n.Region, ControlAddress: n.ControlAddress, PeerAddress: n.PeerAddress, NbdAddress: n.NBDAddress,
+		}))
+	}
+	c.commitTransactions(task, transaction)
+}
+
+// checkQuorum returns why the coordinator must not act on the quorum's content, or nil.
+func (c *Coordinator) checkQuorum() error {
+	switch {
+	case c.decodeError != nil:
+		return c.decodeError
+	case c.cluster == nil:
+		return nil
+	case c.cluster.FormatVersion != wire.FormatVersion:
+		return fmt.Errorf("the quorum's records have format version %d, and this release reads version %d: run a newer release", c.cluster.FormatVersion, wire.FormatVersion)
+	case c.cluster.ClusterId != c.options.Cluster.ClusterID:
+		return fmt.Errorf("the quorum belongs to cluster %q, not to cluster %q", c.cluster.ClusterId, c.options.Cluster.ClusterID)
+	}
+	for _, n := range c.nodeList {
+		if n.status.GetQuorumId() == c.cluster.QuorumId && n.status.QuorumRevision > c.revision {
+			return fmt.Errorf("node %s has records of revision %d, and the quorum is at revision %d: if the quorum was restored from a backup, "+
+				"bootstrap an empty one and run `epochvol quorum rebuild`", n.record.Name, n.status.QuorumRevision, c.revision)
+		}
+	}
+	return nil
+}
+
+// createPut returns a transaction that replaces the value that key had at revision.
+func createPut(key string, revision int64, value proto.Message) quorum.Transaction {
+	return quorum.Transaction{
+		Conditions: []quorum.Condition{{Key: key, Revision: revision}},
+		Changes:    []quorum.Change{{Key: key, Value: wire.Marshal(value)}},
+	}
+}
+
+func createDelete(key string, revision int64) quorum.Transaction {
+	return quorum.Transaction{
+		Conditions: []quorum.Condition{{Key: key, Revision: revision}},
+		Changes:    []quorum.Change{{Key: key, IsDelete: true}},
+	}
+}
+
+// createGroupPut returns a transaction that replaces the record of which next is a changed copy.
+func createGroupPut(next *wire.GroupRecord) quorum.Transaction {
+	revision := next.Revision
+	next.Revision = 0
+	next.Version++
+	return createPut(quorum.GetGroupKey(next.Id), revision, next)
+}
+
+func joinTransactions(first, second quorum.Transaction) quorum.Transaction {
+	first.Conditions, first.Changes = append(first.Conditions, second.Conditions...), append(first.Changes, second.Changes...)
+	return first
+}
+
+var errConflict = errors.New("a concurrent change to the quorum came first")
+
+// commitTransactions commits independent transactions, and waits until the cache shows their results.
+// The error at each index is nil if that transaction committed; after any other but errConflict it may still commit.
+func (c *Coordinator) commitTransactions(task *eventloop.Task, transactions ...quorum.Transaction) []error {
+	outcomes := make([]quorum.Outcome, len(transactions))
+	if err := c.checkQuorum(); err != nil {
+		for index := range outcomes {
+			outcomes[index].Err = err
+		}
+	} else if len(transactions) > 0 {
+		task.Await(func(wake func()) {
+			c.options.Commit(transactions, func(result []quorum.Outcome) {
+				outcomes = result
+				wake()
+			})
+		})
+	}
+	errs := make([]error, len(outcomes))
+	var revision int64
+	for index, outcome := range outcomes {
+		revision = max(revision, outcome.Revision)
+		if errs[index] = outcome.Err; outcome.Err == nil && !outcome.IsCommitted {
+			errs[index] = errConflict
+		}
+	}
+	if !task.WaitUntil(&c.stateChanged, updateTimeout, func() bool { return c.revision >= revision }) {
+		for index := range errs {
+			errs[index] = fmt.Errorf("revision %d of the quorum did not arrive within %s", revision, updateTimeout)
+		}
+	}
+	return errs
+}
+
+// callNode sends request to the node's present store. A refusal is an error, but may come with a response.
+func (c *Coordinator) callNode(task *eventloop.Task, n *node, request *wire.NodeRequest, timeout time.Duration) (response *wire.NodeResponse, err error) {
+	request.FormatVersion, request.ClusterId = wire.FormatVersion, c.options.Cluster.ClusterID
+	request.NodeName, request.StoreId = n.record.Name, n.record.StoreId
+	task.Await(func(wake func()) {
+		c.options.CallNode(n.record, request, timeout, func(result *wire.NodeResponse, callErr error) {
+			response, err = result, callErr
+			wake()
+		})
+	})
+	if err == nil && response.Error != "" {
+		err = errors.New(response.Error)
+	}
+	if err != nil {
+		return response, fmt.Errorf("call node %s: %w", request.NodeName, err)
+	}
+	return response, nil
+}
+
+// nodeBatches collects items by node, in the order of first use.
+type nodeBatches[T any] struct {
+	nodes []*node
+	items map[*node][]T
+}
+
+func (b *nodeBatches[T]) addItem(n *node, item T) {
+	if b.items == nil {
+		b.items = map[*node][]T{}
+	}
+	if b.items[n] == nil {
+		b.nodes = append(b.nodes, n)
+	}
+	b.items[n] = append(b.items[n], item)
+}
+
+// runBatches calls body for every node at once, and waits for all.
+func (b *nodeBatches[T]) runBatches(task *eventloop.Task, body func(task *eventloop.Task, n *node, items []T)) {
+	task.RunParallel(len(b.nodes), len(b.nodes), func(task *eventloop.Task, index int) {
+		body(task, b.nodes[index], b.items[b.nodes[index]])
+	})
+}

@@ -1,0 +1,94 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const (
+	// maxHistoryLength entries are kept once every follower has adopted the epoch.
+	maxHistoryLength = 32
+	// maxReportCount reports are kept for each group, with their lost writes.
+	maxReportCount = 16
+)
+
+// createNextRecord returns the record of the epoch that owner begins at the chosen fork, and completes r.report.
+func (r *recovery) createNextRecord(owner *node, p *placement) *wire.GroupRecord {
+	edit := recordEdit{record: r.record}
+	next, choice := edit.editRecord(), &r.choice
+	next.Epoch, next.MinNextEpoch = max(next.Epoch+1, next.MinNextEpoch), 0
+	next.Owner, next.OwnerIncarnation = owner.getMember(), owner.record.Incarnation
+	next.History = append(next.History, &wire.EpochEntry{Epoch: next.Epoch, Fork: choice.fork})
+	next.Snapshots = slices.DeleteFunc(next.Snapshots, func(snapshot *wire.SnapshotRecord) bool { return snapshot.Sequence > choice.fork })
+
+	// The floor is the new owner's initial `confirmed`. An owner that recovers to itself may hold
+	// writes that no other region has, so it keeps the value that it had and ships the rest.
+	isRestart := r.candidate == choice.intactOwner
+	if next.Floor = choice.fork; isRestart {
+		next.Floor = max(r.floor, r.candidate.Horizon)
+	}
+	if owner.record.Name != r.record.Owner.Node {
+		r.reassignFollowers(&edit, owner, p)
+	}
+	if next.TargetRegion == owner.region.name || r.cause != causeRestart && r.cause != causeMove {
+		next.TargetRegion = ""
+	}
+	if oldOwner := p.coordinator.nodes[r.record.Owner.Node]; r.cause == causeMove && !isRestart && oldOwner != nil && oldOwner.record.IsDraining {
+		next.TargetRegion = oldOwner.region.name // A drain ends on another node of the same region.
+	}
+
+	if !choice.isLossless {
+		for _, volume := range next.Volumes {
+			volume.Generation++
+		}
+	}
+	report := r.report
+	report.NewEpoch, report.Fork, report.NewOwner, report.LastVolumeId = next.Epoch, choice.fork, next.Owner, next.LastVolumeId
+	report.IsLossPossible, report.IsComplete, report.VoidGuarantees = !choice.isLossless, choice.isLossless, choice.listVoidGuarantees()
+	report.ForkUnixNanoseconds, report.LastKnownSequence = choice.forkUnixNanoseconds, max(choice.lastKnownSequence, choice.fork)
+	if report.Reason != string(causeRestart) && report.Reason != string(causeMove) {
+		next.Reports = append(next.Reports, report)
+	}
+	r.pruneHistory(next)
+	return next
+}
+
+// reassignFollowers makes the old owner the standby, whose copy needs only what changes from now on. The follower in
+// the third region is the witness. Every other replica stays as a source until the standby is complete.
+func (r *recovery) reassignFollowers(edit *recordEdit, owner *node, p *placement) {
+	c, oldOwner := p.coordinator, r.record.Owner
+	edit.dropFollower(owner.record.Name)
+	for _, follower := range slices.Clone(edit.record.Followers) {
+		switch region := follower.Member.Region; {
+		case follower.Role == wire.Role_ROLE_MIRROR:
+			edit.dropFollower(follower.Member.Node)
+		case follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED && region != owner.region.name && c.findStore(follower.Member) != nil:
+			follower.Role = wire.Role_ROLE_WITNESS
+		default:
+			follower.State = wire.FollowerState_FOLLOWER_STATE_RETIRED
+		}
+	}
+	if n := c.nodes[oldOwner.Node]; n != nil {
+		edit.addFollower(n, wire.Role_ROLE_STANDBY)
+	}
+	p.addMissingFollowers(edit, owner, nil)
+}
+
+func (r *recovery) pruneHistory(next *wire.GroupRecord) {
+	if len(next.Reports) > maxReportCount {
+		// The oldest report that is not waiting for its old owner.
+		index := max(0, slices.IndexFunc(next.Reports[:maxReportCount], func(report *wire.FailoverReport) bool { return !isItemizable(report) }))
+		next.Reports = slices.Delete(next.Reports, index, index+1)
+	}
+	isEveryReplicaCut := !slices.ContainsFunc(next.Reports, isItemizable) && findReplica(r.replicas, r.record.Owner) != nil &&
+		!slices.ContainsFunc(r.record.Followers, func(follower *wire.Follower) bool { return findReplica(r.replicas, follower.Member) == nil })
+	if len(next.History) > maxHistoryLength && isEveryReplicaCut {
+		next.History = next.History[len(next.History)-maxHistoryLength:]
+	}
+}
+
+// isItemizable reports whether the report still waits for its old owner to list the lost writes.
+func isItemizable(report *wire.FailoverReport) bool {
+	return !report.IsComplete && report.ItemizationNote == ""
+}

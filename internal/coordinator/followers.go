@@ -1,0 +1,147 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const (
+	// An unreachable witness without data is replaced after witnessTimeout, since it would block a failover.
+	witnessTimeout = 3 * time.Second
+	// A mirror that its owner cannot use is dropped after mirrorTimeout, or at once if it is silent here too.
+	// Until then writes wait for a remote follower.
+	mirrorTimeout        = 2 * time.Second
+	mirrorSilenceTimeout = 3 * pollInterval
+)
+
+// recordEdit changes a copy of a record, which it makes only if something changes.
+type recordEdit struct {
+	record    *wire.GroupRecord
+	isChanged bool
+}
+
+func (e *recordEdit) editRecord() *wire.GroupRecord {
+	if !e.isChanged {
+		e.record, e.isChanged = proto.CloneOf(e.record), true
+	}
+	return e.record
+}
+
+func (e *recordEdit) editFollower(follower *wire.Follower) *wire.Follower {
+	return e.editRecord().FindFollower(follower.Member.Node)
+}
+
+func (e *recordEdit) dropFollower(node string) {
+	record := e.editRecord()
+	record.Followers = slices.DeleteFunc(record.Followers, func(follower *wire.Follower) bool { return follower.Member.Node == node })
+}
+
+// addFollower names n, if it is not nil. A retired entry of the node is replaced, and the node keeps its data.
+func (e *recordEdit) addFollower(n *node, role wire.Role) {
+	if n != nil {
+		e.addMember(n.getMember(), role)
+	}
+}
+
+func (e *recordEdit) addMember(member *wire.Member, role wire.Role) {
+	e.dropFollower(member.Node)
+	e.record.LastFollowerNumber++
+	e.record.Followers = append(e.record.Followers, &wire.Follower{Member: member, Role: role, Number: e.record.LastFollowerNumber})
+}
+
+// planRecord returns the next record of a group whose owner is reachable, or nil if it needs no change.
+func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, p *placement) *wire.GroupRecord {
+	// The owner's report describes the followers of the version that it has read.
+	if status.Version != g.record.Version {
+		return nil
+	}
+	edit := recordEdit{record: g.record}
+	owner := c.nodes[g.record.Owner.Node]
+	var replaced *node
+	for _, follower := range g.record.Followers {
+		n := c.findStore(follower.Member)
+		switch {
+		case follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED:
+			c.planRemoval(g, status, follower, &edit, p)
+		case follower.State == wire.FollowerState_FOLLOWER_STATE_RETIRED:
+			if n == nil || status.IsStandbyComplete && status.Protection == wire.Protection_PROTECTION_PROTECTED {
+				edit.dropFollower(follower.Member.Node)
+			}
+		case status.IsServing:
+			// The owner has stopped counting the follower, so the floor now covers all that it ever confirmed.
+			edit.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_RETIRED
+			edit.record.Floor = g.floor
+			if n == nil {
+				replaced = c.nodes[follower.Member.Node] // An old disk is still a head start.
+			}
+		}
+	}
+	c.planRoles(g, &edit, p.now)
+	p.addMissingFollowers(&edit, owner, replaced)
+
+	if target := edit.record.TargetRegion; target == owner.region.name {
+		edit.editRecord().TargetRegion = ""
+	} else if standby := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY); target == "" && owner.record.IsDraining && standby != nil {
+		edit.editRecord().TargetRegion = standby.Member.Region
+	}
+	for _, pin := range status.ConfirmedSnapshots {
+		snapshot := edit.editRecord().FindSnapshotByID(pin.SnapshotId)
+		snapshot.Sequence, edit.record.Floor = pin.Sequence, g.floor
+		for _, volume := range edit.record.Volumes {
+			if snapshot.SizeBytesByVolume[volume.Id] != 0 {
+				snapshot.SizeBytesByVolume[volume.Id] = volume.SizeBytes // A concurrent resize may precede the marker.
+			}
+		}
+	}
+	if !edit.isChanged {
+		return nil
+	}
+	return edit.record
+}
+
+// planRemoval begins to remove a counted follower that is lost, gone or being drained.
+func (c *Coordinator) planRemoval(g *group, status *wire.GroupStatus, follower *wire.Follower, edit *recordEdit, p *placement) {
+	n, now := c.findStore(follower.Member), p.now
+	if follower.Role == wire.Role_ROLE_MIRROR {
+		// No lease or confirmation depends on a mirror, so the record drops it without the owner's help.
+		if n == nil || n.record.IsDraining || !c.options.Cluster.Replication.Mirror ||
+			status.IsMirrorUnresponsive && (now-g.mirrorFailTime >= mirrorTimeout || now-n.replyTime >= mirrorSilenceTimeout) {
+			edit.dropFollower(follower.Member.Node)
+			g.mirrorFailTime = 0
+		}
+		return
+	}
+	isRemoved := n == nil
+	if n != nil && (n.record.IsDraining || !n.isUp(now)) {
+		isUnneeded := follower.Role == wire.Role_ROLE_WITNESS && status.IsStandbyCurrent && (status.IsStandbyComplete || !status.IsWitnessNeeded)
+		isGone := n.record.IsDraining || c.getDowntime(n, now) >= c.options.Cluster.Timeouts.NodeTimeout
+		isRemoved = isUnneeded && (n.region.isFailed() || c.getDowntime(n, now) >= witnessTimeout) ||
+			isGone && p.findNode(c.nodes[g.record.Owner.Node], n.region, follower.Role, edit.record) != nil
+	}
+	if isRemoved {
+		edit.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_REMOVING
+	}
+}
+
+// planRoles makes the witness the standby, if a move leads to its region or the standby has been unusable for
+// rebuild_delay. Both stay counted, and the old standby keeps its copy until the new one is complete.
+func (c *Coordinator) planRoles(g *group, edit *recordEdit, now time.Duration) {
+	standby, witness := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY), edit.record.FindCountedFollower(wire.Role_ROLE_WITNESS)
+	n := c.findStore(witness.GetMember())
+	if !n.isUp(now) || !n.region.isActive() || n.status.IsFull {
+		return
+	}
+	isOverdue := g.standbyFailTime != 0 && now-g.standbyFailTime >= c.options.Cluster.Timeouts.RebuildDelay
+	if !isOverdue && edit.record.TargetRegion != n.region.name {
+		return
+	}
+	if standby != nil {
+		edit.editFollower(standby).Role = wire.Role_ROLE_WITNESS
+	}
+	edit.editFollower(witness).Role = wire.Role_ROLE_STANDBY
+	g.standbyFailTime = 0
+}

@@ -1,0 +1,109 @@
+package coordinator
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// sealedReplica is one node's answer to a seal.
+type sealedReplica struct {
+	// member is the store that answered. It differs from the record's if the node's disk was replaced or restored.
+	member *wire.Member
+	*wire.SealResult
+}
+
+func (s *sealedReplica) getEnd() uint64 { return s.Ranges[len(s.Ranges)-1].End }
+
+func (s *sealedReplica) getCompleteEnd() uint64 { return wire.GetChainEnd(s.Ranges) }
+
+// forkChoice is what a set of sealed replicas proves.
+type forkChoice struct {
+	fork uint64
+	// lastKnownSequence is the highest sequence that is known to have been confirmed.
+	lastKnownSequence   uint64
+	forkUnixNanoseconds int64
+	// intactOwner is the old owner if its store holds every acknowledged write, and otherwise nil.
+	intactOwner *sealedReplica
+	isLossless  bool
+	// leaseRemaining is how long the old owner may still pass a lease check.
+	leaseRemaining time.Duration
+	// unsealedNodes are the remote followers that are needed and did not answer.
+	unsealedNodes []string
+}
+
+// isRemote reports whether the owner may have counted the follower's leases and confirmations since the floor was raised.
+func isRemote(follower *wire.Follower) bool {
+	return follower.Role != wire.Role_ROLE_MIRROR && follower.State != wire.FollowerState_FOLLOWER_STATE_RETIRED
+}
+
+func findReplica(replicas []*sealedReplica, member *wire.Member) *sealedReplica {
+	for _, replica := range replicas {
+		if replica.member.Node == member.GetNode() && replica.member.StoreId == member.StoreId {
+			return replica
+		}
+	}
+	return nil
+}
+
+// chooseFork evaluates the replicas, which have adopted record and so are cut to its history. The epoch has
+// ended once every remote follower is sealed and its lease has expired, or once the old owner's intact store
+// and one remote follower are sealed.
+func chooseFork(record *wire.GroupRecord, floor uint64, replicas []*sealedReplica) forkChoice {
+	choice := forkChoice{lastKnownSequence: floor}
+	var ranges []*wire.SequenceRange
+	for _, replica := range replicas {
+		ranges = append(ranges, replica.Ranges...)
+	}
+	choice.fork = wire.GetChainEnd(ranges)
+	for _, replica := range replicas {
+		if replica.getEnd() == choice.fork && replica.EndUnixNanoseconds != 0 {
+			choice.forkUnixNanoseconds = replica.EndUnixNanoseconds
+		}
+	}
+	sealedRemoteCount := 0
+	for _, follower := range record.Followers {
+		if !isRemote(follower) {
+			continue
+		}
+		replica := findReplica(replicas, follower.Member)
+		if replica == nil {
+			choice.unsealedNodes = append(choice.unsealedNodes, follower.Member.Node)
+			continue
+		}
+		sealedRemoteCount++
+		choice.lastKnownSequence = max(choice.lastKnownSequence, replica.getEnd())
+		choice.leaseRemaining = max(choice.leaseRemaining, time.Duration(replica.LeaseRemainingNanoseconds))
+	}
+	owner := findReplica(replicas, record.Owner)
+	if owner != nil && owner.getCompleteEnd() == owner.getEnd() && owner.getEnd() >= choice.lastKnownSequence {
+		choice.intactOwner, choice.isLossless, choice.leaseRemaining = owner, true, 0
+		if sealedRemoteCount > 0 {
+			choice.unsealedNodes = nil
+		}
+		return choice
+	}
+	mirror := findReplica(replicas, record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember())
+	choice.isLossless = mirror != nil && mirror.IsMirrorSynchronized && choice.fork >= max(mirror.getEnd(), choice.lastKnownSequence) && len(choice.unsealedNodes) == 0
+	return choice
+}
+
+// listVoidGuarantees returns what a recovery at this fork would no longer promise. Only a forced one goes on if there is any.
+func (f *forkChoice) listVoidGuarantees() []string {
+	var guarantees []string
+	if len(f.unsealedNodes) > 0 {
+		guarantees = append(guarantees, describeUnsealed(f.unsealedNodes))
+	}
+	if f.fork < f.lastKnownSequence {
+		guarantees = append(guarantees, fmt.Sprintf("the reachable replicas end at sequence %d, and writes through sequence %d were confirmed: "+
+			"writes older than the loss window and synchronous flushes are lost", f.fork, f.lastKnownSequence))
+	}
+	return guarantees
+}
+
+func describeUnsealed(nodes []string) string {
+	return "the store of follower " + strings.Join(nodes, " and ") + " is unreachable or lost, and cannot be sealed: the old owner may " +
+		"still acknowledge writes, and writes older than the loss window and synchronous flushes may be lost"
+}

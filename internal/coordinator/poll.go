@@ -1,0 +1,275 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const (
+	pollInterval = 250 * time.Millisecond
+	// After a node has received records, it is polled faster for eagerPollTime, so that the next step follows soon.
+	eagerPollInterval = 50 * time.Millisecond
+	eagerPollTime     = time.Second
+	groupPollInterval = time.Second
+	minPollInterval   = 10 * time.Millisecond
+	pollTimeout       = 2 * time.Second
+	// recordTimeout is added to a call's timeout for each record that it carries.
+	recordTimeout = 2 * time.Millisecond
+	// A node that has not answered for replyTimeout is not up, and its reports are no longer used.
+	replyTimeout = 3 * time.Second
+	// refreshTimeout bounds how long a listing waits for new reports.
+	refreshTimeout = 400 * time.Millisecond
+)
+
+// pollState is the conversation with one node. Each call delivers the records that changed, and returns the node's status.
+type pollState struct {
+	isPolling bool
+	wakeup    eventloop.Signal
+	// groups are those whose record names the node.
+	groups map[uint64]*group
+	// changedGroups holds the revision of each change that the node has not applied.
+	changedGroups map[uint64]int64
+	floors        *wire.FloorRecord
+	nextFloorTime time.Duration
+
+	status    *wire.NodeStatus
+	lastError string
+	// lastUpTime is the last time at which the node was up, or at which another region heard it.
+	replyTime, lastUpTime, remoteContactTime time.Duration
+	// groupRequestTime is when the last answered request for the groups' statuses was sent.
+	groupRequestTime, eagerPollEnd  time.Duration
+	isRefreshRequested, isVerifying bool
+	// storePosition is the highest durable position that the node has reported for record.StoreId.
+	storePosition uint64
+}
+
+func newPollState(now time.Duration) pollState {
+	return pollState{groups: map[uint64]*group{}, changedGroups: map[uint64]int64{}, lastUpTime: now}
+}
+
+func (n *node) hasReplied(now time.Duration) bool {
+	return n != nil && n.status != nil && now-n.replyTime < replyTimeout
+}
+
+// isReachable reports whether the registered process answers, and so can seal its replicas.
+func (n *node) isReachable(now time.Duration) bool {
+	return n.hasReplied(now) && n.status.ProcessId == n.record.ProcessId && n.status.Revision != 0 && n.lastError == "" && !n.status.IsDiskStalled
+}
+
+// isUp reports whether the node is reachable and hears another region.
+func (n *node) isUp(now time.Duration) bool {
+	return n.isReachable(now) && n.status.ConnectedNanoseconds > 0
+}
+
+// getDowntime returns how long the node is known to have been down while its region was not failed.
+func (c *Coordinator) getDowntime(n *node, now time.Duration) time.Duration {
+	if n.region.state == wire.RegionState_REGION_STATE_FAILED {
+		return 0
+	}
+	return now - max(n.lastUpTime, c.observationStart, n.region.changeTime)
+}
+
+func (c *Coordinator) hasChangesFor(n *node) bool {
+	return n.status != nil && n.status.ProcessId == n.record.ProcessId && c.cluster != nil &&
+		(len(n.changedGroups) > 0 || n.status.Revision < max(c.directoryRevision, c.snapshotRevision) || n.status.QuorumId != c.cluster.QuorumId)
+}
+
+func (c *Coordinator) pollNode(task *eventloop.Task, n *node) {
+	for !n.isRemoved {
+		startTime := c.getTime()
+		request := &wire.SynchronizeRequest{Registration: c.createRegistration(n), Assignment: c.createAssignment(n)}
+		if request.Assignment != nil {
+			n.eagerPollEnd = startTime + eagerPollTime
+		}
+		request.IncludeGroups = n.isRefreshRequested || startTime < n.eagerPollEnd || startTime-n.groupRequestTime >= groupPollInterval
+		n.isRefreshRequested = false
+		timeout := pollTimeout + recordTimeout*time.Duration(len(request.Assignment.GetGroups()))
+		response, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Synchronize{Synchronize: request}}, timeout)
+		if response.GetError() != n.lastError && response != nil {
+			if n.lastError = response.Error; err != nil {
+				c.logger.Warn("a node refused its records", "error", err)
+			}
+		}
+		if response.GetStatus() != nil {
+			c.applyStatus(n, response.Status, request.IncludeGroups, startTime)
+			c.registerNode(task, n)
+			c.publishFloors(n, request.IncludeGroups)
+		}
+		if err != nil {
+			task.Sleep(pollInterval / 2)
+			continue
+		}
+		task.Sleep(max(0, startTime+minPollInterval-c.getTime()))
+		interval := pollInterval
+		if c.getTime() < n.eagerPollEnd || n.status.GetRevision() == 0 {
+			interval = eagerPollInterval
+		}
+		task.WaitUntil(&n.wakeup, max(0, startTime+interval-c.getTime()), func() bool { return n.isRefreshRequested || c.hasChangesFor(n) })
+	}
+}
+
+// isRestored reports whether the store that a starting process found is older than the state that the node had reached.
+func (n *node) isRestored() bool {
+	found := n.status.Found
+	position := n.storePosition
+	if n.floors.GetStoreId() == n.record.StoreId {
+		position = max(position, n.floors.GetStorePosition())
+	}
+	return found.GetIncarnation() < n.record.Incarnation || found.GetPosition() < position
+}
+
+// isIdentityValid reports whether the identity that a starting process has stored may enter the quorum.
+func (n *node) isIdentityValid() bool {
+	return n.status.HasIdentity && n.status.Incarnation > n.record.Incarnation && (n.status.StoreId != n.record.StoreId || !n.isRestored())
+}
+
+func (n *node) isStarting() bool {
+	return n.status != nil && n.status.Revision == 0 && n.status.ProcessId != n.record.ProcessId
+}
+
+// createRegistration returns the identity for a process that has just started. An empty or old disk
+// gets a new store ID, so that no record counts it until it has caught up as a new follower.
+func (c *Coordinator) createRegistration(n *node) *wire.Registration {
+	if !n.isStarting() || n.isIdentityValid() || c.checkQuorum() != nil {
+		return nil
+	}
+	storeID := n.status.Found.GetStoreId()
+	if storeID == 0 || n.record.StoreId != 0 && (storeID != n.record.StoreId || n.isRestored()) {
+		storeID = c.generateID()
+	}
+	return &wire.Registration{ProcessId: n.status.ProcessId, StoreId: storeID, Incarnation: max(n.status.Incarnation, n.record.Incarnation) + 1}
+}
+
+func (c *Coordinator) registerNode(task *eventloop.Task, n *node) {
+	if !n.isStarting() || !n.isIdentityValid() {
+		return
+	}
+	next := proto.CloneOf(n.record)
+	next.ProcessId, next.StoreId, next.Incarnation, next.CapacityBytes = n.status.ProcessId, n.status.StoreId, n.status.Incarnation, n.status.CapacityBytes
+	isNewStore := n.record.StoreId != 0 && n.record.StoreId != next.StoreId
+	if c.commitTransactions(task, createPut(quorum.TableNodes.GetKey(next.Name), n.revision, next))[0] == nil {
+		c.logger.Info("registered a node", "node", next.Name, "incarnation", next.Incarnation, "is_new_store", isNewStore)
+	}
+	if n.record.StoreId == next.StoreId && isNewStore {
+		n.storePosition = 0
+	}
+}
+
+func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
+	if !c.hasChangesFor(n) || c.checkQuorum() != nil {
+		return nil
+	}
+	assignment := &wire.Assignment{QuorumId: c.cluster.QuorumId, QuorumGeneration: c.cluster.QuorumGeneration, Revision: c.revision}
+	ids := maps.Keys(n.groups)
+	if n.status.QuorumId == c.cluster.QuorumId && n.status.Revision >= c.snapshotRevision {
+		assignment.BaseRevision, ids = n.status.Revision, maps.Keys(n.changedGroups)
+	}
+	for _, id := range slices.Sorted(ids) {
+		if g := n.groups[id]; g != nil {
+			assignment.Groups = append(assignment.Groups, g.record)
+		} else {
+			assignment.RemovedGroupIds = append(assignment.RemovedGroupIds, id)
+		}
+	}
+	if assignment.BaseRevision < c.directoryRevision {
+		for _, listed := range c.nodeList {
+			assignment.Nodes = append(assignment.Nodes, listed.record)
+		}
+	}
+	return assignment
+}
+
+func (c *Coordinator) applyStatus(n *node, status *wire.NodeStatus, hasGroups bool, requestTime time.Duration) {
+	now := c.getTime()
+	n.status, n.replyTime = status, now
+	defer c.stateChanged.Notify()
+	if status.ProcessId != n.record.ProcessId || status.QuorumId != c.cluster.GetQuorumId() {
+		return
+	}
+	n.storePosition = max(n.storePosition, status.StorePosition)
+	maps.DeleteFunc(n.changedGroups, func(_ uint64, revision int64) bool { return revision <= status.Revision })
+	if n.isUp(now) {
+		n.lastUpTime = now
+	}
+	for _, contact := range status.Contacts {
+		if other := c.nodes[contact.Node]; other != nil && other.region != n.region {
+			other.remoteContactTime = max(other.remoteContactTime, now-time.Duration(contact.SilenceNanoseconds))
+			other.lastUpTime = max(other.lastUpTime, other.remoteContactTime)
+		}
+	}
+	if hasGroups {
+		n.groupRequestTime = requestTime
+	}
+	for _, groupStatus := range status.Groups {
+		if g := c.groups[groupStatus.Id]; g != nil && g.record.Epoch == groupStatus.Epoch {
+			g.status, g.statusTime, g.floor = groupStatus, now, max(g.floor, groupStatus.Confirmed)
+			g.standbyFailTime = trackFailure(g.standbyFailTime, !groupStatus.IsStandbyCurrent, now)
+			g.mirrorFailTime = trackFailure(g.mirrorFailTime, groupStatus.IsMirrorUnresponsive, now)
+		}
+	}
+	status.Groups = nil
+}
+
+// trackFailure returns the time since which a condition has held, or 0 if it does not hold.
+func trackFailure(since time.Duration, isFailing bool, now time.Duration) time.Duration {
+	switch {
+	case !isFailing:
+		return 0
+	case since == 0:
+		return now
+	}
+	return since
+}
+
+// getStatus returns the owner's report if it is recent, and otherwise nil.
+func (c *Coordinator) getStatus(g *group, now time.Duration) *wire.GroupStatus {
+	owner := c.findStore(g.record.Owner)
+	if g.status == nil || now-g.statusTime >= replyTimeout || !owner.isReachable(now) || owner.record.Incarnation != g.record.OwnerIncarnation {
+		return nil
+	}
+	return g.status
+}
+
+// publishFloors stores the node's progress in the quorum, as one value and at most once a second.
+func (c *Coordinator) publishFloors(n *node, hasGroups bool) {
+	now := c.getTime()
+	if !hasGroups || !n.isReachable(now) || now < n.nextFloorTime {
+		return
+	}
+	floors := &wire.FloorRecord{StoreId: n.record.StoreId, StorePosition: n.storePosition}
+	for _, id := range slices.Sorted(maps.Keys(n.groups)) {
+		if g := n.groups[id]; g.record.Owner.Node == n.record.Name && g.floor > g.record.Floor {
+			floors.GroupIds, floors.Epochs, floors.Floors = append(floors.GroupIds, id), append(floors.Epochs, g.record.Epoch), append(floors.Floors, g.floor)
+		}
+	}
+	if proto.Equal(floors, n.floors) {
+		return
+	}
+	n.nextFloorTime = now + groupPollInterval*9/10
+	key := quorum.TableFloors.GetKey(n.record.Name)
+	c.Spawn(func(task *eventloop.Task) { c.commitTransactions(task, createPut(key, c.keyRevisions[key], floors)) })
+}
+
+// refreshStatuses waits briefly for reports of groups that are newer than this call.
+func (c *Coordinator) refreshStatuses(task *eventloop.Task, groups []*group) {
+	now := c.getTime()
+	var owners []*node
+	isListed := map[*node]bool{}
+	for _, g := range groups {
+		if n := c.nodes[g.record.Owner.Node]; !isListed[n] && n.hasReplied(now) && now-n.replyTime < pollInterval+refreshTimeout {
+			isListed[n], owners, n.isRefreshRequested = true, append(owners, n), true
+			n.wakeup.Notify()
+		}
+	}
+	task.WaitUntil(&c.stateChanged, refreshTimeout, func() bool {
+		owners = slices.DeleteFunc(owners, func(n *node) bool { return n.groupRequestTime >= now })
+		return len(owners) == 0
+	})
+}

@@ -1,0 +1,307 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const (
+	sealTimeout = 2 * time.Second
+	// A fetch that takes longer continues on the node, and a later attempt finds it done.
+	fetchTimeout = 30 * time.Second
+)
+
+// recoveryCause is why a group gets a new epoch. The values of failovers appear in their reports.
+type recoveryCause string
+
+const (
+	causeNone       recoveryCause = ""
+	causeRestart    recoveryCause = "restart"
+	causeMove       recoveryCause = "move"
+	causeRegionLoss recoveryCause = "region_loss"
+	causeNodeLoss   recoveryCause = "node_loss"
+	causeDiskLoss   recoveryCause = "disk_loss"
+	causePromote    recoveryCause = "promote"
+)
+
+// recovery is one attempt to end one epoch of one group. Failover, owner restart, switchover
+// and failback are all this procedure; they differ only in the candidate.
+type recovery struct {
+	group  *group
+	record *wire.GroupRecord
+	floor  uint64
+	cause  recoveryCause
+	// isForced accepts void guarantees. isPreview seals and commits nothing.
+	isForced, isPreview bool
+
+	replicas  []*sealedReplica
+	choice    forkChoice
+	candidate *sealedReplica
+	report    *wire.FailoverReport
+	// err ends the attempt.
+	err error
+}
+
+// blockedError is a condition that retrying does not remove until something else changes.
+type blockedError struct{ reason string }
+
+func (e *blockedError) Error() string { return e.reason }
+
+func (c *Coordinator) newRecovery(g *group, cause recoveryCause) *recovery {
+	report := &wire.FailoverReport{OldEpoch: g.record.Epoch, OldOwner: g.record.Owner, Reason: string(cause), DetectedUnixNanoseconds: c.getUnixNanoseconds()}
+	if owner := c.nodes[g.record.Owner.Node]; owner != nil && owner.remoteContactTime > 0 {
+		report.LastContactUnixNanoseconds = report.DetectedUnixNanoseconds - int64(c.getTime()-owner.remoteContactTime)
+	}
+	return &recovery{group: g, record: g.record, floor: g.floor, cause: cause, report: report}
+}
+
+// recoverGroups runs a batch of recoveries. Each step makes one call to each node.
+func (c *Coordinator) recoverGroups(task *eventloop.Task, recoveries []*recovery) {
+	for _, r := range recoveries {
+		r.group.isBusy = true
+		r.err = c.checkReachability(r)
+	}
+	c.sealReplicas(task, recoveries)
+	c.fetchReplicas(task, recoveries)
+	c.commitEpochs(task, recoveries)
+
+	var committed, failed []*recovery
+	for _, r := range recoveries {
+		r.group.isBusy = false
+		var blocked *blockedError
+		switch {
+		case r.err == nil:
+			committed = append(committed, r)
+		case r.cause == causePromote:
+		case errors.As(r.err, &blocked):
+			r.group.retryTime = c.getTime() + retryInterval
+			fallthrough
+		default:
+			if r.group.blockedReason != r.err.Error() {
+				failed = append(failed, r)
+			}
+			r.group.blockedReason = r.err.Error()
+		}
+	}
+	if len(committed) > 0 && !committed[0].isPreview {
+		c.recoveryCount += uint64(len(committed))
+		report := committed[0].report
+		c.logger.Info("recovered groups", "group_count", len(committed), "first_cause", report.Reason, "first_volume", committed[0].record.Volumes[0].Name,
+			"seal_seconds", time.Duration(report.SealedUnixNanoseconds-report.DetectedUnixNanoseconds).Seconds(),
+			"fetch_seconds", time.Duration(report.FetchedUnixNanoseconds-report.SealedUnixNanoseconds).Seconds(),
+			"commit_seconds", time.Duration(c.getUnixNanoseconds()-report.FetchedUnixNanoseconds).Seconds())
+	}
+	if len(failed) > 0 {
+		c.logger.Warn("groups could not recover", "group_count", len(failed), "first_volume", failed[0].record.Volumes[0].Name, "first_error", failed[0].err)
+	}
+	c.stateChanged.Notify()
+}
+
+func listPending(recoveries []*recovery) []*recovery {
+	return slices.DeleteFunc(slices.Clone(recoveries), func(r *recovery) bool { return r.err != nil })
+}
+
+// checkReachability refuses a recovery that cannot succeed before it seals anything, since a seal stops a working owner.
+func (c *Coordinator) checkReachability(r *recovery) error {
+	now := c.getTime()
+	var unreachable []string
+	hasRemote := false
+	for _, follower := range r.record.Followers {
+		switch {
+		case !isRemote(follower):
+		case c.findStore(follower.Member).isReachable(now):
+			hasRemote = true
+		default:
+			unreachable = append(unreachable, follower.Member.Node)
+		}
+	}
+	isOwnerReachable := c.findStore(r.record.Owner).isReachable(now)
+	switch {
+	case r.isForced:
+	case len(unreachable) > 0 && (!isOwnerReachable || !hasRemote):
+		return createForceError([]string{describeUnsealed(unreachable)})
+	case r.cause == causeNodeLoss && !isOwnerReachable && !c.findStore(r.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember()).isReachable(now):
+		return createNodeWaitError(r.record)
+	case r.cause == causePromote:
+		return c.checkTargetRegion(r, r.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetRegion())
+	}
+	return nil
+}
+
+func createForceError(guarantees []string) error {
+	return &blockedError{"recovery waits, because otherwise " + strings.Join(guarantees, "; ") + ". `epochvol volume promote --force` accepts that"}
+}
+
+func createNodeWaitError(record *wire.GroupRecord) error {
+	return &blockedError{fmt.Sprintf("recovery waits for node %s, since no synchronized mirror holds its last writes. "+
+		"`epochvol volume promote` accepts their loss", record.Owner.Node)}
+}
+
+// checkTargetRegion keeps volumes out of a region that has not resynchronized, unless a second region has failed.
+func (c *Coordinator) checkTargetRegion(r *recovery, regionName string) error {
+	target := c.regions[regionName]
+	if target == nil || target.isActive() || regionName == r.record.Owner.Region || r.cause == causeRegionLoss || r.isForced {
+		return nil
+	}
+	return &blockedError{fmt.Sprintf("recovery waits for region %s, which is %s", target.name, regionStateNames[target.state])}
+}
+
+// sealReplicas seals every reachable replica, waits out the old owners' leases, and chooses each fork and candidate.
+func (c *Coordinator) sealReplicas(task *eventloop.Task, recoveries []*recovery) {
+	for pending := listPending(recoveries); len(pending) > 0; {
+		c.sendSeals(task, pending)
+		var leaseRemaining time.Duration
+		pending = slices.DeleteFunc(pending, func(r *recovery) bool {
+			if r.err == nil {
+				r.choice = chooseFork(r.record, r.floor, r.replicas)
+				r.err = c.chooseCandidate(r)
+			}
+			if r.err != nil || r.isPreview || r.choice.leaseRemaining == 0 {
+				r.report.SealedUnixNanoseconds = c.getUnixNanoseconds()
+				return true
+			}
+			leaseRemaining = max(leaseRemaining, r.choice.leaseRemaining)
+			return false
+		})
+		// The followers are asked again, since only their own clocks decide.
+		task.Sleep(leaseRemaining)
+	}
+}
+
+func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {
+	now := c.getTime()
+	var batches nodeBatches[*recovery]
+	for _, r := range recoveries {
+		r.replicas = nil
+		for _, name := range r.record.ListNodes() {
+			if n := c.nodes[name]; n.isReachable(now) && (name == r.record.Owner.Node || r.record.FindFollower(name) != nil) {
+				batches.addItem(n, r)
+			}
+		}
+	}
+	batches.runBatches(task, func(task *eventloop.Task, n *node, items []*recovery) {
+		member, request := n.getMember(), &wire.SealRequest{IsPreview: items[0].isPreview}
+		for _, r := range items {
+			request.Records = append(request.Records, r.record)
+		}
+		response, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Seal{Seal: request}}, sealTimeout+recordTimeout*time.Duration(len(items)))
+		if err != nil || len(response.Seals) != len(items) {
+			return // The node counts as unreachable.
+		}
+		for index, result := range response.Seals {
+			if result.IsSuperseded || len(result.Ranges) == 0 {
+				items[index].err = errConflict
+			} else {
+				items[index].replicas = append(items[index].replicas, &sealedReplica{member: member, SealResult: result})
+			}
+		}
+	})
+}
+
+// chooseCandidate decides whether the recovery may go on, and which replica becomes the owner.
+func (c *Coordinator) chooseCandidate(r *recovery) error {
+	record, choice := r.record, &r.choice
+	if guarantees := choice.listVoidGuarantees(); len(guarantees) > 0 && !r.isForced {
+		return createForceError(guarantees)
+	}
+	standby := findReplica(r.replicas, record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember())
+	switch {
+	case r.cause == causeNodeLoss && !choice.isLossless:
+		return createNodeWaitError(record)
+	case r.cause == causeMove && standby != nil && choice.intactOwner != nil:
+		r.candidate = standby
+		return nil
+	case (r.cause == causeRestart || r.cause == causeMove) && choice.intactOwner != nil:
+		r.candidate = choice.intactOwner
+		return nil
+	case r.cause == causeRestart || r.cause == causeMove:
+		if findReplica(r.replicas, record.Owner) == nil {
+			return fmt.Errorf("node %s did not answer the seal", record.Owner.Node)
+		}
+		r.report.Reason = string(causeDiskLoss)
+	}
+	// The remote replica that has least to fetch, which is the standby unless it is still being built.
+	r.candidate = standby
+	for _, replica := range r.replicas {
+		if replica.member.Region != record.Owner.Region && (r.candidate == nil || replica.getCompleteEnd() > r.candidate.getCompleteEnd()) {
+			r.candidate = replica
+		}
+	}
+	if index := slices.IndexFunc(r.replicas, func(replica *sealedReplica) bool { return replica.member.Node == record.Owner.Node }); r.candidate == nil && index >= 0 {
+		r.candidate = r.replicas[index]
+	}
+	if r.candidate == nil {
+		return &blockedError{"recovery waits, because no replica is reachable"}
+	}
+	return c.checkTargetRegion(r, r.candidate.member.Region)
+}
+
+// fetchReplicas makes each candidate complete and durable through its fork. After a plain region loss nothing is lacking.
+func (c *Coordinator) fetchReplicas(task *eventloop.Task, recoveries []*recovery) {
+	var batches nodeBatches[*recovery]
+	for _, r := range listPending(recoveries) {
+		if n := c.findStore(r.candidate.member); n == nil {
+			r.err = errConflict
+		} else if !r.isPreview && r.candidate.getCompleteEnd() < r.choice.fork {
+			batches.addItem(n, r)
+		}
+	}
+	batches.runBatches(task, func(task *eventloop.Task, n *node, items []*recovery) {
+		request := &wire.FetchRequest{}
+		for _, r := range items {
+			fetch := &wire.GroupFetch{GroupId: r.record.Id, Epoch: r.record.Epoch, Fork: r.choice.fork}
+			for _, replica := range r.replicas {
+				if replica != r.candidate {
+					fetch.Sources = append(fetch.Sources, &wire.FetchSource{Node: replica.member.Node, Ranges: replica.Ranges, Horizon: replica.Horizon})
+				}
+			}
+			request.Groups = append(request.Groups, fetch)
+		}
+		response, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Fetch{Fetch: request}}, fetchTimeout)
+		for index, r := range items {
+			r.err = getResultError(response, err, index)
+		}
+	})
+}
+
+// getResultError returns the error of a call, or of its result at index.
+func getResultError(response *wire.NodeResponse, err error, index int) error {
+	switch {
+	case err != nil:
+		return err
+	case index >= len(response.Results):
+		return fmt.Errorf("the node returned %d results, and result %d is missing", len(response.Results), index)
+	case response.Results[index].Error != "":
+		return errors.New(response.Results[index].Error)
+	}
+	return nil
+}
+
+// commitEpochs commits each new epoch with one compare-and-swap on the record that was sealed.
+func (c *Coordinator) commitEpochs(task *eventloop.Task, recoveries []*recovery) {
+	placement := c.newPlacement(c.getTime())
+	var committing []*recovery
+	var transactions []quorum.Transaction
+	for _, r := range listPending(recoveries) {
+		owner := c.findStore(r.candidate.member)
+		if owner == nil {
+			r.err = errConflict
+			continue
+		}
+		r.report.FetchedUnixNanoseconds = c.getUnixNanoseconds()
+		next := r.createNextRecord(owner, placement)
+		if !r.isPreview {
+			committing, transactions = append(committing, r), append(transactions, createGroupPut(next))
+		}
+	}
+	for index, err := range c.commitTransactions(task, transactions...) {
+		committing[index].err = err
+	}
+}

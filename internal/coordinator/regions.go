@@ -1,0 +1,98 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const (
+	// coldStartTimeout replaces region_timeout for a region that nobody has heard since the cluster started.
+	coldStartTimeout = time.Minute
+	// contactTimeout is the silence after which a link is shown as down.
+	contactTimeout = 1500 * time.Millisecond
+)
+
+var regionStateNames = map[wire.RegionState]string{
+	wire.RegionState_REGION_STATE_ACTIVE: "active", wire.RegionState_REGION_STATE_FAILED: "failed", wire.RegionState_REGION_STATE_RESYNCING: "resyncing",
+}
+
+func (r *region) isActive() bool { return r.state == wire.RegionState_REGION_STATE_ACTIVE }
+
+func (r *region) isFailed() bool { return r.state == wire.RegionState_REGION_STATE_FAILED }
+
+// findContact returns the observer's most recent contact with a node of r, or nil.
+func (c *Coordinator) findContact(observer *node, r *region) *wire.PeerContact {
+	var latest *wire.PeerContact
+	for _, contact := range observer.status.Contacts {
+		if n := c.nodes[contact.Node]; n != nil && n.region == r && (latest == nil || contact.SilenceNanoseconds < latest.SilenceNanoseconds) {
+			latest = contact
+		}
+	}
+	return latest
+}
+
+// isRegionUnreachable reports whether the nodes of both other regions have heard no node of r for region_timeout.
+// Each observer measures on its own clock, and only for as long as it has been running and connected.
+func (c *Coordinator) isRegionUnreachable(r *region, now time.Duration) bool {
+	timeout := c.options.Cluster.Timeouts.RegionTimeout
+	for _, n := range r.nodes {
+		if n.hasReplied(now) && time.Duration(n.status.UptimeNanoseconds) < timeout && n.lastError == "" {
+			return false // It has just started, and may have been waiting for the quorum.
+		}
+	}
+	hasBeenHeard := false
+	var observationTimes []time.Duration
+	for _, other := range c.regionList {
+		if other == r {
+			continue
+		}
+		var observationTime time.Duration
+		for _, observer := range other.nodes {
+			if !observer.isUp(now) {
+				continue
+			}
+			contact := c.findContact(observer, r)
+			if contact != nil && time.Duration(contact.SilenceNanoseconds) < timeout {
+				return false
+			}
+			hasBeenHeard = hasBeenHeard || contact != nil
+			observationTime = max(observationTime, time.Duration(observer.status.ConnectedNanoseconds))
+		}
+		observationTimes = append(observationTimes, observationTime)
+	}
+	if !hasBeenHeard {
+		timeout = max(timeout, coldStartTimeout)
+	}
+	return slices.Min(observationTimes) >= timeout
+}
+
+// planRegion moves a region through active, failed and resyncing.
+func (c *Coordinator) planRegion(r *region, now time.Duration) {
+	state := r.state
+	switch {
+	case r.isBusy:
+	case r.isFailed():
+		if slices.ContainsFunc(r.nodes, func(n *node) bool { return n.isUp(now) && now-n.remoteContactTime < contactTimeout }) {
+			state = wire.RegionState_REGION_STATE_RESYNCING
+		}
+	case c.isRegionUnreachable(r, now):
+		state = wire.RegionState_REGION_STATE_FAILED
+	case !r.isActive() && r.pendingReplicaCount == 0 && slices.ContainsFunc(r.nodes, func(n *node) bool { return n.isUp(now) }):
+		state = wire.RegionState_REGION_STATE_ACTIVE
+	}
+	if state == r.state {
+		return
+	}
+	r.isBusy = true
+	c.Spawn(func(task *eventloop.Task) {
+		if c.commitTransactions(task, createPut(quorum.TableRegions.GetKey(r.name), r.revision, &wire.RegionRecord{State: state}))[0] == nil {
+			c.logger.Warn("a region changed its state", "region", r.name, "state", regionStateNames[state])
+			c.planChanges()
+		}
+		r.isBusy = false
+	})
+}

@@ -1,0 +1,34 @@
+package quorum
+
+import (
+	"strconv"
+	"strings"
+)
+
+// Table is a kind of key. Each value is one message of package wire.
+type Table string
+
+// The tables, with their keys and values.
+const (
+	TableCluster     Table = "cluster"      // "": ClusterRecord
+	TableRegions     Table = "regions"      // region name: RegionRecord
+	TableNodes       Table = "nodes"        // node name: NodeRecord
+	TableFloors      Table = "floors"       // node name: FloorRecord
+	TableGroups      Table = "groups"       // hexadecimal group ID: GroupRecord
+	TableVolumeNames Table = "volume-names" // volume name: NameRecord
+	TableGroupNames  Table = "group-names"  // consistency group name: NameRecord
+)
+
+const schemaPrefix = "/epochvol/"
+
+// GetKey returns the key of the entry called name.
+func (t Table) GetKey(name string) string { return schemaPrefix + string(t) + "/" + name }
+
+// GetGroupKey returns the key of a group's record.
+func GetGroupKey(groupID uint64) string { return TableGroups.GetKey(strconv.FormatUint(groupID, 16)) }
+
+// ParseKey is the inverse of Table.GetKey.
+func ParseKey(key string) (table Table, name string) {
+	tableName, name, _ := strings.Cut(strings.TrimPrefix(key, schemaPrefix), "/")
+	return Table(tableName), name
+}
