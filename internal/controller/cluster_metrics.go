@@ -1,0 +1,50 @@
+package controller
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/epochvol/epochvol/internal/coordinator"
+)
+
+const collectTimeout = 2 * time.Second
+
+var regionStates = []string{"active", "failed", "resyncing"}
+
+// clusterCollector exports coordinator.Metrics. Only the active controller exports them, so that they have one source.
+type clusterCollector struct{ controller *controller }
+
+// Describe sends nothing, because the set of metrics depends on leadership.
+func (clusterCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c clusterCollector) Collect(output chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), collectTimeout)
+	defer cancel()
+	var values coordinator.Metrics
+	t := c.controller.getConfirmedTerm()
+	if t == nil || !t.runOnLoop(ctx, func() { values = t.coordinator.GetMetrics() }) {
+		return
+	}
+	addGauge := func(name, help string, value float64, labels prometheus.Labels) {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.GaugeValue, value)
+	}
+	for protection, count := range values.VolumeCounts {
+		addGauge("epochvol_volumes", "Volumes by protection state.", float64(count), prometheus.Labels{"protection": protection})
+	}
+	for state, count := range values.NodeCounts {
+		addGauge("epochvol_nodes", "Nodes by state.", float64(count), prometheus.Labels{"state": state})
+	}
+	for region, actualState := range values.RegionStates {
+		for _, state := range regionStates {
+			addGauge("epochvol_region_state", "1 for the region's present state.", convertBoolean(state == actualState), prometheus.Labels{"region": region, "state": state})
+		}
+	}
+	addGauge("epochvol_open_failovers", "Failover reports whose lost writes are not yet itemized.", float64(values.OpenFailoverCount), nil)
+	addGauge("epochvol_blocked_groups", "Groups whose recovery or move cannot proceed.", float64(values.BlockedGroupCount), nil)
+	addGauge("epochvol_throttled_volumes", "Volumes whose writes are being delayed.", float64(values.ThrottledVolumeCount), nil)
+	addGauge("epochvol_max_lag_seconds", "The worst lag of the volumes whose lag is known.", values.MaxLag.Seconds(), nil)
+	output <- prometheus.MustNewConstMetric(prometheus.NewDesc("epochvol_recoveries_total", "Epochs committed since this controller became active.", nil, nil),
+		prometheus.CounterValue, float64(values.RecoveryCount))
+}

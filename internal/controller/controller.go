@@ -1,0 +1,167 @@
+// Package controller is the controller process: an etcd member, the administration API, and a
+// coordinator.Coordinator while that member is the Raft leader.
+package controller
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochvol/epochvol/api/epochvol/v1/epochvolv1connect"
+	"github.com/epochvol/epochvol/internal/clock"
+	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/security"
+	"github.com/epochvol/epochvol/internal/statuspage"
+	"github.com/epochvol/epochvol/internal/wire/wireconnect"
+)
+
+// minCompressedBytes is the smallest response that is compressed for a client that accepts gzip.
+const minCompressedBytes = 16 << 10
+
+// Options configures Run.
+type Options struct {
+	Cluster *config.Cluster
+	// Name selects one of Cluster.Controllers.
+	Name string
+	// Bootstrap is quorum.Options.Bootstrap.
+	Bootstrap bool
+	Logger    *slog.Logger
+}
+
+type controller struct {
+	Options
+	network    *network.Network
+	clock      *clock.Clock
+	member     *quorum.Member
+	nodeClient *nodeClient
+	router     *router
+	metrics    *metrics
+	// adminClients holds a client of each other controller, by name.
+	adminClients map[string]epochvolv1connect.AdminServiceClient
+	// activeTerm is nil unless this controller runs the coordinator.
+	activeTerm atomic.Pointer[term]
+}
+
+// Run serves until ctx is done, then transfers leadership and returns nil.
+func Run(ctx context.Context, options Options) error {
+	settings, err := options.Cluster.FindController(options.Name)
+	if err != nil {
+		return err
+	}
+	if emulation := options.Cluster.Emulation; emulation != nil {
+		if err := quorum.RouteThroughProxy(emulation.WANProxies[settings.Region]); err != nil {
+			return fmt.Errorf("route quorum traffic through the emulated WAN: %w", err)
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	c := &controller{Options: options, adminClients: map[string]epochvolv1connect.AdminServiceClient{}}
+	if c.network, err = network.New(c.Cluster, security.Identity{Role: security.RoleController, Name: c.Name}, settings.Region); err != nil {
+		return err
+	}
+	if c.clock, err = clock.Start(ctx, c.Cluster, c.Name); err != nil {
+		return err
+	}
+	// The listeners come first: they keep a second process of the same name away from the data directory.
+	apiListener, err := c.network.Listen(settings.APIAddress, settings.ListenHost, security.RoleController, security.RoleAdministrator, security.RoleTenant)
+	if err != nil {
+		return err
+	}
+	defer apiListener.Close()
+	quorumListener, err := c.network.Listen(settings.QuorumAddress, settings.ListenHost, security.RoleController)
+	if err != nil {
+		return err
+	}
+	defer quorumListener.Close()
+
+	registry := prometheus.NewRegistry()
+	memberOptions := quorum.Options{
+		Cluster: c.Cluster, Name: c.Name, Bootstrap: c.Bootstrap, Logger: c.Logger, Listener: quorumListener,
+		Peers: map[string]wireconnect.QuorumServiceClient{}, Registerer: registry,
+	}
+	if files, usesTLS := c.network.GetQuorumTLSFiles(); usesTLS {
+		memberOptions.PeerTLS = &quorum.PeerTLS{
+			AuthorityFile: files.BundleFile, CertificateFile: files.CertificateFile, KeyFile: files.KeyFile, ServerName: security.ControllerHostName,
+		}
+	}
+	for _, peer := range c.Cluster.Controllers {
+		if peer.Name != c.Name {
+			// A failed call discards its client's idle connections, so the two services share none.
+			url := c.network.GetURL(peer.APIAddress)
+			memberOptions.Peers[peer.Name] = wireconnect.NewQuorumServiceClient(c.network.NewHTTPClient(peer.Region), url, newClientOptions())
+			c.adminClients[peer.Name] = epochvolv1connect.NewAdminServiceClient(c.network.NewHTTPClient(peer.Region), url,
+				connect.WithReadMaxBytes(maxMessageBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(markForwarded)))
+		}
+	}
+	if c.member, err = quorum.NewMember(memberOptions); err != nil {
+		return err
+	}
+	c.nodeClient = newNodeClient(c.Cluster, c.network)
+	c.router = newRouter(c.Cluster, settings.Region, c.nodeClient, c.member.IsPeerReachable, c.Logger)
+	c.metrics = newMetrics(c, registry)
+
+	c.Logger.Info("controller started", "region", settings.Region, "api_address", settings.APIAddress, "quorum_address", settings.QuorumAddress)
+	// The API outlasts the member, so that the peers see it until it has transferred leadership.
+	apiContext, stopAPI := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error {
+		defer stopAPI()
+		return c.member.Run(ctx)
+	})
+	group.Go(func() error { return c.network.ServeHTTP(apiContext, apiListener, c.newHandler(registry)) })
+	group.Go(func() error {
+		for leadership := c.member.WaitForLeadership(ctx); leadership != nil; leadership = c.member.WaitForLeadership(ctx) {
+			c.runTerm(leadership)
+		}
+		return nil
+	})
+	err = group.Wait()
+	c.Logger.Info("controller stopped")
+	return err
+}
+
+func (c *controller) newHandler(registry *prometheus.Registry) http.Handler {
+	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxMessageBytes), connect.WithCompressMinBytes(minCompressedBytes))
+	operatorMux := http.NewServeMux()
+	operatorMux.Handle(wireconnect.NewQuorumServiceHandler(c.member, options))
+	relayPath, relayHandler := wireconnect.NewRelayServiceHandler(c.nodeClient, options)
+	operatorMux.Handle(relayPath, network.RequireRole(relayHandler, security.RoleController))
+	operatorMux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	operatorMux.HandleFunc("/debug/pprof/", pprof.Index)
+	operatorMux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	operatorMux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	operatorMux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	operatorMux.Handle("/", statuspage.NewHandler())
+
+	mux := http.NewServeMux()
+	mux.Handle("/", network.RequireRole(operatorMux, security.RoleAdministrator, security.RoleController))
+	mux.Handle(newAdminHandler(adminService{c}, options))
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
+	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
+		if err := c.checkReady(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = fmt.Fprintln(writer, "ok")
+	})
+	return mux
+}
+
+// checkReady returns nil if the member is a current voter and, if it is the leader, the coordinator runs.
+func (c *controller) checkReady() error {
+	if err := c.member.CheckReady(); err != nil {
+		return err
+	}
+	if c.member.GetLeaderName() == c.Name && c.getConfirmedTerm() == nil {
+		return errNotConfirmed
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"connectrpc.com/connect"
+
+	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/internal/wire/wireconnect"
+)
+
+// maxMessageBytes bounds each message that a controller reads.
+const maxMessageBytes = 256 << 20
+
+// newClientOptions also disables gzip, which would cost more CPU than the rest of a small call.
+func newClientOptions() connect.ClientOption {
+	return connect.WithClientOptions(connect.WithReadMaxBytes(maxMessageBytes), connect.WithAcceptCompression("gzip", nil, nil))
+}
+
+// nodeClient implements nodeTransport and wireconnect.RelayServiceHandler.
+type nodeClient struct {
+	network *network.Network
+	// httpClients holds one client for each region.
+	httpClients map[string]*http.Client
+	// relays holds one client for each controller.
+	relays map[string]wireconnect.RelayServiceClient
+}
+
+func newNodeClient(cluster *config.Cluster, clusterNetwork *network.Network) *nodeClient {
+	c := &nodeClient{network: clusterNetwork, httpClients: map[string]*http.Client{}, relays: map[string]wireconnect.RelayServiceClient{}}
+	for _, region := range cluster.Regions {
+		c.httpClients[region] = clusterNetwork.NewHTTPClient(region)
+	}
+	for _, controller := range cluster.Controllers {
+		c.relays[controller.Name] = wireconnect.NewRelayServiceClient(c.httpClients[controller.Region], clusterNetwork.GetURL(controller.APIAddress), newClientOptions())
+	}
+	return c
+}
+
+func (c *nodeClient) callDirect(ctx context.Context, call *wire.RelayRequest) (*wire.NodeResponse, error) {
+	return wireconnect.NewNodeServiceClient(c.httpClients[call.Region], c.network.GetURL(call.ControlAddress), newClientOptions()).Call(ctx, call.Request)
+}
+
+func (c *nodeClient) callRelay(ctx context.Context, relayName string, call *wire.RelayRequest) (*wire.NodeResponse, error) {
+	return c.relays[relayName].RelayCall(ctx, call)
+}
+
+func (c *nodeClient) probeDirect(ctx context.Context, region, address string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, c.network.GetURL(address)+"/healthz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := c.httpClients[region].Do(request)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
+
+// RelayCall calls the node directly, so that a request is relayed at most once.
+func (c *nodeClient) RelayCall(ctx context.Context, call *wire.RelayRequest) (*wire.NodeResponse, error) {
+	if c.httpClients[call.Region] == nil || call.Request == nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("relay call: region %q is unknown, or the request is absent", call.Region))
+	}
+	if !isHostAndPort(call.ControlAddress) {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("relay call: control_address %q is not HOST:PORT", call.ControlAddress))
+	}
+	response, err := c.callDirect(ctx, call)
+	return response, convertRemoteError(err, "relay to "+call.ControlAddress)
+}
+
+func isHostAndPort(address string) bool {
+	parsed, err := url.Parse("//" + address)
+	return err == nil && parsed.Host == address && parsed.Hostname() != "" && parsed.Port() != ""
+}
+
+// convertRemoteError keeps the code and message of an answer, and makes every other failure `unavailable`.
+func convertRemoteError(err error, operation string) error {
+	if err == nil {
+		return nil
+	}
+	if answer, ok := errors.AsType[*connect.Error](err); ok && isRemoteAnswer(err) {
+		return connect.NewError(answer.Code(), errors.New(answer.Message()))
+	}
+	return newUnavailableError("%s: %v", operation, err)
+}
+
+func newUnavailableError(format string, arguments ...any) error {
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf(format, arguments...))
+}

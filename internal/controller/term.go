@@ -1,0 +1,117 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+var errNotConfirmed = errors.New("the leader is loading the quorum's state, or is not confirmed by a majority")
+
+// term is the coordinator of one period of Raft leadership.
+type term struct {
+	leadership *quorum.Leadership
+	loop       *eventloop.Runner
+	// coordinator is used only on loop.
+	coordinator *coordinator.Coordinator
+}
+
+// runTerm runs a new coordinator until leadership ends.
+func (c *controller) runTerm(leadership *quorum.Leadership) {
+	ctx, cancel := context.WithCancel(context.Background())
+	t := &term{leadership: leadership, loop: eventloop.NewRunner(c.clock)}
+	var workers sync.WaitGroup
+	workers.Go(func() {
+		t.loop.Run(ctx)
+		// No callback runs any more, so this goroutine is still the loop.
+		if t.coordinator != nil {
+			t.coordinator.Stop()
+		}
+	})
+	workers.Go(func() {
+		c.member.Watch(ctx, func(update quorum.Update) {
+			isApplied := t.runOnLoop(ctx, func() {
+				if t.coordinator == nil {
+					t.coordinator = coordinator.New(c.newCoordinatorOptions(ctx, t.loop))
+				}
+				t.coordinator.ApplyUpdate(update)
+			})
+			if isApplied && update.IsSnapshot {
+				c.activeTerm.Store(t)
+				c.Logger.Info("controller is active", "revision", update.Revision, "key_count", len(update.Events))
+			}
+		})
+	})
+	<-leadership.Done()
+	cancel()
+	workers.Wait()
+	c.activeTerm.Store(nil)
+	c.Logger.Info("controller is no longer active")
+}
+
+// runOnLoop returns true once callback has run, or false if ctx is done or the term ends first.
+func (t *term) runOnLoop(ctx context.Context, callback func()) bool {
+	return t.awaitOnLoop(ctx, func(finish func()) {
+		callback()
+		finish()
+	})
+}
+
+// awaitOnLoop calls start on the loop, and returns true once that has caused a call of finish.
+// It returns false if ctx is done or the term ends first, and then start may still run.
+func (t *term) awaitOnLoop(ctx context.Context, start func(finish func())) bool {
+	finished := make(chan struct{})
+	t.loop.Post(func() {
+		if ctx.Err() == nil {
+			start(func() { close(finished) })
+		}
+	})
+	select {
+	case <-finished:
+		return true
+	case <-ctx.Done():
+	case <-t.leadership.Done():
+	}
+	return false
+}
+
+// getConfirmedTerm returns the active term if its state may be used for an answer, or else nil.
+func (c *controller) getConfirmedTerm() *term {
+	if t := c.activeTerm.Load(); t != nil && t.leadership.IsConfirmed() {
+		return t
+	}
+	return nil
+}
+
+func (c *controller) newCoordinatorOptions(ctx context.Context, loop eventloop.Loop) coordinator.Options {
+	nbdScheme := "nbd"
+	if c.network.UsesNBDTLS() {
+		nbdScheme = "nbds"
+	}
+	return coordinator.Options{
+		Loop: loop, Logger: c.Logger, Cluster: c.Cluster, ControllerName: c.Name, NBDScheme: nbdScheme,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Commit: func(transactions []quorum.Transaction, done func([]quorum.Outcome)) {
+			var outcomes []quorum.Outcome
+			loop.RunBlocking(func() { outcomes = c.member.Commit(ctx, transactions) }, func() { done(outcomes) })
+		},
+		CallNode: func(node *wire.NodeRecord, request *wire.NodeRequest, timeout time.Duration, done func(*wire.NodeResponse, error)) {
+			call := &wire.RelayRequest{ControlAddress: node.ControlAddress, Region: node.Region, Request: request}
+			var response *wire.NodeResponse
+			var err error
+			loop.RunBlocking(func() {
+				ctx, cancel := context.WithTimeout(ctx, timeout)
+				defer cancel()
+				response, err = c.router.callNode(ctx, call)
+				c.metrics.countNodeCall(call.Region, err)
+			}, func() { done(response, err) })
+		},
+	}
+}
