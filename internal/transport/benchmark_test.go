@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"syscall"
 	"testing"
@@ -40,10 +42,14 @@ func measureThroughput(b *testing.B, options fixtureOptions, maxStripeCount, mes
 	for index := 0; b.Loop(); index++ {
 		sendMessage(index)
 	}
+	reportCosts(b, f, startCPUTime, startBytes, messageBytes)
+}
+
+func reportCosts(b *testing.B, f *fixture, startCPUTime time.Duration, startBytes uint64, messageBytes int) {
 	totalBytes, statistics := float64(b.N*messageBytes), f.client.GetStatistics()
 	b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/totalBytes*4096, "CPU-ns/4KiB")
 	b.ReportMetric(float64(statistics.StripeCount), "stripes")
-	if options.isCrossRegion {
+	if statistics.CrossRegionSentBytes > 0 {
 		b.ReportMetric(float64(statistics.CrossRegionSentBytes-startBytes)/totalBytes, "wire-ratio")
 	}
 }
@@ -78,6 +84,56 @@ func BenchmarkCompression(b *testing.B) {
 				})
 			}
 		}
+	}
+}
+
+// BenchmarkCompressionBelowCapacity offers 131 MB/s to a link without a bandwidth limit.
+func BenchmarkCompressionBelowCapacity(b *testing.B) {
+	message := slices.Collect(slices.Chunk(createBlocks(512<<10, 50), 4096))
+	for _, mode := range []Compression{CompressionOff, CompressionAuto, CompressionAlways} {
+		b.Run(mode.String(), func(b *testing.B) {
+			f := createFixture(b, fixtureOptions{
+				usesTLS: true, isCrossRegion: true, compression: mode,
+				link: wan.Link{RoundTrip: 80 * time.Millisecond}, onServerMessage: func(*Session, []byte) {},
+			})
+			session, ticker := f.openSession(32), time.NewTicker(4*time.Millisecond)
+			defer ticker.Stop()
+			sendMessage := func() {
+				<-ticker.C
+				session.Send(message)
+			}
+			for range 500 {
+				sendMessage()
+			}
+			startCPUTime, startBytes := getProcessCPUTime(b), f.client.GetStatistics().CrossRegionSentBytes
+			for b.Loop() {
+				sendMessage()
+			}
+			reportCosts(b, f, startCPUTime, startBytes, len(message)*4096)
+		})
+	}
+}
+
+// BenchmarkCompressPayload measures the sender's cost alone, including its backoff on incompressible data.
+func BenchmarkCompressPayload(b *testing.B) {
+	const dataBytes = 16 << 20
+	var rows []byte
+	for random := rand.New(rand.NewPCG(1, 0)); len(rows) < dataBytes; {
+		rows = fmt.Appendf(rows, "%d|customer-%d|%x|shipped|2027-01-%02d\n", len(rows), random.IntN(1e5), random.Uint32(), 1+random.IntN(28))
+	}
+	for name, data := range map[string][]byte{"random": createBlocks(dataBytes, 100), "half-zeros": createBlocks(dataBytes, 50), "text-rows": rows} {
+		b.Run(name, func(b *testing.B) {
+			var c compressor
+			sentBytes := 0
+			for offset := 0; b.Loop(); offset = (offset + crossRegionChunkBytes) % dataBytes {
+				c.resetOutput()
+				compressed := c.compressPayload([][]byte{data[offset:][:crossRegionChunkBytes]}, crossRegionChunkBytes)
+				sentBytes += cmp.Or(len(compressed), crossRegionChunkBytes)
+			}
+			totalBytes := float64(b.N * crossRegionChunkBytes)
+			b.ReportMetric(float64(b.Elapsed())/totalBytes*4096, "ns/4KiB")
+			b.ReportMetric(float64(sentBytes)/totalBytes, "wire-ratio")
+		})
 	}
 }
 

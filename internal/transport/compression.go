@@ -18,7 +18,7 @@ const (
 	// CompressionOff never compresses. Use it if the size of encrypted traffic must not depend on the data.
 	CompressionOff
 	// CompressionAlways also saves WAN bytes on a link with spare capacity. It is not the default because
-	// it multiplies the sender's CPU time per byte. Use it where traffic between regions is billed.
+	// compressing text takes more CPU time than sending it. Use it where traffic between regions is billed.
 	CompressionAlways
 )
 
