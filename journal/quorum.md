@@ -41,7 +41,7 @@ replacing it is the same call, and it is safe whenever the barrier commits. The 
 - The peer transport takes no dialer, only `HTTPS_PROXY`, and tunnels only `https`. An emulated cluster without
   certificates therefore uses a self-signed one that nobody verifies.
 - The peer transport reads the trusted authorities once. The server restarts in process when that file changes; all
-  controllers were ready 1.4 to 3.6 s after a rotation combined with one process restart.
+  controllers were ready 3.2 to 4.1 s after a rotation combined with one process restart.
 - The default retains 10,000 to 15,000 entries in memory. Entries here hold up to 512 KiB, so it is 1,000 to 2,000.
 - `etcdserver` is used without `embed`, so the listener is the process's usual one, and transactions skip the gRPC
   layer with its limit of 128 operations.
@@ -63,16 +63,17 @@ Three processes, round trips of 40, 60 and 80 ms, nearly empty database; five co
 
 | Event | Seconds |
 |---|---|
-| Bootstrap (20 samples, half with TLS) | 0.8 to 1.5 |
-| Leader partitioned | 1.5, 1.6, 1.7, 1.9, 3.9 |
-| Leader paused | 1.5, 1.6, 1.7, 1.9, 2.0 |
-| Leader receives SIGTERM | 0.1 to 0.2 until it exits, then 0.1 to 0.2 |
+| Bootstrap (20 samples, half with TLS) | 0.9 to 1.9 |
+| Leader partitioned | 1.6, 1.6, 1.6, 1.9, 2.0 |
+| Leader paused | 1.4, 1.4, 1.5, 1.6, 1.8 |
+| Leader receives SIGTERM | 0.1 to 0.2 until it exits, then 0.2 to 0.3 |
 | Follower killed and restarted | 0.6 to 0.8 |
-| Follower restored, or wiped | 1.8 to 2.3, or 1.7 to 2.1 |
-| Cold start | 2.1 to 2.7 |
+| Follower restored, or wiped | 1.7 to 2.3, or 1.8 to 2.1 |
+| Cold start | 2.2 to 2.6 |
 | One link cut, until node calls are relayed | 0.8 to 0.9 |
 
-The 3.9 s election was not investigated; a split vote would explain it.
+Five earlier runs with a minimal coordinator were similar, except that one partition took 3.9 s. That was not
+investigated; a split vote would explain it.
 
 ## Routing around one cut link
 A timeout per call cannot select the route, because a fetch legitimately takes minutes, and one dead node looks like a

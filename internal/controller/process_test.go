@@ -100,7 +100,7 @@ func startTestCluster(t *testing.T, usesTLS bool) *testCluster {
 			Name: region + "-1", Region: region, NBDAddress: reserveAddress(), PeerAddress: reserveAddress(), ControlAddress: reserveAddress(),
 			DataDirectory: filepath.Join(directory, region+"-1"), Capacity: 4 << 30,
 		})
-		c.links = append(c.links, wan.Link{Regions: [2]string{region, c.config.Regions[(index+1)%3]}, RoundTrip: []time.Duration{40, 80, 60}[index] * time.Millisecond})
+		c.links = append(c.links, wan.Link{Regions: [2]string{region, c.config.Regions[(index+1)%3]}, RoundTrip: time.Duration([]int{40, 80, 60}[index]) * time.Millisecond})
 	}
 	for _, listener := range reserved {
 		listener.Close()

@@ -158,7 +158,7 @@ func (c *testCluster) getMemberID(index int) uint64 {
 func (c *testCluster) putKey(index int, key string) {
 	c.Helper()
 	c.waitUntil("the put of "+key+" commits", func() bool {
-		return c.members[index].Commit(c.Context(), []Transaction{{Changes: []Change{{Key: watchedPrefix + key, Value: []byte(key)}}}})[0].IsCommitted
+		return c.members[index].Commit(c.Context(), []Transaction{{Changes: []Change{{Key: schemaPrefix + key, Value: []byte(key)}}}})[0].IsCommitted
 	})
 }
 
@@ -178,7 +178,7 @@ func (c *testCluster) checkKeys(index int, expectedKeys ...string) {
 	c.Helper()
 	var keys []string
 	for _, event := range c.readSnapshot(index).Events {
-		keys = append(keys, strings.TrimPrefix(event.Key, watchedPrefix))
+		keys = append(keys, strings.TrimPrefix(event.Key, schemaPrefix))
 	}
 	if !slices.Equal(keys, expectedKeys) {
 		c.Fatalf("member %d has keys %v, expected %v", index, keys, expectedKeys)

@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// watchedPrefix starts every key, so that the watch sees every revision.
-	watchedPrefix = "/epochvol/"
-
 	maxTransactionOperationCount = 8192
 	maxTransactionBytes          = 32 << 20
 	// operationOverheadBytes bounds the encoding of a condition or change, without its key and value.
@@ -104,15 +101,15 @@ func namesAnyKey(transaction Transaction, keys map[string]bool) bool {
 func validateTransaction(transaction Transaction) (sizeBytes int, err error) {
 	sizeBytes = operationOverheadBytes
 	for _, condition := range transaction.Conditions {
-		if !strings.HasPrefix(condition.Key, watchedPrefix) {
-			return 0, fmt.Errorf("invalid transaction: condition key %q lacks the prefix %s", condition.Key, watchedPrefix)
+		if !strings.HasPrefix(condition.Key, schemaPrefix) {
+			return 0, fmt.Errorf("invalid transaction: condition key %q lacks the prefix %s", condition.Key, schemaPrefix)
 		}
 		sizeBytes += operationOverheadBytes + len(condition.Key)
 	}
 	changedKeys := make(map[string]bool, len(transaction.Changes))
 	for _, change := range transaction.Changes {
-		if !strings.HasPrefix(change.Key, watchedPrefix) {
-			return 0, fmt.Errorf("invalid transaction: changed key %q lacks the prefix %s", change.Key, watchedPrefix)
+		if !strings.HasPrefix(change.Key, schemaPrefix) {
+			return 0, fmt.Errorf("invalid transaction: changed key %q lacks the prefix %s", change.Key, schemaPrefix)
 		}
 		if changedKeys[change.Key] {
 			return 0, fmt.Errorf("invalid transaction: key %q is changed twice", change.Key)

@@ -15,7 +15,7 @@ import (
 func newCreations(prefix string, count, valueBytes int) []Transaction {
 	transactions := make([]Transaction, count)
 	for index := range transactions {
-		key := fmt.Sprintf("%s%s/%06d", watchedPrefix, prefix, index)
+		key := fmt.Sprintf("%s%s/%06d", schemaPrefix, prefix, index)
 		transactions[index] = Transaction{Conditions: []Condition{{Key: key}}, Changes: []Change{{Key: key, Value: bytes.Repeat([]byte{byte(index)}, valueBytes)}}}
 	}
 	return transactions
@@ -106,7 +106,7 @@ func TestCommitAndWatch(t *testing.T) {
 // Each of two transactions requires the absence of the key that the other creates.
 func TestDependentTransactionsAreSerializable(t *testing.T) {
 	c := startTestCluster(t)
-	first, second := watchedPrefix+"first", watchedPrefix+"second"
+	first, second := schemaPrefix+"first", schemaPrefix+"second"
 	outcomes := c.members[0].Commit(t.Context(), []Transaction{
 		{Conditions: []Condition{{Key: second}}, Changes: []Change{{Key: first}}},
 		{Conditions: []Condition{{Key: first}}, Changes: []Change{{Key: second}}},
@@ -117,7 +117,7 @@ func TestDependentTransactionsAreSerializable(t *testing.T) {
 }
 
 func TestInvalidTransactionFailsAlone(t *testing.T) {
-	key := watchedPrefix + "key"
+	key := schemaPrefix + "key"
 	for expected, transaction := range map[string]Transaction{
 		"lacks the prefix": {Changes: []Change{{Key: "/other"}}},
 		"changed twice":    {Changes: []Change{{Key: key}, {Key: key, IsDelete: true}}},

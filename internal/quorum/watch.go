@@ -37,7 +37,7 @@ func (m *Member) watchFromSnapshot(ctx context.Context, apply func(Update)) erro
 	if err != nil {
 		return err
 	}
-	responses := server.client.Watch(ctx, watchedPrefix, clientv3.WithPrefix(), clientv3.WithRev(snapshot.Revision+1))
+	responses := server.client.Watch(ctx, schemaPrefix, clientv3.WithPrefix(), clientv3.WithRev(snapshot.Revision+1))
 	apply(snapshot)
 	// Without the option WithFragment, etcd never splits a revision over two responses.
 	for response := range responses {
@@ -62,7 +62,7 @@ func (m *Member) watchFromSnapshot(ctx context.Context, apply func(Update)) erro
 func readSnapshot(ctx context.Context, client *clientv3.Client) (Update, error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
-	response, err := client.Get(ctx, watchedPrefix, clientv3.WithPrefix())
+	response, err := client.Get(ctx, schemaPrefix, clientv3.WithPrefix())
 	if err != nil {
 		return Update{}, fmt.Errorf("read snapshot: %w", err)
 	}
