@@ -60,6 +60,8 @@ func (o Options) validateSizes() error {
 		return fmt.Errorf("segmentBytes=%d is not a multiple of %d from %d to %d", o.SegmentBytes, BlockSizeBytes, minSegmentBytes, maxSegmentBytes)
 	case o.CapacityBytes/o.SegmentBytes < minSegmentCount:
 		return fmt.Errorf("capacityBytes=%d is less than %d segments of segmentBytes=%d", o.CapacityBytes, minSegmentCount, o.SegmentBytes)
+	case o.CapacityBytes/o.SegmentBytes > maxSegmentCount:
+		return fmt.Errorf("capacityBytes=%d is more than %d segments of segmentBytes=%d", o.CapacityBytes, maxSegmentCount, o.SegmentBytes)
 	}
 	return nil
 }

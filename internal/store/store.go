@@ -1,60 +1,206 @@
-// Package store is the log-structured block store of a node.
+// Package store is the log-structured block store of a node. docs/store.md describes its design.
+//
+// A store has no goroutine, timer or clock, and is deterministic given the order of calls.
+//
+// It keeps every replica twice. A mutation changes the current state at once, in memory. Commit
+// appends the mutations to the log. RunIndexStep then replays them on the applied state, which
+// also owns the index and the accounting of live blocks. A checkpoint is the applied state, and
+// recovery replays the log after it with the same code.
+//
+// Locks are acquired in the order of their declaration in Store. Mutations and non-blocking
+// queries take only Store.mutex, which is never held during I/O.
 package store
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
 
-// Store holds the replicas of one node. This file declares its API; the implementation replaces it.
-type Store struct{}
+	"github.com/epochvol/epochvol/internal/vfs"
+)
 
+// Store holds the replicas of one node. All methods are safe for concurrent use.
+type Store struct {
+	options        Options
+	limits         spaceLimits
+	directoryLock  io.Closer
+	superblockFile vfs.File
+	hasLostData    bool
+	failure        atomic.Pointer[error]
+	counters       counters
+	space          spaceGauges
+	cache          pageCache
+	pool           segmentPool
+
+	durablePosition, appliedPosition atomic.Uint64
+
+	scrubMutex sync.Mutex
+	scrub      scrubCursor
+
+	pollMutex sync.Mutex
+	poll      pollState
+
+	commitMutex sync.Mutex
+	log         logState
+
+	collectionMutex sync.Mutex
+	collection      collectionState
+
+	// maintenanceMutex admits one writer of the applied state. Its holder reads the index freely.
+	maintenanceMutex sync.Mutex
+	applied          appliedState
+
+	// indexMutex is held for writing to change what readers see of the applied state: the set of
+	// replicas, their pins and trees, and the locations of blocks. A location that is looked up
+	// under the read lock is in a segment that has not been released.
+	indexMutex sync.RWMutex
+
+	mutex              sync.Mutex
+	replicas           map[GroupID]*replica
+	position           Position
+	lastDeletePosition Position
+	pendingMutations   []mutation
+	committedBatches   []commitBatch
+}
+
+type counters struct {
+	writtenBytes, logBytes, relocatedBytes, checkpointBytes, commitCount, checkpointCount atomic.Uint64
+}
+
+// Open opens the store in options.Directory, or creates it. It returns an error that wraps
+// vfs.ErrLocked, ErrUnsupportedFormat or ErrCorrupt if the directory cannot be used.
 func Open(options Options) (*Store, error) {
-	return nil, errors.Join(errors.ErrUnsupported, options.applyDefaults().validateSizes())
+	s := &Store{options: options.applyDefaults(), replicas: map[GroupID]*replica{}}
+	s.applied.replicas = map[GroupID]*replica{}
+	err := s.options.validateSizes()
+	if err == nil {
+		s.directoryLock, err = options.Filesystem.LockDirectory(options.Directory)
+	}
+	if err == nil {
+		if err = s.recoverState(); err != nil {
+			err = errors.Join(err, s.closeFiles())
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open store %s: %w", options.Directory, err)
+	}
+	return s, nil
 }
-func (s *Store) Close() error                                        { panic(errors.ErrUnsupported) }
-func (s *Store) HasLostData() bool                                   { panic(errors.ErrUnsupported) }
-func (s *Store) Append(group GroupID, record *Record)                { panic(errors.ErrUnsupported) }
-func (s *Store) SetHorizon(group GroupID, horizon Sequence)          { panic(errors.ErrUnsupported) }
-func (s *Store) AddRange(group GroupID, r Range)                     { panic(errors.ErrUnsupported) }
-func (s *Store) InsertVersions(group GroupID, versions []Version)    { panic(errors.ErrUnsupported) }
-func (s *Store) SetPins(group GroupID, pins []Sequence)              { panic(errors.ErrUnsupported) }
-func (s *Store) Cut(group GroupID, sequence Sequence, archive Epoch) { panic(errors.ErrUnsupported) }
-func (s *Store) DeleteArchive(group GroupID, archive Epoch)          { panic(errors.ErrUnsupported) }
-func (s *Store) DeleteVolume(group GroupID, volume VolumeID)         { panic(errors.ErrUnsupported) }
-func (s *Store) DeleteReplica(group GroupID)                         { panic(errors.ErrUnsupported) }
-func (s *Store) SetMetadata(group GroupID, value []byte)             { panic(errors.ErrUnsupported) }
-func (s *Store) RepairBlock(group GroupID, version Version)          { panic(errors.ErrUnsupported) }
-func (s *Store) GetPosition() Position                               { panic(errors.ErrUnsupported) }
-func (s *Store) ListGroups() []GroupID                               { panic(errors.ErrUnsupported) }
-func (s *Store) GetReplica(group GroupID) ReplicaState               { panic(errors.ErrUnsupported) }
-func (s *Store) GetSpaceState() SpaceState                           { panic(errors.ErrUnsupported) }
-func (s *Store) CanFit(dataBytes uint64) bool                        { panic(errors.ErrUnsupported) }
-func (s *Store) GetUsage() Usage                                     { panic(errors.ErrUnsupported) }
-func (s *Store) Commit() (Position, error)                           { panic(errors.ErrUnsupported) }
-func (s *Store) ReadBlocks(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) ([]byte, error) {
-	panic(errors.ErrUnsupported)
+
+// Close commits and checkpoints, unless the store has failed, and releases the directory.
+func (s *Store) Close() error {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	if errors.Is(s.getFailure(), ErrClosed) {
+		return nil
+	}
+	var err error
+	if s.getFailure() == nil {
+		err = s.commitPendingMutations()
+	}
+	s.collectionMutex.Lock()
+	defer s.collectionMutex.Unlock()
+	if s.getFailure() == nil {
+		err = s.runMaintenance(func() error {
+			if err := s.applyThrough(Position(s.durablePosition.Load())); err != nil {
+				return err
+			}
+			return s.writeCheckpoint()
+		})
+	}
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	s.failure.Store(new(ErrClosed))
+	return errors.Join(err, s.closeFiles())
 }
-func (s *Store) GetAllocation(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) ([]AllocationRun, error) {
-	panic(errors.ErrUnsupported)
+
+func (s *Store) closeFiles() error {
+	err := s.pool.closeFiles()
+	if s.superblockFile != nil {
+		err = errors.Join(err, s.superblockFile.Close())
+	}
+	return errors.Join(err, s.directoryLock.Close())
 }
-func (s *Store) ReadRecords(group GroupID, after, through Sequence, maxBytes int) ([]*Record, error) {
-	panic(errors.ErrUnsupported)
+
+// HasLostData reports that Open found a corrupt commit that had been durable, and dropped it and
+// all later ones. Later calls of Open report it too, until a mutation has been committed.
+func (s *Store) HasLostData() bool { return s.hasLostData }
+
+// GetPosition returns the position of the last mutation.
+func (s *Store) GetPosition() Position {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.position
 }
-func (s *Store) ReadArchive(group GroupID, archive Epoch, after Sequence, maxBytes int) ([]*Record, error) {
-	panic(errors.ErrUnsupported)
+
+// ListGroups returns the sorted groups that have a replica. It omits GroupID 0.
+func (s *Store) ListGroups() []GroupID {
+	s.mutex.Lock()
+	groups := slices.Collect(maps.Keys(s.replicas))
+	s.mutex.Unlock()
+	slices.Sort(groups)
+	return slices.DeleteFunc(groups, func(group GroupID) bool { return group == 0 })
 }
-func (s *Store) ReadVersion(group GroupID, volume VolumeID, block uint64, sequence Sequence) (Version, error) {
-	panic(errors.ErrUnsupported)
+
+// GetReplica returns the state of a replica. An unknown group has the one range {0, 0}.
+func (s *Store) GetReplica(group GroupID) ReplicaState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	r := s.replicas[group]
+	if r == nil {
+		return ReplicaState{Ranges: []Range{{}}}
+	}
+	state := ReplicaState{
+		Ranges: slices.Clone(r.ranges), Horizon: r.horizon, EndUnixNanoseconds: r.horizonUnixNanoseconds,
+		Metadata: r.metadata, Pins: slices.Clone(r.pins),
+	}
+	if r.getEnd() > r.horizon {
+		state.EndUnixNanoseconds = r.tail[len(r.tail)-1].unixNanoseconds
+	}
+	for _, archive := range r.archives {
+		state.Archives = append(state.Archives, archive.ArchiveState)
+	}
+	return state
 }
-func (s *Store) ScanVersions(group GroupID, r Range, cursor Cursor, maxBytes int) (versions []Version, next Cursor, isDone bool, err error) {
-	panic(errors.ErrUnsupported)
+
+func (s *Store) getFailure() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
 }
-func (s *Store) EstimateScanBytes(group GroupID, r Range) (uint64, error) {
-	panic(errors.ErrUnsupported)
+
+// failStore makes the first error permanent, and returns it.
+func (s *Store) failStore(err error) error {
+	s.failure.CompareAndSwap(nil, new(fmt.Errorf("%w: %s: %w", ErrFailed, s.options.Directory, err)))
+	return s.getFailure()
 }
-func (s *Store) ComputeDigest(group GroupID, at Sequence, cursor Cursor, readsData bool) (Digest, error) {
-	panic(errors.ErrUnsupported)
+
+// runMaintenance runs update as the writer of the applied state. An error can leave that state
+// partly updated, so it fails the store.
+func (s *Store) runMaintenance(update func() error) error {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	if err := s.getFailure(); err != nil {
+		return err
+	}
+	if err := update(); err != nil {
+		return s.failStore(err)
+	}
+	s.publishSpaceGauges()
+	return nil
 }
-func (s *Store) RunIndexStep() (hasMoreWork bool, err error) { panic(errors.ErrUnsupported) }
-func (s *Store) RunGarbageCollectionStep() (hasMoreWork bool, err error) {
-	panic(errors.ErrUnsupported)
+
+// classifyReadError adds ErrCorrupt to a media error in reading the index or the metadata.
+// Other errors, such as EMFILE, say nothing about the contents of the store.
+func classifyReadError(err error) error {
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
 }
-func (s *Store) RunScrubStep() (ScrubResult, error) { panic(errors.ErrUnsupported) }

@@ -126,7 +126,7 @@ func (m *Memory) RemoveFile(path string) error {
 func (*Memory) ReadBatch(requests []Request) {
 	for index := range requests {
 		request := &requests[index]
-		request.Err = request.File.ReadRange(request.Buffer, request.Offset)
+		request.Err = request.Source.ReadRange(request.Buffer, request.Offset)
 	}
 }
 

@@ -96,7 +96,7 @@ func (*OS) RemoveFile(path string) error { return os.Remove(path) }
 // ReadBatch implements Filesystem with at most maxParallelReadCount reads in progress.
 func (*OS) ReadBatch(requests []Request) {
 	if len(requests) == 1 {
-		requests[0].Err = requests[0].File.ReadRange(requests[0].Buffer, requests[0].Offset)
+		requests[0].Err = requests[0].Source.ReadRange(requests[0].Buffer, requests[0].Offset)
 		return
 	}
 	var startedCount atomic.Int64
@@ -105,7 +105,7 @@ func (*OS) ReadBatch(requests []Request) {
 		workers.Go(func() {
 			for count := startedCount.Add(1); count <= int64(len(requests)); count = startedCount.Add(1) {
 				request := &requests[count-1]
-				request.Err = request.File.ReadRange(request.Buffer, request.Offset)
+				request.Err = request.Source.ReadRange(request.Buffer, request.Offset)
 			}
 		})
 	}

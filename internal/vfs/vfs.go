@@ -34,10 +34,15 @@ type Filesystem interface {
 	GenerateNonce() uint64
 }
 
-// File is safe for concurrent use.
-type File interface {
+// RangeReader is the source of a read.
+type RangeReader interface {
 	// ReadRange fills buffer from offset. Bytes beyond the end of the file read as zeros.
 	ReadRange(buffer []byte, offset int64) error
+}
+
+// File is safe for concurrent use.
+type File interface {
+	RangeReader
 	// WriteRange writes buffer at offset. Until SyncData returns, a crash can keep any subset
 	// of its sectors.
 	WriteRange(buffer []byte, offset int64) error
@@ -51,7 +56,7 @@ type File interface {
 
 // Request is one read of a batch.
 type Request struct {
-	File   File
+	Source RangeReader
 	Buffer []byte
 	Offset int64
 	Err    error

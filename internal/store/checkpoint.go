@@ -1,0 +1,179 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+)
+
+const manifestChunkBytes = 32 << 10
+
+// writeCheckpoint makes the applied state durable, then releases the segments that it does not need.
+// It runs between commits of the log, and delays neither Commit nor readers.
+func (s *Store) writeCheckpoint() error {
+	if err := s.writeDirtyNodes(); err != nil {
+		return fmt.Errorf("write index pages: %w", err)
+	}
+	if err := s.writeManifest(); err != nil {
+		return fmt.Errorf("write manifest: %w", err)
+	}
+	for written := range s.pool.iterateSegments {
+		if written.needsSync {
+			if err := written.syncData(); err != nil {
+				return err
+			}
+			written.needsSync = false
+		}
+	}
+	if err := s.getFailure(); err != nil {
+		return err
+	}
+	if err := s.writeSuperblock(); err != nil {
+		return fmt.Errorf("write superblock: %w", err)
+	}
+	s.applied.uncheckpointedBytes, s.applied.payloadBytes = 0, 0
+	s.counters.checkpointCount.Add(1)
+	s.indexMutex.Lock()
+	defer s.indexMutex.Unlock()
+	for candidate := range s.pool.iterateSegments {
+		if candidate.isEmpty() {
+			s.pool.releaseSegment(candidate)
+			s.applied.sealedCount--
+			s.applied.emptyCount--
+		}
+	}
+	return nil
+}
+
+// writeManifest writes the manifest as a chain of pages. The live bytes that it lists omit those pages.
+func (s *Store) writeManifest() error {
+	applied := &s.applied
+	for _, page := range applied.manifestPages {
+		s.addLiveBytes(page.location, -int64(page.length))
+	}
+	applied.manifestPages = applied.manifestPages[:0]
+	var lastPage pageReference
+	for chunk := range slices.Chunk(s.captureManifest().encodeManifest(), manifestChunkBytes) {
+		var err error
+		applied.pages.body = append(appendPageReference(applied.pages.body[:0], lastPage), chunk...)
+		if lastPage, err = s.writePage(pageHeader{level: manifestLevel}, applied.pages.body); err != nil {
+			return err
+		}
+		applied.manifestPages = append(applied.manifestPages, lastPage)
+	}
+	applied.superblock.manifest = lastPage
+	return s.flushPages()
+}
+
+func (s *Store) captureManifest() *manifest {
+	applied := &s.applied
+	m := &manifest{
+		position: Position(s.appliedPosition.Load()), frameNumber: applied.logEnd.frameNumber, commitNumber: applied.logEnd.commitNumber,
+		lastSealNumber: applied.lastSealNumber, replicas: s.listAppliedReplicas(), deletedTrees: s.listDeletedTrees(),
+	}
+	for listed := range s.pool.iterateSegments {
+		role := roleFrames
+		switch {
+		case listed == applied.logEnd.segment:
+			role = roleOpenLog
+		case listed == applied.coldSegment:
+			role = roleOpenCold
+		case listed.liveBytes == 0: // It is about to be released, or the applied state has not reached it.
+			continue
+		case listed.holdsPages:
+			role = rolePages
+		}
+		m.segments = append(m.segments, manifestSegment{uint64(listed.number), role, listed.lengthBytes, listed.liveBytes, listed.sealNumber})
+	}
+	return m
+}
+
+// readManifestPages returns the chain of pages that ends at lastPage, and the manifest in them.
+func (s *Store) readManifestPages(lastPage pageReference) (pages []pageReference, data []byte, err error) {
+	var chunks [][]byte
+	maxPageCount := uint64(s.pool.fileCount.Load()) * s.options.SegmentBytes / manifestChunkBytes
+	for page := lastPage; page.location != 0; {
+		if _, err := s.pool.claimSegment(uint64(page.location.getSegmentNumber()), true); err != nil {
+			return nil, nil, err
+		}
+		pages = append(pages, page)
+		err := s.readPages([]pageReference{page}, func(_ int, header pageHeader, body []byte) error {
+			if header.level != manifestLevel || len(body) < pageReferenceBytes || uint64(len(pages)) > maxPageCount {
+				return fmt.Errorf("%w: page at location=%#x is not a manifest chunk", ErrCorrupt, page.location)
+			}
+			page, chunks = decodePageReference(body), append(chunks, body[pageReferenceBytes:])
+			return nil
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	slices.Reverse(pages)
+	slices.Reverse(chunks)
+	return pages, slices.Concat(chunks...), nil
+}
+
+// loadCheckpoint restores the applied state. It reads no index page.
+func (s *Store) loadCheckpoint() error {
+	applied := &s.applied
+	pages, data, err := s.readManifestPages(applied.superblock.manifest)
+	if err != nil {
+		return err
+	}
+	m, err := decodeManifest(data)
+	if err != nil {
+		return err
+	}
+	s.appliedPosition.Store(uint64(m.position))
+	applied.logEnd.frameNumber, applied.logEnd.commitNumber = m.frameNumber, m.commitNumber
+	applied.lastSealNumber, applied.manifestPages = m.lastSealNumber, pages
+	for _, listed := range m.segments {
+		if err := s.restoreSegment(listed); err != nil {
+			return err
+		}
+	}
+	for _, page := range pages {
+		s.addLiveBytes(page.location, int64(page.length))
+		applied.pages.segment = s.pool.segments[page.location.getSegmentNumber()].Load()
+		applied.pages.segment.lengthBytes = roundUp(page.location.getOffset()+uint64(page.length), BlockSizeBytes)
+	}
+	for restored := range s.pool.iterateSegments {
+		if restored.holdsPages && restored.sealNumber == 0 && restored != applied.pages.segment {
+			s.sealSegment(restored) // The manifest itself filled it.
+		}
+	}
+	for _, t := range m.deletedTrees {
+		t.isDeleted = true
+		s.queueTree(t)
+	}
+	for _, r := range m.replicas {
+		applied.replicas[r.group], r.retentionPins = r, r.computeRetentionPins()
+		for _, t := range r.trees {
+			if t.needsSweep || len(t.pendingZeroRuns) > 0 {
+				s.queueTree(t)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) restoreSegment(listed manifestSegment) error {
+	if listed.lengthBytes > s.options.SegmentBytes || listed.lengthBytes%BlockSizeBytes != 0 {
+		return fmt.Errorf("%w: segment %d has lengthBytes=%d", ErrCorrupt, listed.number, listed.lengthBytes)
+	}
+	restored, err := s.pool.claimSegment(listed.number, listed.role == rolePages)
+	if err != nil {
+		return err
+	}
+	restored.lengthBytes = listed.lengthBytes
+	s.addLiveBytes(makeLocation(restored.number, 0), int64(listed.liveBytes))
+	switch {
+	case listed.role == roleOpenLog:
+		s.applied.logEnd.segment, s.applied.logEnd.offset = restored, listed.lengthBytes
+	case listed.role == roleOpenCold:
+		s.applied.coldSegment = restored
+		s.collection.writer.logCursor = logCursor{segment: restored, offset: listed.lengthBytes}
+	case listed.sealNumber != 0:
+		s.setSealNumber(restored, listed.sealNumber)
+	}
+	return nil
+}

@@ -1,0 +1,159 @@
+package store
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+)
+
+// blockReference is the address and the checksum of one stored block.
+type blockReference struct {
+	location location
+	checksum uint32
+}
+
+// blockIdentity names one version of one block.
+type blockIdentity struct {
+	group    GroupID
+	volume   VolumeID
+	block    uint64
+	sequence Sequence
+}
+
+// entry is a record in the log. The current and the applied state share it.
+type entry struct {
+	sequence        Sequence
+	epoch           Epoch
+	offset, length  uint64
+	unixNanoseconds int64
+	volume          VolumeID
+	kind            RecordKind
+	// record holds the data until it is committed, and then as a cache.
+	record atomic.Pointer[Record]
+	// blocks has one element for each block of data. A reader may use it once record is nil.
+	blocks      []blockReference
+	singleBlock [1]blockReference
+}
+
+func newEntry(record *Record) *entry {
+	e := &entry{
+		sequence: record.Sequence, epoch: record.Epoch, offset: record.Offset, length: record.Length,
+		unixNanoseconds: record.UnixNanoseconds, volume: record.Volume, kind: record.Kind,
+	}
+	e.record.Store(record)
+	return e
+}
+
+// getHeader returns the record without Data and Checksums.
+func (e *entry) getHeader() Record {
+	return Record{
+		Sequence: e.sequence, Epoch: e.epoch, Kind: e.kind, Volume: e.volume,
+		Offset: e.offset, Length: e.length, UnixNanoseconds: e.unixNanoseconds,
+	}
+}
+
+func (e *entry) allocateBlocks(blockCount uint64) {
+	if blockCount <= 1 {
+		e.blocks = e.singleBlock[:blockCount]
+	} else {
+		e.blocks = make([]blockReference, blockCount)
+	}
+}
+
+// entryLayout says that an entry changes the blocks [start, end). It zeroes [zeroStart, zeroEnd)
+// of them, and has data for the others.
+type entryLayout struct{ start, zeroStart, zeroEnd, end uint64 }
+
+func (e *entry) getLayout() entryLayout {
+	if e.kind == KindMarker || e.length == 0 {
+		return entryLayout{}
+	}
+	start, end := e.offset/BlockSizeBytes, divideRoundingUp(e.offset+e.length, BlockSizeBytes)
+	zeroStart, zeroEnd := divideRoundingUp(e.offset, BlockSizeBytes), (e.offset+e.length)/BlockSizeBytes
+	if e.kind == KindWrite || zeroStart >= zeroEnd {
+		return entryLayout{start, end, end, end}
+	}
+	return entryLayout{start, zeroStart, zeroEnd, end}
+}
+
+func (l entryLayout) countDataBlocks() uint64 { return l.zeroStart - l.start + l.end - l.zeroEnd }
+
+// getBlock returns the number of the block at dataIndex of the entry's data.
+func (l entryLayout) getBlock(dataIndex int) uint64 {
+	block := l.start + uint64(dataIndex)
+	if block >= l.zeroStart {
+		block += l.zeroEnd - l.zeroStart
+	}
+	return block
+}
+
+// findDataIndex is the inverse of getBlock.
+func (l entryLayout) findDataIndex(block uint64) (dataIndex int, hasData bool) {
+	switch {
+	case block >= l.start && block < l.zeroStart:
+		return int(block - l.start), true
+	case block >= l.zeroEnd && block < l.end:
+		return int(block - l.start - (l.zeroEnd - l.zeroStart)), true
+	}
+	return 0, false
+}
+
+// isAddressable reports whether the entry's kind and byte range are within the store's limits.
+func (e *entry) isAddressable() bool {
+	const maxVolumeBytes = maxBlockCount * BlockSizeBytes
+	if e.kind != KindWrite && e.kind != KindZero {
+		return e.kind == KindMarker
+	}
+	return e.offset <= maxVolumeBytes && e.length <= maxVolumeBytes-e.offset &&
+		e.getLayout().countDataBlocks() <= maxRecordBytes/BlockSizeBytes
+}
+
+const minEncodedEntryBytes = 7
+
+// appendEntry encodes the integers kind, sequence, epoch, volume, offset, length and time, then
+// for each block of data its checksum(4) and, if hasLocations, the integer location.
+func appendEntry(buffer []byte, e *entry, hasLocations bool) []byte {
+	buffer = appendIntegers(buffer, uint64(e.kind), uint64(e.sequence), uint64(e.epoch), uint64(e.volume),
+		e.offset, e.length, uint64(e.unixNanoseconds))
+	for _, block := range e.blocks {
+		buffer = byteOrder.AppendUint32(buffer, block.checksum)
+		if hasLocations {
+			buffer = binary.AppendUvarint(buffer, uint64(block.location))
+		}
+	}
+	return buffer
+}
+
+func (d *decoder) readEntry(hasLocations bool) *entry {
+	e := &entry{
+		kind: RecordKind(d.readInteger()), sequence: Sequence(d.readInteger()), epoch: Epoch(d.readInteger()),
+		volume: VolumeID(d.readInteger()), offset: d.readInteger(), length: d.readInteger(), unixNanoseconds: int64(d.readInteger()),
+	}
+	blockCount := e.getLayout().countDataBlocks()
+	if d.requireCondition(e.isAddressable() && blockCount <= uint64(len(d.data)/4), "record"); d.err != nil {
+		return e
+	}
+	e.allocateBlocks(blockCount)
+	for index := range e.blocks {
+		e.blocks[index].checksum = d.readChecksum()
+		if hasLocations {
+			e.blocks[index].location = location(d.readInteger())
+		}
+	}
+	return e
+}
+
+func appendEntryList(buffer []byte, entries []*entry, hasLocations bool) []byte {
+	buffer = appendIntegers(buffer, uint64(len(entries)))
+	for _, e := range entries {
+		buffer = appendEntry(buffer, e, hasLocations)
+	}
+	return buffer
+}
+
+func (d *decoder) readEntryList(hasLocations bool) []*entry {
+	var entries []*entry
+	for count := d.readCount(minEncodedEntryBytes); count > 0 && d.err == nil; count-- {
+		entries = append(entries, d.readEntry(hasLocations))
+	}
+	return entries
+}

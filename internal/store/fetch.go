@@ -1,0 +1,144 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+const (
+	// maxReadGapBytes of unneeded data cost less than another read.
+	maxReadGapBytes    = 32 << 10
+	maxReadBytes       = 512 << 10
+	scratchBufferBytes = 4 << 20
+	maxAttemptCount    = 64
+)
+
+// errSegmentReleased means that garbage collection moved a block after its lookup.
+var errSegmentReleased = errors.New("segment was released during the read")
+
+var scratchBuffers = sync.Pool{New: func() any { return new(vfs.AllocateBuffer(scratchBufferBytes)) }}
+
+// blockRead is one block to read into block bufferIndex of a buffer.
+type blockRead struct {
+	blockIdentity
+	blockReference
+	segment      *segment
+	bufferIndex  int
+	isUnreadable bool
+}
+
+func getBlockData(buffer []byte, index int) []byte {
+	return buffer[index*BlockSizeBytes:][:BlockSizeBytes:BlockSizeBytes]
+}
+
+// resolveSegments sets the segment of each read. It must run under the lock that covered the lookups.
+func (s *Store) resolveSegments(reads []blockRead) (err error) {
+	for index := 0; index < len(reads) && err == nil; index++ {
+		reads[index].segment, err = s.pool.findSegment(reads[index].location)
+	}
+	return err
+}
+
+// readVerifiedBlocks is fetchBlocks, and returns the blocks that are unreadable or fail their checksum.
+func (s *Store) readVerifiedBlocks(reads []blockRead, buffer []byte) (corruptions []*CorruptionError, err error) {
+	if err := s.fetchBlocks(reads, buffer); err != nil {
+		return nil, err
+	}
+	for index := range reads {
+		if read := &reads[index]; read.isUnreadable || ComputeChecksum(getBlockData(buffer, read.bufferIndex)) != read.checksum {
+			corruptions = append(corruptions, &CorruptionError{read.group, read.volume, read.block, read.sequence})
+		}
+	}
+	return corruptions, nil
+}
+
+// fetchBlocks sorts reads by location, and fills buffer, with zeros for the blocks that give EIO.
+// It holds no lock, and returns errSegmentReleased if the lookups must be repeated.
+func (s *Store) fetchBlocks(reads []blockRead, buffer []byte) error {
+	slices.SortFunc(reads, func(a, b blockRead) int { return cmp.Compare(a.location, b.location) })
+	var err error
+	for remaining := reads; len(remaining) > 0 && err == nil; {
+		remaining, err = s.fetchBatch(remaining, buffer)
+	}
+	if slices.ContainsFunc(reads, func(read blockRead) bool { return read.segment.isReleased.Load() }) {
+		return errSegmentReleased
+	}
+	return err
+}
+
+// readSpan is the reads that one request covers. If isDirect, the request needs no copy.
+type readSpan struct {
+	reads    []blockRead
+	isDirect bool
+}
+
+// findSpan returns the longest prefix of reads that one request should cover.
+func findSpan(reads []blockRead) readSpan {
+	count, isDirect := 1, true
+	for ; count < len(reads); count++ {
+		previous, next := &reads[count-1], &reads[count]
+		if next.location-previous.location > maxReadGapBytes+BlockSizeBytes || next.location-reads[0].location >= maxReadBytes {
+			break
+		}
+		isDirect = isDirect && next.location == previous.location+BlockSizeBytes && next.bufferIndex == previous.bufferIndex+1
+	}
+	return readSpan{reads[:count], isDirect}
+}
+
+// fetchBatch performs in parallel as many of the reads as one scratch buffer allows, and returns the rest.
+func (s *Store) fetchBatch(reads []blockRead, buffer []byte) ([]blockRead, error) {
+	var spans []readSpan
+	var requests []vfs.Request
+	var scratch *[]byte
+	for usedBytes := 0; len(reads) > 0 && usedBytes+maxReadBytes <= scratchBufferBytes; {
+		span := findSpan(reads)
+		reads = reads[len(span.reads):]
+		first := &span.reads[0]
+		length := int(span.reads[len(span.reads)-1].location-first.location) + BlockSizeBytes
+		destination := buffer[first.bufferIndex*BlockSizeBytes:]
+		if !span.isDirect {
+			if scratch == nil {
+				scratch = scratchBuffers.Get().(*[]byte)
+			}
+			destination = (*scratch)[usedBytes:]
+			usedBytes += length
+		}
+		spans = append(spans, span)
+		requests = append(requests, vfs.Request{Source: first.segment.segmentFile, Buffer: destination[:length], Offset: int64(first.location.getOffset())})
+	}
+	if scratch != nil {
+		defer scratchBuffers.Put(scratch)
+	}
+	s.options.Filesystem.ReadBatch(requests)
+	for index, span := range spans {
+		if err := span.completeSpan(&requests[index], buffer); err != nil {
+			return nil, err
+		}
+	}
+	return reads, nil
+}
+
+// completeSpan copies the blocks to buffer. If the request failed, it finds out which blocks are unreadable.
+func (p readSpan) completeSpan(request *vfs.Request, buffer []byte) error {
+	for index := range p.reads {
+		read := &p.reads[index]
+		destination, err := getBlockData(buffer, read.bufferIndex), request.Err
+		if err == nil && !p.isDirect {
+			copy(destination, request.Buffer[read.location-p.reads[0].location:])
+		} else if err != nil && len(p.reads) > 1 {
+			err = read.segment.ReadRange(destination, int64(read.location.getOffset()))
+		}
+		if read.isUnreadable = errors.Is(err, syscall.EIO); read.isUnreadable {
+			clear(destination)
+		} else if err != nil {
+			return fmt.Errorf("read block: group=%d volume=%d block=%d: %w", read.group, read.volume, read.block, err)
+		}
+	}
+	return nil
+}

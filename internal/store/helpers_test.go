@@ -1,0 +1,200 @@
+package store
+
+import (
+	"bytes"
+	"math"
+	"testing"
+
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+const testDirectory = "/store"
+
+func makeTestOptions(filesystem vfs.Filesystem) Options {
+	return Options{Filesystem: filesystem, Directory: testDirectory, CapacityBytes: 64 << 20}
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openStore(t testing.TB, options Options) *Store {
+	t.Helper()
+	s, err := Open(options)
+	requireNoError(t, err)
+	return s
+}
+
+func commitStore(t testing.TB, s *Store) {
+	t.Helper()
+	_, err := s.Commit()
+	requireNoError(t, err)
+}
+
+func reopenStore(t testing.TB, s *Store) *Store {
+	t.Helper()
+	requireNoError(t, s.Close())
+	return openStore(t, s.options)
+}
+
+// runMaintenanceSteps runs both steps until neither has more work.
+func runMaintenanceSteps(s *Store) error {
+	for {
+		hasIndexWork, err := s.RunIndexStep()
+		if err != nil {
+			return err
+		}
+		hasCollectionWork, err := s.RunGarbageCollectionStep()
+		if err != nil || !hasIndexWork && !hasCollectionWork {
+			return err
+		}
+	}
+}
+
+func settleStore(t testing.TB, s *Store) {
+	t.Helper()
+	commitStore(t, s)
+	requireNoError(t, runMaintenanceSteps(s))
+}
+
+// pollUntilIdle polls long enough for the store to consider itself idle.
+func pollUntilIdle(t testing.TB, s *Store) {
+	t.Helper()
+	for range 3 * idleWindowPollCount {
+		requireNoError(t, runMaintenanceSteps(s))
+	}
+}
+
+// makeData returns blocks that each repeat one 8-byte value, counting up from firstValue.
+func makeData(firstValue, blockCount uint64) []byte {
+	var data []byte
+	for index := range blockCount {
+		data = append(data, bytes.Repeat(byteOrder.AppendUint64(nil, firstValue+index), BlockSizeBytes/8)...)
+	}
+	return data
+}
+
+// fillRecord gives record the data that its range needs.
+func fillRecord(record Record, firstValue uint64) *Record {
+	if blockCount := record.CountDataBlocks(); blockCount > 0 {
+		record.Data = makeData(firstValue, blockCount)
+		record.Checksums = ComputeBlockChecksums(record.Data)
+	}
+	return &record
+}
+
+func getEnd(s *Store, group GroupID) Sequence {
+	ranges := s.GetReplica(group).Ranges
+	return ranges[len(ranges)-1].End
+}
+
+// appendRecord appends a record for whole blocks of volume 1.
+func appendRecord(s *Store, group GroupID, kind RecordKind, block, blockCount uint64) *Record {
+	sequence := getEnd(s, group) + 1
+	record := fillRecord(Record{
+		Sequence: sequence, Epoch: 1, Kind: kind, Volume: 1, Offset: block * BlockSizeBytes, Length: blockCount * BlockSizeBytes,
+	}, uint64(group)<<56|uint64(sequence)<<20)
+	s.Append(group, record)
+	return record
+}
+
+// foldRecord is appendRecord, and raises the horizon to the record.
+func foldRecord(s *Store, group GroupID, kind RecordKind, block, blockCount uint64) *Record {
+	record := appendRecord(s, group, kind, block, blockCount)
+	s.SetHorizon(group, record.Sequence)
+	return record
+}
+
+func requireBlocks(t testing.TB, s *Store, group GroupID, block uint64, expected []byte) {
+	t.Helper()
+	actual, err := s.ReadBlocks(group, 1, block, uint64(len(expected)/BlockSizeBytes), maxSequence)
+	requireNoError(t, err)
+	if !bytes.Equal(actual, expected) {
+		t.Fatalf("group=%d block=%d: data starts with %x, expected %x, or differs later", group, block, actual[:8], expected[:8])
+	}
+}
+
+func scrubStore(s *Store) (corruptions []*CorruptionError, err error) {
+	for {
+		result, err := s.RunScrubStep()
+		if corruptions = append(corruptions, result.Corruptions...); err != nil || result.IsPassComplete {
+			return corruptions, err
+		}
+	}
+}
+
+// checkAccounting recomputes the summaries of the nodes and the live bytes of the segments.
+// It returns the number of blocks of data in the index.
+func checkAccounting(t testing.TB, s *Store) (indexedBlockCount uint64) {
+	t.Helper()
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	liveBytes := map[uint32]uint64{}
+	var checkNode func(n *node, bounds blockRange, isDeleted bool)
+	checkNode = func(n *node, bounds blockRange, isDeleted bool) {
+		content, err := s.loadNode(n, false)
+		requireNoError(t, err)
+		liveBytes[n.page.location.getSegmentNumber()] += uint64(n.page.length)
+		if actual := content.computeSummary(); !isDeleted &&
+			(actual.maxSequence > n.maxSequence || actual.dataCount != n.dataCount || actual.shadowedCount != n.shadowedCount) {
+			t.Fatalf("node has summary %+v, expected %+v", n.nodeSummary, actual)
+		}
+		for _, version := range content.versions {
+			if version.block < bounds.start || version.getEnd() > bounds.end {
+				t.Fatalf("version %+v is outside its leaf %+v", version, bounds)
+			}
+			if version.hasData() {
+				liveBytes[location(version.address).getSegmentNumber()] += BlockSizeBytes
+				indexedBlockCount++
+			}
+		}
+		for index, child := range content.children {
+			checkNode(child, content.getChildRange(index, bounds), isDeleted)
+		}
+	}
+	for _, listed := range s.listTrees() {
+		checkNode(listed.root, allBlocks, listed.isDeleted)
+	}
+	for _, r := range s.applied.replicas {
+		for _, e := range r.listEntries() {
+			for _, block := range e.blocks {
+				liveBytes[block.location.getSegmentNumber()] += BlockSizeBytes
+			}
+		}
+	}
+	for _, page := range s.applied.manifestPages {
+		liveBytes[page.location.getSegmentNumber()] += uint64(page.length)
+	}
+	delete(liveBytes, 0)
+	var emptyCount, sealedCount int64
+	for listed := range s.pool.iterateSegments {
+		if listed.liveBytes != liveBytes[listed.number] {
+			t.Fatalf("segment %d has liveBytes=%d, expected %d", listed.number, listed.liveBytes, liveBytes[listed.number])
+		}
+		delete(liveBytes, listed.number)
+		emptyCount += int64(encodeBoolean(listed.isEmpty()))
+		sealedCount += int64(encodeBoolean(listed.sealNumber != 0))
+	}
+	if len(liveBytes) > 0 || emptyCount != s.applied.emptyCount || sealedCount != s.applied.sealedCount {
+		t.Fatalf("live bytes in released segments: %v; emptyCount=%d, expected %d; sealedCount=%d, expected %d",
+			liveBytes, s.applied.emptyCount, emptyCount, s.applied.sealedCount, sealedCount)
+	}
+	return indexedBlockCount
+}
+
+// findBlockLocation returns where the newest version of a block of volume 1 is in the index.
+func findBlockLocation(t testing.TB, s *Store, group GroupID, block uint64) location {
+	t.Helper()
+	window := blockWindow{1, blockRange{block, block + 1}, make([]blockSource, 1)}
+	requireNoError(t, s.mergeIndex(&window, s.applied.replicas[group].findTree(1), math.MaxUint64))
+	return window.sources[0].location
+}
+
+func flipBit(t testing.TB, s *Store, address location) {
+	t.Helper()
+	path := s.pool.files[address.getSegmentNumber()].getPath()
+	requireNoError(t, s.options.Filesystem.(*vfs.Memory).FlipBit(path, int64(address.getOffset()), 3))
+}

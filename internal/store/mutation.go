@@ -1,0 +1,260 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Mutations never block and do no I/O. Readers see them at once. A crash keeps a prefix of them
+// that includes everything before the last Commit. A violated precondition panics.
+
+type mutationKind uint8
+
+const (
+	mutationAppend mutationKind = iota + 1
+	mutationSetHorizon
+	mutationAddRange
+	mutationInsertVersions
+	mutationSetPins
+	mutationCut
+	mutationDeleteArchive
+	mutationDeleteVolume
+	mutationDeleteReplica
+	mutationSetMetadata
+	mutationRepairBlock
+)
+
+// mutationOverheadBytes is what a mutation or a record counts for in a size limit, besides its data.
+const mutationOverheadBytes = 64
+
+type mutation struct {
+	kind     mutationKind
+	group    GroupID
+	sequence Sequence
+	// argument is the range's start, the archive's epoch or the volume.
+	argument uint64
+	entry    *entry
+	details  *mutationDetails
+	// current is the replica of the current state that was mutated; nil during recovery.
+	current *replica
+}
+
+type mutationDetails struct {
+	entries  []*entry
+	pins     []Sequence
+	metadata []byte
+}
+
+// Append adds record, whose Sequence must follow the replica's end, to the tail.
+// The store keeps the pointer, and the caller must not modify the record.
+func (s *Store) Append(group GroupID, record *Record) {
+	s.addMutation(mutation{kind: mutationAppend, group: group, entry: newCheckedEntry(group, record)})
+}
+
+// SetHorizon raises the horizon to min(horizon, end). If that changes nothing, it is not a mutation.
+func (s *Store) SetHorizon(group GroupID, horizon Sequence) {
+	s.addMutation(mutation{kind: mutationSetHorizon, group: group, sequence: horizon})
+}
+
+// AddRange declares r covered. Either r.End is at most the horizon, or r is empty and above the
+// end. In the second case the tail moves to the index, and the horizon becomes r.End.
+func (s *Store) AddRange(group GroupID, r Range) {
+	s.addMutation(mutation{kind: mutationAddRange, group: group, sequence: r.End, argument: uint64(r.Start)})
+}
+
+// InsertVersions adds versions, each at or below the horizon, in any order. It ignores those that
+// are already present, and those whose sequence is in a covered range. The store keeps their data.
+func (s *Store) InsertVersions(group GroupID, versions []Version) {
+	entries := make([]*entry, len(versions))
+	for index, version := range versions {
+		entries[index] = newVersionEntry(group, version)
+	}
+	s.addMutation(mutation{kind: mutationInsertVersions, group: group, details: &mutationDetails{entries: entries}})
+}
+
+// SetPins replaces the explicit pins. A new pin below the horizon must be inside a hole.
+func (s *Store) SetPins(group GroupID, pins []Sequence) {
+	if len(pins) > maxPinCount {
+		panic(fmt.Sprintf("set pins: group=%d pinCount=%d exceeds %d", group, len(pins), maxPinCount))
+	}
+	sortedPins := slices.Compact(slices.Sorted(slices.Values(pins)))
+	s.addMutation(mutation{kind: mutationSetPins, group: group, details: &mutationDetails{pins: sortedPins}})
+}
+
+// Cut removes everything above sequence. Unless archive is 0, the removed tail records are added
+// to the archive of that epoch. If sequence is below the horizon, the replica ends at the highest
+// covered pin or range end at or below sequence, or becomes empty. Pins and metadata remain.
+func (s *Store) Cut(group GroupID, sequence Sequence, archive Epoch) {
+	s.addMutation(mutation{kind: mutationCut, group: group, sequence: sequence, argument: uint64(archive)})
+}
+
+// DeleteArchive frees an archive, if it exists.
+func (s *Store) DeleteArchive(group GroupID, archive Epoch) {
+	s.addMutation(mutation{kind: mutationDeleteArchive, group: group, argument: uint64(archive)})
+}
+
+// DeleteVolume frees a volume. It then reads as zeros, and its tail records, even later ones, read
+// back as KindMarker with Offset 0. Archives keep their records.
+func (s *Store) DeleteVolume(group GroupID, volume VolumeID) {
+	s.addMutation(mutation{kind: mutationDeleteVolume, group: group, argument: uint64(volume)})
+}
+
+// DeleteReplica frees a replica with its archives, pins and metadata.
+func (s *Store) DeleteReplica(group GroupID) {
+	s.addMutation(mutation{kind: mutationDeleteReplica, group: group})
+}
+
+// SetMetadata replaces the replica's opaque metadata with a copy of value.
+func (s *Store) SetMetadata(group GroupID, value []byte) {
+	if len(value) > maxMetadataBytes {
+		panic(fmt.Sprintf("set metadata: group=%d length=%d exceeds %d", group, len(value), maxMetadataBytes))
+	}
+	s.addMutation(mutation{kind: mutationSetMetadata, group: group, details: &mutationDetails{metadata: append([]byte(nil), value...)}})
+}
+
+// RepairBlock replaces the stored data of a one-block version in the index, the tail or an archive.
+// It changes only copies that were written with the same checksum, because an archive can hold
+// a different write with the same sequence.
+func (s *Store) RepairBlock(group GroupID, version Version) {
+	if version.BlockCount != 1 || version.Data == nil {
+		panic(fmt.Sprintf("repair block: group=%d blockCount=%d dataBytes=%d is not one block of data", group, version.BlockCount, len(version.Data)))
+	}
+	s.addMutation(mutation{kind: mutationRepairBlock, group: group, entry: newVersionEntry(group, version)})
+}
+
+func newCheckedEntry(group GroupID, record *Record) *entry {
+	e := newEntry(record)
+	blockCount := e.getLayout().countDataBlocks()
+	if !e.isAddressable() || uint64(len(record.Checksums)) != blockCount || uint64(len(record.Data)) != blockCount*BlockSizeBytes {
+		panic(fmt.Sprintf("invalid record: group=%d sequence=%d kind=%d offset=%d length=%d dataBytes=%d checksumCount=%d",
+			group, record.Sequence, record.Kind, record.Offset, record.Length, len(record.Data), len(record.Checksums)))
+	}
+	return e
+}
+
+// newVersionEntry represents version as the record that would create it.
+func newVersionEntry(group GroupID, version Version) *entry {
+	if version.Block > maxBlockCount || version.BlockCount > maxBlockCount {
+		panic(fmt.Sprintf("invalid version: group=%d block=%d blockCount=%d", group, version.Block, version.BlockCount))
+	}
+	record := &Record{
+		Sequence: version.Sequence, Kind: KindWrite, Volume: version.Volume, Offset: version.Block * BlockSizeBytes,
+		Length: version.BlockCount * BlockSizeBytes, Data: version.Data, Checksums: version.Checksums,
+	}
+	if len(version.Data) == 0 {
+		record.Kind = KindZero
+	}
+	return newCheckedEntry(group, record)
+}
+
+func (s *Store) addMutation(m mutation) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	r, exists := s.replicas[m.group]
+	if !exists {
+		r = newReplica(m.group)
+		r.resetPosition = s.lastDeletePosition // The applied state can still hold a deleted predecessor.
+	} else if m.kind == mutationSetHorizon && min(m.sequence, r.getEnd()) <= r.horizon {
+		return
+	}
+	if err := r.checkMutation(&m); err != nil {
+		panic(err)
+	}
+	if !exists {
+		s.replicas[m.group] = r
+	}
+	s.position++
+	switch m.kind {
+	case mutationInsertVersions:
+		m.details.entries = slices.DeleteFunc(m.details.entries, func(e *entry) bool { return r.isCovered(e.sequence) })
+		r.indexPosition = s.position
+	case mutationRepairBlock:
+		r.indexPosition = s.position
+	case mutationSetPins:
+		if slices.ContainsFunc(m.details.pins, func(pin Sequence) bool { return pin < r.horizon && !slices.Contains(r.pins, pin) }) {
+			r.indexPosition = s.position
+		}
+	case mutationDeleteReplica:
+		delete(s.replicas, m.group)
+		s.lastDeletePosition = s.position
+	}
+	if r.applyMutation(&m).isTailReset {
+		r.resetPosition = s.position
+	}
+	m.current = r
+	s.pendingMutations = append(s.pendingMutations, m)
+	s.space.unappliedBytes.Add(int64(m.getSizeBytes()))
+}
+
+// iterateEntries yields the entries whose data the mutation adds to the log.
+func (m *mutation) iterateEntries(yield func(*entry) bool) {
+	if m.entry != nil {
+		yield(m.entry)
+	} else if m.details != nil {
+		slices.Values(m.details.entries)(yield)
+	}
+}
+
+func (m *mutation) getSizeBytes() uint64 {
+	sizeBytes := uint64(mutationOverheadBytes)
+	for e := range m.iterateEntries {
+		sizeBytes += e.getLayout().countDataBlocks() * BlockSizeBytes
+	}
+	if m.details != nil {
+		sizeBytes += uint64(len(m.details.metadata) + len(m.details.entries)*mutationOverheadBytes)
+	}
+	return sizeBytes
+}
+
+// appendMutation encodes the integers kind and group, then the arguments of that kind.
+// Entries have no locations: their blocks are the commit's blocks, in order.
+func appendMutation(buffer []byte, m *mutation) []byte {
+	buffer = appendIntegers(buffer, uint64(m.kind), uint64(m.group))
+	switch m.kind {
+	case mutationAppend, mutationRepairBlock:
+		return appendEntry(buffer, m.entry, false)
+	case mutationInsertVersions:
+		return appendEntryList(buffer, m.details.entries, false)
+	case mutationSetPins:
+		return appendIntegerList(buffer, m.details.pins)
+	case mutationSetMetadata:
+		return appendByteString(buffer, m.details.metadata)
+	default:
+		return appendIntegers(buffer, uint64(m.sequence), m.argument)
+	}
+}
+
+// decodeMutations decodes the payload of a commit whose blocks are at locations.
+func decodeMutations(payload []byte, locations []location) ([]mutation, error) {
+	d := &decoder{data: payload}
+	var mutations []mutation
+	for len(d.data) > 0 {
+		m := mutation{kind: mutationKind(d.readInteger()), group: GroupID(d.readInteger())}
+		switch m.kind {
+		case mutationAppend, mutationRepairBlock:
+			m.entry = d.readEntry(false)
+			d.requireCondition(m.kind == mutationAppend || len(m.entry.blocks) == 1, "repaired block count")
+		case mutationInsertVersions:
+			m.details = &mutationDetails{entries: d.readEntryList(false)}
+		case mutationSetPins:
+			m.details = &mutationDetails{pins: readIntegerList[Sequence](d)}
+		case mutationSetMetadata:
+			m.details = &mutationDetails{metadata: d.readByteString()}
+		default:
+			d.requireCondition(m.kind >= mutationAppend && m.kind <= mutationRepairBlock, "mutation kind")
+			m.sequence, m.argument = Sequence(d.readInteger()), d.readInteger()
+		}
+		for e := range m.iterateEntries {
+			if d.requireCondition(len(e.blocks) <= len(locations), "block count"); d.err != nil {
+				break
+			}
+			for index := range e.blocks {
+				e.blocks[index].location = locations[index]
+			}
+			locations = locations[len(e.blocks):]
+		}
+		mutations = append(mutations, m)
+	}
+	d.requireCondition(len(locations) == 0, "block count")
+	return mutations, d.err
+}

@@ -1,0 +1,193 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+// An index segment is a series of pages of any size, each at a multiple of pageAlignmentBytes:
+//
+//	checksum(4) length(4) group(8) firstBlock(8) volume(4) level(4) body
+//
+// The checksum covers the rest of the page, and the reference to the page repeats it. The other
+// fields let garbage collection find that reference. By level, the body is:
+//
+//	0:             for each version: block(8) sequence(8) address(8) checksum(4)
+//	manifestLevel: reference to the previous chunk, then a chunk of the manifest
+//	otherwise:     for each child: firstBlock(8) reference maxSequence(8) dataCount(8) shadowedCount(8)
+//
+// A reference is location(8) length(4) checksum(4).
+const (
+	pageHeaderBytes     = 32
+	pageAlignmentBytes  = 16
+	pageReferenceBytes  = 16
+	encodedVersionBytes = 28
+	encodedChildBytes   = 48
+	maxPageBytes        = minSegmentBytes
+	maxTreeLevel        = 64
+	manifestLevel       = 255
+	pageWriteBytes      = 1 << 20
+)
+
+// pageReference is the zero value if there is no page.
+type pageReference struct {
+	location         location
+	length, checksum uint32
+}
+
+type pageHeader struct {
+	group      GroupID
+	firstBlock uint64
+	volume     VolumeID
+	level      uint32
+}
+
+func appendPageReference(buffer []byte, reference pageReference) []byte {
+	buffer = byteOrder.AppendUint64(buffer, uint64(reference.location))
+	return byteOrder.AppendUint32(byteOrder.AppendUint32(buffer, reference.length), reference.checksum)
+}
+
+func decodePageReference(data []byte) pageReference {
+	return pageReference{location(byteOrder.Uint64(data)), byteOrder.Uint32(data[8:]), byteOrder.Uint32(data[12:])}
+}
+
+// decodePage decodes the page at the start of data. The body refers to data.
+func decodePage(data []byte) (header pageHeader, body []byte, isValid bool) {
+	if len(data) < pageHeaderBytes {
+		return header, nil, false
+	}
+	length := int(byteOrder.Uint32(data[4:]))
+	if length < pageHeaderBytes || length > min(len(data), maxPageBytes) || byteOrder.Uint32(data) != ComputeChecksum(data[4:length]) {
+		return header, nil, false
+	}
+	header = pageHeader{GroupID(byteOrder.Uint64(data[8:])), byteOrder.Uint64(data[16:]), VolumeID(byteOrder.Uint32(data[24:])), byteOrder.Uint32(data[28:])}
+	return header, data[pageHeaderBytes:length], true
+}
+
+func appendNodeBody(buffer []byte, content *nodeContent) []byte {
+	for index := range content.versions {
+		version := &content.versions[index]
+		buffer = byteOrder.AppendUint64(byteOrder.AppendUint64(buffer, version.block), uint64(version.sequence))
+		buffer = byteOrder.AppendUint32(byteOrder.AppendUint64(buffer, version.address), version.checksum)
+	}
+	for index, child := range content.children {
+		buffer = appendPageReference(byteOrder.AppendUint64(buffer, content.firstBlocks[index]), child.page)
+		for _, value := range [...]uint64{uint64(child.maxSequence), child.dataCount, child.shadowedCount} {
+			buffer = byteOrder.AppendUint64(buffer, value)
+		}
+	}
+	return buffer
+}
+
+func decodeNodeBody(level uint32, body []byte) (*nodeContent, error) {
+	content := &nodeContent{level: level}
+	switch {
+	case level == 0 && len(body)%encodedVersionBytes == 0:
+		content.versions = make([]indexVersion, len(body)/encodedVersionBytes, len(body)/encodedVersionBytes+leafSpareCount)
+		for index := range content.versions {
+			data := body[index*encodedVersionBytes:][:encodedVersionBytes]
+			content.versions[index] = indexVersion{byteOrder.Uint64(data), Sequence(byteOrder.Uint64(data[8:])), byteOrder.Uint64(data[16:]), byteOrder.Uint32(data[24:])}
+		}
+	case level > 0 && level <= maxTreeLevel && len(body) > 0 && len(body)%encodedChildBytes == 0:
+		childCount := len(body) / encodedChildBytes
+		content.firstBlocks, content.children = make([]uint64, childCount), make([]*node, childCount)
+		for index := range childCount {
+			data := body[index*encodedChildBytes:][:encodedChildBytes]
+			content.firstBlocks[index] = byteOrder.Uint64(data)
+			content.children[index] = &node{
+				page:        decodePageReference(data[8:]),
+				nodeSummary: nodeSummary{Sequence(byteOrder.Uint64(data[24:])), byteOrder.Uint64(data[32:]), byteOrder.Uint64(data[40:])},
+			}
+		}
+	default:
+		return nil, fmt.Errorf("%w: index page has level=%d and bodyBytes=%d", ErrCorrupt, level, len(body))
+	}
+	return content, nil
+}
+
+// readPages reads the pages in parallel, and calls visit with each, in order.
+func (s *Store) readPages(references []pageReference, visit func(index int, header pageHeader, body []byte) error) error {
+	requests := make([]vfs.Request, len(references))
+	for index, reference := range references {
+		source, err := s.pool.findSegment(reference.location)
+		if err != nil {
+			return err
+		}
+		offset := reference.location.getOffset()
+		length := roundUp(offset%BlockSizeBytes+uint64(min(max(reference.length, 1), maxPageBytes)), BlockSizeBytes)
+		requests[index] = vfs.Request{Source: source.segmentFile, Buffer: vfs.AllocateBuffer(int(length)), Offset: int64(offset - offset%BlockSizeBytes)}
+	}
+	s.options.Filesystem.ReadBatch(requests)
+	for index, reference := range references {
+		if err := requests[index].Err; err != nil {
+			return classifyReadError(fmt.Errorf("read page: location=%#x: %w", reference.location, err))
+		}
+		data := requests[index].Buffer[reference.location.getOffset()%BlockSizeBytes:]
+		header, body, isValid := decodePage(data)
+		if !isValid || byteOrder.Uint32(data) != reference.checksum {
+			return fmt.Errorf("%w: page at location=%#x fails its checksum", ErrCorrupt, reference.location)
+		}
+		if err := visit(index, header, body); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pageWriter appends pages to index segments. It belongs to the applied state.
+type pageWriter struct {
+	segment *segment
+	// buffer holds the pages that will be written at segment.lengthBytes.
+	buffer, body []byte
+}
+
+// writePage buffers a page and counts it as live. It can be read after flushPages.
+func (s *Store) writePage(header pageHeader, body []byte) (pageReference, error) {
+	w := &s.applied.pages
+	length := uint64(pageHeaderBytes + len(body))
+	if length > maxPageBytes {
+		return pageReference{}, fmt.Errorf("write page: group=%d block=%d length=%d exceeds %d", header.group, header.firstBlock, length, maxPageBytes)
+	}
+	if w.segment != nil && (len(w.buffer) >= pageWriteBytes || w.segment.lengthBytes+uint64(len(w.buffer))+length > s.options.SegmentBytes) {
+		if err := s.flushPages(); err != nil {
+			return pageReference{}, err
+		}
+	}
+	if w.segment == nil || w.segment.lengthBytes+length > s.options.SegmentBytes {
+		allocated, err := s.pool.allocateSegment(true, 0)
+		if err != nil {
+			return pageReference{}, fmt.Errorf("allocate index segment: %w", err)
+		}
+		s.sealSegment(w.segment)
+		w.segment = allocated
+	}
+	start := len(w.buffer)
+	w.buffer = extendBuffer(w.buffer, int(roundUp(length, pageAlignmentBytes)))
+	page := byteOrder.AppendUint32(w.buffer[start:start+4], uint32(length))
+	page = byteOrder.AppendUint64(byteOrder.AppendUint64(page, uint64(header.group)), header.firstBlock)
+	page = append(byteOrder.AppendUint32(byteOrder.AppendUint32(page, uint32(header.volume)), header.level), body...)
+	clear(w.buffer[start+len(page):])
+	reference := pageReference{makeLocation(w.segment.number, w.segment.lengthBytes+uint64(start)), uint32(length), ComputeChecksum(page[4:])}
+	byteOrder.PutUint32(page, reference.checksum)
+	s.addLiveBytes(reference.location, int64(length))
+	return reference, nil
+}
+
+// flushPages writes the buffered pages, padded to a block, so that no sector is written twice.
+func (s *Store) flushPages() error {
+	w := &s.applied.pages
+	length := uint64(len(w.buffer))
+	if length == 0 {
+		return nil
+	}
+	buffer := extendBuffer(w.buffer, int(roundUp(length, BlockSizeBytes)-length))
+	clear(buffer[length:])
+	w.buffer = buffer[:0]
+	offset := w.segment.lengthBytes
+	w.segment.lengthBytes += uint64(len(buffer))
+	w.segment.needsSync = true
+	s.applied.uncheckpointedBytes += uint64(len(buffer))
+	s.counters.checkpointBytes.Add(uint64(len(buffer)))
+	return s.writeSegment(w.segment, buffer, offset)
+}

@@ -1,0 +1,165 @@
+package store
+
+import (
+	"fmt"
+	"math"
+	"slices"
+)
+
+// ReadBlocks returns the newest version at or below at of each block, committed or not, or zeros.
+// If at is below the horizon and is not pinned, each block has a state between at and the horizon.
+// It returns a *CorruptionError if a block is unreadable or fails its checksum.
+func (s *Store) ReadBlocks(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) (data []byte, err error) {
+	blocks, err := checkBlockRange(block, blockCount)
+	if err != nil {
+		return nil, fmt.Errorf("read blocks: %w", err)
+	}
+	if blockCount > maxRecordBytes/BlockSizeBytes {
+		return nil, fmt.Errorf("read blocks: blockCount=%d exceeds %d", blockCount, maxRecordBytes/BlockSizeBytes)
+	}
+	var buffered readPlan
+	buffered.allocateBuffer(int(blockCount))
+	isRetry := false
+	err = s.readReplica(group, viewRequirement{usesIndex: true}, func(view *replicaView, plan *readPlan) error {
+		if plan.buffer = buffered.buffer; isRetry {
+			clear(plan.buffer)
+		}
+		isRetry = true
+		if blockCount == 0 || containsVolume(view.deletedVolumes, volume) {
+			return nil
+		}
+		window := blockWindow{volume, blocks, make([]blockSource, blockCount)}
+		window.mergeTail(view, at)
+		if slices.ContainsFunc(window.sources, func(source blockSource) bool { return source.sequence == 0 }) {
+			if err := s.mergeIndex(&window, view.applied.findTree(volume), view.getIndexLimit(at)); err != nil {
+				return err
+			}
+		}
+		for index, source := range window.sources {
+			plan.addBlock(blockIdentity{group, volume, block + uint64(index), source.sequence}, source, index)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return buffered.buffer, nil
+}
+
+func (s *Store) mergeIndex(window *blockWindow, t *tree, limit Sequence) error {
+	if t == nil {
+		return nil
+	}
+	for index := range t.pendingZeroRuns {
+		if run := &t.pendingZeroRuns[index]; run.sequence <= limit {
+			window.mergeVersion(run)
+		}
+	}
+	return s.walkTree(t, &leafWalk{blocks: window.blocks, maxLeafCount: math.MaxInt, visitLeaf: func(versions []indexVersion, bounds blockRange) uint64 {
+		for index := 0; index < len(versions) && versions[index].block < bounds.end; index++ {
+			if versions[index].sequence <= limit {
+				window.mergeVersion(&versions[index])
+			}
+		}
+		return bounds.end
+	}})
+}
+
+// ReadVersion returns the one-block version written at exactly sequence, from the tail or the
+// index, or ErrNotRetained. It does not search archives, whose sequences belong to another history.
+func (s *Store) ReadVersion(group GroupID, volume VolumeID, block uint64, sequence Sequence) (Version, error) {
+	blocks, err := checkBlockRange(block, 1)
+	if err != nil {
+		return Version{}, fmt.Errorf("read version: %w", err)
+	}
+	var version Version
+	err = s.readReplica(group, viewRequirement{usesIndex: true}, func(view *replicaView, plan *readPlan) error {
+		window := blockWindow{volume, blocks, make([]blockSource, 1)}
+		if index, isInTail := searchEntries(view.tail, sequence); isInTail {
+			window.mergeEntry(view.tail[index], blocks)
+		} else if err := s.mergeIndex(&window, view.applied.findTree(volume), sequence); err != nil {
+			return err
+		}
+		source := window.sources[0]
+		if source.sequence != sequence || sequence == 0 || containsVolume(view.deletedVolumes, volume) {
+			return fmt.Errorf("read version: group=%d volume=%d block=%d sequence=%d: %w", group, volume, block, sequence, ErrNotRetained)
+		}
+		version = Version{Volume: volume, Block: block, BlockCount: 1, Sequence: sequence}
+		if source.hasData() {
+			plan.allocateBuffer(1)
+			plan.addBlock(blockIdentity{group, volume, block, sequence}, source, 0)
+			version.Data, version.Checksums = plan.buffer, []uint32{source.checksum}
+		}
+		return nil
+	})
+	if err != nil {
+		return Version{}, err
+	}
+	return version, nil
+}
+
+// ReadRecords returns consecutive tail records from after+1 up to through: at least one, and no
+// more once their data reaches maxBytes. It returns ErrNotRetained if after is below the horizon,
+// or if there is no such record. The caller must not modify the records.
+func (s *Store) ReadRecords(group GroupID, after, through Sequence, maxBytes int) (records []*Record, err error) {
+	err = s.readReplica(group, viewRequirement{}, func(view *replicaView, plan *readPlan) error {
+		startIndex, endIndex := countThrough(view.tail, after), countThrough(view.tail, through)
+		if after < view.horizon || startIndex >= endIndex {
+			return fmt.Errorf("read records: group=%d after=%d through=%d horizon=%d: %w", group, after, through, view.horizon, ErrNotRetained)
+		}
+		records = plan.addRecords(group, view.tail[startIndex:endIndex], view.deletedVolumes, maxBytes)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return records, nil
+}
+
+// ReadArchive is ReadRecords for an archive. It returns no records at the end, or if there is no such archive.
+func (s *Store) ReadArchive(group GroupID, archive Epoch, after Sequence, maxBytes int) (records []*Record, err error) {
+	err = s.readReplica(group, viewRequirement{}, func(view *replicaView, plan *readPlan) error {
+		records = nil
+		if index, exists := searchArchives(view.archives, archive); exists && after < maxSequence {
+			entries := view.archives[index].entries
+			startIndex, _ := searchEntries(entries, after+1)
+			records = plan.addRecords(group, entries[startIndex:], nil, maxBytes)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return records, nil
+}
+
+// addRecords returns the records of the first entries, and plans the reads that fill their data.
+func (p *readPlan) addRecords(group GroupID, entries []*entry, deletedVolumes []VolumeID, maxBytes int) (records []*Record) {
+	var uncachedIndexes []int
+	sizeBytes, blockCount := 0, 0
+	for index, e := range entries {
+		sizeBytes += int(e.getLayout().countDataBlocks())*BlockSizeBytes + mutationOverheadBytes
+		if index > 0 && sizeBytes > maxBytes {
+			break
+		}
+		record := e.record.Load()
+		if containsVolume(deletedVolumes, e.volume) {
+			record = &Record{Sequence: e.sequence, Epoch: e.epoch, Kind: KindMarker, Volume: e.volume, UnixNanoseconds: e.unixNanoseconds}
+		} else if record == nil {
+			record = new(e.getHeader())
+			uncachedIndexes = append(uncachedIndexes, index)
+			blockCount += len(e.blocks)
+		}
+		records = append(records, record)
+	}
+	p.allocateBuffer(blockCount)
+	for _, index := range uncachedIndexes {
+		e, record, start := entries[index], records[index], len(p.reads)*BlockSizeBytes
+		for dataIndex, block := range e.blocks {
+			p.addBlock(blockIdentity{group, e.volume, e.getLayout().getBlock(dataIndex), e.sequence}, blockSource{blockReference: block}, len(p.reads))
+			record.Checksums = append(record.Checksums, block.checksum)
+			record.Data = slices.Clip(p.buffer[start : len(p.reads)*BlockSizeBytes])
+		}
+	}
+	return records
+}

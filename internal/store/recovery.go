@@ -1,0 +1,285 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+const (
+	// searchAheadBytes is how far past the last valid header recovery looks for a later one.
+	searchAheadBytes = 4 * maxFrameBytes
+	// lostPositionCount is skipped after a loss, so that positions still increase across restarts.
+	lostPositionCount = 1 << 32
+)
+
+// recoverState loads the checkpoint, replays the log, and starts a log with a new nonce.
+func (s *Store) recoverState() error {
+	if err := s.openFiles(); err != nil {
+		return err
+	}
+	applied := &s.applied
+	if applied.superblock.manifest.location != 0 {
+		if err := s.loadCheckpoint(); err != nil {
+			return fmt.Errorf("load checkpoint: %w", err)
+		}
+	}
+	batches, hasLostCommits, err := s.readLog()
+	if err != nil {
+		return fmt.Errorf("read log: %w", err)
+	}
+	if hasLostCommits {
+		if err := s.recordLoss(batches); err != nil {
+			return err
+		}
+	}
+	s.pool.collectSpareFiles()
+	s.committedBatches = batches
+	for hasMoreBatches := true; hasMoreBatches; {
+		if hasMoreBatches, err = s.applyBatches(); err != nil {
+			return err
+		}
+	}
+	hasNewLoss := applied.superblock.lossPosition > Position(s.appliedPosition.Load())
+	s.position = max(Position(s.appliedPosition.Load()), applied.superblock.lossPosition)
+	s.appliedPosition.Store(uint64(s.position))
+	s.durablePosition.Store(uint64(s.position))
+	s.space.unappliedBytes.Store(0)
+	s.hasLostData = s.position != 0 && s.position == applied.superblock.lossPosition
+	for group, r := range applied.replicas {
+		current := *r
+		current.ranges, current.tail, current.trees, current.retentionPins = slices.Clone(r.ranges), slices.Clone(r.tail), nil, nil
+		s.replicas[group] = &current
+	}
+	applied.superblock.nonce = max(s.options.Filesystem.GenerateNonce(), 1)
+	s.log.writer.logCursor, s.log.writer.nonce = applied.logEnd, applied.superblock.nonce
+	if len(batches) > 0 || hasNewLoss {
+		return s.runMaintenance(s.writeCheckpoint)
+	}
+	return s.runMaintenance(s.writeSuperblock)
+}
+
+// recordLoss makes the loss durable before a reuse of the lost segments can destroy the evidence.
+func (s *Store) recordLoss(survivingBatches []commitBatch) error {
+	position := s.appliedPosition.Load() + lostPositionCount
+	for _, batch := range survivingBatches {
+		position += uint64(len(batch.mutations))
+	}
+	s.applied.superblock.lossPosition = Position(position)
+	return s.writeSuperblock()
+}
+
+func (s *Store) openFiles() error {
+	filesystem, directory := s.options.Filesystem, s.options.Directory
+	names, err := filesystem.ListDirectory(directory)
+	if err != nil {
+		return err
+	}
+	numbers := parseSegmentNumbers(names)
+	if s.superblockFile, err = filesystem.OpenFile(filepath.Join(directory, superblockFileName)); err != nil {
+		return err
+	}
+	// This also covers a file that a killed process created and did not sync.
+	if err := filesystem.SyncDirectory(directory); err != nil {
+		return err
+	}
+	stored, err := s.readSuperblock()
+	switch {
+	case err != nil:
+		return fmt.Errorf("read superblock: %w", err)
+	case stored.generation == 0 && len(numbers) > 0:
+		return fmt.Errorf("%w: the directory has %d segments and no valid superblock", ErrCorrupt, len(numbers))
+	case stored.generation == 0:
+		stored.segmentBytes = s.options.SegmentBytes
+	}
+	s.applied.superblock, s.options.SegmentBytes = stored, stored.segmentBytes
+	if err := s.options.validateSizes(); err != nil {
+		return err
+	}
+	s.limits = computeSpaceLimits(s.options)
+	s.pool.initializePool(s.options, s.limits.segmentCount, numbers)
+	return nil
+}
+
+// logReader follows the frames after the checkpoint.
+type logReader struct {
+	frameReader
+	nonce uint64
+	// laterFiles are those that the checkpoint does not use, and that the log has not reached.
+	laterFiles []*segmentFile
+	// firstFrameNumbers has the files that start with a frame of this log.
+	firstFrameNumbers map[*segmentFile]uint64
+	// The next frame to read.
+	currentFile                       *segmentFile
+	offset, frameNumber, commitNumber uint64
+}
+
+// recoveredCommit is a commit whose frame headers are all valid.
+type recoveredCommit struct {
+	commitBatch
+	// fileEnds has the end of the commit's frames in each file.
+	fileEnds []location
+}
+
+// readLog returns the commits after the checkpoint. A commit is written only after its predecessor
+// is durable. So an invalid commit is corrupt if a frame of a later commit exists, and is otherwise
+// a torn write, which only the last commit can be.
+func (s *Store) readLog() (batches []commitBatch, hasLostCommits bool, err error) {
+	reader, err := s.newLogReader()
+	if err != nil {
+		return nil, false, err
+	}
+	var commits []recoveredCommit
+	hasFrameOfNextCommit := false
+	for {
+		frameNumber := reader.frameNumber
+		commit, err := reader.readCommit()
+		if errors.Is(err, errInvalidFrame) {
+			hasFrameOfNextCommit = reader.frameNumber > frameNumber
+			break
+		} else if err != nil {
+			return nil, false, err
+		}
+		commits = append(commits, commit)
+	}
+	laterCommitNumber, hasLaterFrame, err := reader.searchLaterFrames()
+	if err != nil {
+		return nil, false, err
+	}
+	if len(commits) > 0 && !hasFrameOfNextCommit && !hasLaterFrame {
+		if isComplete, err := s.verifyCommitData(commits[len(commits)-1].mutations); err != nil {
+			return nil, false, err
+		} else if !isComplete {
+			commits = commits[:len(commits)-1]
+		}
+	}
+	for _, commit := range commits {
+		for _, end := range commit.fileEnds {
+			if commit.end.segment, err = s.pool.claimSegment(uint64(end.getSegmentNumber()), false); err != nil {
+				return nil, false, err
+			}
+			commit.end.segment.needsSync = true // The process may have been killed before its sync.
+			commit.extents = append(commit.extents, segmentExtent{commit.end.segment, end.getOffset()})
+		}
+		batches = append(batches, commit.commitBatch)
+	}
+	return batches, hasLaterFrame && laterCommitNumber > reader.commitNumber, nil
+}
+
+func (s *Store) newLogReader() (*logReader, error) {
+	start := s.applied.logEnd
+	r := &logReader{
+		frameReader: frameReader{segmentBytes: s.options.SegmentBytes}, nonce: s.applied.superblock.nonce,
+		laterFiles: s.pool.listUnclaimedFiles(), firstFrameNumbers: map[*segmentFile]uint64{},
+		offset: start.offset, frameNumber: start.frameNumber, commitNumber: start.commitNumber,
+	}
+	if start.segment != nil {
+		r.currentFile = start.segment.segmentFile
+	}
+	for _, file := range r.laterFiles {
+		r.readAheadBytes = 0
+		if first, err := r.readFrame(file, 0, r.nonce); err == nil && first.frameNumber >= r.frameNumber {
+			r.firstFrameNumbers[file] = first.frameNumber
+		} else if err != nil && !errors.Is(err, errInvalidFrame) {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+func (r *logReader) isAtFileEnd() bool {
+	return r.currentFile == nil || r.offset+minFrameBytes > r.segmentBytes
+}
+
+// readCommit returns errInvalidFrame at the end of the log.
+func (r *logReader) readCommit() (commit recoveredCommit, err error) {
+	var payload []byte
+	var locations []location
+	for endsCommit := false; !endsCommit; {
+		if r.isAtFileEnd() {
+			index := slices.IndexFunc(r.laterFiles, func(file *segmentFile) bool {
+				frameNumber, isLog := r.firstFrameNumbers[file]
+				return isLog && frameNumber == r.frameNumber
+			})
+			if index < 0 {
+				return commit, errInvalidFrame
+			}
+			r.currentFile, r.offset = r.laterFiles[index], 0
+			r.laterFiles = slices.Delete(r.laterFiles, index, index+1)
+		}
+		header, err := r.readFrame(r.currentFile, r.offset, r.nonce)
+		if err != nil {
+			return commit, err
+		}
+		if header.frameNumber != r.frameNumber || header.commitNumber != r.commitNumber {
+			return commit, errInvalidFrame
+		}
+		payload, endsCommit = append(payload, header.payload...), header.endsCommit
+		r.offset += header.getHeaderBytes()
+		for range header.blockCount {
+			locations = append(locations, makeLocation(r.currentFile.number, r.offset))
+			r.offset += BlockSizeBytes
+		}
+		r.frameNumber++
+		if endsCommit || r.isAtFileEnd() {
+			commit.fileEnds = append(commit.fileEnds, makeLocation(r.currentFile.number, r.offset))
+		}
+	}
+	r.commitNumber++
+	commit.end = logCursor{offset: r.offset, frameNumber: r.frameNumber, commitNumber: r.commitNumber}
+	commit.payloadBytes = uint64(len(payload))
+	commit.mutations, err = decodeMutations(payload, locations)
+	return commit, err
+}
+
+// searchLaterFrames returns the highest commit number among the frames after the end of the chain.
+func (r *logReader) searchLaterFrames() (commitNumber uint64, isFound bool, err error) {
+	searchFile := func(file *segmentFile, offset uint64) error {
+		for limit := offset + searchAheadBytes; offset < min(limit, r.segmentBytes); offset += BlockSizeBytes {
+			r.readAheadBytes = frameReadAhead
+			header, err := r.readFrame(file, offset, r.nonce)
+			if err == nil && header.frameNumber >= r.frameNumber {
+				commitNumber, isFound, limit = max(commitNumber, header.commitNumber), true, offset+searchAheadBytes
+			} else if err != nil && !errors.Is(err, errInvalidFrame) {
+				return err
+			}
+		}
+		return nil
+	}
+	if !r.isAtFileEnd() {
+		err = searchFile(r.currentFile, r.offset)
+	}
+	for _, file := range r.laterFiles {
+		// At the end of a file, the invalid header can be the first one of any other file.
+		if _, isLog := r.firstFrameNumbers[file]; err == nil && (isLog || r.isAtFileEnd()) {
+			err = searchFile(file, 0)
+		}
+	}
+	return commitNumber, isFound, err
+}
+
+// verifyCommitData reports whether all blocks of a commit were written.
+func (s *Store) verifyCommitData(mutations []mutation) (isComplete bool, err error) {
+	var reads []blockRead
+	segments := map[uint32]*segment{}
+	for index := range mutations {
+		for e := range mutations[index].iterateEntries {
+			for _, block := range e.blocks {
+				number := block.location.getSegmentNumber()
+				if segments[number] == nil {
+					segments[number] = &segment{segmentFile: s.pool.files[number]}
+				}
+				reads = append(reads, blockRead{blockReference: block, segment: segments[number], bufferIndex: len(reads)})
+			}
+		}
+	}
+	corruptions, err := s.readVerifiedBlocks(reads, vfs.AllocateBuffer(len(reads)*BlockSizeBytes))
+	if err == nil && slices.ContainsFunc(reads, func(read blockRead) bool { return read.isUnreadable }) {
+		// A torn write is readable, so this commit cannot be dropped as one.
+		err = fmt.Errorf("%w: a block of the last commit is unreadable", ErrCorrupt)
+	}
+	return len(corruptions) == 0, err
+}

@@ -1,0 +1,155 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"slices"
+)
+
+const (
+	scrubBlockCount = 256
+	scrubLeafCount  = 16
+	scrubGroupCount = 1024
+)
+
+// scrubCursor is guarded by Store.scrubMutex. In each group a pass checks the records, then the trees.
+type scrubCursor struct {
+	// groups is the rest of the pass; it is empty between passes.
+	groups []GroupID
+	// archiveIndex selects an archive, or the tail after the last one, or the trees after that.
+	archiveIndex int
+	sequence     Sequence
+	Cursor
+}
+
+// scrubStep collects what one step reads.
+type scrubStep struct {
+	scrubCursor
+	readPlan
+	pages []pageReference
+}
+
+// RunScrubStep reads about 1 MiB of the retained blocks, with the index pages that lead to them,
+// and returns the corrupt blocks. A corrupt page gives an error that wraps ErrCorrupt.
+func (s *Store) RunScrubStep() (ScrubResult, error) {
+	s.scrubMutex.Lock()
+	defer s.scrubMutex.Unlock()
+	step := scrubStep{scrubCursor: s.scrub}
+	if err := s.runMaintenance(func() error { return s.planScrubStep(&step) }); err != nil {
+		return ScrubResult{}, err
+	}
+	step.allocateBuffer(len(step.reads))
+	corruptions, err := s.readVerifiedBlocks(step.reads, step.buffer)
+	if errors.Is(err, errSegmentReleased) {
+		return ScrubResult{}, nil // The next call repeats the step.
+	} else if err != nil {
+		return ScrubResult{}, err
+	}
+	s.scrub = step.scrubCursor
+	result := ScrubResult{ReadBytes: uint64(len(step.buffer)), Corruptions: corruptions, IsPassComplete: len(step.groups) == 0}
+	for _, page := range step.pages {
+		result.ReadBytes += uint64(page.length)
+	}
+	return result, nil
+}
+
+func (s *Store) planScrubStep(step *scrubStep) error {
+	if err := s.applyThrough(Position(s.durablePosition.Load())); err != nil {
+		return err
+	}
+	if len(step.groups) == 0 {
+		step.scrubCursor = scrubCursor{groups: slices.Sorted(maps.Keys(s.applied.replicas))}
+		if err := s.scrubCheckpoint(); err != nil {
+			return err
+		}
+	}
+	walk := leafWalk{maxLeafCount: scrubLeafCount}
+	for count := 0; len(step.groups) > 0 && count < scrubGroupCount; count++ {
+		if r := s.applied.replicas[step.groups[0]]; r != nil {
+			if !step.addEntries(r) {
+				break
+			}
+			if isDone, err := s.addTrees(step, r, &walk); err != nil {
+				return err
+			} else if !isDone {
+				break
+			}
+		}
+		step.scrubCursor = scrubCursor{groups: step.groups[1:]}
+	}
+	if err := s.readPages(step.pages, func(int, pageHeader, []byte) error { return nil }); err != nil {
+		return err
+	}
+	return s.resolveSegments(step.reads)
+}
+
+// scrubCheckpoint replaces a corrupt manifest or superblock slot from the state in memory.
+func (s *Store) scrubCheckpoint() error {
+	stored, err := s.readSuperblock()
+	if err == nil {
+		_, _, err = s.readManifestPages(s.applied.superblock.manifest)
+	}
+	if errors.Is(err, ErrCorrupt) || err == nil && stored != s.applied.superblock {
+		return s.writeCheckpoint()
+	}
+	return err
+}
+
+// addEntries plans the reads of the replica's records, and reports whether it has planned them all.
+func (p *scrubStep) addEntries(r *replica) bool {
+	for ; p.archiveIndex <= len(r.archives); p.archiveIndex, p.sequence = p.archiveIndex+1, 0 {
+		entries := r.tail
+		if p.archiveIndex < len(r.archives) {
+			entries = r.archives[p.archiveIndex].entries
+		}
+		startIndex, _ := searchEntries(entries, p.sequence)
+		for _, e := range entries[startIndex:] {
+			if p.sequence = e.sequence; len(p.reads) >= scrubBlockCount {
+				return false
+			}
+			if p.archiveIndex == len(r.archives) && containsVolume(r.deletedVolumes, e.volume) {
+				continue
+			}
+			for dataIndex, block := range e.blocks {
+				p.addBlock(blockIdentity{r.group, e.volume, e.getLayout().getBlock(dataIndex), e.sequence}, blockSource{blockReference: block}, len(p.reads))
+			}
+		}
+	}
+	return true
+}
+
+// addTrees plans the reads of the replica's index, and reports whether it has planned them all.
+func (s *Store) addTrees(step *scrubStep, r *replica, walk *leafWalk) (isDone bool, err error) {
+	// A node that is not in memory is verified as the walk reads it.
+	walk.includesNode = func(n *node, bounds blockRange) bool {
+		if !n.isDirty() && n.content.Load() != nil && bounds.start >= walk.blocks.start {
+			step.pages = append(step.pages, n.page)
+		}
+		return true
+	}
+	walk.visitLeaf = func(versions []indexVersion, bounds blockRange) uint64 {
+		if len(step.reads) >= scrubBlockCount {
+			return bounds.start
+		}
+		for index := range versions {
+			version := &versions[index]
+			step.addBlock(blockIdentity{r.group, step.Volume, version.block, version.sequence}, version.getBlockSource(), len(step.reads))
+		}
+		return bounds.end
+	}
+	treeIndex, _ := r.searchTrees(step.Volume)
+	for _, t := range r.trees[treeIndex:] {
+		if t.volume != step.Volume {
+			step.Cursor = Cursor{Volume: t.volume}
+		}
+		if walk.maxLeafCount <= 0 {
+			return false, nil
+		}
+		walk.blocks = blockRange{step.Block, maxBlockCount}
+		err := s.walkTree(t, walk)
+		if step.Block = walk.blocks.start; err != nil || step.Block < maxBlockCount {
+			return false, err
+		}
+	}
+	return true, nil
+}

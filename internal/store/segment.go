@@ -1,0 +1,327 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+const (
+	segmentFilePrefix = "segment-"
+	maxSegmentCount   = 1 << 22
+)
+
+// location is a segment number, from 1, in the upper 32 bits, and a byte offset in the lower 32.
+type location uint64
+
+func makeLocation(segmentNumber uint32, offset uint64) location {
+	return location(uint64(segmentNumber)<<32 | offset)
+}
+
+func (l location) getSegmentNumber() uint32 { return uint32(l >> 32) }
+func (l location) getOffset() uint64        { return uint64(uint32(l)) }
+
+// segment is one use of a segment file, from its allocation to its release by a checkpoint.
+type segment struct {
+	*segmentFile
+	// holdsPages is true for index pages, and false for frames.
+	holdsPages bool
+	// isReleased tells a reader that what it has just read may belong to a later use of the file.
+	isReleased atomic.Bool
+
+	// The following fields belong to the applied state.
+
+	// lengthBytes is 0 until the applied state refers to the segment.
+	lengthBytes, liveBytes uint64
+	// sealNumber orders the segments that are no longer written; it is 0 for the others.
+	sealNumber             uint64
+	isCollected, needsSync bool
+}
+
+// segmentExtent says that a segment has been written up to endOffset.
+type segmentExtent struct {
+	segment   *segment
+	endOffset uint64
+}
+
+// segmentFile is opened on first use, so that a restart does not open every file.
+type segmentFile struct {
+	pool     *segmentPool
+	number   uint32
+	mutex    sync.Mutex
+	file     vfs.File
+	isClosed bool
+}
+
+func (f *segmentFile) getPath() string {
+	return filepath.Join(f.pool.directory, fmt.Sprintf("%s%07d", segmentFilePrefix, f.number))
+}
+
+func (f *segmentFile) openFile() (vfs.File, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isClosed {
+		return nil, ErrClosed
+	}
+	var err error
+	if f.file == nil {
+		f.file, err = f.pool.filesystem.OpenFile(f.getPath())
+	}
+	return f.file, err
+}
+
+// ReadRange implements vfs.RangeReader.
+func (f *segmentFile) ReadRange(buffer []byte, offset int64) error {
+	file, err := f.openFile()
+	if err != nil {
+		return err
+	}
+	return file.ReadRange(buffer, offset)
+}
+
+func (f *segmentFile) syncData() error {
+	file, err := f.openFile()
+	if err != nil {
+		return err
+	}
+	return file.SyncData()
+}
+
+func (f *segmentFile) closeFile() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	wasOpen := f.file != nil && !f.isClosed
+	f.isClosed = true
+	if wasOpen {
+		return f.file.Close()
+	}
+	return nil
+}
+
+func (s *Store) writeSegment(target *segment, buffer []byte, offset uint64) error {
+	file, err := target.openFile()
+	if err != nil {
+		return err
+	}
+	s.counters.writtenBytes.Add(uint64(len(buffer)))
+	return file.WriteRange(buffer, int64(offset))
+}
+
+// segmentPool creates, recycles and removes segment files.
+type segmentPool struct {
+	filesystem   vfs.Filesystem
+	directory    string
+	segmentBytes uint64
+	// segments is indexed by number, and is nil where no segment is allocated.
+	segments []atomic.Pointer[segment]
+	// freeCount is how many more segments the capacity permits. spareCount is len(spareFiles).
+	freeCount, fileCount, spareCount atomic.Int64
+
+	mutex sync.Mutex
+	// files is indexed by number. It includes files that are being created or removed.
+	files        []*segmentFile
+	spareFiles   []*segmentFile
+	maxFileCount int64
+	filesChanged sync.Cond
+}
+
+// parseSegmentNumbers returns the numbers of the segment files among names.
+func parseSegmentNumbers(names []string) []uint32 {
+	var numbers []uint32
+	for _, name := range names {
+		digits, isSegment := strings.CutPrefix(name, segmentFilePrefix)
+		if number, err := strconv.ParseUint(digits, 10, 32); isSegment && err == nil && number > 0 && number <= maxSegmentCount {
+			numbers = append(numbers, uint32(number))
+		}
+	}
+	return numbers
+}
+
+// initializePool registers the existing files. None is spare until collectSpareFiles.
+func (p *segmentPool) initializePool(options Options, maxFileCount int64, numbers []uint32) {
+	p.filesystem, p.directory, p.segmentBytes = options.Filesystem, options.Directory, options.SegmentBytes
+	p.filesChanged.L, p.maxFileCount = &p.mutex, maxFileCount
+	// A store whose capacity was reduced has numbers above maxFileCount.
+	highestNumber := slices.Max(append(numbers, uint32(maxFileCount)))
+	p.segments, p.files = make([]atomic.Pointer[segment], highestNumber+1), make([]*segmentFile, highestNumber+1)
+	for _, number := range numbers {
+		p.files[number] = &segmentFile{pool: p, number: number}
+	}
+	p.freeCount.Store(maxFileCount)
+	p.fileCount.Store(int64(len(numbers)))
+}
+
+// claimSegment returns the segment of an existing file during recovery, allocating it if necessary.
+func (p *segmentPool) claimSegment(number uint64, holdsPages bool) (*segment, error) {
+	if number >= uint64(len(p.files)) || p.files[number] == nil {
+		return nil, fmt.Errorf("%w: the file of segment %d is missing", ErrCorrupt, number)
+	}
+	if p.segments[number].CompareAndSwap(nil, &segment{segmentFile: p.files[number], holdsPages: holdsPages}) {
+		p.freeCount.Add(-1)
+	}
+	return p.segments[number].Load(), nil
+}
+
+func (p *segmentPool) listUnclaimedFiles() []*segmentFile {
+	var files []*segmentFile
+	for number, file := range p.files {
+		if file != nil && p.segments[number].Load() == nil {
+			files = append(files, file)
+		}
+	}
+	return files
+}
+
+func (p *segmentPool) collectSpareFiles() {
+	p.spareFiles = p.listUnclaimedFiles()
+	p.spareCount.Store(int64(len(p.spareFiles)))
+}
+
+// findSegment returns the allocated segment that contains address.
+func (p *segmentPool) findSegment(address location) (*segment, error) {
+	if number := int(address.getSegmentNumber()); number < len(p.segments) {
+		if found := p.segments[number].Load(); found != nil {
+			return found, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: location=%#x is in no allocated segment", ErrCorrupt, address)
+}
+
+// iterateSegments yields the allocated segments in the order of their numbers.
+func (p *segmentPool) iterateSegments(yield func(*segment) bool) {
+	for number := range p.segments {
+		if found := p.segments[number].Load(); found != nil && !yield(found) {
+			return
+		}
+	}
+}
+
+// allocateSegment returns ErrNoSpace unless more than reservedCount segments are free.
+func (p *segmentPool) allocateSegment(holdsPages bool, reservedCount int64) (*segment, error) {
+	p.mutex.Lock()
+	if p.freeCount.Load() <= reservedCount {
+		p.mutex.Unlock()
+		return nil, ErrNoSpace
+	}
+	p.freeCount.Add(-1)
+	for len(p.spareFiles) == 0 && p.fileCount.Load() >= p.maxFileCount {
+		p.filesChanged.Wait() // The last permitted file is being created or removed.
+	}
+	file := p.popSpareFile()
+	isNew := file == nil
+	if isNew {
+		file = p.reserveFile()
+	}
+	p.mutex.Unlock()
+	if isNew {
+		if err := p.createFile(file, false); err != nil {
+			return nil, err
+		}
+	}
+	allocated := &segment{segmentFile: file, holdsPages: holdsPages}
+	p.segments[file.number].Store(allocated)
+	return allocated, nil
+}
+
+func (p *segmentPool) popSpareFile() *segmentFile {
+	if len(p.spareFiles) == 0 {
+		return nil
+	}
+	file := p.spareFiles[len(p.spareFiles)-1]
+	p.spareFiles = p.spareFiles[:len(p.spareFiles)-1]
+	p.spareCount.Add(-1)
+	return file
+}
+
+func (p *segmentPool) pushSpareFile(file *segmentFile) {
+	p.spareFiles = append(p.spareFiles, file)
+	p.spareCount.Add(1)
+	p.filesChanged.Broadcast()
+}
+
+func (p *segmentPool) reserveFile() *segmentFile {
+	number := 1 + slices.Index(p.files[1:], nil)
+	p.files[number] = &segmentFile{pool: p, number: uint32(number)}
+	p.fileCount.Add(1)
+	return p.files[number]
+}
+
+func (p *segmentPool) forgetFile(file *segmentFile) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.files[file.number] = nil
+	p.fileCount.Add(-1)
+	p.filesChanged.Broadcast()
+}
+
+func (p *segmentPool) createFile(reserved *segmentFile, writesZeros bool) error {
+	file, err := reserved.openFile()
+	if err == nil {
+		err = file.AllocateSpace(int64(p.segmentBytes), writesZeros)
+	}
+	if err == nil {
+		err = p.filesystem.SyncDirectory(p.directory)
+	}
+	if err != nil {
+		err = errors.Join(fmt.Errorf("create segment %d: %w", reserved.number, err), reserved.closeFile())
+		p.forgetFile(reserved)
+	}
+	return err
+}
+
+// createSpareFile adds one spare file if the capacity permits.
+func (p *segmentPool) createSpareFile(writesZeros bool) error {
+	p.mutex.Lock()
+	if p.fileCount.Load() >= p.maxFileCount {
+		p.mutex.Unlock()
+		return nil
+	}
+	file := p.reserveFile()
+	p.mutex.Unlock()
+	if err := p.createFile(file, writesZeros); err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pushSpareFile(file)
+	return nil
+}
+
+// removeSpareFile returns the space of one spare file to the filesystem.
+func (p *segmentPool) removeSpareFile() error {
+	p.mutex.Lock()
+	file := p.popSpareFile()
+	p.mutex.Unlock()
+	if file == nil {
+		return nil
+	}
+	defer p.forgetFile(file)
+	return errors.Join(file.closeFile(), p.filesystem.RemoveFile(file.getPath()))
+}
+
+func (p *segmentPool) releaseSegment(released *segment) {
+	released.isReleased.Store(true)
+	p.segments[released.number].Store(nil)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pushSpareFile(released.segmentFile)
+	p.freeCount.Add(1)
+}
+
+func (p *segmentPool) closeFiles() (err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, file := range p.files {
+		if file != nil {
+			err = errors.Join(err, file.closeFile())
+		}
+	}
+	return err
+}

@@ -1,0 +1,193 @@
+package store
+
+import (
+	"fmt"
+	"sync/atomic"
+)
+
+const (
+	maxOvershootBytes = 40 << 20
+	// relocationSegmentCount is how many segments the collection of one segment can open.
+	relocationSegmentCount = 2
+)
+
+// spaceLimits are the thresholds that follow from the options. As the free segments decrease,
+// first garbage collection runs regardless of its cost, then checkpoints release what it emptied,
+// then callers are throttled, and last the log stops at the segments reserved for maintenance.
+type spaceLimits struct {
+	segmentCount int64
+	usableBytes  uint64
+	// indexReserveBytes is the least space that is kept for the next checkpoint.
+	indexReserveBytes uint64
+	// overshootCount is how many segments callers may fill after SpaceThrottled.
+	overshootCount int64
+	// releaseBatchCount is how many segments a checkpoint should release when space is short.
+	releaseBatchCount int64
+	// minGainBytes is how much garbage makes a segment worth collecting, given the frame headers.
+	minGainBytes uint64
+	commitBytes  uint64
+	// backlogBytes of unapplied mutations throttle callers.
+	backlogBytes uint64
+}
+
+func computeSpaceLimits(options Options) spaceLimits {
+	capacityBytes, segmentBytes := options.CapacityBytes, options.SegmentBytes
+	limits := spaceLimits{
+		segmentCount:      int64((capacityBytes - superblockFileBytes) / segmentBytes),
+		indexReserveBytes: min(capacityBytes/64, 256<<20),
+		overshootCount:    int64(divideRoundingUp(min(capacityBytes/32, maxOvershootBytes), segmentBytes)) + 1,
+		minGainBytes:      segmentBytes/16 + 2*BlockSizeBytes,
+		commitBytes:       min(capacityBytes/32, 32<<20),
+		backlogBytes:      min(capacityBytes/8, 512<<20),
+	}
+	limits.releaseBatchCount = max(1, min(limits.segmentCount/48, int64(options.CheckpointIntervalBytes/segmentBytes)))
+	// Three segments are open for writing, and two more keep a full store clear of the throttle.
+	reservedCount := int64(divideRoundingUp(limits.indexReserveBytes, segmentBytes)) + 1 + relocationSegmentCount
+	dataSegmentCount := limits.segmentCount - reservedCount - limits.overshootCount - 5
+	limits.usableBytes = min(capacityBytes/100*85, uint64(dataSegmentCount)*(segmentBytes-limits.minGainBytes))
+	return limits
+}
+
+// spaceGauges publishes what the callers without maintenanceMutex need to know.
+type spaceGauges struct {
+	unappliedBytes                        atomic.Int64
+	liveBytes, indexBytes                 atomic.Uint64
+	reservedCount, checkpointSegmentCount atomic.Int64
+	needsCollection                       atomic.Bool
+	// isExhausted means that garbage collection is needed and can free nothing.
+	isExhausted                                   atomic.Bool
+	isIdle, hasSmallCommits, isLogSegmentHalfFull atomic.Bool
+}
+
+// GetSpaceState tells the caller whether to add data. It only loads atomic variables.
+func (s *Store) GetSpaceState() SpaceState {
+	unappliedBytes, liveBytes := uint64(s.space.unappliedBytes.Load()), s.space.liveBytes.Load()
+	isShortOfSegments := s.pool.freeCount.Load() < s.space.reservedCount.Load()+s.limits.overshootCount
+	switch {
+	case liveBytes >= s.limits.usableBytes || isShortOfSegments && s.space.isExhausted.Load():
+		return SpaceFull
+	case isShortOfSegments || unappliedBytes > s.limits.backlogBytes || liveBytes+unappliedBytes > s.limits.usableBytes:
+		return SpaceThrottled
+	}
+	return SpaceAvailable
+}
+
+// CanFit reports whether dataBytes more would stay within the overshoot that the store tolerates:
+// 40 MiB, or 1/32 of a small capacity. Ask it before a record that is larger than that.
+func (s *Store) CanFit(dataBytes uint64) bool {
+	usedBytes := uint64(s.space.unappliedBytes.Load()) + s.space.liveBytes.Load()
+	return usedBytes+dataBytes <= s.limits.usableBytes+min(s.options.CapacityBytes/32, maxOvershootBytes)
+}
+
+// GetUsage returns the gauges and counters. LiveBytes omits the mutations that are not yet applied.
+func (s *Store) GetUsage() Usage {
+	return Usage{
+		CapacityBytes:   s.options.CapacityBytes,
+		UsableBytes:     s.limits.usableBytes,
+		LiveBytes:       s.space.liveBytes.Load(),
+		DiskBytes:       uint64(s.pool.fileCount.Load())*s.options.SegmentBytes + superblockFileBytes,
+		IndexBytes:      s.space.indexBytes.Load(),
+		IndexCacheBytes: uint64(max(s.cache.sizeBytes.Load(), 0)),
+		WrittenBytes:    s.counters.writtenBytes.Load(),
+		RelocatedBytes:  s.counters.relocatedBytes.Load(),
+		CheckpointBytes: s.counters.checkpointBytes.Load(),
+		CommitCount:     s.counters.commitCount.Load(),
+		CheckpointCount: s.counters.checkpointCount.Load(),
+	}
+}
+
+// The functions below need maintenanceMutex.
+
+func (s *Store) publishSpaceGauges() {
+	s.space.liveBytes.Store(s.applied.liveBytes + s.applied.dirtyBytes)
+	s.space.indexBytes.Store(s.applied.indexBytes + s.applied.dirtyBytes)
+	s.space.reservedCount.Store(s.countReservedSegments())
+	s.space.checkpointSegmentCount.Store(s.countCheckpointSegments(0))
+	s.space.needsCollection.Store(s.isCollectionDue())
+}
+
+// countCheckpointSegments returns how many segments a checkpoint of at least minPageBytes can open.
+func (s *Store) countCheckpointSegments(minPageBytes uint64) int64 {
+	manifestBytes := uint64(max(len(s.applied.manifestPages)-1, 0))*manifestChunkBytes + s.applied.payloadBytes
+	return int64(divideRoundingUp(max(s.applied.dirtyBytes+manifestBytes, minPageBytes), s.options.SegmentBytes)) + 1
+}
+
+// countReservedSegments returns how many segments the log must leave free.
+func (s *Store) countReservedSegments() int64 {
+	return s.countCheckpointSegments(s.limits.indexReserveBytes) + relocationSegmentCount
+}
+
+// getLowFreeCount returns the number of free segments at which callers are about to be throttled.
+func (s *Store) getLowFreeCount() int64 {
+	return s.countReservedSegments() + s.limits.overshootCount + 2
+}
+
+// isCollectionDue keeps the garbage below the live data, or a quarter of it in an idle store, and
+// keeps enough segments free.
+func (s *Store) isCollectionDue() bool {
+	applied := &s.applied
+	toleratedBytes := max(applied.liveBytes, s.options.CheckpointIntervalBytes)
+	if s.space.isIdle.Load() {
+		toleratedBytes = applied.liveBytes/4 + s.options.SegmentBytes
+	}
+	return uint64(applied.sealedCount-applied.emptyCount)*s.options.SegmentBytes > applied.liveBytes+toleratedBytes ||
+		s.pool.freeCount.Load()+applied.emptyCount < s.getLowFreeCount()+2*s.limits.releaseBatchCount
+}
+
+// isCheckpointDue takes isCollectionBlocked if no more segments will be emptied before a checkpoint.
+func (s *Store) isCheckpointDue(isCollectionBlocked bool) bool {
+	applied, freeCount := &s.applied, s.pool.freeCount.Load()
+	if max(applied.uncheckpointedBytes, uint64(applied.emptyCount)*s.options.SegmentBytes) >= s.options.CheckpointIntervalBytes {
+		return true
+	}
+	if freeCount > s.getLowFreeCount() {
+		return applied.emptyCount > 0 && s.space.isIdle.Load()
+	}
+	return applied.emptyCount >= s.limits.releaseBatchCount || applied.payloadBytes >= max(s.options.SegmentBytes, s.limits.indexReserveBytes) ||
+		applied.emptyCount > 0 && (isCollectionBlocked || freeCount <= s.countReservedSegments())
+}
+
+func (s *Store) addLiveBytes(address location, deltaBytes int64) {
+	target, err := s.pool.findSegment(address)
+	if err != nil || int64(target.liveBytes)+deltaBytes < 0 {
+		// The callers go on, but the failed store writes no checkpoint.
+		_ = s.failStore(fmt.Errorf("%w: live bytes at location=%#x cannot change by %d", ErrCorrupt, address, deltaBytes))
+		return
+	}
+	s.applied.emptyCount -= int64(encodeBoolean(target.isEmpty()))
+	target.liveBytes += uint64(deltaBytes)
+	s.applied.emptyCount += int64(encodeBoolean(target.isEmpty()))
+	s.applied.liveBytes += uint64(deltaBytes)
+	if target.holdsPages {
+		s.applied.indexBytes += uint64(deltaBytes)
+	}
+}
+
+func (g *segment) isEmpty() bool { return g.sealNumber != 0 && g.liveBytes == 0 }
+
+// sealSegment makes a segment, which can be nil, eligible for collection and release.
+func (s *Store) sealSegment(sealed *segment) {
+	if sealed != nil {
+		s.applied.lastSealNumber++
+		s.setSealNumber(sealed, s.applied.lastSealNumber)
+	}
+}
+
+func (s *Store) setSealNumber(sealed *segment, sealNumber uint64) {
+	sealed.sealNumber = sealNumber
+	s.applied.sealedCount++
+	s.applied.emptyCount += int64(encodeBoolean(sealed.isEmpty()))
+}
+
+// recordExtents adds the frames written after those in previous to the applied state, and returns their size.
+func (s *Store) recordExtents(previous *segment, extents []segmentExtent) (addedBytes uint64) {
+	for _, extent := range extents {
+		if extent.segment != previous {
+			s.sealSegment(previous)
+			previous = extent.segment
+		}
+		addedBytes += extent.endOffset - extent.segment.lengthBytes
+		extent.segment.lengthBytes = extent.endOffset
+	}
+	return addedBytes
+}

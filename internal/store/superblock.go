@@ -1,0 +1,94 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+// The superblock file has two slots of one block each:
+//
+//	checksum(4) magic(8) formatVersion(4) generation(8) nonce(8) segmentBytes(8) lossPosition(8) manifest
+//
+// The checksum covers the rest of the block. Every format version keeps the first three fields.
+// An update writes and syncs one slot, then the other, before it takes effect. A torn write or
+// a corrupt slot therefore leaves a copy whose segments have not been reused.
+const (
+	formatVersion       = 1
+	superblockFileName  = "superblock"
+	superblockMagic     = "epochvol"
+	superblockFileBytes = 2 * BlockSizeBytes
+)
+
+type superblock struct {
+	generation, nonce, segmentBytes uint64
+	// lossPosition is the position that the store had after it last lost data, or 0.
+	lossPosition Position
+	// manifest is the last chunk of the checkpoint's manifest, if there is a checkpoint.
+	manifest pageReference
+}
+
+func (b superblock) encodeSlot() []byte {
+	slot := vfs.AllocateBuffer(BlockSizeBytes)
+	fields := byteOrder.AppendUint32(append(slot[:4], superblockMagic...), formatVersion)
+	for _, value := range [...]uint64{b.generation, b.nonce, b.segmentBytes, uint64(b.lossPosition)} {
+		fields = byteOrder.AppendUint64(fields, value)
+	}
+	appendPageReference(fields, b.manifest)
+	byteOrder.PutUint32(slot, ComputeChecksum(slot[4:]))
+	return slot
+}
+
+// decodeSuperblock returns the newest valid slot of a superblock file. Its generation is 0 if there is none.
+func decodeSuperblock(file *[superblockFileBytes]byte) (newest superblock, err error) {
+	for _, slot := range [][]byte{file[:BlockSizeBytes], file[BlockSizeBytes:]} {
+		if byteOrder.Uint32(slot) != ComputeChecksum(slot[4:]) || string(slot[4:12]) != superblockMagic {
+			continue
+		}
+		if version := byteOrder.Uint32(slot[12:]); version != formatVersion {
+			return superblock{}, fmt.Errorf("%w: the directory has formatVersion=%d, and this program supports %d", ErrUnsupportedFormat, version, formatVersion)
+		}
+		if generation := byteOrder.Uint64(slot[16:]); generation > newest.generation {
+			newest = superblock{generation, byteOrder.Uint64(slot[24:]), byteOrder.Uint64(slot[32:]), Position(byteOrder.Uint64(slot[40:])), decodePageReference(slot[48:])}
+		}
+	}
+	return newest, nil
+}
+
+// readSuperblock also completes an interrupted update, before any segment is reused on its account.
+func (s *Store) readSuperblock() (superblock, error) {
+	file := vfs.AllocateBuffer(superblockFileBytes)
+	if err := s.superblockFile.ReadRange(file, 0); err != nil {
+		return superblock{}, classifyReadError(err)
+	}
+	newest, err := decodeSuperblock((*[superblockFileBytes]byte)(file))
+	if err != nil || newest.generation == 0 {
+		return newest, err
+	}
+	err = s.superblockFile.SyncData()
+	for offset, slot := int64(0), newest.encodeSlot(); offset < superblockFileBytes && err == nil; offset += BlockSizeBytes {
+		if !bytes.Equal(file[offset:][:BlockSizeBytes], slot) {
+			err = s.writeSuperblockSlot(slot, offset)
+		}
+	}
+	return newest, err
+}
+
+func (s *Store) writeSuperblockSlot(slot []byte, offset int64) error {
+	s.counters.writtenBytes.Add(BlockSizeBytes)
+	if err := s.superblockFile.WriteRange(slot, offset); err != nil {
+		return err
+	}
+	return s.superblockFile.SyncData()
+}
+
+// writeSuperblock makes s.applied.superblock durable as the next generation.
+func (s *Store) writeSuperblock() error {
+	s.applied.superblock.generation++
+	slot := s.applied.superblock.encodeSlot()
+	if err := s.writeSuperblockSlot(slot, 0); err != nil {
+		return err
+	}
+	return s.writeSuperblockSlot(slot, BlockSizeBytes)
+}

@@ -1,0 +1,168 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+// replicaView is a snapshot of a replica's current state, with the index that its tail continues.
+type replicaView struct {
+	group          GroupID
+	horizon        Sequence
+	tail           []*entry
+	overlay        *overlay
+	archives       []*archive
+	deletedVolumes []VolumeID
+	// applied is nil if the replica has no index.
+	applied *replica
+}
+
+// viewRequirement says what a reader needs of the index.
+type viewRequirement struct {
+	// usesIndex is false for a reader of whole records.
+	usesIndex bool
+	// foldedThrough is the sequence through which the records must have left the tail.
+	foldedThrough Sequence
+}
+
+// readPlan collects the blocks that a lookup needs from disk.
+type readPlan struct {
+	reads  []blockRead
+	buffer []byte
+}
+
+// blockSource is where one block's data is: in memory if data is not nil, else on disk.
+type blockSource struct {
+	blockReference
+	sequence Sequence
+	data     []byte
+}
+
+func (b *blockSource) hasData() bool { return b.data != nil || b.location != 0 }
+
+func (e *entry) getBlockSource(dataIndex int) blockSource {
+	if record := e.record.Load(); record != nil {
+		return blockSource{blockReference{checksum: record.Checksums[dataIndex]}, e.sequence, getBlockData(record.Data, dataIndex)}
+	}
+	return blockSource{e.blocks[dataIndex], e.sequence, nil}
+}
+
+func (v *indexVersion) getBlockSource() blockSource {
+	if v.hasData() {
+		return blockSource{blockReference: v.getReference(), sequence: v.sequence}
+	}
+	return blockSource{sequence: v.sequence}
+}
+
+// addBlock arranges for the data of source, if it has any, to reach block bufferIndex of p.buffer.
+func (p *readPlan) addBlock(identity blockIdentity, source blockSource, bufferIndex int) {
+	if source.data != nil {
+		copy(getBlockData(p.buffer, bufferIndex), source.data)
+	} else if source.location != 0 {
+		p.reads = append(p.reads, blockRead{blockIdentity: identity, blockReference: source.blockReference, bufferIndex: bufferIndex})
+	}
+}
+
+func (p *readPlan) allocateBuffer(blockCount int) {
+	p.buffer = vfs.AllocateBuffer(blockCount * BlockSizeBytes)
+}
+
+// readReplica calls lookUp under the index's read lock, then reads and verifies the blocks that it
+// planned, without a lock. It repeats both if one of the blocks was moved in between.
+func (s *Store) readReplica(group GroupID, requirement viewRequirement, lookUp func(*replicaView, *readPlan) error) error {
+	for range maxAttemptCount {
+		var plan readPlan
+		view, err := s.lockView(group, requirement)
+		if err != nil {
+			return err
+		}
+		if err = lookUp(&view, &plan); err == nil {
+			err = s.resolveSegments(plan.reads)
+		}
+		s.indexMutex.RUnlock()
+		if err != nil || len(plan.reads) == 0 {
+			return err
+		}
+		corruptions, err := s.readVerifiedBlocks(plan.reads, plan.buffer)
+		if len(corruptions) > 0 {
+			return corruptions[0]
+		}
+		if !errors.Is(err, errSegmentReleased) {
+			return err
+		}
+	}
+	return fmt.Errorf("read group=%d: attemptCount=%d: %w", group, maxAttemptCount, errSegmentReleased)
+}
+
+// lockView returns with indexMutex held for reading, unless it fails. Appends are visible through
+// the tail. The rare mutations that are visible only through the index are committed and applied first.
+func (s *Store) lockView(group GroupID, requirement viewRequirement) (replicaView, error) {
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		s.indexMutex.RLock()
+		if err := s.getFailure(); err != nil {
+			s.indexMutex.RUnlock()
+			return replicaView{}, err
+		}
+		view, requiredPosition := s.captureView(group, requirement, isFirstAttempt)
+		if requiredPosition <= Position(s.appliedPosition.Load()) {
+			return view, nil
+		}
+		s.indexMutex.RUnlock()
+		if err := s.waitUntilApplied(requiredPosition); err != nil {
+			return replicaView{}, err
+		}
+	}
+}
+
+// captureView also returns the position that must be applied for the view to be valid.
+func (s *Store) captureView(group GroupID, requirement viewRequirement, isFirstAttempt bool) (replicaView, Position) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	r := s.replicas[group]
+	if r == nil {
+		return replicaView{group: group}, 0
+	}
+	if r.overlay == nil && len(r.tail) > maxLinearSearchCount {
+		r.overlay = &overlay{}
+	}
+	view := replicaView{group, r.horizon, r.tail, r.overlay, r.archives, r.deletedVolumes, s.applied.replicas[group]}
+	requiredPosition := Position(0)
+	if isFirstAttempt { // Insertions and repairs that follow the start of the read need not be visible.
+		requiredPosition = r.indexPosition
+	}
+	if requirement.usesIndex {
+		requiredPosition = max(requiredPosition, r.resetPosition)
+	}
+	if countThrough(r.tail, min(requirement.foldedThrough, r.horizon)) > 0 {
+		requiredPosition = s.position
+	}
+	return view, requiredPosition
+}
+
+// getIndexLimit returns the highest sequence of the index that a read at the sequence at may see.
+// If at is not pinned, the version that it should see may be gone, and an older one would be wrong.
+func (v *replicaView) getIndexLimit(at Sequence) Sequence {
+	if v.applied == nil {
+		return at
+	}
+	return findNextPin(v.applied.retentionPins, at)
+}
+
+// findVisibleVersion returns the newest version of an extent at or below limit, or nil.
+func findVisibleVersion(extent []indexVersion, limit Sequence) *indexVersion {
+	for index := range extent {
+		if extent[index].sequence <= limit {
+			return &extent[index]
+		}
+	}
+	return nil
+}
+
+func checkBlockRange(block, blockCount uint64) (blockRange, error) {
+	if block > maxBlockCount || blockCount > maxBlockCount-block {
+		return blockRange{}, fmt.Errorf("block=%d blockCount=%d exceeds the limit of %d blocks", block, blockCount, uint64(maxBlockCount))
+	}
+	return blockRange{block, block + blockCount}, nil
+}
