@@ -1,0 +1,202 @@
+package store
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+const superblockPath = testDirectory + "/" + superblockFileName
+
+func requireCorruption(t *testing.T, s *Store, expected CorruptionError) {
+	t.Helper()
+	var actual *CorruptionError
+	if _, err := s.ReadBlocks(expected.Group, expected.Volume, expected.Block, 1, maxSequence); !errors.As(err, &actual) || *actual != expected {
+		t.Fatalf("read returned %v, expected %v", err, &expected)
+	}
+	if corruptions, err := scrubStore(s); err != nil || len(corruptions) != 1 || *corruptions[0] != expected {
+		t.Fatalf("scrub returned %v, %v, expected %v", corruptions, err, &expected)
+	}
+}
+
+// collectSegment empties a segment in which only block 3 is to stay live.
+func collectSegment(t *testing.T, s *Store, address location) {
+	t.Helper()
+	victim := s.pool.segments[address.getSegmentNumber()].Load()
+	foldRecord(s, 1, KindZero, 4, 1000)
+	if pollUntilIdle(t, s); !victim.isReleased.Load() {
+		t.Fatalf("segment %d was not collected, usage=%+v", victim.number, s.GetUsage())
+	}
+}
+
+// createSparseSegments writes several segments that each keep a few live blocks after collectSegment.
+func createSparseSegments(t *testing.T, filesystem *vfs.Memory) (*Store, *Record) {
+	t.Helper()
+	s := openStore(t, makeTestOptions(filesystem))
+	record := foldRecord(s, 1, KindWrite, 3, 1)
+	for block := uint64(4); block < 1000; block += 100 {
+		foldRecord(s, 1, KindWrite, block, 60)
+		foldRecord(s, 1, KindWrite, 2000+block, 1)
+	}
+	settleStore(t, s)
+	return s, record
+}
+
+func TestCorruptBlockSurvivesCollectionAndIsRepaired(t *testing.T) {
+	for _, isUnreadable := range []bool{false, true} {
+		filesystem := vfs.NewMemory()
+		s, record := createSparseSegments(t, filesystem)
+		address := findBlockLocation(t, s, 1, 3)
+		path, offset := s.pool.files[address.getSegmentNumber()].getPath(), int64(address.getOffset())
+		if isUnreadable {
+			filesystem.SetFaultInjector(func(o vfs.Operation) error {
+				if o.Kind == vfs.OperationRead && o.Path == path && o.Offset <= offset && offset < o.Offset+int64(o.Length) {
+					return syscall.EIO
+				}
+				return nil
+			})
+		} else {
+			flipBit(t, s, address+100)
+		}
+		expected := CorruptionError{1, 1, 3, record.Sequence}
+		requireCorruption(t, s, expected)
+		collectSegment(t, s, address)
+		filesystem.SetFaultInjector(nil)
+		requireCorruption(t, s, expected)
+		s.RepairBlock(1, record.AppendVersions(nil)[0])
+		requireBlocks(t, s, 1, 3, record.Data)
+		requireBlocks(t, openStore(t, makeTestOptions(filesystem.CloneAfterCrash(0, 0))), 1, 3, record.Data)
+	}
+}
+
+func TestCorruptSummaryDoesNotStopCollection(t *testing.T) {
+	s, record := createSparseSegments(t, vfs.NewMemory())
+	s = reopenStore(t, s)
+	address := findBlockLocation(t, s, 1, 3)
+	flipBit(t, s, makeLocation(address.getSegmentNumber(), frameFixedBytes))
+	collectSegment(t, s, address)
+	requireBlocks(t, s, 1, 3, record.Data)
+}
+
+func TestRepairDistinguishesArchiveFromTail(t *testing.T) {
+	s := openStore(t, makeTestOptions(vfs.NewMemory()))
+	archived := appendRecord(s, 1, KindWrite, 0, 1)
+	s.Cut(1, 0, 7)
+	current := fillRecord(Record{Sequence: 1, Kind: KindWrite, Volume: 1, Length: BlockSizeBytes}, 99)
+	s.Append(1, current)
+	s = reopenStore(t, s)
+	for _, e := range s.applied.replicas[1].listEntries() {
+		flipBit(t, s, e.blocks[0].location)
+	}
+	s.RepairBlock(1, archived.AppendVersions(nil)[0])
+	checkRecords(t, []*Record{archived}, 0, nil, func(after Sequence) ([]*Record, error) { return s.ReadArchive(1, 7, after, 1) })
+	requireCorruption(t, s, CorruptionError{1, 1, 0, 1})
+	s.RepairBlock(1, current.AppendVersions(nil)[0])
+	requireBlocks(t, s, 1, 0, current.Data)
+}
+
+func TestCorruptLogIsDistinguishedFromTornWrite(t *testing.T) {
+	// Each commit is 8 KiB, and 32 fill a segment.
+	const commitCount = 70
+	for _, hasTrailer := range []bool{false, true} {
+		for corruptIndex := range commitCount {
+			filesystem := vfs.NewMemory()
+			s := openStore(t, makeTestOptions(filesystem))
+			var header location
+			for index := range commitCount {
+				appendRecord(s, 1, KindWrite, 0, 1)
+				if commitStore(t, s); index == corruptIndex {
+					header = makeLocation(s.log.writer.segment.number, s.log.writer.offset-2*BlockSizeBytes)
+				}
+			}
+			for range 2 * encodeBoolean(hasTrailer) {
+				requireNoError(t, runMaintenanceSteps(s))
+			}
+			flipBit(t, s, header+20)
+			expectsLoss := hasTrailer || corruptIndex < commitCount-1
+			s = openStore(t, makeTestOptions(filesystem.Clone()))
+			for range 2 { // The loss is reported until a mutation is committed.
+				if s.HasLostData() != expectsLoss || getEnd(s, 1) != Sequence(corruptIndex) || expectsLoss && s.GetPosition() < commitCount {
+					t.Fatalf("corruptIndex=%d hasTrailer=%t: hasLostData=%t end=%d position=%d", corruptIndex, hasTrailer, s.HasLostData(), getEnd(s, 1), s.GetPosition())
+				}
+				s = reopenStore(t, s)
+			}
+			if s.SetMetadata(0, []byte("loss recorded")); reopenStore(t, s).HasLostData() {
+				t.Fatal("the loss is reported after a commit")
+			}
+		}
+	}
+}
+
+func TestCorruptDataOfEarlierCommitIsNotALoss(t *testing.T) {
+	filesystem := vfs.NewMemory()
+	s := openStore(t, makeTestOptions(filesystem))
+	for block := range uint64(2) {
+		appendRecord(s, 1, KindWrite, block, 1)
+		commitStore(t, s)
+	}
+	flipBit(t, s, s.replicas[1].tail[0].blocks[0].location)
+	if s = openStore(t, makeTestOptions(filesystem.Clone())); s.HasLostData() || getEnd(s, 1) != 2 {
+		t.Fatalf("hasLostData=%t end=%d", s.HasLostData(), getEnd(s, 1))
+	}
+	requireCorruption(t, s, CorruptionError{1, 1, 0, 1})
+}
+
+func TestCorruptIndexPageIsNeverUsed(t *testing.T) {
+	s, _ := createSparseSegments(t, vfs.NewMemory())
+	s = reopenStore(t, s)
+	findBlockLocation(t, s, 1, 3) // The scrub must check a page that is cached, too.
+	flipBit(t, s, s.applied.replicas[1].trees[0].root.content.Load().children[0].page.location+pageHeaderBytes)
+	if _, err := scrubStore(s); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("scrub returned %v, expected ErrCorrupt", err)
+	}
+	if _, err := reopenStore(t, s).ReadBlocks(1, 1, 3, 1, maxSequence); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("read returned %v, expected ErrCorrupt", err)
+	}
+}
+
+func TestCorruptMetadata(t *testing.T) {
+	for name, test := range map[string]struct {
+		corrupt  func(t *testing.T, s *Store, filesystem *vfs.Memory)
+		expected error
+	}{
+		"one superblock slot": {func(t *testing.T, _ *Store, filesystem *vfs.Memory) {
+			requireNoError(t, filesystem.FlipBit(superblockPath, 16, 0))
+		}, nil},
+		"both superblock slots": {func(t *testing.T, _ *Store, filesystem *vfs.Memory) {
+			requireNoError(t, errors.Join(filesystem.FlipBit(superblockPath, 16, 0), filesystem.FlipBit(superblockPath, 5000, 0)))
+		}, ErrCorrupt},
+		"manifest": {func(t *testing.T, s *Store, _ *vfs.Memory) {
+			flipBit(t, s, s.applied.superblock.manifest.location+50)
+		}, ErrCorrupt},
+		"manifest that a scrub has rewritten": {func(t *testing.T, s *Store, _ *vfs.Memory) {
+			flipBit(t, s, s.applied.superblock.manifest.location+50)
+			_, err := scrubStore(s)
+			requireNoError(t, err)
+		}, nil},
+		"missing segment": {func(t *testing.T, s *Store, filesystem *vfs.Memory) {
+			requireNoError(t, filesystem.RemoveFile(s.pool.files[1].getPath()))
+		}, ErrCorrupt},
+		"newer format": {func(t *testing.T, s *Store, _ *vfs.Memory) {
+			slot := s.applied.superblock.encodeSlot()
+			byteOrder.PutUint32(slot[12:], formatVersion+1)
+			byteOrder.PutUint32(slot, ComputeChecksum(slot[4:]))
+			requireNoError(t, s.writeSuperblockSlot(slot, 0))
+		}, ErrUnsupportedFormat},
+	} {
+		t.Run(name, func(t *testing.T) {
+			filesystem := vfs.NewMemory()
+			s, record := createSparseSegments(t, filesystem)
+			test.corrupt(t, reopenStore(t, s), filesystem)
+			s, err := Open(makeTestOptions(filesystem.Clone()))
+			if !errors.Is(err, test.expected) {
+				t.Fatalf("Open returned %v, expected %v", err, test.expected)
+			}
+			if err == nil {
+				requireBlocks(t, s, 1, 3, record.Data)
+			}
+		})
+	}
+}

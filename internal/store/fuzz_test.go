@@ -1,0 +1,124 @@
+package store
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+// withChecksum returns data with a valid checksum over its declared length, so that the fuzzer
+// reaches the fields behind the checksum.
+func withChecksum(data []byte) []byte {
+	data = bytes.Clone(data)
+	if len(data) >= 8 {
+		byteOrder.PutUint32(data, ComputeChecksum(data[4:max(4, min(len(data), int(byteOrder.Uint32(data[4:]))))]))
+	}
+	return data
+}
+
+func createFuzzStore(f *testing.F) *history {
+	h := newBusyHistory(1)
+	h.store = openStore(f, h.options)
+	for range 200 {
+		requireNoError(f, h.runStep())
+	}
+	return h
+}
+
+func FuzzDecodeFrame(f *testing.F) {
+	header := make([]byte, BlockSizeBytes)
+	(&frame{nonce: 1, endsCommit: true, blockCount: 2, summary: []byte{1, 1, 5, 9, 2}, payload: []byte("payload")}).encodeHeader(header)
+	f.Add(header[:64])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decoded, err := decodeFrame(withChecksum(data))
+		if err != nil {
+			return
+		}
+		if blocks, err := decoded.appendStoredBlocks(nil, 0); err == nil && uint64(len(blocks)) != decoded.blockCount {
+			t.Fatalf("summary has %d blocks, expected %d", len(blocks), decoded.blockCount)
+		}
+		encoded := make([]byte, decoded.getHeaderBytes())
+		decoded.encodeHeader(encoded)
+		if again, err := decodeFrame(encoded); err != nil || !reflect.DeepEqual(again, decoded) {
+			t.Fatalf("frame %+v became %+v, %v", decoded, again, err)
+		}
+	})
+}
+
+func FuzzDecodeMutations(f *testing.F) {
+	h := createFuzzStore(f)
+	for range 200 {
+		o := h.model.generateOperation(h.random)
+		o.mutateStore(h.store)
+		h.model.applyOperation(o)
+		if commitStore(f, h.store); len(h.store.log.payload) < 200 {
+			f.Add(bytes.Clone(h.store.log.payload), uint8(h.store.committedBatches[len(h.store.committedBatches)-1].mutations[0].getSizeBytes()/BlockSizeBytes))
+		}
+	}
+	f.Fuzz(func(t *testing.T, payload []byte, blockCount uint8) {
+		encodeAgain := func(payload []byte) (encoded []byte, err error) {
+			mutations, err := decodeMutations(payload, make([]location, blockCount))
+			for index := 0; index < len(mutations) && err == nil; index++ {
+				encoded = appendMutation(encoded, &mutations[index])
+			}
+			return encoded, err
+		}
+		checkStableEncoding(t, payload, encodeAgain)
+	})
+}
+
+// checkStableEncoding checks that what is decoded once survives another round trip unchanged.
+func checkStableEncoding(t *testing.T, data []byte, encodeAgain func([]byte) ([]byte, error)) {
+	first, err := encodeAgain(data)
+	if err != nil {
+		return
+	}
+	if second, err := encodeAgain(first); err != nil || !bytes.Equal(first, second) {
+		t.Fatalf("encoding %x became %x, %v", first, second, err)
+	}
+}
+
+func FuzzDecodeManifest(f *testing.F) {
+	s := createFuzzStore(f).store
+	for _, group := range s.ListGroups() {
+		s.SetMetadata(group, []byte("metadata"))
+	}
+	f.Add(reopenStore(f, s).captureManifest().encodeManifest())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		checkStableEncoding(t, data, func(data []byte) ([]byte, error) {
+			decoded, err := decodeManifest(data)
+			if err != nil {
+				return nil, err
+			}
+			return decoded.encodeManifest(), nil
+		})
+	})
+}
+
+func FuzzDecodePage(f *testing.F) {
+	for level, bodyBytes := range []int{encodedVersionBytes, encodedChildBytes} {
+		page := make([]byte, pageHeaderBytes+2*bodyBytes)
+		page[4], page[28] = byte(len(page)), byte(level)
+		f.Add(page)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		header, body, isValid := decodePage(withChecksum(data))
+		if content, err := decodeNodeBody(header.level, body); isValid && err == nil && !bytes.Equal(appendNodeBody(nil, content), body) {
+			t.Fatalf("body %x changed in a round trip", body)
+		}
+	})
+}
+
+func FuzzDecodeSuperblock(f *testing.F) {
+	f.Add(superblock{generation: 1, nonce: 2, segmentBytes: minSegmentBytes}.encodeSlot()[:64])
+	f.Fuzz(func(t *testing.T, fields []byte) {
+		file := (*[superblockFileBytes]byte)(vfs.AllocateBuffer(superblockFileBytes))
+		copy(file[:64], fields)
+		byteOrder.PutUint32(file[:], ComputeChecksum(file[4:BlockSizeBytes]))
+		if decoded, err := decodeSuperblock(file); err == nil && decoded.generation != 0 && !bytes.Equal(decoded.encodeSlot(), file[:BlockSizeBytes]) {
+			t.Fatalf("superblock %+v changed in a round trip", decoded)
+		}
+	})
+}

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+// overwriteRandomly writes single blocks like a caller that obeys SpaceThrottled.
+func overwriteRandomly(t *testing.T, s *Store, blockCount, writeCount uint64, checkUsage func(Usage)) {
+	t.Helper()
+	random := rand.New(rand.NewPCG(1, 1))
+	for index := range writeCount {
+		for pollCount := 0; s.GetSpaceState() != SpaceAvailable; pollCount++ {
+			if settleStore(t, s); pollCount == 3 {
+				t.Fatalf("write %d: spaceState=%d persists, usage=%+v", index, s.GetSpaceState(), s.GetUsage())
+			}
+		}
+		if foldRecord(s, 1, KindWrite, random.Uint64N(blockCount), 1); index%32 == 0 {
+			settleStore(t, s)
+			checkUsage(s.GetUsage())
+		}
+	}
+}
+
+func fillStore(t *testing.T, s *Store, blockCount uint64) {
+	t.Helper()
+	for block := uint64(0); block < blockCount; block += 8 {
+		foldRecord(s, 1, KindWrite, block, min(8, blockCount-block))
+		settleStore(t, s)
+	}
+}
+
+func TestWritingTenTimesCapacityStaysFlat(t *testing.T) {
+	for _, livePercent := range []uint64{10, 75} {
+		t.Run(fmt.Sprintf("livePercent=%d", livePercent), func(t *testing.T) {
+			t.Parallel()
+			filesystem := vfs.NewMemory()
+			options := makeTestOptions(filesystem)
+			options.IndexCacheBytes = 256 << 10
+			s := openStore(t, options)
+			blockCount := options.CapacityBytes * livePercent / 100 / BlockSizeBytes
+			fillStore(t, s, blockCount)
+			overwriteRandomly(t, s, blockCount, 10*options.CapacityBytes/BlockSizeBytes, func(usage Usage) {
+				maxDiskBytes := min(options.CapacityBytes, 2*usage.LiveBytes+5*s.options.CheckpointIntervalBytes)
+				if filesystem.GetAllocatedBytes() != usage.DiskBytes || usage.DiskBytes > maxDiskBytes || usage.IndexCacheBytes > 4*options.IndexCacheBytes {
+					t.Fatalf("allocatedBytes=%d usage=%+v, expected at most %d bytes on disk", filesystem.GetAllocatedBytes(), usage, maxDiskBytes)
+				}
+			})
+			settleStore(t, s)
+			if actual := checkAccounting(t, s); actual != blockCount {
+				t.Fatalf("the index holds %d blocks, expected %d", actual, blockCount)
+			}
+			t.Logf("usage=%+v", s.GetUsage())
+		})
+	}
+}
+
+func TestFullStoreKeepsWorkingAndRecovers(t *testing.T) {
+	for _, capacityBytes := range []uint64{2 << 20, 4 << 20, 16 << 20} {
+		options := makeTestOptions(vfs.NewMemory())
+		options.CapacityBytes = capacityBytes
+		s := openStore(t, options)
+		// Just below the limit, overwrites must still make progress.
+		blockCount := s.GetUsage().UsableBytes * 96 / 100 / BlockSizeBytes
+		fillStore(t, s, blockCount)
+		overwriteRandomly(t, s, blockCount, 2*blockCount, func(Usage) {})
+		for ; s.GetSpaceState() != SpaceFull; blockCount++ {
+			foldRecord(s, 1, KindWrite, blockCount, 1)
+			settleStore(t, s)
+		}
+		if usage := s.GetUsage(); usage.LiveBytes < usage.UsableBytes*98/100 || s.CanFit(capacityBytes/8) {
+			t.Fatalf("full with usage=%+v, or a large record still fits", usage)
+		}
+		overshoot := foldRecord(s, 1, KindWrite, blockCount, capacityBytes/32/BlockSizeBytes)
+		for range capacityBytes / BlockSizeBytes {
+			s.SetMetadata(1, makeData(1, 1)[:500])
+			commitStore(t, s) // Without maintenance, Commit must reclaim space itself.
+		}
+		s = reopenStore(t, s)
+		requireBlocks(t, s, 1, blockCount, overshoot.Data)
+		foldRecord(s, 1, KindZero, 0, blockCount/2)
+		if settleStore(t, s); s.GetSpaceState() != SpaceAvailable {
+			t.Fatalf("spaceState=%d after a trim, usage=%+v", s.GetSpaceState(), s.GetUsage())
+		}
+		s.DeleteReplica(1)
+		if pollUntilIdle(t, s); s.GetUsage().DiskBytes > 6*s.options.SegmentBytes {
+			t.Fatalf("usage=%+v after deleting everything", s.GetUsage())
+		}
+	}
+}
+
+func TestLargestRecordFitsSmallestStore(t *testing.T) {
+	const blockCount = 32 << 20 / BlockSizeBytes
+	filesystem := vfs.NewMemory()
+	s := openStore(t, makeTestOptions(filesystem))
+	fillStore(t, s, 4000)
+	overwriteRandomly(t, s, 4000, 8000, func(Usage) {})
+	if !s.CanFit(32 << 20) {
+		t.Fatalf("32 MiB does not fit, usage=%+v", s.GetUsage())
+	}
+	record := appendRecord(s, 1, KindWrite, 5000, blockCount)
+	commitStore(t, s)
+	if s.CanFit(32 << 20) {
+		t.Fatal("a second record of 32 MiB fits")
+	}
+	requireBlocks(t, openStore(t, makeTestOptions(filesystem.CloneAfterCrash(0, 0))), 1, 5000, record.Data)
+}
+
+func TestIgnoringSpaceFullFailsWithoutLoss(t *testing.T) {
+	options := makeTestOptions(vfs.NewMemory())
+	options.CapacityBytes = 4 << 20
+	s := openStore(t, options)
+	var committed []*Record
+	for {
+		record := foldRecord(s, 1, KindWrite, uint64(len(committed))*4, 4)
+		if _, err := s.Commit(); errors.Is(err, ErrNoSpace) && errors.Is(err, ErrFailed) {
+			break
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		committed = append(committed, record)
+	}
+	s.options.CapacityBytes *= 2
+	s = reopenStore(t, s)
+	for _, record := range committed {
+		requireBlocks(t, s, 1, record.Offset/BlockSizeBytes, record.Data)
+	}
+}

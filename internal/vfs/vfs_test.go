@@ -1,0 +1,116 @@
+package vfs
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"slices"
+	"syscall"
+	"testing"
+)
+
+func requireNoError(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func makeBuffer(value byte, pageCount int) []byte {
+	buffer := AllocateBuffer(pageCount * AlignmentBytes)
+	copy(buffer, bytes.Repeat([]byte{value}, len(buffer)))
+	return buffer
+}
+
+func openFile(t *testing.T, filesystem Filesystem, path string) File {
+	t.Helper()
+	file, err := filesystem.OpenFile(path)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, file.Close()) })
+	return file
+}
+
+func readPage(t *testing.T, filesystem Filesystem, path string) []byte {
+	t.Helper()
+	page := makeBuffer(0xff, 1)
+	requireNoError(t, openFile(t, filesystem, path).ReadRange(page, 0))
+	return page
+}
+
+func TestFilesystemContract(t *testing.T) {
+	for name, filesystem := range map[string]Filesystem{"os": NewOS(), "memory": NewMemory()} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir() + "/parent/child"
+			lock, err := filesystem.LockDirectory(directory)
+			requireNoError(t, err)
+			if _, err := filesystem.LockDirectory(directory); !errors.Is(err, ErrLocked) {
+				t.Fatalf("second lock returned %v, expected ErrLocked", err)
+			}
+			file := openFile(t, filesystem, directory+"/b")
+			openFile(t, filesystem, directory+"/a")
+			openFile(t, filesystem, directory+"/c")
+			requireNoError(t, file.AllocateSpace(3*AlignmentBytes, true), file.WriteRange(makeBuffer(7, 1), AlignmentBytes), file.SyncData(),
+				filesystem.RemoveFile(directory+"/c"), filesystem.SyncDirectory(directory), lock.Close())
+			requests := make([]Request, 40) // Most are beyond the end of the file.
+			for index := range requests {
+				requests[index] = Request{Source: file, Buffer: makeBuffer(0xff, 1), Offset: int64(index) * AlignmentBytes}
+			}
+			filesystem.ReadBatch(requests)
+			for index, request := range requests {
+				if expected := makeBuffer(map[int]byte{1: 7}[index], 1); request.Err != nil || !bytes.Equal(request.Buffer, expected) {
+					t.Fatalf("page %d starts with %d, %v, expected %d", index, request.Buffer[0], request.Err, expected[0])
+				}
+			}
+			if names, err := filesystem.ListDirectory(directory); err != nil || !slices.Equal(names, []string{"a", "b"}) {
+				t.Fatalf("names are %v, %v", names, err)
+			}
+			if first, second := filesystem.GenerateNonce(), filesystem.GenerateNonce(); first == second {
+				t.Fatalf("nonce %d is repeated", first)
+			}
+			lock, err = filesystem.LockDirectory(directory)
+			requireNoError(t, err, lock.Close())
+		})
+	}
+}
+
+func TestCrashDropsKeepsOrTearsUnsyncedChanges(t *testing.T) {
+	memory := NewMemory()
+	file := openFile(t, memory, "/d/synced")
+	requireNoError(t, file.WriteRange(makeBuffer(1, 1), 0), file.SyncData(), memory.SyncDirectory("/d"), file.WriteRange(makeBuffer(2, 1), 0))
+	requireNoError(t, openFile(t, memory, "/d/unsynced").SyncData())
+	killed := memory.Clone()
+	if names, _ := killed.CloneAfterCrash(0, 0).ListDirectory("/d"); !slices.Equal(names, []string{"synced"}) {
+		t.Fatalf("names are %v after dropping every unsynced change", names)
+	}
+	newByteCounts := map[int]bool{}
+	for seed := range uint64(100) {
+		page := readPage(t, killed.CloneAfterCrash(seed, 50), "/d/synced")
+		if !bytes.Equal(page, readPage(t, memory.CloneAfterCrash(seed, 50), "/d/synced")) || bytes.Contains(page, []byte{0}) {
+			t.Fatalf("seed=%d: the crash is not reproducible, or lost synced data", seed)
+		}
+		newByteCounts[bytes.Count(page, []byte{2})] = true
+	}
+	if !newByteCounts[0] || !newByteCounts[AlignmentBytes] || !newByteCounts[AlignmentBytes-sectorBytes] {
+		t.Fatalf("counts of new bytes are %v, expected dropped, kept and torn writes", newByteCounts)
+	}
+}
+
+func TestInjectedFaults(t *testing.T) {
+	memory := NewMemory()
+	file := openFile(t, memory, "/d/file")
+	requireNoError(t, file.WriteRange(makeBuffer(0, 1), 0))
+	clone, failedIndex := memory.Clone(), memory.GetOperationCount()
+	memory.SetFaultInjector(func(operation Operation) error {
+		return map[uint64]error{failedIndex: syscall.ENOSPC}[operation.Index]
+	})
+	if err := file.WriteRange(makeBuffer(9, 1), 0); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("write returned %v, expected ENOSPC", err)
+	}
+	if err := file.WriteRange(makeBuffer(9, 1), 512); !errors.Is(err, fs.ErrInvalid) {
+		t.Fatalf("unaligned write returned %v, expected ErrInvalid", err)
+	}
+	requireNoError(t, memory.FlipBit("/d/file", 5, 2))
+	if flipped, cloned := readPage(t, memory, "/d/file"), readPage(t, clone, "/d/file"); flipped[5] != 4 || flipped[0] != 0 || cloned[5] != 0 {
+		t.Fatalf("file starts with %v and its clone with %v", flipped[:6], cloned[:6])
+	}
+}
