@@ -130,13 +130,20 @@ type testCluster struct {
 	config     *config.Cluster
 }
 
-// startCluster makes the test parallel, waits for free cores, and runs `local up` with the flags.
+// acquireClusterSlot makes the test parallel, and waits for free cores. With -targets, tests run one at a time.
+func acquireClusterSlot(t *testing.T) {
+	if !*checksTargets {
+		t.Parallel()
+	}
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
+}
+
+// startCluster acquires a cluster slot, and runs `local up` with the flags.
 // Each node has 1 GiB unless they say otherwise. The cluster ends with the test, or with the test process.
 func startCluster(t *testing.T, flags ...string) *testCluster {
 	t.Helper()
-	t.Parallel()
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
+	acquireClusterSlot(t)
 	c := &testCluster{t: t, directory: filepath.Join(t.TempDir(), "cluster")}
 	c.configPath = filepath.Join(c.directory, "cluster.yaml")
 	t.Cleanup(c.stopAndCheckLogs)
