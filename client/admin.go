@@ -132,6 +132,16 @@ func (c *Client) RemoveNode(ctx context.Context, request *epochvolv1.RemoveNodeR
 	return callHedged(ctx, c, adminService.RemoveNode, request)
 }
 
+// RebuildQuorum refills a newly bootstrapped quorum from the records that the nodes have stored.
+// A zero request.RequestId is replaced, in a copy of request, with a random value.
+func (c *Client) RebuildQuorum(ctx context.Context, request *epochvolv1.RebuildQuorumRequest) (*epochvolv1.RebuildQuorumResponse, error) {
+	if request.GetRequestId() == 0 {
+		request = proto.CloneOf(request)
+		request.RequestId = GenerateID()
+	}
+	return callMonitored(ctx, c, adminService.RebuildQuorum, request)
+}
+
 // GetVolume returns one volume. An unknown name is an error with connect.CodeNotFound.
 func (c *Client) GetVolume(ctx context.Context, name string) (*epochvolv1.Volume, error) {
 	response, err := c.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: []string{name}})

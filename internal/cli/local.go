@@ -31,6 +31,7 @@ func newLocalCommand(app *application) *cobra.Command {
 		newLocalStatusCommand(app),
 		newLocalProcessCommand("kill", "Kill processes with SIGKILL", (*localcluster.Cluster).Kill),
 		newLocalProcessCommand("start", "Launch stopped processes", (*localcluster.Cluster).Start),
+		newLocalProcessCommand("bootstrap", "Launch stopped processes, and let wiped controllers form an empty quorum", (*localcluster.Cluster).Bootstrap),
 		newLocalProcessCommand("pause", "Suspend processes with SIGSTOP", (*localcluster.Cluster).Pause),
 		newLocalProcessCommand("resume", "Resume paused processes", (*localcluster.Cluster).Resume),
 		newLocalProcessCommand("wipe", "Kill processes and empty their data directories", (*localcluster.Cluster).Wipe),

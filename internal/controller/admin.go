@@ -80,3 +80,7 @@ func (s adminService) DrainNode(ctx context.Context, request *epochvolv1.DrainNo
 func (s adminService) RemoveNode(ctx context.Context, request *epochvolv1.RemoveNodeRequest) (*epochvolv1.RemoveNodeResponse, error) {
 	return dispatchCall(ctx, s.controller, request, (*coordinator.Coordinator).RemoveNode, adminClient.RemoveNode)
 }
+
+func (s adminService) RebuildQuorum(ctx context.Context, request *epochvolv1.RebuildQuorumRequest) (*epochvolv1.RebuildQuorumResponse, error) {
+	return dispatchCall(ctx, s.controller, request, (*coordinator.Coordinator).RebuildQuorum, adminClient.RebuildQuorum)
+}

@@ -97,6 +97,9 @@ func (c *Coordinator) findVolume(name string) (*group, *wire.VolumeRecord, error
 	if g := c.findByName(quorum.TableVolumeNames, name); g != nil {
 		return g, g.record.FindVolume(name), nil
 	}
+	if c.isProbingNodes() { // An attached client takes not_found for a deletion.
+		return nil, nil, createError(connect.CodeUnavailable, "the quorum is new, and has not heard from every node yet")
+	}
 	return nil, nil, createError(connect.CodeNotFound, "volume %q does not exist", name)
 }
 

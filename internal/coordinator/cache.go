@@ -143,15 +143,21 @@ func (c *Coordinator) ApplyUpdate(update quorum.Update) {
 	c.stateChanged.Notify()
 }
 
-// orderSnapshot returns the events that turn the cache into the snapshot: nodes before groups, and groups before floors.
-func (c *Coordinator) orderSnapshot(update quorum.Update) []quorum.Event {
-	removed := maps.Clone(c.keyRevisions)
+// listKeys returns a new map whose keys are those of the quorum.
+func (c *cache) listKeys() map[string]int64 {
+	keys := maps.Clone(c.keyRevisions)
 	for id := range c.groups {
-		removed[quorum.GetGroupKey(id)] = 0
+		keys[quorum.GetGroupKey(id)] = 0
 	}
 	for key := range c.names {
-		removed[key] = 0
+		keys[key] = 0
 	}
+	return keys
+}
+
+// orderSnapshot returns the events that turn the cache into the snapshot: nodes before groups, and groups before floors.
+func (c *Coordinator) orderSnapshot(update quorum.Update) []quorum.Event {
+	removed := c.listKeys()
 	events := slices.Clone(update.Events)
 	for _, event := range events {
 		delete(removed, event.Key)

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -55,10 +56,11 @@ type Coordinator struct {
 	// observationStart is since when this process has been watching the nodes without interruption.
 	observationStart time.Duration
 	// stateChanged is notified after each update of the cache and each status of a node.
-	stateChanged   eventloop.Signal
-	isPlanning     bool
-	moveBatchCount int
-	recoveryCount  uint64
+	stateChanged     eventloop.Signal
+	isPlanning       bool
+	isRebuildRunning bool
+	moveBatchCount   int
+	recoveryCount    uint64
 }
 
 // New returns a coordinator that starts to work with the first call of ApplyUpdate.
@@ -97,6 +99,14 @@ func (c *Coordinator) initializeQuorum(task *eventloop.Task) {
 
 // checkQuorum returns why the coordinator must not act on the quorum's content, or nil.
 func (c *Coordinator) checkQuorum() error {
+	if err := c.checkRecords(); err != nil {
+		return err
+	}
+	return c.checkRebuilt()
+}
+
+// checkRecords returns an error if the quorum's content is unreadable, foreign or outdated.
+func (c *Coordinator) checkRecords() error {
 	switch {
 	case c.decodeError != nil:
 		return c.decodeError
@@ -149,12 +159,16 @@ var errConflict = errors.New("a concurrent change to the quorum came first")
 // commitTransactions commits independent transactions, and waits until the cache shows their results.
 // The error at each index is nil if that transaction committed; after any other but errConflict it may still commit.
 func (c *Coordinator) commitTransactions(task *eventloop.Task, transactions ...quorum.Transaction) []error {
-	outcomes := make([]quorum.Outcome, len(transactions))
 	if err := c.checkQuorum(); err != nil {
-		for index := range outcomes {
-			outcomes[index].Err = err
-		}
-	} else if len(transactions) > 0 {
+		return slices.Repeat([]error{err}, len(transactions))
+	}
+	return c.commitUnchecked(task, transactions...)
+}
+
+// commitUnchecked is commitTransactions without checkQuorum, for the rebuild.
+func (c *Coordinator) commitUnchecked(task *eventloop.Task, transactions ...quorum.Transaction) []error {
+	var outcomes []quorum.Outcome
+	if len(transactions) > 0 {
 		task.Await(func(wake func()) {
 			c.options.Commit(transactions, func(result []quorum.Outcome) {
 				outcomes = result

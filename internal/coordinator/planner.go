@@ -31,6 +31,7 @@ func (c *Coordinator) runPlanner(task *eventloop.Task) {
 			lastError = err.Error()
 			c.logger.Error("the controller makes no changes", "error", err)
 		case err != nil:
+			c.observationStart = c.getTime() // No node counts as up meanwhile, which is not its downtime.
 		case c.cluster == nil:
 			c.initializeQuorum(task)
 		default:

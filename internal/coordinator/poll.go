@@ -137,7 +137,7 @@ func (n *node) isStarting() bool {
 // createRegistration returns the identity for a process that has just started. An empty or old disk
 // gets a new store ID, so that no record counts it until it has caught up as a new follower.
 func (c *Coordinator) createRegistration(n *node) *wire.Registration {
-	if !n.isStarting() || n.isIdentityValid() || c.checkQuorum() != nil {
+	if !n.isStarting() || n.isIdentityValid() || c.checkQuorum() != nil || c.isProbingNodes() {
 		return nil
 	}
 	storeID := n.status.Found.GetStoreId()
@@ -148,7 +148,7 @@ func (c *Coordinator) createRegistration(n *node) *wire.Registration {
 }
 
 func (c *Coordinator) registerNode(task *eventloop.Task, n *node) {
-	if !n.isStarting() || !n.isIdentityValid() {
+	if (!n.isStarting() || !n.isIdentityValid()) && !c.isUnlistedSurvivor(n) {
 		return
 	}
 	next := proto.CloneOf(n.record)

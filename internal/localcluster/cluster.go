@@ -58,6 +58,8 @@ type Cluster struct {
 // member is one process that the cluster is configured to have.
 type member struct {
 	name, kind, region, dataDirectory string
+	// isBootstrapping gives a controller --bootstrap although the cluster has had a quorum.
+	isBootstrapping bool
 }
 
 var wanMember = member{name: "wan", kind: KindWAN}
@@ -137,10 +139,10 @@ func (c *Cluster) getLogPath(name string) string {
 func (c *Cluster) getMembers() []member {
 	var members []member
 	for _, controller := range c.config.Controllers {
-		members = append(members, member{controller.Name, KindController, controller.Region, controller.DataDirectory})
+		members = append(members, member{name: controller.Name, kind: KindController, region: controller.Region, dataDirectory: controller.DataDirectory})
 	}
 	for _, node := range c.config.Nodes {
-		members = append(members, member{node.Name, KindNode, node.Region, node.DataDirectory})
+		members = append(members, member{name: node.Name, kind: KindNode, region: node.Region, dataDirectory: node.DataDirectory})
 	}
 	return members
 }

@@ -80,6 +80,16 @@ func (c *Cluster) Start(ctx context.Context, targets ...string) error {
 	})
 }
 
+// Bootstrap is Start with --bootstrap for each controller whose data directory is empty.
+func (c *Cluster) Bootstrap(ctx context.Context, targets ...string) error {
+	return c.runOnTargets(ctx, targets, func(s *state, members []member) error {
+		for index := range members {
+			members[index].isBootstrapping = true
+		}
+		return c.startMembers(ctx, s, members, &reservation{})
+	})
+}
+
 // Pause suspends the processes of the targets with SIGSTOP.
 func (c *Cluster) Pause(ctx context.Context, targets ...string) error {
 	return c.changeProcessState(ctx, targets, syscall.SIGSTOP, StatePaused)

@@ -95,7 +95,7 @@ func (c *Cluster) startMembers(ctx context.Context, s *state, members []member, 
 			continue
 		}
 		arguments := []string{m.kind, "--config", c.GetConfigPath(), "--name", m.name}
-		if m.kind == KindController && !s.IsBootstrapped && isEmptyDirectory(m.dataDirectory) {
+		if m.kind == KindController && (!s.IsBootstrapped || m.isBootstrapping) && isEmptyDirectory(m.dataDirectory) {
 			arguments = append(arguments, "--bootstrap")
 		}
 		if err := c.launchProcess(s, m.name, arguments, nil); err != nil {

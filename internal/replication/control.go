@@ -43,6 +43,12 @@ func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeR
 		for _, g := range e.listGroups() {
 			dump.Replicas = append(dump.Replicas, proto.CloneOf(g.metadata))
 		}
+		for _, p := range e.peerList {
+			if p.record != nil {
+				record := proto.CloneOf(p.record)
+				record.Incarnation, dump.Peers = p.incarnation, append(dump.Peers, record)
+			}
+		}
 		reply(&wire.NodeResponse{Dump: dump, Status: e.getStatus(&wire.SynchronizeRequest{IncludeGroups: true})})
 	default:
 		reply(&wire.NodeResponse{Error: "unknown kind of request"})

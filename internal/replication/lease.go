@@ -41,8 +41,9 @@ func (p *peer) raiseIncarnation(incarnation uint64) {
 	}
 }
 
+// getLastGrantTime takes 0 for the unknown incarnation in a record of a rebuilt quorum.
 func (p *peer) getLastGrantTime(incarnation uint64) time.Duration {
-	if incarnation < p.incarnation {
+	if incarnation != 0 && incarnation < p.incarnation {
 		return p.earlierGrantTime
 	}
 	return p.lastGrantTime

@@ -60,7 +60,7 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 		Revision: e.revision, StorePosition: uint64(e.commit.durablePosition), Found: e.found,
 		IsDiskStalled: e.isDiskStalled(now), IsFull: e.admission.isFull || e.store.GetSpaceState() == store.SpaceFull,
 		CapacityBytes: usage.UsableBytes, LiveBytes: usage.LiveBytes, LagBreachCount: e.metrics.LagBreachCount,
-		QuorumId: e.identity.QuorumId, QuorumRevision: e.identity.QuorumRevision,
+		QuorumId: e.identity.QuorumId, QuorumRevision: e.identity.QuorumRevision, QuorumGeneration: e.identity.QuorumGeneration,
 	}
 	if !e.IsReady() {
 		return status

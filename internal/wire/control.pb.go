@@ -677,10 +677,11 @@ type NodeStatus struct {
 	Groups               []*GroupStatus `protobuf:"bytes,15,rep,name=groups,proto3" json:"groups,omitempty"`
 	LagBreachCount       uint64         `protobuf:"varint,16,opt,name=lag_breach_count,json=lagBreachCount,proto3" json:"lag_breach_count,omitempty"`
 	// The quorum whose records the node has stored, and their highest revision.
-	QuorumId       uint64 `protobuf:"fixed64,17,opt,name=quorum_id,json=quorumId,proto3" json:"quorum_id,omitempty"`
-	QuorumRevision int64  `protobuf:"varint,18,opt,name=quorum_revision,json=quorumRevision,proto3" json:"quorum_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	QuorumId         uint64 `protobuf:"fixed64,17,opt,name=quorum_id,json=quorumId,proto3" json:"quorum_id,omitempty"`
+	QuorumRevision   int64  `protobuf:"varint,18,opt,name=quorum_revision,json=quorumRevision,proto3" json:"quorum_revision,omitempty"`
+	QuorumGeneration uint64 `protobuf:"varint,19,opt,name=quorum_generation,json=quorumGeneration,proto3" json:"quorum_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -835,6 +836,13 @@ func (x *NodeStatus) GetQuorumId() uint64 {
 func (x *NodeStatus) GetQuorumRevision() int64 {
 	if x != nil {
 		return x.QuorumRevision
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetQuorumGeneration() uint64 {
+	if x != nil {
+		return x.QuorumGeneration
 	}
 	return 0
 }
@@ -2147,9 +2155,11 @@ func (*DumpRequest) Descriptor() ([]byte, []int) {
 }
 
 type DumpResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *NodeMetadata          `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Replicas      []*ReplicaMetadata     `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Node     *NodeMetadata          `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Replicas []*ReplicaMetadata     `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The other nodes, each with the highest incarnation that this process has seen. Empty until the node serves.
+	Peers         []*NodeRecord `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2194,6 +2204,13 @@ func (x *DumpResult) GetNode() *NodeMetadata {
 func (x *DumpResult) GetReplicas() []*ReplicaMetadata {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *DumpResult) GetPeers() []*NodeRecord {
+	if x != nil {
+		return x.Peers
 	}
 	return nil
 }
@@ -2250,7 +2267,7 @@ const file_control_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x122\n" +
 	"\x06groups\x18\x05 \x03(\v2\x1a.epochvol.wire.GroupRecordR\x06groups\x12*\n" +
 	"\x11removed_group_ids\x18\x06 \x03(\x06R\x0fremovedGroupIds\x12/\n" +
-	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\"\xc6\x05\n" +
+	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\"\xf3\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2273,7 +2290,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06groups\x18\x0f \x03(\v2\x1a.epochvol.wire.GroupStatusR\x06groups\x12(\n" +
 	"\x10lag_breach_count\x18\x10 \x01(\x04R\x0elagBreachCount\x12\x1b\n" +
 	"\tquorum_id\x18\x11 \x01(\x06R\bquorumId\x12'\n" +
-	"\x0fquorum_revision\x18\x12 \x01(\x03R\x0equorumRevision\"e\n" +
+	"\x0fquorum_revision\x18\x12 \x01(\x03R\x0equorumRevision\x12+\n" +
+	"\x11quorum_generation\x18\x13 \x01(\x04R\x10quorumGeneration\"e\n" +
 	"\n" +
 	"FoundStore\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12 \n" +
@@ -2383,11 +2401,12 @@ const file_control_proto_rawDesc = "" +
 	"\vDrillResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
 	"\x10unix_nanoseconds\x18\x02 \x01(\x03R\x0funixNanoseconds\"\r\n" +
-	"\vDumpRequest\"y\n" +
+	"\vDumpRequest\"\xaa\x01\n" +
 	"\n" +
 	"DumpResult\x12/\n" +
 	"\x04node\x18\x01 \x01(\v2\x1b.epochvol.wire.NodeMetadataR\x04node\x12:\n" +
-	"\breplicas\x18\x02 \x03(\v2\x1e.epochvol.wire.ReplicaMetadataR\breplicas*o\n" +
+	"\breplicas\x18\x02 \x03(\v2\x1e.epochvol.wire.ReplicaMetadataR\breplicas\x12/\n" +
+	"\x05peers\x18\x03 \x03(\v2\x19.epochvol.wire.NodeRecordR\x05peers*o\n" +
 	"\n" +
 	"Protection\x12\x16\n" +
 	"\x12PROTECTION_UNKNOWN\x10\x00\x12\x18\n" +
@@ -2483,15 +2502,16 @@ var file_control_proto_depIdxs = []int32{
 	21, // 31: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
 	31, // 32: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
 	32, // 33: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
-	2,  // 34: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
-	1,  // 35: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
-	3,  // 36: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
-	3,  // 37: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
-	36, // [36:38] is the sub-list for method output_type
-	34, // [34:36] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	28, // 34: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
+	2,  // 35: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
+	1,  // 36: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
+	3,  // 37: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
+	3,  // 38: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
+	37, // [37:39] is the sub-list for method output_type
+	35, // [35:37] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

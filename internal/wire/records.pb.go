@@ -180,6 +180,10 @@ type ClusterRecord struct {
 	QuorumId uint64 `protobuf:"fixed64,3,opt,name=quorum_id,json=quorumId,proto3" json:"quorum_id,omitempty"`
 	// 0 at bootstrap. A quorum that is rebuilt from the nodes' stores gets a higher one than any node knows.
 	QuorumGeneration uint64 `protobuf:"varint,4,opt,name=quorum_generation,json=quorumGeneration,proto3" json:"quorum_generation,omitempty"`
+	// True from the first transaction of a rebuild to the last.
+	IsRebuilding bool `protobuf:"varint,5,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
+	// The request that rebuilt the quorum.
+	RebuildRequestId uint64 `protobuf:"fixed64,6,opt,name=rebuild_request_id,json=rebuildRequestId,proto3" json:"rebuild_request_id,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -238,6 +242,20 @@ func (x *ClusterRecord) GetQuorumId() uint64 {
 func (x *ClusterRecord) GetQuorumGeneration() uint64 {
 	if x != nil {
 		return x.QuorumGeneration
+	}
+	return 0
+}
+
+func (x *ClusterRecord) GetIsRebuilding() bool {
+	if x != nil {
+		return x.IsRebuilding
+	}
+	return false
+}
+
+func (x *ClusterRecord) GetRebuildRequestId() uint64 {
+	if x != nil {
+		return x.RebuildRequestId
 	}
 	return 0
 }
@@ -1725,13 +1743,15 @@ var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
 	"\n" +
-	"\rrecords.proto\x12\repochvol.wire\"\x9f\x01\n" +
+	"\rrecords.proto\x12\repochvol.wire\"\xf2\x01\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x1b\n" +
 	"\tquorum_id\x18\x03 \x01(\x06R\bquorumId\x12+\n" +
-	"\x11quorum_generation\x18\x04 \x01(\x04R\x10quorumGeneration\"@\n" +
+	"\x11quorum_generation\x18\x04 \x01(\x04R\x10quorumGeneration\x12#\n" +
+	"\ris_rebuilding\x18\x05 \x01(\bR\fisRebuilding\x12,\n" +
+	"\x12rebuild_request_id\x18\x06 \x01(\x06R\x10rebuildRequestId\"@\n" +
 	"\fRegionRecord\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.epochvol.wire.RegionStateR\x05state\"\xc9\x02\n" +
 	"\n" +

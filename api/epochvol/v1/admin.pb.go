@@ -3012,6 +3012,113 @@ func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
 	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
+type RebuildQuorumRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random value that the caller keeps across retries of one request.
+	RequestId uint64 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Proceed although the nodes that answer may not know every volume and epoch.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebuildQuorumRequest) Reset() {
+	*x = RebuildQuorumRequest{}
+	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebuildQuorumRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebuildQuorumRequest) ProtoMessage() {}
+
+func (x *RebuildQuorumRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebuildQuorumRequest.ProtoReflect.Descriptor instead.
+func (*RebuildQuorumRequest) Descriptor() ([]byte, []int) {
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *RebuildQuorumRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *RebuildQuorumRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type RebuildQuorumResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	VolumeCount uint32                 `protobuf:"varint,1,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
+	// Empty in the answer to a retry of a finished request.
+	Warnings      []string `protobuf:"bytes,2,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebuildQuorumResponse) Reset() {
+	*x = RebuildQuorumResponse{}
+	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebuildQuorumResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebuildQuorumResponse) ProtoMessage() {}
+
+func (x *RebuildQuorumResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebuildQuorumResponse.ProtoReflect.Descriptor instead.
+func (*RebuildQuorumResponse) Descriptor() ([]byte, []int) {
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *RebuildQuorumResponse) GetVolumeCount() uint32 {
+	if x != nil {
+		return x.VolumeCount
+	}
+	return 0
+}
+
+func (x *RebuildQuorumResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
 
 const file_epochvol_v1_admin_proto_rawDesc = "" +
@@ -3278,7 +3385,14 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x11DrainNodeResponse\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
-	"\x12RemoveNodeResponse2\xa4\v\n" +
+	"\x12RemoveNodeResponse\"K\n" +
+	"\x14RebuildQuorumRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"V\n" +
+	"\x15RebuildQuorumResponse\x12!\n" +
+	"\fvolume_count\x18\x01 \x01(\rR\vvolumeCount\x12\x1a\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings2\xfc\v\n" +
 	"\fAdminService\x12V\n" +
 	"\rCreateVolumes\x12!.epochvol.v1.CreateVolumesRequest\x1a\".epochvol.v1.CreateVolumesResponse\x12P\n" +
 	"\vListVolumes\x12\x1f.epochvol.v1.ListVolumesRequest\x1a .epochvol.v1.ListVolumesResponse\x12V\n" +
@@ -3297,7 +3411,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\aAddNode\x12\x1b.epochvol.v1.AddNodeRequest\x1a\x1c.epochvol.v1.AddNodeResponse\x12J\n" +
 	"\tDrainNode\x12\x1d.epochvol.v1.DrainNodeRequest\x1a\x1e.epochvol.v1.DrainNodeResponse\x12M\n" +
 	"\n" +
-	"RemoveNode\x12\x1e.epochvol.v1.RemoveNodeRequest\x1a\x1f.epochvol.v1.RemoveNodeResponseB9Z7github.com/epochvol/epochvol/api/epochvol/v1;epochvolv1b\x06proto3"
+	"RemoveNode\x12\x1e.epochvol.v1.RemoveNodeRequest\x1a\x1f.epochvol.v1.RemoveNodeResponse\x12V\n" +
+	"\rRebuildQuorum\x12!.epochvol.v1.RebuildQuorumRequest\x1a\".epochvol.v1.RebuildQuorumResponseB9Z7github.com/epochvol/epochvol/api/epochvol/v1;epochvolv1b\x06proto3"
 
 var (
 	file_epochvol_v1_admin_proto_rawDescOnce sync.Once
@@ -3311,7 +3426,7 @@ func file_epochvol_v1_admin_proto_rawDescGZIP() []byte {
 	return file_epochvol_v1_admin_proto_rawDescData
 }
 
-var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*Volume)(nil),                 // 0: epochvol.v1.Volume
 	(*Fork)(nil),                   // 1: epochvol.v1.Fork
@@ -3356,32 +3471,34 @@ var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*DrainNodeResponse)(nil),      // 40: epochvol.v1.DrainNodeResponse
 	(*RemoveNodeRequest)(nil),      // 41: epochvol.v1.RemoveNodeRequest
 	(*RemoveNodeResponse)(nil),     // 42: epochvol.v1.RemoveNodeResponse
-	nil,                            // 43: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	nil,                            // 44: epochvol.v1.UpdateDrillResponse.UrisEntry
-	(*timestamppb.Timestamp)(nil),  // 45: google.protobuf.Timestamp
+	(*RebuildQuorumRequest)(nil),   // 43: epochvol.v1.RebuildQuorumRequest
+	(*RebuildQuorumResponse)(nil),  // 44: epochvol.v1.RebuildQuorumResponse
+	nil,                            // 45: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	nil,                            // 46: epochvol.v1.UpdateDrillResponse.UrisEntry
+	(*timestamppb.Timestamp)(nil),  // 47: google.protobuf.Timestamp
 }
 var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: epochvol.v1.Volume.backfill:type_name -> epochvol.v1.Backfill
 	1,  // 1: epochvol.v1.Volume.forks:type_name -> epochvol.v1.Fork
 	0,  // 2: epochvol.v1.ListVolumesResponse.volumes:type_name -> epochvol.v1.Volume
 	17, // 3: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
-	45, // 4: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	45, // 5: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
-	45, // 6: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
-	45, // 7: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
-	45, // 8: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
+	47, // 4: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	47, // 5: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
+	47, // 6: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
+	47, // 7: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
+	47, // 8: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
 	17, // 9: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
-	45, // 10: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
+	47, // 10: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
 	20, // 11: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
 	23, // 12: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
 	24, // 13: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
 	25, // 14: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
-	43, // 15: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	45, // 15: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
 	2,  // 16: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
-	45, // 17: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	47, // 17: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
 	28, // 18: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
-	44, // 19: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
-	45, // 20: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	46, // 19: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
+	47, // 20: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
 	3,  // 21: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
 	5,  // 22: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
 	7,  // 23: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
@@ -3399,25 +3516,27 @@ var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	37, // 35: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
 	39, // 36: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
 	41, // 37: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
-	4,  // 38: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
-	6,  // 39: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
-	8,  // 40: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
-	10, // 41: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
-	12, // 42: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
-	14, // 43: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
-	16, // 44: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
-	19, // 45: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
-	22, // 46: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
-	27, // 47: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
-	30, // 48: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
-	32, // 49: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
-	34, // 50: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
-	36, // 51: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
-	38, // 52: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
-	40, // 53: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
-	42, // 54: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
-	38, // [38:55] is the sub-list for method output_type
-	21, // [21:38] is the sub-list for method input_type
+	43, // 38: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
+	4,  // 39: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
+	6,  // 40: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
+	8,  // 41: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
+	10, // 42: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
+	12, // 43: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
+	14, // 44: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
+	16, // 45: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
+	19, // 46: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
+	22, // 47: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
+	27, // 48: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
+	30, // 49: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
+	32, // 50: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
+	34, // 51: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
+	36, // 52: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
+	38, // 53: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
+	40, // 54: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
+	42, // 55: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
+	44, // 56: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
+	39, // [39:57] is the sub-list for method output_type
+	21, // [21:39] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name
@@ -3438,7 +3557,7 @@ func file_epochvol_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_epochvol_v1_admin_proto_rawDesc), len(file_epochvol_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

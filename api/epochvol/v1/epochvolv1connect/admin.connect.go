@@ -84,6 +84,9 @@ const (
 	AdminServiceDrainNodeProcedure = "/epochvol.v1.AdminService/DrainNode"
 	// AdminServiceRemoveNodeProcedure is the fully-qualified name of the AdminService's RemoveNode RPC.
 	AdminServiceRemoveNodeProcedure = "/epochvol.v1.AdminService/RemoveNode"
+	// AdminServiceRebuildQuorumProcedure is the fully-qualified name of the AdminService's
+	// RebuildQuorum RPC.
+	AdminServiceRebuildQuorumProcedure = "/epochvol.v1.AdminService/RebuildQuorum"
 )
 
 // AdminServiceClient is a client for the epochvol.v1.AdminService service.
@@ -113,6 +116,8 @@ type AdminServiceClient interface {
 	// Starts or cancels moving every role off a node. It is drained once its role counts are zero.
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
 	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
+	// Refills a newly bootstrapped quorum from the records that the nodes have stored.
+	RebuildQuorum(context.Context, *v1.RebuildQuorumRequest) (*v1.RebuildQuorumResponse, error)
 }
 
 // NewAdminServiceClient constructs a client for the epochvol.v1.AdminService service. By default,
@@ -228,6 +233,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("RemoveNode")),
 			connect.WithClientOptions(opts...),
 		),
+		rebuildQuorum: connect.NewClient[v1.RebuildQuorumRequest, v1.RebuildQuorumResponse](
+			httpClient,
+			baseURL+AdminServiceRebuildQuorumProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("RebuildQuorum")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -250,6 +261,7 @@ type adminServiceClient struct {
 	addNode        *connect.Client[v1.AddNodeRequest, v1.AddNodeResponse]
 	drainNode      *connect.Client[v1.DrainNodeRequest, v1.DrainNodeResponse]
 	removeNode     *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
+	rebuildQuorum  *connect.Client[v1.RebuildQuorumRequest, v1.RebuildQuorumResponse]
 }
 
 // CreateVolumes calls epochvol.v1.AdminService.CreateVolumes.
@@ -405,6 +417,15 @@ func (c *adminServiceClient) RemoveNode(ctx context.Context, req *v1.RemoveNodeR
 	return nil, err
 }
 
+// RebuildQuorum calls epochvol.v1.AdminService.RebuildQuorum.
+func (c *adminServiceClient) RebuildQuorum(ctx context.Context, req *v1.RebuildQuorumRequest) (*v1.RebuildQuorumResponse, error) {
+	response, err := c.rebuildQuorum.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AdminServiceHandler is an implementation of the epochvol.v1.AdminService service.
 type AdminServiceHandler interface {
 	// Records the volumes. They are served once ListVolumes reports is_serving.
@@ -432,6 +453,8 @@ type AdminServiceHandler interface {
 	// Starts or cancels moving every role off a node. It is drained once its role counts are zero.
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
 	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
+	// Refills a newly bootstrapped quorum from the records that the nodes have stored.
+	RebuildQuorum(context.Context, *v1.RebuildQuorumRequest) (*v1.RebuildQuorumResponse, error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -543,6 +566,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("RemoveNode")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceRebuildQuorumHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceRebuildQuorumProcedure,
+		svc.RebuildQuorum,
+		connect.WithSchema(adminServiceMethods.ByName("RebuildQuorum")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/epochvol.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceCreateVolumesProcedure:
@@ -579,6 +608,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceDrainNodeHandler.ServeHTTP(w, r)
 		case AdminServiceRemoveNodeProcedure:
 			adminServiceRemoveNodeHandler.ServeHTTP(w, r)
+		case AdminServiceRebuildQuorumProcedure:
+			adminServiceRebuildQuorumHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -654,4 +685,8 @@ func (UnimplementedAdminServiceHandler) DrainNode(context.Context, *v1.DrainNode
 
 func (UnimplementedAdminServiceHandler) RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("epochvol.v1.AdminService.RemoveNode is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) RebuildQuorum(context.Context, *v1.RebuildQuorumRequest) (*v1.RebuildQuorumResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("epochvol.v1.AdminService.RebuildQuorum is not implemented"))
 }

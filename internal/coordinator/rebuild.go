@@ -1,0 +1,181 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A quorum that is lost for good is bootstrapped empty, and refilled from the records that the nodes have stored.
+// This file holds the procedure, and rebuild_records.go derives the records.
+
+const (
+	dumpTimeout          = 10 * time.Second
+	maxParallelDumpCount = 64
+)
+
+// nodeDump is one node's answer to a DumpRequest.
+type nodeDump struct {
+	*wire.DumpResult
+	status *wire.NodeStatus
+}
+
+// holdsForeignRecords reports whether the node would refuse this quorum's assignments.
+func (c *Coordinator) holdsForeignRecords(status *wire.NodeStatus) bool {
+	return status.GetQuorumId() != 0 && status.QuorumId != c.cluster.QuorumId && status.QuorumGeneration >= c.cluster.QuorumGeneration
+}
+
+// checkRebuilt returns an error while the quorum needs a rebuild. A quorum with groups of its own never does,
+// so that one node with a foreign store cannot stop a working cluster.
+func (c *Coordinator) checkRebuilt() error {
+	if c.cluster.GetIsRebuilding() {
+		return errors.New("the rebuild of the quorum is incomplete: run `epochvol quorum rebuild`")
+	}
+	for index := 0; c.cluster != nil && len(c.groups) == 0 && index < len(c.nodeList); index++ {
+		if n := c.nodeList[index]; c.holdsForeignRecords(n.status) {
+			return fmt.Errorf("the quorum is empty, and node %s holds the records of an earlier one: run `epochvol quorum rebuild`", n.record.Name)
+		}
+	}
+	return nil
+}
+
+// isProbingNodes reports whether a new quorum has yet to learn if its nodes hold the records of an earlier one.
+func (c *Coordinator) isProbingNodes() bool {
+	return c.getTime()-c.observationStart < replyTimeout && len(c.groups) == 0 &&
+		slices.ContainsFunc(c.nodeList, func(n *node) bool { return n.status == nil }) &&
+		!slices.ContainsFunc(c.nodeList, func(n *node) bool { return n.record.StoreId != 0 })
+}
+
+// isUnlistedSurvivor reports whether the process was registered by the lost quorum, and did not answer during the rebuild.
+func (c *Coordinator) isUnlistedSurvivor(n *node) bool {
+	return n.record.ProcessId == 0 && n.status.Revision != 0 && n.status.Incarnation >= n.record.Incarnation &&
+		n.status.QuorumGeneration < c.cluster.GetQuorumGeneration()
+}
+
+// RebuildQuorum implements AdminService. The first transaction marks the quorum as incomplete, and every later one is
+// conditional on that mark, so that an interrupted rebuild can be repeated and its late transactions have no effect.
+func (c *Coordinator) RebuildQuorum(task *eventloop.Task, request *epochvolv1.RebuildQuorumRequest) (*epochvolv1.RebuildQuorumResponse, error) {
+	if err := c.checkRecords(); err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	switch {
+	case c.cluster == nil || c.isRebuildRunning:
+		return nil, createError(connect.CodeUnavailable, "the quorum is being initialized or rebuilt")
+	case request.RequestId != 0 && request.RequestId == c.cluster.RebuildRequestId:
+		return &epochvolv1.RebuildQuorumResponse{VolumeCount: c.countVolumes()}, nil
+	case len(c.groups) > 0 && !c.cluster.IsRebuilding:
+		return nil, createError(connect.CodeFailedPrecondition, "the quorum has %d volumes, and only a newly bootstrapped one can be rebuilt", c.countVolumes())
+	}
+	c.isRebuildRunning = true
+	defer func() { c.isRebuildRunning = false }()
+	cluster, clusterRevision := c.cluster, c.clusterRevision
+	dumps := c.fetchDumps(task)
+	if !cluster.IsRebuilding && !slices.ContainsFunc(dumps, func(dump nodeDump) bool { return c.holdsForeignRecords(dump.status) }) {
+		return nil, createError(connect.CodeFailedPrecondition, "none of the %d nodes that answered holds the records of an earlier quorum", len(dumps))
+	}
+	plan := newRebuildPlan(c.nodeList, dumps)
+	if obstacles := c.listRebuildObstacles(plan, dumps); len(obstacles) > 0 && !request.Force {
+		return nil, createError(connect.CodeFailedPrecondition, "%s. `epochvol quorum rebuild --force` continues, and can lose volumes and acknowledged writes", strings.Join(obstacles, "; "))
+	}
+	if len(c.groups) > 0 && !c.cluster.IsRebuilding {
+		return nil, createError(connect.CodeFailedPrecondition, "a volume was created during the rebuild: bootstrap an empty quorum again")
+	}
+	next := proto.CloneOf(cluster)
+	next.QuorumId, next.RebuildRequestId, next.IsRebuilding = c.generateID(), request.RequestId, false
+	for _, dump := range dumps {
+		next.QuorumGeneration = max(next.QuorumGeneration, dump.Node.QuorumGeneration)
+	}
+	next.QuorumGeneration++
+	if err := c.commitRebuild(task, clusterRevision, plan.listValues(), next); err != nil {
+		return nil, createError(connect.CodeUnavailable, "write the rebuilt records: %w", err)
+	}
+	c.logger.Warn("rebuilt the quorum", "group_count", len(c.groups), "answering_node_count", len(dumps), "quorum_generation", next.QuorumGeneration)
+	return &epochvolv1.RebuildQuorumResponse{VolumeCount: c.countVolumes(), Warnings: plan.warnings}, nil
+}
+
+func (c *Coordinator) countVolumes() (volumeCount uint32) {
+	for _, g := range c.groups {
+		volumeCount += uint32(len(g.record.Volumes))
+	}
+	return volumeCount
+}
+
+// fetchDumps returns the answers in the order of the nodes' names.
+func (c *Coordinator) fetchDumps(task *eventloop.Task) []nodeDump {
+	nodes := c.nodeList
+	dumps := make([]nodeDump, len(nodes))
+	task.RunParallel(len(nodes), maxParallelDumpCount, func(task *eventloop.Task, index int) {
+		response, err := c.callNode(task, nodes[index], &wire.NodeRequest{Kind: &wire.NodeRequest_Dump{Dump: &wire.DumpRequest{}}}, dumpTimeout)
+		if err != nil {
+			c.logger.Warn("a node did not return its records", "error", err)
+		} else if response.Dump.GetNode() != nil && response.Status != nil {
+			dumps[index] = nodeDump{response.Dump, response.Status}
+		}
+	})
+	return slices.DeleteFunc(dumps, func(dump nodeDump) bool { return dump.DumpResult == nil })
+}
+
+// listRebuildObstacles returns why the dumps may lack a group or an epoch. Every epoch that has served is stored
+// in two regions, so it suffices that the nodes which are silent or have an empty store are all in one region.
+func (c *Coordinator) listRebuildObstacles(plan *rebuildPlan, dumps []nodeDump) (obstacles []string) {
+	statuses := map[string]*wire.NodeStatus{}
+	for _, dump := range dumps {
+		statuses[dump.Node.NodeName] = dump.status
+	}
+	var missing []string
+	incompleteRegions := map[*region]bool{}
+	for _, n := range c.nodeList {
+		if status := statuses[n.record.Name]; status == nil {
+			missing, incompleteRegions[n.region] = append(missing, n.record.Name+" does not answer"), true
+		} else if !c.holdsForeignRecords(status) {
+			missing, incompleteRegions[n.region] = append(missing, n.record.Name+" has no records"), true
+		}
+	}
+	// If every node answers, an empty store hides nothing that waiting could recover.
+	if len(incompleteRegions) > 1 && len(dumps) < len(c.nodeList) {
+		obstacles = append(obstacles, "the rebuild needs the records of every node of two regions, and "+strings.Join(missing, ", "))
+	}
+	if unknown := plan.listUnknownNodes(); len(unknown) > 0 {
+		obstacles = append(obstacles, "the records name node "+strings.Join(unknown, ", ")+", which the configuration lacked when the quorum was bootstrapped")
+	}
+	return obstacles
+}
+
+// commitRebuild makes values the quorum's only content beside the cluster's record, and then replaces that with next.
+func (c *Coordinator) commitRebuild(task *eventloop.Task, clusterRevision int64, values map[string]proto.Message, next *wire.ClusterRecord) error {
+	clusterKey, marked := quorum.TableCluster.GetKey(""), proto.CloneOf(c.cluster)
+	marked.IsRebuilding = true
+	if err := c.commitUnchecked(task, createPut(clusterKey, clusterRevision, marked))[0]; err != nil {
+		return err
+	}
+	mark := quorum.Condition{Key: clusterKey, Revision: c.clusterRevision}
+	var transactions []quorum.Transaction
+	addChange := func(change quorum.Change) {
+		transactions = append(transactions, quorum.Transaction{Conditions: []quorum.Condition{mark}, Changes: []quorum.Change{change}})
+	}
+	for _, key := range slices.Sorted(maps.Keys(c.listKeys())) {
+		if values[key] == nil && key != clusterKey {
+			addChange(quorum.Change{Key: key, IsDelete: true})
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		addChange(quorum.Change{Key: key, Value: wire.Marshal(values[key])})
+	}
+	for _, err := range c.commitUnchecked(task, transactions...) {
+		if err != nil {
+			return err
+		}
+	}
+	return c.commitUnchecked(task, createPut(clusterKey, mark.Revision, next))[0]
+}

@@ -1,0 +1,205 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// rebuildMargin lifts a group's version and next epoch above any that only an unreachable node knows.
+const rebuildMargin = 1000
+
+// rebuildPlan is the content of a rebuilt quorum.
+type rebuildPlan struct {
+	nodes    map[string]*wire.NodeRecord
+	groups   []*rebuiltGroup // Sorted by ID.
+	warnings []string
+}
+
+type rebuiltGroup struct {
+	record *wire.GroupRecord
+	// holder is the most up-to-date node that stores the group. It decides clashes of names.
+	holder *wire.NodeMetadata
+}
+
+func compareHolders(a, b *wire.NodeMetadata) int {
+	return cmp.Or(cmp.Compare(a.QuorumGeneration, b.QuorumGeneration), cmp.Compare(a.QuorumRevision, b.QuorumRevision))
+}
+
+func newRebuildPlan(nodes []*node, dumps []nodeDump) *rebuildPlan {
+	plan := &rebuildPlan{nodes: map[string]*wire.NodeRecord{}, groups: selectNewestRecords(dumps)}
+	for _, n := range nodes {
+		plan.nodes[n.record.Name] = &wire.NodeRecord{
+			Name: n.record.Name, Region: n.record.Region,
+			ControlAddress: n.record.ControlAddress, PeerAddress: n.record.PeerAddress, NbdAddress: n.record.NbdAddress,
+		}
+	}
+	plan.resolveNameClashes()
+	plan.inferIdentities(dumps)
+	plan.applyStatuses(dumps)
+	for _, g := range plan.groups {
+		record := g.record
+		// No incarnation is 0, so the planner recovers the group to its owner, in a new epoch and without loss.
+		record.OwnerIncarnation, record.Revision = 0, 0
+		record.Version, record.MinNextEpoch = record.Version+rebuildMargin, max(record.Epoch, record.MinNextEpoch)+rebuildMargin
+	}
+	return plan
+}
+
+// selectNewestRecords returns a copy of each group's record with the highest epoch and version.
+func selectNewestRecords(dumps []nodeDump) []*rebuiltGroup {
+	groups := map[uint64]*rebuiltGroup{}
+	for _, dump := range dumps {
+		for _, replica := range dump.Replicas {
+			record := replica.Record
+			if record == nil {
+				continue
+			}
+			g := groups[record.Id]
+			if g == nil {
+				g = &rebuiltGroup{holder: dump.Node}
+				groups[record.Id] = g
+			}
+			if cmp.Or(cmp.Compare(record.Epoch, g.record.GetEpoch()), cmp.Compare(record.Version, g.record.GetVersion())) > 0 {
+				g.record = proto.CloneOf(record)
+			}
+			if compareHolders(dump.Node, g.holder) > 0 {
+				g.holder = dump.Node
+			}
+		}
+	}
+	// The floors were only in the lost quorum, but each owner that still serves knows its own.
+	for _, dump := range dumps {
+		for _, status := range dump.status.Groups {
+			if g := groups[status.Id]; g != nil && g.record.Epoch == status.Epoch {
+				g.record.Floor = max(g.record.Floor, status.Confirmed)
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(groups), func(a, b *rebuiltGroup) int { return cmp.Compare(a.record.Id, b.record.Id) })
+}
+
+// resolveNameClashes removes each volume whose name was deleted and created again while one of its nodes was away.
+// Generations are comparable only within one quorum, since a rebuild forgets those of deleted volumes.
+func (p *rebuildPlan) resolveNameClashes() {
+	volumeOwners, groupOwners := map[string]*rebuiltGroup{}, map[string]*rebuiltGroup{}
+	for _, g := range p.groups {
+		for _, volume := range g.record.Volumes {
+			if other := volumeOwners[volume.Name]; other == nil || cmp.Or(cmp.Compare(g.holder.QuorumGeneration, other.holder.QuorumGeneration),
+				cmp.Compare(volume.Generation, other.record.FindVolume(volume.Name).Generation)) > 0 {
+				volumeOwners[volume.Name] = g
+			}
+		}
+	}
+	p.groups = slices.DeleteFunc(p.groups, func(g *rebuiltGroup) bool {
+		g.record.Volumes = slices.DeleteFunc(g.record.Volumes, func(volume *wire.VolumeRecord) bool { return volumeOwners[volume.Name] != g })
+		return len(g.record.Volumes) == 0
+	})
+	for _, g := range p.groups {
+		if other := groupOwners[g.record.Name]; other == nil || compareHolders(g.holder, other.holder) > 0 {
+			groupOwners[g.record.Name] = g
+		}
+	}
+	for _, g := range p.groups {
+		if groupOwners[g.record.Name] != g {
+			g.record.Name = ""
+		}
+	}
+}
+
+// inferIdentities gives each node the store ID of the highest incarnation that the other nodes know of it.
+func (p *rebuildPlan) inferIdentities(dumps []nodeDump) {
+	noteIdentity := func(name string, storeID, incarnation uint64) {
+		if record := p.nodes[name]; record != nil && (record.StoreId == 0 || incarnation > record.Incarnation) {
+			record.StoreId, record.Incarnation = storeID, max(incarnation, record.Incarnation)
+		}
+	}
+	for _, dump := range slices.SortedStableFunc(slices.Values(dumps), func(a, b nodeDump) int { return compareHolders(a.Node, b.Node) }) {
+		for _, peer := range dump.Peers {
+			noteIdentity(peer.Name, peer.StoreId, peer.Incarnation)
+			if record := p.nodes[peer.Name]; record != nil {
+				record.IsDraining, record.CapacityBytes = peer.IsDraining, peer.CapacityBytes
+			}
+		}
+	}
+	for _, g := range p.groups {
+		noteIdentity(g.record.Owner.Node, g.record.Owner.StoreId, g.record.OwnerIncarnation)
+		for _, follower := range g.record.Followers {
+			if follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED {
+				noteIdentity(follower.Member.Node, follower.Member.StoreId, 0)
+			}
+		}
+	}
+}
+
+// applyStatuses replaces what was inferred with what each node says of itself, unless its store is empty or older.
+// Such a store, like any process without a record of its own, then registers in the usual way.
+func (p *rebuildPlan) applyStatuses(dumps []nodeDump) {
+	hasAnswered := map[string]bool{}
+	for _, dump := range dumps {
+		record, status := p.nodes[dump.Node.NodeName], dump.status
+		if record == nil {
+			continue
+		}
+		hasAnswered[record.Name], record.CapacityBytes = true, status.CapacityBytes
+		switch found := status.Found; {
+		case status.HasIdentity && status.Incarnation >= record.Incarnation:
+			record.StoreId, record.Incarnation, record.ProcessId = status.StoreId, status.Incarnation, status.ProcessId
+		case status.Revision != 0:
+			p.warnings = append(p.warnings, fmt.Sprintf("restart node %s: its incarnation %d is below the %d that other nodes know", record.Name, status.Incarnation, record.Incarnation))
+		case found.GetStoreId() != 0 && found.Incarnation >= record.Incarnation:
+			record.StoreId, record.Incarnation = found.StoreId, found.Incarnation
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.nodes)) {
+		if !hasAnswered[name] {
+			p.warnings = append(p.warnings, fmt.Sprintf("node %s did not answer; it rejoins when it returns", name))
+		}
+	}
+}
+
+// listUnknownNodes returns the owners and counted followers that the quorum does not list.
+func (p *rebuildPlan) listUnknownNodes() (names []string) {
+	for _, g := range p.groups {
+		names = append(names, g.record.Owner.Node)
+		for _, follower := range g.record.Followers {
+			if follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED {
+				names = append(names, follower.Member.Node)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return p.nodes[name] != nil })
+}
+
+// listValues returns every value of the rebuilt quorum but the cluster's record, by key.
+func (p *rebuildPlan) listValues() map[string]proto.Message {
+	values := map[string]proto.Message{}
+	regionStates := map[string]wire.RegionState{}
+	for _, g := range p.groups {
+		record := g.record
+		values[quorum.GetGroupKey(record.Id)] = record
+		if record.Name != "" {
+			values[quorum.TableGroupNames.GetKey(record.Name)] = &wire.NameRecord{GroupId: record.Id}
+		}
+		for _, volume := range record.Volumes {
+			values[quorum.TableVolumeNames.GetKey(volume.Name)] = &wire.NameRecord{GroupId: record.Id}
+		}
+		for _, report := range record.Reports {
+			if isItemizable(report) {
+				regionStates[report.OldOwner.Region] = wire.RegionState_REGION_STATE_RESYNCING
+			}
+		}
+	}
+	for name, record := range p.nodes {
+		values[quorum.TableNodes.GetKey(name)] = record
+		values[quorum.TableRegions.GetKey(record.Region)] = &wire.RegionRecord{State: regionStates[record.Region]}
+	}
+	return values
+}
