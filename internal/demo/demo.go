@@ -22,6 +22,8 @@ const (
 	failedRegion = localcluster.RegionEast
 	// loadDuration exceeds the loss window, so that some writes are old enough for its promise.
 	loadDuration = history.LossWindow + time.Second
+	// isolationDuration is how long the region acknowledges writes that cannot leave it, so that there is a loss to report.
+	isolationDuration = 250 * time.Millisecond
 	// stepTimeout is the promised recovery time. It also bounds the resynchronization and the failback.
 	stepTimeout        = 2 * time.Minute
 	pollInterval       = 200 * time.Millisecond
@@ -115,14 +117,20 @@ func waitUntil(ctx context.Context, description string, isSatisfied func() (bool
 			return nil
 		}
 		if err == nil {
-			select {
-			case <-time.After(pollInterval):
-				continue
-			case <-ctx.Done():
-				err = context.Cause(ctx)
-			}
+			err = waitFor(ctx, pollInterval)
 		}
-		return fmt.Errorf("wait until %s: %w", description, err)
+		if err != nil {
+			return fmt.Errorf("wait until %s: %w", description, err)
+		}
+	}
+}
+
+func waitFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }
 

@@ -26,8 +26,7 @@ func (d *demonstration) printTable(rows []string) error {
 }
 
 func (d *demonstration) showLoad(ctx context.Context) error {
-	endTime := time.Now().Add(loadDuration)
-	if err := waitUntil(ctx, "the load has run", func() (bool, error) { return time.Now().After(endTime), nil }); err != nil {
+	if err := waitFor(ctx, loadDuration); err != nil {
 		return err
 	}
 	response, err := d.client.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: d.load.GetVolumeNames()})
@@ -47,8 +46,15 @@ func (d *demonstration) showLoad(ctx context.Context) error {
 }
 
 func (d *demonstration) killRegion(ctx context.Context) error {
-	d.printStep("Killing every process of %s. The other regions declare it failed after %s", failedRegion, d.cluster.GetConfig().Timeouts.RegionTimeout)
+	d.printStep("Cutting %s off, and killing all its processes %s later. The other regions declare it failed after %s",
+		failedRegion, isolationDuration, d.cluster.GetConfig().Timeouts.RegionTimeout)
 	d.load.NoteFault(failedRegion)
+	if err := d.cluster.Partition(ctx, failedRegion); err != nil {
+		return err
+	}
+	if err := waitFor(ctx, isolationDuration); err != nil {
+		return err
+	}
 	if err := d.cluster.Kill(ctx, failedRegion); err != nil {
 		return err
 	}
@@ -75,12 +81,15 @@ func (d *demonstration) killRegion(ctx context.Context) error {
 			report.GetOldEpoch(), report.GetNewEpoch(), volume.LongestRecovery.Seconds(), report.GetLastSurvivingSequence(), report.GetState()))
 		longestRecovery = max(longestRecovery, volume.LongestRecovery)
 	}
-	d.printStep("Every volume acknowledged a write and a flush again within %.1f s of the kill", longestRecovery.Seconds())
+	d.printStep("Every volume acknowledged a write and a flush again within %.1f s of the failure", longestRecovery.Seconds())
 	return d.printTable(rows)
 }
 
 func (d *demonstration) restoreRegion(ctx context.Context) error {
 	d.printStep("Restarting %s. It saves the writes that never left it, and resynchronizes", failedRegion)
+	if err := d.cluster.Heal(ctx); err != nil {
+		return err
+	}
 	if err := d.cluster.Start(ctx, failedRegion); err != nil {
 		return err
 	}

@@ -224,16 +224,16 @@ var scenarios = []struct {
 		s.openConnection("v", "west", 2, selectValue[uint64](isViolating, 1, 2)).writeSectors(1, 0, 1)
 	}},
 	{"volume moves to a resyncing region", PromiseResynchronization, Volume{}, func(s *script, isViolating bool) {
-		s.observeRegions(RegionActive, RegionResyncing, RegionActive)
+		s.observeRegions(RegionActive, RegionResyncing)
 		s.main.writeSectors(1, 0, 1)
 		s.openConnection("v", "west", 2, 1).writeSectors(2, 0, 1)
-		s.observeRegions(RegionActive, selectValue(isViolating, RegionResyncing, RegionActive), RegionActive)
+		s.observeRegions(RegionActive, selectValue(isViolating, RegionResyncing, RegionActive))
 	}},
 	{"promotion into a resyncing region needs a second failure", PromiseResynchronization, Volume{}, func(s *script, isViolating bool) {
-		s.observeRegions(RegionActive, RegionResyncing, RegionActive)
+		s.observeRegions(RegionActive, RegionResyncing)
 		s.main.writeSectors(1, 0, 1)
 		s.failOver(s.main, 1)
-		s.observeRegions(selectValue(isViolating, RegionActive, RegionFailed), RegionResyncing, RegionActive)
+		s.observeRegions(selectValue(isViolating, RegionActive, RegionFailed), RegionResyncing)
 	}},
 	{"volumes of a group report different forks", PromiseGroupConsistency, Volume{Group: "g"}, func(s *script, isViolating bool) {
 		other := s.addVolume("w", Volume{Group: "g"})

@@ -72,8 +72,8 @@ func (s *script) observeOwnership(region string, epoch, generation uint64) *Owne
 	return ownership
 }
 
-func (s *script) observeRegions(east, west, north string) {
-	states := map[string]string{"east": east, "west": west, "north": north}
+func (s *script) observeRegions(east, west string) {
+	states := map[string]string{"east": east, "west": west, "north": RegionActive}
 	s.addEvent(Event{Regions: &Regions{States: states, RequestTime: s.advanceTime(), ReplyTime: s.advanceTime()}})
 }
 

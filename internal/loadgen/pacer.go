@@ -11,11 +11,9 @@ import (
 )
 
 const (
-	// actionsPerPacer is the rate that one pacer thread sustains while it mostly sleeps.
+	// actionsPerPacer is the rate that one pacer sustains while it mostly sleeps.
 	actionsPerPacer = 50_000
-	// minPacerSleep batches the actions that are due within it, to bound the wakeups per second.
-	minPacerSleep = 40 * time.Microsecond
-	maxPacerSleep = 20 * time.Millisecond
+	maxPacerSleep   = 20 * time.Millisecond
 )
 
 // startPacers starts independent Poisson processes whose sum is the open-loop load.
@@ -33,12 +31,9 @@ func (r *Run) startPacers() {
 	}
 }
 
-// paceActions sleeps in nanosleep on a thread of its own, because the runtime's timers have a
-// granularity of 1 ms in an idle process. The thread ends with the goroutine.
+// paceActions sleeps in nanosleep, because the runtime's timers have a granularity of 1 ms in an
+// idle process. The kernel's timer slack of 50 µs batches the actions and bounds the wakeups.
 func (r *Run) paceActions(random *rand.Rand, cumulativeRates []float64, actionRate float64) {
-	runtime.LockOSThread()
-	// A failure leaves the default slack of 50 µs, which the reported scheduling delay would show.
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Microsecond), 0, 0, 0)
 	burstStart := r.loadStartTime + r.options.Warmup + r.options.BurstStart
 	drawNextTime := func(previous time.Duration) time.Duration {
 		rate := actionRate
@@ -50,7 +45,7 @@ func (r *Run) paceActions(random *rand.Rand, cumulativeRates []float64, actionRa
 	for intendedTime := drawNextTime(r.loadStartTime); r.isLoadRunning.Load(); {
 		now := r.getTime()
 		if now < intendedTime {
-			duration := unix.NsecToTimespec(int64(min(max(intendedTime-now, minPacerSleep), maxPacerSleep)))
+			duration := unix.NsecToTimespec(int64(min(intendedTime-now, maxPacerSleep)))
 			// An interrupted sleep is resumed by the loop.
 			_ = unix.Nanosleep(&duration, nil)
 			continue
