@@ -145,6 +145,15 @@ func (l *testLoad) injectFault(region, subcommand string, targets ...string) {
 	l.cluster.runLocal(subcommand, targets...)
 }
 
+// killRegion kills a region together with its links. A kill alone would let the WAN deliver the log
+// that is in flight, and then usually no write is lost. It ends every partition.
+func (l *testLoad) killRegion(region string) {
+	l.t.Helper()
+	l.injectFault(region, "partition", region)
+	l.cluster.runLocal("kill", region)
+	l.cluster.runLocal("heal")
+}
+
 // waitForFailover waits until every volume is writable outside region, checks the promised
 // recovery time, and returns the longest time from the fault to a volume's first commit.
 func (l *testLoad) waitForFailover(region string) time.Duration {

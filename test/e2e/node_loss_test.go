@@ -109,7 +109,7 @@ func TestFollowerNodesThatStayAwayAreReplaced(t *testing.T) {
 	}
 	c.expectNoFailover()
 	c.expectVolumes("its standby on west-2", func(v *volume) bool { return v.GetStandbyNode() == "west-2" })
-	load.injectFault("east", "kill", "east")
+	load.killRegion("east")
 	reportDuration(t, "recovery time", load.waitForFailover("east"), recoveryTarget)
 	load.stopAndCheck(failoverPromises...)
 }

@@ -129,7 +129,7 @@ func TestControllerWithAnEmptyOrOldDiskVotesOnlyAfterItHasRejoined(t *testing.T)
 	c.waitForMemberID(memberID)
 	c.expectNoFailover()
 	// This failover needs the vote of the replaced member.
-	load.injectFault("east", "kill", "east")
+	load.killRegion("east")
 	reportDuration(t, "recovery time", load.waitForFailover("east"), recoveryTarget)
 	load.stopAndCheck(failoverPromises...)
 }

@@ -41,7 +41,7 @@ func TestRegionLossKeepsAnExactPrefixOfEveryVolume(t *testing.T) {
 	volumeCount := selectSize(40, 400, 4000)
 	load := c.startLoad(buildVolumeSets("east", "", volumeCount, selectSize(400.0, 2000, 30000))...)
 	load.runPastLossWindow()
-	load.injectFault("east", "kill", "east")
+	load.killRegion("east")
 	reportDuration(t, "recovery time", load.waitForFailover("east"), recoveryTarget)
 
 	c.expectRegionState("failed", "east")
@@ -121,7 +121,7 @@ func TestThreeRoundsOfRegionLossAndFailbackLeaveIdenticalReplicas(t *testing.T) 
 	load := c.startFleetLoad(selectSize(12, 120, 4000), selectSize(300.0, 900, 6000))
 	for _, region := range c.config.Regions {
 		load.runPastLossWindow()
-		load.injectFault(region, "kill", region)
+		load.killRegion(region)
 		reportDuration(t, region+": recovery time", load.waitForFailover(region), recoveryTarget)
 
 		startTime := time.Now()

@@ -68,9 +68,8 @@ func TestPromisesHoldWhenTheHomeRegionDiesAfterAStandbyOutage(t *testing.T) {
 			load.runFor(2 * time.Second)
 			load.injectFault("west", "partition", partitionedRegions...)
 			load.runFor(standbyOutageDuration)
-			load.injectFault("east", "kill", "east")
-			// The quorum and the recovery need both remaining regions.
-			c.runLocal("heal")
+			// This also ends the partition of west, since the quorum and the recovery need both remaining regions.
+			load.killRegion("east")
 			t.Logf("recovery time: %.3f s", load.waitForFailover("east").Seconds())
 			load.stopAndCheck(failoverPromises...)
 		})
@@ -96,7 +95,7 @@ func TestStandbyIsRebuiltInTheThirdRegionAfterRebuildDelay(t *testing.T) {
 	c.runLocal("start", "west")
 	c.waitUntilActive("west")
 	c.waitUntilRedundant()
-	load.injectFault("east", "kill", "east")
+	load.killRegion("east")
 	reportDuration(t, "recovery time", load.waitForFailover("east"), recoveryTarget)
 	c.expectVolumes("an owner in north", func(v *volume) bool { return v.GetRegion() == "north" })
 	load.stopAndCheck(failoverPromises...)
