@@ -4,6 +4,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -21,6 +22,7 @@ import (
 	"github.com/epochvol/epochvol/internal/network"
 	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/security"
+	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/statuspage"
 	"github.com/epochvol/epochvol/internal/wire/wireconnect"
 )
@@ -71,7 +73,13 @@ func Run(ctx context.Context, options Options) error {
 	if c.clock, err = clock.Start(ctx, c.Cluster, c.Name); err != nil {
 		return err
 	}
-	// The listeners come first: they keep a second process of the same name away from the data directory.
+	directoryLock, err := vfs.NewOS().LockDirectory(settings.DataDirectory)
+	if errors.Is(err, vfs.ErrLocked) {
+		return fmt.Errorf("data directory %s is in use by another process", settings.DataDirectory)
+	} else if err != nil {
+		return fmt.Errorf("open data directory: %w", err)
+	}
+	defer directoryLock.Close()
 	apiListener, err := c.network.Listen(settings.APIAddress, settings.ListenHost, security.RoleController, security.RoleAdministrator, security.RoleTenant)
 	if err != nil {
 		return err
