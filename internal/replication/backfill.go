@@ -30,8 +30,8 @@ type groupBackfill struct {
 	retryTime           time.Duration
 	totalBytes          uint64
 	// The progress of the holes that are open now.
-	startTime                        time.Duration
-	transferredBytes, estimatedBytes uint64
+	startTime        time.Duration
+	transferredBytes uint64
 }
 
 func (g *group) isStandby() bool {
@@ -65,9 +65,15 @@ func (g *group) getBackfillProgress() *wire.BackfillProgress {
 	b := &g.backfill
 	switch {
 	case len(g.metadata.Holes) > 0:
+		estimatedBytes := b.transferredBytes
+		for _, hole := range g.metadata.Holes {
+			if !hole.IsScanned {
+				estimatedBytes += hole.RemainingBytes
+			}
+		}
 		return &wire.BackfillProgress{
 			TotalTransferredBytes: b.totalBytes, TransferredBytes: b.transferredBytes,
-			EstimatedTotalBytes: max(b.estimatedBytes, b.transferredBytes), ElapsedNanoseconds: int64(max(1, g.engine.getTime()-b.startTime)),
+			EstimatedTotalBytes: estimatedBytes, ElapsedNanoseconds: int64(max(1, g.engine.getTime()-b.startTime)),
 		}
 	case b.totalBytes > 0:
 		return &wire.BackfillProgress{TotalTransferredBytes: b.totalBytes}
@@ -148,9 +154,7 @@ func (g *group) runBackfill(task *eventloop.Task) {
 		} else {
 			requestBytes = max(requestBytes/2, minSourceBytes)
 		}
-		if result.EstimatedBytes > 0 {
-			g.backfill.estimatedBytes = g.backfill.transferredBytes + result.EstimatedBytes
-		}
+		hole.RemainingBytes = max(hole.RemainingBytes, result.EstimatedBytes, uint64(result.dataBytes)) - uint64(result.dataBytes)
 		g.backfill.transferredBytes += uint64(result.dataBytes)
 		g.backfill.totalBytes += uint64(result.dataBytes)
 		g.saveMetadata()

@@ -1482,9 +1482,11 @@ type Hole struct {
 	CursorBlock  uint64                 `protobuf:"varint,4,opt,name=cursor_block,json=cursorBlock,proto3" json:"cursor_block,omitempty"`
 	IsScanned    bool                   `protobuf:"varint,5,opt,name=is_scanned,json=isScanned,proto3" json:"is_scanned,omitempty"`
 	// The hole closes only once the replica is contiguous through this sequence.
-	RequiredEnd   uint64 `protobuf:"varint,6,opt,name=required_end,json=requiredEnd,proto3" json:"required_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequiredEnd uint64 `protobuf:"varint,6,opt,name=required_end,json=requiredEnd,proto3" json:"required_end,omitempty"`
+	// An estimate of the data after the cursor. The owner supplies it only with the first piece.
+	RemainingBytes uint64 `protobuf:"varint,7,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hole) Reset() {
@@ -1555,6 +1557,13 @@ func (x *Hole) GetIsScanned() bool {
 func (x *Hole) GetRequiredEnd() uint64 {
 	if x != nil {
 		return x.RequiredEnd
+	}
+	return 0
+}
+
+func (x *Hole) GetRemainingBytes() uint64 {
+	if x != nil {
+		return x.RemainingBytes
 	}
 	return 0
 }
@@ -1873,7 +1882,7 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"owner_node\x18\x01 \x01(\tR\townerNode\x12+\n" +
 	"\x11owner_incarnation\x18\x02 \x01(\x04R\x10ownerIncarnation\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xb8\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xe1\x01\n" +
 	"\x04Hole\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12#\n" +
@@ -1881,7 +1890,8 @@ const file_records_proto_rawDesc = "" +
 	"\fcursor_block\x18\x04 \x01(\x04R\vcursorBlock\x12\x1d\n" +
 	"\n" +
 	"is_scanned\x18\x05 \x01(\bR\tisScanned\x12!\n" +
-	"\frequired_end\x18\x06 \x01(\x04R\vrequiredEnd\"\x84\x02\n" +
+	"\frequired_end\x18\x06 \x01(\x04R\vrequiredEnd\x12'\n" +
+	"\x0fremaining_bytes\x18\a \x01(\x04R\x0eremainingBytes\"\x84\x02\n" +
 	"\x0fReplicaMetadata\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12!\n" +
 	"\fsealed_epoch\x18\x02 \x01(\x04R\vsealedEpoch\x12?\n" +
