@@ -9,7 +9,8 @@ const (
 	// maxStepMutationCount ends a RunIndexStep at the next commit boundary.
 	maxStepMutationCount = 16384
 	// foldChunkBlockCount bounds how long the writer keeps readers out of the index.
-	foldChunkBlockCount = 256
+	foldChunkBlockCount   = 256
+	prefetchMutationCount = 64
 	// maxInlineLeafCount is how many leaves a zeroed run changes before the rest is deferred.
 	maxInlineLeafCount     = 8
 	maxPendingZeroRunCount = 256
@@ -46,6 +47,8 @@ type appliedState struct {
 	path         []pathStep
 	foldQueue    []foldedEntry
 	prefetchKeys []prefetchKey
+	// prefetchSum only keeps the compiler from removing the reads that prefetch.
+	prefetchSum uint64
 }
 
 // foldedEntry is a record or a backfilled version on its way into the index.
@@ -161,6 +164,9 @@ func (s *Store) applyBatches() (hasMoreBatches bool, err error) {
 		s.applied.logEnd = batch.end
 		s.applied.payloadBytes += batch.payloadBytes
 		for index := range batch.mutations {
+			if index%prefetchMutationCount == 0 {
+				s.prefetchMutations(batch.mutations[index:min(index+prefetchMutationCount, len(batch.mutations))])
+			}
 			sizeBytes += batch.mutations[index].getSizeBytes()
 			if err := s.applyLoggedMutation(&batch.mutations[index]); err != nil {
 				return false, err
@@ -262,9 +268,9 @@ func (s *Store) foldEntries() error {
 		for blockCount := 0; entryCount < len(queue) && blockCount < foldChunkBlockCount; entryCount++ {
 			folded := queue[entryCount]
 			blockCount += max(len(folded.blocks), 1)
-			if t, layout := folded.applied.findTree(folded.volume), folded.getLayout(); t != nil && layout.start < layout.end {
+			if layout := folded.getLayout(); layout.start < layout.end {
 				for dataIndex := 0; dataIndex < max(len(folded.blocks), 1); dataIndex += defaultNodeEntryCount / 2 {
-					keys = append(keys, prefetchKey{t.root, layout.start + uint64(dataIndex)})
+					keys = append(keys, prefetchKey{replica: folded.applied, volume: folded.volume, block: layout.start + uint64(dataIndex)})
 				}
 			}
 		}
@@ -350,16 +356,15 @@ func (s *Store) insertEntry(r *replica, e *entry) error {
 // visitEntryBlocks calls visit with each reference to a version in the applied tail and archives.
 func (r *replica) visitEntryBlocks(identity blockIdentity, visit func(*blockReference)) {
 	visitEntries := func(entries []*entry) {
-		if len(entries) == 0 || identity.sequence < entries[0].sequence {
-			return
-		}
 		if index, exists := searchEntries(entries, identity.sequence); exists && entries[index].volume == identity.volume {
 			if dataIndex, hasData := entries[index].getLayout().findDataIndex(identity.block); hasData {
 				visit(&entries[index].blocks[dataIndex])
 			}
 		}
 	}
-	visitEntries(r.tail)
+	if identity.sequence > r.horizon {
+		visitEntries(r.tail)
+	}
 	for _, archive := range r.archives {
 		visitEntries(archive.entries)
 	}

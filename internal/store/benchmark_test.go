@@ -184,7 +184,7 @@ func BenchmarkSmallCommit(b *testing.B) {
 			s := openStore(b, Options{Filesystem: filesystem, Directory: b.TempDir(), CapacityBytes: 64 << 20})
 			b.ReportAllocs()
 			for count := 0; b.Loop(); count++ {
-				foldRecord(s, 1, KindWrite, 0, 1)
+				foldRecord(s, KindWrite, 0, 1)
 				if commitStore(b, s); count%32 == 0 {
 					requireNoError(b, runMaintenanceSteps(s))
 				}

@@ -77,42 +77,6 @@ func (s *Store) loadNodes(nodes []*node) error {
 	})
 }
 
-// prefetchKey is a block under a node, which is at first the root.
-type prefetchKey struct {
-	node  *node
-	block uint64
-}
-
-// prefetchLeaves loads the leaves of keys, with one batch of reads for each level. It consumes keys.
-func (s *Store) prefetchLeaves(keys []prefetchKey) error {
-	for {
-		missedKeys := keys[:0]
-		for _, key := range keys {
-			content := key.node.content.Load()
-			for content != nil && content.level > 0 {
-				key.node = content.children[content.findChildIndex(key.block)]
-				content = key.node.content.Load()
-			}
-			if content == nil {
-				missedKeys = append(missedKeys, key)
-			}
-		}
-		if keys = missedKeys; len(keys) == 0 {
-			return nil
-		}
-		var nodes []*node
-		isListed := make(map[*node]bool, len(keys))
-		for _, key := range keys {
-			if !isListed[key.node] {
-				nodes, isListed[key.node] = append(nodes, key.node), true
-			}
-		}
-		if err := s.loadNodes(nodes); err != nil {
-			return err
-		}
-	}
-}
-
 // listAppliedReplicas returns the replicas of the applied state in the order of their groups.
 func (s *Store) listAppliedReplicas() []*replica {
 	replicas := make([]*replica, 0, len(s.applied.replicas))

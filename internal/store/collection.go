@@ -239,15 +239,19 @@ func (s *Store) relocateCandidates() error {
 	})
 }
 
-func (s *Store) appendLiveBlocks(reads []blockRead, candidates []storedBlock) ([]blockRead, error) {
+func (s *Store) prefetchStoredBlocks(candidates []storedBlock) error {
 	keys := s.applied.prefetchKeys[:0]
 	for _, candidate := range candidates {
-		if t := s.applied.replicas[candidate.group].findTree(candidate.volume); t != nil {
-			keys = append(keys, prefetchKey{t.root, candidate.block})
+		if r := s.applied.replicas[candidate.group]; r != nil {
+			keys = append(keys, prefetchKey{replica: r, volume: candidate.volume, block: candidate.block})
 		}
 	}
 	s.applied.prefetchKeys = keys
-	if err := s.prefetchLeaves(keys); err != nil {
+	return s.prefetchLeaves(keys)
+}
+
+func (s *Store) appendLiveBlocks(reads []blockRead, candidates []storedBlock) ([]blockRead, error) {
+	if err := s.prefetchStoredBlocks(candidates); err != nil {
 		return nil, err
 	}
 	for _, candidate := range candidates {
@@ -274,6 +278,13 @@ func (s *Store) appendLiveBlocks(reads []blockRead, candidates []storedBlock) ([
 }
 
 func (s *Store) installCopies(originals []blockRead, copies []blockReference) error {
+	blocks := make([]storedBlock, len(originals))
+	for index, original := range originals {
+		blocks[index].blockIdentity = original.blockIdentity
+	}
+	if err := s.prefetchStoredBlocks(blocks); err != nil {
+		return err
+	}
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
 	for index, original := range originals {

@@ -25,7 +25,7 @@ func requireCorruption(t *testing.T, s *Store, expected CorruptionError) {
 func collectSegment(t *testing.T, s *Store, address location) {
 	t.Helper()
 	victim := s.pool.segments[address.getSegmentNumber()].Load()
-	foldRecord(s, 1, KindZero, 4, 1000)
+	foldRecord(s, KindZero, 4, 1000)
 	if pollUntilIdle(t, s); !victim.isReleased.Load() {
 		t.Fatalf("segment %d was not collected, usage=%+v", victim.number, s.GetUsage())
 	}
@@ -35,10 +35,10 @@ func collectSegment(t *testing.T, s *Store, address location) {
 func createSparseSegments(t *testing.T, filesystem *vfs.Memory) (*Store, *Record) {
 	t.Helper()
 	s := openStore(t, makeTestOptions(filesystem))
-	record := foldRecord(s, 1, KindWrite, 3, 1)
+	record := foldRecord(s, KindWrite, 3, 1)
 	for block := uint64(4); block < 1000; block += 100 {
-		foldRecord(s, 1, KindWrite, block, 60)
-		foldRecord(s, 1, KindWrite, 2000+block, 1)
+		foldRecord(s, KindWrite, block, 60)
+		foldRecord(s, KindWrite, 2000+block, 1)
 	}
 	settleStore(t, s)
 	return s, record
@@ -66,8 +66,8 @@ func TestCorruptBlockSurvivesCollectionAndIsRepaired(t *testing.T) {
 		filesystem.SetFaultInjector(nil)
 		requireCorruption(t, s, expected)
 		s.RepairBlock(1, record.AppendVersions(nil)[0])
-		requireBlocks(t, s, 1, 3, record.Data)
-		requireBlocks(t, openStore(t, makeTestOptions(filesystem.CloneAfterCrash(0, 0))), 1, 3, record.Data)
+		requireBlocks(t, s, 3, record.Data)
+		requireBlocks(t, openStore(t, makeTestOptions(filesystem.CloneAfterCrash(0, 0))), 3, record.Data)
 	}
 }
 
@@ -77,7 +77,7 @@ func TestCorruptSummaryDoesNotStopCollection(t *testing.T) {
 	address := findBlockLocation(t, s, 1, 3)
 	flipBit(t, s, makeLocation(address.getSegmentNumber(), frameFixedBytes))
 	collectSegment(t, s, address)
-	requireBlocks(t, s, 1, 3, record.Data)
+	requireBlocks(t, s, 3, record.Data)
 }
 
 func TestRepairDistinguishesArchiveFromTail(t *testing.T) {
@@ -94,7 +94,7 @@ func TestRepairDistinguishesArchiveFromTail(t *testing.T) {
 	checkRecords(t, []*Record{archived}, 0, nil, func(after Sequence) ([]*Record, error) { return s.ReadArchive(1, 7, after, 1) })
 	requireCorruption(t, s, CorruptionError{1, 1, 0, 1})
 	s.RepairBlock(1, current.AppendVersions(nil)[0])
-	requireBlocks(t, s, 1, 0, current.Data)
+	requireBlocks(t, s, 0, current.Data)
 }
 
 func TestCorruptLogIsDistinguishedFromTornWrite(t *testing.T) {
@@ -195,7 +195,7 @@ func TestCorruptMetadata(t *testing.T) {
 				t.Fatalf("Open returned %v, expected %v", err, test.expected)
 			}
 			if err == nil {
-				requireBlocks(t, s, 1, 3, record.Data)
+				requireBlocks(t, s, 3, record.Data)
 			}
 		})
 	}

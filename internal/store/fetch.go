@@ -22,7 +22,7 @@ const (
 // errSegmentReleased means that garbage collection moved a block after its lookup.
 var errSegmentReleased = errors.New("segment was released during the read")
 
-var scratchBuffers = sync.Pool{New: func() any { return new(vfs.AllocateBuffer(scratchBufferBytes)) }}
+var scratchBuffers = sync.Pool{New: func() any { return new(vfs.AllocateHugeBuffer(scratchBufferBytes)) }}
 
 // blockRead is one block to read into block bufferIndex of a buffer.
 type blockRead struct {

@@ -200,7 +200,11 @@ func extendBuffer(buffer []byte, addedBytes int) []byte {
 	length := len(buffer) + addedBytes
 	if length > cap(buffer) {
 		capacity := roundUp(uint64(max(length, 2*cap(buffer))), BlockSizeBytes)
-		buffer = append(vfs.AllocateBuffer(int(capacity))[:0], buffer...)
+		allocateBuffer := vfs.AllocateBuffer
+		if capacity > vfs.HugePageBytes/4 {
+			allocateBuffer = vfs.AllocateHugeBuffer
+		}
+		buffer = append(allocateBuffer(int(capacity))[:0], buffer...)
 	}
 	return buffer[:length]
 }

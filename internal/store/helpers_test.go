@@ -101,19 +101,20 @@ func appendRecord(s *Store, group GroupID, kind RecordKind, block, blockCount ui
 	return record
 }
 
-// foldRecord is appendRecord, and raises the horizon to the record.
-func foldRecord(s *Store, group GroupID, kind RecordKind, block, blockCount uint64) *Record {
-	record := appendRecord(s, group, kind, block, blockCount)
-	s.SetHorizon(group, record.Sequence)
+// foldRecord is appendRecord for group 1, and raises the horizon to the record.
+func foldRecord(s *Store, kind RecordKind, block, blockCount uint64) *Record {
+	record := appendRecord(s, 1, kind, block, blockCount)
+	s.SetHorizon(1, record.Sequence)
 	return record
 }
 
-func requireBlocks(t testing.TB, s *Store, group GroupID, block uint64, expected []byte) {
+// requireBlocks reads volume 1 of group 1.
+func requireBlocks(t testing.TB, s *Store, block uint64, expected []byte) {
 	t.Helper()
-	actual, err := s.ReadBlocks(group, 1, block, uint64(len(expected)/BlockSizeBytes), maxSequence)
+	actual, err := s.ReadBlocks(1, 1, block, uint64(len(expected)/BlockSizeBytes), maxSequence)
 	requireNoError(t, err)
 	if !bytes.Equal(actual, expected) {
-		t.Fatalf("group=%d block=%d: data starts with %x, expected %x, or differs later", group, block, actual[:8], expected[:8])
+		t.Fatalf("block=%d: data starts with %x, expected %x, or differs later", block, actual[:8], expected[:8])
 	}
 }
 

@@ -71,6 +71,7 @@ func (d *decoder) readReplica() *replica {
 	for range d.readCount(2) {
 		r.ranges = append(r.ranges, Range{Sequence(d.readInteger()), Sequence(d.readInteger())})
 	}
+	r.setRanges(r.ranges)
 	r.pins, r.deletedVolumes, r.metadata = readIntegerList[Sequence](d), readIntegerList[VolumeID](d), d.readByteString()
 	r.tail = d.readEntryList(true)
 	d.requireCondition(len(r.ranges) > 0 && r.ranges[0].Start == 0 && r.getEnd() == r.horizon+Sequence(len(r.tail)), "ranges")

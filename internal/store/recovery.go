@@ -51,7 +51,8 @@ func (s *Store) recoverState() error {
 	s.hasLostData = s.position != 0 && s.position == applied.superblock.lossPosition
 	for group, r := range applied.replicas {
 		current := *r
-		current.ranges, current.tail, current.trees, current.retentionPins = slices.Clone(r.ranges), slices.Clone(r.tail), nil, nil
+		current.setRanges(r.ranges)
+		current.tail, current.trees, current.retentionPins = slices.Clone(r.tail), nil, nil
 		s.replicas[group] = &current
 	}
 	applied.superblock.nonce = max(s.options.Filesystem.GenerateNonce(), 1)

@@ -9,8 +9,10 @@ import (
 // replica is one group's current or applied state. Elements of tail, pins, deletedVolumes and
 // archives are never overwritten, so a reader can keep using a copy of the slice without a lock.
 type replica struct {
-	group                  GroupID
-	ranges                 []Range
+	group  GroupID
+	ranges []Range
+	// singleRange is the array of ranges until it has several, which saves a cache miss.
+	singleRange            [1]Range
 	horizon                Sequence
 	horizonUnixNanoseconds int64
 	// tail holds consecutive records up to the end. In the applied state it starts after the
@@ -41,7 +43,14 @@ type archive struct {
 	entries []*entry
 }
 
-func newReplica(group GroupID) *replica { return &replica{group: group, ranges: []Range{{}}} }
+func newReplica(group GroupID) *replica {
+	r := &replica{group: group}
+	r.setRanges([]Range{{}})
+	return r
+}
+
+// setRanges stores a copy of ranges.
+func (r *replica) setRanges(ranges []Range) { r.ranges = append(r.singleRange[:0], ranges...) }
 
 func newArchive(epoch Epoch, entries []*entry) *archive {
 	a := &archive{entries: entries}
@@ -122,7 +131,7 @@ func (r *replica) applyMutation(m *mutation) (effect mutationEffect) {
 		r.ranges[len(r.ranges)-1].End++
 	case mutationSetHorizon:
 		if horizon := min(m.sequence, r.getEnd()); horizon > r.horizon {
-			effect.foldedEntries = r.tail[countThrough(r.tail, r.horizon):countThrough(r.tail, horizon)]
+			effect.foldedEntries = r.tail[len(r.tail)-int(r.getEnd()-r.horizon):][:horizon-r.horizon]
 			r.horizon, r.horizonUnixNanoseconds = horizon, effect.foldedEntries[len(effect.foldedEntries)-1].unixNanoseconds
 		}
 	case mutationAddRange:
@@ -185,6 +194,7 @@ func (r *replica) mergeRange(added Range) {
 			r.ranges = append(r.ranges, next)
 		}
 	}
+	r.setRanges(r.ranges)
 }
 
 // cutReplica returns the removed tail records, and whether the cut reached below the horizon.

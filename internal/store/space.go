@@ -40,7 +40,7 @@ func computeSpaceLimits(options Options) spaceLimits {
 		commitBytes:       min(capacityBytes/32, 32<<20),
 		backlogBytes:      min(capacityBytes/8, 512<<20),
 	}
-	limits.releaseBatchCount = max(1, min(limits.segmentCount/48, int64(options.CheckpointIntervalBytes/segmentBytes)))
+	limits.releaseBatchCount = max(1, min(limits.segmentCount/20, int64(options.CheckpointIntervalBytes/segmentBytes)))
 	// Three segments are open for writing, and two more keep a full store clear of the throttle.
 	reservedCount := int64(divideRoundingUp(limits.indexReserveBytes, segmentBytes)) + 1 + relocationSegmentCount
 	dataSegmentCount := limits.segmentCount - reservedCount - limits.overshootCount - 5
@@ -131,7 +131,7 @@ func (s *Store) isCollectionDue() bool {
 		toleratedBytes = applied.liveBytes/4 + s.options.SegmentBytes
 	}
 	return uint64(applied.sealedCount-applied.emptyCount)*s.options.SegmentBytes > applied.liveBytes+toleratedBytes ||
-		s.pool.freeCount.Load()+applied.emptyCount < s.getLowFreeCount()+2*s.limits.releaseBatchCount
+		s.pool.freeCount.Load()+applied.emptyCount < s.getLowFreeCount()+s.limits.releaseBatchCount+1
 }
 
 // isCheckpointDue takes isCollectionBlocked if no more segments will be emptied before a checkpoint.

@@ -19,7 +19,7 @@ func overwriteRandomly(t *testing.T, s *Store, blockCount, writeCount uint64, ch
 				t.Fatalf("write %d: spaceState=%d persists, usage=%+v", index, s.GetSpaceState(), s.GetUsage())
 			}
 		}
-		if foldRecord(s, 1, KindWrite, random.Uint64N(blockCount), 1); index%32 == 0 {
+		if foldRecord(s, KindWrite, random.Uint64N(blockCount), 1); index%32 == 0 {
 			settleStore(t, s)
 			checkUsage(s.GetUsage())
 		}
@@ -29,7 +29,7 @@ func overwriteRandomly(t *testing.T, s *Store, blockCount, writeCount uint64, ch
 func fillStore(t *testing.T, s *Store, blockCount uint64) {
 	t.Helper()
 	for block := uint64(0); block < blockCount; block += 8 {
-		foldRecord(s, 1, KindWrite, block, min(8, blockCount-block))
+		foldRecord(s, KindWrite, block, min(8, blockCount-block))
 		settleStore(t, s)
 	}
 }
@@ -69,20 +69,20 @@ func TestFullStoreKeepsWorkingAndRecovers(t *testing.T) {
 		fillStore(t, s, blockCount)
 		overwriteRandomly(t, s, blockCount, 2*blockCount, func(Usage) {})
 		for ; s.GetSpaceState() != SpaceFull; blockCount++ {
-			foldRecord(s, 1, KindWrite, blockCount, 1)
+			foldRecord(s, KindWrite, blockCount, 1)
 			settleStore(t, s)
 		}
 		if usage := s.GetUsage(); usage.LiveBytes < usage.UsableBytes*98/100 || s.CanFit(capacityBytes/8) {
 			t.Fatalf("full with usage=%+v, or a large record still fits", usage)
 		}
-		overshoot := foldRecord(s, 1, KindWrite, blockCount, capacityBytes/32/BlockSizeBytes)
+		overshoot := foldRecord(s, KindWrite, blockCount, capacityBytes/32/BlockSizeBytes)
 		for range capacityBytes / BlockSizeBytes {
 			s.SetMetadata(1, makeData(1, 1)[:500])
 			commitStore(t, s) // Without maintenance, Commit must reclaim space itself.
 		}
 		s = reopenStore(t, s)
-		requireBlocks(t, s, 1, blockCount, overshoot.Data)
-		foldRecord(s, 1, KindZero, 0, blockCount/2)
+		requireBlocks(t, s, blockCount, overshoot.Data)
+		foldRecord(s, KindZero, 0, blockCount/2)
 		if settleStore(t, s); s.GetSpaceState() != SpaceAvailable {
 			t.Fatalf("spaceState=%d after a trim, usage=%+v", s.GetSpaceState(), s.GetUsage())
 		}
@@ -107,7 +107,7 @@ func TestLargestRecordFitsSmallestStore(t *testing.T) {
 	if s.CanFit(32 << 20) {
 		t.Fatal("a second record of 32 MiB fits")
 	}
-	requireBlocks(t, openStore(t, makeTestOptions(filesystem.CloneAfterCrash(0, 0))), 1, 5000, record.Data)
+	requireBlocks(t, openStore(t, makeTestOptions(filesystem.CloneAfterCrash(0, 0))), 5000, record.Data)
 }
 
 func TestIgnoringSpaceFullFailsWithoutLoss(t *testing.T) {
@@ -116,7 +116,7 @@ func TestIgnoringSpaceFullFailsWithoutLoss(t *testing.T) {
 	s := openStore(t, options)
 	var committed []*Record
 	for {
-		record := foldRecord(s, 1, KindWrite, uint64(len(committed))*4, 4)
+		record := foldRecord(s, KindWrite, uint64(len(committed))*4, 4)
 		if _, err := s.Commit(); errors.Is(err, ErrNoSpace) && errors.Is(err, ErrFailed) {
 			break
 		} else if err != nil {
@@ -127,6 +127,6 @@ func TestIgnoringSpaceFullFailsWithoutLoss(t *testing.T) {
 	s.options.CapacityBytes *= 2
 	s = reopenStore(t, s)
 	for _, record := range committed {
-		requireBlocks(t, s, 1, record.Offset/BlockSizeBytes, record.Data)
+		requireBlocks(t, s, record.Offset/BlockSizeBytes, record.Data)
 	}
 }

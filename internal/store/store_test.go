@@ -35,11 +35,11 @@ func TestStoreOnKernelFilesystem(t *testing.T) {
 	if _, err := Open(options); !errors.Is(err, vfs.ErrLocked) {
 		t.Fatalf("second Open returned %v, expected ErrLocked", err)
 	}
-	indexed, inTail := foldRecord(s, 1, KindWrite, 7, 300), appendRecord(s, 1, KindWrite, 1<<34, 2)
+	indexed, inTail := foldRecord(s, KindWrite, 7, 300), appendRecord(s, 1, KindWrite, 1<<34, 2)
 	s.SetMetadata(0, []byte("node"))
 	s = reopenStore(t, s)
-	requireBlocks(t, s, 1, 7, indexed.Data)
-	requireBlocks(t, s, 1, 1<<34, inTail.Data)
+	requireBlocks(t, s, 7, indexed.Data)
+	requireBlocks(t, s, 1<<34, inTail.Data)
 	if groups, metadata := s.ListGroups(), s.GetReplica(0).Metadata; !slices.Equal(groups, []GroupID{1}) || string(metadata) != "node" {
 		t.Fatalf("groups=%v metadata=%q", groups, metadata)
 	}
@@ -56,12 +56,12 @@ func TestSmallCommitIsOneWriteAndOneSync(t *testing.T) {
 	commitStore(t, s)
 	var operations []vfs.Operation
 	filesystem.SetFaultInjector(func(o vfs.Operation) error { operations = append(operations, o); return nil })
-	record := foldRecord(s, 1, KindWrite, 5, 1)
+	record := foldRecord(s, KindWrite, 5, 1)
 	commitStore(t, s)
 	if len(operations) != 2 || operations[0].Kind != vfs.OperationWrite || operations[0].Length != 8192 || operations[1].Kind != vfs.OperationSync {
 		t.Fatalf("operations are %+v, expected a write of 8192 bytes and a sync", operations)
 	}
-	requireBlocks(t, openStore(t, makeTestOptions(filesystem.CloneAfterCrash(0, 0))), 1, 5, record.Data)
+	requireBlocks(t, openStore(t, makeTestOptions(filesystem.CloneAfterCrash(0, 0))), 5, record.Data)
 }
 
 func TestViolatedPreconditionsPanicAndChangeNothing(t *testing.T) {
@@ -89,8 +89,8 @@ func TestViolatedPreconditionsPanicAndChangeNothing(t *testing.T) {
 
 func TestReadsRefuseInvalidArguments(t *testing.T) {
 	s := openStore(t, makeTestOptions(vfs.NewMemory()))
-	foldRecord(s, 1, KindWrite, 0, 1)
-	foldRecord(s, 1, KindWrite, 0, 1)
+	foldRecord(s, KindWrite, 0, 1)
+	foldRecord(s, KindWrite, 0, 1)
 	settleStore(t, s)
 	_, lengthErr := s.ReadBlocks(1, 1, 0, 1<<30, 1)
 	_, overflowErr := s.GetAllocation(1, 1, 1<<63, 1<<63, 1)
@@ -108,16 +108,16 @@ func TestTrimOfLargeVolumeShrinksIndex(t *testing.T) {
 	options.nodeEntryCount = 8
 	s := openStore(t, options)
 	for index := range uint64(4000) {
-		foldRecord(s, 1, KindWrite, index*13001, 1)
+		foldRecord(s, KindWrite, index*13001, 1)
 	}
 	settleStore(t, s)
-	trim := foldRecord(s, 1, KindZero, 0, volumeBlockCount)
+	trim := foldRecord(s, KindZero, 0, volumeBlockCount)
 	commitStore(t, s)
 	if hasMoreWork, err := s.RunIndexStep(); err != nil || !hasMoreWork {
 		t.Fatalf("hasMoreWork=%t err=%v, expected the trim to take several steps", hasMoreWork, err)
 	}
 	s = reopenStore(t, s)
-	requireBlocks(t, s, 1, 3999*13001, make([]byte, BlockSizeBytes))
+	requireBlocks(t, s, 3999*13001, make([]byte, BlockSizeBytes))
 	settleStore(t, s)
 	s = reopenStore(t, s)
 	versions, _, isDone, err := s.ScanVersions(1, Range{0, trim.Sequence}, Cursor{}, 1<<20)
@@ -134,7 +134,7 @@ func TestTrimOfLargeVolumeShrinksIndex(t *testing.T) {
 func TestScanSkipsUnchangedSubtrees(t *testing.T) {
 	filesystem := vfs.NewMemory()
 	s := openStore(t, makeTestOptions(filesystem))
-	first, second := foldRecord(s, 1, KindWrite, 0, 8000), foldRecord(s, 1, KindWrite, 4321, 1)
+	first, second := foldRecord(s, KindWrite, 0, 8000), foldRecord(s, KindWrite, 4321, 1)
 	s = reopenStore(t, s)
 	operationCount := filesystem.GetOperationCount()
 	changed := Range{first.Sequence, second.Sequence}

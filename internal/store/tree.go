@@ -126,8 +126,9 @@ func (s *Store) loadPath(t *tree, block uint64, level uint32) ([]pathStep, block
 			return nil, bounds, err
 		}
 		if content.level <= level {
-			s.applied.path = append(path, pathStep{n, content, 0})
-			return s.applied.path, bounds, nil
+			path = append(path, pathStep{n, content, 0})
+			s.applied.path = path
+			return path, bounds, nil
 		}
 		index := content.findChildIndex(block)
 		path = append(path, pathStep{n, content, index})

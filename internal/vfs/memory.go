@@ -161,7 +161,7 @@ func (f *memoryFile) runOperation(kind OperationKind, buffer []byte, offset int6
 	if f.isClosed.Load() {
 		return &fs.PathError{Op: string(kind), Path: f.path, Err: fs.ErrClosed}
 	}
-	if offset < 0 || offset%AlignmentBytes != 0 || len(buffer)%AlignmentBytes != 0 || len(buffer) > 0 && getMisalignment(buffer) != 0 {
+	if offset < 0 || offset%AlignmentBytes != 0 || len(buffer)%AlignmentBytes != 0 || len(buffer) > 0 && getMisalignment(buffer, AlignmentBytes) != 0 {
 		return fmt.Errorf("%s %s: offset=%d length=%d or the buffer address is not aligned: %w", kind, f.path, offset, len(buffer), fs.ErrInvalid)
 	}
 	return f.memory.runOperation(Operation{Kind: kind, Path: f.path, Offset: offset, Length: len(buffer)}, apply)

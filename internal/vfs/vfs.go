@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // AlignmentBytes divides the offset, the length and the buffer address of every read and write.
@@ -65,14 +67,32 @@ type Request struct {
 // AllocateBuffer returns sizeBytes of zeros at an address that is a multiple of AlignmentBytes.
 func AllocateBuffer(sizeBytes int) []byte {
 	// The Go allocator aligns the size classes that are multiples of 4 KiB, but does not promise to.
-	if buffer := make([]byte, sizeBytes); getMisalignment(buffer) == 0 || sizeBytes == 0 {
+	if buffer := make([]byte, sizeBytes); getMisalignment(buffer, AlignmentBytes) == 0 || sizeBytes == 0 {
 		return buffer
 	}
-	buffer := make([]byte, sizeBytes+AlignmentBytes)
-	start := (AlignmentBytes - getMisalignment(buffer)) % AlignmentBytes
+	return allocateAligned(sizeBytes, AlignmentBytes)
+}
+
+func allocateAligned(sizeBytes, alignmentBytes int) []byte {
+	buffer := make([]byte, sizeBytes+alignmentBytes)
+	start := (alignmentBytes - getMisalignment(buffer, alignmentBytes)) % alignmentBytes
 	return buffer[start : start+sizeBytes : start+sizeBytes]
 }
 
-func getMisalignment(buffer []byte) int {
-	return int(uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % AlignmentBytes)
+func getMisalignment(buffer []byte, alignmentBytes int) int {
+	return int(uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % uintptr(alignmentBytes))
+}
+
+// HugePageBytes is the size of a transparent huge page.
+const HugePageBytes = 2 << 20
+
+// AllocateHugeBuffer is AllocateBuffer for a buffer that serves many large requests. It asks for
+// transparent huge pages, with which the kernel pins and maps a request in far fewer pieces.
+func AllocateHugeBuffer(sizeBytes int) []byte {
+	sizeBytes = (sizeBytes + HugePageBytes - 1) / HugePageBytes * HugePageBytes
+	buffer := allocateAligned(sizeBytes, HugePageBytes)
+	// Both are advice. The second covers heap memory that already has small pages.
+	_ = unix.Madvise(buffer, unix.MADV_HUGEPAGE)
+	_ = unix.Madvise(buffer, unix.MADV_COLLAPSE)
+	return buffer
 }

@@ -16,8 +16,8 @@ func requireNoError(t *testing.T, errs ...error) {
 	}
 }
 
-func makeBuffer(value byte, pageCount int) []byte {
-	buffer := AllocateBuffer(pageCount * AlignmentBytes)
+func makePage(value byte) []byte {
+	buffer := AllocateBuffer(AlignmentBytes)
 	copy(buffer, bytes.Repeat([]byte{value}, len(buffer)))
 	return buffer
 }
@@ -32,7 +32,7 @@ func openFile(t *testing.T, filesystem Filesystem, path string) File {
 
 func readPage(t *testing.T, filesystem Filesystem, path string) []byte {
 	t.Helper()
-	page := makeBuffer(0xff, 1)
+	page := makePage(0xff)
 	requireNoError(t, openFile(t, filesystem, path).ReadRange(page, 0))
 	return page
 }
@@ -49,15 +49,15 @@ func TestFilesystemContract(t *testing.T) {
 			file := openFile(t, filesystem, directory+"/b")
 			openFile(t, filesystem, directory+"/a")
 			openFile(t, filesystem, directory+"/c")
-			requireNoError(t, file.AllocateSpace(3*AlignmentBytes, true), file.WriteRange(makeBuffer(7, 1), AlignmentBytes), file.SyncData(),
+			requireNoError(t, file.AllocateSpace(3*AlignmentBytes, true), file.WriteRange(makePage(7), AlignmentBytes), file.SyncData(),
 				filesystem.RemoveFile(directory+"/c"), filesystem.SyncDirectory(directory), lock.Close())
 			requests := make([]Request, 40) // Most are beyond the end of the file.
 			for index := range requests {
-				requests[index] = Request{Source: file, Buffer: makeBuffer(0xff, 1), Offset: int64(index) * AlignmentBytes}
+				requests[index] = Request{Source: file, Buffer: makePage(0xff), Offset: int64(index) * AlignmentBytes}
 			}
 			filesystem.ReadBatch(requests)
 			for index, request := range requests {
-				if expected := makeBuffer(map[int]byte{1: 7}[index], 1); request.Err != nil || !bytes.Equal(request.Buffer, expected) {
+				if expected := makePage(map[int]byte{1: 7}[index]); request.Err != nil || !bytes.Equal(request.Buffer, expected) {
 					t.Fatalf("page %d starts with %d, %v, expected %d", index, request.Buffer[0], request.Err, expected[0])
 				}
 			}
@@ -76,7 +76,7 @@ func TestFilesystemContract(t *testing.T) {
 func TestCrashDropsKeepsOrTearsUnsyncedChanges(t *testing.T) {
 	memory := NewMemory()
 	file := openFile(t, memory, "/d/synced")
-	requireNoError(t, file.WriteRange(makeBuffer(1, 1), 0), file.SyncData(), memory.SyncDirectory("/d"), file.WriteRange(makeBuffer(2, 1), 0))
+	requireNoError(t, file.WriteRange(makePage(1), 0), file.SyncData(), memory.SyncDirectory("/d"), file.WriteRange(makePage(2), 0))
 	requireNoError(t, openFile(t, memory, "/d/unsynced").SyncData())
 	killed := memory.Clone()
 	if names, _ := killed.CloneAfterCrash(0, 0).ListDirectory("/d"); !slices.Equal(names, []string{"synced"}) {
@@ -98,15 +98,15 @@ func TestCrashDropsKeepsOrTearsUnsyncedChanges(t *testing.T) {
 func TestInjectedFaults(t *testing.T) {
 	memory := NewMemory()
 	file := openFile(t, memory, "/d/file")
-	requireNoError(t, file.WriteRange(makeBuffer(0, 1), 0))
+	requireNoError(t, file.WriteRange(makePage(0), 0))
 	clone, failedIndex := memory.Clone(), memory.GetOperationCount()
 	memory.SetFaultInjector(func(operation Operation) error {
 		return map[uint64]error{failedIndex: syscall.ENOSPC}[operation.Index]
 	})
-	if err := file.WriteRange(makeBuffer(9, 1), 0); !errors.Is(err, syscall.ENOSPC) {
+	if err := file.WriteRange(makePage(9), 0); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("write returned %v, expected ENOSPC", err)
 	}
-	if err := file.WriteRange(makeBuffer(9, 1), 512); !errors.Is(err, fs.ErrInvalid) {
+	if err := file.WriteRange(makePage(9), 512); !errors.Is(err, fs.ErrInvalid) {
 		t.Fatalf("unaligned write returned %v, expected ErrInvalid", err)
 	}
 	requireNoError(t, memory.FlipBit("/d/file", 5, 2))
