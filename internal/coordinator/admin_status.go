@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"google.golang.org/protobuf/proto"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/eventloop"
@@ -136,9 +137,29 @@ func (c *Coordinator) GetStatus(task *eventloop.Task, _ *epochvolv1.GetStatusReq
 	if err := c.checkReady(); err != nil {
 		return nil, err
 	}
-	c.refreshStatuses(task, c.listGroups())
-	status, _ := c.summarizeCluster()
-	return status, nil
+	if !c.hasRecentSummary() {
+		c.refreshStatuses(task, c.listGroups())
+	}
+	return proto.CloneOf(c.getSummary().response), nil
+}
+
+// clusterSummary is a result of summarizeCluster, which visits every group. Concurrent callers share it.
+type clusterSummary struct {
+	response          *epochvolv1.GetStatusResponse
+	blockedGroupCount int
+	time              time.Duration
+}
+
+func (c *Coordinator) hasRecentSummary() bool {
+	return c.summary != nil && c.getTime()-c.summary.time < c.getMaxReportAge()
+}
+
+func (c *Coordinator) getSummary() *clusterSummary {
+	if !c.hasRecentSummary() {
+		response, blockedGroupCount := c.summarizeCluster()
+		c.summary = &clusterSummary{response: response, blockedGroupCount: blockedGroupCount, time: c.getTime()}
+	}
+	return c.summary
 }
 
 func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse, blockedGroupCount int) {
@@ -276,10 +297,11 @@ type Metrics struct {
 
 // GetMetrics returns the present values.
 func (c *Coordinator) GetMetrics() Metrics {
-	status, blockedGroupCount := c.summarizeCluster()
+	summary := c.getSummary()
+	status := summary.response
 	metrics := Metrics{
 		VolumeCounts: map[string]int{}, NodeCounts: map[string]int{"up": 0, "down": 0, "draining": 0, "unknown": 0}, RegionStates: map[string]string{},
-		OpenFailoverCount: int(status.OpenFailoverCount), BlockedGroupCount: blockedGroupCount, ThrottledVolumeCount: int(status.ThrottledVolumeCount),
+		OpenFailoverCount: int(status.OpenFailoverCount), BlockedGroupCount: summary.blockedGroupCount, ThrottledVolumeCount: int(status.ThrottledVolumeCount),
 		MaxLag: time.Duration(status.MaxLagSeconds * float64(time.Second)), RecoveryCount: c.recoveryCount,
 	}
 	for name, count := range status.ProtectionCounts {

@@ -35,6 +35,8 @@ type cache struct {
 	names map[string]nameEntry
 	// keyRevisions holds every key that the other fields do not give the revision of.
 	keyRevisions map[string]int64
+	// summary is nil after any change but that of a floor.
+	summary *clusterSummary
 }
 
 type nameEntry struct {
@@ -176,6 +178,9 @@ func (c *Coordinator) orderSnapshot(update quorum.Update) []quorum.Event {
 
 func (c *Coordinator) applyEvent(event quorum.Event) error {
 	table, name := quorum.ParseKey(event.Key)
+	if table != quorum.TableFloors {
+		c.summary = nil
+	}
 	switch table {
 	case quorum.TableGroups:
 		return c.applyGroup(name, event)

@@ -26,6 +26,9 @@ const (
 	replyTimeout = 3 * time.Second
 	// refreshTimeout bounds how long a listing waits for new reports.
 	refreshTimeout = 400 * time.Millisecond
+	// A listing accepts reports that are reportAgePerGroup old for each group of the cluster. That bounds
+	// the work that frequent listings cause to 40,000 reports per second, whatever the cluster's size.
+	reportAgePerGroup = 25 * time.Microsecond
 )
 
 // pollState is the conversation with one node. Each call delivers the records that changed, and returns the node's status.
@@ -257,19 +260,24 @@ func (c *Coordinator) publishFloors(n *node, hasGroups bool) {
 	c.Spawn(func(task *eventloop.Task) { c.commitTransactions(task, createPut(key, c.keyRevisions[key], floors)) })
 }
 
-// refreshStatuses waits briefly for reports of groups that are newer than this call.
+func (c *Coordinator) getMaxReportAge() time.Duration {
+	return reportAgePerGroup * time.Duration(len(c.groups))
+}
+
+// refreshStatuses waits briefly for reports of groups that were requested at most getMaxReportAge before this call.
 func (c *Coordinator) refreshStatuses(task *eventloop.Task, groups []*group) {
 	now := c.getTime()
+	oldestTime := now - c.getMaxReportAge()
 	var owners []*node
 	isListed := map[*node]bool{}
 	for _, g := range groups {
-		if n := c.nodes[g.record.Owner.Node]; !isListed[n] && n.hasReplied(now) && now-n.replyTime < pollInterval+refreshTimeout {
+		if n := c.nodes[g.record.Owner.Node]; n.hasReplied(now) && n.groupRequestTime < oldestTime && !isListed[n] && now-n.replyTime < pollInterval+refreshTimeout {
 			isListed[n], owners, n.isRefreshRequested = true, append(owners, n), true
 			n.wakeup.Notify()
 		}
 	}
 	task.WaitUntil(&c.stateChanged, refreshTimeout, func() bool {
-		owners = slices.DeleteFunc(owners, func(n *node) bool { return n.groupRequestTime >= now })
+		owners = slices.DeleteFunc(owners, func(n *node) bool { return n.groupRequestTime >= oldestTime })
 		return len(owners) == 0
 	})
 }
