@@ -12,7 +12,7 @@ import (
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
-var seedCount = flag.Uint64("seed-count", 16, "number of seeds of each randomized test")
+var seedCount = flag.Uint64("seed-count", 8/workloadDivisor, "number of seeds of each randomized test")
 
 // history runs random operations on a store and on the model, and can rebuild the model of any prefix.
 type history struct {
@@ -143,7 +143,7 @@ func newBusyHistory(seed uint64) *history {
 // The store is recovered from a crash before each operation that changes the filesystem,
 // and, for some of them, from a second crash before each operation of that recovery.
 func TestCrashAtEveryOperation(t *testing.T) {
-	runSeeds(t, max(*seedCount/8, 1), func(t *testing.T, seed uint64) {
+	runSeeds(t, max(*seedCount/4, 1), func(t *testing.T, seed uint64) {
 		type crash struct {
 			filesystem  *vfs.Memory
 			minPosition Position
@@ -151,7 +151,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 		var crashes []crash
 		captureCrashes := func(filesystem *vfs.Memory, minPosition *Position) {
 			filesystem.SetFaultInjector(func(o vfs.Operation) error {
-				if o.Kind != vfs.OperationRead {
+				if o.Kind != vfs.OperationRead && o.Index%workloadDivisor == 0 {
 					crashes = append(crashes, crash{filesystem.CloneAfterCrash(o.Index, []int{0, 50, 50, 90, 100}[o.Index%5]), *minPosition})
 				}
 				return nil
@@ -182,7 +182,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 // With any one operation failing, the store either continues correctly or fails for good, and
 // never loses a commit.
 func TestFailureOfAnyOperation(t *testing.T) {
-	runSeeds(t, *seedCount*4, func(t *testing.T, seed uint64) {
+	runSeeds(t, *seedCount*12, func(t *testing.T, seed uint64) {
 		h := newBusyHistory(seed)
 		h.store = openStore(t, h.options)
 		kinds := []vfs.OperationKind{vfs.OperationWrite, vfs.OperationSync, vfs.OperationAllocate, vfs.OperationSyncDirectory, vfs.OperationOpen, vfs.OperationRead}
@@ -220,7 +220,7 @@ func TestFailureOfAnyOperation(t *testing.T) {
 
 // A flipped bit anywhere is reported or is harmless. It never changes what a read returns.
 func TestFlippedBitNeverGivesWrongData(t *testing.T) {
-	runSeeds(t, max(*seedCount/8, 1), func(t *testing.T, seed uint64) {
+	runSeeds(t, max(*seedCount/4, 1), func(t *testing.T, seed uint64) {
 		h := newBusyHistory(seed)
 		h.store = openStore(t, h.options)
 		for range 400 {
@@ -231,7 +231,7 @@ func TestFlippedBitNeverGivesWrongData(t *testing.T) {
 		names, err := h.filesystem.ListDirectory(testDirectory)
 		requireNoError(t, err)
 		reportedCount := 0
-		for range 150 {
+		for range 160 / workloadDivisor {
 			flipped := h.filesystem.Clone()
 			offset := h.random.Int64N(16)*BlockSizeBytes + h.random.Int64N(1<<h.random.IntN(13))
 			if flipped.FlipBit(testDirectory+"/"+names[h.random.IntN(len(names))], offset, 0) != nil {

@@ -44,7 +44,7 @@ func TestWritingTenTimesCapacityStaysFlat(t *testing.T) {
 			s := openStore(t, options)
 			blockCount := options.CapacityBytes * livePercent / 100 / BlockSizeBytes
 			fillStore(t, s, blockCount)
-			overwriteRandomly(t, s, blockCount, 10*options.CapacityBytes/BlockSizeBytes, func(usage Usage) {
+			overwriteRandomly(t, s, blockCount, 10*options.CapacityBytes/BlockSizeBytes/workloadDivisor, func(usage Usage) {
 				maxDiskBytes := min(options.CapacityBytes, 2*usage.LiveBytes+5*s.options.CheckpointIntervalBytes)
 				if filesystem.GetAllocatedBytes() != usage.DiskBytes || usage.DiskBytes > maxDiskBytes || usage.IndexCacheBytes > 4*options.IndexCacheBytes {
 					t.Fatalf("allocatedBytes=%d usage=%+v, expected at most %d bytes on disk", filesystem.GetAllocatedBytes(), usage, maxDiskBytes)

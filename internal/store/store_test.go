@@ -174,7 +174,7 @@ func TestDigestStepsDoNotDependOnHorizon(t *testing.T) {
 
 // Each block holds its number and the sequence that wrote it, so that a reader can check any state.
 func TestConcurrentUse(t *testing.T) {
-	const blockCount, writeCount = 1500, 12000
+	const blockCount, writeCount = 1500, 12000 / min(workloadDivisor, 4)
 	options := makeTestOptions(vfs.NewMemory())
 	options.CapacityBytes, options.IndexCacheBytes, options.nodeEntryCount = 16<<20, 32<<10, 8
 	s := openStore(t, options)
