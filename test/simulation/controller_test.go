@@ -1,0 +1,258 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const (
+	electionTimeout = time.Second
+	commitTimeout   = 2 * time.Second
+)
+
+var (
+	errTimeout = errors.New("the deadline passed")
+	errRefused = errors.New("connection refused")
+)
+
+// quorumState is a linearizable key-value store with one voter in each region.
+type quorumState struct {
+	values map[string]quorum.Event
+	// changes holds the events of revision index+2. An empty quorum has revision 1.
+	changes     [][]quorum.Event
+	outageCount int
+	// regionOutageCounts counts the faults that stop a region's controller.
+	regionOutageCounts [regionCount]int
+
+	// terms holds every live coordinator. All but leader are stale.
+	terms     []*term
+	leader    *term
+	termCount int
+
+	nodes   map[string]*wire.NodeRecord
+	floors  map[string]*wire.FloorRecord
+	regions [regionCount]regionModel
+}
+
+// term is one coordinator.
+type term struct {
+	*process
+	host        host
+	coordinator *coordinator.Coordinator
+	// revision is that of the last update that the watch has delivered.
+	revision         int64
+	isWatchScheduled bool
+	watchStallCount  int
+	lastQuorumTime   time.Duration
+}
+
+func (q *quorumState) getRevision() int64 { return int64(len(q.changes)) + 1 }
+
+func (s *simulation) startQuorum() {
+	s.quorum = quorumState{values: map[string]quorum.Event{}, nodes: map[string]*wire.NodeRecord{}, floors: map[string]*wire.FloorRecord{}}
+	s.superviseLeader()
+}
+
+// hasQuorum reports whether the controller of region reaches a majority of the voters.
+func (s *simulation) hasQuorum(region int) bool {
+	q := &s.quorum
+	for other := range regionCount {
+		if other != region && q.regionOutageCounts[other] == 0 && s.isConnected(getControllerHost(region), getControllerHost(other)) {
+			return q.outageCount == 0 && q.regionOutageCounts[region] == 0
+		}
+	}
+	return false
+}
+
+// superviseLeader elects a leader if the present one has been without a majority for electionTimeout.
+func (s *simulation) superviseLeader() {
+	s.scheduleEvent(250*time.Millisecond, s.superviseLeader)
+	leader := s.quorum.leader
+	if leader != nil && !leader.isDead && leader.pauseCount == 0 && s.hasQuorum(leader.host.region) {
+		leader.lastQuorumTime = s.now
+	}
+	if leader == nil || s.now-leader.lastQuorumTime > electionTimeout {
+		s.electLeader(chooseItem(s, 0, time.Second, 6*time.Second))
+	}
+}
+
+// electLeader starts a coordinator in a region that has a majority. The previous one runs on for staleTime.
+func (s *simulation) electLeader(staleTime time.Duration) {
+	q := &s.quorum
+	regions := slices.DeleteFunc(s.random.Perm(regionCount), func(region int) bool { return !s.hasQuorum(region) })
+	if len(regions) == 0 {
+		return
+	}
+	if q.leader != nil {
+		s.countPath("leader change")
+		s.scheduleEvent(staleTime, q.leader.stopTerm)
+	}
+	q.termCount++
+	t := &term{process: s.newProcess(fmt.Sprintf("controller-%d@%s", q.termCount, regionNames[regions[0]])), host: getControllerHost(regions[0]), lastQuorumTime: s.now}
+	s.tracef("%s is elected", t.name)
+	t.coordinator = coordinator.New(coordinator.Options{
+		Loop: t, Logger: slog.New(logHandler{t.process}), Cluster: s.cluster, ControllerName: t.name, NBDScheme: "nbd",
+		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Commit: t.commitTransactions, CallNode: t.callNode,
+	})
+	q.leader, q.terms = t, append(slices.DeleteFunc(q.terms, func(other *term) bool { return other.isDead }), t)
+	t.deliverUpdate(true)
+}
+
+func (t *term) stopTerm() {
+	if !t.isDead {
+		t.simulation.tracef("%s stops", t.name)
+		t.isDead = true
+		t.coordinator.Stop()
+	}
+}
+
+func (t *term) scheduleWatch(delay time.Duration) {
+	s := t.simulation
+	if t.isWatchScheduled || t.isDead {
+		return
+	}
+	t.isWatchScheduled = true
+	s.scheduleEvent(delay, func() {
+		if t.isWatchScheduled = false; t.watchStallCount > 0 || !s.hasQuorum(t.host.region) {
+			t.scheduleWatch(200 * time.Millisecond)
+		} else {
+			t.deliverUpdate(s.faults.isActive && s.hasChance(2))
+		}
+	})
+}
+
+// deliverUpdate brings the coordinator up to date. A snapshot is what follows a compaction or an election.
+func (t *term) deliverUpdate(isSnapshot bool) {
+	q := &t.simulation.quorum
+	update := quorum.Update{IsSnapshot: isSnapshot, Revision: q.getRevision()}
+	if isSnapshot {
+		for _, key := range slices.Sorted(maps.Keys(q.values)) {
+			update.Events = append(update.Events, q.values[key])
+		}
+	} else {
+		update.Events = slices.Concat(q.changes[t.revision-1:]...)
+	}
+	t.revision = update.Revision
+	t.Post(func() { t.coordinator.ApplyUpdate(update) })
+}
+
+// commitTransactions implements coordinator.Options.Commit. After an error, a transaction may commit much later.
+func (t *term) commitTransactions(transactions []quorum.Transaction, done func([]quorum.Outcome)) {
+	s := t.simulation
+	s.scheduleEvent(s.chooseDuration(20*time.Millisecond, 80*time.Millisecond), func() {
+		outcomes, replyDelay := make([]quorum.Outcome, len(transactions)), s.chooseDuration(0, 20*time.Millisecond)
+		for index, transaction := range transactions {
+			if s.hasQuorum(t.host.region) && (!s.faults.isActive || !s.hasChance(s.ambiguousPercent)) {
+				outcomes[index] = s.applyTransaction(t, transaction)
+				continue
+			}
+			outcomes[index].Err, replyDelay = errTimeout, s.chooseDuration(0, commitTimeout)
+			if s.hasChance(60) {
+				s.scheduleEvent(chooseItem(s, 0, s.chooseDuration(0, 3*commitTimeout)), func() {
+					if s.hasQuorum(t.host.region) && s.applyTransaction(t, transaction).IsCommitted {
+						s.countPath("ambiguous transaction committed")
+					}
+				})
+			}
+		}
+		t.PostAfter(replyDelay, func() { done(outcomes) })
+	})
+}
+
+func (s *simulation) applyTransaction(t *term, transaction quorum.Transaction) quorum.Outcome {
+	q := &s.quorum
+	for _, condition := range transaction.Conditions {
+		if q.values[condition.Key].Revision != condition.Revision {
+			s.countPath("transaction conflict")
+			return quorum.Outcome{Revision: q.getRevision()}
+		}
+	}
+	if t != q.leader {
+		s.countPath("stale coordinator committed")
+	}
+	var events []quorum.Event
+	for _, change := range transaction.Changes {
+		event := quorum.Event{Change: change, Revision: q.getRevision() + 1}
+		if q.values[change.Key] = event; change.IsDelete {
+			delete(q.values, change.Key)
+		}
+		events = append(events, event)
+		s.observeChange(t, event)
+	}
+	q.changes = append(q.changes, events)
+	for _, watcher := range q.terms {
+		watcher.scheduleWatch(s.chooseDuration(0, 30*time.Millisecond))
+	}
+	return quorum.Outcome{IsCommitted: true, Revision: q.getRevision()}
+}
+
+// canCall reports whether a packet passes directly, or through the controller of a third region.
+func (s *simulation) canCall(from, to host) bool {
+	if !s.isBlocked(from, to) {
+		return true
+	}
+	third := regionCount - from.region - to.region
+	return from.region != to.region && s.quorum.regionOutageCounts[third] == 0 &&
+		!s.isBlocked(from, getControllerHost(third)) && !s.isBlocked(getControllerHost(third), to)
+}
+
+// sendCallPacket runs deliver after the network's delay. It may lose the packet, or delay it beyond any timeout.
+func (s *simulation) sendCallPacket(from, to host, deliver func()) {
+	delay := s.chooseLatency(from, to)
+	if s.faults.isActive && s.hasChance(s.callFaultPercent) {
+		if s.hasChance(30) {
+			return
+		}
+		delay += s.chooseDuration(0, chooseItem(s, 300*time.Millisecond, 8*time.Second))
+	}
+	s.scheduleEvent(delay, func() {
+		if s.canCall(from, to) {
+			deliver()
+		}
+	})
+}
+
+// callNode implements coordinator.Options.CallNode. The node may receive the request twice.
+func (t *term) callNode(record *wire.NodeRecord, request *wire.NodeRequest, timeout time.Duration, done func(*wire.NodeResponse, error)) {
+	s, isAnswered := t.simulation, false
+	n := s.findNode(record.Name)
+	finish := func(response *wire.NodeResponse, err error) {
+		if !isAnswered {
+			isAnswered = true
+			t.Post(func() { done(response, err) })
+		}
+	}
+	s.scheduleEvent(timeout, func() { finish(nil, errTimeout) })
+	deliver := func() {
+		i, received := n.instance, proto.CloneOf(request)
+		if i == nil {
+			if !n.isPoweredOff {
+				s.sendCallPacket(n.host, t.host, func() { finish(nil, errRefused) })
+			}
+			return
+		}
+		i.Post(func() {
+			i.engine.HandleRequest(received, func(response *wire.NodeResponse) {
+				if !i.isDead {
+					i.inspectCall(t, received, response)
+					s.sendCallPacket(n.host, t.host, func() { finish(response, nil) })
+				}
+			})
+		})
+	}
+	s.sendCallPacket(t.host, n.host, deliver)
+	if s.faults.isActive && s.hasChance(s.callFaultPercent) {
+		s.scheduleEvent(s.chooseDuration(0, 5*time.Second), func() { s.sendCallPacket(t.host, n.host, deliver) })
+	}
+}

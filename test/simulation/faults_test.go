@@ -1,0 +1,382 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+type faultState struct {
+	// isActive is true during the safety phase.
+	isActive bool
+	enabled  []faultKind
+	// endFaults ends each fault that has begun. Each function is idempotent.
+	endFaults []func()
+	// impairedUntil[home][region] is the end of the last fault of region, or of its link with home.
+	impairedUntil [regionCount][regionCount]time.Duration
+	// commandCount is the number of administration commands in progress.
+	commandCount int
+
+	// The following record that a documented limit was exceeded.
+	hasInvalidClock  bool
+	diskLossCount    int
+	maxDiskLossCount int
+	forcedEpochs     []*epochModel
+	allowsFullDisk   bool
+}
+
+// faultKind injects one fault at node n, or at its region, for duration.
+type faultKind struct {
+	name   string
+	inject func(s *simulation, n *node, duration time.Duration)
+}
+
+var faultKinds = []faultKind{
+	{"kill", func(s *simulation, n *node, duration time.Duration) {
+		n.killProcess()
+		s.beginOutage(n, duration)
+	}},
+	{"power loss", func(s *simulation, n *node, duration time.Duration) {
+		n.cutPower()
+		s.beginOutage(n, duration)
+	}},
+	{"power loss at a disk operation", func(s *simulation, n *node, _ time.Duration) {
+		s.changeInstance(n, func(i *instance) { i.crashCountdown = 1 + s.random.IntN(12) })
+	}},
+	{"disk error", func(s *simulation, n *node, _ time.Duration) {
+		s.changeInstance(n, func(i *instance) { i.errorCountdown = 1 + s.random.IntN(12) })
+	}},
+	{"shutdown", (*simulation).shutDownNode},
+	{"region power loss", func(s *simulation, n *node, duration time.Duration) { s.cutRegionPower(n.region, duration) }},
+	{"region power loss", func(s *simulation, n *node, duration time.Duration) {
+		s.cutRegionPower(n.region, duration+s.timeouts.RegionTimeout)
+	}},
+	{"cluster power loss", func(s *simulation, _ *node, duration time.Duration) {
+		for region := range regionCount {
+			s.cutRegionPower(region, s.chooseDuration(0, duration))
+		}
+	}},
+	{"region partition", func(s *simulation, n *node, duration time.Duration) { s.isolateRegion(n.region, duration) }},
+	{"region partition", func(s *simulation, n *node, duration time.Duration) {
+		s.isolateRegion(n.region, duration+s.timeouts.RegionTimeout)
+	}},
+	{"link partition", func(s *simulation, n *node, duration time.Duration) {
+		s.cutLink(n.region, s.chooseOtherRegion(n.region), duration)
+	}},
+	{"one-way partition", func(s *simulation, n *node, duration time.Duration) {
+		other, isOutbound, isTotal := s.chooseOtherRegion(n.region), s.hasChance(50), s.hasChance(50)
+		s.blockTraffic(duration, func(from, to host) bool {
+			if !isOutbound {
+				from, to = to, from
+			}
+			return from.region == n.region && (to.region == other || isTotal && to.region != n.region)
+		})
+	}},
+	{"node partition", func(s *simulation, n *node, duration time.Duration) {
+		s.blockTraffic(duration, func(from, to host) bool { return from == n.host || to == n.host })
+	}},
+	{"host pair partition", func(s *simulation, n *node, duration time.Duration) {
+		other := chooseItem(s, s.listHosts()...)
+		s.blockTraffic(duration, func(from, to host) bool { return from == n.host && to == other || from == other && to == n.host })
+	}},
+	{"slow link", func(s *simulation, n *node, duration time.Duration) {
+		other := s.chooseOtherRegion(n.region)
+		s.markLinkImpaired(n.region, other, duration+lossWindow)
+		s.incrementFor(&s.network.slowCounts[n.region][other], duration)
+	}},
+	{"session reset", func(s *simulation, n *node, _ time.Duration) {
+		s.markRegionImpaired(n.region, 0)
+		s.changeInstance(n, func(i *instance) {
+			for _, e := range i.endpoints {
+				if s.hasChance(60) {
+					e.resetEndpoint()
+				}
+			}
+		})
+	}},
+	{"pause", func(s *simulation, n *node, duration time.Duration) {
+		s.markRegionImpaired(n.region, duration)
+		s.changeInstance(n, func(i *instance) { s.pauseProcess(i.process, duration) })
+	}},
+	{"disk stall", func(s *simulation, n *node, duration time.Duration) {
+		s.markRegionImpaired(n.region, duration)
+		s.changeInstance(n, func(i *instance) { s.incrementFor(&i.diskStallCount, duration) })
+	}},
+	{"clock drift", func(s *simulation, n *node, _ time.Duration) {
+		s.changeInstance(n, func(i *instance) {
+			i.setClockRate(chooseItem(s, 0.9, 1.1))
+			i.wallOffset = s.chooseDuration(-time.Hour, time.Hour)
+		})
+	}},
+	{"invalid clock", func(s *simulation, n *node, duration time.Duration) {
+		s.changeInstance(n, func(i *instance) {
+			s.markRegionImpaired(n.region, 2*duration)
+			s.setInvalidClock(chooseItem(s, i.process, i.process, s.quorum.leader.process), chooseItem(s, 0, 0, 0.3, 5), 2*duration)
+		})
+	}},
+	{"empty disk", func(s *simulation, n *node, duration time.Duration) { s.loseDisk(n, vfs.NewMemory(), duration) }},
+	{"restored disk", (*simulation).restoreDisk},
+	{"bit flip", (*simulation).flipBit},
+	{"quorum outage", func(s *simulation, _ *node, duration time.Duration) { s.incrementFor(&s.quorum.outageCount, duration) }},
+	{"second coordinator", func(s *simulation, _ *node, duration time.Duration) {
+		if s.hasChance(50) {
+			s.incrementFor(&s.quorum.leader.watchStallCount, duration)
+		}
+		s.electLeader(2 * duration)
+	}},
+	{"controller pause", func(s *simulation, _ *node, duration time.Duration) {
+		s.pauseProcess(s.quorum.leader.process, duration)
+	}},
+	{"watch stall", func(s *simulation, _ *node, duration time.Duration) {
+		s.incrementFor(&s.quorum.leader.watchStallCount, duration)
+	}},
+}
+
+// runFaults injects a random subset of the kinds of fault for duration, and then ends every fault.
+func (s *simulation) runFaults(task *eventloop.Task, duration time.Duration) {
+	f, percent := &s.faults, chooseItem(s, 15, 30, 60)
+	for len(f.enabled) == 0 {
+		f.enabled = slices.DeleteFunc(slices.Clone(faultKinds), func(faultKind) bool { return !s.hasChance(percent) })
+	}
+	f.isActive, f.maxDiskLossCount = true, chooseItem(s, 1, 1, 3)
+	s.tasks.Spawn(s.runAdministration)
+	interval := chooseItem(s, time.Second, 3*time.Second, 6*time.Second)
+	for deadline := s.now + duration; s.now < deadline; {
+		if n := chooseItem(s, s.nodes...); n.instance != nil {
+			n.backups = append(n.backups, diskBackup{n.disk.Clone(), n.instance.getIdentity(), n.instance.store.GetPosition()})
+		}
+		s.injectRandomFault()
+		task.Sleep(min(s.chooseDuration(0, interval), deadline-s.now))
+	}
+	s.endAllFaults()
+}
+
+func (s *simulation) endAllFaults() {
+	s.tracef("all faults end")
+	s.faults.isActive = false
+	for _, n := range s.nodes {
+		s.changeInstance(n, func(i *instance) { i.crashCountdown, i.errorCountdown = 0, 0 })
+	}
+	for _, endFault := range s.faults.endFaults {
+		endFault()
+	}
+}
+
+// injectRandomFault prefers the nodes that own a group.
+func (s *simulation) injectRandomFault() {
+	kind, n, duration := chooseItem(s, s.faults.enabled...), chooseItem(s, s.nodes...), s.chooseFaultDuration()
+	if g := chooseItem(s, s.listLiveGroups()...); g != nil && s.hasChance(40) {
+		n = s.findNode(g.record.Owner.Node)
+	}
+	s.tracef("FAULT %s at %s for %s", kind.name, n.name, duration)
+	kind.inject(s, n, duration)
+}
+
+// triggerFault may inject a fault just after a step of a recovery, where random timing would seldom put one.
+func (s *simulation) triggerFault() {
+	if s.faults.isActive && s.hasChance(s.faultTriggerPercent/2) {
+		s.scheduleEvent(s.chooseDuration(0, chooseItem(s, time.Millisecond, 200*time.Millisecond)), func() {
+			if s.faults.isActive {
+				s.injectRandomFault()
+			}
+		})
+	}
+}
+
+func (s *simulation) chooseFaultDuration() time.Duration {
+	return s.chooseDuration(0, chooseItem(s, 300*time.Millisecond, 3*time.Second, 10*time.Second))
+}
+
+func (s *simulation) chooseOtherRegion(region int) int {
+	return (region + 1 + s.random.IntN(regionCount-1)) % regionCount
+}
+
+// scheduleFaultEnd calls end once, after duration or when all faults end.
+func (s *simulation) scheduleFaultEnd(duration time.Duration, end func()) {
+	hasEnded := false
+	endOnce := func() {
+		if !hasEnded {
+			hasEnded = true
+			end()
+		}
+	}
+	s.faults.endFaults = append(s.faults.endFaults, endOnce)
+	s.scheduleEvent(duration, endOnce)
+}
+
+func (s *simulation) incrementFor(count *int, duration time.Duration) {
+	*count++
+	s.scheduleFaultEnd(duration, func() { *count-- })
+}
+
+func (*simulation) changeInstance(n *node, change func(*instance)) {
+	if n.instance != nil {
+		change(n.instance)
+	}
+}
+
+func (s *simulation) markRegionImpaired(region int, duration time.Duration) {
+	for home := range regionCount {
+		s.faults.impairedUntil[home][region] = max(s.faults.impairedUntil[home][region], s.now+duration)
+	}
+}
+
+func (s *simulation) markLinkImpaired(a, b int, duration time.Duration) {
+	until := &s.faults.impairedUntil
+	until[a][b], until[b][a] = max(until[a][b], s.now+duration), max(until[b][a], s.now+duration)
+}
+
+// beginOutage starts the node's process again after duration.
+func (s *simulation) beginOutage(n *node, duration time.Duration) {
+	n.outageCount++
+	// A node serves only once a coordinator has registered it, which other faults can delay.
+	var markUntilReady func()
+	markUntilReady = func() {
+		if s.markRegionImpaired(n.region, time.Second); n.instance == nil || !n.instance.engine.IsReady() {
+			s.scheduleEvent(time.Second, markUntilReady)
+		}
+	}
+	markUntilReady()
+	s.scheduleFaultEnd(duration, func() {
+		n.outageCount--
+		n.startProcess()
+	})
+}
+
+func (s *simulation) shutDownNode(n *node, duration time.Duration) {
+	s.changeInstance(n, func(i *instance) {
+		s.markRegionImpaired(n.region, lossWindow)
+		i.Post(func() {
+			i.engine.Shutdown(func() {
+				if err := i.store.Close(); i.filterReadError(err) != nil && !i.hasDiskError {
+					s.reportFailure("close the store of node %s: %v", n.name, err)
+				}
+				n.killProcess()
+				s.beginOutage(n, min(duration, 3*time.Second))
+			})
+		})
+	})
+}
+
+func (s *simulation) cutRegionPower(region int, duration time.Duration) {
+	for _, n := range s.nodes {
+		if n.region == region {
+			n.cutPower()
+			s.beginOutage(n, duration+s.chooseDuration(0, 500*time.Millisecond))
+		}
+	}
+	for _, t := range s.quorum.terms {
+		if t.host.region == region {
+			t.stopTerm()
+		}
+	}
+	s.incrementFor(&s.quorum.regionOutageCounts[region], duration)
+}
+
+func (s *simulation) listHosts() (hosts []host) {
+	for _, n := range s.nodes {
+		hosts = append(hosts, n.host)
+	}
+	for region := range regionCount {
+		hosts = append(hosts, getControllerHost(region))
+	}
+	return hosts
+}
+
+// blockTraffic silently holds back what passes between the hosts that isBlocked selects.
+func (s *simulation) blockTraffic(duration time.Duration, isBlocked func(from, to host) bool) {
+	var counts []*int
+	for _, from := range s.listHosts() {
+		for _, to := range s.listHosts() {
+			if from != to && isBlocked(from, to) {
+				s.markLinkImpaired(from.region, to.region, duration)
+				counts = append(counts, &s.network.blockCounts[from.index][to.index])
+				*counts[len(counts)-1]++
+			}
+		}
+	}
+	s.scheduleFaultEnd(duration, func() {
+		s.tracef("a partition ends")
+		for _, count := range counts {
+			*count--
+		}
+	})
+}
+
+func (s *simulation) isolateRegion(region int, duration time.Duration) {
+	s.blockTraffic(duration, func(from, to host) bool { return (from.region == region) != (to.region == region) })
+}
+
+func (s *simulation) cutLink(a, b int, duration time.Duration) {
+	s.blockTraffic(duration, func(from, to host) bool {
+		return from.region == a && to.region == b || from.region == b && to.region == a
+	})
+}
+
+func (s *simulation) pauseProcess(p *process, duration time.Duration) {
+	p.pauseCount++
+	s.scheduleFaultEnd(duration, p.resumeProcess)
+}
+
+// setInvalidClock gives a clock a rate that voids lease exclusivity and the loss window, and no other promise.
+func (s *simulation) setInvalidClock(p *process, rate float64, duration time.Duration) {
+	s.tracef("the clock of %s has rate %.1f", p.name, rate)
+	s.faults.hasInvalidClock = true
+	p.setClockRate(rate)
+	s.scheduleFaultEnd(duration, func() { p.setClockRate(1) })
+}
+
+func (s *simulation) loseDisk(n *node, disk *vfs.Memory, duration time.Duration) {
+	if s.faults.diskLossCount >= s.faults.maxDiskLossCount {
+		return
+	}
+	s.tracef("%s gets another disk", n.name)
+	s.faults.diskLossCount++
+	n.cutPower()
+	n.replaceDisk(disk)
+	s.beginOutage(n, duration)
+}
+
+// getPublishedPosition returns the position that the quorum knows the node's store to have reached.
+func (s *simulation) getPublishedPosition(n *node, storeID uint64) uint64 {
+	if floors := s.quorum.floors[n.name]; floors.GetStoreId() == storeID {
+		return floors.GetStorePosition()
+	}
+	return 0
+}
+
+// restoreDisk uses only a state that is older than what the quorum has recorded, which is the documented limit.
+func (s *simulation) restoreDisk(n *node, duration time.Duration) {
+	record := s.quorum.nodes[n.name]
+	backups := slices.DeleteFunc(slices.Clone(n.backups), func(backup diskBackup) bool {
+		return backup.identity.StoreId == record.GetStoreId() && backup.identity.Incarnation >= record.GetIncarnation() &&
+			uint64(backup.position) >= s.getPublishedPosition(n, record.GetStoreId())
+	})
+	if len(backups) > 0 && s.faults.diskLossCount < s.faults.maxDiskLossCount {
+		s.countPath("disk restored")
+		s.loseDisk(n, chooseItem(s, backups...).disk.Clone(), duration)
+	}
+}
+
+// flipBit corrupts something that the store wrote before its last commit, since damage to the last one looks like a
+// torn write. It is the run's only disk fault, so that another copy exists.
+func (s *simulation) flipBit(n *node, _ time.Duration) {
+	published := s.getPublishedPosition(n, s.quorum.nodes[n.name].GetStoreId())
+	writes := slices.DeleteFunc(slices.Clone(n.diskWrites), func(write diskWrite) bool { return uint64(write.position) >= published })
+	if len(writes) == 0 || s.faults.diskLossCount > 0 {
+		return
+	}
+	write := chooseItem(s, writes[len(writes)/2:]...)
+	offset := write.Offset + s.random.Int64N(int64(write.Length))
+	if slices.ContainsFunc(n.diskWrites[len(writes):], func(later diskWrite) bool {
+		return later.Path == write.Path && later.Offset <= offset && offset < later.Offset+int64(later.Length)
+	}) {
+		return
+	}
+	if n.disk.FlipBit(write.Path, offset, s.random.UintN(8)) == nil {
+		s.tracef("%s has a flipped bit in %s at offset %d", n.name, write.Path, offset)
+		s.faults.diskLossCount, s.faults.maxDiskLossCount, n.hasFlippedBit, n.hasLostDisk = 1, 1, true, true
+	}
+}

@@ -1,0 +1,399 @@
+package simulation
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// The model is the exact log of every epoch of every group. It takes the order of the writes from the owner's
+// store, and their content from the clients.
+
+const (
+	sectorBytes      = 512
+	blockSectorCount = store.BlockSizeBytes / sectorBytes
+	maxVolumeBlocks  = 32
+	// maxVolumeID bounds the volumes that are ever added to one group.
+	maxVolumeID = 4
+	// lossWindow is the promise. It is not the engine's constant, which a defect could change.
+	lossWindow = 5 * time.Second
+)
+
+// volumeState holds, for each sector, the sequence that last wrote or zeroed it, or 0. It is immutable.
+type volumeState [maxVolumeBlocks * blockSectorCount]uint16
+
+type logEntry struct {
+	epoch uint64
+	// operation is nil for a marker.
+	operation  *operation
+	snapshotID uint64
+	// volumes is the state after this entry, by volume ID.
+	volumes [maxVolumeID + 1]*volumeState
+}
+
+type groupModel struct {
+	id store.GroupID
+	// name identifies the group in the trace.
+	name string
+	// record is the quorum's, or the last one if isDeleted.
+	record    *wire.GroupRecord
+	isDeleted bool
+	epochs    []*epochModel
+	// snapshotMinimums holds, by snapshot ID, the last write that was acknowledged before the snapshot was recorded.
+	snapshotMinimums map[uint64]*operation
+}
+
+type epochModel struct {
+	group  *groupModel
+	number uint64
+	// record is the first of the epoch.
+	record *wire.GroupRecord
+	// log holds sequence index+1, from the beginning of the group.
+	log []*logEntry
+	// next is the epoch that fenced this one, and report the failover to it, if it was one.
+	next   *epochModel
+	report *wire.FailoverReport
+
+	// acknowledged is the highest sequence that a client was told of, or the fork.
+	acknowledged uint64
+	// promised is the highest sequence that must survive the loss of the region.
+	promised uint64
+	// The highest ends that a remote follower and a mirror have sent in a confirmation.
+	confirmed, mirrored uint64
+	isForkConfirmed     bool
+	// sealedStores holds the ID of each store that has answered a seal.
+	sealedStores []uint64
+	// isOwnerShuttingDown is true once the owner has stopped admitting writes on request.
+	isOwnerShuttingDown bool
+}
+
+func (e *epochModel) String() string { return fmt.Sprintf("%s epoch %d", e.group.name, e.number) }
+
+func (e *epochModel) getFork() uint64 { return e.record.GetFork() }
+
+func (g *groupModel) getCurrentEpoch() *epochModel { return g.epochs[len(g.epochs)-1] }
+
+// findEpoch returns the epoch that a node acts in. It fails the run unless the quorum has committed that epoch.
+func (s *simulation) findEpoch(g *groupModel, number uint64) *epochModel {
+	if number == 0 || number > uint64(len(g.epochs)) {
+		s.reportFailure("%s has no committed epoch %d", g.name, number)
+		return g.getCurrentEpoch()
+	}
+	return g.epochs[number-1]
+}
+
+func (s *simulation) findGroup(id uint64) *groupModel {
+	if index := slices.IndexFunc(s.groups, func(g *groupModel) bool { return uint64(g.id) == id }); index >= 0 {
+		return s.groups[index]
+	}
+	return nil
+}
+
+var emptyVolume volumeState
+
+func (e *epochModel) getVolumeState(volume uint32, sequence uint64) *volumeState {
+	if sequence == 0 || e.log[sequence-1].volumes[volume] == nil {
+		return &emptyVolume
+	}
+	return e.log[sequence-1].volumes[volume]
+}
+
+// fillSector writes the payload of a write into a zeroed sector.
+func fillSector(sector []byte, writeID uint32, sectorIndex uint64) {
+	stamp := uint64(writeID)<<32 | sectorIndex
+	binary.LittleEndian.PutUint64(sector, stamp)
+	binary.LittleEndian.PutUint64(sector[sectorBytes-8:], ^stamp)
+}
+
+// compareData returns an error unless data is the content of the volume from offset, as of sequence.
+func (e *epochModel) compareData(volume uint32, sequence, offset uint64, data []byte) error {
+	state := e.getVolumeState(volume, sequence)
+	for sectorIndex := offset / sectorBytes; len(data) > 0; sectorIndex, data = sectorIndex+1, data[sectorBytes:] {
+		var expected [sectorBytes]byte
+		writeID := uint32(0)
+		if writer := state[sectorIndex]; writer != 0 && e.log[writer-1].operation.request.Command == nbd.CommandWrite {
+			writeID = e.log[writer-1].operation.id
+			fillSector(expected[:], writeID, sectorIndex)
+		}
+		if !bytes.Equal(data[:sectorBytes], expected[:]) {
+			return fmt.Errorf("sector %d of volume %d holds write %d, expected write %d of sequence %d (as of sequence %d of %s)",
+				sectorIndex, volume, binary.LittleEndian.Uint32(data[4:]), writeID, state[sectorIndex], sequence, e)
+		}
+	}
+	return nil
+}
+
+// compareRecord returns an error unless record is the model's entry at its sequence.
+func (e *epochModel) compareRecord(record *store.Record) error {
+	if uint64(record.Sequence) > uint64(len(e.log)) || e.log[record.Sequence-1].epoch != uint64(record.Epoch) {
+		return fmt.Errorf("sequence %d of epoch %d is not in the log of %s", record.Sequence, record.Epoch, e)
+	}
+	written := e.log[record.Sequence-1].operation
+	switch {
+	case record.Kind == store.KindMarker && (written == nil || e.group.isVolumeDeleted(written.connection.volume)):
+		return nil
+	case written == nil || !written.matchesRecord(record):
+		return fmt.Errorf("sequence %d of %s is not the request that got it", record.Sequence, e)
+	}
+	for _, version := range record.AppendVersions(nil) {
+		if err := e.compareData(uint32(record.Volume), uint64(record.Sequence), version.Block*store.BlockSizeBytes, version.Data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *groupModel) isVolumeDeleted(volume uint32) bool {
+	return g.isDeleted || g.record.FindVolumeByID(volume) == nil
+}
+
+// isOwner reports whether the quorum gave the epoch to this process.
+func (i *instance) isOwner(e *epochModel) bool {
+	if e.record.Owner.Node != i.name {
+		return false
+	}
+	identity := i.getIdentity()
+	return e.record.Owner.StoreId == identity.StoreId && e.record.OwnerIncarnation == identity.Incarnation
+}
+
+// observeAppends adds the records that the process has appended as an owner to the model.
+func (i *instance) observeAppends() {
+	s, position := i.simulation, i.store.GetPosition()
+	if position == i.observedPosition {
+		return
+	}
+	i.observedPosition = position
+	for _, g := range s.groups {
+		if !slices.ContainsFunc(g.epochs, func(e *epochModel) bool { return e.record.Owner.Node == i.name }) {
+			continue
+		}
+		replica := i.getReplica(g)
+		if replica.Record == nil {
+			continue
+		}
+		e, end := s.findEpoch(g, replica.Record.Epoch), getReplicaEnd(replica.ReplicaState)
+		if end <= uint64(len(e.log)) {
+			continue
+		}
+		records, err := i.store.ReadRecords(g.id, store.Sequence(len(e.log)), store.Sequence(end), 1<<30)
+		if errIsInjected := i.hasDiskError || i.node.hasFlippedBit; err != nil && errIsInjected {
+			continue // The store has failed, and these records may have reached only the mirror.
+		}
+		if err != nil || !i.isOwner(e) {
+			s.reportFailure("node %s holds sequences (%d, %d] of %s, which its owner has not appended: %v", i.name, len(e.log), end, e, err)
+			return
+		}
+		for _, record := range records {
+			i.appendEntry(e, record)
+		}
+	}
+}
+
+func (i *instance) appendEntry(e *epochModel, record *store.Record) {
+	s, entry := i.simulation, &logEntry{epoch: e.number}
+	if len(e.log) > 0 {
+		entry.volumes = e.log[len(e.log)-1].volumes
+	}
+	if record.Kind == store.KindMarker {
+		entry.snapshotID = record.Offset
+		s.tracef("%s appends %s sequence %d: marker of snapshot %d", i.name, e, record.Sequence, record.Offset)
+	} else {
+		index := slices.IndexFunc(i.unsequenced, func(o *operation) bool { return o.connection.epoch == e && o.matchesRecord(record) })
+		if index < 0 {
+			s.reportFailure("node %s gave sequence %d of %s to a write that is not pending: it was refused, cancelled or never sent", i.name, record.Sequence, e)
+			return
+		}
+		entry.operation = i.unsequenced[index]
+		i.unsequenced = slices.Delete(i.unsequenced, index, index+1)
+		entry.operation.sequence = uint64(record.Sequence)
+		state := *e.getVolumeState(uint32(record.Volume), uint64(len(e.log)))
+		for sector := record.Offset / sectorBytes; sector < (record.Offset+record.Length)/sectorBytes; sector++ {
+			state[sector] = uint16(record.Sequence)
+		}
+		entry.volumes[record.Volume] = &state
+		s.tracef("%s appends %s sequence %d: %s", i.name, e, record.Sequence, entry.operation)
+	}
+	e.log = append(e.log, entry)
+	if err := e.compareRecord(record); err != nil {
+		s.reportFailure("node %s appended a wrong record: %v", i.name, err)
+	}
+}
+
+// checkReply checks what holds for every successful reply of an owner.
+func (i *instance) checkReply(o *operation) {
+	s, e := i.simulation, o.connection.epoch
+	switch {
+	case slices.Contains(e.sealedStores, e.record.Owner.StoreId):
+		s.reportFailure("node %s answered %s after it had sealed %s", i.name, o, e)
+	case !e.isForkConfirmed:
+		s.reportFailure("node %s answered %s before a remote follower confirmed the fork of %s", i.name, o, e)
+	case e.next == nil:
+	case s.faults.hasInvalidClock || e.isVoid():
+		s.countPath("reply after the fence, within a documented limit")
+	default:
+		s.reportFailure("node %s answered %s after %s was fenced", i.name, o, e)
+	}
+}
+
+// isVoid reports whether a forced promotion ended the epoch and voided its guarantees.
+func (e *epochModel) isVoid() bool { return len(e.report.GetVoidGuarantees()) > 0 }
+
+func (i *instance) checkAcknowledgement(o *operation) {
+	s, e := i.simulation, o.connection.epoch
+	if o.sequence == 0 || o.request.Sequence != o.sequence || o.request.Epoch != e.number {
+		s.reportFailure("%s was acknowledged with epoch %d and sequence %d, and has sequence %d of %s", o, o.request.Epoch, o.request.Sequence, o.sequence, e)
+		return
+	}
+	s.tracef("%s acknowledges %s sequence %d", i.name, e, o.sequence)
+	if o.sequence <= e.acknowledged || slices.ContainsFunc(e.log[e.acknowledged:o.sequence-1], func(entry *logEntry) bool { return entry.operation != nil }) {
+		s.reportFailure("sequence %d of %s was acknowledged out of order, after sequence %d", o.sequence, e, e.acknowledged)
+		return
+	}
+	e.acknowledged, o.isAcknowledged, o.acknowledgeTime = o.sequence, true, s.now
+	record := i.getReplica(e.group).Record
+	if record.FindCountedFollower(wire.Role_ROLE_MIRROR) != nil && o.sequence > max(e.confirmed, e.mirrored) {
+		s.reportFailure("sequence %d of %s was acknowledged before the mirror or a remote follower held it", o.sequence, e)
+	}
+	if e.next != nil && o.sequence > e.next.getFork() && !e.report.GetIsLossPossible() {
+		s.reportFailure("sequence %d of %s was acknowledged beyond the fork of a lossless recovery", o.sequence, e)
+	}
+	for _, entry := range e.log[min(e.confirmed, o.sequence):o.sequence] {
+		if old := entry.operation; old != nil && old.isAcknowledged && s.now-old.acknowledgeTime > lossWindow && !s.faults.hasInvalidClock {
+			s.reportFailure("sequence %d of %s was acknowledged while sequence %d has been unconfirmed for %s", o.sequence, e, old.sequence, s.now-old.acknowledgeTime)
+		}
+	}
+	if o.request.IsFUA && o.connection.isSynchronous {
+		s.checkSynchronousReply(o, o.sequence)
+	}
+	i.sampleDurability(e, o.sequence, "acknowledged")
+	s.scheduleEvent(lossWindow, func() { s.checkShipped(o, record) })
+}
+
+// checkSynchronousReply checks a reply that promises that sequence survives the loss of the region.
+func (s *simulation) checkSynchronousReply(o *operation, sequence uint64) {
+	e := o.connection.epoch
+	s.countPath("synchronous reply")
+	if sequence > e.confirmed || e.next != nil && sequence > e.next.getFork() && !e.isVoid() {
+		s.reportFailure("%s was answered in synchronous mode, and sequence %d of %s is in no other region: confirmed=%d", o, sequence, e, e.confirmed)
+	}
+	e.promised = max(e.promised, sequence)
+}
+
+// checkShipped runs lossWindow after an acknowledgement. If the home region and the region of one follower
+// have had no fault, the write must be there: the home region could fail now.
+func (s *simulation) checkShipped(o *operation, record *wire.GroupRecord) {
+	e := o.connection.epoch
+	home := o.connection.instance.node.region
+	if o.sequence <= e.confirmed || len(e.sealedStores) > 0 || e.next != nil || e.group.isDeleted || s.faults.impairedUntil[home][home] >= o.acknowledgeTime {
+		return
+	}
+	for _, follower := range record.Followers {
+		n, current := s.findNode(follower.Member.Node), e.group.record.FindFollower(follower.Member.Node)
+		if n.region != home && current.GetNumber() == follower.Number && current.State == wire.FollowerState_FOLLOWER_STATE_COUNTED &&
+			!n.hasLostDisk && s.faults.impairedUntil[home][n.region] < o.acknowledgeTime-lossWindow {
+			s.reportFailure("sequence %d of %s is in no other region %s after its acknowledgement, although follower %s had no fault", o.sequence, e, lossWindow, n.name)
+		}
+	}
+}
+
+// checkRead requires each block to be that of a state from the read's submission to its reply.
+func (i *instance) checkRead(o *operation) {
+	c, request := o.connection, &o.request
+	first, last := o.minSequence, c.epoch.acknowledged
+	if c.isPinned {
+		first, last = c.pinnedSequence, c.pinnedSequence
+	}
+	if len(request.Data) != int(request.Length) {
+		i.simulation.reportFailure("%s returned %d bytes", o, len(request.Data))
+	}
+	for offset, data := request.Offset, request.Data; len(data) > 0; {
+		length := min(uint64(len(data)), store.BlockSizeBytes-offset%store.BlockSizeBytes)
+		err := c.epoch.compareData(c.volume, first, offset, data[:length])
+		for sequence := first + 1; err != nil && sequence <= last; sequence++ {
+			if c.epoch.compareData(c.volume, sequence, offset, data[:length]) == nil {
+				err = nil
+			}
+		}
+		if err != nil {
+			i.simulation.reportFailure("%s on node %s matches no state from sequence %d to %d: %v", o, i.name, first, last, err)
+		}
+		offset, data = offset+length, data[length:]
+	}
+}
+
+// inspectMessage records each confirmation that the process sends, and checks a sample of its log batches.
+func (i *instance) inspectMessage(from *endpoint, data []byte) {
+	s, isRemote := i.simulation, from.node.region != from.remote.node.region
+	if from.lane != replication.LaneLog || from.isOpener && (!isRemote || !s.hasChance(2)) {
+		return
+	}
+	const prefixBytes = 8
+	header := &wire.PeerMessage{}
+	if err := proto.Unmarshal(data[prefixBytes:][:binary.LittleEndian.Uint32(data)], header); err != nil {
+		s.reportFailure("decode a message of node %s: %v", i.name, err)
+	}
+	for _, entry := range header.GetLogBatch().GetEntries() {
+		if entry.Record != nil {
+			i.checkDurability(s.findEpoch(s.findGroup(entry.GroupId), entry.Epoch), entry.Record.Sequence, "sent to another region")
+		}
+	}
+	for _, confirmation := range header.GetLogReply().GetConfirmations() {
+		e, end := s.findEpoch(s.findGroup(confirmation.GroupId), confirmation.Epoch), confirmation.RangeBounds[len(confirmation.RangeBounds)-1]
+		s.tracef("%s confirms %s: %v", i.name, e, confirmation.RangeBounds)
+		if slices.Contains(e.sealedStores, i.getIdentity().StoreId) {
+			s.reportFailure("node %s confirmed sequence %d of %s after it had sealed that epoch", i.name, end, e)
+		}
+		if !isRemote {
+			e.mirrored = max(e.mirrored, end)
+			continue
+		}
+		e.confirmed, e.isForkConfirmed = max(e.confirmed, end), e.isForkConfirmed || end >= e.getFork()
+		if len(confirmation.RangeBounds) > 2 {
+			s.countPath("confirmation with a hole")
+		}
+		i.sampleDurability(e, end, "confirmed")
+	}
+}
+
+// inspectCall observes the answer to a coordinator's call.
+func (i *instance) inspectCall(t *term, request *wire.NodeRequest, response *wire.NodeResponse) {
+	s := i.simulation
+	if request.GetSynchronize() == nil || response.Error != "" {
+		s.tracef("%s answers %s: %s: %s", i.name, t.name, lazyText(func() string { return s.describeRequest(request) }), lazyText(func() string { return describeMessage(response) }))
+	}
+	for index, result := range response.Seals {
+		if record := request.GetSeal().Records[index]; !result.IsSuperseded && !request.GetSeal().IsPreview {
+			e := s.findEpoch(s.findGroup(record.Id), record.Epoch)
+			e.sealedStores = append(e.sealedStores, request.StoreId)
+			if result.LeaseRemainingNanoseconds > 0 {
+				s.countPath("seal with an unexpired lease")
+			}
+			i.sampleSealDurability(e)
+			s.triggerFault()
+		}
+	}
+	for index, fetch := range request.GetFetch().GetGroups() {
+		if response.Error == "" && response.Results[index].Error == "" {
+			s.countPath("fetch")
+			i.checkDurability(s.findEpoch(s.findGroup(fetch.GroupId), fetch.Epoch), fetch.Fork, "fetched")
+			s.triggerFault()
+		}
+	}
+	for _, result := range response.Results {
+		if result.OwnerDigest != result.StandbyDigest {
+			s.reportFailure("node %s found that its standby's digest differs at sequence %d", i.name, result.Sequence)
+		}
+	}
+	if drill := request.GetDrill(); drill.GetLifetimeNanoseconds() > 0 && response.Drill != nil {
+		i.drillSequences[drill.DrillId] = response.Drill.Sequence
+	}
+}

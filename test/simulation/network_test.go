@@ -1,0 +1,189 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// host is a machine on the network.
+type host struct{ index, region int }
+
+func getControllerHost(region int) host {
+	return host{index: maxHostCount - regionCount + region, region: region}
+}
+
+type networkState struct {
+	latencies [regionCount][regionCount]time.Duration
+	// A slow link has extra delay and little bandwidth, which all sessions of the region pair share.
+	slowCounts [regionCount][regionCount]int
+	idleTimes  [regionCount][regionCount]time.Duration
+	// Nothing passes from one host to another while that count is above 0.
+	blockCounts [maxHostCount][maxHostCount]int
+}
+
+const (
+	fastBytesPerSecond = 100 << 20
+	slowBytesPerSecond = 200 << 10
+)
+
+func (s *simulation) initializeNetwork() {
+	for from := range regionCount {
+		s.network.latencies[from][from] = 200 * time.Microsecond
+		for to := range from {
+			latency := s.chooseDuration(20*time.Millisecond, 40*time.Millisecond)
+			s.network.latencies[from][to], s.network.latencies[to][from] = latency, latency
+		}
+	}
+}
+
+func (s *simulation) isBlocked(from, to host) bool {
+	return s.network.blockCounts[from.index][to.index] > 0
+}
+
+func (s *simulation) isConnected(a, b host) bool { return !s.isBlocked(a, b) && !s.isBlocked(b, a) }
+
+func (s *simulation) chooseLatency(from, to host) time.Duration {
+	latency := s.network.latencies[from.region][to.region]
+	if s.network.slowCounts[from.region][to.region] > 0 {
+		return s.chooseDuration(latency, latency+400*time.Millisecond)
+	}
+	return s.chooseDuration(latency, latency+latency/4)
+}
+
+// reserveBandwidth returns the time until byteCount more bytes have left the region.
+func (s *simulation) reserveBandwidth(from, to host, byteCount int) time.Duration {
+	rate, idleTime := time.Duration(fastBytesPerSecond), &s.network.idleTimes[from.region][to.region]
+	if s.network.slowCounts[from.region][to.region] > 0 {
+		rate = slowBytesPerSecond
+	}
+	*idleTime = max(*idleTime, s.now) + time.Duration(byteCount)*time.Second/rate
+	return *idleTime - s.now
+}
+
+// endpoint is one end of a session. It implements replication.Session.
+type endpoint struct {
+	node *node
+	// instance is nil until the first message reaches the accepting end.
+	instance *instance
+	remote   *endpoint
+	lane     replication.Lane
+	isOpener bool
+	isClosed bool
+	// inFlight holds what this end has sent and the other has not received, in order.
+	inFlight     []packet
+	deliverNext  func()
+	isDelivering bool
+}
+
+type packet struct {
+	arrivalTime time.Duration
+	// data is nil for the end of the session.
+	data []byte
+}
+
+// OpenSession implements replication.Network.
+func (i *instance) OpenSession(peer *wire.NodeRecord, lane replication.Lane) replication.Session {
+	local := &endpoint{node: i.node, instance: i, lane: lane, isOpener: true}
+	local.remote = &endpoint{node: i.simulation.findNode(peer.Name), remote: local, lane: lane}
+	i.addEndpoint(local)
+	return local
+}
+
+func (i *instance) addEndpoint(e *endpoint) {
+	i.endpoints = append(slices.DeleteFunc(i.endpoints, func(other *endpoint) bool { return other.isClosed }), e)
+}
+
+func (e *endpoint) Send(buffers [][]byte) {
+	if e.isClosed || e.instance.isDead {
+		return
+	}
+	data := slices.Concat(buffers...)
+	e.instance.inspectMessage(e, data)
+	e.sendPacket(data)
+}
+
+func (e *endpoint) Close() {
+	if !e.instance.isDead {
+		e.closeEndpoint()
+	}
+}
+
+// closeEndpoint ends the session. What is in flight may still arrive, even after the messages of a later session.
+func (e *endpoint) closeEndpoint() {
+	if e.isClosed {
+		return
+	}
+	if e.isClosed = true; len(e.inFlight) > 0 {
+		e.inFlight = e.inFlight[:e.node.simulation.random.IntN(len(e.inFlight)+1)]
+	}
+	e.sendPacket(nil)
+}
+
+// resetEndpoint closes the session without the engine's request.
+func (e *endpoint) resetEndpoint() {
+	if i := e.instance; !e.isClosed {
+		e.closeEndpoint()
+		if i != nil {
+			i.Post(func() { i.engine.HandleClose(e) })
+		}
+	}
+}
+
+func (e *endpoint) sendPacket(data []byte) {
+	s, from, to := e.node.simulation, e.node.host, e.remote.node.host
+	delay := s.chooseLatency(from, to)
+	if e.lane != replication.LaneLease {
+		delay += s.reserveBandwidth(from, to, len(data))
+	}
+	e.inFlight = append(e.inFlight, packet{s.now + delay, data})
+	if e.deliverNext == nil {
+		e.deliverNext = e.deliverPackets
+	}
+	if !e.isDelivering {
+		e.isDelivering = true
+		s.scheduleEvent(delay, e.deliverNext)
+	}
+}
+
+// deliverPackets delivers what is due. Across a partition it retransmits, as TCP does.
+func (e *endpoint) deliverPackets() {
+	s, remote := e.node.simulation, e.remote
+	for len(e.inFlight) > 0 {
+		next := e.inFlight[0]
+		switch {
+		case next.arrivalTime > s.now:
+			s.scheduleEvent(next.arrivalTime-s.now, e.deliverNext)
+			return
+		case !s.isBlocked(e.node.host, remote.node.host) && !remote.node.isPoweredOff:
+			e.inFlight = slices.Delete(e.inFlight, 0, 1)
+			remote.receivePacket(next.data)
+		case e.isClosed && s.hasChance(30):
+			e.inFlight = nil
+		default:
+			s.scheduleEvent(s.chooseDuration(50*time.Millisecond, 600*time.Millisecond), e.deliverNext)
+			return
+		}
+	}
+	e.isDelivering = false
+}
+
+func (e *endpoint) receivePacket(data []byte) {
+	if e.instance == nil && !e.isClosed && e.node.instance != nil {
+		e.instance = e.node.instance
+		e.instance.addEndpoint(e)
+	}
+	i := e.instance
+	if e.isClosed || i == nil || i.isDead || data == nil {
+		e.resetEndpoint()
+		return
+	}
+	message, err := replication.DecodeMessage(data)
+	if err != nil {
+		i.simulation.reportFailure("node %s cannot decode a message of node %s: %v", e.node.name, e.remote.node.name, err)
+		return
+	}
+	i.Post(func() { i.engine.HandleMessage(e, message) })
+}

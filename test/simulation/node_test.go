@@ -1,0 +1,253 @@
+package simulation
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"syscall"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/vfs"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const storeDirectory = "/store"
+
+// node is a storage machine, which outlives its processes.
+type node struct {
+	host
+	simulation *simulation
+	name       string
+	disk       *vfs.Memory
+	// instance is nil while no process runs. A machine that is powered off does not even refuse connections.
+	instance     *instance
+	isPoweredOff bool
+	// outageCount is the number of faults that keep the process from starting.
+	outageCount int
+
+	backups       []diskBackup
+	diskWrites    []diskWrite
+	hasFlippedBit bool
+	// hasLostDisk is true once the disk has been replaced, restored or corrupted.
+	hasLostDisk bool
+}
+
+// diskBackup is an earlier state of a node's disk.
+type diskBackup struct {
+	disk     *vfs.Memory
+	identity *wire.NodeMetadata
+	position store.Position
+}
+
+// diskWrite is a write that the store made when it was at position.
+type diskWrite struct {
+	vfs.Operation
+	position store.Position
+}
+
+// instance is one process of a node.
+type instance struct {
+	*process
+	node      *node
+	store     *store.Store
+	engine    *replication.Engine
+	endpoints []*endpoint
+
+	// The disk operation at which a countdown reaches 0 is a power loss, or fails with EIO.
+	crashCountdown, errorCountdown int
+	crashedDisk                    *vfs.Memory
+	hasDiskError                   bool
+
+	observedPosition store.Position
+	decodedMetadata  map[store.GroupID]decodedMetadata
+	// unsequenced holds the submitted writes that have no sequence yet, in order.
+	unsequenced    []*operation
+	drillSequences map[uint64]uint64
+}
+
+type decodedMetadata struct {
+	encoded []byte
+	message proto.Message
+}
+
+func (s *simulation) addNode(region int, name string) {
+	n := &node{host: host{index: len(s.nodes), region: region}, simulation: s, name: name, disk: vfs.NewMemory()}
+	s.nodes = append(s.nodes, n)
+	s.cluster.Nodes = append(s.cluster.Nodes, config.Node{
+		Name: name, Region: regionNames[region], NBDAddress: name + ":1", PeerAddress: name + ":2", ControlAddress: name + ":3",
+	})
+	n.startProcess()
+}
+
+func (s *simulation) findNode(name string) *node {
+	return s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return n.name == name })]
+}
+
+func (s *simulation) openStore(disk *vfs.Memory) (*store.Store, error) {
+	return store.Open(store.Options{
+		Filesystem: disk, Directory: storeDirectory, CapacityBytes: s.capacityBytes, SegmentBytes: 64 << 10,
+		CheckpointIntervalBytes: s.checkpointBytes, TailCacheBytes: s.tailCacheBytes,
+	})
+}
+
+func (n *node) startProcess() {
+	s := n.simulation
+	if n.instance != nil || n.outageCount > 0 {
+		return
+	}
+	s.tracef("%s starts", n.name)
+	i := &instance{process: s.newProcess(n.name), node: n, decodedMetadata: map[store.GroupID]decodedMetadata{}, drillSequences: map[uint64]uint64{}}
+	var err error
+	if i.store, err = s.openStore(n.disk); errors.Is(err, store.ErrCorrupt) && n.hasFlippedBit {
+		s.countPath("corrupt store discarded")
+		n.replaceDisk(vfs.NewMemory())
+		i.store, err = s.openStore(n.disk)
+	}
+	if err == nil {
+		if i.store.HasLostData() && !n.hasFlippedBit {
+			s.reportFailure("the store of node %s reports lost data, although its disk was not corrupted", n.name)
+		}
+		i.engine, err = replication.NewEngine(replication.Options{
+			Loop: i, Network: i, Store: i.store, Logger: slog.New(logHandler{i.process}), ClusterID: s.cluster.ClusterID, NodeName: n.name,
+			ProcessID: s.random.Uint64() | 1, BackfillBytesPerSecond: s.backfillRate, ScrubBytesPerSecond: s.scrubRate, OnFailure: i.handleStoreFailure,
+		})
+	}
+	if err != nil {
+		s.reportFailure("start node %s: %v", n.name, err)
+		return
+	}
+	i.afterCallback, i.observedPosition = i.inspectInstance, i.store.GetPosition()
+	n.disk.SetFaultInjector(i.injectDiskFault)
+	n.instance, n.isPoweredOff = i, false
+}
+
+// stopProcess ends the process at once. Nothing that it does from here on has an effect.
+func (n *node) stopProcess() {
+	i := n.instance
+	if i == nil {
+		return
+	}
+	metrics := i.engine.GetMetrics()
+	if metrics.BackfilledBytes > 0 {
+		n.simulation.countPath("backfill transferred data")
+	}
+	if usage := i.store.GetUsage(); usage.RelocatedBytes > 0 {
+		n.simulation.countPath("garbage collection relocated data")
+	}
+	if metrics.DigestMismatchCount > 0 {
+		n.simulation.reportFailure("node %s found %d digests that differ from its standby's", n.name, metrics.DigestMismatchCount)
+	}
+	n.disk, n.instance, i.isDead = n.disk.Clone(), nil, true
+	i.engine.Stop()
+}
+
+// killProcess is SIGKILL: the kernel closes the sessions and keeps the unsynced writes.
+func (n *node) killProcess() {
+	if i := n.instance; i != nil {
+		n.simulation.tracef("%s is killed", n.name)
+		n.stopProcess()
+		for _, e := range i.endpoints {
+			e.closeEndpoint()
+		}
+	}
+}
+
+// cutPower drops or tears the unsynced writes, and closes no session.
+func (n *node) cutPower() {
+	n.simulation.tracef("%s loses power", n.name)
+	n.stopProcess()
+	n.disk, n.isPoweredOff = n.cloneCrashedDisk(), true
+}
+
+func (n *node) cloneCrashedDisk() *vfs.Memory {
+	return n.disk.CloneAfterCrash(n.simulation.random.Uint64(), chooseItem(n.simulation, 0, 0, 50, 90))
+}
+
+func (n *node) replaceDisk(disk *vfs.Memory) {
+	n.disk, n.diskWrites, n.hasLostDisk = disk, nil, true
+}
+
+func (i *instance) injectDiskFault(operation vfs.Operation) error {
+	n := i.node
+	if !i.isInDiskWork || operation.Kind == vfs.OperationRead {
+		return nil
+	}
+	if operation.Kind == vfs.OperationWrite {
+		n.diskWrites = append(n.diskWrites, diskWrite{operation, i.observedPosition})
+	}
+	if i.crashCountdown--; i.crashCountdown == 0 {
+		i.crashedDisk = n.cloneCrashedDisk()
+	}
+	if i.errorCountdown--; i.errorCountdown == 0 {
+		i.hasDiskError = true
+		i.simulation.tracef("%s: %s of %s fails", n.name, operation.Kind, operation.Path)
+		i.simulation.markRegionImpaired(n.region, time.Second)
+		return syscall.EIO
+	}
+	return nil
+}
+
+// inspectInstance runs after each callback of the process.
+func (i *instance) inspectInstance() {
+	if i.crashedDisk == nil {
+		i.observeAppends()
+		return
+	}
+	n, s := i.node, i.simulation
+	s.countPath("power loss inside a disk operation")
+	n.cutPower()
+	n.disk = i.crashedDisk
+	s.beginOutage(n, s.chooseFaultDuration())
+}
+
+func (i *instance) handleStoreFailure(err error) {
+	n, s := i.node, i.simulation
+	s.tracef("%s: the store failed: %v", n.name, err)
+	s.countPath("store failure")
+	n.killProcess()
+	switch {
+	case errors.Is(err, store.ErrCorrupt) && n.hasFlippedBit:
+		s.countPath("corrupt store discarded")
+		n.replaceDisk(vfs.NewMemory())
+	case !i.hasDiskError || errors.Is(err, store.ErrCorrupt):
+		s.reportFailure("the store of node %s failed without a disk fault: %v", n.name, err)
+	}
+	s.beginOutage(n, s.chooseDuration(0, time.Second))
+}
+
+// decodeMetadata returns the stored metadata of a group, and decodes it into empty only if it has changed.
+func (i *instance) decodeMetadata(id store.GroupID, encoded []byte, empty func() proto.Message) proto.Message {
+	cached, exists := i.decodedMetadata[id]
+	if !exists || !slices.Equal(cached.encoded, encoded) {
+		cached = decodedMetadata{encoded, empty()}
+		if err := proto.Unmarshal(encoded, cached.message); err != nil {
+			i.simulation.reportFailure("decode the metadata of group %x on node %s: %v", id, i.name, err)
+		}
+		i.decodedMetadata[id] = cached
+	}
+	return cached.message
+}
+
+func (i *instance) getIdentity() *wire.NodeMetadata {
+	return i.decodeMetadata(0, i.store.GetReplica(0).Metadata, func() proto.Message { return &wire.NodeMetadata{} }).(*wire.NodeMetadata)
+}
+
+// replicaView is what a node's store holds of one group.
+type replicaView struct {
+	store.ReplicaState
+	*wire.ReplicaMetadata
+}
+
+func (i *instance) getReplica(g *groupModel) replicaView {
+	state := i.store.GetReplica(g.id)
+	return replicaView{state, i.decodeMetadata(g.id, state.Metadata, func() proto.Message { return &wire.ReplicaMetadata{} }).(*wire.ReplicaMetadata)}
+}
+
+func getReplicaEnd(state store.ReplicaState) uint64 {
+	return uint64(state.Ranges[len(state.Ranges)-1].End)
+}

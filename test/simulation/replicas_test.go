@@ -1,0 +1,143 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// These checks read the nodes' stores directly.
+
+// runReplicaChecks compares a random replica with the model, repeatedly.
+func (s *simulation) runReplicaChecks(task *eventloop.Task) {
+	for {
+		task.Sleep(s.chooseDuration(0, time.Second))
+		if i, g := chooseItem(s, s.nodes...).instance, chooseItem(s, s.groups...); i != nil && g != nil {
+			i.checkReplica(g)
+		}
+	}
+}
+
+// checkReplica requires the replica to hold all that it claims, by the log of the epoch that it has adopted:
+// its tail, the state at its horizon and at each pin, and for each range every block that was last written in it.
+func (i *instance) checkReplica(g *groupModel) {
+	replica := i.getReplica(g)
+	if replica.Record == nil || i.hasDiskError {
+		return
+	}
+	e := i.simulation.findEpoch(g, replica.Record.Epoch)
+	err := i.compareTail(e, replica)
+	for _, held := range replica.Ranges {
+		err = errors.Join(err, i.compareRange(e, held))
+	}
+	for _, sequence := range append(replica.ReplicaState.Pins, replica.Horizon) {
+		isSnapshot := slices.ContainsFunc(replica.ReplicaMetadata.Pins, func(pin *wire.SnapshotPin) bool {
+			return pin.Sequence == uint64(sequence) && g.record.FindSnapshotByID(pin.SnapshotId) != nil
+		})
+		// A digest's pin can precede the data, and a source may discard what a deleted snapshot needed.
+		if sequence <= replica.Ranges[0].End && (isSnapshot || sequence == replica.Horizon) {
+			err = errors.Join(err, i.compareRange(e, store.Range{End: sequence}))
+		}
+	}
+	if err != nil {
+		i.simulation.reportFailure("the replica on node %s, with ranges %v and horizon %d, is wrong: %v", i.name, replica.Ranges, replica.Horizon, err)
+	}
+}
+
+// filterReadError drops an error that an injected bit flip explains.
+func (i *instance) filterReadError(err error) error {
+	if _, isCorruption := errors.AsType[*store.CorruptionError](err); i.node.hasFlippedBit && (isCorruption || errors.Is(err, store.ErrCorrupt)) {
+		return nil
+	}
+	return err
+}
+
+func (i *instance) compareTail(e *epochModel, replica replicaView) error {
+	end := store.Sequence(getReplicaEnd(replica.ReplicaState))
+	if end == replica.Horizon {
+		return nil
+	}
+	records, err := i.store.ReadRecords(e.group.id, replica.Horizon, end, 64<<10)
+	err = i.filterReadError(err)
+	for _, record := range records {
+		err = errors.Join(err, e.compareRecord(record))
+	}
+	return err
+}
+
+func (i *instance) compareRange(e *epochModel, held store.Range) error {
+	if uint64(held.End) > uint64(len(e.log)) {
+		return fmt.Errorf("the log of %s ends at sequence %d", e, len(e.log))
+	}
+	for _, volume := range e.group.record.Volumes {
+		if held.Start == held.End || e.group.isDeleted {
+			break
+		}
+		blockCount := (volume.SizeBytes + store.BlockSizeBytes - 1) / store.BlockSizeBytes
+		data, err := i.store.ReadBlocks(e.group.id, store.VolumeID(volume.Id), 0, blockCount, held.End)
+		if err != nil {
+			return i.filterReadError(err)
+		}
+		state := e.getVolumeState(volume.Id, uint64(held.End))
+		for block := range blockCount {
+			if held.Start > 0 && store.Sequence(slices.Max(state[block*blockSectorCount:][:blockSectorCount])) <= held.Start {
+				continue
+			}
+			if err := e.compareData(volume.Id, uint64(held.End), block*store.BlockSizeBytes, data[block*store.BlockSizeBytes:][:store.BlockSizeBytes]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readDurableReplica returns what the node would hold of g if it lost power now. It reports false if
+// the replica has left epoch e, or if the disk is corrupt.
+func (i *instance) readDurableReplica(e *epochModel) (replica replicaView, isValid bool) {
+	s := i.simulation
+	if i.node.hasFlippedBit || i.getReplica(e.group).Record.GetEpoch() != e.number {
+		return replica, false
+	}
+	s.countPath("durability probe")
+	reopened, err := s.openStore(i.node.disk.CloneAfterCrash(0, 0))
+	if err == nil {
+		replica = replicaView{reopened.GetReplica(e.group.id), &wire.ReplicaMetadata{}}
+		err = proto.Unmarshal(replica.Metadata, replica.ReplicaMetadata)
+	}
+	if err != nil {
+		s.reportFailure("the store of node %s would not survive a power loss: %v", i.name, err)
+	}
+	return replica, err == nil
+}
+
+// checkDurability requires that a power loss now would keep sequence, unless the node has dropped it on purpose.
+func (i *instance) checkDurability(e *epochModel, sequence uint64, action string) {
+	if getReplicaEnd(i.store.GetReplica(e.group.id)) < sequence {
+		return
+	}
+	if replica, isValid := i.readDurableReplica(e); isValid && getReplicaEnd(replica.ReplicaState) < sequence {
+		i.simulation.reportFailure("node %s has %s sequence %d of %s, and a power loss would leave it with %v", i.name, action, sequence, e, replica.Ranges)
+	}
+}
+
+func (i *instance) sampleDurability(e *epochModel, sequence uint64, action string) {
+	if i.simulation.hasChance(1) {
+		i.checkDurability(e, sequence, action)
+	}
+}
+
+func (i *instance) sampleSealDurability(e *epochModel) {
+	if !i.simulation.hasChance(10) {
+		return
+	}
+	if replica, isValid := i.readDurableReplica(e); isValid && replica.SealedEpoch < e.number {
+		i.simulation.reportFailure("node %s has answered the seal of %s, and a power loss would remove that seal", i.name, e)
+	}
+}

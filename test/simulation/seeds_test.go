@@ -1,0 +1,165 @@
+package simulation
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const fixedSeedCount = 300
+
+var (
+	seedCount       = flag.Uint64("seeds", fixedSeedCount, "number of seeds to run")
+	firstSeed       = flag.Uint64("first-seed", 1, "first seed to run")
+	isTraced        = flag.Bool("print-trace", false, "print every step of the first seed, and run no other")
+	maxFailureCount = flag.Int("max-failures", 10, "number of failed seeds after which the run stops")
+)
+
+// requiredPaths are what the fixed seeds must reach, so that a change cannot make the simulation vacuous.
+var requiredPaths = []string{}
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(-1) // The live heap is tiny, so that the default would collect after every few runs.
+	debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)+2) * 48 << 20)
+	os.Exit(m.Run())
+}
+
+// startWorkload creates groups, and starts the clients and the checks of the replicas.
+func (s *simulation) startWorkload(task *eventloop.Task, groupCount int) {
+	s.waitUntil(task, recoveryTimeout, func() error {
+		for len(s.groups) < groupCount {
+			if err := s.createRandomVolumes(task); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	s.tasks.Spawn(s.runClients)
+	s.tasks.Spawn(s.runReplicaChecks)
+}
+
+// runRandomScript runs random faults and then checks liveness. Some seeds first lose one region of a healthy cluster.
+func (s *simulation) runRandomScript(task *eventloop.Task) {
+	s.startWorkload(task, chooseItem(s, 1, 1, 2, 3))
+	task.Sleep(s.chooseDuration(0, 2*time.Second))
+	duration := chooseItem(s, 6*time.Second, 12*time.Second, 24*time.Second)
+	if s.hasChance(10) {
+		s.checkRegionFailover(task)
+		duration /= 2
+	}
+	s.runFaults(task, duration)
+	s.checkLiveness(task)
+}
+
+// checkRegionFailover requires every volume to be writable while one region stays lost, and within the loss window.
+func (s *simulation) checkRegionFailover(task *eventloop.Task) {
+	s.waitUntil(task, recoveryTimeout, func() error { return s.checkRepaired(task) })
+	task.Sleep(s.chooseDuration(0, time.Second))
+	region, failureTime := s.findNode(chooseItem(s, s.groups...).record.Owner.Node).region, s.now
+	s.tracef("FAULT region %s is lost", regionNames[region])
+	chooseItem(s, s.cutRegionPower, s.isolateRegion)(region, 2*recoveryTimeout)
+	for _, g := range s.groups {
+		s.waitUntil(task, recoveryTimeout-(s.now-failureTime), func() error {
+			if g.record.Owner.Region == regionNames[region] {
+				return fmt.Errorf("%s is still owned by the lost region", g.name)
+			}
+			return s.checkWritable(task, g)
+		})
+		for _, e := range g.epochs[:len(g.epochs)-1] {
+			if lost := e.listLostWrites(); len(lost) > 0 && failureTime-lost[0].acknowledgeTime >= lossWindow {
+				s.reportFailure("%s lost sequence %d, which was acknowledged %s before the failure", e, lost[0].sequence, failureTime-lost[0].acknowledgeTime)
+			}
+		}
+	}
+	if s.quorum.regions[region].state != wire.RegionState_REGION_STATE_FAILED {
+		s.reportFailure("the lost region %s is %s", regionNames[region], s.quorum.regions[region].state)
+	}
+	s.countPath("volumes writable during a region loss")
+	s.endAllFaults()
+}
+
+func runSeed(seed uint64, trace io.Writer) (*simulation, error) {
+	s := newSimulation(seed, trace)
+	return s, s.runScript(s.runRandomScript)
+}
+
+func TestSeeds(t *testing.T) {
+	if *isTraced {
+		if _, err := runSeed(*firstSeed, os.Stdout); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	var (
+		mutex                  sync.Mutex
+		workers                sync.WaitGroup
+		nextIndex              atomic.Uint64
+		failureCount, runCount int
+		virtualTime            time.Duration
+		seedCountsByPath       = map[string]int{}
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for index := nextIndex.Add(1) - 1; index < *seedCount; index = nextIndex.Add(1) - 1 {
+				s, err := runSeed(*firstSeed+index, nil)
+				mutex.Lock()
+				runCount, virtualTime = runCount+1, virtualTime+s.now
+				for path := range s.pathCounts {
+					seedCountsByPath[path]++
+				}
+				if err != nil {
+					t.Errorf("seed %d failed %v", *firstSeed+index, err)
+					if failureCount++; failureCount >= *maxFailureCount {
+						nextIndex.Store(*seedCount)
+					}
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	if failureCount > 0 {
+		t.Fatalf("%d of %d seeds failed. To trace one: go test ./test/simulation -run TestSeeds -print-trace -first-seed SEED", failureCount, runCount)
+	}
+	var table strings.Builder
+	for _, path := range slices.Sorted(maps.Keys(seedCountsByPath)) {
+		_, _ = fmt.Fprintf(&table, "\n%8d %s", seedCountsByPath[path], path)
+	}
+	t.Logf("%d seeds passed in %s of virtual time. Seeds that reached each path:%s", runCount, virtualTime.Round(time.Second), &table)
+	for _, path := range requiredPaths {
+		if seedCountsByPath[path] == 0 && *firstSeed == 1 && *seedCount >= fixedSeedCount {
+			t.Errorf("no seed reached the path %q", path)
+		}
+	}
+}
+
+func TestSeedReproducesRun(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var firstTrace, secondTrace bytes.Buffer
+			first, _ := runSeed(seed, &firstTrace)
+			_, _ = runSeed(seed, &secondTrace)
+			if !bytes.Equal(firstTrace.Bytes(), secondTrace.Bytes()) {
+				t.Fatalf("two traces of seed %d differ", seed)
+			}
+			if untraced, _ := runSeed(seed, nil); untraced.now != first.now || untraced.events.pushedCount != first.events.pushedCount {
+				t.Fatalf("seed %d has %d events with a trace and %d without", seed, first.events.pushedCount, untraced.events.pushedCount)
+			}
+		})
+	}
+}
