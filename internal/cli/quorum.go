@@ -95,6 +95,9 @@ func newQuorumMemberRow(controller config.Controller, state *wire.MemberState, f
 		return row
 	case quorum.IsLeader(state):
 		row.State = "leader"
+	case !state.Raft.IsCaughtUp:
+		// A new learner lists itself as a voter until it has applied the entry that added it.
+		row.State, row.Detail = "waiting", "catching up"
 	case quorum.IsVoter(state):
 		row.State = "voter"
 	default:
