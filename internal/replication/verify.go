@@ -29,6 +29,13 @@ func (e *Engine) verifyGroups(task *eventloop.Task, request *wire.VerifyRequest)
 }
 
 func (e *Engine) verifyGroup(task *eventloop.Task, g *group, request *wire.VerifyRequest, result *wire.GroupResult) error {
+	// A standby that answers and is behind, as after a burst, needs a moment to catch up.
+	isBehind := func(now time.Duration) bool {
+		return g != nil && g.owner != nil && g.owner.standby.isResponsive(now) && !g.owner.standby.isCurrent(now)
+	}
+	for deadline := e.getTime() + standbyRetentionTime; isBehind(e.getTime()) && e.getTime() < deadline; {
+		task.Sleep(tickInterval)
+	}
 	if g == nil || g.owner == nil || g.owner.isLoading {
 		return fmt.Errorf("node %s does not serve the group", e.options.NodeName)
 	}
