@@ -237,6 +237,9 @@ func (c *Coordinator) applyNode(name string, event quorum.Event) error {
 	case c.regions[record.Region] == nil:
 		return fmt.Errorf("region %q of node %q is not in the configuration", record.Region, name)
 	case n != nil:
+		if record.StoreId != n.record.StoreId {
+			n.storePosition = 0
+		}
 		n.record, n.revision = record, event.Revision
 		return nil
 	default:

@@ -120,6 +120,9 @@ func (c *Coordinator) pollNode(task *eventloop.Task, n *node) {
 
 // isRestored reports whether the store that a starting process found is older than the state that the node had reached.
 func (n *node) isRestored() bool {
+	if n.status.ProcessId == n.record.ProcessId {
+		return false // The record and the positions already describe this process.
+	}
 	found := n.status.Found
 	position := n.storePosition
 	if n.floors.GetStoreId() == n.record.StoreId {
@@ -128,13 +131,21 @@ func (n *node) isRestored() bool {
 	return found.GetIncarnation() < n.record.Incarnation || found.GetPosition() < position
 }
 
-// isIdentityValid reports whether the identity that a starting process has stored may enter the quorum.
-func (n *node) isIdentityValid() bool {
-	return n.status.HasIdentity && n.status.Incarnation > n.record.Incarnation && (n.status.StoreId != n.record.StoreId || !n.isRestored())
+// canKeepStoreID reports whether the store that a starting process found is the one that the quorum knows.
+func (n *node) canKeepStoreID() bool {
+	storeID := n.status.Found.GetStoreId()
+	return storeID != 0 && (n.record.StoreId == 0 || storeID == n.record.StoreId && !n.isRestored())
 }
 
+// isIdentityValid reports whether the identity that a starting process has stored may enter the quorum.
+// It may come from a coordinator whose cache was too old to show that the store ID must change.
+func (n *node) isIdentityValid() bool {
+	return n.status.HasIdentity && n.status.Incarnation > n.record.Incarnation && (n.status.StoreId != n.status.Found.GetStoreId() || n.canKeepStoreID())
+}
+
+// isStarting is also true for a registered process that a late or second registration has given a higher incarnation.
 func (n *node) isStarting() bool {
-	return n.status != nil && n.status.Revision == 0 && n.status.ProcessId != n.record.ProcessId
+	return n.status != nil && n.status.Revision == 0 && (n.status.ProcessId != n.record.ProcessId || n.status.Incarnation > n.record.Incarnation)
 }
 
 // createRegistration returns the identity for a process that has just started. An empty or old disk
@@ -144,7 +155,7 @@ func (c *Coordinator) createRegistration(n *node) *wire.Registration {
 		return nil
 	}
 	storeID := n.status.Found.GetStoreId()
-	if storeID == 0 || n.record.StoreId != 0 && (storeID != n.record.StoreId || n.isRestored()) {
+	if !n.canKeepStoreID() {
 		storeID = c.generateID()
 	}
 	return &wire.Registration{ProcessId: n.status.ProcessId, StoreId: storeID, Incarnation: max(n.status.Incarnation, n.record.Incarnation) + 1}
@@ -159,9 +170,6 @@ func (c *Coordinator) registerNode(task *eventloop.Task, n *node) {
 	isNewStore := n.record.StoreId != 0 && n.record.StoreId != next.StoreId
 	if c.commitTransactions(task, createPut(quorum.TableNodes.GetKey(next.Name), n.revision, next))[0] == nil {
 		c.logger.Info("registered a node", "node", next.Name, "incarnation", next.Incarnation, "is_new_store", isNewStore)
-	}
-	if n.record.StoreId == next.StoreId && isNewStore {
-		n.storePosition = 0
 	}
 }
 
