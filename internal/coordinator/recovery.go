@@ -125,7 +125,7 @@ func (c *Coordinator) checkReachability(r *recovery) error {
 	isOwnerReachable := c.findStore(r.record.Owner).isReachable(now)
 	switch {
 	case r.isForced:
-	case len(unreachable) > 0 && (!isOwnerReachable || !hasRemote):
+	case len(unreachable) > 0 && (!isOwnerReachable || !hasRemote && c.hasRemoteStore(r.record)):
 		return createForceError([]string{describeUnsealed(unreachable)})
 	case r.cause == causeNodeLoss && !isOwnerReachable && !c.findStore(r.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember()).isReachable(now):
 		return createNodeWaitError(r.record)
@@ -133,6 +133,11 @@ func (c *Coordinator) checkReachability(r *recovery) error {
 		return c.checkTargetRegion(r, r.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetRegion())
 	}
 	return nil
+}
+
+// hasRemoteStore reports whether the store of any remote follower still exists.
+func (c *Coordinator) hasRemoteStore(record *wire.GroupRecord) bool {
+	return slices.ContainsFunc(record.Followers, func(follower *wire.Follower) bool { return isRemote(follower) && c.findStore(follower.Member) != nil })
 }
 
 func createForceError(guarantees []string) error {
@@ -161,6 +166,9 @@ func (c *Coordinator) sealReplicas(task *eventloop.Task, recoveries []*recovery)
 		pending = slices.DeleteFunc(pending, func(r *recovery) bool {
 			if r.err == nil {
 				r.choice = chooseFork(r.record, r.floor, r.replicas)
+				if r.choice.intactOwner != nil && !c.hasRemoteStore(r.record) {
+					r.choice.unsealedNodes = nil // The owner's seal has ended the epoch, and no follower will ever answer.
+				}
 				r.err = c.chooseCandidate(r)
 			}
 			if r.err != nil || r.isPreview || r.choice.leaseRemaining == 0 {
