@@ -81,11 +81,11 @@ func (c *Coordinator) startInspections(plan *inspectionPlan) {
 	start(&plan.itemizations, c.completeReports)
 }
 
-// callVerify runs request on the owner, and gives up early if that process stops answering.
+// callVerify runs request on the owner, and gives up early if that process stops answering or has no verification running.
 func (c *Coordinator) callVerify(task *eventloop.Task, owner *node, request *wire.VerifyRequest) (*wire.NodeResponse, error) {
 	var response *wire.NodeResponse
 	var err error
-	isDone, processID := false, owner.record.ProcessId
+	isDone, processID, activeTime := false, owner.record.ProcessId, c.getTime()
 	c.Spawn(func(task *eventloop.Task) {
 		response, err = c.callNode(task, owner, &wire.NodeRequest{Kind: &wire.NodeRequest_Verify{Verify: request}}, verifyTimeout)
 		isDone = true
@@ -94,6 +94,11 @@ func (c *Coordinator) callVerify(task *eventloop.Task, owner *node, request *wir
 	for !task.WaitUntil(&c.stateChanged, time.Second, func() bool { return isDone }) {
 		if owner.record.ProcessId != processID || !owner.hasReplied(c.getTime()) {
 			return nil, fmt.Errorf("node %s stopped answering during the verification", owner.record.Name)
+		}
+		if owner.status.VerificationCount > 0 {
+			activeTime = c.getTime()
+		} else if owner.replyTime-activeTime > replyTimeout {
+			return nil, fmt.Errorf("the request or the result of the verification on node %s was lost", owner.record.Name)
 		}
 	}
 	return response, err

@@ -29,7 +29,11 @@ func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeR
 	case *wire.NodeRequest_Fetch:
 		e.scheduler.Spawn(func(task *eventloop.Task) { reply(e.fetchGroups(task, kind.Fetch)) })
 	case *wire.NodeRequest_Verify:
-		e.scheduler.Spawn(func(task *eventloop.Task) { reply(e.verifyGroups(task, kind.Verify)) })
+		e.scheduler.Spawn(func(task *eventloop.Task) {
+			e.verificationCount++
+			reply(e.verifyGroups(task, kind.Verify))
+			e.verificationCount--
+		})
 	case *wire.NodeRequest_Archive:
 		e.scheduler.Spawn(func(task *eventloop.Task) { reply(e.readArchives(task, kind.Archive)) })
 	case *wire.NodeRequest_Drill:

@@ -81,6 +81,8 @@ type Engine struct {
 	reads     readState
 	backfill  backfillState
 	metrics   Metrics
+
+	verificationCount uint32
 }
 
 // nodeMetadataGroup is the store key of the node's own metadata.

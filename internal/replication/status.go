@@ -65,7 +65,7 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 	if !e.IsReady() {
 		return status
 	}
-	status.UptimeNanoseconds = int64(now - e.readyTime)
+	status.UptimeNanoseconds, status.VerificationCount = int64(now-e.readyTime), e.verificationCount
 	if now-e.lastRemoteContact < isolationTimeout && now-e.lastTickTime < pauseThreshold {
 		status.ConnectedNanoseconds = int64(now - e.connectedTime)
 	}

@@ -680,8 +680,10 @@ type NodeStatus struct {
 	QuorumId         uint64 `protobuf:"fixed64,17,opt,name=quorum_id,json=quorumId,proto3" json:"quorum_id,omitempty"`
 	QuorumRevision   int64  `protobuf:"varint,18,opt,name=quorum_revision,json=quorumRevision,proto3" json:"quorum_revision,omitempty"`
 	QuorumGeneration uint64 `protobuf:"varint,19,opt,name=quorum_generation,json=quorumGeneration,proto3" json:"quorum_generation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The VerifyRequests in progress. They have no useful timeout, so this shows that a call was lost.
+	VerificationCount uint32 `protobuf:"varint,20,opt,name=verification_count,json=verificationCount,proto3" json:"verification_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -843,6 +845,13 @@ func (x *NodeStatus) GetQuorumRevision() int64 {
 func (x *NodeStatus) GetQuorumGeneration() uint64 {
 	if x != nil {
 		return x.QuorumGeneration
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetVerificationCount() uint32 {
+	if x != nil {
+		return x.VerificationCount
 	}
 	return 0
 }
@@ -2267,7 +2276,7 @@ const file_control_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x122\n" +
 	"\x06groups\x18\x05 \x03(\v2\x1a.epochvol.wire.GroupRecordR\x06groups\x12*\n" +
 	"\x11removed_group_ids\x18\x06 \x03(\x06R\x0fremovedGroupIds\x12/\n" +
-	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\"\xf3\x05\n" +
+	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\"\xa2\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2291,7 +2300,8 @@ const file_control_proto_rawDesc = "" +
 	"\x10lag_breach_count\x18\x10 \x01(\x04R\x0elagBreachCount\x12\x1b\n" +
 	"\tquorum_id\x18\x11 \x01(\x06R\bquorumId\x12'\n" +
 	"\x0fquorum_revision\x18\x12 \x01(\x03R\x0equorumRevision\x12+\n" +
-	"\x11quorum_generation\x18\x13 \x01(\x04R\x10quorumGeneration\"e\n" +
+	"\x11quorum_generation\x18\x13 \x01(\x04R\x10quorumGeneration\x12-\n" +
+	"\x12verification_count\x18\x14 \x01(\rR\x11verificationCount\"e\n" +
 	"\n" +
 	"FoundStore\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12 \n" +
