@@ -162,7 +162,8 @@ func callMonitored[Request, Response any](ctx context.Context, c *Client, method
 	var firstFailureTime time.Time
 	for retryDelay := minimumRetryDelay; ; retryDelay = min(2*retryDelay, maxLongRetryDelay) {
 		// This call makes a live controller the preferred one.
-		if _, err := c.GetStatus(ctx, &epochvolv1.GetStatusRequest{}); err != nil {
+		// A quorum that awaits its rebuild refuses it, which is an answer too.
+		if _, err := c.GetStatus(ctx, &epochvolv1.GetStatusRequest{}); err != nil && connect.CodeOf(err) != connect.CodeFailedPrecondition {
 			return nil, err
 		}
 		controller := c.controllers[c.preferredIndex.Load()]
