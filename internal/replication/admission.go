@@ -28,11 +28,6 @@ type write struct {
 	edges []writeEdge
 }
 
-func (e *Engine) updateSpaceState() {
-	usage := e.store.GetUsage()
-	e.admission.isFull = usage.LiveBytes > usage.UsableBytes/100*ownerFullPercent
-}
-
 func (o *owner) enqueueWrite(w *write) {
 	o.waitingWrites.pushBack(w)
 	o.loadEdges(w)
@@ -70,12 +65,14 @@ func (e *Engine) admitWrites(now time.Duration) {
 		o := a.owners.popFront()
 		switch {
 		case o.waitingWrites.count == 0 || !o.canServe(now) || !(*o.waitingWrites.getItem(0)).hasEdgesLoaded() ||
+			o.findFollowerSpace(*o.waitingWrites.getItem(0), now) == store.SpaceThrottled ||
 			a.retainedBytes > maxRetainedBytes && !o.isLightAfter(o.logStart):
 			o.isAdmitting = false // A lease, an edge block, a confirmation or a tick schedules it again.
 		case e.commit.pendingBytes >= maxPendingCommitBytes && !o.isLightAfter(o.durable):
 			deferred = append(deferred, o)
 		default:
-			o.admitWrite(o.waitingWrites.popFront(), a.isFull || space == store.SpaceFull)
+			w := o.waitingWrites.popFront()
+			o.admitWrite(w, a.isFull || space == store.SpaceFull || !e.store.CanFit(uint64(len(w.record.Data))) || o.findFollowerSpace(w, now) == store.SpaceFull)
 			a.owners.pushBack(o)
 		}
 	}
@@ -91,7 +88,7 @@ func (o *owner) isLightAfter(sequence store.Sequence) bool {
 
 func (o *owner) admitWrite(w *write, isStoreFull bool) {
 	defer o.releaseEdges(w)
-	if w.record.Kind == store.KindWrite && (isStoreFull || o.standby.isFullOrAbsent() && o.witness.isFullOrAbsent()) {
+	if w.record.Kind == store.KindWrite && isStoreFull {
 		w.request.Complete(nbd.ErrNoSpace)
 		return
 	}

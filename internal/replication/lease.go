@@ -17,7 +17,8 @@ type leaseState struct {
 	// The lease counts for the groups whose record names leaseStoreID.
 	leaseStoreID uint64
 	leaseExpiry  time.Duration
-	isFull       bool
+	// space is the peer's last report, from a grant or a confirmation.
+	space *wire.FollowerSpace
 
 	heartbeatStartTime      time.Duration
 	hasContact              bool
@@ -107,7 +108,7 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 	p.forgetSeals(request.AppliedSealNumber)
 	grant := &wire.LeaseGrant{
 		SendNanoseconds: request.SendNanoseconds, StoreId: e.identity.StoreId, SealNumber: e.sealNumber,
-		IsFull: e.store.GetSpaceState() == store.SpaceFull,
+		Space: e.describeSpace(),
 	}
 	for _, pending := range p.seals {
 		grant.Seals = append(grant.Seals, &wire.GroupSeal{GroupId: uint64(pending.group.id), Epoch: pending.seal.Epoch})
@@ -124,7 +125,7 @@ func (p *peer) applyGrant(grant *wire.LeaseGrant) {
 		e.applySeal(store.GroupID(seal.GroupId), store.Epoch(seal.Epoch))
 	}
 	hadLease := p.leaseExpiry > now && p.leaseStoreID == grant.StoreId
-	p.appliedSealNumber, p.leaseStoreID, p.isFull = grant.SealNumber, grant.StoreId, grant.IsFull
+	p.appliedSealNumber, p.leaseStoreID, p.space = grant.SealNumber, grant.StoreId, grant.Space
 	p.leaseExpiry, p.leaseProgressTime = min(sendTime, now)+LeaseDuration, now
 	p.noteContact(now)
 

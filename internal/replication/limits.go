@@ -38,16 +38,23 @@ const (
 	drainDecayTime    = 500 * time.Millisecond
 	// Writes that are not on the wire yet may be acknowledged up to what the peer drains in creditTime,
 	// and only while the oldest of them was acknowledged less than maxCreditAge ago.
-	creditTime     = 750 * time.Millisecond
+	creditTime     = 500 * time.Millisecond
 	minCreditBytes = 1 << 20
 	maxCreditAge   = time.Second
+	// The credit uses an average over sustainedRateTime, since a striped session confirms in bursts.
+	sustainedRateTime = time.Second
+	// Acknowledged writes that have waited overdueCreditAge for the wire get overdueBatchPercent of each batch, oldest first.
+	overdueCreditAge    = 250 * time.Millisecond
+	overdueBatchPercent = 75
 
 	// A peer that confirms nothing for silenceTimeout plus two round trips is silent.
 	silenceTimeout    = 400 * time.Millisecond
 	logSessionTimeout = 5 * time.Second
 	// A standby that lacks a write acknowledged standbyLagLimit ago is not current, and the witness gets the log.
 	standbyLagLimit = 2 * time.Second
-	minWitnessTime  = time.Second
+	// The witness gets it until the standby has been current for minWitnessTime, in which
+	// the writes that were acknowledged on the witness's credit leave the region.
+	minWitnessTime = time.Second
 	// The log is retained this long for a standby that is behind; after that it is backfilled.
 	standbyRetentionTime = 5 * time.Second
 	streamRetryInterval  = time.Second
@@ -69,8 +76,10 @@ const (
 	maxPendingCommitBytes = 2 << 20
 	lightGroupBytes       = 64 << 10
 	// Owners refuse data at this percentage of the store's usable bytes, which leaves the rest to followers.
-	ownerFullPercent   = 94
-	spaceRetryInterval = 2 * time.Millisecond
+	ownerFullPercent = 94
+	// A follower reports itself full here. The rest takes what its owners have admitted and not yet delivered.
+	followerFullPercent = 97
+	spaceRetryInterval  = 2 * time.Millisecond
 
 	maxConcurrentReadCount = 96
 	maintenanceInterval    = 20 * time.Millisecond

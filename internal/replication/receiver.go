@@ -164,7 +164,7 @@ func (g *group) receiveRecord(record *store.Record) {
 		g.stopStream()
 	case g.mirror != nil:
 		g.mirror.appendRecord(record)
-	case record.Kind == store.KindWrite && g.engine.store.GetSpaceState() == store.SpaceFull:
+	case record.Kind == store.KindWrite && (g.engine.store.GetSpaceState() == store.SpaceFull || !g.engine.store.CanFit(uint64(len(record.Data)))):
 		g.stopStream()
 	default:
 		g.appendRecord(record)
@@ -188,7 +188,7 @@ func (g *group) scheduleConfirmation() {
 // prepareReply describes the changed replicas. It is called just before the commit that makes them durable.
 func (r *receiver) prepareReply() {
 	r.isAwaitingCommit = false
-	r.reply = &wire.LogReply{ReceivedBytes: r.appliedBytes, Confirmations: make([]*wire.Confirmation, 0, len(r.changedGroups))}
+	r.reply = &wire.LogReply{ReceivedBytes: r.appliedBytes, Space: r.engine.describeSpace(), Confirmations: make([]*wire.Confirmation, 0, len(r.changedGroups))}
 	for _, g := range r.changedGroups {
 		if g.inbound.receiver != r || !g.inbound.isConfirmationDue {
 			continue

@@ -1,7 +1,9 @@
 package replication
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/wire"
@@ -14,6 +16,8 @@ type sender struct {
 	link *link
 
 	ready queue[*stream]
+	// overdue holds the ready streams whose credit was overdue at the last tick, oldest first.
+	overdue []*stream
 	// isUrgent means that a client may be waiting for the ready streams.
 	isUrgent, isScheduled, isTimerSet bool
 	lastSendTime                      time.Duration
@@ -27,11 +31,12 @@ type sender struct {
 	// creditBytes is what the streams have acknowledged and not sent.
 	creditBytes uint64
 
-	// drainRate is in bytes per second. It keeps its value while the peer is silent.
-	drainRate    float64
-	drainTime    time.Duration
-	drainSamples queue[drainSample]
-	drainedBytes uint64
+	// The rates are in bytes per second, and keep their values while the peer is silent.
+	// drainRate follows peaks, so that the window opens quickly. sustainedRate is an average.
+	drainRate, sustainedRate float64
+	drainTime                time.Duration
+	drainSamples             queue[drainSample]
+	drainedBytes             uint64
 }
 
 // drainSample is an amount that the peer confirmed at one time.
@@ -65,11 +70,13 @@ func (s *sender) getWindowBytes() uint64 {
 }
 
 func (s *sender) getCreditLimit() uint64 {
-	return minCreditBytes + uint64(s.drainRate*creditTime.Seconds())
+	return max(minCreditBytes, uint64(min(s.drainRate, s.sustainedRate)*creditTime.Seconds()))
 }
 
 // inheritDrainRate applies the estimate of a standby's link to the witness's, which carried nothing to measure.
-func (s *sender) inheritDrainRate(standby *sender) { s.drainRate = max(s.drainRate, standby.drainRate) }
+func (s *sender) inheritDrainRate(standby *sender) {
+	s.drainRate, s.sustainedRate = max(s.drainRate, standby.drainRate), max(s.sustainedRate, standby.sustainedRate)
+}
 
 // measureDrain sets drainRate to the average over the window time, or lets it decay if that is lower.
 func (s *sender) measureDrain(now time.Duration, byteCount uint64) {
@@ -81,6 +88,7 @@ func (s *sender) measureDrain(now time.Duration, byteCount uint64) {
 	for s.drainSamples.count > 0 && now-s.drainSamples.getItem(0).time > windowTime {
 		s.drainedBytes -= s.drainSamples.popFront().byteCount
 	}
+	s.sustainedRate = s.sustainedRate*math.Exp(-(now-s.drainTime).Seconds()/sustainedRateTime.Seconds()) + float64(byteCount)/sustainedRateTime.Seconds()
 	decay := math.Exp(-min(now-s.drainTime, tickInterval).Seconds() / drainDecayTime.Seconds())
 	s.drainRate, s.drainTime = max(s.drainRate*decay, float64(s.drainedBytes)/windowTime.Seconds()), now
 }
@@ -123,8 +131,31 @@ func (s *sender) runTick(now time.Duration) {
 			}
 		}
 	}
+	s.collectOverdueStreams(now)
 	if s.ready.count > 0 {
 		s.scheduleSend()
+	}
+}
+
+// collectOverdueStreams finds the streams for which turns are too slow. One stream can hold all
+// the credit, which is sized for the whole link, while its turns give it only a share of the link.
+func (s *sender) collectOverdueStreams(now time.Duration) {
+	getAge := func(next *stream) time.Duration { return next.owner.getAgeAfter(next.position, now) }
+	s.overdue = nil
+	for index := range s.ready.count {
+		if next := *s.ready.getItem(index); next.creditBytes > 0 && getAge(next) >= overdueCreditAge {
+			s.overdue = append(s.overdue, next)
+		}
+	}
+	slices.SortStableFunc(s.overdue, func(a, b *stream) int { return cmp.Compare(getAge(b), getAge(a)) })
+}
+
+// appendOverdueEntries fills b to about limitBytes with the acknowledged writes of the overdue streams.
+func (s *sender) appendOverdueEntries(b *batch, limitBytes int) {
+	for len(s.overdue) > 0 && b.weight < limitBytes {
+		if next := s.overdue[0]; next.creditBytes == 0 || !next.appendEntries(b, min(limitBytes-b.weight, int(next.creditBytes))) {
+			s.overdue = s.overdue[1:]
+		}
 	}
 }
 
@@ -167,8 +198,10 @@ func (s *sender) sendBatches(now time.Duration) {
 	for s.ready.count > 0 && s.sentBytes-s.receivedBytes < windowBytes {
 		entryCount := min(s.ready.count, 256)
 		b := batch{entries: make([]*wire.LogEntry, 0, entryCount), payload: make([][]byte, 0, entryCount)}
+		s.appendOverdueEntries(&b, batchBytes*overdueBatchPercent/100)
+		sharedBytes := batchBytes - b.weight
 		for s.ready.count > 0 && b.weight < batchBytes {
-			quantumBytes := max(batchBytes/s.ready.count, minQuantumBytes)
+			quantumBytes := max(sharedBytes/s.ready.count, minQuantumBytes)
 			next := s.ready.popFront()
 			if next.isReady = next.appendEntries(&b, quantumBytes); next.isReady {
 				s.ready.pushBack(next)
@@ -193,6 +226,7 @@ func (s *sender) applyReply(reply *wire.LogReply) {
 		s.measureDrain(now, reply.ReceivedBytes-s.receivedBytes)
 		s.receivedBytes, s.progressTime, s.hasFailed = reply.ReceivedBytes, now, false
 	}
+	s.peer.space = reply.Space
 	for _, confirmation := range reply.Confirmations {
 		e.applyConfirmation(s.peer, confirmation, now)
 	}

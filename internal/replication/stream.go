@@ -57,13 +57,11 @@ func (s *stream) isMirror() bool { return s.follower.Role == wire.Role_ROLE_MIRR
 // isFlowing reports whether the next record that the follower expects is position+1.
 func (s *stream) isFlowing() bool { return s.isActive && s.isStarted && !s.isStopped }
 
-// The following four methods accept a nil stream: a follower that the record does not name.
+// The following three methods accept a nil stream: a follower that the record does not name.
 
 func (s *stream) hasLease(now time.Duration) bool {
 	return s != nil && now < s.peer.leaseExpiry && s.peer.leaseStoreID == s.follower.Member.StoreId
 }
-
-func (s *stream) isFullOrAbsent() bool { return s == nil || s.peer.isFull }
 
 // isResponsive reports whether the follower's store answers, as far as the owner can tell.
 func (s *stream) isResponsive(now time.Duration) bool {
@@ -93,15 +91,17 @@ func (o *owner) updateStreams(now time.Duration) {
 	standby, witness := o.standby, o.witness
 	if witness != nil {
 		isNeeded := !standby.isCurrent(now) || standby.hasConfirmation && !standby.isComplete()
+		if isNeeded {
+			o.witnessNeededTime = now
+		}
 		switch {
 		case isNeeded && !witness.isActive:
-			o.witnessStartTime = now
 			if standby != nil {
 				witness.peer.sender.inheritDrainRate(&standby.peer.sender)
 			}
 			witness.setActive(true)
 		case isNeeded:
-		case witness.isActive && standby.isComplete() && now-o.witnessStartTime >= minWitnessTime:
+		case witness.isActive && standby.isComplete() && now-o.witnessNeededTime >= minWitnessTime:
 			witness.setActive(false)
 		case !witness.isActive && witness.end > 0 && standby.getCompleteEnd() >= witness.end && now-witness.releaseTime > streamRetryInterval:
 			witness.releaseTime = now
@@ -115,7 +115,8 @@ func (o *owner) updateStreams(now time.Duration) {
 		if s != witness && !s.isActive {
 			s.setActive(true)
 		}
-		if s.isStopped && !s.peer.isFull && now-s.stopTime >= streamRetryInterval {
+		// An inactive stream carries no data, and a full witness needs it to release its ranges.
+		if s.isStopped && (!s.isActive || s.isMirror() || s.peer.space.GetFreeBytes() > 0) && now-s.stopTime >= streamRetryInterval {
 			s.isStopped = false
 			s.restartStream()
 		}

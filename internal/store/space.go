@@ -85,6 +85,7 @@ func (s *Store) GetUsage() Usage {
 		CapacityBytes:   s.options.CapacityBytes,
 		UsableBytes:     s.limits.usableBytes,
 		LiveBytes:       s.space.liveBytes.Load(),
+		UnappliedBytes:  uint64(max(s.space.unappliedBytes.Load(), 0)),
 		DiskBytes:       uint64(s.pool.fileCount.Load())*s.options.SegmentBytes + superblockFileBytes,
 		IndexBytes:      s.space.indexBytes.Load(),
 		IndexCacheBytes: uint64(max(s.cache.sizeBytes.Load(), 0)),

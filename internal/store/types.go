@@ -75,6 +75,8 @@ type Usage struct {
 	CapacityBytes, UsableBytes uint64
 	// LiveBytes is the retained blocks plus IndexBytes. DiskBytes is the size of all files.
 	LiveBytes, DiskBytes uint64
+	// UnappliedBytes is the size of the mutations that LiveBytes does not reflect yet.
+	UnappliedBytes uint64
 	// IndexBytes is the live index pages and metadata on disk; IndexCacheBytes is the pages in memory.
 	IndexBytes, IndexCacheBytes uint64
 	// WrittenBytes counts all disk writes. It includes RelocatedBytes, the blocks that garbage

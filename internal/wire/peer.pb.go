@@ -443,10 +443,9 @@ type LeaseGrant struct {
 	StoreId         uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	Seals           []*GroupSeal           `protobuf:"bytes,3,rep,name=seals,proto3" json:"seals,omitempty"`
 	SealNumber      uint64                 `protobuf:"varint,4,opt,name=seal_number,json=sealNumber,proto3" json:"seal_number,omitempty"`
-	// The grantor's store accepts no more data.
-	IsFull        bool `protobuf:"varint,5,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Space           *FollowerSpace         `protobuf:"bytes,5,opt,name=space,proto3" json:"space,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeaseGrant) Reset() {
@@ -507,11 +506,66 @@ func (x *LeaseGrant) GetSealNumber() uint64 {
 	return 0
 }
 
-func (x *LeaseGrant) GetIsFull() bool {
+func (x *LeaseGrant) GetSpace() *FollowerSpace {
 	if x != nil {
-		return x.IsFull
+		return x.Space
 	}
-	return false
+	return nil
+}
+
+// What a store can still take from the owners that it follows.
+type FollowerSpace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if the store is full.
+	FreeBytes uint64 `protobuf:"varint,1,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// Data that the store has accepted, and that free_bytes does not reflect yet.
+	UnappliedBytes uint64 `protobuf:"varint,2,opt,name=unapplied_bytes,json=unappliedBytes,proto3" json:"unapplied_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FollowerSpace) Reset() {
+	*x = FollowerSpace{}
+	mi := &file_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowerSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowerSpace) ProtoMessage() {}
+
+func (x *FollowerSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowerSpace.ProtoReflect.Descriptor instead.
+func (*FollowerSpace) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FollowerSpace) GetFreeBytes() uint64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *FollowerSpace) GetUnappliedBytes() uint64 {
+	if x != nil {
+		return x.UnappliedBytes
+	}
+	return 0
 }
 
 // Starts or restarts a group's stream within a session.
@@ -531,7 +585,7 @@ type StreamStart struct {
 
 func (x *StreamStart) Reset() {
 	*x = StreamStart{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +597,7 @@ func (x *StreamStart) String() string {
 func (*StreamStart) ProtoMessage() {}
 
 func (x *StreamStart) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +610,7 @@ func (x *StreamStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStart.ProtoReflect.Descriptor instead.
 func (*StreamStart) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StreamStart) GetRecord() *GroupRecord {
@@ -618,7 +672,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +684,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +697,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogEntry) GetGroupId() uint64 {
@@ -720,7 +774,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +786,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +799,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogBatch) GetEntries() []*LogEntry {
@@ -779,7 +833,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +845,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +858,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Confirmation) GetGroupId() uint64 {
@@ -860,14 +914,15 @@ type LogReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Confirmations []*Confirmation        `protobuf:"bytes,1,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
 	// The sent_bytes of the last batch that is applied and durable.
-	ReceivedBytes uint64 `protobuf:"varint,2,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	ReceivedBytes uint64         `protobuf:"varint,2,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	Space         *FollowerSpace `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogReply) Reset() {
 	*x = LogReply{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +934,7 @@ func (x *LogReply) String() string {
 func (*LogReply) ProtoMessage() {}
 
 func (x *LogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +947,7 @@ func (x *LogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReply.ProtoReflect.Descriptor instead.
 func (*LogReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogReply) GetConfirmations() []*Confirmation {
@@ -907,6 +962,13 @@ func (x *LogReply) GetReceivedBytes() uint64 {
 		return x.ReceivedBytes
 	}
 	return 0
+}
+
+func (x *LogReply) GetSpace() *FollowerSpace {
+	if x != nil {
+		return x.Space
+	}
+	return nil
 }
 
 // Reads from a replica that has adopted `epoch`.
@@ -928,7 +990,7 @@ type SourceRequest struct {
 
 func (x *SourceRequest) Reset() {
 	*x = SourceRequest{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1002,7 @@ func (x *SourceRequest) String() string {
 func (*SourceRequest) ProtoMessage() {}
 
 func (x *SourceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1015,7 @@ func (x *SourceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceRequest.ProtoReflect.Descriptor instead.
 func (*SourceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SourceRequest) GetRequestNumber() uint64 {
@@ -1040,7 +1102,7 @@ type BlockVersion struct {
 
 func (x *BlockVersion) Reset() {
 	*x = BlockVersion{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1114,7 @@ func (x *BlockVersion) String() string {
 func (*BlockVersion) ProtoMessage() {}
 
 func (x *BlockVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1127,7 @@ func (x *BlockVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockVersion.ProtoReflect.Descriptor instead.
 func (*BlockVersion) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BlockVersion) GetVolumeId() uint32 {
@@ -1125,7 +1187,7 @@ type SourceReply struct {
 
 func (x *SourceReply) Reset() {
 	*x = SourceReply{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1199,7 @@ func (x *SourceReply) String() string {
 func (*SourceReply) ProtoMessage() {}
 
 func (x *SourceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1212,7 @@ func (x *SourceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReply.ProtoReflect.Descriptor instead.
 func (*SourceReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SourceReply) GetRequestNumber() uint64 {
@@ -1266,15 +1328,19 @@ const file_peer_proto_rawDesc = "" +
 	"\x13applied_seal_number\x18\x02 \x01(\x04R\x11appliedSealNumber\"<\n" +
 	"\tGroupSeal\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xbc\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd7\x01\n" +
 	"\n" +
 	"LeaseGrant\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12.\n" +
 	"\x05seals\x18\x03 \x03(\v2\x18.epochvol.wire.GroupSealR\x05seals\x12\x1f\n" +
 	"\vseal_number\x18\x04 \x01(\x04R\n" +
-	"sealNumber\x12\x17\n" +
-	"\ais_full\x18\x05 \x01(\bR\x06isFull\"\xbe\x01\n" +
+	"sealNumber\x122\n" +
+	"\x05space\x18\x05 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"W\n" +
+	"\rFollowerSpace\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12'\n" +
+	"\x0funapplied_bytes\x18\x02 \x01(\x04R\x0eunappliedBytes\"\xbe\x01\n" +
 	"\vStreamStart\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
@@ -1304,10 +1370,11 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"is_stopped\x18\x05 \x01(\bR\tisStopped\x124\n" +
 	"\x16is_mirror_synchronized\x18\x06 \x01(\bR\x14isMirrorSynchronized\x12;\n" +
-	"\bbackfill\x18\a \x01(\v2\x1f.epochvol.wire.BackfillProgressR\bbackfill\"t\n" +
+	"\bbackfill\x18\a \x01(\v2\x1f.epochvol.wire.BackfillProgressR\bbackfill\"\xa8\x01\n" +
 	"\bLogReply\x12A\n" +
 	"\rconfirmations\x18\x01 \x03(\v2\x1b.epochvol.wire.ConfirmationR\rconfirmations\x12%\n" +
-	"\x0ereceived_bytes\x18\x02 \x01(\x04R\rreceivedBytes\"\xd9\x02\n" +
+	"\x0ereceived_bytes\x18\x02 \x01(\x04R\rreceivedBytes\x122\n" +
+	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"\xd9\x02\n" +
 	"\rSourceRequest\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12<\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1e.epochvol.wire.SourceOperationR\toperation\x12\x19\n" +
@@ -1363,7 +1430,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_peer_proto_goTypes = []any{
 	(SourceOperation)(0),     // 0: epochvol.wire.SourceOperation
 	(*PeerMessage)(nil),      // 1: epochvol.wire.PeerMessage
@@ -1371,43 +1438,46 @@ var file_peer_proto_goTypes = []any{
 	(*LeaseRequest)(nil),     // 3: epochvol.wire.LeaseRequest
 	(*GroupSeal)(nil),        // 4: epochvol.wire.GroupSeal
 	(*LeaseGrant)(nil),       // 5: epochvol.wire.LeaseGrant
-	(*StreamStart)(nil),      // 6: epochvol.wire.StreamStart
-	(*LogEntry)(nil),         // 7: epochvol.wire.LogEntry
-	(*LogBatch)(nil),         // 8: epochvol.wire.LogBatch
-	(*Confirmation)(nil),     // 9: epochvol.wire.Confirmation
-	(*LogReply)(nil),         // 10: epochvol.wire.LogReply
-	(*SourceRequest)(nil),    // 11: epochvol.wire.SourceRequest
-	(*BlockVersion)(nil),     // 12: epochvol.wire.BlockVersion
-	(*SourceReply)(nil),      // 13: epochvol.wire.SourceReply
-	(*GroupRecord)(nil),      // 14: epochvol.wire.GroupRecord
-	(*LogRecord)(nil),        // 15: epochvol.wire.LogRecord
-	(*BackfillProgress)(nil), // 16: epochvol.wire.BackfillProgress
-	(*SnapshotPin)(nil),      // 17: epochvol.wire.SnapshotPin
+	(*FollowerSpace)(nil),    // 6: epochvol.wire.FollowerSpace
+	(*StreamStart)(nil),      // 7: epochvol.wire.StreamStart
+	(*LogEntry)(nil),         // 8: epochvol.wire.LogEntry
+	(*LogBatch)(nil),         // 9: epochvol.wire.LogBatch
+	(*Confirmation)(nil),     // 10: epochvol.wire.Confirmation
+	(*LogReply)(nil),         // 11: epochvol.wire.LogReply
+	(*SourceRequest)(nil),    // 12: epochvol.wire.SourceRequest
+	(*BlockVersion)(nil),     // 13: epochvol.wire.BlockVersion
+	(*SourceReply)(nil),      // 14: epochvol.wire.SourceReply
+	(*GroupRecord)(nil),      // 15: epochvol.wire.GroupRecord
+	(*LogRecord)(nil),        // 16: epochvol.wire.LogRecord
+	(*BackfillProgress)(nil), // 17: epochvol.wire.BackfillProgress
+	(*SnapshotPin)(nil),      // 18: epochvol.wire.SnapshotPin
 }
 var file_peer_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
 	3,  // 1: epochvol.wire.PeerMessage.lease_request:type_name -> epochvol.wire.LeaseRequest
 	5,  // 2: epochvol.wire.PeerMessage.lease_grant:type_name -> epochvol.wire.LeaseGrant
-	8,  // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
-	10, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
-	11, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
-	13, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
+	9,  // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
+	11, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
+	12, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
+	14, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
 	4,  // 7: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
-	14, // 8: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
-	6,  // 9: epochvol.wire.LogEntry.start:type_name -> epochvol.wire.StreamStart
-	15, // 10: epochvol.wire.LogEntry.record:type_name -> epochvol.wire.LogRecord
-	7,  // 11: epochvol.wire.LogBatch.entries:type_name -> epochvol.wire.LogEntry
-	16, // 12: epochvol.wire.Confirmation.backfill:type_name -> epochvol.wire.BackfillProgress
-	9,  // 13: epochvol.wire.LogReply.confirmations:type_name -> epochvol.wire.Confirmation
-	0,  // 14: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
-	12, // 15: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
-	15, // 16: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogRecord
-	17, // 17: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	6,  // 8: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
+	15, // 9: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
+	7,  // 10: epochvol.wire.LogEntry.start:type_name -> epochvol.wire.StreamStart
+	16, // 11: epochvol.wire.LogEntry.record:type_name -> epochvol.wire.LogRecord
+	8,  // 12: epochvol.wire.LogBatch.entries:type_name -> epochvol.wire.LogEntry
+	17, // 13: epochvol.wire.Confirmation.backfill:type_name -> epochvol.wire.BackfillProgress
+	10, // 14: epochvol.wire.LogReply.confirmations:type_name -> epochvol.wire.Confirmation
+	6,  // 15: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
+	0,  // 16: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
+	13, // 17: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
+	16, // 18: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogRecord
+	18, // 19: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1426,14 +1496,14 @@ func file_peer_proto_init() {
 		(*PeerMessage_SourceRequest)(nil),
 		(*PeerMessage_SourceReply)(nil),
 	}
-	file_peer_proto_msgTypes[6].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,44 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A write that has a sequence can no longer be refused, and one that no remote follower can store would
+// stay outside the loss window. So the owner admits a write only if a follower has reported space for it.
+
+func (e *Engine) updateSpaceState() {
+	usage := e.store.GetUsage()
+	e.admission.isFull = usage.LiveBytes > usage.UsableBytes/100*ownerFullPercent
+}
+
+func (e *Engine) describeSpace() *wire.FollowerSpace {
+	usage := e.store.GetUsage()
+	space := &wire.FollowerSpace{UnappliedBytes: usage.UnappliedBytes}
+	if limitBytes := usage.UsableBytes / 100 * followerFullPercent; usage.LiveBytes < limitBytes && e.store.GetSpaceState() != store.SpaceFull {
+		space.FreeBytes = limitBytes - usage.LiveBytes
+	}
+	return space
+}
+
+// findFollowerSpace returns SpaceFull if w fits in no remote follower that grants a lease, and
+// SpaceThrottled if that depends on the space that the group's unconfirmed writes will take.
+func (o *owner) findFollowerSpace(w *write, now time.Duration) store.SpaceState {
+	dataBytes, state := uint64(len(w.record.Data)), store.SpaceFull
+	if dataBytes == 0 {
+		return store.SpaceAvailable
+	}
+	for _, s := range [...]*stream{o.standby, o.witness} {
+		if !s.hasLease(now) || dataBytes > s.peer.space.GetFreeBytes() {
+			continue
+		}
+		if o.getEndBytes(o.appended)-o.getEndBytes(o.confirmed)+s.peer.space.UnappliedBytes+dataBytes <= s.peer.space.FreeBytes {
+			return store.SpaceAvailable
+		}
+		state = store.SpaceThrottled
+	}
+	return state
+}
