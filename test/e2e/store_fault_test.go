@@ -1,0 +1,236 @@
+package e2e_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/nbd"
+)
+
+// A chunk is the unit in which these tests write and read. Every extent of every chunk is different.
+const (
+	chunkBytes          = 1 << 20
+	extentCountPerChunk = chunkBytes / extentBytes
+)
+
+func buildChunk(index int) (data []byte) {
+	for extentIndex := range extentCountPerChunk {
+		data = append(data, buildAppendedExtent(int64(index*extentCountPerChunk+extentIndex))...)
+	}
+	return data
+}
+
+// writeChunks writes chunks 0 to chunkCount-1, or until the first error, and returns how many were acknowledged.
+func (c *testCluster) writeChunks(name string, chunkCount int) (writtenCount int, err error) {
+	connection := c.dialExport(c.getURI(name))
+	for index := range chunkCount {
+		if err := connection.WriteData(c.t.Context(), buildChunk(index), uint64(index)*chunkBytes); err != nil {
+			return index, err
+		}
+	}
+	return chunkCount, nil
+}
+
+// expectChunks checks that the volume starts with chunkCount chunks, and that the next one is zero.
+func (c *testCluster) expectChunks(name string, chunkCount int) {
+	c.t.Helper()
+	connection, actual := c.dialExport(c.getURI(name)), make([]byte, chunkBytes)
+	for index := range chunkCount + 1 {
+		expected := make([]byte, chunkBytes)
+		if index < chunkCount {
+			expected = buildChunk(index)
+		}
+		requireSuccess(c.t, connection.ReadData(c.t.Context(), actual, uint64(index)*chunkBytes))
+		if !bytes.Equal(actual, expected) {
+			c.t.Fatalf("volume %s: chunk %d of %d has wrong data", name, index, chunkCount)
+		}
+	}
+}
+
+// fillVolume writes until the cluster refuses a chunk for lack of space, and checks that exactly the others are readable.
+func (c *testCluster) fillVolume(name string) (chunkCount int) {
+	c.t.Helper()
+	chunkCount, err := c.writeChunks(name, 256)
+	if !errors.Is(err, nbd.ErrNoSpace) {
+		c.t.Fatalf("volume %s: after %d MiB the error is %v, expected %v", name, chunkCount, err, nbd.ErrNoSpace)
+	}
+	c.expectChunks(name, chunkCount)
+	return chunkCount
+}
+
+// waitUntilWritable retries chunkCount chunks for as long as the error is a lack of space.
+func (c *testCluster) waitUntilWritable(name string, chunkCount int) {
+	c.t.Helper()
+	waitUntil(c.t, "volume "+name+" has space", func() error {
+		_, err := c.writeChunks(name, chunkCount)
+		if !errors.Is(err, nbd.ErrNoSpace) {
+			requireSuccess(c.t, err)
+		}
+		return err
+	})
+}
+
+func (c *testCluster) waitForWarning(expectedText string) {
+	c.t.Helper()
+	waitUntil(c.t, "the status warns that "+expectedText, func() error {
+		if warnings := strings.Join(c.getStatus().GetWarnings(), "\n"); !strings.Contains(warnings, expectedText) {
+			return fmt.Errorf("the warnings are %q", warnings)
+		}
+		return nil
+	})
+}
+
+func TestFullStoreRefusesWritesUntilATrim(t *testing.T) {
+	requirePrograms(t, "qemu-io")
+	c := startCluster(t, "--nodes-per-region", "1", "--capacity", "64MiB")
+	uri := c.createVolume("db", "1GiB", "east", "--standby", "west")
+	chunkCount := c.fillVolume("db")
+	if chunkCount < 32 {
+		t.Errorf("a store of 64 MiB took only %d MiB", chunkCount)
+	}
+	c.waitForWarning("node east-1 is full")
+	if result := tryQemuIO([]string{"--format", "raw", uri}, "write 512M 1M"); result.err == nil || !strings.Contains(result.stdout, "No space left on device") {
+		t.Errorf("expected ENOSPC from %s", result)
+	}
+	c.tryCommand("volume", "create", "more", "--size", "1GiB", "--region", "east").expectError(t, "full")
+	c.runLocal("kill", "east-1")
+	c.bringUp()
+	c.expectChunks("db", chunkCount)
+
+	c.runOnVolume("db", "discard 0 1G")
+	c.waitUntilWritable("db", chunkCount/2)
+	c.expectChunks("db", chunkCount/2)
+	c.verifyVolumes()
+}
+
+func TestFullFollowersRefuseWritesWithinTheLossWindow(t *testing.T) {
+	requirePrograms(t, "qemu-io")
+	c := startCluster(t, "--nodes-per-region", "1", "--capacity", "64MiB")
+	c.createVolume("db", "1GiB", "east", "--standby", "west")
+	c.createVolume("filler", "1GiB", "west", "--standby", "north")
+	fillerChunkCount := c.fillVolume("filler")
+	chunkCount := c.fillVolume("db")
+	if chunkCount >= fillerChunkCount/2 {
+		t.Errorf("the owner acknowledged %d MiB for which no follower has space", chunkCount)
+	}
+	c.waitForVolume("db", "every acknowledged write in another region", func(v *volume) bool { return v.GetConfirmedSequence() == uint64(chunkCount) })
+	c.runOnVolume("filler", "discard 0 1G")
+	c.waitUntilWritable("db", fillerChunkCount/2)
+	c.verifyVolumes()
+	c.runCommand("volume", "switchover", "db")
+	c.expectChunks("db", fillerChunkCount/2)
+}
+
+func TestWitnessCoversAndThenReplacesAFullStandby(t *testing.T) {
+	const chunkCount = 48
+	requirePrograms(t, "qemu-io")
+	c := startCluster(t, "--nodes-per-region", "1", "--capacity", "256MiB", "--rebuild-delay", "10s")
+	c.runLocal("wipe", "west-1")
+	c.config.Nodes[slices.IndexFunc(c.config.Nodes, func(node config.Node) bool { return node.Name == "west-1" })].Capacity = 32 << 20
+	requireSuccess(t, c.config.Save(c.configPath))
+	c.runLocal("start", "west-1")
+	c.waitForResponse("west-1", "/readyz", http.StatusOK, "")
+	c.createVolume("db", "1GiB", "east", "--standby", "west", "--mode", "sync")
+	_, err := c.writeChunks("db", chunkCount)
+	requireSuccess(t, err)
+	c.runOnVolume("db", "flush")
+	c.waitForWarning("node west-1 is full")
+
+	c.waitForVolume("db", "a complete standby in north", func(v *volume) bool { return v.GetStandbyRegion() == "north" && hasCompleteStandby(v) })
+	// The full node, now the witness, releases its part of the volume.
+	c.waitForLiveBytes(2*chunkCount*chunkBytes, 2*(chunkCount+2)*chunkBytes)
+	c.verifyVolumes()
+	c.runCommand("volume", "switchover", "db")
+	c.expectChunks("db", chunkCount)
+}
+
+// flipBits inverts one bit at each offset that selectOffsets returns for a file of the node's store, and returns their number.
+func (c *testCluster) flipBits(nodeName string, selectOffsets func(content []byte) []int) (flipCount int) {
+	c.t.Helper()
+	paths, err := filepath.Glob(filepath.Join(c.findProcess(nodeName).DataDirectory, "store", "*"))
+	requireSuccess(c.t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		requireSuccess(c.t, err)
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		requireSuccess(c.t, err)
+		for _, offset := range selectOffsets(content) {
+			_, err := file.WriteAt([]byte{content[offset] ^ 0x10}, int64(offset))
+			requireSuccess(c.t, err)
+			flipCount++
+		}
+		requireSuccess(c.t, errors.Join(file.Sync(), file.Close()))
+	}
+	if flipCount == 0 {
+		c.t.Fatalf("no bit of node %s was flipped", nodeName)
+	}
+	return flipCount
+}
+
+// createFilledVolume writes chunkCount chunks to the new volume db, and waits until every replica has them.
+func (c *testCluster) createFilledVolume(chunkCount int) *volume {
+	c.t.Helper()
+	c.createVolume("db", "1GiB", "east", "--standby", "west")
+	_, err := c.writeChunks("db", chunkCount)
+	requireSuccess(c.t, err)
+	c.waitUntilRedundant()
+	return c.waitForVolume("db", "no lag", func(v *volume) bool { return v.GetConfirmedSequence() == uint64(chunkCount) })
+}
+
+func TestFlippedDataBitsAreRepairedFromTheOtherReplica(t *testing.T) {
+	const chunkCount, corruptBlockCount = 24, 4
+	c := startCluster(t, "--capacity", "256MiB")
+	v := c.createFilledVolume(chunkCount)
+	// Each replica loses other blocks. They are old enough to be in no cache.
+	for firstChunk, name := range []string{v.GetNode(), v.GetStandbyNode()} {
+		c.flipBits(name, func(content []byte) (offsets []int) {
+			for index := range corruptBlockCount {
+				if offset := bytes.Index(content, buildChunk(2*index + firstChunk)[:4096]); offset >= 0 {
+					offsets = append(offsets, offset+1000)
+				}
+			}
+			return offsets
+		})
+	}
+	c.expectChunks("db", chunkCount)
+	c.verifyVolumes()
+	for _, name := range []string{v.GetNode(), v.GetStandbyNode()} {
+		if repairedCount := c.readMetric(name, "epochvol_repaired_blocks_total"); repairedCount < corruptBlockCount {
+			t.Errorf("node %s repaired %g blocks, expected %d", name, repairedCount, corruptBlockCount)
+		}
+	}
+	// The repairs are durable: each replica is right without the other.
+	c.runLocal("kill", v.GetNode(), v.GetStandbyNode())
+	c.runLocal("start", v.GetNode())
+	c.expectChunks("db", chunkCount)
+}
+
+func TestOwnerWithCorruptMetadataIsRebuiltWithoutLoss(t *testing.T) {
+	const chunkCount = 8
+	c := startCluster(t, "--capacity", "256MiB")
+	v := c.createFilledVolume(chunkCount)
+	c.terminateProcess(v.GetNode())
+	// Every block, and so every header, index page and superblock.
+	c.flipBits(v.GetNode(), func(content []byte) (offsets []int) {
+		for offset := 20; offset < len(content); offset += 4096 {
+			offsets = append(offsets, offset)
+		}
+		return offsets
+	})
+	c.runLocal("start", v.GetNode())
+	c.waitUntilServedIn("west")
+	c.expectChunks("db", chunkCount)
+	c.waitUntilNodesAreUp()
+	c.verifyVolumes()
+	c.runCommand("region", "failback", "east")
+	c.expectChunks("db", chunkCount)
+	c.expectVolumes("generation 1", func(v *volume) bool { return v.GetGeneration() == 1 })
+}
