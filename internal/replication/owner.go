@@ -33,7 +33,7 @@ type owner struct {
 
 	// Each is nil unless the record counts such a follower.
 	standby, witness, mirror *stream
-	witnessStartTime         time.Duration
+	witnessNeededTime        time.Duration
 
 	waitingWrites queue[*write]
 	edgeBlocks    map[blockAddress]*edgeBlock
