@@ -44,7 +44,7 @@ func (s *simulation) observeChange(t *term, event quorum.Event) {
 		if s.quorum.nodes[name] = record; previous.GetStoreId() == 0 || record.StoreId == previous.StoreId || event.IsDelete {
 			return
 		}
-		if s.countPath("new store ID"); !s.findNode(name).hasLostDisk {
+		if s.countPath("new store ID"); !s.findNode(name).needsNewStoreID {
 			s.reportFailure("node %s got a new store ID, although its disk is intact", name)
 		}
 	case quorum.TableFloors:
@@ -57,10 +57,11 @@ func (s *simulation) observeChange(t *term, event quorum.Event) {
 }
 
 func (s *simulation) observeFloor(e *epochModel, floor uint64) {
-	if floor > max(e.confirmed, e.record.Floor) {
+	// A lost store may have confirmed an earlier epoch up to the fork.
+	if floor > max(e.confirmed, e.record.Floor) && (floor > e.getFork() || s.faults.diskLossCount == 0) {
 		s.reportFailure("the floor of %s is %d, and only sequence %d was confirmed", e, floor, e.confirmed)
 	}
-	e.promised = max(e.promised, floor)
+	e.promised, e.floor = max(e.promised, floor), max(e.floor, floor)
 }
 
 func (s *simulation) observeGroup(t *term, id uint64, event quorum.Event) {
@@ -144,8 +145,8 @@ func (s *simulation) checkNewEpoch(g *groupModel, previous *wire.GroupRecord) {
 	}
 }
 
-// getRemoteEnd returns the highest sequence that a region besides the owner's has held.
-func (e *epochModel) getRemoteEnd() uint64 { return max(e.confirmed, e.record.Floor) }
+// getRemoteEnd returns the highest sequence that a region besides the owner's may have confirmed.
+func (e *epochModel) getRemoteEnd() uint64 { return max(e.confirmed, e.floor) }
 
 // listLostWrites returns the acknowledged writes of a fenced epoch, inherited ones too, that the next one lacks.
 func (e *epochModel) listLostWrites() (lost []*operation) {

@@ -13,6 +13,7 @@ import (
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -46,6 +47,7 @@ func (s *simulation) checkLiveness(task *eventloop.Task) {
 			return errors.New("an administration command has not returned")
 		}
 		if s.now-startTime > operatorDelay {
+			s.replaceCorruptDisk(startTime + operatorDelay)
 			s.forceBlockedGroups(task)
 		}
 		return s.checkRepaired(task)
@@ -72,6 +74,18 @@ func (s *simulation) checkLiveness(task *eventloop.Task) {
 			n.instance.checkReplica(g)
 		}
 		n.stopProcess()
+	}
+}
+
+// replaceCorruptDisk does what an operator does if a bit flip has hit the only copy of a write, which
+// the node can then neither ship nor skip. The failover must report the loss.
+func (s *simulation) replaceCorruptDisk(minFailureTime time.Duration) {
+	for _, n := range s.nodes {
+		if n.hasFlippedBit && n.lastRepairFailure > minFailureTime {
+			s.countPath("only copy corrupt")
+			n.lastRepairFailure, s.faults.diskLossCount = 0, 0
+			s.loseDisk(n, vfs.NewMemory(), 0)
+		}
 	}
 }
 

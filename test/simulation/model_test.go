@@ -67,13 +67,13 @@ type epochModel struct {
 	acknowledged uint64
 	// promised is the highest sequence that must survive the loss of the region.
 	promised uint64
+	// floor is the highest that the quorum has recorded.
+	floor uint64
 	// The highest ends that a remote follower and a mirror have sent in a confirmation.
 	confirmed, mirrored uint64
 	isForkConfirmed     bool
 	// sealedStores holds the ID of each store that has answered a seal.
 	sealedStores []uint64
-	// isOwnerShuttingDown is true once the owner has stopped admitting writes on request.
-	isOwnerShuttingDown bool
 }
 
 func (e *epochModel) String() string { return fmt.Sprintf("%s epoch %d", e.group.name, e.number) }
@@ -186,7 +186,7 @@ func (i *instance) observeAppends() {
 		}
 		records, err := i.store.ReadRecords(g.id, store.Sequence(len(e.log)), store.Sequence(end), 1<<30)
 		if errIsInjected := i.hasDiskError || i.node.hasFlippedBit; err != nil && errIsInjected {
-			continue // The store has failed, and these records may have reached only the mirror.
+			continue // The store has failed. inspectMessage adds the records that still reach the mirror.
 		}
 		if err != nil || !i.isOwner(e) {
 			s.reportFailure("node %s holds sequences (%d, %d] of %s, which its owner has not appended: %v", i.name, len(e.log), end, e, err)
@@ -194,6 +194,9 @@ func (i *instance) observeAppends() {
 		}
 		for _, record := range records {
 			i.appendEntry(e, record)
+			if err := e.compareRecord(record); err != nil {
+				s.reportFailure("node %s appended a wrong record: %v", i.name, err)
+			}
 		}
 	}
 }
@@ -223,9 +226,6 @@ func (i *instance) appendEntry(e *epochModel, record *store.Record) {
 		s.tracef("%s appends %s sequence %d: %s", i.name, e, record.Sequence, entry.operation)
 	}
 	e.log = append(e.log, entry)
-	if err := e.compareRecord(record); err != nil {
-		s.reportFailure("node %s appended a wrong record: %v", i.name, err)
-	}
 }
 
 // checkReply checks what holds for every successful reply of an owner.
@@ -333,7 +333,8 @@ func (i *instance) checkRead(o *operation) {
 // inspectMessage records each confirmation that the process sends, and checks a sample of its log batches.
 func (i *instance) inspectMessage(from *endpoint, data []byte) {
 	s, isRemote := i.simulation, from.node.region != from.remote.node.region
-	if from.lane != replication.LaneLog || from.isOpener && (!isRemote || !s.hasChance(2)) {
+	isStoreSuspect := i.hasDiskError || i.node.hasFlippedBit
+	if from.lane != replication.LaneLog || from.isOpener && !isStoreSuspect && (!isRemote || !s.hasChance(2)) {
 		return
 	}
 	const prefixBytes = 8
@@ -342,8 +343,14 @@ func (i *instance) inspectMessage(from *endpoint, data []byte) {
 		s.reportFailure("decode a message of node %s: %v", i.name, err)
 	}
 	for _, entry := range header.GetLogBatch().GetEntries() {
-		if entry.Record != nil {
-			i.checkDurability(s.findEpoch(s.findGroup(entry.GroupId), entry.Epoch), entry.Record.Sequence, "sent to another region")
+		e, record := s.findEpoch(s.findGroup(entry.GroupId), entry.Epoch), entry.Record
+		if i.observeAppends(); record.GetSequence() > uint64(len(e.log)) {
+			i.appendEntry(e, &store.Record{
+				Sequence: store.Sequence(record.Sequence), Kind: store.RecordKind(record.Kind), Volume: store.VolumeID(record.VolumeId), Offset: record.Offset, Length: record.Length,
+			})
+		}
+		if record != nil && isRemote && !isStoreSuspect {
+			i.checkDurability(e, record.Sequence, "sent to another region")
 		}
 	}
 	for _, confirmation := range header.GetLogReply().GetConfirmations() {

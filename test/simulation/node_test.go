@@ -35,6 +35,10 @@ type node struct {
 	hasFlippedBit bool
 	// hasLostDisk is true once the disk has been replaced, restored or corrupted.
 	hasLostDisk bool
+	// needsNewStoreID is true from then until the node serves again.
+	needsNewStoreID bool
+	// lastRepairFailure is when the node last found a corrupt block of which no replica had a copy.
+	lastRepairFailure time.Duration
 }
 
 // diskBackup is an earlier state of a node's disk.
@@ -109,6 +113,8 @@ func (n *node) startProcess() {
 		i.store, err = s.openStore(n.disk)
 	}
 	if err == nil {
+		// A corrupt commit that no later one follows looks torn, and only the store's position shows the loss.
+		n.needsNewStoreID = n.needsNewStoreID || n.hasFlippedBit
 		if i.store.HasLostData() && !n.hasFlippedBit {
 			s.reportFailure("the store of node %s reports lost data, although its disk was not corrupted", n.name)
 		}
@@ -169,7 +175,7 @@ func (n *node) cloneCrashedDisk() *vfs.Memory {
 }
 
 func (n *node) replaceDisk(disk *vfs.Memory) {
-	n.disk, n.diskWrites, n.hasLostDisk = disk, nil, true
+	n.disk, n.diskWrites, n.hasLostDisk, n.needsNewStoreID = disk, nil, true, true
 }
 
 func (i *instance) injectDiskFault(operation vfs.Operation) error {
@@ -195,6 +201,7 @@ func (i *instance) injectDiskFault(operation vfs.Operation) error {
 // inspectInstance runs after each callback of the process.
 func (i *instance) inspectInstance() {
 	if i.crashedDisk == nil {
+		i.node.needsNewStoreID = i.node.needsNewStoreID && !i.engine.IsReady()
 		i.observeAppends()
 		return
 	}

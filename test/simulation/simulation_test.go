@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/config"
@@ -240,6 +241,9 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	s := h.process.simulation
 	if record.Level >= slog.LevelWarn {
 		s.countPath("log: " + record.Message)
+	}
+	if strings.HasPrefix(record.Message, "no replica could repair") {
+		s.findNode(h.process.name).lastRepairFailure = s.now
 	}
 	if s.trace != nil {
 		text := record.Message
