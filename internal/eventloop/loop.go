@@ -6,6 +6,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/reactor"
 )
 
 // Clock is a source of time.
@@ -31,33 +33,35 @@ type Loop interface {
 type Runner struct {
 	Clock
 
-	mutex  sync.Mutex
-	queue  []func() // Bounded by the callers' own limits on requests and messages in flight.
-	wakeup chan struct{}
+	mutex sync.Mutex
+	queue []func() // Bounded by the callers' own limits on requests and messages in flight.
+	fiber *reactor.Fiber
 }
 
-// NewRunner returns a loop that queues callbacks until Run is called.
-func NewRunner(clock Clock) *Runner {
-	return &Runner{Clock: clock, wakeup: make(chan struct{}, 1)}
+// NewRunner returns a loop that queues callbacks until Run is called, and runs them on that goroutine.
+func NewRunner(clock Clock) *Runner { return NewRunnerOn(clock, &reactor.Fiber{}) }
+
+// NewRunnerOn returns a loop that runs on fiber, and so can share a thread with the sockets that it serves.
+func NewRunnerOn(clock Clock, fiber *reactor.Fiber) *Runner {
+	return &Runner{Clock: clock, fiber: fiber}
 }
 
 // Run executes callbacks until ctx is done.
 func (r *Runner) Run(ctx context.Context) {
-	stop := context.AfterFunc(ctx, func() { r.Post(func() {}) })
-	defer stop()
-	var batch []func()
-	for range r.wakeup {
-		if ctx.Err() != nil {
-			return
+	defer context.AfterFunc(ctx, r.fiber.Wake)()
+	r.fiber.Run(func() {
+		var batch []func()
+		for ctx.Err() == nil {
+			r.mutex.Lock()
+			batch, r.queue = r.queue, batch[:0]
+			r.mutex.Unlock()
+			for index, callback := range batch {
+				batch[index] = nil
+				callback()
+			}
+			r.fiber.Wait()
 		}
-		r.mutex.Lock()
-		batch, r.queue = r.queue, batch[:0]
-		r.mutex.Unlock()
-		for index, callback := range batch {
-			batch[index] = nil
-			callback()
-		}
-	}
+	})
 }
 
 // Post implements Loop.
@@ -67,10 +71,7 @@ func (r *Runner) Post(callback func()) {
 	r.queue = append(r.queue, callback)
 	r.mutex.Unlock()
 	if wasEmpty {
-		select {
-		case r.wakeup <- struct{}{}:
-		default:
-		}
+		r.fiber.Wake()
 	}
 }
 

@@ -133,6 +133,7 @@ func (v *volume) dialSession(ctx context.Context, sessionID, dialCount uint64) (
 func (r *Run) dialConnection(ctx context.Context, listing *epochvolv1.Volume, uri, snapshotName string, options nbd.DialOptions) (*connection, error) {
 	options.TLSConfig = r.network.GetNBDClientTLSConfig()
 	dialTime := r.getTime()
+	options.UsesReactor = true
 	nbdClient, err := nbd.Dial(ctx, uri, options)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/reactor"
 )
 
 const (
@@ -32,8 +34,8 @@ type Client struct {
 	hasSequences   bool
 	hasBlockStatus bool
 
-	sendSignal chan struct{}
-	closed     chan struct{}
+	reader, writer *reactor.Fiber
+	closed         chan struct{}
 
 	mutex           sync.Mutex
 	unsent          *outputBatch
@@ -56,10 +58,10 @@ func startClient(socket net.Conn, handshake *clientHandshake) *Client {
 		info:           handshake.info,
 		hasSequences:   handshake.hasSequences,
 		hasBlockStatus: handshake.hasBlockStatus,
-		sendSignal:     make(chan struct{}, 1),
 		closed:         make(chan struct{}),
 		unsent:         new(outputBatch),
 	}
+	client.reader, client.writer = reactor.GetFibers(socket)
 	go client.runConnection()
 	return client
 }
@@ -124,7 +126,7 @@ func (c *Client) enqueueRequest(request *Request) error {
 	header.cookie = c.serialNumber<<slotIndexBits | uint64(slotIndex)
 	c.slots[slotIndex] = requestSlot{request: request, cookie: header.cookie}
 	if len(c.unsent.headers) == 0 {
-		notify(c.sendSignal)
+		c.writer.Wake()
 	}
 	c.unsent.headers = appendRequestHeader(c.unsent.headers, header)
 	if request.Command == CommandWrite {
@@ -195,7 +197,7 @@ func (c *Client) Close() error {
 		c.unsent.headers = appendRequestHeader(c.unsent.headers, requestHeader{command: commandDisconnect})
 		c.mutex.Unlock()
 		_ = c.socket.SetDeadline(time.Now().Add(disconnectTimeout))
-		notify(c.sendSignal)
+		c.writer.Wake()
 		return nil
 	}
 	c.mutex.Unlock()
@@ -210,13 +212,13 @@ func (c *Client) abortConnection(cause error) {
 	}
 	c.mutex.Unlock()
 	_ = c.socket.Close()
-	notify(c.sendSignal)
+	c.writer.Wake()
 }
 
 func (c *Client) runConnection() {
 	var sender sync.WaitGroup
-	sender.Go(c.sendRequests)
-	c.abortConnection(newReplyReader(c).receiveReplies())
+	sender.Go(func() { c.writer.Run(c.sendRequests) })
+	c.reader.Run(func() { c.abortConnection(newReplyReader(c).receiveReplies()) })
 	// The sender may still reference payloads, which belong to the caller again after OnComplete.
 	sender.Wait()
 
@@ -234,11 +236,15 @@ func (c *Client) runConnection() {
 
 func (c *Client) sendRequests() {
 	batch := new(outputBatch)
-	for range c.sendSignal {
+	for {
 		c.mutex.Lock()
 		batch, c.unsent = c.unsent, batch
 		isClosing := c.closeError != nil
 		c.mutex.Unlock()
+		if len(batch.headers) == 0 && !isClosing {
+			c.writer.Wait()
+			continue
+		}
 		if err := batch.sendMessages(c.stream); err != nil {
 			// Replies that have already arrived are acknowledgements, so the receiver reads them first.
 			_ = c.socket.SetReadDeadline(time.Now().Add(disconnectTimeout))

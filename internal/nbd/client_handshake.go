@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/reactor"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 
 // DialOptions configures Dial. The zero value is valid for a plaintext URI.
 type DialOptions struct {
+	// UsesReactor makes thousands of connections cheap. OnComplete then shares a thread with all of them.
+	UsesReactor bool
 	// TLSConfig is required by an nbds URI and unused by an nbd URI. An empty ServerName means the URI's host.
 	TLSConfig *tls.Config
 	// SessionID and ConnectionNumber become the server's ClientInfo. SessionID 0 replaces no connection.
@@ -72,6 +76,9 @@ func Dial(ctx context.Context, uri string, options DialOptions) (*Client, error)
 		network = "unix"
 	}
 	socket, err := options.DialContext(ctx, network, parsed.Address)
+	if err == nil && options.UsesReactor {
+		socket, err = reactor.AdoptConnection(socket)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", uri, err)
 	}
@@ -147,7 +154,7 @@ func (h *clientHandshake) startTLS() error {
 		tlsConfig.ServerName, _, _ = net.SplitHostPort(h.uri.Address)
 	}
 	// The first write performs the TLS handshake.
-	h.stream = tls.Client(h.stream, tlsConfig)
+	h.stream = tls.Client(&reactor.BatchingConnection{Conn: h.stream}, tlsConfig)
 	return nil
 }
 

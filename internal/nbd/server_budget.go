@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/epochvol/epochvol/internal/reactor"
 )
 
 const (
@@ -70,35 +72,47 @@ type connectionBudget struct {
 }
 
 // acquireRequest waits until a request with payloadBytes is within every limit, or ctx ends.
-func (b *connectionBudget) acquireRequest(ctx context.Context, payloadBytes uint32) (budgetUsage, error) {
+func (b *connectionBudget) acquireRequest(ctx context.Context, reader *reactor.Fiber, payloadBytes uint32) (budgetUsage, error) {
 	costBytes := int64(payloadBytes) + requestOverheadBytes
-	for {
-		b.mutex.Lock()
-		usage := b.usage
-		isCountAllowed := usage.requestCount < b.limits.MaxConnectionRequestCount
-		if isCountAllowed && usage.reservedBytes+costBytes <= reserveBytes {
-			acquired := budgetUsage{requestCount: 1, reservedBytes: costBytes}
-			b.usage.addUsage(acquired)
-			b.mutex.Unlock()
-			return acquired, nil
-		}
-		b.mutex.Unlock()
-
-		// Only a request that no reply of its own connection can admit waits in the pools' queues.
-		shouldWait := usage.pooledBytes == 0 && costBytes > reserveBytes
-		if isCountAllowed && (shouldWait || usage.pooledBytes+costBytes <= b.getPooledLimit()) && b.acquirePooled(ctx, costBytes, shouldWait) {
-			acquired := budgetUsage{requestCount: 1, pooledBytes: costBytes}
-			b.mutex.Lock()
-			b.usage.addUsage(acquired)
-			b.mutex.Unlock()
-			return acquired, nil
-		}
-		select {
-		case <-b.released:
-		case <-ctx.Done():
-			return budgetUsage{}, context.Cause(ctx)
-		}
+	if acquired := b.attemptAcquire(ctx, costBytes, false); acquired.requestCount > 0 {
+		return acquired, nil
 	}
+	var acquired budgetUsage
+	reader.RunBlocking(func() {
+		for ctx.Err() == nil {
+			if acquired = b.attemptAcquire(ctx, costBytes, true); acquired.requestCount > 0 {
+				return
+			}
+			select {
+			case <-b.released:
+			case <-ctx.Done():
+			}
+		}
+	})
+	if acquired.requestCount == 0 {
+		return acquired, context.Cause(ctx)
+	}
+	return acquired, nil
+}
+
+// attemptAcquire returns no usage if the request is not within the limits.
+func (b *connectionBudget) attemptAcquire(ctx context.Context, costBytes int64, mayWait bool) (acquired budgetUsage) {
+	b.mutex.Lock()
+	usage := b.usage
+	b.mutex.Unlock()
+	// Only a request that no reply of its own connection can admit waits in the pools' queues.
+	isAlone := usage.pooledBytes == 0 && costBytes > reserveBytes
+	switch {
+	case usage.requestCount >= b.limits.MaxConnectionRequestCount:
+	case usage.reservedBytes+costBytes <= reserveBytes:
+		acquired = budgetUsage{requestCount: 1, reservedBytes: costBytes}
+	case (isAlone || usage.pooledBytes+costBytes <= b.getPooledLimit()) && b.acquirePooled(ctx, costBytes, isAlone && mayWait):
+		acquired = budgetUsage{requestCount: 1, pooledBytes: costBytes}
+	}
+	b.mutex.Lock()
+	b.usage.addUsage(acquired)
+	b.mutex.Unlock()
+	return acquired
 }
 
 func (b *connectionBudget) getPooledLimit() int64 {

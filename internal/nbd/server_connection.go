@@ -9,6 +9,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/reactor"
 )
 
 // lingerTimeout bounds the wait for the client's end of an orderly close.
@@ -17,7 +19,7 @@ const lingerTimeout = time.Second
 // errDisconnectRequested ends the requests of a connection after NBD_CMD_DISC or NBD_OPT_ABORT.
 var errDisconnectRequested = errors.New("the client requested a disconnection")
 
-// connection is the server's end of one socket. One goroutine negotiates and then receives
+// connection is the server's end of one socket. One fiber negotiates and then receives
 // requests, and a second sends replies.
 type connection struct {
 	server *Server
@@ -27,9 +29,9 @@ type connection struct {
 	account *clientAccount
 	budget  connectionBudget
 	// stopContext ends when stopConnection is called.
-	stopContext context.Context
-	cancel      context.CancelFunc
-	sendSignal  chan struct{}
+	stopContext    context.Context
+	cancel         context.CancelFunc
+	reader, writer *reactor.Fiber
 
 	// The handshake sets these.
 	export   Export
@@ -57,7 +59,8 @@ type serverRequest struct {
 }
 
 func newConnection(server *Server, socket net.Conn, account *clientAccount) *connection {
-	c := &connection{server: server, socket: socket, stream: socket, account: account, sendSignal: make(chan struct{}, 1)}
+	c := &connection{server: server, socket: socket, stream: socket, account: account}
+	c.reader, c.writer = reactor.GetFibers(socket)
 	c.stopContext, c.cancel = context.WithCancel(context.Background())
 	return c
 }
@@ -82,10 +85,11 @@ func (c *connection) serveClient(ctx context.Context) {
 		released:   make(chan struct{}, 1),
 	}
 	var sender sync.WaitGroup
-	sender.Go(c.sendReplies)
+	sender.Go(func() { c.writer.Run(c.sendReplies) })
 
 	decoder := requestDecoder{connection: c}
-	err := c.receiveRequests(&decoder)
+	var err error
+	c.reader.Run(func() { err = c.receiveRequests(&decoder) })
 	decoder.discardPartialRequest()
 	if errors.Is(err, errDisconnectRequested) {
 		c.budget.waitUntilIdle(c.stopContext)
@@ -119,7 +123,7 @@ func (c *connection) stopConnection() {
 		c.isStopping = true
 		c.cancel()
 		_ = c.socket.SetReadDeadline(time.Now())
-		notify(c.sendSignal)
+		c.writer.Wake()
 	}
 }
 
@@ -165,7 +169,7 @@ func (r *serverRequest) enqueueReply(*Request) {
 	isFirst := len(c.completed) == 1
 	c.mutex.Unlock()
 	if isFirst {
-		notify(c.sendSignal)
+		c.writer.Wake()
 	}
 }
 
@@ -175,11 +179,13 @@ func (c *connection) sendReplies() {
 	var requests []*serverRequest
 	var sendError error
 	for isStopping := false; !isStopping; {
-		<-c.sendSignal
 		c.mutex.Lock()
 		requests, c.completed = c.completed, requests
 		isStopping = c.isStopping
 		c.mutex.Unlock()
+		if len(requests) == 0 && !isStopping {
+			c.writer.Wait()
+		}
 
 		var usage budgetUsage
 		for index, request := range requests {

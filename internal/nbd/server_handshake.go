@@ -8,6 +8,8 @@ import (
 	"io"
 	"strings"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/reactor"
 )
 
 // exportNamePaddingBytes follows the reply to NBD_OPT_EXPORT_NAME unless the client declines it.
@@ -169,7 +171,7 @@ func (h *serverHandshake) startTLS(ctx context.Context) error {
 	if err := h.flushOutput(); err != nil {
 		return err
 	}
-	stream := tls.Server(h.socket, h.server.tlsConfig)
+	stream := tls.Server(&reactor.BatchingConnection{Conn: h.socket}, h.server.tlsConfig)
 	if err := stream.HandshakeContext(ctx); err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
 	}

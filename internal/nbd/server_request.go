@@ -2,7 +2,6 @@ package nbd
 
 import (
 	"context"
-	"io"
 	"time"
 )
 
@@ -19,14 +18,14 @@ type requestDecoder struct {
 	deadline time.Time
 }
 
-// readInput calls input.Read once, and decodes the result. It reads directly into a payload that
+// readInput calls read once, and decodes the result. It reads directly into a payload that
 // lacks at least minDirectBytes, and otherwise into buffer. It blocks under backpressure.
-func (d *requestDecoder) readInput(input io.Reader, buffer []byte, minDirectBytes int) (isShort bool, err error) {
+func (d *requestDecoder) readInput(read func([]byte) (int, error), buffer []byte, minDirectBytes int) (err error) {
 	isDirect := d.partial != nil && d.partial.Err == nil && int(d.missingBytes) >= minDirectBytes
 	if isDirect {
 		buffer = d.getMissingPayload()
 	}
-	byteCount, readError := input.Read(buffer)
+	byteCount, readError := read(buffer)
 	if isDirect {
 		err = d.advancePayload(byteCount)
 	} else {
@@ -38,7 +37,7 @@ func (d *requestDecoder) readInput(input io.Reader, buffer []byte, minDirectByte
 	if err == nil {
 		err = readError
 	}
-	return byteCount < len(buffer), err
+	return err
 }
 
 func (d *requestDecoder) decodeBytes(input []byte) (err error) {
@@ -80,7 +79,7 @@ func (d *requestDecoder) startRequest() error {
 	if refusal == nil {
 		payloadBytes = getPayloadBytes(header)
 	}
-	usage, err := c.budget.acquireRequest(c.stopContext, payloadBytes)
+	usage, err := c.budget.acquireRequest(c.stopContext, c.reader, payloadBytes)
 	if err != nil {
 		return err
 	}

@@ -1,14 +1,13 @@
 package nbd
 
 import (
-	"bufio"
 	"net"
-	"sync"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/reactor"
 )
 
 const (
-	coalescingBufferBytes = 64 << 10
 	// maxBatchBytes ends a batch of replies, so that one timeout covers a bounded amount.
 	maxBatchBytes = 4 << 20
 	// maxRetainedHeaderBytes and maxRetainedVectorCount bound what an idle connection keeps of its largest batch.
@@ -16,15 +15,11 @@ const (
 	maxRetainedVectorCount = 128
 )
 
-var coalescingWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, coalescingBufferBytes) }}
-
 // outputBatch is a series of messages that are sent together. It references payloads without copying them.
 type outputBatch struct {
 	headers  []byte
 	payloads []outputPayload
 	vectors  [][]byte
-	// unsent is a field so that WriteTo, which takes its address, does not allocate.
-	unsent net.Buffers
 }
 
 type outputPayload struct {
@@ -49,9 +44,7 @@ func (b *outputBatch) sendMessages(socket net.Conn) error {
 	if headerOffset < len(b.headers) {
 		b.vectors = append(b.vectors, b.headers[headerOffset:])
 	}
-	b.unsent = b.vectors
-	err := writeVectors(socket, &b.unsent)
-	b.unsent = nil
+	err := reactor.WriteBuffers(socket, b.vectors)
 	b.headers = resetSlice(b.headers, maxRetainedHeaderBytes)
 	b.payloads = resetSlice(b.payloads, maxRetainedVectorCount)
 	b.vectors = resetSlice(b.vectors, maxRetainedVectorCount)
@@ -73,25 +66,6 @@ func (s *replySender) sendBatch() error {
 		_ = s.socket.SetWriteDeadline(s.deadline)
 	}
 	return s.batch.sendMessages(s.socket)
-}
-
-func writeVectors(socket net.Conn, vectors *net.Buffers) error {
-	switch socket.(type) {
-	case *net.TCPConn, *net.UnixConn:
-		_, err := vectors.WriteTo(socket)
-		return err
-	}
-	// Without coalescing, TLS would send a record for each header.
-	writer, _ := coalescingWriterPool.Get().(*bufio.Writer)
-	writer.Reset(socket)
-	defer func() {
-		writer.Reset(nil)
-		coalescingWriterPool.Put(writer)
-	}()
-	if _, err := vectors.WriteTo(writer); err != nil {
-		return err
-	}
-	return writer.Flush()
 }
 
 // resetSlice empties elements, and keeps its storage if the capacity is at most maxCapacity.

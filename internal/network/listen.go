@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/epochvol/epochvol/internal/reactor"
 	"github.com/epochvol/epochvol/internal/security"
 )
 
@@ -16,7 +17,7 @@ func (n *Network) Listen(address, listenHost string, roles ...security.Role) (ne
 	if err != nil {
 		return nil, err
 	}
-	listener, err := listenTCP(listenAddress)
+	listener, err := n.listenTCP(listenAddress)
 	if err != nil || !n.UsesClusterTLS() {
 		return listener, err
 	}
@@ -29,7 +30,7 @@ func (n *Network) ListenNBD(address, listenHost string) (net.Listener, *tls.Conf
 	if err != nil {
 		return nil, nil, err
 	}
-	listener, err := listenTCP(listenAddress)
+	listener, err := n.listenTCP(listenAddress)
 	if err != nil || !n.UsesNBDTLS() {
 		return listener, nil, err
 	}
@@ -64,9 +65,13 @@ func (n *Network) resolveListenAddress(address, listenHost string, allowsPlainte
 	return resolved.String(), nil
 }
 
-func listenTCP(address string) (net.Listener, error) {
+func (n *Network) listenTCP(address string) (net.Listener, error) {
 	listenConfig := net.ListenConfig{KeepAliveConfig: keepAlive}
 	// Go listens with Multipath TCP by default, which lacks some TCP socket options.
 	listenConfig.SetMultipathTCP(false)
-	return listenConfig.Listen(context.Background(), "tcp", address)
+	listener, err := listenConfig.Listen(context.Background(), "tcp", address)
+	if err == nil && n.usesReactor {
+		listener = reactor.Listener{Listener: listener}
+	}
+	return listener, err
 }

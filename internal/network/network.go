@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/reactor"
 	"github.com/epochvol/epochvol/internal/security"
 )
 
@@ -33,6 +34,7 @@ type Network struct {
 	region   string
 	// credentials is nil if neither cluster traffic nor NBD uses TLS.
 	credentials *security.Credentials
+	usesReactor bool
 }
 
 // New loads the certificate of identity if the cluster uses TLS. The region is "" for a client outside
@@ -97,10 +99,16 @@ func (n *Network) Dial(ctx context.Context, region, address string) (net.Conn, e
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	connection, err := n.dialTCP(ctx, region, address)
-	if err != nil || !n.UsesClusterTLS() {
-		return connection, err
+	if err == nil && n.usesReactor {
+		connection, err = reactor.AdoptConnection(connection)
 	}
-	client := tls.Client(newBatchingConnection(connection), n.credentials.NewClientConfig(security.RoleNode, security.RoleController))
+	if err != nil {
+		return nil, err
+	}
+	if !n.UsesClusterTLS() {
+		return connection, nil
+	}
+	client := tls.Client(&reactor.BatchingConnection{Conn: connection}, n.credentials.NewClientConfig(security.RoleNode, security.RoleController))
 	if err := client.HandshakeContext(ctx); err != nil {
 		Abort(connection)
 		return nil, &net.OpError{Op: "dial", Net: "tls", Err: fmt.Errorf("handshake with %s: %w", address, err)}

@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -16,6 +18,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/reactor"
 	"github.com/epochvol/epochvol/internal/security"
 )
 
@@ -221,14 +224,15 @@ func TestWriteBuffersUnderTLS(t *testing.T) {
 	listener, err := network.Listen("127.0.0.1:0", "", security.RoleNode)
 	requireSuccess(t, err)
 	defer listener.Close()
-	expected := make([]byte, 3*batchBytes)
+	expected := make([]byte, 768<<10)
 	_, _ = rand.Read(expected)
 	result := make(chan error, 1)
 	go func() {
 		connection, err := listener.Accept()
 		if err == nil {
 			defer connection.Close()
-			err = WriteBuffers(connection, net.Buffers{expected[:7], nil, expected[7:20000], expected[20000:]})
+			err = errors.Join(connection.(*tls.Conn).Handshake(),
+				reactor.WriteBuffers(connection, net.Buffers{expected[:7], nil, expected[7:20000], expected[20000:]}))
 		}
 		result <- err
 	}()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/reactor"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/security"
 	"github.com/epochvol/epochvol/internal/store"
@@ -54,12 +55,13 @@ func (l *trackedLoop) RunBlocking(work, done func()) {
 // runInstance serves the store in the data directory until ctx is done or the store fails.
 func (p *process) runInstance(ctx context.Context) (err error) {
 	settings := p.settings
-	nbdListener, nbdTLSConfig, err := p.network.ListenNBD(settings.NBDAddress, settings.ListenHost)
+	dataNetwork := p.network.WithReactor()
+	nbdListener, nbdTLSConfig, err := dataNetwork.ListenNBD(settings.NBDAddress, settings.ListenHost)
 	if err != nil {
 		return err
 	}
 	defer nbdListener.Close()
-	peerListener, err := p.network.Listen(settings.PeerAddress, settings.ListenHost, security.RoleNode)
+	peerListener, err := dataNetwork.Listen(settings.PeerAddress, settings.ListenHost, security.RoleNode)
 	if err != nil {
 		return err
 	}
@@ -70,7 +72,11 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 	}
 	defer controlListener.Close()
 
-	i := &instance{process: p, loop: &trackedLoop{Runner: eventloop.NewRunner(p.clock)}, sessionWarnings: rate.Sometimes{First: 10, Interval: 10 * time.Second}}
+	fiber, err := reactor.NewFiber()
+	if err != nil {
+		return err
+	}
+	i := &instance{process: p, loop: &trackedLoop{Runner: eventloop.NewRunnerOn(p.clock, fiber)}, sessionWarnings: rate.Sometimes{First: 10, Interval: 10 * time.Second}}
 	if i.store, err = store.Open(store.Options{Filesystem: vfs.NewOS(), Directory: p.directory.getStorePath(), CapacityBytes: uint64(settings.Capacity)}); err != nil {
 		return err
 	}
@@ -82,7 +88,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 	}()
 	i.nbdServer = nbd.NewServer(nbd.ServerOptions{Backend: backend{i}, TLSConfig: nbdTLSConfig, Logger: p.Logger})
 	i.transport = transport.New(transport.Options{
-		Dial: p.network.Dial, Accept: i.acceptSession, Region: settings.Region, Compression: p.Compression, Logger: p.Logger,
+		Dial: dataNetwork.Dial, Accept: i.acceptSession, Region: settings.Region, Compression: p.Compression, Logger: p.Logger,
 	})
 	storeFailures := make(chan error, 1)
 	if i.engine, err = replication.NewEngine(replication.Options{

@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 	"sync"
+
+	"github.com/epochvol/epochvol/internal/reactor"
 )
 
 const (
@@ -51,7 +53,7 @@ func (r *receiver) close() {
 }
 
 // readChunks reads one stripe until an error, and passes each valid header to observeHeader.
-func (r *receiver) readChunks(stripe io.Reader, observeHeader func(chunkHeader)) error {
+func (r *receiver) readChunks(stripe io.Reader, fiber *reactor.Fiber, observeHeader func(chunkHeader)) error {
 	reader := bufio.NewReaderSize(stripe, readBufferBytes)
 	encodedHeader := make([]byte, headerBytes)
 	var compressed []byte
@@ -64,7 +66,10 @@ func (r *receiver) readChunks(stripe io.Reader, observeHeader func(chunkHeader))
 			return err
 		}
 		observeHeader(header)
-		message, err := r.reserveChunk(header)
+		message, err := r.reserveChunk(header, false)
+		if message == nil && err == nil {
+			message, err = r.waitToReserveChunk(fiber, header)
+		}
 		if err != nil {
 			return err
 		}
@@ -86,14 +91,22 @@ func (r *receiver) readChunks(stripe io.Reader, observeHeader func(chunkHeader))
 	}
 }
 
-// reserveChunk returns the chunk's message, and waits if allocating it would exceed maxReorderBytes. The next
-// message never waits. That prevents deadlock, because its chunks precede later ones on every stripe.
-func (r *receiver) reserveChunk(header chunkHeader) (*incomingMessage, error) {
+func (r *receiver) waitToReserveChunk(fiber *reactor.Fiber, header chunkHeader) (message *incomingMessage, err error) {
+	fiber.RunBlocking(func() { message, err = r.reserveChunk(header, true) })
+	return message, err
+}
+
+// reserveChunk returns the chunk's message. If allocating it would exceed maxReorderBytes, it waits or returns nil.
+// The next message never waits. That prevents deadlock, because its chunks precede later ones on every stripe.
+func (r *receiver) reserveChunk(header chunkHeader, shouldWait bool) (*incomingMessage, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	requiredBytes := header.messageBytes + messageOverheadBytes
 	message := r.messages[header.messageNumber]
 	for !r.isClosed && message == nil && header.messageNumber > r.nextMessageNumber && r.bufferedBytes+requiredBytes > maxReorderBytes {
+		if !shouldWait {
+			return nil, nil
+		}
 		r.progress.Wait()
 		message = r.messages[header.messageNumber]
 	}

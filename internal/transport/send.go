@@ -5,7 +5,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/reactor"
 )
 
 // maxBatchChunkCount bounds the chunks of one write. With two buffers each, they fit one writev.
@@ -77,7 +77,7 @@ type outgoingChunk struct {
 type stripeWriter struct {
 	session    *Session
 	connection net.Conn
-	wakeup     chan struct{}
+	fiber      *reactor.Fiber
 	isIdle     bool // Guarded by session.mutex.
 	compressor compressor
 
@@ -91,24 +91,21 @@ type stripeWriter struct {
 
 func (w *stripeWriter) writeChunks() error {
 	session := w.session
-	done := session.ctx.Done()
-	for {
+	defer context.AfterFunc(session.ctx, w.fiber.Wake)()
+	for session.ctx.Err() == nil {
 		if !w.takeBatch() {
-			select {
-			case <-w.wakeup:
-				continue
-			case <-done:
-				return context.Cause(session.ctx)
-			}
+			w.fiber.Wait()
+			continue
 		}
 		byteCount := w.encodeBatch()
-		if err := network.WriteBuffers(w.connection, w.buffers); err != nil {
+		if err := reactor.WriteBuffers(w.connection, w.buffers); err != nil {
 			return err
 		}
 		session.traffic.sentBytes.Add(uint64(byteCount))
 		clear(w.payloads)
 		clear(w.buffers)
 	}
+	return context.Cause(session.ctx)
 }
 
 // takeBatch takes about one chunk's worth of bytes from the queue, or marks the writer idle and returns false.
@@ -117,8 +114,7 @@ func (w *stripeWriter) takeBatch() bool {
 	chunkBytes := session.parameters.getChunkBytes()
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
-	if session.queue.isEmpty() {
-		w.isIdle = true
+	if w.isIdle = session.queue.isEmpty(); w.isIdle {
 		return false
 	}
 	w.chunks, w.payloads = w.chunks[:0], w.payloads[:0]

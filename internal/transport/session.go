@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/reactor"
 )
 
 const (
@@ -117,7 +118,7 @@ func (s *Session) wakeWriter() {
 	for _, writer := range s.writers {
 		if writer.isIdle {
 			writer.isIdle = false
-			writer.wakeup <- struct{}{}
+			writer.fiber.Wake()
 			return
 		}
 	}
@@ -196,20 +197,26 @@ func (s *Session) serveStripe(connection net.Conn) {
 		_ = network.RequestBBR(connection)
 		_ = network.LimitUnsentBytes(connection, maxUnsentBytes)
 	}
-	writer := &stripeWriter{session: s, connection: connection, wakeup: make(chan struct{}, 1)}
+	readerFiber, writerFiber := reactor.GetFibers(connection)
+	writer := &stripeWriter{session: s, connection: connection, fiber: writerFiber}
 	s.mutex.Lock()
 	if s.ctx.Err() == nil {
 		s.writers = append(s.writers, writer)
-		s.goroutines.Go(func() { s.cancel(fmt.Errorf("send to %s: %w", s.peerAddress, writer.writeChunks())) })
+		s.goroutines.Go(func() {
+			writerFiber.Run(func() { s.cancel(fmt.Errorf("send to %s: %w", s.peerAddress, writer.writeChunks())) })
+		})
 	}
 	s.mutex.Unlock()
-	err := s.receiver.readChunks(connection, func(header chunkHeader) {
-		s.traffic.receivedBytes.Add(uint64(headerBytes + header.payloadBytes))
-		if header.flags&chunkFlagBacklog != 0 {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.openStripes()
-		}
+	readerFiber.Run(func() {
+		s.cancel(fmt.Errorf("receive from %s: %w", s.peerAddress, s.receiver.readChunks(connection, readerFiber, s.observeHeader)))
 	})
-	s.cancel(fmt.Errorf("receive from %s: %w", s.peerAddress, err))
+}
+
+func (s *Session) observeHeader(header chunkHeader) {
+	s.traffic.receivedBytes.Add(uint64(headerBytes + header.payloadBytes))
+	if header.flags&chunkFlagBacklog != 0 {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.openStripes()
+	}
 }

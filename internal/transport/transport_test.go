@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/reactor"
 	"github.com/epochvol/epochvol/internal/wan"
 )
 
@@ -212,13 +213,13 @@ func TestReorderingIsBounded(t *testing.T) {
 	}
 	var headerCount atomic.Int32
 	var stripe sync.WaitGroup
-	stripe.Go(func() { _ = r.readChunks(io.MultiReader(laterChunks...), func(chunkHeader) { headerCount.Add(1) }) })
+	stripe.Go(func() { _ = r.readChunks(io.MultiReader(laterChunks...), &reactor.Fiber{}, func(chunkHeader) { headerCount.Add(1) }) })
 	waitUntil(t, "the bound is reached", func() bool { return headerCount.Load() >= messageCount/2 })
 	time.Sleep(50 * time.Millisecond)
 	if actual := headerCount.Load(); actual != messageCount/2 {
 		t.Errorf("read %d headers while message 0 was missing, expected %d", actual, messageCount/2)
 	}
-	_ = r.readChunks(bytes.NewReader(encodeChunk(chunkHeader{messageBytes: messageBytes}, payload)), func(chunkHeader) {})
+	_ = r.readChunks(bytes.NewReader(encodeChunk(chunkHeader{messageBytes: messageBytes}, payload)), &reactor.Fiber{}, func(chunkHeader) {})
 	if stripe.Wait(); deliveredCount != messageCount || r.bufferedBytes != 0 {
 		t.Errorf("deliveredCount=%d bufferedBytes=%d, expected %d and 0", deliveredCount, r.bufferedBytes, messageCount)
 	}
@@ -241,7 +242,7 @@ func TestInvalidChunkIsAnError(t *testing.T) {
 	for name, stream := range invalidStreams {
 		r := &receiver{handler: newEndpoint()}
 		r.initialize(fuzzChunkBytes)
-		if err := r.readChunks(bytes.NewReader(stream), func(chunkHeader) {}); errors.Is(err, io.EOF) {
+		if err := r.readChunks(bytes.NewReader(stream), &reactor.Fiber{}, func(chunkHeader) {}); errors.Is(err, io.EOF) {
 			t.Errorf("%s: the stream was accepted", name)
 		}
 	}
@@ -256,7 +257,7 @@ func FuzzReadChunks(f *testing.F) {
 		var deliveredCount uint64
 		r := &receiver{handler: &endpoint{onMessage: func(*Session, []byte) { deliveredCount++ }}}
 		r.initialize(fuzzChunkBytes)
-		_ = r.readChunks(bytes.NewReader(stream), func(header chunkHeader) {
+		_ = r.readChunks(bytes.NewReader(stream), &reactor.Fiber{}, func(header chunkHeader) {
 			if r.bufferedBytes+header.messageBytes+messageOverheadBytes > maxReorderBytes {
 				r.close() // No other stripe will end the wait.
 			}

@@ -1,0 +1,224 @@
+// Package reactor runs blocking-style socket code as coroutines on as few threads as the load needs.
+//
+// Go's scheduler wakes another thread for nearly every goroutine that becomes runnable, and in a virtual
+// machine a wakeup costs more than a 4 KiB request's own work. Here one thread polls the sockets and runs
+// whatever is ready, in order; more threads join only when ready work has to wait. journal/socket-io.md
+// has the measurements.
+package reactor
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A busy worker polls the sockets at least every pollInterval.
+	pollInterval = 100 * time.Microsecond
+	// Another worker starts when a fiber has been ready for maxQueueDelay, and more are ready behind it.
+	maxQueueDelay = 250 * time.Microsecond
+	// A worker that stays in one fiber for a whole watchdogInterval no longer counts, and is replaced.
+	watchdogInterval = 10 * time.Millisecond
+	// For shortWaitMilliseconds an idle worker waits without telling Go's scheduler, which would otherwise
+	// wake its monitor thread every 20 µs. That occupies one of GOMAXPROCS, so it needs minShortWaitProcessorCount.
+	shortWaitMilliseconds      = 5
+	minShortWaitProcessorCount = 4
+	maxEventCount              = 256
+)
+
+// reactor is the process's scheduler of fibers.
+type reactor struct {
+	pollDescriptor, signalDescriptor int
+	maxWorkerCount                   int
+	usesShortWait                    bool
+	startTime                        time.Time
+	// events belongs to the worker that polls.
+	events [maxEventCount]unix.EpollEvent
+
+	socketsMutex sync.RWMutex
+	sockets      []*Socket // By descriptor.
+
+	mutex      sync.Mutex
+	head, tail *Fiber
+	workers    []*worker
+	// activeCount is the workers that will look at the queue again soon: neither asleep nor stuck.
+	activeCount                       int
+	isPolling, isSleeping, isSignaled bool
+	lastPollTime                      time.Duration
+	isWatchdogSet                     bool
+}
+
+type worker struct {
+	// hasProgressed is set whenever the worker takes a fiber, and cleared by the watchdog.
+	isInFiber, hasProgressed, isStuck bool
+}
+
+var getReactor = sync.OnceValues(func() (*reactor, error) {
+	processorCount := runtime.GOMAXPROCS(0)
+	r := &reactor{
+		maxWorkerCount: max(1, min(processorCount-2, runtime.NumCPU())), usesShortWait: processorCount >= minShortWaitProcessorCount,
+		startTime: time.Now(), activeCount: 1,
+	}
+	var err error
+	if r.pollDescriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err == nil {
+		if r.signalDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err == nil {
+			// Edge-triggered, an eventfd reports every write, so its counter is never read.
+			err = r.watchDescriptor(r.signalDescriptor, unix.EPOLLIN)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("start the socket poller: %w", err)
+	}
+	go r.runWorker()
+	return r, nil
+})
+
+func (r *reactor) watchDescriptor(descriptor int, events uint32) error {
+	return unix.EpollCtl(r.pollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(descriptor)})
+}
+
+func (r *reactor) enqueueFiber(f *Fiber) {
+	f.readyTime = time.Since(r.startTime)
+	r.mutex.Lock()
+	if r.tail == nil {
+		r.head = f
+	} else {
+		r.tail.next = f
+	}
+	r.tail = f
+	shouldSignal := r.activeCount == 0 && r.requestWorker()
+	r.mutex.Unlock()
+	if shouldSignal {
+		r.signalSleeper()
+	}
+}
+
+// requestWorker starts a worker, or returns true if the caller must wake the one that sleeps. It requires the mutex.
+func (r *reactor) requestWorker() (shouldSignal bool) {
+	if r.isSleeping {
+		shouldSignal, r.isSignaled = !r.isSignaled, true
+		return shouldSignal
+	}
+	r.activeCount++
+	go r.runWorker()
+	return false
+}
+
+func (r *reactor) signalSleeper() {
+	increment := uint64(1)
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(r.signalDescriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
+}
+
+// runWorker returns when nothing is ready and another worker polls.
+func (r *reactor) runWorker() {
+	w := &worker{}
+	r.mutex.Lock()
+	r.workers = append(r.workers, w)
+	for {
+		now := time.Since(r.startTime)
+		if !r.isPolling && (r.head == nil || now-r.lastPollTime > pollInterval) {
+			r.pollSockets()
+			continue
+		}
+		f := r.head
+		if f == nil {
+			break
+		}
+		if r.head, f.next = f.next, nil; r.head == nil {
+			r.tail = nil
+		}
+		shouldSignal := r.head != nil && now-r.head.readyTime > maxQueueDelay && r.activeCount < r.maxWorkerCount && r.requestWorker()
+		w.isInFiber, w.hasProgressed = true, true
+		if !r.isWatchdogSet {
+			r.isWatchdogSet = true
+			time.AfterFunc(watchdogInterval, r.replaceStuckWorkers)
+		}
+		r.mutex.Unlock()
+		if shouldSignal {
+			r.signalSleeper()
+		}
+		f.runSlice()
+		r.mutex.Lock()
+		if w.isInFiber = false; w.isStuck {
+			w.isStuck = false
+			r.activeCount++
+		}
+	}
+	r.activeCount--
+	r.workers = slices.DeleteFunc(r.workers, func(other *worker) bool { return other == w })
+	r.mutex.Unlock()
+}
+
+// replaceStuckWorkers keeps a fiber that blocks on a lock, or computes for long, from stopping the others.
+func (r *reactor) replaceStuckWorkers() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isWatchdogSet = false
+	for _, w := range r.workers {
+		if w.isInFiber && !w.hasProgressed && !w.isStuck {
+			w.isStuck = true
+			r.activeCount--
+		}
+		r.isWatchdogSet = r.isWatchdogSet || w.hasProgressed
+		w.hasProgressed = false
+	}
+	if r.activeCount == 0 && (r.head != nil || !r.isPolling) && r.requestWorker() {
+		r.signalSleeper()
+	}
+	if r.isWatchdogSet {
+		time.AfterFunc(watchdogInterval, r.replaceStuckWorkers)
+	}
+}
+
+// pollSockets wakes the fibers of the sockets that have changed, and sleeps if no fiber is ready.
+// It releases the mutex meanwhile.
+func (r *reactor) pollSockets() {
+	shouldSleep := r.head == nil
+	r.isPolling, r.isSleeping = true, shouldSleep
+	if shouldSleep {
+		r.activeCount--
+	}
+	r.mutex.Unlock()
+	eventCount := r.waitForEvents(shouldSleep)
+	if shouldSleep {
+		r.mutex.Lock()
+		r.isSleeping, r.isSignaled = false, false
+		r.activeCount++
+		r.mutex.Unlock()
+	}
+	r.socketsMutex.RLock()
+	for _, event := range r.events[:eventCount] {
+		// An event of a closed socket can reach its successor, which then tries one call in vain.
+		if descriptor := int(event.Fd); descriptor < len(r.sockets) && r.sockets[descriptor] != nil {
+			r.sockets[descriptor].applyEvents(event.Events)
+		}
+	}
+	r.socketsMutex.RUnlock()
+	r.mutex.Lock()
+	r.isPolling, r.lastPollTime = false, time.Since(r.startTime)
+}
+
+func (r *reactor) waitForEvents(shouldSleep bool) int {
+	timeoutMilliseconds := 0
+	if shouldSleep && r.usesShortWait {
+		timeoutMilliseconds = shortWaitMilliseconds
+	}
+	// The runtime's preemption signal ends this call with EINTR, so it never delays the garbage collector.
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(r.pollDescriptor), uintptr(unsafe.Pointer(&r.events[0])), maxEventCount, uintptr(timeoutMilliseconds), 0, 0)
+	eventCount, err := int(count), error(nil)
+	if errno != 0 {
+		err = errno
+	} else if eventCount == 0 && shouldSleep {
+		eventCount, err = unix.EpollWait(r.pollDescriptor, r.events[:], -1)
+	}
+	if err != nil && !errors.Is(err, unix.EINTR) {
+		panic(fmt.Sprintf("epoll_wait: %v", err))
+	}
+	return max(eventCount, 0)
+}
