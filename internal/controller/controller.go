@@ -22,8 +22,8 @@ import (
 	"github.com/epochvol/epochvol/internal/network"
 	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/security"
-	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/statuspage"
+	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire/wireconnect"
 )
 

@@ -106,12 +106,7 @@ func (o *owner) loadEdgeBlock(content *edgeBlock) {
 			return
 		}
 	}
-	var data []byte
-	g, at := o.group, o.group.end
-	g.startRead(func() (err error) {
-		data, err = o.engine.store.ReadBlocks(g.id, content.address.volume, content.address.block, 1, at)
-		return err
-	}, func(err error) {
+	o.group.readBlocks(content.address.volume, content.address.block, 1, o.group.end, func(data []byte, err error) {
 		if content.data == nil { // Otherwise a later record has replaced the block.
 			content.data, content.err = data, err
 		}

@@ -25,6 +25,24 @@ func (g *group) startRead(read func() error, done func(error)) {
 	g.engine.runReads()
 }
 
+// readBlocks reads without a thread of its own if the store can, and calls done on the loop.
+func (g *group) readBlocks(volume store.VolumeID, block, blockCount uint64, at store.Sequence, done func([]byte, error)) {
+	e := g.engine
+	e.store.StartRead(g.id, volume, block, blockCount, at, func(data []byte) {
+		e.scheduler.Post(func() {
+			if data != nil {
+				done(data, nil)
+				return
+			}
+			var slowData []byte
+			g.startRead(func() (err error) {
+				slowData, err = e.store.ReadBlocks(g.id, volume, block, blockCount, at)
+				return err
+			}, func(err error) { done(slowData, err) })
+		})
+	})
+}
+
 func (e *Engine) runReads() {
 	for e.reads.runningCount < maxConcurrentReadCount && e.reads.waiting.count > 0 {
 		next := e.reads.waiting.popFront()
@@ -55,27 +73,31 @@ func (x *Export) serveRead(request *nbd.Request) {
 	block := request.Offset / store.BlockSizeBytes
 	blockCount := (skippedBytes + uint64(request.Length) + store.BlockSizeBytes - 1) / store.BlockSizeBytes
 	g.engine.metrics.ReadCount++
-	g.startRead(func() error {
-		if request.Command == nbd.CommandBlockStatus {
+	if request.Command == nbd.CommandBlockStatus {
+		g.startRead(func() error {
 			runs, err := g.engine.store.GetAllocation(g.id, x.volume, block, blockCount, at)
 			request.Extents = convertAllocation(runs, skippedBytes, uint64(request.Length))
 			return err
-		}
-		data, err := g.engine.store.ReadBlocks(g.id, x.volume, block, blockCount, at)
+		}, func(err error) { x.finishRead(request, err) })
+		return
+	}
+	g.readBlocks(x.volume, block, blockCount, at, func(data []byte, err error) {
 		if err == nil {
 			request.Data = data[skippedBytes:][:request.Length]
 		}
-		return err
-	}, func(err error) {
-		switch {
-		case x.isClosed: // The replica may have been cut or deleted during the read.
-			request.Complete(nbd.ErrDisconnected)
-		case err != nil || x.owner == nil:
-			request.Complete(err)
-		default:
-			x.owner.replyWhenServing(request, 0)
-		}
+		x.finishRead(request, err)
 	})
+}
+
+func (x *Export) finishRead(request *nbd.Request, err error) {
+	switch {
+	case x.isClosed: // The replica may have been cut or deleted during the read.
+		request.Complete(nbd.ErrDisconnected)
+	case err != nil || x.owner == nil:
+		request.Complete(err)
+	default:
+		x.owner.replyWhenServing(request, 0)
+	}
 }
 
 // convertAllocation returns the extents of lengthBytes, which start skippedBytes into the first run.

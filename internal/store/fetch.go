@@ -115,7 +115,7 @@ func (s *Store) fetchBatch(reads []blockRead, buffer []byte) ([]blockRead, error
 	if scratch != nil {
 		defer scratchBuffers.Put(scratch)
 	}
-	s.options.Filesystem.ReadBatch(requests)
+	vfs.ReadBatch(s.options.Filesystem, requests)
 	for index, span := range spans {
 		if err := span.completeSpan(&requests[index], buffer); err != nil {
 			return nil, err

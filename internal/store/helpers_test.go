@@ -189,7 +189,7 @@ func checkAccounting(t testing.TB, s *Store) (indexedBlockCount uint64) {
 // findBlockLocation returns where the newest version of a block of volume 1 is in the index.
 func findBlockLocation(t testing.TB, s *Store, group GroupID, block uint64) location {
 	t.Helper()
-	window := blockWindow{1, blockRange{block, block + 1}, make([]blockSource, 1)}
+	window := blockWindow{volume: 1, blocks: blockRange{block, block + 1}, sources: make([]blockSource, 1)}
 	requireNoError(t, s.mergeIndex(&window, s.applied.replicas[group].findTree(1), math.MaxUint64))
 	return window.sources[0].location
 }

@@ -323,7 +323,14 @@ func checkRecords(t testing.TB, expected []*Record, after Sequence, deletedVolum
 func (r *modelReplica) checkVolume(t testing.TB, s *Store, group GroupID, volume VolumeID, at Sequence, random *rand.Rand) {
 	t.Helper()
 	expected, start := r.readVolume(volume, at), random.Uint64N(modelBlockCount/2)*random.Uint64N(2)
-	data, err := s.ReadBlocks(group, volume, start, modelBlockCount-start, at)
+	var data []byte
+	var err error
+	if start%2 == 0 { // The in-memory filesystem completes the read before StartRead returns.
+		s.StartRead(group, volume, start, modelBlockCount-start, at, func(result []byte) { data = result })
+	}
+	if data == nil {
+		data, err = s.ReadBlocks(group, volume, start, modelBlockCount-start, at)
+	}
 	requireNoError(t, err)
 	var hasData []bool
 	for block := start; block < modelBlockCount; block = start + uint64(len(hasData)) {

@@ -66,6 +66,8 @@ type blockWindow struct {
 	volume  VolumeID
 	blocks  blockRange
 	sources []blockSource
+	// isCacheOnly makes a lookup fail with errNotCached instead of reading an index page.
+	isCacheOnly bool
 }
 
 // mergeEntry takes the versions of e within blocks that are newer than the known ones,

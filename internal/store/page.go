@@ -118,7 +118,7 @@ func (s *Store) readPages(references []pageReference, visit func(index int, head
 		length := roundUp(offset%BlockSizeBytes+uint64(min(max(reference.length, 1), maxPageBytes)), BlockSizeBytes)
 		requests[index] = vfs.Request{Source: source.segmentFile, Buffer: vfs.AllocateBuffer(int(length)), Offset: int64(offset - offset%BlockSizeBytes)}
 	}
-	s.options.Filesystem.ReadBatch(requests)
+	vfs.ReadBatch(s.options.Filesystem, requests)
 	for index, reference := range references {
 		if err := requests[index].Err; err != nil {
 			return classifyReadError(fmt.Errorf("read page: location=%#x: %w", reference.location, err))

@@ -25,25 +25,31 @@ func (s *Store) ReadBlocks(group GroupID, volume VolumeID, block, blockCount uin
 			clear(plan.buffer)
 		}
 		isRetry = true
-		if blockCount == 0 || containsVolume(view.deletedVolumes, volume) {
-			return nil
-		}
-		window := blockWindow{volume, blocks, make([]blockSource, blockCount)}
-		window.mergeTail(view, at)
-		if slices.ContainsFunc(window.sources, func(source blockSource) bool { return source.sequence == 0 }) {
-			if err := s.mergeIndex(&window, view.applied.findTree(volume), view.getIndexLimit(at)); err != nil {
-				return err
-			}
-		}
-		for index, source := range window.sources {
-			plan.addBlock(blockIdentity{group, volume, block + uint64(index), source.sequence}, source, index)
-		}
-		return nil
+		return s.planBlocks(view, blockWindow{volume: volume, blocks: blocks}, at, plan)
 	})
 	if err != nil {
 		return nil, err
 	}
 	return buffered.buffer, nil
+}
+
+// planBlocks looks up the blocks of an empty window, and adds them to plan.
+func (s *Store) planBlocks(view *replicaView, window blockWindow, at Sequence, plan *readPlan) error {
+	if window.blocks.start == window.blocks.end || containsVolume(view.deletedVolumes, window.volume) {
+		return nil
+	}
+	window.sources = make([]blockSource, window.blocks.end-window.blocks.start)
+	window.mergeTail(view, at)
+	if slices.ContainsFunc(window.sources, func(source blockSource) bool { return source.sequence == 0 }) {
+		if err := s.mergeIndex(&window, view.applied.findTree(window.volume), view.getIndexLimit(at)); err != nil {
+			return err
+		}
+		plan.reads = make([]blockRead, 0, len(window.sources))
+	}
+	for index, source := range window.sources {
+		plan.addBlock(blockIdentity{view.group, window.volume, window.blocks.start + uint64(index), source.sequence}, source, index)
+	}
+	return nil
 }
 
 func (s *Store) mergeIndex(window *blockWindow, t *tree, limit Sequence) error {
@@ -55,7 +61,7 @@ func (s *Store) mergeIndex(window *blockWindow, t *tree, limit Sequence) error {
 			window.mergeVersion(run)
 		}
 	}
-	return s.walkTree(t, &leafWalk{blocks: window.blocks, maxLeafCount: math.MaxInt, visitLeaf: func(versions []indexVersion, bounds blockRange) uint64 {
+	return s.walkTree(t, &leafWalk{blocks: window.blocks, isCacheOnly: window.isCacheOnly, maxLeafCount: math.MaxInt, visitLeaf: func(versions []indexVersion, bounds blockRange) uint64 {
 		for index := 0; index < len(versions) && versions[index].block < bounds.end; index++ {
 			if versions[index].sequence <= limit {
 				window.mergeVersion(&versions[index])
@@ -74,7 +80,7 @@ func (s *Store) ReadVersion(group GroupID, volume VolumeID, block uint64, sequen
 	}
 	var version Version
 	err = s.readReplica(group, viewRequirement{usesIndex: true}, func(view *replicaView, plan *readPlan) error {
-		window := blockWindow{volume, blocks, make([]blockSource, 1)}
+		window := blockWindow{volume: volume, blocks: blocks, sources: make([]blockSource, 1)}
 		if index, isInTail := searchEntries(view.tail, sequence); isInTail {
 			window.mergeEntry(view.tail[index], blocks)
 		} else if err := s.mergeIndex(&window, view.applied.findTree(volume), sequence); err != nil {

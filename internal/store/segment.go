@@ -64,7 +64,8 @@ func (f *segmentFile) getPath() string {
 	return filepath.Join(f.pool.directory, fmt.Sprintf("%s%07d", segmentFilePrefix, f.number))
 }
 
-func (f *segmentFile) openFile() (vfs.File, error) {
+// GetFile implements vfs.FileSource.
+func (f *segmentFile) GetFile() (vfs.File, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isClosed {
@@ -77,9 +78,9 @@ func (f *segmentFile) openFile() (vfs.File, error) {
 	return f.file, err
 }
 
-// ReadRange implements vfs.RangeReader.
+// ReadRange is vfs.File.ReadRange.
 func (f *segmentFile) ReadRange(buffer []byte, offset int64) error {
-	file, err := f.openFile()
+	file, err := f.GetFile()
 	if err != nil {
 		return err
 	}
@@ -87,7 +88,7 @@ func (f *segmentFile) ReadRange(buffer []byte, offset int64) error {
 }
 
 func (f *segmentFile) syncData() error {
-	file, err := f.openFile()
+	file, err := f.GetFile()
 	if err != nil {
 		return err
 	}
@@ -106,7 +107,7 @@ func (f *segmentFile) closeFile() error {
 }
 
 func (s *Store) writeSegment(target *segment, buffer []byte, offset uint64) error {
-	file, err := target.openFile()
+	file, err := target.GetFile()
 	if err != nil {
 		return err
 	}
@@ -262,7 +263,7 @@ func (p *segmentPool) forgetFile(file *segmentFile) {
 }
 
 func (p *segmentPool) createFile(reserved *segmentFile, writesZeros bool) error {
-	file, err := reserved.openFile()
+	file, err := reserved.GetFile()
 	if err == nil {
 		err = file.AllocateSpace(int64(p.segmentBytes), writesZeros)
 	}

@@ -287,6 +287,8 @@ type leafWalk struct {
 	blocks blockRange
 	// maxLeafCount ends the walk early.
 	maxLeafCount int
+	// isCacheOnly ends the walk with errNotCached at the first page that it would have to read.
+	isCacheOnly bool
 	// includesNode, if not nil, skips the subtrees for which it returns false.
 	includesNode func(n *node, bounds blockRange) bool
 	// visitLeaf gets the extents from the first that ends after bounds.start. It returns
@@ -304,6 +306,9 @@ func (s *Store) walkTree(t *tree, w *leafWalk) error {
 }
 
 func (s *Store) walkNode(n *node, bounds blockRange, w *leafWalk) error {
+	if w.isCacheOnly && n.content.Load() == nil {
+		return errNotCached
+	}
 	content, err := s.loadNode(n, false)
 	if err != nil {
 		return err
@@ -316,7 +321,7 @@ func (s *Store) walkNode(n *node, bounds blockRange, w *leafWalk) error {
 		}
 		return nil
 	}
-	hasReadAhead := content.level > 1
+	hasReadAhead := content.level > 1 || w.isCacheOnly
 	for index := content.findChildIndex(w.blocks.start); index < len(content.children) && w.maxLeafCount > 0 && w.blocks.start < w.blocks.end; index++ {
 		child, childBounds := content.children[index], content.getChildRange(index, bounds)
 		if w.includesNode != nil && !w.includesNode(child, childBounds) {

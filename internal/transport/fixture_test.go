@@ -87,6 +87,7 @@ func createFixture(tb testing.TB, options fixtureOptions) *fixture {
 	}
 	nodeNetwork, err := network.New(cluster, identity, "east")
 	requireSuccess(tb, err)
+	nodeNetwork = nodeNetwork.WithReactor()
 	listener, err := nodeNetwork.Listen("127.0.0.1:0", "", security.RoleNode)
 	requireSuccess(tb, err)
 	f := &fixture{destination: Destination{Region: "east", Address: listener.Addr().String()}, accepted: make(chan *endpoint, 16)}

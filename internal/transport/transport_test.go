@@ -213,7 +213,9 @@ func TestReorderingIsBounded(t *testing.T) {
 	}
 	var headerCount atomic.Int32
 	var stripe sync.WaitGroup
-	stripe.Go(func() { _ = r.readChunks(io.MultiReader(laterChunks...), &reactor.Fiber{}, func(chunkHeader) { headerCount.Add(1) }) })
+	stripe.Go(func() {
+		_ = r.readChunks(io.MultiReader(laterChunks...), &reactor.Fiber{}, func(chunkHeader) { headerCount.Add(1) })
+	})
 	waitUntil(t, "the bound is reached", func() bool { return headerCount.Load() >= messageCount/2 })
 	time.Sleep(50 * time.Millisecond)
 	if actual := headerCount.Load(); actual != messageCount/2 {

@@ -122,12 +122,16 @@ func (m *Memory) RemoveFile(path string) error {
 	return err
 }
 
-// ReadBatch implements Filesystem sequentially.
-func (*Memory) ReadBatch(requests []Request) {
+// StartReads implements Filesystem sequentially, before it returns.
+func (*Memory) StartReads(requests []Request, done func()) {
 	for index := range requests {
 		request := &requests[index]
-		request.Err = request.Source.ReadRange(request.Buffer, request.Offset)
+		var file File
+		if file, request.Err = request.Source.GetFile(); request.Err == nil {
+			request.Err = file.ReadRange(request.Buffer, request.Offset)
+		}
 	}
+	done()
 }
 
 // GenerateNonce implements Filesystem with a counter that clones inherit.

@@ -9,16 +9,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	maxParallelReadCount = 32
-	zeroChunkBytes       = 256 << 10
-)
+const zeroChunkBytes = 256 << 10
 
 // OS is the kernel's filesystem.
 type OS struct{}
@@ -87,30 +82,11 @@ func (*OS) OpenFile(path string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return &osFile{File: file, descriptor: int(file.Fd())}, nil
 }
 
 // RemoveFile implements Filesystem.
 func (*OS) RemoveFile(path string) error { return os.Remove(path) }
-
-// ReadBatch implements Filesystem with at most maxParallelReadCount reads in progress.
-func (*OS) ReadBatch(requests []Request) {
-	if len(requests) == 1 {
-		requests[0].Err = requests[0].Source.ReadRange(requests[0].Buffer, requests[0].Offset)
-		return
-	}
-	var startedCount atomic.Int64
-	var workers sync.WaitGroup
-	for range min(len(requests), maxParallelReadCount) {
-		workers.Go(func() {
-			for count := startedCount.Add(1); count <= int64(len(requests)); count = startedCount.Add(1) {
-				request := &requests[count-1]
-				request.Err = request.Source.ReadRange(request.Buffer, request.Offset)
-			}
-		})
-	}
-	workers.Wait()
-}
 
 // GenerateNonce implements Filesystem.
 func (*OS) GenerateNonce() uint64 {
@@ -119,9 +95,20 @@ func (*OS) GenerateNonce() uint64 {
 	return binary.LittleEndian.Uint64(nonce[:])
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	descriptor int
+	isClosed   bool // Guarded by closeMutex.
+}
 
-func (f osFile) ReadRange(buffer []byte, offset int64) error {
+func (f *osFile) Close() error {
+	closeMutex.Lock()
+	f.isClosed = true
+	closeMutex.Unlock()
+	return f.File.Close()
+}
+
+func (f *osFile) ReadRange(buffer []byte, offset int64) error {
 	readBytes, err := f.ReadAt(buffer, offset)
 	if errors.Is(err, io.EOF) {
 		clear(buffer[readBytes:])
@@ -130,12 +117,12 @@ func (f osFile) ReadRange(buffer []byte, offset int64) error {
 	return err
 }
 
-func (f osFile) WriteRange(buffer []byte, offset int64) error {
+func (f *osFile) WriteRange(buffer []byte, offset int64) error {
 	_, err := f.WriteAt(buffer, offset)
 	return err
 }
 
-func (f osFile) AllocateSpace(sizeBytes int64, writesZeros bool) error {
+func (f *osFile) AllocateSpace(sizeBytes int64, writesZeros bool) error {
 	err := f.callWithDescriptor("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, sizeBytes) })
 	if err != nil || !writesZeros {
 		return err
@@ -149,10 +136,10 @@ func (f osFile) AllocateSpace(sizeBytes int64, writesZeros bool) error {
 	return f.SyncData()
 }
 
-func (f osFile) SyncData() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
+func (f *osFile) SyncData() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
 
 // callWithDescriptor keeps the descriptor open during call, and repeats call after EINTR.
-func (f osFile) callWithDescriptor(operation string, call func(descriptor int) error) error {
+func (f *osFile) callWithDescriptor(operation string, call func(descriptor int) error) error {
 	connection, err := f.SyscallConn()
 	if err != nil {
 		return err

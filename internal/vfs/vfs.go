@@ -29,22 +29,30 @@ type Filesystem interface {
 	OpenFile(path string) (File, error)
 	// RemoveFile removes path.
 	RemoveFile(path string) error
-	// ReadBatch performs the requests, possibly in parallel, and sets the Err of each.
-	ReadBatch(requests []Request)
+	// StartReads performs the requests, possibly in parallel, sets the Err of each and then calls done, on
+	// any goroutine or before it returns. Neither it nor done may block.
+	StartReads(requests []Request, done func())
 	// GenerateNonce returns a value that differs from all earlier ones and, except in Memory,
 	// cannot be predicted.
 	GenerateNonce() uint64
 }
 
-// RangeReader is the source of a read.
-type RangeReader interface {
-	// ReadRange fills buffer from offset. Bytes beyond the end of the file read as zeros.
-	ReadRange(buffer []byte, offset int64) error
+// ReadBatch is Filesystem.StartReads, and waits for it.
+func ReadBatch(filesystem Filesystem, requests []Request) {
+	done := make(chan struct{})
+	filesystem.StartReads(requests, func() { close(done) })
+	<-done
+}
+
+// FileSource is the source of a read. It may open its file on first use.
+type FileSource interface {
+	GetFile() (File, error)
 }
 
 // File is safe for concurrent use.
 type File interface {
-	RangeReader
+	// ReadRange fills buffer from offset. Bytes beyond the end of the file read as zeros.
+	ReadRange(buffer []byte, offset int64) error
 	// WriteRange writes buffer at offset. Until SyncData returns, a crash can keep any subset
 	// of its sectors.
 	WriteRange(buffer []byte, offset int64) error
@@ -58,7 +66,7 @@ type File interface {
 
 // Request is one read of a batch.
 type Request struct {
-	Source RangeReader
+	Source FileSource
 	Buffer []byte
 	Offset int64
 	Err    error

@@ -51,11 +51,11 @@ func TestFilesystemContract(t *testing.T) {
 			openFile(t, filesystem, directory+"/c")
 			requireNoError(t, file.AllocateSpace(3*AlignmentBytes, true), file.WriteRange(makePage(7), AlignmentBytes), file.SyncData(),
 				filesystem.RemoveFile(directory+"/c"), filesystem.SyncDirectory(directory), lock.Close())
-			requests := make([]Request, 40) // Most are beyond the end of the file.
+			requests := make([]Request, 3*maxInFlightCount) // Most are beyond the end of the file.
 			for index := range requests {
-				requests[index] = Request{Source: file, Buffer: makePage(0xff), Offset: int64(index) * AlignmentBytes}
+				requests[index] = Request{Source: openedFile{file}, Buffer: makePage(0xff), Offset: int64(index) * AlignmentBytes}
 			}
-			filesystem.ReadBatch(requests)
+			ReadBatch(filesystem, requests)
 			for index, request := range requests {
 				if expected := makePage(map[int]byte{1: 7}[index]); request.Err != nil || !bytes.Equal(request.Buffer, expected) {
 					t.Fatalf("page %d starts with %d, %v, expected %d", index, request.Buffer[0], request.Err, expected[0])
@@ -114,3 +114,7 @@ func TestInjectedFaults(t *testing.T) {
 		t.Fatalf("file starts with %v and its clone with %v", flipped[:6], cloned[:6])
 	}
 }
+
+type openedFile struct{ file File }
+
+func (f openedFile) GetFile() (File, error) { return f.file, nil }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/reactor"
 )
 
 const waitTimeout = 30 * time.Second
@@ -127,7 +128,7 @@ func StartServer(t testing.TB, options nbd.ServerOptions) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		if err := server.Serve(ctx, listener); err != nil {
+		if err := server.Serve(ctx, reactor.Listener{Listener: listener}); err != nil {
 			t.Errorf("serve NBD: %v", err)
 		}
 	})

@@ -1,0 +1,118 @@
+package reactor
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"testing"
+	"time"
+)
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// connectSockets returns both ends of a loopback connection.
+func connectSockets(t *testing.T) (polled *Socket, plain net.Conn) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireSuccess(t, err)
+	defer listener.Close()
+	plain, err = net.Dial("tcp", listener.Addr().String())
+	requireSuccess(t, err)
+	accepted, err := Listener{listener}.Accept()
+	requireSuccess(t, err)
+	t.Cleanup(func() { _, _ = plain.Close(), accepted.Close() })
+	return accepted.(*Socket), plain
+}
+
+func TestFibersTransferMoreThanTheSocketBuffersHold(t *testing.T) {
+	expected := make([]byte, 24<<20)
+	_, _ = rand.Read(expected)
+	var transfers sync.WaitGroup
+	for range 4 {
+		polled, plain := connectSockets(t)
+		reader, writer := GetFibers(polled)
+		transfers.Go(func() {
+			_, _ = io.Copy(plain, plain)
+			_ = plain.Close() // The close shares its event with the last data.
+		})
+		transfers.Go(func() {
+			writer.Run(func() {
+				buffers := net.Buffers{nil, expected[:5<<20]}
+				for offset := 5 << 20; offset < len(expected); offset += 1 << 10 {
+					buffers = append(buffers, expected[offset:offset+1<<10])
+				}
+				if err := errors.Join(WriteBuffers(polled, buffers), polled.CloseWrite()); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+		transfers.Go(func() {
+			reader.Run(func() {
+				if actual, err := io.ReadAll(polled); err != nil || !bytes.Equal(actual, expected) {
+					t.Errorf("received %d bytes (err=%v) that differ from the %d sent", len(actual), err, len(expected))
+				}
+			})
+		})
+	}
+	transfers.Wait()
+}
+
+func TestDeadlineAndCloseEndAWait(t *testing.T) {
+	polled, _ := connectSockets(t)
+	reader, writer := GetFibers(polled)
+	var readErr, writeErr error
+	requireSuccess(t, polled.SetDeadline(time.Now().Add(50*time.Millisecond)))
+	reader.Run(func() { _, readErr = polled.Read(make([]byte, 1)) })
+	writer.Run(func() { writeErr = WriteBuffers(polled, net.Buffers{make([]byte, 64<<20)}) })
+	if !errors.Is(readErr, os.ErrDeadlineExceeded) || !errors.Is(writeErr, os.ErrDeadlineExceeded) {
+		t.Errorf("readErr=%v writeErr=%v, expected timeouts", readErr, writeErr)
+	}
+	requireSuccess(t, polled.SetDeadline(time.Time{}))
+	time.AfterFunc(50*time.Millisecond, func() { _ = polled.Close() })
+	reader.Run(func() { _, readErr = polled.Read(make([]byte, 1)) })
+	if !errors.Is(readErr, net.ErrClosed) {
+		t.Errorf("readErr=%v, expected %v", readErr, net.ErrClosed)
+	}
+}
+
+// The last fiber releases the others, so the test ends only if the blocked workers are replaced.
+func TestBlockedFibersDoNotStopOthers(t *testing.T) {
+	const blockedCount = 40
+	var started, finished sync.WaitGroup
+	started.Add(blockedCount)
+	release := make(chan struct{})
+	runFiber := func(body func(*Fiber)) {
+		fiber, err := NewFiber()
+		requireSuccess(t, err)
+		finished.Go(func() { fiber.Run(func() { body(fiber) }) })
+	}
+	for range blockedCount {
+		runFiber(func(*Fiber) {
+			started.Done()
+			<-release
+		})
+	}
+	runFiber(func(fiber *Fiber) {
+		fiber.RunBlocking(started.Wait)
+		close(release)
+	})
+	done := make(chan struct{})
+	go func() {
+		finished.Wait()
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-time.After(time.Minute):
+		t.Fatal("the blocked fibers stopped the reactor")
+	}
+}
