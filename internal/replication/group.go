@@ -50,7 +50,10 @@ func (e *Engine) loadGroup(id store.GroupID) error {
 		e.getPeer(seal.OwnerNode).addSeal(g, seal)
 	}
 	g.reloadRanges()
-	g.applyPins() // Releases the temporary pins of the previous process.
+	// A start changes nothing else, or repeated starts would advance the position of a restored store until it looks current.
+	if !slices.Equal(e.store.GetReplica(id).Pins, g.listPins()) {
+		g.applyPins() // Releases the temporary pins of the previous process.
+	}
 	return nil
 }
 

@@ -19,7 +19,9 @@ type temporaryPin struct {
 	expiry          time.Duration
 }
 
-func (g *group) applyPins() {
+func (g *group) applyPins() { g.engine.store.SetPins(g.id, g.listPins()) }
+
+func (g *group) listPins() []store.Sequence {
 	var sequences []store.Sequence
 	for _, pin := range g.metadata.Pins {
 		sequences = append(sequences, store.Sequence(pin.Sequence))
@@ -28,7 +30,7 @@ func (g *group) applyPins() {
 		sequences = append(sequences, pin.sequence)
 	}
 	slices.Sort(sequences)
-	g.engine.store.SetPins(g.id, slices.Compact(sequences))
+	return slices.Compact(sequences)
 }
 
 // findSnapshotPin returns the sequence of a snapshot's marker, or 0 if the replica knows none.
