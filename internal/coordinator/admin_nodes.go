@@ -59,26 +59,30 @@ func (c *Coordinator) findNode(name string) (*node, error) {
 	return nil, createError(connect.CodeNotFound, "node %q does not exist", name)
 }
 
-func checkOtherNodeExists(n *node) error {
-	if !slices.ContainsFunc(n.region.nodes, func(other *node) bool { return other != n && !other.record.IsDraining }) {
-		return createError(connect.CodeFailedPrecondition, "node %s is the last of region %s that takes replicas: add another node first", n.record.Name, n.region.name)
+// requireOtherNode returns a transaction without changes that commits only while another node of n's region takes replicas.
+func requireOtherNode(n *node) (quorum.Transaction, error) {
+	for _, other := range n.region.nodes {
+		if other != n && !other.record.IsDraining {
+			return quorum.Transaction{Conditions: []quorum.Condition{{Key: quorum.TableNodes.GetKey(other.record.Name), Revision: other.revision}}}, nil
+		}
 	}
-	return nil
+	return quorum.Transaction{}, createError(connect.CodeFailedPrecondition, "node %s is the last of region %s that takes replicas: add another node first", n.record.Name, n.region.name)
 }
 
 // DrainNode implements AdminService.
 func (c *Coordinator) DrainNode(task *eventloop.Task, request *epochvolv1.DrainNodeRequest) (*epochvolv1.DrainNodeResponse, error) {
 	return &epochvolv1.DrainNodeResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
 		n, err := c.findNode(request.Name)
+		var guard quorum.Transaction
 		if err == nil && !request.IsCancelled {
-			err = checkOtherNodeExists(n)
+			guard, err = requireOtherNode(n)
 		}
 		if err != nil {
 			return nil, err
 		}
 		next := proto.CloneOf(n.record)
 		next.IsDraining = !request.IsCancelled
-		return []quorum.Transaction{createPut(quorum.TableNodes.GetKey(next.Name), n.revision, next)}, nil
+		return []quorum.Transaction{joinTransactions(guard, createPut(quorum.TableNodes.GetKey(next.Name), n.revision, next))}, nil
 	})
 }
 
@@ -86,8 +90,9 @@ func (c *Coordinator) DrainNode(task *eventloop.Task, request *epochvolv1.DrainN
 func (c *Coordinator) RemoveNode(task *eventloop.Task, request *epochvolv1.RemoveNodeRequest) (*epochvolv1.RemoveNodeResponse, error) {
 	return &epochvolv1.RemoveNodeResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
 		n, err := c.findNode(request.Name)
+		var guard quorum.Transaction
 		if err == nil {
-			err = checkOtherNodeExists(n)
+			guard, err = requireOtherNode(n)
 		}
 		if err != nil {
 			return nil, err
@@ -97,7 +102,7 @@ func (c *Coordinator) RemoveNode(task *eventloop.Task, request *epochvolv1.Remov
 		}
 		floorsKey := quorum.TableFloors.GetKey(request.Name)
 		return []quorum.Transaction{joinTransactions(
-			createDelete(quorum.TableNodes.GetKey(request.Name), n.revision), createDelete(floorsKey, c.keyRevisions[floorsKey]),
+			joinTransactions(guard, createDelete(quorum.TableNodes.GetKey(request.Name), n.revision)), createDelete(floorsKey, c.keyRevisions[floorsKey]),
 		)}, nil
 	})
 }
