@@ -44,7 +44,8 @@ func (g *group) sealEpoch() {
 	g.changeCount++
 	g.stopOwner()
 	g.closeInvalidExports()
-	if record.Owner.Region != e.region {
+	// A mirror tells the owner too, or a recovery that sealed nothing else would leave the group without one.
+	if record.Owner.Node != e.options.NodeName {
 		p := e.getPeer(record.Owner.Node)
 		seal := &wire.PendingSeal{OwnerNode: p.name, OwnerIncarnation: record.OwnerIncarnation, Epoch: record.Epoch}
 		g.metadata.PendingSeals = append(g.metadata.PendingSeals, seal)
