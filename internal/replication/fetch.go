@@ -2,6 +2,8 @@ package replication
 
 import (
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
@@ -66,6 +68,11 @@ func (g *group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, req
 			g.addRange(store.Range{Start: indexedEnd, End: indexedEnd})
 		}
 		g.raiseHorizon(indexedEnd)
+		pin, err := g.pinRangeEnd(indexedEnd)
+		if err != nil {
+			return err
+		}
+		defer g.removeTemporaryPin(pin)
 		for hole := (&wire.Hole{Start: uint64(start), End: uint64(indexedEnd)}); !hole.IsScanned; {
 			if _, err := g.scanHole(task, source.Node, hole, requestBytes); err != nil {
 				return err
@@ -113,9 +120,25 @@ func (g *group) addFetchedRecords(task *eventloop.Task, start store.Sequence, re
 		}
 		versions = record.AppendVersions(versions)
 	}
+	end := start + store.Sequence(len(records))
+	pin, err := g.pinRangeEnd(end)
+	if err != nil {
+		return err
+	}
+	defer g.removeTemporaryPin(pin)
 	if err := g.insertVersions(task, versions); err != nil {
 		return err
 	}
-	g.addRange(store.Range{Start: start, End: start + store.Sequence(len(records))})
+	g.addRange(store.Range{Start: start, End: end})
 	return nil
+}
+
+// pinRangeEnd keeps the state at end while the range that will end there is filled. Otherwise the store may discard
+// a version as it arrives, because a later one overwrites it. The pin is nil if end is not inside a hole.
+func (g *group) pinRangeEnd(end store.Sequence) (*temporaryPin, error) {
+	if slices.ContainsFunc(g.getRanges(), func(held store.Range) bool { return held.Start <= end && end <= held.End }) {
+		return nil, nil
+	}
+	pin := &temporaryPin{sequence: end, expiry: math.MaxInt64}
+	return pin, g.addTemporaryPin(pin)
 }
