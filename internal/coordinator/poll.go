@@ -80,7 +80,7 @@ func (c *Coordinator) getDowntime(n *node, now time.Duration) time.Duration {
 }
 
 func (c *Coordinator) hasChangesFor(n *node) bool {
-	return n.status != nil && n.status.ProcessId == n.record.ProcessId && c.cluster != nil &&
+	return n.status != nil && n.status.ProcessId == n.record.ProcessId && c.cluster != nil && !c.cluster.IsRebuilding &&
 		(len(n.changedGroups) > 0 || n.status.Revision < max(c.directoryRevision, c.snapshotRevision) || n.status.QuorumId != c.cluster.QuorumId)
 }
 

@@ -152,9 +152,10 @@ func TestWitnessCoversAndThenReplacesAFullStandby(t *testing.T) {
 	c.expectChunks("db", chunkCount)
 }
 
-// flipBits inverts one bit at each offset that selectOffsets returns for a file of the node's store, and returns their number.
-func (c *testCluster) flipBits(nodeName string, selectOffsets func(content []byte) []int) (flipCount int) {
+// flipBits inverts one bit at each offset that selectOffsets returns for a file of the node's store.
+func (c *testCluster) flipBits(nodeName string, selectOffsets func(content []byte) []int) {
 	c.t.Helper()
+	flipCount := 0
 	paths, err := filepath.Glob(filepath.Join(c.findProcess(nodeName).DataDirectory, "store", "*"))
 	requireSuccess(c.t, err)
 	for _, path := range paths {
@@ -172,7 +173,6 @@ func (c *testCluster) flipBits(nodeName string, selectOffsets func(content []byt
 	if flipCount == 0 {
 		c.t.Fatalf("no bit of node %s was flipped", nodeName)
 	}
-	return flipCount
 }
 
 // createFilledVolume writes chunkCount chunks to the new volume db, and waits until every replica has them.
