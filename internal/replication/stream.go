@@ -101,6 +101,10 @@ func (o *owner) updateStreams(now time.Duration) {
 			}
 			witness.setActive(true)
 		case isNeeded:
+			if standby != nil && standby.peer.sender.link == nil {
+				// The standby's link sets the pace as soon as it returns, before it has carried anything.
+				standby.peer.sender.inheritDrainRate(&witness.peer.sender)
+			}
 		case witness.isActive && standby.isComplete() && now-o.witnessNeededTime >= minWitnessTime:
 			witness.setActive(false)
 		case !witness.isActive && witness.end > 0 && standby.getCompleteEnd() >= witness.end && now-witness.releaseTime > streamRetryInterval:
