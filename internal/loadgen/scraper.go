@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,9 +21,8 @@ const (
 	scrapeTimeout   = time.Second
 	maxMetricsBytes = 16 << 20
 
-	lagMetricName       = "epochvol_lag_seconds"
-	memoryMetricName    = "process_resident_memory_bytes"
-	startTimeMetricName = "process_start_time_seconds"
+	lagMetricName    = "epochvol_lag_seconds"
+	memoryMetricName = "process_resident_memory_bytes"
 )
 
 // The indexes of serverCounters.
@@ -119,9 +119,8 @@ func (s *scraper) scrapeTarget(ctx context.Context, target *scrapeTarget) (total
 		return target.totals, false
 	}
 	if target.previous != nil {
-		// The start time is derived from the boot time, which clock adjustments move slightly.
-		isRestarted := values[startTimeMetricName] > target.previous[startTimeMetricName]+1 ||
-			values[counterMetricNames[counterCPUSeconds]] < target.previous[counterMetricNames[counterCPUSeconds]]
+		// process_start_time_seconds is no evidence of a restart, since it follows steps of the wall clock.
+		isRestarted := slices.ContainsFunc(counterMetricNames[:], func(name string) bool { return values[name] < target.previous[name] })
 		for index, name := range counterMetricNames {
 			if isRestarted {
 				target.totals[index] += values[name]
