@@ -41,8 +41,6 @@ const (
 	creditTime     = 500 * time.Millisecond
 	minCreditBytes = 1 << 20
 	maxCreditAge   = time.Second
-	// The credit uses an average over sustainedRateTime, since a striped session confirms in bursts.
-	sustainedRateTime = time.Second
 	// Acknowledged writes that have waited overdueCreditAge for the wire get overdueBatchPercent of each batch, oldest first.
 	overdueCreditAge    = 250 * time.Millisecond
 	overdueBatchPercent = 75

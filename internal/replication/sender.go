@@ -24,6 +24,7 @@ type sender struct {
 
 	// The weight that the session has sent, and that the peer has made durable.
 	sentBytes, receivedBytes uint64
+	unconfirmedBatches       queue[sentBatch]
 	// progressTime is when receivedBytes last grew, or when sentBytes last left it behind.
 	progressTime time.Duration
 	// hasFailed means that the last session ended and the present one has not answered yet.
@@ -31,18 +32,23 @@ type sender struct {
 	// creditBytes is what the streams have acknowledged and not sent.
 	creditBytes uint64
 
-	// The rates are in bytes per second, and keep their values while the peer is silent.
-	// drainRate follows peaks, so that the window opens quickly. sustainedRate is an average.
-	drainRate, sustainedRate float64
-	drainTime                time.Duration
-	drainSamples             queue[drainSample]
-	drainedBytes             uint64
+	// drainRate is in bytes per second. It keeps its value while the peer is silent.
+	drainRate    float64
+	drainTime    time.Duration
+	drainSamples queue[drainSample]
+	drainedBytes uint64
 }
 
 // drainSample is an amount that the peer confirmed at one time.
 type drainSample struct {
 	time      time.Duration
 	byteCount uint64
+}
+
+type sentBatch struct {
+	sendTime time.Duration
+	// endBytes is sentBytes after the batch.
+	endBytes uint64
 }
 
 type batch struct {
@@ -70,25 +76,24 @@ func (s *sender) getWindowBytes() uint64 {
 }
 
 func (s *sender) getCreditLimit() uint64 {
-	return max(minCreditBytes, uint64(min(s.drainRate, s.sustainedRate)*creditTime.Seconds()))
+	return max(minCreditBytes, uint64(s.drainRate*creditTime.Seconds()))
 }
 
 // inheritDrainRate applies the estimate of a standby's link to the witness's, which carried nothing to measure.
-func (s *sender) inheritDrainRate(standby *sender) {
-	s.drainRate, s.sustainedRate = max(s.drainRate, standby.drainRate), max(s.sustainedRate, standby.sustainedRate)
-}
+func (s *sender) inheritDrainRate(standby *sender) { s.drainRate = max(s.drainRate, standby.drainRate) }
 
 // measureDrain sets drainRate to the average over the window time, or lets it decay if that is lower.
-func (s *sender) measureDrain(now time.Duration, byteCount uint64) {
+// If the confirmed bytes took longer, the average covers that latency: one slow stripe makes the peer
+// confirm a whole window at once, which would otherwise raise the rate, and so the window, without bound.
+func (s *sender) measureDrain(now time.Duration, byteCount uint64, latency time.Duration) {
 	if byteCount > 0 {
 		s.drainSamples.pushBack(drainSample{now, byteCount})
 		s.drainedBytes += byteCount
 	}
-	windowTime := s.getWindowTime()
+	windowTime := max(s.getWindowTime(), latency)
 	for s.drainSamples.count > 0 && now-s.drainSamples.getItem(0).time > windowTime {
 		s.drainedBytes -= s.drainSamples.popFront().byteCount
 	}
-	s.sustainedRate = s.sustainedRate*math.Exp(-(now-s.drainTime).Seconds()/sustainedRateTime.Seconds()) + float64(byteCount)/sustainedRateTime.Seconds()
 	decay := math.Exp(-min(now-s.drainTime, tickInterval).Seconds() / drainDecayTime.Seconds())
 	s.drainRate, s.drainTime = max(s.drainRate*decay, float64(s.drainedBytes)/windowTime.Seconds()), now
 }
@@ -122,7 +127,7 @@ func (s *sender) runTick(now time.Duration) {
 		s.peer.engine.closeLink(s.link)
 	}
 	if s.link == nil && now-s.progressTime > standbyRetentionTime || s.link != nil && s.sentBytes == s.receivedBytes {
-		s.measureDrain(now, 0)
+		s.measureDrain(now, 0, 0)
 	}
 	if s.link == nil {
 		for range s.ready.count { // Without a session nothing else removes the streams that have closed.
@@ -162,6 +167,7 @@ func (s *sender) appendOverdueEntries(b *batch, limitBytes int) {
 // resetSession restarts every stream, since the peer may lack anything that it has not confirmed.
 func (s *sender) resetSession() {
 	s.link, s.sentBytes, s.receivedBytes, s.hasFailed = nil, 0, 0, s.peer.streamCount > 0
+	s.unconfirmedBatches = queue[sentBatch]{}
 	for _, o := range s.peer.engine.owners {
 		for _, next := range [...]*stream{o.standby, o.witness, o.mirror} {
 			if next != nil && next.peer == s.peer && !next.isClosed {
@@ -215,6 +221,7 @@ func (s *sender) sendBatches(now time.Duration) {
 		}
 		s.sentBytes += uint64(b.weight)
 		s.lastSendTime = now
+		s.unconfirmedBatches.pushBack(sentBatch{now, s.sentBytes})
 		s.link.send(&wire.PeerMessage{Kind: &wire.PeerMessage_LogBatch{LogBatch: &wire.LogBatch{Entries: b.entries, SentBytes: s.sentBytes}}}, b.payload)
 	}
 }
@@ -223,7 +230,11 @@ func (s *sender) applyReply(reply *wire.LogReply) {
 	e := s.peer.engine
 	now := e.getTime()
 	if reply.ReceivedBytes > s.receivedBytes && reply.ReceivedBytes <= s.sentBytes {
-		s.measureDrain(now, reply.ReceivedBytes-s.receivedBytes)
+		var latency time.Duration
+		for s.unconfirmedBatches.count > 0 && s.unconfirmedBatches.getItem(0).endBytes <= reply.ReceivedBytes {
+			latency = now - s.unconfirmedBatches.popFront().sendTime
+		}
+		s.measureDrain(now, reply.ReceivedBytes-s.receivedBytes, latency)
 		s.receivedBytes, s.progressTime, s.hasFailed = reply.ReceivedBytes, now, false
 	}
 	s.peer.space = reply.Space
