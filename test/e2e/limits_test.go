@@ -59,12 +59,20 @@ func TestOverloadSlowsHeavyWritersAndBoundsTheLag(t *testing.T) {
 	reportDuration(t, "longest stall of a light volume", load.summarizeVolumes("light").LongestStall, stallTarget)
 	c.waitForVolume("heavy-1", "is_throttled", (*volume).GetIsThrottled)
 
-	result := load.stopAndCheckLossless()
+	result, _ := load.stopAndCheck()
 	if result.RefusalCount != 0 || result.Recovery.Count != 0 {
 		t.Errorf("refusalCount=%d reconnectionCount=%d, expected 0", result.RefusalCount, result.Recovery.Count)
 	}
 	load.expectLagWithinLossWindow(result)
 	c.expectNoFailover()
+	// A volume is also `protected` while its standby is behind and its witness has the rest.
+	waitUntil(t, "every standby has caught up", func() error {
+		if groupCount := c.sumMetric("east", "epochvol_witness_active_groups"); groupCount != 0 {
+			return fmt.Errorf("the log of %g groups goes to the witness", groupCount)
+		}
+		return nil
+	})
+	c.verifyVolumes()
 }
 
 // measureDirectoryBytes returns the total size of the files in directory. A file may be deleted during the walk.

@@ -61,6 +61,13 @@ func TestRegionLossKeepsAnExactPrefixOfEveryVolume(t *testing.T) {
 // The owner's clock is slow and the grantors' clocks are fast, which is the worst case for a lease.
 func TestPartitionedRegionIsFencedDespiteItsClock(t *testing.T) {
 	c := startCluster(t)
+	// An active controller in east could still seal the owner, and then no recovery would depend on the lease.
+	for c.getStatus().GetActiveController() == "east-controller" {
+		c.runLocal("kill", "east-controller")
+		c.waitUntilNodesAreUp()
+		c.runLocal("start", "east-controller")
+	}
+	c.waitUntilReady(c.config.Controllers[0].APIAddress)
 	c.runLocal("clock", "east", "--offset", "45s", "--rate", "0.91")
 	for _, node := range c.config.Nodes {
 		if node.Region != "east" {
