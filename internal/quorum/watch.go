@@ -11,11 +11,14 @@ import (
 const (
 	snapshotTimeout    = 10 * time.Second
 	snapshotRetryDelay = 100 * time.Millisecond
+	// Beyond maxPendingResponseCount, etcd holds the responses. An update takes no further one beyond maxUpdateEventCount.
+	maxPendingResponseCount = 4096
+	maxUpdateEventCount     = 1 << 16
 )
 
 // Watch calls apply with a linearizable snapshot and then with every later revision, in order,
 // until ctx is done. If the member restarts or history is compacted first, it calls apply with
-// another snapshot. It calls apply on its own goroutine, so apply delays later updates.
+// another snapshot. It calls apply on its own goroutine, and one update may hold several revisions.
 func (m *Member) Watch(ctx context.Context, apply func(Update)) {
 	for {
 		err := m.watchFromSnapshot(ctx, apply)
@@ -37,24 +40,36 @@ func (m *Member) watchFromSnapshot(ctx context.Context, apply func(Update)) erro
 	if err != nil {
 		return err
 	}
-	responses := server.client.Watch(ctx, schemaPrefix, clientv3.WithPrefix(), clientv3.WithRev(snapshot.Revision+1))
+	// The responses that arrive during one call of apply become one update. Otherwise a busy
+	// caller that takes one revision at a time falls behind without bound.
+	responses := make(chan clientv3.WatchResponse, maxPendingResponseCount)
+	go func() {
+		defer close(responses)
+		for response := range server.client.Watch(ctx, schemaPrefix, clientv3.WithPrefix(), clientv3.WithRev(snapshot.Revision+1)) {
+			select {
+			case responses <- response:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
 	apply(snapshot)
+	var update Update
 	// Without the option WithFragment, etcd never splits a revision over two responses.
 	for response := range responses {
 		if err := response.Err(); err != nil {
 			return fmt.Errorf("watch: %w", err)
 		}
-		if len(response.Events) == 0 {
-			continue
-		}
-		update := Update{Revision: response.Events[len(response.Events)-1].Kv.ModRevision, Events: make([]Event, len(response.Events))}
-		for index, event := range response.Events {
-			update.Events[index] = Event{
+		for _, event := range response.Events {
+			update.Revision, update.Events = event.Kv.ModRevision, append(update.Events, Event{
 				Change:   Change{Key: string(event.Kv.Key), Value: event.Kv.Value, IsDelete: event.Type == clientv3.EventTypeDelete},
 				Revision: event.Kv.ModRevision,
-			}
+			})
 		}
-		apply(update)
+		if len(update.Events) >= maxUpdateEventCount || len(update.Events) > 0 && len(responses) == 0 {
+			apply(update)
+			update = Update{}
+		}
 	}
 	return ErrNotRunning
 }
