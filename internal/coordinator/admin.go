@@ -94,6 +94,11 @@ func (c *Coordinator) findVolume(name string) (*group, *wire.VolumeRecord, error
 	if err := c.checkReady(); err != nil {
 		return nil, nil, err
 	}
+	return c.findVolumeUnchecked(name)
+}
+
+// findVolumeUnchecked is findVolume without checkReady, which visits every node.
+func (c *Coordinator) findVolumeUnchecked(name string) (*group, *wire.VolumeRecord, error) {
 	if g := c.findByName(quorum.TableVolumeNames, name); g != nil {
 		return g, g.record.FindVolume(name), nil
 	}

@@ -33,7 +33,7 @@ func (c *Coordinator) selectVolumes(names []string) ([]selectedVolume, error) {
 	}
 	var volumes []selectedVolume
 	for _, name := range names {
-		g, volume, err := c.findVolume(name)
+		g, volume, err := c.findVolumeUnchecked(name)
 		if err != nil {
 			return nil, err
 		}

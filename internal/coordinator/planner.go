@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
@@ -74,6 +75,8 @@ func (c *Coordinator) planChanges() {
 			moves = append(moves, c.newRecovery(g, causeMove))
 		}
 	}
+	// An owner has few partners, so a batch in this order calls few nodes.
+	slices.SortStableFunc(recoveries, func(a, b *recovery) int { return strings.Compare(a.record.Owner.Node, b.record.Owner.Node) })
 	for batch := range slices.Chunk(recoveries, maxRecoveryBatchSize) {
 		c.Spawn(func(task *eventloop.Task) { c.recoverGroups(task, batch) })
 	}

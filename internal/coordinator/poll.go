@@ -19,7 +19,9 @@ const (
 	eagerPollTime     = time.Second
 	groupPollInterval = time.Second
 	minPollInterval   = 10 * time.Millisecond
-	pollTimeout       = 2 * time.Second
+	// In a large cluster, the least interval is pollIntervalPerNode for each node.
+	pollIntervalPerNode = 500 * time.Microsecond
+	pollTimeout         = 2 * time.Second
 	// recordTimeout is added to a call's timeout for each record that it carries.
 	recordTimeout = 2 * time.Millisecond
 	// A node that has not answered for replyTimeout is not up, and its reports are no longer used.
@@ -88,7 +90,7 @@ func (c *Coordinator) pollNode(task *eventloop.Task, n *node) {
 	for !n.isRemoved {
 		startTime := c.getTime()
 		request := &wire.SynchronizeRequest{Registration: c.createRegistration(n), Assignment: c.createAssignment(n)}
-		if request.Assignment != nil {
+		if assignment := request.Assignment; assignment != nil && (assignment.BaseRevision == 0 || len(assignment.Groups) > 0) {
 			n.eagerPollEnd = startTime + eagerPollTime
 		}
 		request.IncludeGroups = n.isRefreshRequested || startTime < n.eagerPollEnd || startTime-n.groupRequestTime >= groupPollInterval
@@ -109,10 +111,10 @@ func (c *Coordinator) pollNode(task *eventloop.Task, n *node) {
 			task.Sleep(pollInterval / 2)
 			continue
 		}
-		task.Sleep(max(0, startTime+minPollInterval-c.getTime()))
+		task.Sleep(max(0, startTime+max(minPollInterval, pollIntervalPerNode*time.Duration(len(c.nodeList)))-c.getTime()))
 		interval := pollInterval
 		if c.getTime() < n.eagerPollEnd || n.status.GetRevision() == 0 {
-			interval = eagerPollInterval
+			interval = min(max(eagerPollInterval, c.getMaxReportAge()/2), pollInterval)
 		}
 		task.WaitUntil(&n.wakeup, max(0, startTime+interval-c.getTime()), func() bool { return n.isRefreshRequested || c.hasChangesFor(n) })
 	}
