@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
@@ -73,6 +74,7 @@ var administrationActions = []administrationAction{
 		return err
 	},
 	(*simulation).runDrill,
+	(*simulation).reinstallNode,
 	func(s *simulation, task *eventloop.Task, _ *groupModel, volume string) error {
 		return s.verifyVolume(task, volume)
 	},
@@ -170,6 +172,31 @@ func (s *simulation) runDrill(task *eventloop.Task, g *groupModel, volume string
 		s.openDrill(s.findNode(response.Node), g, chooseItem(s, g.record.Volumes...), request.DrillId)
 	}
 	return err
+}
+
+// reinstallNode drains and removes a node, and then adds it again with the store that it has.
+func (s *simulation) reinstallNode(task *eventloop.Task, _ *groupModel, _ string) error {
+	n := chooseItem(s, s.nodes...)
+	if _, err := callAdmin(s, task, (*coordinator.Coordinator).DrainNode, &epochvolv1.DrainNodeRequest{Name: n.name}); err != nil {
+		return err
+	}
+	task.Sleep(s.chooseDuration(0, 3*time.Second))
+	_, err := callAdmin(s, task, (*coordinator.Coordinator).RemoveNode, &epochvolv1.RemoveNodeRequest{Name: n.name})
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		return err
+	}
+	s.countPath("node removed")
+	task.Sleep(s.chooseDuration(0, 2*time.Second))
+	settings := s.cluster.Nodes[n.index]
+	s.waitUntil(task, recoveryTimeout, func() error {
+		_, err := callAdmin(s, task, (*coordinator.Coordinator).AddNode, &epochvolv1.AddNodeRequest{
+			Name: n.name, Region: settings.Region, ControlAddress: settings.ControlAddress, PeerAddress: settings.PeerAddress, NbdAddress: settings.NBDAddress,
+		})
+		return err
+	})
+	n.killProcess()
+	s.beginOutage(n, 0)
+	return nil
 }
 
 func (s *simulation) verifyVolume(task *eventloop.Task, volume string) error {

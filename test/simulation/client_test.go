@@ -267,6 +267,9 @@ func (i *instance) completeOperation(o *operation) {
 		return
 	case err != nil:
 		s.countPath("request refused")
+		if errors.Is(err, nbd.ErrNoSpace) {
+			s.countPath("write refused for lack of space")
+		}
 		if !i.hasDiskError && i.filterReadError(err) != nil && (!errors.Is(err, nbd.ErrNoSpace) || !s.faults.allowsFullDisk) {
 			s.reportFailure("%s failed without a disk fault: %v", o, err)
 		}

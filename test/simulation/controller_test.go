@@ -251,6 +251,9 @@ func (t *term) callNode(record *wire.NodeRecord, request *wire.NodeRequest, time
 			})
 		})
 	}
+	if s.network.isCallLost != nil && s.network.isCallLost(n, request) {
+		return
+	}
 	s.sendCallPacket(t.host, n.host, deliver)
 	if s.faults.isActive && s.hasChance(s.callFaultPercent) {
 		s.scheduleEvent(s.chooseDuration(0, 5*time.Second), func() { s.sendCallPacket(t.host, n.host, deliver) })

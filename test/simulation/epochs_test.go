@@ -85,6 +85,7 @@ func (s *simulation) observeGroup(t *term, id uint64, event quorum.Event) {
 	}
 	s.observeFloor(g.getCurrentEpoch(), record.Floor)
 	s.checkFollowers(g, previous)
+	s.checkDroppedFollowers(g, previous)
 	s.checkSnapshots(g)
 	for _, report := range record.Reports {
 		if before := previous.FindReport(report.NewEpoch); before != nil && !proto.Equal(before, report) {
@@ -108,7 +109,7 @@ func (s *simulation) checkNewEpoch(g *groupModel, previous *wire.GroupRecord) {
 		s.reportFailure("%s is followed by epoch %d at fork %d, and its log ends at %d", old, record.Epoch, fork, len(old.log))
 		return
 	}
-	e := &epochModel{group: g, number: record.Epoch, record: record, log: slices.Clip(old.log[:fork]), acknowledged: fork, promised: min(old.promised, fork)}
+	e := &epochModel{group: g, number: record.Epoch, record: record, previous: old, log: slices.Clip(old.log[:fork]), acknowledged: fork, promised: min(old.promised, fork)}
 	old.next, old.report, g.epochs = e, report, append(g.epochs, e)
 	s.countRecovery(old)
 
@@ -124,6 +125,8 @@ func (s *simulation) checkNewEpoch(g *groupModel, previous *wire.GroupRecord) {
 		s.reportFailure("the report of %s differs from the record: %v", old, report)
 	case report.GetReason() == "node_loss" && report.IsLossPossible:
 		s.reportFailure("the loss of one node ended %s with a possible loss of writes", old)
+	case record.Floor < fork && record.Owner.Region != previous.Owner.Region:
+		s.reportFailure("%s starts in another region with floor %d, below its fork %d", e, record.Floor, fork)
 	case record.Floor > old.getRemoteEnd() && record.Owner.Region == previous.Owner.Region && !old.isVoid():
 		s.reportFailure("%s starts with floor %d, and no other region was known to hold more than sequence %d", e, record.Floor, old.getRemoteEnd())
 	}
@@ -197,9 +200,32 @@ func (s *simulation) checkFollowers(g *groupModel, previous *wire.GroupRecord) {
 		if before := previous.FindFollower(follower.Member.Node); record.Epoch == previous.Epoch && before.GetNumber() == follower.Number {
 			if before.State != follower.State {
 				s.countPath("follower becomes " + follower.State.String())
+				s.checkRetirement(g, follower)
 			} else if before.Role != follower.Role {
 				s.countPath("standby and witness exchange roles")
 			}
+		}
+	}
+}
+
+// checkRetirement requires that the owner has stopped counting a follower before recovery stops sealing it.
+func (s *simulation) checkRetirement(g *groupModel, follower *wire.Follower) {
+	i := s.findNode(g.record.Owner.Node).instance
+	if follower.State != wire.FollowerState_FOLLOWER_STATE_RETIRED || i == nil || !i.engine.IsReady() || !i.isOwner(g.getCurrentEpoch()) {
+		return
+	}
+	if counted := i.getReplica(g).Record.FindCountedFollower(follower.Role); counted.GetNumber() == follower.Number {
+		s.reportFailure("follower %s of %s is retired while the owner counts it", follower.Member.Node, g.name)
+	}
+}
+
+// checkDroppedFollowers requires that a follower with data stays named until a standby has been complete.
+func (s *simulation) checkDroppedFollowers(g *groupModel, previous *wire.GroupRecord) {
+	for _, follower := range previous.Followers {
+		name, standby := follower.Member.Node, previous.FindCountedFollower(wire.Role_ROLE_STANDBY)
+		if g.record.Epoch == previous.Epoch && follower.Role != wire.Role_ROLE_MIRROR && g.record.FindFollower(name) == nil &&
+			s.quorum.nodes[name].GetStoreId() == follower.Member.StoreId && !g.getCurrentEpoch().followers[standby.GetNumber()].wasComplete {
+			s.reportFailure("%s drops follower %s before its standby is complete", g.name, name)
 		}
 	}
 }

@@ -118,6 +118,7 @@ var faultKinds = []faultKind{
 	}},
 	{"empty disk", func(s *simulation, n *node, duration time.Duration) { s.loseDisk(n, vfs.NewMemory(), duration) }},
 	{"restored disk", (*simulation).restoreDisk},
+	{"full disk", (*simulation).fillDisk},
 	{"bit flip", (*simulation).flipBit},
 	{"quorum outage", func(s *simulation, _ *node, duration time.Duration) { s.incrementFor(&s.quorum.outageCount, duration) }},
 	{"second coordinator", func(s *simulation, _ *node, duration time.Duration) {
@@ -155,7 +156,7 @@ func (s *simulation) runFaults(task *eventloop.Task, duration time.Duration) {
 
 func (s *simulation) endAllFaults() {
 	s.tracef("all faults end")
-	s.faults.isActive = false
+	s.faults.isActive, s.network.isSessionBlocked, s.network.isCallLost = false, nil, nil
 	for _, n := range s.nodes {
 		s.changeInstance(n, func(i *instance) { i.crashCountdown, i.errorCountdown = 0, 0 })
 	}
@@ -326,57 +327,4 @@ func (s *simulation) setInvalidClock(p *process, rate float64, duration time.Dur
 	s.faults.hasInvalidClock = true
 	p.setClockRate(rate)
 	s.scheduleFaultEnd(duration, func() { p.setClockRate(1) })
-}
-
-func (s *simulation) loseDisk(n *node, disk *vfs.Memory, duration time.Duration) {
-	if s.faults.diskLossCount >= s.faults.maxDiskLossCount {
-		return
-	}
-	s.tracef("%s gets another disk", n.name)
-	s.faults.diskLossCount++
-	n.cutPower()
-	n.replaceDisk(disk)
-	s.beginOutage(n, duration)
-}
-
-// getPublishedPosition returns the position that the quorum knows the node's store to have reached.
-func (s *simulation) getPublishedPosition(n *node, storeID uint64) uint64 {
-	if floors := s.quorum.floors[n.name]; floors.GetStoreId() == storeID {
-		return floors.GetStorePosition()
-	}
-	return 0
-}
-
-// restoreDisk uses only a state that is older than what the quorum has recorded, which is the documented limit.
-func (s *simulation) restoreDisk(n *node, duration time.Duration) {
-	record := s.quorum.nodes[n.name]
-	backups := slices.DeleteFunc(slices.Clone(n.backups), func(backup diskBackup) bool {
-		return backup.identity.StoreId == record.GetStoreId() && backup.identity.Incarnation >= record.GetIncarnation() &&
-			uint64(backup.position) >= s.getPublishedPosition(n, record.GetStoreId())
-	})
-	if len(backups) > 0 && s.faults.diskLossCount < s.faults.maxDiskLossCount {
-		s.countPath("disk restored")
-		s.loseDisk(n, chooseItem(s, backups...).disk.Clone(), duration)
-	}
-}
-
-// flipBit corrupts something that the store wrote before its last commit, since damage to the last one looks like a
-// torn write. It is the run's only disk fault, so that another copy exists.
-func (s *simulation) flipBit(n *node, _ time.Duration) {
-	published := s.getPublishedPosition(n, s.quorum.nodes[n.name].GetStoreId())
-	writes := slices.DeleteFunc(slices.Clone(n.diskWrites), func(write diskWrite) bool { return uint64(write.position) >= published })
-	if len(writes) == 0 || s.faults.diskLossCount > 0 {
-		return
-	}
-	write := chooseItem(s, writes[len(writes)/2:]...)
-	offset := write.Offset + s.random.Int64N(int64(write.Length))
-	if slices.ContainsFunc(n.diskWrites[len(writes):], func(later diskWrite) bool {
-		return later.Path == write.Path && later.Offset <= offset && offset < later.Offset+int64(later.Length)
-	}) {
-		return
-	}
-	if n.disk.FlipBit(write.Path, offset, s.random.UintN(8)) == nil {
-		s.tracef("%s has a flipped bit in %s at offset %d", n.name, write.Path, offset)
-		s.faults.diskLossCount, s.faults.maxDiskLossCount, n.hasFlippedBit, n.hasLostDisk = 1, 1, true, true
-	}
 }

@@ -58,7 +58,8 @@ type epochModel struct {
 	// record is the first of the epoch.
 	record *wire.GroupRecord
 	// log holds sequence index+1, from the beginning of the group.
-	log []*logEntry
+	log      []*logEntry
+	previous *epochModel
 	// next is the epoch that fenced this one, and report the failover to it, if it was one.
 	next   *epochModel
 	report *wire.FailoverReport
@@ -72,8 +73,16 @@ type epochModel struct {
 	// The highest ends that a remote follower and a mirror have sent in a confirmation.
 	confirmed, mirrored uint64
 	isForkConfirmed     bool
+	// followers holds what each remote follower has confirmed, by follower number.
+	followers map[uint64]followerProgress
 	// sealedStores holds the ID of each store that has answered a seal.
 	sealedStores []uint64
+}
+
+type followerProgress struct {
+	// end is that of the last confirmation, and completeEnd the highest of a range that starts at 0.
+	end, completeEnd uint64
+	wasComplete      bool
 }
 
 func (e *epochModel) String() string { return fmt.Sprintf("%s epoch %d", e.group.name, e.number) }
@@ -185,7 +194,7 @@ func (i *instance) observeAppends() {
 			continue
 		}
 		records, err := i.store.ReadRecords(g.id, store.Sequence(len(e.log)), store.Sequence(end), 1<<30)
-		if errIsInjected := i.hasDiskError || i.node.hasFlippedBit; err != nil && errIsInjected {
+		if err != nil && (i.hasDiskError || i.node.hasFlippedBit) {
 			continue // The store has failed. inspectMessage adds the records that still reach the mirror.
 		}
 		if err != nil || !i.isOwner(e) {
@@ -364,9 +373,7 @@ func (i *instance) inspectMessage(from *endpoint, data []byte) {
 			continue
 		}
 		e.confirmed, e.isForkConfirmed = max(e.confirmed, end), e.isForkConfirmed || end >= e.getFork()
-		if len(confirmation.RangeBounds) > 2 {
-			s.countPath("confirmation with a hole")
-		}
+		i.observeProgress(e, confirmation)
 		i.sampleDurability(e, end, "confirmed")
 	}
 }

@@ -22,6 +22,9 @@ type networkState struct {
 	idleTimes  [regionCount][regionCount]time.Duration
 	// Nothing passes from one host to another while that count is above 0.
 	blockCounts [maxHostCount][maxHostCount]int
+	// A scenario may set these, to hold back single sessions and to lose single calls.
+	isSessionBlocked func(from *endpoint) bool
+	isCallLost       func(to *node, request *wire.NodeRequest) bool
 }
 
 const (
@@ -157,7 +160,7 @@ func (e *endpoint) deliverPackets() {
 		case next.arrivalTime > s.now:
 			s.scheduleEvent(next.arrivalTime-s.now, e.deliverNext)
 			return
-		case !s.isBlocked(e.node.host, remote.node.host) && !remote.node.isPoweredOff:
+		case !s.isBlocked(e.node.host, remote.node.host) && !remote.node.isPoweredOff && (s.network.isSessionBlocked == nil || !s.network.isSessionBlocked(e)):
 			e.inFlight = slices.Delete(e.inFlight, 0, 1)
 			remote.receivePacket(next.data)
 		case e.isClosed && s.hasChance(30):

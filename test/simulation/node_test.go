@@ -30,6 +30,9 @@ type node struct {
 	// outageCount is the number of faults that keep the process from starting.
 	outageCount int
 
+	// fullDiskCount is the number of faults that keep the store full.
+	fullDiskCount int
+
 	backups       []diskBackup
 	diskWrites    []diskWrite
 	hasFlippedBit bool
@@ -130,6 +133,7 @@ func (n *node) startProcess() {
 	i.afterCallback, i.observedPosition = i.inspectInstance, i.store.GetPosition()
 	n.disk.SetFaultInjector(i.injectDiskFault)
 	n.instance, n.isPoweredOff = i, false
+	n.releaseFiller()
 }
 
 // stopProcess ends the process at once. Nothing that it does from here on has an effect.

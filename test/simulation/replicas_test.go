@@ -33,6 +33,12 @@ func (i *instance) checkReplica(g *groupModel) {
 		return
 	}
 	e := i.simulation.findEpoch(g, replica.Record.Epoch)
+	if bound := e.getMaxHorizon(); uint64(replica.Horizon) > bound {
+		i.simulation.reportFailure("node %s discards versions of %s through sequence %d, and only sequence %d was confirmed", i.name, e, replica.Horizon, bound)
+	}
+	if follower := replica.Record.FindFollower(i.name); follower != nil && !i.node.hasLostDisk {
+		i.checkRetention(e, follower.Number, getReplicaEnd(replica.ReplicaState))
+	}
 	err := i.compareTail(e, replica)
 	for _, held := range replica.Ranges {
 		err = errors.Join(err, i.compareRange(e, held))
@@ -49,6 +55,43 @@ func (i *instance) checkReplica(g *groupModel) {
 	if err != nil {
 		i.simulation.reportFailure("the replica on node %s, with ranges %v and horizon %d, is wrong: %v", i.name, replica.Ranges, replica.Horizon, err)
 	}
+}
+
+// getMaxHorizon returns the highest sequence of the epoch's log that has ever counted as confirmed.
+func (e *epochModel) getMaxHorizon() uint64 {
+	if e.previous == nil {
+		return e.getRemoteEnd()
+	}
+	return max(e.getRemoteEnd(), min(e.getFork(), e.previous.getMaxHorizon()))
+}
+
+func (i *instance) observeProgress(e *epochModel, confirmation *wire.Confirmation) {
+	s, bounds, number := i.simulation, confirmation.RangeBounds, confirmation.FollowerNumber
+	progress, end := e.followers[number], bounds[len(bounds)-1]
+	i.checkRetention(e, number, end)
+	if len(bounds) == 2 && end < progress.end {
+		s.countPath("witness released")
+	} else if len(bounds) == 2 && progress.completeEnd < progress.end {
+		s.countPath("hole closed")
+	}
+	if e.followers == nil {
+		e.followers = map[uint64]followerProgress{}
+	}
+	e.followers[number] = followerProgress{end: end, completeEnd: max(progress.completeEnd, bounds[1]), wasComplete: progress.wasComplete || len(bounds) == 2}
+}
+
+// checkRetention requires that a follower drops what it has confirmed only after another has confirmed all of it.
+func (i *instance) checkRetention(e *epochModel, number, end uint64) {
+	confirmedEnd := e.followers[number].end
+	if end >= confirmedEnd {
+		return
+	}
+	for other, progress := range e.followers {
+		if other != number && progress.completeEnd >= confirmedEnd {
+			return
+		}
+	}
+	i.simulation.reportFailure("node %s has dropped sequences (%d, %d] of %s, and no other follower is complete through them", i.name, end, confirmedEnd, e)
 }
 
 // filterReadError drops an error that an injected bit flip explains.

@@ -30,7 +30,16 @@ var (
 )
 
 // requiredPaths are what the fixed seeds must reach, so that a change cannot make the simulation vacuous.
-var requiredPaths = []string{}
+var requiredPaths = []string{
+	"failover: region_loss", "failover: node_loss", "failover: disk_loss", "failover: promote", "repeated failover", "switchover",
+	"recovery to the same owner", "lossless failover through a mirror", "volumes writable during a region loss", "seal with an unexpired lease",
+	"failover lost acknowledged writes", "report itemized", "report cannot be itemized", "lost write listed", "outdated export name refused",
+	"forced promotion voided a guarantee", "fork decreased", "fetch", "backfill transferred data", "hole closed", "witness released",
+	"standby and witness exchange roles", "follower becomes FOLLOWER_STATE_RETIRED", "resynchronization checked",
+	"ambiguous transaction committed", "stale coordinator committed", "transaction conflict", "leader change",
+	"power loss inside a disk operation", "store failure", "disk restored", "new store ID", "write refused for lack of space",
+	"garbage collection relocated data", "durability probe", "synchronous reply", "snapshot read", "drill read", "group deleted", "node removed",
+}
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(-1) // The live heap is tiny, so that the default would collect after every few runs.

@@ -19,7 +19,8 @@ const (
 	// maxHostCount covers two nodes and one controller in each region.
 	maxHostCount = 3 * regionCount
 	// maxEventCount ends a run that makes no progress in virtual time.
-	maxEventCount = 20_000_000
+	maxEventCount      = 20_000_000
+	smallCapacityBytes = 6 << 20
 )
 
 var regionNames = []string{"east", "north", "west"}
@@ -131,7 +132,7 @@ func (s *simulation) chooseSettings() {
 			RebuildDelay: chooseItem(s, 3*time.Second, 6*time.Second, 10*time.Minute),
 		},
 		backfillRate: chooseItem[uint64](s, 48<<10, 128<<10, 256<<20), scrubRate: chooseItem[uint64](s, 0, 0, 8<<20),
-		capacityBytes: chooseItem[uint64](s, 6<<20, 16<<20), checkpointBytes: chooseItem[uint64](s, 64<<10, 256<<10, 0),
+		capacityBytes: chooseItem[uint64](s, smallCapacityBytes, 16<<20), checkpointBytes: chooseItem[uint64](s, 64<<10, 256<<10, 0),
 		tailCacheBytes: chooseItem[uint64](s, 1, 0), maxDiskLatency: chooseItem(s, time.Millisecond, 10*time.Millisecond, 80*time.Millisecond),
 		operationInterval:  chooseItem(s, 80*time.Millisecond, 200*time.Millisecond, 500*time.Millisecond),
 		maxWriteBlockCount: chooseItem(s, 1, 2, 4, 24), preemptionPercent: chooseItem(s, 0, 0, 3),

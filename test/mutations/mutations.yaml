@@ -1,0 +1,329 @@
+# Each mutation leaves out one rule. `old` must occur exactly once in `file`.
+
+# The rules for which a model of the protocol has a counterexample.
+- name: sealed-owner-answers
+  rule: A sealed owner answers nothing
+  edits:
+    - file: internal/replication/seal.go
+      old: "g.changeCount++\n\tg.stopOwner()"
+      new: "g.changeCount++"
+- name: seal-of-unknown-epoch
+  rule: A follower stores the seal of a group or epoch that it does not know yet
+  edits:
+    - file: internal/replication/seal.go
+      old: "\t\tg := e.adoptRecord(record)\n"
+      new: "\t\tif known := e.groups[store.GroupID(record.Id)]; known == nil || known.getEpoch() < store.Epoch(record.Epoch) {\n\t\t\tresults[index] = &wire.SealResult{Ranges: []*wire.SequenceRange{{}}}\n\t\t\tcontinue\n\t\t}\n\t\tg := e.adoptRecord(record)\n"
+- name: discard-above-confirmed
+  rule: Only versions overwritten at or below `confirmed` are discarded
+  edits:
+    - file: internal/replication/owner.go
+      old: "o.group.raiseHorizon(newStart)"
+      new: "o.group.raiseHorizon(o.acknowledged)"
+- name: sealed-replica-discards
+  rule: A sealed replica discards nothing, because its stream has ended
+  edits:
+    - file: internal/replication/seal.go
+      old: "\tg.inbound = inboundStream{}\n"
+      new: ""
+- name: trim-is-no-version
+  rule: A trim is a version, which backfill sends
+  edits:
+    - file: internal/replication/source_server.go
+      old: "for _, version := range result.versions {\n"
+      new: "for _, version := range result.versions {\n\t\t\tif version.Data == nil {\n\t\t\t\tcontinue\n\t\t\t}\n"
+- name: backfill-newest-only
+  rule: Backfill sends every retained version of a hole, not only each block's newest
+  edits:
+    - file: internal/replication/source_server.go
+      old: "for _, version := range result.versions {\n"
+      new: "for _, version := range result.versions {\n\t\t\tisOverwritten := false\n\t\t\tfor _, other := range result.versions {\n\t\t\t\tisOverwritten = isOverwritten || other.Volume == version.Volume && other.Sequence > version.Sequence &&\n\t\t\t\t\tother.Block <= version.Block && other.Block+other.BlockCount >= version.Block+version.BlockCount\n\t\t\t}\n\t\t\tif isOverwritten {\n\t\t\t\tcontinue\n\t\t\t}\n"
+- name: hole-closes-early
+  rule: A hole closes only when the follower holds what overwrote its versions during the scan
+  edits:
+    - file: internal/replication/backfill.go
+      old: "hole.RequiredEnd = max(hole.RequiredEnd, result.Horizon)"
+      new: ""
+- name: witness-drops-early
+  rule: The witness drops only what the standby has reported complete and durable
+  edits:
+    - file: internal/replication/stream.go
+      old: "standby.getCompleteEnd() >= witness.end && "
+      new: ""
+    - file: internal/replication/stream.go
+      old: "ReleaseThrough: uint64(standby.getCompleteEnd())"
+      new: "ReleaseThrough: uint64(witness.end)"
+- name: retire-while-counted
+  rule: The owner has stopped counting a follower before the record retires it
+  edits:
+    - file: internal/coordinator/followers.go
+      old: "edit.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_REMOVING"
+      new: "edit.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_RETIRED"
+- name: retired-follower-dropped
+  rule: A removed follower stays named until its replacement is complete
+  edits:
+    - file: internal/coordinator/followers.go
+      old: "if n == nil || status.IsStandbyComplete && status.Protection == wire.Protection_PROTECTION_PROTECTED {"
+      new: "if true {"
+- name: retired-follower-discards
+  rule: A removed follower keeps its ranges
+  edits:
+    - file: internal/replication/group.go
+      old: "entry != nil && entry.Role != wire.Role_ROLE_MIRROR"
+      new: "membership != nil && entry.Role != wire.Role_ROLE_MIRROR"
+- name: cut-to-last-fork-only
+  rule: A write is invalid beyond the fork of any later epoch
+  edits:
+    - file: internal/replication/group.go
+      old: "if store.Epoch(entry.Epoch) <= adoptedEpoch {"
+      new: "if entry.Epoch != record.Epoch {"
+- name: fetch-discards-versions
+  rule: A fetch only adds data; it does not treat its fork as final
+  edits:
+    - file: internal/replication/fetch.go
+      old: "\t\t\treturn err\n\t\t}\n\t}\n\treturn nil\n}\n\n// fetchNextRange"
+      new: "\t\t\treturn err\n\t\t}\n\t}\n\tg.raiseHorizon(store.Sequence(fetch.Fork))\n\treturn nil\n}\n\n// fetchNextRange"
+- name: floor-not-raised
+  rule: A new epoch raises the floor to the initial `confirmed`
+  edits:
+    - file: internal/coordinator/epoch.go
+      old: "next.Floor = choice.fork; isRestart"
+      new: "next.Floor = min(r.floor, choice.fork); isRestart"
+- name: restart-confirms-fork
+  rule: An owner that recovers to itself keeps its stored `confirmed`
+  edits:
+    - file: internal/coordinator/epoch.go
+      old: "next.Floor = max(r.floor, r.candidate.Horizon)"
+      new: ""
+- name: unsynchronized-mirror
+  rule: Only a synchronized mirror keeps the generation
+  edits:
+    - file: internal/coordinator/fork.go
+      old: "mirror.IsMirrorSynchronized && "
+      new: ""
+- name: cut-before-commit
+  rule: A replica is cut when it adopts a committed epoch, never earlier
+  edits:
+    - file: internal/replication/seal.go
+      old: "g.changeCount++\n\tg.stopOwner()"
+      new: "g.changeCount++\n\tif o := g.owner; o != nil {\n\t\tg.stopOwner()\n\t\tg.cutAfter(o.confirmed, 0)\n\t}"
+- name: no-cut
+  rule: Every replica is cut when it adopts a committed epoch
+  edits:
+    - file: internal/replication/group.go
+      old: "g.cutToHistory(store.Epoch(previous.Epoch), record)"
+      new: ""
+- name: report-omits-earlier-epochs
+  rule: The lost range covers every earlier epoch
+  edits:
+    - file: internal/coordinator/admin_failovers.go
+      old: "if record.VolumeId == volume.Id && "
+      new: "if record.Epoch == report.OldEpoch && record.VolumeId == volume.Id && "
+
+# The seal.
+- name: no-seal
+  rule: A follower seals the epoch before it describes its replica
+  edits:
+    - file: internal/replication/seal.go
+      old: "if !request.IsPreview {"
+      new: "if !request.IsPreview && g.isNamedOwner() {"
+- name: sealed-follower-restarts-stream
+  rule: A sealed follower refuses a new stream
+  edits:
+    - file: internal/replication/receiver.go
+      old: " || g.isSealed()"
+      new: ""
+- name: grant-without-seal
+  rule: A lease grant carries every unacknowledged seal
+  edits:
+    - file: internal/replication/lease.go
+      old: "e.applySeal(store.GroupID(seal.GroupId), store.Epoch(seal.Epoch))"
+      new: "_ = store.Epoch(seal.Epoch)"
+- name: seal-not-durable
+  rule: A seal is durable before it is answered
+  edits:
+    - file: internal/replication/seal.go
+      old: "e.afterDurable(func() { reply(&wire.NodeResponse{Seals: results}) })"
+      new: "reply(&wire.NodeResponse{Seals: results})"
+- name: seal-dies-with-replica
+  rule: A seal outlives its replica
+  edits:
+    - file: internal/replication/group.go
+      old: "\tg.unregisterVolumes(g.metadata.Record)\n"
+      new: "\tg.unregisterVolumes(g.metadata.Record)\n\tg.metadata.PendingSeals = nil\n\tfor _, p := range e.peerList {\n\t\tp.seals = slices.DeleteFunc(p.seals, func(pending pendingSeal) bool { return pending.group == g })\n\t}\n"
+- name: one-follower-sealed
+  rule: Without the owner, every remote follower must be sealed
+  edits:
+    - file: internal/coordinator/recovery.go
+      old: "case len(unreachable) > 0 && ("
+      new: "case len(unreachable) > 1 && ("
+    - file: internal/coordinator/fork.go
+      old: "\tmirror := findReplica("
+      new: "\tif sealedRemoteCount > 0 {\n\t\tchoice.unsealedNodes = nil\n\t}\n\tmirror := findReplica("
+
+# The lease.
+- name: no-lease-wait
+  rule: Recovery waits until the old owner's leases have expired
+  edits:
+    - file: internal/coordinator/recovery.go
+      old: "r.choice.leaseRemaining == 0"
+      new: "r.choice.leaseRemaining >= 0"
+- name: no-drift-margin
+  rule: The lease wait is 1.25 times the lease
+  edits:
+    - file: internal/replication/limits.go
+      old: "LeaseDuration * 5 / 4"
+      new: "LeaseDuration"
+- name: no-wait-after-start
+  rule: A restarted follower assumes that it granted a lease until its start
+  edits:
+    - file: internal/replication/peer.go
+      old: "grantState{lastGrantTime: e.startTime, earlierGrantTime: e.startTime}"
+      new: "grantState{}"
+- name: no-lease-check
+  rule: An owner answers only under a lease
+  edits:
+    - file: internal/replication/stream.go
+      old: "now < s.peer.leaseExpiry && "
+      new: ""
+- name: lease-from-receipt
+  rule: A lease counts from the sending of its request
+  edits:
+    - file: internal/replication/lease.go
+      old: "min(sendTime, now)+LeaseDuration"
+      new: "now+LeaseDuration"
+
+# The throttle.
+- name: no-throttle
+  rule: An acknowledgement waits for room in the loss window
+  edits:
+    - file: internal/replication/owner.go
+      old: "if !o.isWithinLossWindow(sequence, now) {"
+      new: "if false {"
+- name: no-lag-limit
+  rule: A group acknowledges nothing at a lag of 3 s
+  edits:
+    - file: internal/replication/admission.go
+      old: "if o.getLag(now) >= maxLag {"
+      new: "if false {"
+
+# The waits for a disk or a follower.
+- name: acknowledge-before-durable
+  rule: A write is durable on the owner before it is acknowledged or shipped
+  edits:
+    - file: internal/replication/commit.go
+      old: "o.isAwaitingCommit, o.committing = false, o.appended"
+      new: "o.isAwaitingCommit, o.committing = false, o.appended\n\t\to.finishCommit()"
+- name: confirm-before-durable
+  rule: A remote follower confirms only what is durable
+  edits:
+    - file: internal/replication/receiver.go
+      old: "\tif r.link.peer.isRemote() {\n\t\te.commit.receivers"
+      new: "\tif e.afterDurable(func() {}); false {\n\t\te.commit.receivers"
+- name: fetch-not-durable
+  rule: The candidate's fetched records are durable before the commit
+  edits:
+    - file: internal/replication/fetch.go
+      old: "\te.awaitDurable(task)\n"
+      new: ""
+- name: flush-before-confirmed
+  rule: A synchronous flush waits for a remote follower
+  edits:
+    - file: internal/replication/export.go
+      old: "o.replyWhenServing(request, o.acknowledged)"
+      new: "o.replyWhenServing(request, 0)"
+- name: acknowledge-before-mirror
+  rule: A write waits for the mirror
+  edits:
+    - file: internal/replication/owner.go
+      old: "limit = min(limit, max(o.confirmed, o.mirror.end))"
+      new: ""
+- name: serve-before-fork-confirmed
+  rule: A new owner answers nothing until a remote follower has confirmed the fork
+  edits:
+    - file: internal/replication/stream.go
+      old: "!o.isForkConfirmed && end >= o.fork"
+      new: "!o.isForkConfirmed"
+- name: restored-disk-trusted
+  rule: A restored disk gets a new store ID
+  edits:
+    - file: internal/coordinator/poll.go
+      old: " && !n.isRestored())"
+      new: ")"
+
+# The fixes of defects that only a few seeds in 100,000 showed.
+- name: start-advances-position
+  rule: A start does not advance the store's position
+  edits:
+    - file: internal/replication/group.go
+      old: "if !slices.Equal(e.store.GetReplica(id).Pins, g.listPins()) {"
+      new: "if true {"
+- name: fetch-without-pin
+  rule: A fetch pins the end of the range that it fills
+  edits:
+    - file: internal/replication/fetch.go
+      old: "return pin, g.addTemporaryPin(pin)"
+      new: "return pin, nil"
+- name: mirror-seal-not-delivered
+  rule: A mirror's seal reaches the owner
+  edits:
+    - file: internal/replication/seal.go
+      old: "record.Owner.Node != e.options.NodeName"
+      new: "record.Owner.Region != e.region"
+
+# Each fsync of the store.
+- name: no-commit-fsync
+  rule: fdatasync of a commit
+  edits:
+    - file: internal/store/commit.go
+      old: "err = extents[index].segment.syncData()"
+      new: ""
+- name: no-checkpoint-fsync
+  rule: fdatasync of a checkpoint's pages and relocated blocks
+  edits:
+    - file: internal/store/checkpoint.go
+      old: "if written.needsSync {"
+      new: "if false {"
+- name: no-replayed-log-fsync
+  rule: fdatasync of the log that a killed process wrote
+  edits:
+    - file: internal/store/recovery.go
+      old: "commit.end.segment.needsSync = true"
+      new: ""
+- name: no-superblock-fsync
+  rule: fdatasync of a superblock slot
+  edits:
+    - file: internal/store/superblock.go
+      old: "return s.superblockFile.SyncData()"
+      new: "return nil"
+- name: no-superblock-fsync-at-open
+  rule: fdatasync of the superblock that a killed process wrote
+  edits:
+    - file: internal/store/superblock.go
+      old: "err = s.superblockFile.SyncData()"
+      new: ""
+- name: no-segment-directory-fsync
+  rule: fsync of the directory after a segment is created
+  edits:
+    - file: internal/store/segment.go
+      old: "err = p.filesystem.SyncDirectory(p.directory)"
+      new: ""
+- name: no-directory-fsync-at-open
+  rule: fsync of the directory when the store opens
+  edits:
+    - file: internal/store/recovery.go
+      old: "err := filesystem.SyncDirectory(directory); err != nil"
+      new: "err := error(nil); err != nil"
+- name: no-fdatasync-call
+  rule: The system call behind SyncData
+  package: ./internal/vfs
+  edits:
+    - file: internal/vfs/os.go
+      old: "\"fdatasync\", unix.Fdatasync"
+      new: "\"fdatasync\", func(int) error { return nil }"
+- name: no-fsync-call
+  rule: The system call behind SyncDirectory
+  package: ./internal/vfs
+  edits:
+    - file: internal/vfs/os.go
+      old: "errors.Join(file.Sync(), file.Close())"
+      new: "file.Close()"

@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+func (s *simulation) loseDisk(n *node, disk *vfs.Memory, duration time.Duration) {
+	if s.faults.diskLossCount >= s.faults.maxDiskLossCount {
+		return
+	}
+	s.tracef("%s gets another disk", n.name)
+	s.faults.diskLossCount++
+	n.cutPower()
+	n.replaceDisk(disk)
+	s.beginOutage(n, duration)
+}
+
+// getPublishedPosition returns the position that the quorum knows the node's store to have reached.
+func (s *simulation) getPublishedPosition(n *node, storeID uint64) uint64 {
+	if floors := s.quorum.floors[n.name]; floors.GetStoreId() == storeID {
+		return floors.GetStorePosition()
+	}
+	return 0
+}
+
+// restoreDisk uses only a state that is older than what the quorum has recorded, which is the documented limit.
+func (s *simulation) restoreDisk(n *node, duration time.Duration) {
+	record := s.quorum.nodes[n.name]
+	backups := slices.DeleteFunc(slices.Clone(n.backups), func(backup diskBackup) bool {
+		return backup.identity.StoreId == record.GetStoreId() && backup.identity.Incarnation >= record.GetIncarnation() &&
+			uint64(backup.position) >= s.getPublishedPosition(n, record.GetStoreId())
+	})
+	if len(backups) > 0 && s.faults.diskLossCount < s.faults.maxDiskLossCount {
+		s.countPath("disk restored")
+		s.loseDisk(n, chooseItem(s, backups...).disk.Clone(), duration)
+	}
+}
+
+// flipBit corrupts something that the store wrote before its last commit, since damage to the last one looks like a
+// torn write. It is the run's only disk fault, so that another copy exists.
+func (s *simulation) flipBit(n *node, _ time.Duration) {
+	published := s.getPublishedPosition(n, s.quorum.nodes[n.name].GetStoreId())
+	writes := slices.DeleteFunc(slices.Clone(n.diskWrites), func(write diskWrite) bool { return uint64(write.position) >= published })
+	if len(writes) == 0 || s.faults.diskLossCount > 0 {
+		return
+	}
+	write := chooseItem(s, writes[len(writes)/2:]...)
+	offset := write.Offset + s.random.Int64N(int64(write.Length))
+	if slices.ContainsFunc(n.diskWrites[len(writes):], func(later diskWrite) bool {
+		return later.Path == write.Path && later.Offset <= offset && offset < later.Offset+int64(later.Length)
+	}) {
+		return
+	}
+	if n.disk.FlipBit(write.Path, offset, s.random.UintN(8)) == nil {
+		s.tracef("%s has a flipped bit in %s at offset %d", n.name, write.Path, offset)
+		s.faults.diskLossCount, s.faults.maxDiskLossCount, n.hasFlippedBit, n.hasLostDisk = 1, 1, true, true
+	}
+}
+
+// fillerGroup stands for the other volumes of a node whose store fills up.
+const fillerGroup store.GroupID = 1
+
+var fillerData = make([]byte, 32*store.BlockSizeBytes)
+
+// fillDisk adds data to the node's store until it is almost or wholly full, and deletes that after duration.
+func (s *simulation) fillDisk(n *node, duration time.Duration) {
+	if s.capacityBytes > smallCapacityBytes {
+		return
+	}
+	s.faults.allowsFullDisk = true
+	s.markRegionImpaired(n.region, duration+time.Second)
+	n.fullDiskCount++
+	s.scheduleFaultEnd(duration, func() {
+		n.fullDiskCount--
+		n.releaseFiller()
+	})
+	percent, checksums := chooseItem[uint64](s, 90, 96, 100), store.ComputeBlockChecksums(fillerData)
+	var appendFiller func()
+	appendFiller = func() {
+		i := n.instance
+		if i == nil || n.fullDiskCount == 0 || i.store.GetUsage().LiveBytes >= i.store.GetUsage().UsableBytes/100*percent {
+			return
+		}
+		s.scheduleEvent(10*time.Millisecond, appendFiller)
+		if i.store.GetSpaceState() == store.SpaceAvailable {
+			end, length := getReplicaEnd(i.store.GetReplica(fillerGroup)), uint64(len(fillerData))
+			i.store.Append(fillerGroup, &store.Record{
+				Sequence: store.Sequence(end + 1), Kind: store.KindWrite, Volume: 1, Offset: end * length, Length: length, Data: fillerData, Checksums: checksums,
+			})
+			i.store.SetHorizon(fillerGroup, store.Sequence(end+1))
+			i.RunBlocking(func() { _, _ = i.store.Commit() }, func() {}) // The engine notices a failed store by itself.
+		}
+	}
+	appendFiller()
+}
+
+func (n *node) releaseFiller() {
+	if i := n.instance; i != nil && n.fullDiskCount == 0 && slices.Contains(i.store.ListGroups(), fillerGroup) {
+		i.store.DeleteReplica(fillerGroup)
+		i.RunBlocking(func() { _, _ = i.store.Commit() }, func() {})
+	}
+}

@@ -1,0 +1,397 @@
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/vfs"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A scenario scripts an order of events that the random seeds seldom reach. Every check of the simulation applies.
+
+const (
+	east, north, west = 0, 1, 2
+	scenarioSeedCount = 4
+	// untilEnd is the duration of a fault that lasts until endAllFaults.
+	untilEnd = time.Hour
+)
+
+// scenario is a healthy cluster with one volume, which east owns and north is the standby of.
+type scenario struct {
+	*simulation
+	task                    *eventloop.Task
+	group                   *groupModel
+	owner, standby, witness *node
+	connection              *connection
+}
+
+func runScenario(t *testing.T, nodesPerRegion int, regionTimeout time.Duration, script func(*scenario)) {
+	t.Parallel()
+	for seed := range uint64(scenarioSeedCount) {
+		var trace io.Writer
+		if *isTraced {
+			trace = os.Stdout
+		}
+		s := newSimulation(seed, trace)
+		s.nodesPerRegion, s.hasMirror, s.maxDiskLatency = nodesPerRegion, true, 10*time.Millisecond
+		s.timeouts.RegionTimeout, s.timeouts.NodeTimeout, s.timeouts.RebuildDelay = regionTimeout, time.Minute, untilEnd
+		if err := s.runScript(func(task *eventloop.Task) {
+			c := &scenario{simulation: s, task: task}
+			c.waitUntil(task, recoveryTimeout, func() error { return c.createVolume("first") })
+			c.group = s.groups[0]
+			c.waitUntilRepaired()
+			c.owner, c.standby, c.witness = s.findNode(c.group.record.Owner.Node), c.findFollower(wire.Role_ROLE_STANDBY), c.findFollower(wire.Role_ROLE_WITNESS)
+			c.connectToOwner()
+			c.writeBlocks(0, 1)
+			s.tasks.Spawn(s.runReplicaChecks)
+			task.Sleep(2 * time.Second)
+			script(c)
+			s.endAllFaults()
+			s.checkLiveness(task)
+		}); err != nil {
+			t.Fatalf("seed %d failed %v", seed, err)
+		}
+	}
+}
+
+func (c *scenario) requireSuccess(err error) {
+	if err != nil {
+		c.reportFailure("%v", err)
+		c.task.Sleep(untilEnd) // The run has ended, so this does not return.
+	}
+}
+
+func (c *scenario) createVolume(name string) error {
+	_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).CreateVolumes, &epochvolv1.CreateVolumesRequest{
+		RequestId: 1, Names: []string{name}, SizeBytes: 8 * store.BlockSizeBytes, Region: regionNames[east], StandbyRegion: regionNames[north],
+	})
+	return err
+}
+
+func (c *scenario) findFollower(role wire.Role) *node {
+	return c.findNode(c.group.record.FindCountedFollower(role).Member.Node)
+}
+
+func (c *scenario) connectToOwner() {
+	c.connection = c.openVolume(c.findNode(c.group.record.Owner.Node), c.group, c.group.record.Volumes[0])
+	c.requireSuccess(c.awaitConnection(c.task, c.connection))
+}
+
+// writeBlocks writes each block in turn, and requires an acknowledgement.
+func (c *scenario) writeBlocks(blocks ...uint64) {
+	for _, block := range blocks {
+		c.requireSuccess(c.awaitOperation(c.task, c.submitWrite(c.connection, block)))
+	}
+}
+
+// startReads reads from the present connection every 20 ms, for as long as it is open.
+func (c *scenario) startReads() {
+	reading := c.connection
+	c.tasks.Spawn(func(task *eventloop.Task) {
+		for ; reading.isUsable() && !c.clients.isStopped; task.Sleep(20 * time.Millisecond) {
+			if reading.pendingCount < maxPendingCount {
+				c.submitRequest(reading, nbd.Request{Command: nbd.CommandRead, Length: sectorBytes})
+			}
+		}
+	})
+}
+
+func (c *scenario) waitUntilRepaired() {
+	c.waitUntil(c.task, recoveryTimeout, func() error { return c.checkRepaired(c.task) })
+}
+
+func (c *scenario) waitUntilTrue(description string, condition func() bool) {
+	for deadline := c.now + recoveryTimeout; !condition(); c.task.Sleep(5 * time.Millisecond) {
+		if c.now > deadline {
+			c.requireSuccess(fmt.Errorf("timeout until %s", description))
+		}
+	}
+}
+
+func (c *scenario) waitUntilEpoch(epoch uint64) {
+	c.waitUntilTrue(fmt.Sprintf("epoch %d", epoch), func() bool { return c.group.record.Epoch >= epoch })
+}
+
+func (c *scenario) waitUntilPromoted() {
+	epoch := c.group.record.Epoch
+	c.waitUntil(c.task, recoveryTimeout, func() error {
+		if c.group.record.Epoch > epoch {
+			return nil
+		}
+		return c.promoteGroup(c.task, c.group, false)
+	})
+}
+
+func (c *scenario) restartNode(n *node) {
+	n.killProcess()
+	c.beginOutage(n, 0)
+}
+
+// blockSessions holds back the selected traffic between nodes, until the next call.
+func (c *scenario) blockSessions(isBlocked func(from *endpoint) bool) {
+	c.markRegionImpaired(east, untilEnd)
+	c.network.isSessionBlocked = isBlocked
+}
+
+func (c *scenario) isOwnerSession(from *endpoint) bool {
+	return from.node == c.owner || from.remote.node == c.owner
+}
+
+// loseOwnerCalls makes the owner unreachable for the coordinator alone.
+func (c *scenario) loseOwnerCalls() {
+	c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to == c.owner }
+	c.task.Sleep(4 * time.Second)
+}
+
+func (c *scenario) requireLostWriteCount(epoch uint64, expected int) {
+	if actual := len(c.findEpoch(c.group, epoch).listLostWrites()); actual != expected {
+		c.reportFailure("epoch %d lost %d acknowledged writes, and the scenario needs %d", epoch, actual, expected)
+	}
+}
+
+func TestSlowOwnerStopsBeforeFastFollowersFenceIt(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.owner.instance.setClockRate(0.9)
+		c.standby.instance.setClockRate(1.1)
+		c.witness.instance.setClockRate(1.1)
+		c.loseOwnerCalls()
+		c.startReads()
+		c.blockSessions(c.isOwnerSession)
+		c.waitUntilPromoted()
+		c.task.Sleep(time.Second)
+	})
+}
+
+func TestRestartedFollowersWaitForTheirEarlierGrants(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.loseOwnerCalls()
+		c.startReads()
+		c.blockSessions(c.isOwnerSession)
+		c.restartNode(c.standby)
+		c.restartNode(c.witness)
+		c.waitUntilPromoted()
+		c.task.Sleep(time.Second)
+	})
+}
+
+func TestGrantThatWaitedThroughPauseGivesNoLease(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.loseOwnerCalls()
+		c.startReads()
+		c.waitUntilTrue("a lease request is in flight", func() bool {
+			return slices.ContainsFunc(c.owner.instance.endpoints, func(e *endpoint) bool { return e.lane == replication.LaneLease && e.isOpener && len(e.inFlight) > 0 })
+		})
+		c.pauseProcess(c.owner.instance.process, 6*time.Second)
+		c.task.Sleep(500 * time.Millisecond)
+		c.blockSessions(c.isOwnerSession)
+		c.waitUntilPromoted()
+		c.task.Sleep(4 * time.Second)
+	})
+}
+
+func TestSealOfUnknownGroupHolds(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.blockSessions(c.isOwnerSession)
+		c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool {
+			if to == c.owner {
+				return request.GetSeal() != nil || len(c.groups) > 1 && c.groups[1].record.Epoch > 1
+			}
+			if synchronize := request.GetSynchronize(); synchronize != nil {
+				synchronize.Assignment = nil // The followers answer, and learn nothing.
+			}
+			return false
+		}
+		c.requireSuccess(c.createVolume("second"))
+		c.group = c.groups[1]
+		c.waitUntilPromoted()
+		c.blockSessions(nil)
+		c.task.Sleep(4 * time.Second)
+	})
+}
+
+func TestSealOutlivesDeletedReplica(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.loseOwnerCalls()
+		c.startReads()
+		c.blockSessions(c.isOwnerSession)
+		c.waitUntilPromoted()
+		_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).DeleteVolumes, &epochvolv1.DeleteVolumesRequest{Names: []string{"first"}})
+		c.requireSuccess(err)
+		c.task.Sleep(time.Second)
+		c.blockSessions(nil)
+		c.waitUntilTrue("the old owner disconnects its client", c.connection.isEnded)
+	})
+}
+
+func TestMirrorThatLostItsTailDoesNotHideLoss(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneLog && from.remote.node.region != east })
+		c.writeBlocks(2)
+		c.faults.maxDiskLossCount = 1
+		c.loseDisk(c.owner, vfs.NewMemory(), time.Second)
+		c.restartNode(c.findFollower(wire.Role_ROLE_MIRROR))
+		c.waitUntilEpoch(2)
+		c.requireLostWriteCount(1, 1)
+	})
+}
+
+func TestMirrorSealedAloneEndsTheEpoch(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		mirror := c.findFollower(wire.Role_ROLE_MIRROR)
+		c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool { return to != mirror && request.GetSeal() != nil }
+		if c.promoteGroup(c.task, c.group, false) == nil {
+			c.reportFailure("a promotion succeeded with only the mirror sealed")
+		}
+	})
+}
+
+func TestReportListsWritesOfEarlierEpoch(t *testing.T) {
+	runScenario(t, 1, 5*time.Second, func(c *scenario) {
+		c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneLog })
+		c.writeBlocks(2, 3)
+		c.restartNode(c.owner)
+		c.waitUntilEpoch(2)
+		c.isolateRegion(east, untilEnd)
+		c.waitUntilEpoch(3)
+		c.requireLostWriteCount(2, 2)
+	})
+}
+
+// scanHoleWithoutLog leaves the standby with a hole that it has scanned after block was overwritten, and without that write.
+// The standby is down, and has missed writes.
+func (c *scenario) scanHoleWithoutLog(block uint64) {
+	isLogToStandby := func(from *endpoint) bool { return from.lane == replication.LaneLog && from.remote.node == c.standby }
+	c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneBulk })
+	c.waitUntilTrue("the standby has a hole", func() bool {
+		return c.standby.instance != nil && len(c.standby.instance.getReplica(c.group).Ranges) > 1
+	})
+	c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneBulk || isLogToStandby(from) })
+	c.writeBlocks(block)
+	c.task.Sleep(1500 * time.Millisecond)
+	c.blockSessions(isLogToStandby)
+	c.task.Sleep(1500 * time.Millisecond)
+}
+
+func TestHoleStaysOpenUntilOverwritesArrive(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.standby.killProcess()
+		c.beginOutage(c.standby, 7*time.Second)
+		c.writeBlocks(2, 3)
+		c.scanHoleWithoutLog(2)
+		c.standby.instance.checkReplica(c.group)
+	})
+}
+
+func TestOwnerStopsAcknowledgingWhileOnlyLeasesPass(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneLog })
+		// The margin to the loss window covers the clock's rate and the time that a write takes to reach a follower.
+		deadline := c.now + lossWindow - time.Second
+		for c.now < deadline+2*lossWindow {
+			o := c.submitWrite(c.connection, 2)
+			if c.task.Sleep(200 * time.Millisecond); o.isAcknowledged && o.acknowledgeTime > deadline {
+				c.reportFailure("sequence %d was acknowledged although nothing has been confirmed for %s", o.sequence, c.now-deadline+lossWindow-time.Second)
+			}
+		}
+	})
+}
+
+func TestRestoredDiskIsDetectedAfterManyStarts(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		backup := c.owner.disk.Clone()
+		c.writeBlocks(2)
+		c.task.Sleep(3 * time.Second)
+		c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneLog })
+		c.writeBlocks(3)
+		c.faults.maxDiskLossCount = 1
+		c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to == c.owner }
+		c.loseDisk(c.owner, backup, 0)
+		for range 20 {
+			c.task.Sleep(100 * time.Millisecond)
+			c.shutDownNode(c.owner, 0)
+		}
+		c.network.isCallLost = nil
+		c.waitUntilEpoch(2)
+		c.requireLostWriteCount(1, 1)
+	})
+}
+
+func TestConcurrentDrainsLeaveOneNode(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		errs := make([]error, 2)
+		c.task.RunParallel(2, 2, func(task *eventloop.Task, index int) {
+			_, errs[index] = callAdmin(c.simulation, task, (*coordinator.Coordinator).DrainNode, &epochvolv1.DrainNodeRequest{Name: c.nodes[index].name})
+		})
+		if (errs[0] == nil) == (errs[1] == nil) {
+			c.reportFailure("the drains of a region's two nodes returned %v, expected one refusal", errs)
+		}
+	})
+}
+
+func TestIntactOwnerRecoversWithoutAnyFollowerStore(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.faults.maxDiskLossCount = 2
+		c.loseDisk(c.standby, vfs.NewMemory(), 0)
+		c.loseDisk(c.witness, vfs.NewMemory(), 0)
+		c.restartNode(c.owner)
+		c.waitUntilRepaired()
+		c.requireLostWriteCount(1, 0)
+	})
+}
+
+func TestOldOwnerIsCutToEveryLaterFork(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.isolateRegion(east, untilEnd)
+		c.writeBlocks(2, 3)
+		c.waitUntilEpoch(2)
+		c.connectToOwner()
+		c.writeBlocks(4, 5, 6)
+		c.restartNode(c.standby)
+		c.waitUntilEpoch(3)
+		c.requireLostWriteCount(1, 2)
+	})
+}
+
+func TestOwnerWithWitnessLeaseIsNotReplaced(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.startReads()
+		c.blockSessions(func(from *endpoint) bool {
+			return c.isOwnerSession(from) && (from.node == c.standby || from.remote.node == c.standby)
+		})
+		c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to != c.standby }
+		c.task.Sleep(4 * time.Second)
+		err := c.promoteGroup(c.task, c.group, false)
+		if c.task.Sleep(time.Second); err == nil {
+			c.reportFailure("a promotion succeeded although neither the owner nor the witness was sealed")
+		}
+	})
+}
+
+// The standby's backfill has brought a later version of block 2 than the one that the forced fork needs.
+func TestForcedFetchIntoHoleGivesPrefix(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.standby.killProcess()
+		c.beginOutage(c.standby, 9*time.Second)
+		c.writeBlocks(2)
+		backup := c.owner.disk.Clone()
+		c.writeBlocks(2, 2)
+		c.scanHoleWithoutLog(3)
+		c.faults.maxDiskLossCount = 2
+		c.loseDisk(c.owner, backup, 0)
+		c.loseDisk(c.witness, vfs.NewMemory(), 0)
+		c.blockSessions(nil)
+		c.task.Sleep(4 * time.Second)
+		c.waitUntil(c.task, recoveryTimeout, func() error { return c.promoteGroup(c.task, c.group, true) })
+	})
+}
