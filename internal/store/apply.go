@@ -43,10 +43,14 @@ type appliedState struct {
 	// victimCount counts the segments collected since the last change of live data.
 	victimCount int64
 
-	editor       leafEditor
-	path         []pathStep
-	foldQueue    []foldedEntry
-	prefetchKeys []prefetchKey
+	// bitmapSegments is the newest segments, oldest first. Only they can have a bitmap.
+	bitmapSegments []*segment
+
+	summaryBuffer []byte
+	editor        leafEditor
+	path          []pathStep
+	foldQueue     []foldedEntry
+	prefetchKeys  []prefetchKey
 	// prefetchSum only keeps the compiler from removing the reads that prefetch.
 	prefetchSum uint64
 }
@@ -160,7 +164,11 @@ func (s *Store) applyBatches() (hasMoreBatches bool, err error) {
 
 	sizeBytes := uint64(0)
 	for _, batch := range batches {
-		s.applied.uncheckpointedBytes += s.recordExtents(s.applied.logEnd.segment, batch.extents)
+		addedBytes, err := s.recordExtents(s.applied.logEnd.segment, batch.extents)
+		if err != nil {
+			return false, err
+		}
+		s.applied.uncheckpointedBytes += addedBytes
 		s.applied.logEnd = batch.end
 		s.applied.payloadBytes += batch.payloadBytes
 		for index := range batch.mutations {

@@ -82,7 +82,7 @@ func (s *Store) captureManifest() *manifest {
 		case listed.holdsPages:
 			role = rolePages
 		}
-		m.segments = append(m.segments, manifestSegment{uint64(listed.number), role, listed.lengthBytes, listed.liveBytes, listed.sealNumber})
+		m.segments = append(m.segments, manifestSegment{uint64(listed.number), role, listed.lengthBytes, listed.liveBytes, listed.sealNumber, listed.summary})
 	}
 	return m
 }
@@ -157,14 +157,15 @@ func (s *Store) loadCheckpoint() error {
 }
 
 func (s *Store) restoreSegment(listed manifestSegment) error {
-	if listed.lengthBytes > s.options.SegmentBytes || listed.lengthBytes%BlockSizeBytes != 0 {
-		return fmt.Errorf("%w: segment %d has lengthBytes=%d", ErrCorrupt, listed.number, listed.lengthBytes)
+	if listed.lengthBytes > s.options.SegmentBytes || listed.lengthBytes%BlockSizeBytes != 0 ||
+		uint64(listed.summary.length) > s.options.SegmentBytes-s.limits.frameAreaBytes {
+		return fmt.Errorf("%w: segment %d has lengthBytes=%d summaryBytes=%d", ErrCorrupt, listed.number, listed.lengthBytes, listed.summary.length)
 	}
 	restored, err := s.pool.claimSegment(listed.number, listed.role == rolePages)
 	if err != nil {
 		return err
 	}
-	restored.lengthBytes = listed.lengthBytes
+	restored.lengthBytes, restored.summary = listed.lengthBytes, listed.summary
 	s.addLiveBytes(makeLocation(restored.number, 0), int64(listed.liveBytes))
 	switch {
 	case listed.role == roleOpenLog:

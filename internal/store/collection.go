@@ -11,22 +11,31 @@ import (
 )
 
 const (
-	// relocationBlockCount is how many live blocks one step copies.
-	relocationBlockCount = 1024
-	pageWindowBytes      = 1 << 20
-	minSpareFileCount    = 2
+	// relocationBlockCount is how many live blocks one step copies. With their header they fill one frame.
+	relocationBlockCount = 255
+	// maxPacedDeficit is the number of segments by which collection may be behind and still be paced.
+	maxPacedDeficit = 2
+	// idleCreditBytes is how much an idle store copies for each poll.
+	idleCreditBytes   = 4 << 20
+	minSpareFileCount = 2
 )
 
 // collectionState is guarded by Store.collectionMutex.
 type collectionState struct {
 	victim *segment
 	// candidates is the blocks of a victim with frames that are not yet examined.
-	candidates []storedBlock
+	candidates, candidateBuffer []storedBlock
+	// copyRatio is the victim's live bytes for each byte of its garbage.
+	copyRatio float64
+	// creditBytes is how much more to copy before the next poll. It grows with counters.logBytes.
+	creditBytes      float64
+	creditedLogBytes uint64
 	// pageOffset is where the examination of a victim with pages continues.
 	pageOffset uint64
 	// writer appends to the cold segments, apart from the log, whose blocks are mostly short-lived.
 	writer frameWriter
 	buffer []byte
+	reads  []blockRead
 }
 
 // RunGarbageCollectionStep copies live blocks out of a segment with much garbage, and creates or
@@ -38,15 +47,30 @@ func (s *Store) RunGarbageCollectionStep() (hasMoreWork bool, err error) {
 		return false, err
 	}
 	hasMoreWork, err = s.adjustSpareFiles()
-	if err == nil && (s.collection.victim != nil || s.space.needsCollection.Load()) {
+	if err == nil && (s.collection.victim != nil || s.space.collectionDeficit.Load() > 0) {
 		var hasCollected bool
 		hasCollected, err = s.collectGarbage()
-		hasMoreWork = hasMoreWork || hasCollected
+		hasMoreWork = hasCollected && !s.isCollectionAhead() || hasMoreWork
 	}
 	if err != nil {
 		return false, s.failStore(fmt.Errorf("collect garbage: %w", err))
 	}
 	return hasMoreWork, nil
+}
+
+// isCollectionAhead spreads the copying over the polls, a little faster than the log uses space.
+func (s *Store) isCollectionAhead() bool {
+	c, logBytes := &s.collection, s.counters.logBytes.Load()
+	earnedBytes := 1.25 * c.copyRatio * float64(min(logBytes-c.creditedLogBytes, s.options.SegmentBytes/4))
+	c.creditBytes, c.creditedLogBytes = min(max(c.creditBytes+earnedBytes, 0), float64(s.options.SegmentBytes/2)), logBytes
+	if c.creditBytes > 0 || len(c.candidates) == 0 || s.isShortOfSegments() {
+		return false
+	}
+	if s.space.isIdle.Load() {
+		c.creditBytes = idleCreditBytes
+		return true
+	}
+	return s.space.collectionDeficit.Load() <= maxPacedDeficit
 }
 
 // adjustSpareFiles prepares the log's next file, or removes one that will not be needed soon.
@@ -58,7 +82,7 @@ func (s *Store) adjustSpareFiles() (hasMoreWork bool, err error) {
 	switch spareCount := s.pool.spareCount.Load(); {
 	case spareCount > maxSpareCount || spareCount > 0 && s.pool.fileCount.Load() > s.limits.segmentCount:
 		return true, s.pool.removeSpareFile()
-	case spareCount == 0 && s.space.isLogSegmentHalfFull.Load():
+	case spareCount < minSpareFileCount && s.space.isLogSegmentHalfFull.Load():
 		// Zero-filling halves the latency of small commits, and would halve the throughput of large ones.
 		return false, s.pool.createSpareFile(s.space.hasSmallCommits.Load())
 	}
@@ -72,7 +96,7 @@ func (s *Store) collectGarbage() (hasMoreWork bool, err error) {
 		if c.victim != nil && (c.victim.isEmpty() || c.victim.isReleased.Load()) {
 			c.victim = nil
 		}
-		isDue := s.isCollectionDue()
+		isDue := s.countCollectionDeficit() > 0
 		if c.victim == nil && isDue {
 			c.victim, c.candidates, c.pageOffset = s.selectVictim(), nil, 0
 			isNewVictim = true
@@ -86,6 +110,8 @@ func (s *Store) collectGarbage() (hasMoreWork bool, err error) {
 		}
 		if isNewVictim && !canProceed {
 			c.victim = nil
+		} else if isNewVictim {
+			c.copyRatio = float64(c.victim.liveBytes) / float64(s.options.SegmentBytes-c.victim.liveBytes)
 		}
 		s.space.isExhausted.Store(isDue && !hasMoreWork && len(s.applied.queuedTrees) == 0)
 		return nil
@@ -119,6 +145,9 @@ func (s *Store) selectVictim() (victim *segment) {
 			continue
 		}
 		age := float64(s.applied.lastSealNumber - candidate.sealNumber + 1)
+		if s.options.usesGreedySelection {
+			age = 1
+		}
 		if score := float64(segmentBytes-candidate.liveBytes) / float64(candidate.liveBytes) * math.Sqrt(age); score > bestScore {
 			victim, bestScore = candidate, score
 		}
@@ -134,17 +163,20 @@ func (s *Store) finishVictim() {
 	s.applied.victimCount++
 }
 
-// listCandidates reads the summaries of the victim's frames.
+// listCandidates reads the victim's summary, or else the summaries of its frames.
 func (s *Store) listCandidates() (err error) {
 	c := &s.collection
-	reader := frameReader{segmentBytes: s.options.SegmentBytes}
-	for offset := uint64(0); offset < c.victim.lengthBytes && err == nil; {
+	var hasSummary bool
+	c.candidates, hasSummary = s.readSummary(c.candidateBuffer[:0], c.victim)
+	reader := frameReader{frameAreaBytes: s.limits.frameAreaBytes}
+	for offset := uint64(0); !hasSummary && offset < c.victim.lengthBytes && err == nil; {
 		var header frame
 		if header, err = reader.readFrame(c.victim.segmentFile, offset, 0); err == nil {
 			c.candidates, err = header.appendStoredBlocks(c.candidates, makeLocation(c.victim.number, offset))
 			offset += header.getSizeBytes()
 		}
 	}
+	c.candidateBuffer = c.candidates
 	switch {
 	case c.victim.isReleased.Load():
 		c.victim = nil
@@ -193,42 +225,50 @@ func (s *Store) listCandidatesFromIndex() error {
 // the next checkpoint, recovery uses the victim, which that checkpoint releases.
 func (s *Store) relocateCandidates() error {
 	c := &s.collection
-	var reads []blockRead
-	for len(c.candidates) > 0 && len(reads) < relocationBlockCount {
-		chunk := c.candidates[:min(len(c.candidates), foldChunkBlockCount)]
-		c.candidates = c.candidates[len(chunk):]
-		if err := s.runMaintenance(func() (err error) { reads, err = s.appendLiveBlocks(reads, chunk); return err }); err != nil {
+	for c.reads = c.reads[:0]; len(c.candidates) > 0 && len(c.reads) < relocationBlockCount*3/4; {
+		if err := s.runMaintenance(s.examineCandidates); err != nil {
 			return err
 		}
+	}
+	reads, fetchBlocks, requestBytes := c.reads, s.fetchInBackground, backgroundRequestBytes
+	if s.isShortOfSegments() { // The writers already wait for the collection.
+		fetchBlocks, requestBytes = s.fetchBlocks, maxWriteBytes
 	}
 	// A corrupt block is copied as it is, and an unreadable one as zeros. Its checksum stays in the
 	// index, so it is still reported, and can still be repaired.
 	c.buffer = extendBuffer(c.buffer[:0], len(reads)*BlockSizeBytes)
-	if err := s.fetchBlocks(reads, c.buffer); errors.Is(err, errSegmentReleased) {
+	if err := fetchBlocks(reads, c.buffer); errors.Is(err, errSegmentReleased) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	copies, runs := make([]blockReference, len(reads)), make([]blockRun, len(reads))
-	for index, read := range reads {
-		runs[index] = blockRun{read.blockIdentity, getBlockData(c.buffer, read.bufferIndex), copies[index : index+1]}
+	copies, runs := make([]blockReference, len(reads)), make([]blockRun, 0, len(reads))
+	for start, end := 0, 1; start < len(reads); end++ {
+		next := reads[start].blockIdentity
+		if next.block += uint64(end - start); end == len(reads) || reads[end].blockIdentity != next {
+			runs = append(runs, blockRun{reads[start].blockIdentity, c.buffer[start*BlockSizeBytes : end*BlockSizeBytes], copies[start:end]})
+			start = end
+		}
 	}
 	var extents []segmentExtent
 	if len(runs) > 0 {
 		var err error
-		if extents, err = s.writeFrames(&c.writer, nil, runs, func() (*segment, error) { return s.pool.allocateSegment(false, 0) }); err != nil {
+		if extents, err = s.writeFrames(&c.writer, nil, runs, requestBytes, func() (*segment, error) { return s.pool.allocateSegment(false, 0) }); err != nil {
 			return err
 		}
 		s.counters.relocatedBytes.Add(uint64(len(c.buffer)))
+		c.creditBytes -= float64(len(c.buffer))
 	}
 	return s.runMaintenance(func() error {
-		s.recordExtents(s.applied.coldSegment, extents)
+		if _, err := s.recordExtents(s.applied.coldSegment, extents); err != nil {
+			return err
+		}
 		for _, extent := range extents {
 			s.applied.coldSegment, extent.segment.needsSync = extent.segment, true
 		}
 		// If the victim was released meanwhile, its locations can already name other blocks.
-		for start := 0; start < len(reads) && !c.victim.isReleased.Load(); start += foldChunkBlockCount {
-			if err := s.installCopies(reads[start:min(start+foldChunkBlockCount, len(reads))], copies[start:]); err != nil {
+		if !c.victim.isReleased.Load() {
+			if err := s.installCopies(reads, copies); err != nil {
 				return err
 			}
 		}
@@ -250,31 +290,49 @@ func (s *Store) prefetchStoredBlocks(candidates []storedBlock) error {
 	return s.prefetchLeaves(keys)
 }
 
-func (s *Store) appendLiveBlocks(reads []blockRead, candidates []storedBlock) ([]blockRead, error) {
-	if err := s.prefetchStoredBlocks(candidates); err != nil {
-		return nil, err
-	}
-	for _, candidate := range candidates {
-		r := s.applied.replicas[candidate.group]
-		if r == nil {
-			continue
-		}
-		version, err := s.findVersion(r.findTree(candidate.volume), candidate.block, candidate.sequence)
-		if err != nil {
-			return nil, err
-		}
-		isLive := version != nil && version.address == uint64(candidate.location)
-		if !isLive {
-			r.visitEntryBlocks(candidate.blockIdentity, func(reference *blockReference) { isLive = isLive || reference.location == candidate.location })
-		}
-		if isLive {
-			reads = append(reads, blockRead{
-				blockIdentity: candidate.blockIdentity, blockReference: blockReference{location: candidate.location},
-				segment: s.collection.victim, bufferIndex: len(reads),
-			})
+// examineCandidates consumes the next candidates, and adds the live ones to the reads.
+func (s *Store) examineCandidates() error {
+	c := &s.collection
+	selected := c.candidates[:0]
+	for ; len(c.candidates) > 0 && len(c.reads)+len(selected) < relocationBlockCount; c.candidates = c.candidates[1:] {
+		if c.victim.canBeLive(c.candidates[0].location) {
+			selected = append(selected, c.candidates[0])
 		}
 	}
-	return reads, s.limitIndexMemory()
+	// A bitmap makes the lookups unnecessary, except that it includes the blocks of deleted trees.
+	needsLookup := c.victim.liveBlocks == nil || len(s.applied.queuedTrees) > 0
+	if needsLookup {
+		if err := s.prefetchStoredBlocks(selected); err != nil {
+			return err
+		}
+	}
+	for _, candidate := range selected {
+		if needsLookup {
+			if isLive, err := s.isBlockLive(candidate); err != nil {
+				return err
+			} else if !isLive {
+				continue
+			}
+		}
+		c.reads = append(c.reads, blockRead{
+			blockIdentity: candidate.blockIdentity, blockReference: blockReference{location: candidate.location},
+			segment: c.victim, bufferIndex: len(c.reads),
+		})
+	}
+	return s.limitIndexMemory()
+}
+
+func (s *Store) isBlockLive(candidate storedBlock) (bool, error) {
+	r := s.applied.replicas[candidate.group]
+	if r == nil {
+		return false, nil
+	}
+	version, err := s.findVersion(r.findTree(candidate.volume), candidate.block, candidate.sequence)
+	isLive := version != nil && version.address == uint64(candidate.location)
+	if !isLive {
+		r.visitEntryBlocks(candidate.blockIdentity, func(reference *blockReference) { isLive = isLive || reference.location == candidate.location })
+	}
+	return isLive, err
 }
 
 func (s *Store) installCopies(originals []blockRead, copies []blockReference) error {
@@ -301,7 +359,7 @@ func (s *Store) installCopies(originals []blockRead, copies []blockReference) er
 func (s *Store) collectPages() error {
 	c := &s.collection
 	windowStart := c.pageOffset - c.pageOffset%BlockSizeBytes
-	windowEnd := min(windowStart+pageWindowBytes, c.victim.lengthBytes)
+	windowEnd := min(windowStart+backgroundRequestBytes, c.victim.lengthBytes)
 	window := vfs.AllocateBuffer(int(min(windowEnd+maxPageBytes, c.victim.lengthBytes) - windowStart))
 	readErr := c.victim.ReadRange(window, int64(windowStart))
 	return s.runMaintenance(func() error {

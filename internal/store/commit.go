@@ -83,7 +83,7 @@ func (s *Store) writeCommit(mutations []mutation) error {
 	for _, run := range log.runs {
 		sizeBytes += uint64(len(run.data))
 	}
-	extents, err := s.writeFrames(&log.writer, log.payload, log.runs, s.allocateLogSegment)
+	extents, err := s.writeFrames(&log.writer, log.payload, log.runs, maxWriteBytes, s.allocateLogSegment)
 	clear(log.runs)
 	for index := 0; index < len(extents) && err == nil; index++ {
 		err = extents[index].segment.syncData()

@@ -35,7 +35,8 @@ func encodeBoolean(value bool) uint64 {
 	return 0
 }
 
-// decoder reads values from data. After the first error, every read returns zero.
+// decoder reads values from data. It accepts only the shortest encoding of an integer.
+// After the first error, every read returns zero.
 type decoder struct {
 	data []byte
 	err  error
@@ -50,7 +51,7 @@ func (d *decoder) requireCondition(isValid bool, field string) {
 
 func (d *decoder) readInteger() uint64 {
 	value, length := binary.Uvarint(d.data)
-	if d.requireCondition(length > 0, "integer"); d.err != nil {
+	if d.requireCondition(length == 1 || length > 1 && d.data[length-1] != 0, "integer"); d.err != nil {
 		return 0
 	}
 	d.data = d.data[length:]

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxReadGapBytes of unneeded data cost less than another read.
-	maxReadGapBytes    = 32 << 10
+	// maxReadGapBytes of unneeded data cost less than another read, whose cost is that of about 11 KiB.
+	maxReadGapBytes    = 8 << 10
 	maxReadBytes       = 512 << 10
 	scratchBufferBytes = 4 << 20
 	maxAttemptCount    = 64
@@ -70,6 +70,22 @@ func (s *Store) fetchBlocks(reads []blockRead, buffer []byte) error {
 		return errSegmentReleased
 	}
 	return err
+}
+
+// fetchInBackground is fetchBlocks for sorted reads, with about backgroundRequestBytes of work in
+// the disk's queue at a time.
+func (s *Store) fetchInBackground(reads []blockRead, buffer []byte) error {
+	for len(reads) > 0 {
+		count := 1
+		for costBytes := location(BlockSizeBytes); count < len(reads) && costBytes < backgroundRequestBytes; count++ {
+			costBytes += min(reads[count].location-reads[count-1].location, maxReadGapBytes+2*BlockSizeBytes)
+		}
+		if err := s.fetchBlocks(reads[:count], buffer); err != nil {
+			return err
+		}
+		reads = reads[count:]
+	}
+	return nil
 }
 
 // readSpan is the reads that one request covers. If isDirect, the request needs no copy.

@@ -16,7 +16,8 @@ import (
 //
 // The checksum covers the rest of the unpadded header. The summary names the frame's blocks, as
 // runs of the integers group, volume, block, sequence and count. The payloads of a commit's frames
-// together are its mutations. A writer leaves a segment when less than minFrameBytes remains.
+// together are its mutations. A writer leaves a segment when less than minFrameBytes remains
+// before the segment's summary (summary.go).
 //
 // The nonce is secret and changes at every Open, so neither a stale frame in a recycled file nor
 // a client's block that imitates a header can extend the log. Relocated blocks have the nonce 0.
@@ -85,8 +86,12 @@ type storedBlock struct {
 // appendStoredBlocks decodes the summary of the frame at address.
 func (f *frame) appendStoredBlocks(blocks []storedBlock, address location) ([]storedBlock, error) {
 	d := decoder{data: f.summary}
-	address += location(f.getHeaderBytes())
-	for remainingCount := f.blockCount; remainingCount > 0; {
+	return d.readStoredBlocks(blocks, address+location(f.getHeaderBytes()), f.blockCount)
+}
+
+// readStoredBlocks decodes the runs of blockCount consecutive blocks from address on.
+func (d *decoder) readStoredBlocks(blocks []storedBlock, address location, blockCount uint64) ([]storedBlock, error) {
+	for remainingCount := blockCount; remainingCount > 0; {
 		identity := blockIdentity{GroupID(d.readInteger()), VolumeID(d.readInteger()), d.readInteger(), Sequence(d.readInteger())}
 		count := d.readInteger()
 		if count == 0 || count > remainingCount {
@@ -115,8 +120,8 @@ type logCursor struct {
 	offset, frameNumber, commitNumber uint64
 }
 
-func (c *logCursor) needsSegment(segmentBytes uint64) bool {
-	return c.segment == nil || c.offset+minFrameBytes > segmentBytes
+func (c *logCursor) needsSegment(frameAreaBytes uint64) bool {
+	return c.segment == nil || c.offset+minFrameBytes > frameAreaBytes
 }
 
 type frameWriter struct {
@@ -124,31 +129,39 @@ type frameWriter struct {
 	nonce uint64
 	// buffer holds the frames that end at offset and are not yet written.
 	buffer, summary []byte
+	// segmentSummary is nil unless it covers all frames of the segment.
+	segmentSummary []byte
 }
 
 // writeFrames writes payload and runs as one commit, with one write for each segment and each
-// maxWriteBytes. It does not sync. It consumes runs, and returns the segments that it wrote.
-func (s *Store) writeFrames(w *frameWriter, payload []byte, runs []blockRun, allocateSegment func() (*segment, error)) ([]segmentExtent, error) {
+// requestBytes. It does not sync. It consumes runs, and returns the segments that it wrote.
+func (s *Store) writeFrames(w *frameWriter, payload []byte, runs []blockRun, requestBytes int, allocateSegment func() (*segment, error)) ([]segmentExtent, error) {
 	var extents []segmentExtent
+	frameAreaBytes := s.limits.frameAreaBytes
 	for endsCommit := false; !endsCommit; {
-		if w.needsSegment(s.options.SegmentBytes) {
+		if w.needsSegment(frameAreaBytes) {
 			allocated, err := allocateSegment()
 			if err != nil {
 				return nil, err
 			}
 			w.segment, w.offset = allocated, 0
+			if frameAreaBytes < s.options.SegmentBytes {
+				w.segmentSummary = make([]byte, 0, s.options.SegmentBytes-frameAreaBytes)
+			}
 		}
-		payload, runs = w.bufferFrame(payload, runs, min(s.options.SegmentBytes-w.offset, maxFrameBytes))
+		payload, runs = w.bufferFrame(payload, runs, min(frameAreaBytes-w.offset, maxFrameBytes))
 		endsCommit = len(payload) == 0 && len(runs) == 0
-		endsExtent := endsCommit || w.needsSegment(s.options.SegmentBytes)
+		endsExtent := endsCommit || w.needsSegment(frameAreaBytes)
 		if endsExtent || len(w.buffer)+maxFrameBytes > maxWriteBytes {
-			if err := s.writeSegment(w.segment, w.buffer, w.offset-uint64(len(w.buffer))); err != nil {
+			if err := s.writeSegment(w.segment, w.buffer, w.offset-uint64(len(w.buffer)), requestBytes); err != nil {
 				return nil, err
 			}
 			w.buffer = w.buffer[:0]
 		}
-		if endsExtent {
-			extents = append(extents, segmentExtent{w.segment, w.offset})
+		if w.needsSegment(frameAreaBytes) {
+			extents = append(extents, segmentExtent{w.segment, w.offset, w.segmentSummary})
+		} else if endsCommit {
+			extents = append(extents, segmentExtent{segment: w.segment, endOffset: w.offset})
 		}
 	}
 	w.commitNumber++
@@ -177,6 +190,9 @@ func (w *frameWriter) bufferFrame(payload []byte, runs []blockRun, limitBytes ui
 	w.buffer = extendBuffer(w.buffer, int(f.getSizeBytes()))
 	f.encodeHeader(w.buffer[start:])
 	w.offset += f.getHeaderBytes()
+	if w.segmentSummary != nil && f.blockCount > 0 {
+		w.segmentSummary = append(appendIntegers(w.segmentSummary, w.offset/BlockSizeBytes, f.blockCount), f.summary...)
+	}
 	for data := w.buffer[start+int(f.getHeaderBytes()):]; len(data) > 0; {
 		run := &runs[0]
 		copiedBytes := copy(data, run.data)
@@ -211,17 +227,17 @@ func extendBuffer(buffer []byte, addedBytes int) []byte {
 
 // frameReader reads headers. It reads ahead after small frames, and skips the data of large ones.
 type frameReader struct {
-	segmentBytes, readAheadBytes uint64
-	file                         *segmentFile
-	bufferOffset                 uint64
-	buffer                       []byte
+	frameAreaBytes, readAheadBytes uint64
+	file                           *segmentFile
+	bufferOffset                   uint64
+	buffer                         []byte
 }
 
 // readBytes returns length bytes at offset, both aligned, valid until the next call.
 func (r *frameReader) readBytes(file *segmentFile, offset, length uint64) ([]byte, error) {
 	if file != r.file || offset < r.bufferOffset || offset+length > r.bufferOffset+uint64(len(r.buffer)) {
 		r.file, r.bufferOffset = nil, offset
-		r.buffer = extendBuffer(r.buffer[:0], int(min(max(length, r.readAheadBytes), r.segmentBytes-offset)))
+		r.buffer = extendBuffer(r.buffer[:0], int(min(max(length, r.readAheadBytes), r.frameAreaBytes-offset)))
 		err := file.ReadRange(r.buffer, int64(offset))
 		if err != nil && uint64(len(r.buffer)) > length { // An unreadable data block must not hide a header.
 			r.buffer = r.buffer[:length]
@@ -243,14 +259,14 @@ func (r *frameReader) readFrame(file *segmentFile, offset, nonce uint64) (frame,
 		return frame{}, err
 	}
 	headerBytes := roundUp(uint64(byteOrder.Uint32(data[4:])), BlockSizeBytes)
-	if nonce != 0 && byteOrder.Uint64(data[8:]) != nonce || headerBytes > min(maxFrameBytes, r.segmentBytes-offset) {
+	if nonce != 0 && byteOrder.Uint64(data[8:]) != nonce || headerBytes > min(maxFrameBytes, r.frameAreaBytes-offset) {
 		return frame{}, errInvalidFrame
 	}
 	if data, err = r.readBytes(file, offset, headerBytes); err != nil {
 		return frame{}, err
 	}
 	decoded, err := decodeFrame(data)
-	if err != nil || offset+decoded.getSizeBytes() > r.segmentBytes {
+	if err != nil || offset+decoded.getSizeBytes() > r.frameAreaBytes {
 		return frame{}, errInvalidFrame
 	}
 	r.readAheadBytes = 0

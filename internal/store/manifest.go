@@ -25,12 +25,14 @@ type manifestSegment struct {
 	number                             uint64
 	role                               segmentRole
 	lengthBytes, liveBytes, sealNumber uint64
+	summary                            summaryReference
 }
 
 func (m *manifest) encodeManifest() []byte {
 	buffer := appendIntegers(nil, uint64(m.position), m.frameNumber, m.commitNumber, m.lastSealNumber, uint64(len(m.segments)))
 	for _, listed := range m.segments {
-		buffer = appendIntegers(buffer, listed.number, uint64(listed.role), listed.lengthBytes, listed.liveBytes, listed.sealNumber)
+		buffer = appendIntegers(buffer, listed.number, uint64(listed.role), listed.lengthBytes, listed.liveBytes, listed.sealNumber,
+			uint64(listed.summary.length), uint64(listed.summary.checksum))
 	}
 	buffer = appendIntegers(appendTreeList(buffer, m.deletedTrees), uint64(len(m.replicas)))
 	for _, r := range m.replicas {
@@ -42,8 +44,11 @@ func (m *manifest) encodeManifest() []byte {
 func decodeManifest(data []byte) (*manifest, error) {
 	d := &decoder{data: data}
 	m := &manifest{position: Position(d.readInteger()), frameNumber: d.readInteger(), commitNumber: d.readInteger(), lastSealNumber: d.readInteger()}
-	for range d.readCount(5) {
-		m.segments = append(m.segments, manifestSegment{d.readInteger(), segmentRole(d.readInteger()), d.readInteger(), d.readInteger(), d.readInteger()})
+	for range d.readCount(7) {
+		m.segments = append(m.segments, manifestSegment{
+			d.readInteger(), segmentRole(d.readInteger()), d.readInteger(), d.readInteger(), d.readInteger(),
+			summaryReference{uint32(d.readInteger()), uint32(d.readInteger())},
+		})
 	}
 	m.deletedTrees = d.readTreeList()
 	for count := d.readCount(1); count > 0 && d.err == nil; count-- {

@@ -20,6 +20,7 @@ const (
 	maxPinCount      = 1024
 	// defaultNodeEntryCount is the size at which an index node splits.
 	defaultNodeEntryCount = 64
+	defaultGarbagePercent = 200
 )
 
 // Options configures Open. A size of 0 is derived from CapacityBytes.
@@ -40,15 +41,21 @@ type Options struct {
 
 	// nodeEntryCount lets a test build deep trees from few blocks.
 	nodeEntryCount int
+	// garbagePercent is the garbage that a busy store tolerates, relative to its live data.
+	garbagePercent uint64
+	// usesGreedySelection ignores the age of victims. It gains nothing, and copies about 5% more of
+	// a skewed load; only BenchmarkCollection sets it, for the comparison in journal/garbage-collection.md.
+	usesGreedySelection bool
 }
 
 func (o Options) applyDefaults() Options {
-	segmentBytes := max(min(o.CapacityBytes/256, 64<<20), o.CapacityBytes/32768, minSegmentBytes)
+	segmentBytes := max(min(o.CapacityBytes/256, 16<<20), o.CapacityBytes/32768, minSegmentBytes)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, min(uint64(1)<<(bits.Len64(segmentBytes)-1), maxSegmentBytes))
 	o.IndexCacheBytes = cmp.Or(o.IndexCacheBytes, min(o.CapacityBytes/32, 256<<20))
 	o.TailCacheBytes = cmp.Or(o.TailCacheBytes, min(o.CapacityBytes/64, 64<<20))
 	o.CheckpointIntervalBytes = cmp.Or(o.CheckpointIntervalBytes, min(o.CapacityBytes/16, 512<<20))
 	o.nodeEntryCount = cmp.Or(o.nodeEntryCount, defaultNodeEntryCount)
+	o.garbagePercent = cmp.Or(o.garbagePercent, defaultGarbagePercent)
 	return o
 }
 

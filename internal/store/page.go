@@ -13,15 +13,16 @@ import (
 // The checksum covers the rest of the page, and the reference to the page repeats it. The other
 // fields let garbage collection find that reference. By level, the body is:
 //
-//	0:             for each version: block(8) sequence(8) address(8) checksum(4)
+//	0:             the versions, as appendLeafBody describes
 //	manifestLevel: reference to the previous chunk, then a chunk of the manifest
 //	otherwise:     for each child: firstBlock(8) reference maxSequence(8) dataCount(8) shadowedCount(8)
 //
 // A reference is location(8) length(4) checksum(4).
 const (
-	pageHeaderBytes     = 32
-	pageAlignmentBytes  = 16
-	pageReferenceBytes  = 16
+	pageHeaderBytes    = 32
+	pageAlignmentBytes = 16
+	pageReferenceBytes = 16
+	// encodedVersionBytes is an upper bound; a version usually takes 7 to 12 bytes.
 	encodedVersionBytes = 28
 	encodedChildBytes   = 48
 	maxPageBytes        = minSegmentBytes
@@ -66,11 +67,7 @@ func decodePage(data []byte) (header pageHeader, body []byte, isValid bool) {
 }
 
 func appendNodeBody(buffer []byte, content *nodeContent) []byte {
-	for index := range content.versions {
-		version := &content.versions[index]
-		buffer = byteOrder.AppendUint64(byteOrder.AppendUint64(buffer, version.block), uint64(version.sequence))
-		buffer = byteOrder.AppendUint32(byteOrder.AppendUint64(buffer, version.address), version.checksum)
-	}
+	buffer = appendLeafBody(buffer, content.versions)
 	for index, child := range content.children {
 		buffer = appendPageReference(byteOrder.AppendUint64(buffer, content.firstBlocks[index]), child.page)
 		for _, value := range [...]uint64{uint64(child.maxSequence), child.dataCount, child.shadowedCount} {
@@ -83,12 +80,10 @@ func appendNodeBody(buffer []byte, content *nodeContent) []byte {
 func decodeNodeBody(level uint32, body []byte) (*nodeContent, error) {
 	content := &nodeContent{level: level}
 	switch {
-	case level == 0 && len(body)%encodedVersionBytes == 0:
-		content.versions = make([]indexVersion, len(body)/encodedVersionBytes, len(body)/encodedVersionBytes+leafSpareCount)
-		for index := range content.versions {
-			data := body[index*encodedVersionBytes:][:encodedVersionBytes]
-			content.versions[index] = indexVersion{byteOrder.Uint64(data), Sequence(byteOrder.Uint64(data[8:])), byteOrder.Uint64(data[16:]), byteOrder.Uint32(data[24:])}
-		}
+	case level == 0:
+		var err error
+		content.versions, err = decodeLeafBody(body)
+		return content, err
 	case level > 0 && level <= maxTreeLevel && len(body) > 0 && len(body)%encodedChildBytes == 0:
 		childCount := len(body) / encodedChildBytes
 		content.firstBlocks, content.children = make([]uint64, childCount), make([]*node, childCount)
@@ -189,5 +184,5 @@ func (s *Store) flushPages() error {
 	w.segment.needsSync = true
 	s.applied.uncheckpointedBytes += uint64(len(buffer))
 	s.counters.checkpointBytes.Add(uint64(len(buffer)))
-	return s.writeSegment(w.segment, buffer, offset)
+	return s.writeSegment(w.segment, buffer, offset, backgroundRequestBytes)
 }

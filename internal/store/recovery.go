@@ -163,7 +163,7 @@ func (s *Store) readLog() (batches []commitBatch, hasLostCommits bool, err error
 				return nil, false, err
 			}
 			commit.end.segment.needsSync = true // The process may have been killed before its sync.
-			commit.extents = append(commit.extents, segmentExtent{commit.end.segment, end.getOffset()})
+			commit.extents = append(commit.extents, segmentExtent{segment: commit.end.segment, endOffset: end.getOffset()})
 		}
 		batches = append(batches, commit.commitBatch)
 	}
@@ -173,7 +173,7 @@ func (s *Store) readLog() (batches []commitBatch, hasLostCommits bool, err error
 func (s *Store) newLogReader() (*logReader, error) {
 	start := s.applied.logEnd
 	r := &logReader{
-		frameReader: frameReader{segmentBytes: s.options.SegmentBytes}, nonce: s.applied.superblock.nonce,
+		frameReader: frameReader{frameAreaBytes: s.limits.frameAreaBytes}, nonce: s.applied.superblock.nonce,
 		laterFiles: s.pool.listUnclaimedFiles(), firstFrameNumbers: map[*segmentFile]uint64{},
 		offset: start.offset, frameNumber: start.frameNumber, commitNumber: start.commitNumber,
 	}
@@ -192,7 +192,7 @@ func (s *Store) newLogReader() (*logReader, error) {
 }
 
 func (r *logReader) isAtFileEnd() bool {
-	return r.currentFile == nil || r.offset+minFrameBytes > r.segmentBytes
+	return r.currentFile == nil || r.offset+minFrameBytes > r.frameAreaBytes
 }
 
 // readCommit returns errInvalidFrame at the end of the log.
@@ -239,7 +239,7 @@ func (r *logReader) readCommit() (commit recoveredCommit, err error) {
 // searchLaterFrames returns the highest commit number among the frames after the end of the chain.
 func (r *logReader) searchLaterFrames() (commitNumber uint64, isFound bool, err error) {
 	searchFile := func(file *segmentFile, offset uint64) error {
-		for limit := offset + searchAheadBytes; offset < min(limit, r.segmentBytes); offset += BlockSizeBytes {
+		for limit := offset + searchAheadBytes; offset < min(limit, r.frameAreaBytes); offset += BlockSizeBytes {
 			r.readAheadBytes = frameReadAhead
 			header, err := r.readFrame(file, offset, r.nonce)
 			if err == nil && header.frameNumber >= r.frameNumber {

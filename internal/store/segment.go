@@ -16,6 +16,9 @@ import (
 const (
 	segmentFilePrefix = "segment-"
 	maxSegmentCount   = 1 << 22
+	// backgroundRequestBytes bounds what maintenance has in the disk's queue, and so how long a
+	// commit or a read waits behind it.
+	backgroundRequestBytes = 256 << 10
 )
 
 // location is a segment number, from 1, in the upper 32 bits, and a byte offset in the lower 32.
@@ -43,12 +46,17 @@ type segment struct {
 	// sealNumber orders the segments that are no longer written; it is 0 for the others.
 	sealNumber             uint64
 	isCollected, needsSync bool
+	summary                summaryReference
+	// liveBlocks has one bit for each block, or is nil.
+	liveBlocks []uint64
 }
 
 // segmentExtent says that a segment has been written up to endOffset.
 type segmentExtent struct {
 	segment   *segment
 	endOffset uint64
+	// summary is not nil if the segment is full and the writer has seen all its frames.
+	summary []byte
 }
 
 // segmentFile is opened on first use, so that a restart does not open every file.
@@ -106,13 +114,15 @@ func (f *segmentFile) closeFile() error {
 	return nil
 }
 
-func (s *Store) writeSegment(target *segment, buffer []byte, offset uint64) error {
+// writeSegment writes at most requestBytes at a time.
+func (s *Store) writeSegment(target *segment, buffer []byte, offset uint64, requestBytes int) error {
 	file, err := target.GetFile()
-	if err != nil {
-		return err
+	for start := 0; start < len(buffer) && err == nil; start += requestBytes {
+		request := buffer[start:min(start+requestBytes, len(buffer))]
+		s.counters.writtenBytes.Add(uint64(len(request)))
+		err = file.WriteRange(request, int64(offset)+int64(start))
 	}
-	s.counters.writtenBytes.Add(uint64(len(buffer)))
-	return file.WriteRange(buffer, int64(offset))
+	return err
 }
 
 // segmentPool creates, recycles and removes segment files.
@@ -124,6 +134,8 @@ type segmentPool struct {
 	segments []atomic.Pointer[segment]
 	// freeCount is how many more segments the capacity permits. spareCount is len(spareFiles).
 	freeCount, fileCount, spareCount atomic.Int64
+	// zeroedBytes counts the writes that filled new files.
+	zeroedBytes atomic.Uint64
 
 	mutex sync.Mutex
 	// files is indexed by number. It includes files that are being created or removed.
@@ -292,6 +304,7 @@ func (p *segmentPool) createSpareFile(writesZeros bool) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.pushSpareFile(file)
+	p.zeroedBytes.Add(encodeBoolean(writesZeros) * p.segmentBytes)
 	return nil
 }
 
@@ -309,6 +322,7 @@ func (p *segmentPool) removeSpareFile() error {
 
 func (p *segmentPool) releaseSegment(released *segment) {
 	released.isReleased.Store(true)
+	released.liveBlocks = nil
 	p.segments[released.number].Store(nil)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -17,6 +17,8 @@ const (
 type spaceLimits struct {
 	segmentCount int64
 	usableBytes  uint64
+	// frameAreaBytes is the part of a segment before its summary.
+	frameAreaBytes uint64
 	// indexReserveBytes is the least space that is kept for the next checkpoint.
 	indexReserveBytes uint64
 	// overshootCount is how many segments callers may fill after SpaceThrottled.
@@ -34,13 +36,14 @@ func computeSpaceLimits(options Options) spaceLimits {
 	capacityBytes, segmentBytes := options.CapacityBytes, options.SegmentBytes
 	limits := spaceLimits{
 		segmentCount:      int64((capacityBytes - superblockFileBytes) / segmentBytes),
+		frameAreaBytes:    computeFrameAreaBytes(segmentBytes),
 		indexReserveBytes: min(capacityBytes/64, 256<<20),
 		overshootCount:    int64(divideRoundingUp(min(capacityBytes/32, maxOvershootBytes), segmentBytes)) + 1,
 		minGainBytes:      segmentBytes/16 + 2*BlockSizeBytes,
 		commitBytes:       min(capacityBytes/32, 32<<20),
 		backlogBytes:      min(capacityBytes/8, 512<<20),
 	}
-	limits.releaseBatchCount = max(1, min(limits.segmentCount/20, int64(options.CheckpointIntervalBytes/segmentBytes)))
+	limits.releaseBatchCount = max(1, min(limits.segmentCount/48, int64(options.CheckpointIntervalBytes/segmentBytes)))
 	// Three segments are open for writing, and two more keep a full store clear of the throttle.
 	reservedCount := int64(divideRoundingUp(limits.indexReserveBytes, segmentBytes)) + 1 + relocationSegmentCount
 	dataSegmentCount := limits.segmentCount - reservedCount - limits.overshootCount - 5
@@ -53,7 +56,8 @@ type spaceGauges struct {
 	unappliedBytes                        atomic.Int64
 	liveBytes, indexBytes                 atomic.Uint64
 	reservedCount, checkpointSegmentCount atomic.Int64
-	needsCollection                       atomic.Bool
+	// collectionDeficit is the result of countCollectionDeficit.
+	collectionDeficit atomic.Int64
 	// isExhausted means that garbage collection is needed and can free nothing.
 	isExhausted                                   atomic.Bool
 	isIdle, hasSmallCommits, isLogSegmentHalfFull atomic.Bool
@@ -62,7 +66,7 @@ type spaceGauges struct {
 // GetSpaceState tells the caller whether to add data. It only loads atomic variables.
 func (s *Store) GetSpaceState() SpaceState {
 	unappliedBytes, liveBytes := uint64(s.space.unappliedBytes.Load()), s.space.liveBytes.Load()
-	isShortOfSegments := s.pool.freeCount.Load() < s.space.reservedCount.Load()+s.limits.overshootCount
+	isShortOfSegments := s.isShortOfSegments()
 	switch {
 	case liveBytes >= s.limits.usableBytes || isShortOfSegments && s.space.isExhausted.Load():
 		return SpaceFull
@@ -70,6 +74,10 @@ func (s *Store) GetSpaceState() SpaceState {
 		return SpaceThrottled
 	}
 	return SpaceAvailable
+}
+
+func (s *Store) isShortOfSegments() bool {
+	return s.pool.freeCount.Load() < s.space.reservedCount.Load()+s.limits.overshootCount
 }
 
 // CanFit reports whether dataBytes more would stay within the overshoot that the store tolerates:
@@ -89,7 +97,7 @@ func (s *Store) GetUsage() Usage {
 		DiskBytes:       uint64(s.pool.fileCount.Load())*s.options.SegmentBytes + superblockFileBytes,
 		IndexBytes:      s.space.indexBytes.Load(),
 		IndexCacheBytes: uint64(max(s.cache.sizeBytes.Load(), 0)),
-		WrittenBytes:    s.counters.writtenBytes.Load(),
+		WrittenBytes:    s.counters.writtenBytes.Load() + s.pool.zeroedBytes.Load(),
 		RelocatedBytes:  s.counters.relocatedBytes.Load(),
 		CheckpointBytes: s.counters.checkpointBytes.Load(),
 		CommitCount:     s.counters.commitCount.Load(),
@@ -104,7 +112,7 @@ func (s *Store) publishSpaceGauges() {
 	s.space.indexBytes.Store(s.applied.indexBytes + s.applied.dirtyBytes)
 	s.space.reservedCount.Store(s.countReservedSegments())
 	s.space.checkpointSegmentCount.Store(s.countCheckpointSegments(0))
-	s.space.needsCollection.Store(s.isCollectionDue())
+	s.space.collectionDeficit.Store(s.countCollectionDeficit())
 }
 
 // countCheckpointSegments returns how many segments a checkpoint of at least minPageBytes can open.
@@ -123,16 +131,16 @@ func (s *Store) getLowFreeCount() int64 {
 	return s.countReservedSegments() + s.limits.overshootCount + 2
 }
 
-// isCollectionDue keeps the garbage below the live data, or a quarter of it in an idle store, and
-// keeps enough segments free.
-func (s *Store) isCollectionDue() bool {
+// countCollectionDeficit returns how many segments garbage collection should free, or at most 0.
+// It bounds the garbage in proportion to the live data, and keeps enough segments free.
+func (s *Store) countCollectionDeficit() int64 {
 	applied := &s.applied
-	toleratedBytes := max(applied.liveBytes, s.options.CheckpointIntervalBytes)
+	toleratedBytes := applied.liveBytes/100*s.options.garbagePercent + s.options.CheckpointIntervalBytes
 	if s.space.isIdle.Load() {
 		toleratedBytes = applied.liveBytes/4 + s.options.SegmentBytes
 	}
-	return uint64(applied.sealedCount-applied.emptyCount)*s.options.SegmentBytes > applied.liveBytes+toleratedBytes ||
-		s.pool.freeCount.Load()+applied.emptyCount < s.getLowFreeCount()+s.limits.releaseBatchCount+1
+	return max(applied.sealedCount-applied.emptyCount-int64((applied.liveBytes+toleratedBytes)/s.options.SegmentBytes),
+		s.getLowFreeCount()+s.limits.releaseBatchCount+1-s.pool.freeCount.Load()-applied.emptyCount)
 }
 
 // isCheckpointDue takes isCollectionBlocked if no more segments will be emptied before a checkpoint.
@@ -161,6 +169,8 @@ func (s *Store) addLiveBytes(address location, deltaBytes int64) {
 	s.applied.liveBytes += uint64(deltaBytes)
 	if target.holdsPages {
 		s.applied.indexBytes += uint64(deltaBytes)
+	} else if target.liveBlocks != nil {
+		target.setBlockLive(address, deltaBytes > 0)
 	}
 }
 
@@ -181,14 +191,20 @@ func (s *Store) setSealNumber(sealed *segment, sealNumber uint64) {
 }
 
 // recordExtents adds the frames written after those in previous to the applied state, and returns their size.
-func (s *Store) recordExtents(previous *segment, extents []segmentExtent) (addedBytes uint64) {
+func (s *Store) recordExtents(previous *segment, extents []segmentExtent) (addedBytes uint64, err error) {
 	for _, extent := range extents {
 		if extent.segment != previous {
 			s.sealSegment(previous)
 			previous = extent.segment
 		}
+		if extent.segment.lengthBytes == 0 {
+			s.createBitmap(extent.segment)
+		}
+		if err := s.writeSummary(extent.segment, extent.summary); err != nil {
+			return 0, err
+		}
 		addedBytes += extent.endOffset - extent.segment.lengthBytes
 		extent.segment.lengthBytes = extent.endOffset
 	}
-	return addedBytes
+	return addedBytes, nil
 }

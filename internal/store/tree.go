@@ -104,7 +104,8 @@ func (s *Store) createNode(content *nodeContent) *node {
 func (s *Store) markDirty(n *node) {
 	if !n.isDirty() {
 		s.addLiveBytes(n.page.location, -int64(n.page.length))
-		s.applied.dirtyBytes += uint64(n.page.length)
+		// A leaf's encoding can grow without a new version, so this reserves its largest size.
+		s.applied.dirtyBytes += max(uint64(n.page.length), uint64(pageHeaderBytes+len(n.content.Load().versions)*encodedVersionBytes))
 		n.page = pageReference{}
 	}
 }

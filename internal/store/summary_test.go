@@ -1,0 +1,121 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+// Garbage collection reads a victim's summary and its live blocks, and nothing else. If the summary
+// is corrupt it reads the frame headers. After a restart it also works without the bitmaps.
+func TestCollectionUsesSegmentSummary(t *testing.T) {
+	for _, condition := range []string{"intact", "reopened", "corrupt"} {
+		t.Run(condition, func(t *testing.T) {
+			filesystem := vfs.NewMemory()
+			options := makeTestOptions(filesystem)
+			options.SegmentBytes = 1 << 20
+			s := openStore(t, options)
+			record := foldRecord(s, KindWrite, 3, 1)
+			for block := uint64(4); block < 1000; block++ {
+				foldRecord(s, KindWrite, block, 1)
+				if commitStore(t, s); block%100 == 0 {
+					foldRecord(s, KindWrite, 2000+block, 1)
+				}
+			}
+			if settleStore(t, s); condition != "intact" {
+				s = reopenStore(t, s)
+			}
+			address := makeLocation(1, 0) // The first segment holds block 3.
+			if condition == "corrupt" {
+				flipBit(t, s, makeLocation(address.getSegmentNumber(), s.limits.frameAreaBytes+2))
+			}
+			path, readBytes := s.pool.files[address.getSegmentNumber()].getPath(), 0
+			filesystem.SetFaultInjector(func(o vfs.Operation) error {
+				if o.Kind == vfs.OperationRead && o.Path == path {
+					readBytes += o.Length
+				}
+				return nil
+			})
+			collectSegment(t, s, address)
+			if hasReadHeaders := readBytes > 3*BlockSizeBytes; hasReadHeaders != (condition == "corrupt") {
+				t.Fatalf("collection read %d bytes of a segment with two live blocks", readBytes)
+			}
+			requireBlocks(t, s, 3, record.Data)
+			checkAccounting(t, s)
+		})
+	}
+}
+
+// newBusyHistory's segments are too small for summaries.
+func TestSummarizedSegmentsMatchModel(t *testing.T) {
+	runSeeds(t, max(*seedCount/2, 1), func(t *testing.T, seed uint64) {
+		h := newBusyHistory(seed)
+		h.options.SegmentBytes, h.options.CapacityBytes, h.options.garbagePercent = minSummarizedSegmentBytes, 32<<20, 1
+		h.store = openStore(t, h.options)
+		relocatedBytes := uint64(0)
+		for round := 0; round < 6 || relocatedBytes == 0; round++ {
+			for range 500 {
+				requireNoError(t, h.runStep())
+			}
+			checkBitmaps(t, h.store)
+			relocatedBytes += h.store.GetUsage().RelocatedBytes
+			h = h.checkRecovery(t, h.filesystem.CloneAfterCrash(seed, 50), h.committedPosition)
+		}
+	})
+}
+
+// checkBitmaps compares each bitmap with its segment's live bytes, which checkAccounting verifies.
+func checkBitmaps(t *testing.T, s *Store) {
+	t.Helper()
+	checkAccounting(t, s)
+	for listed := range s.pool.iterateSegments {
+		liveBytes := uint64(0)
+		for offset := uint64(0); offset < listed.lengthBytes; offset += BlockSizeBytes {
+			liveBytes += BlockSizeBytes * encodeBoolean(listed.canBeLive(makeLocation(listed.number, offset)))
+		}
+		if listed.liveBlocks != nil && liveBytes != listed.liveBytes {
+			t.Fatalf("the bitmap of segment %d has liveBytes=%d, expected %d", listed.number, liveBytes, listed.liveBytes)
+		}
+	}
+}
+
+func TestMaintenanceRequestsAreSmallAndFilesAreRecycled(t *testing.T) {
+	for _, livePercent := range []uint64{10, 60} {
+		t.Run(fmt.Sprintf("livePercent=%d", livePercent), func(t *testing.T) {
+			t.Parallel()
+			filesystem := vfs.NewMemory()
+			options := makeTestOptions(filesystem)
+			options.CapacityBytes, options.SegmentBytes, options.CheckpointIntervalBytes = 128<<20, 1<<20, 4<<20
+			s := openStore(t, options)
+			blockCount := options.CapacityBytes * livePercent / 100 / BlockSizeBytes
+			fillStore(t, s, blockCount)
+			filesystem.SetFaultInjector(func(o vfs.Operation) error {
+				isTransfer := o.Kind == vfs.OperationRead || o.Kind == vfs.OperationWrite
+				if o.Kind == vfs.OperationRemove || isTransfer && o.Length > backgroundRequestBytes+maxPageBytes && !s.isShortOfSegments() {
+					t.Errorf("unexpected operation %+v", o)
+				}
+				return nil
+			})
+			overwriteRandomly(t, s, blockCount, options.CapacityBytes/BlockSizeBytes, func(Usage) {})
+			if checkBitmaps(t, s); s.GetUsage().RelocatedBytes == 0 {
+				t.Fatal("no block was relocated")
+			}
+		})
+	}
+}
+
+func FuzzDecodeSummary(f *testing.F) {
+	f.Add([]byte{1, 3, 7, 1, 5, 9, 2, 7, 1, 20, 10, 1, 5, 1, 7, 1, 0, 11, 1})
+	f.Fuzz(func(t *testing.T, summary []byte) {
+		const segmentBlockCount = 256
+		blocks, err := decodeSummary(nil, summary, 1, segmentBlockCount)
+		previous := makeLocation(1, 0)
+		for index := 0; index < len(blocks) && err == nil; index++ {
+			if blocks[index].location <= previous || blocks[index].location >= makeLocation(1, segmentBlockCount*BlockSizeBytes) {
+				t.Fatalf("block %d has location=%#x after %#x", index, blocks[index].location, previous)
+			}
+			previous = blocks[index].location
+		}
+	})
+}
