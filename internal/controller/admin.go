@@ -18,7 +18,8 @@ func (s adminService) CreateVolumes(ctx context.Context, request *epochvolv1.Cre
 }
 
 func (s adminService) ListVolumes(ctx context.Context, request *epochvolv1.ListVolumesRequest) (*epochvolv1.ListVolumesResponse, error) {
-	return dispatchCall(ctx, s.controller, request, (*coordinator.Coordinator).ListVolumes, adminClient.ListVolumes)
+	return dispatchListing(ctx, s.controller, s.controller.volumePacer, len(request.Names), request,
+		(*coordinator.Coordinator).ListVolumes, adminClient.ListVolumes, (*epochvolv1.ListVolumesResponse).GetVolumes)
 }
 
 func (s adminService) DeleteVolumes(ctx context.Context, request *epochvolv1.DeleteVolumesRequest) (*epochvolv1.DeleteVolumesResponse, error) {
@@ -42,7 +43,12 @@ func (s adminService) PromoteVolume(ctx context.Context, request *epochvolv1.Pro
 }
 
 func (s adminService) ListFailovers(ctx context.Context, request *epochvolv1.ListFailoversRequest) (*epochvolv1.ListFailoversResponse, error) {
-	return dispatchCall(ctx, s.controller, request, (*coordinator.Coordinator).ListFailovers, adminClient.ListFailovers)
+	expectedCount := 0
+	if request.Name != "" {
+		expectedCount = 1
+	}
+	return dispatchListing(ctx, s.controller, s.controller.failoverPacer, expectedCount, request,
+		(*coordinator.Coordinator).ListFailovers, adminClient.ListFailovers, (*epochvolv1.ListFailoversResponse).GetFailovers)
 }
 
 func (s adminService) ListLostWrites(ctx context.Context, request *epochvolv1.ListLostWritesRequest) (*epochvolv1.ListLostWritesResponse, error) {

@@ -52,6 +52,8 @@ type controller struct {
 	adminClients map[string]epochvolv1connect.AdminServiceClient
 	// activeTerm is nil unless this controller runs the coordinator.
 	activeTerm atomic.Pointer[term]
+
+	volumePacer, failoverPacer listingPacer
 }
 
 // Run serves until ctx is done, then transfers leadership and returns nil.
@@ -66,7 +68,10 @@ func Run(ctx context.Context, options Options) error {
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	c := &controller{Options: options, adminClients: map[string]epochvolv1connect.AdminServiceClient{}}
+	c := &controller{
+		Options: options, adminClients: map[string]epochvolv1connect.AdminServiceClient{},
+		volumePacer: newListingPacer(), failoverPacer: newListingPacer(),
+	}
 	if c.network, err = network.New(c.Cluster, security.Identity{Role: security.RoleController, Name: c.Name}, settings.Region); err != nil {
 		return err
 	}

@@ -56,6 +56,24 @@ func dispatchCall[Request, Response any](ctx context.Context, c *controller, req
 	return response, convertRemoteError(err, "forward to leader "+leaderName)
 }
 
+// dispatchListing is dispatchCall, paced on the active controller. expectedCount is that of listingPacer.runListing.
+func dispatchListing[Request, Response, Item any](ctx context.Context, c *controller, pacer listingPacer, expectedCount int, request *Request,
+	localMethod func(*coordinator.Coordinator, *eventloop.Task, *Request) (*Response, error),
+	remoteMethod func(epochvolv1connect.AdminServiceClient, context.Context, *Request) (*Response, error),
+	getItems func(*Response) []Item,
+) (response *Response, err error) {
+	if c.getConfirmedTerm() == nil {
+		return dispatchCall(ctx, c, request, localMethod, remoteMethod)
+	}
+	if waitError := pacer.runListing(ctx, expectedCount, func() int {
+		response, err = dispatchCall(ctx, c, request, localMethod, remoteMethod)
+		return len(getItems(response))
+	}); waitError != nil {
+		return nil, waitError
+	}
+	return response, err
+}
+
 // cancelOnLeaderChange ends a forwarded call whose leader is cut off or paused, and would never answer.
 func (c *controller) cancelOnLeaderChange(ctx context.Context, leaderName string, cancel func()) {
 	defer cancel()
