@@ -100,6 +100,12 @@ func (c *Coordinator) RemoveNode(task *eventloop.Task, request *epochvolv1.Remov
 		if !n.record.IsDraining && n.isUp(c.getTime()) || n.roleCounts != [roleCount]int{} {
 			return nil, createError(connect.CodeFailedPrecondition, "node %s is not drained: run `epochvol node drain %s` first", request.Name, request.Name)
 		}
+		for _, g := range n.groups {
+			if c.getDowntime(n, c.getTime()) < c.options.Cluster.Timeouts.NodeTimeout && !n.region.isFailed() &&
+				slices.ContainsFunc(g.record.Reports, func(report *wire.FailoverReport) bool { return isItemizable(report) && report.OldOwner.Node == request.Name }) {
+				return nil, createError(connect.CodeUnavailable, "node %s has not listed the writes that it lost in a failover yet", request.Name)
+			}
+		}
 		floorsKey := quorum.TableFloors.GetKey(request.Name)
 		return []quorum.Transaction{joinTransactions(
 			joinTransactions(guard, createDelete(quorum.TableNodes.GetKey(request.Name), n.revision)), createDelete(floorsKey, c.keyRevisions[floorsKey]),
