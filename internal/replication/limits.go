@@ -41,6 +41,8 @@ const (
 	creditTime     = 500 * time.Millisecond
 	minCreditBytes = 1 << 20
 	maxCreditAge   = time.Second
+	// minCreditBytes covers a link whose rate is unknown. One that is known to be the limit gets less.
+	minCongestedCreditBytes = 256 << 10
 	// Acknowledged writes that have waited overdueCreditAge for the wire get overdueBatchPercent of each batch, oldest first.
 	overdueCreditAge    = 250 * time.Millisecond
 	overdueBatchPercent = 75

@@ -37,6 +37,8 @@ type sender struct {
 	drainTime    time.Duration
 	drainSamples queue[drainSample]
 	drainedBytes uint64
+	// isCongested means that the last confirmed batch took longer than the window time, with the window full.
+	isCongested bool
 }
 
 // drainSample is an amount that the peer confirmed at one time.
@@ -76,7 +78,11 @@ func (s *sender) getWindowBytes() uint64 {
 }
 
 func (s *sender) getCreditLimit() uint64 {
-	return max(minCreditBytes, uint64(s.drainRate*creditTime.Seconds()))
+	minBytes := uint64(minCreditBytes)
+	if s.isCongested {
+		minBytes = minCongestedCreditBytes
+	}
+	return max(minBytes, uint64(s.drainRate*creditTime.Seconds()))
 }
 
 // inheritDrainRate applies the estimate of a standby's link to the witness's, which carried nothing to measure.
@@ -90,6 +96,7 @@ func (s *sender) measureDrain(now time.Duration, byteCount uint64, latency time.
 		s.drainSamples.pushBack(drainSample{now, byteCount})
 		s.drainedBytes += byteCount
 	}
+	s.isCongested = latency > s.getWindowTime() && s.isSaturated()
 	windowTime := max(s.getWindowTime(), latency)
 	for s.drainSamples.count > 0 && now-s.drainSamples.getItem(0).time > windowTime {
 		s.drainedBytes -= s.drainSamples.popFront().byteCount
