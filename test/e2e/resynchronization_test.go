@@ -60,7 +60,9 @@ func TestResynchronizationTransfersOnlyWhatChanged(t *testing.T) {
 }
 
 func TestResynchronizationSurvivesAKillAtEveryStep(t *testing.T) {
-	const changedBytes, backfillRate = 96 * mebibyte, 4 * config.MiB
+	const changedBytes = 96 * mebibyte
+	// The backfill must outlast the restarts, which take longer on a small machine.
+	backfillRate := selectSize[config.ByteSize](2, 3, 3) * config.MiB
 	c := startCluster(t)
 	load := c.startLoad(buildVolumeSets("east", "west", 4, selectSize(200.0, 400, 2000))...)
 	c.createVolume("db", "200GiB", "east", "--standby", "west")
