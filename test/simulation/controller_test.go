@@ -32,6 +32,8 @@ type quorumState struct {
 	// changes holds the events of revision index+2. An empty quorum has revision 1.
 	changes     [][]quorum.Event
 	outageCount int
+	// lossCount is the number of earlier quorums that were lost for good.
+	lossCount int
 	// regionOutageCounts counts the faults that stop a region's controller.
 	regionOutageCounts [regionCount]int
 
@@ -55,6 +57,7 @@ type term struct {
 	isWatchScheduled bool
 	watchStallCount  int
 	lastQuorumTime   time.Duration
+	quorumLossCount  int
 }
 
 func (q *quorumState) getRevision() int64 { return int64(len(q.changes)) + 1 }
@@ -62,6 +65,19 @@ func (q *quorumState) getRevision() int64 { return int64(len(q.changes)) + 1 }
 func (s *simulation) startQuorum() {
 	s.quorum = quorumState{values: map[string]quorum.Event{}, nodes: map[string]*wire.NodeRecord{}, floors: map[string]*wire.FloorRecord{}}
 	s.superviseLeader()
+}
+
+// loseQuorum replaces the quorum with a newly bootstrapped one.
+func (s *simulation) loseQuorum() {
+	q := &s.quorum
+	s.tracef("FAULT the quorum is lost")
+	for _, t := range q.terms {
+		t.stopTerm()
+	}
+	clear(q.values)
+	clear(q.floors)
+	q.changes, q.regions = nil, [regionCount]regionModel{}
+	q.lossCount++
 }
 
 // hasQuorum reports whether the controller of region reaches a majority of the voters.
@@ -100,6 +116,7 @@ func (s *simulation) electLeader(staleTime time.Duration) {
 	}
 	q.termCount++
 	t := &term{process: s.newProcess(fmt.Sprintf("controller-%d@%s", q.termCount, regionNames[regions[0]])), host: getControllerHost(regions[0]), lastQuorumTime: s.now}
+	t.quorumLossCount = q.lossCount
 	s.tracef("%s is elected", t.name)
 	t.coordinator = coordinator.New(coordinator.Options{
 		Loop: t, Logger: slog.New(logHandler{t.process}), Cluster: s.cluster, ControllerName: t.name, NBDScheme: "nbd",
@@ -124,7 +141,7 @@ func (t *term) scheduleWatch(delay time.Duration) {
 	}
 	t.isWatchScheduled = true
 	s.scheduleEvent(delay, func() {
-		if t.isWatchScheduled = false; t.watchStallCount > 0 || !s.hasQuorum(t.host.region) {
+		if t.isWatchScheduled = false; t.isDead || t.watchStallCount > 0 || !s.hasQuorum(t.host.region) {
 			t.scheduleWatch(200 * time.Millisecond)
 		} else {
 			t.deliverUpdate(s.faults.isActive && s.hasChance(2))
@@ -172,6 +189,9 @@ func (t *term) commitTransactions(transactions []quorum.Transaction, done func([
 
 func (s *simulation) applyTransaction(t *term, transaction quorum.Transaction) quorum.Outcome {
 	q := &s.quorum
+	if t.quorumLossCount != q.lossCount {
+		return quorum.Outcome{Err: errTimeout}
+	}
 	for _, condition := range transaction.Conditions {
 		if q.values[condition.Key].Revision != condition.Revision {
 			s.countPath("transaction conflict")

@@ -40,24 +40,24 @@ func (s *simulation) restoreDisk(n *node, duration time.Duration) {
 	}
 }
 
-// flipBit corrupts something that the store wrote before its last commit, since damage to the last one looks like a
+// flipBits corrupts what the store wrote before its last commit, since damage to the last one looks like a
 // torn write. It is the run's only disk fault, so that another copy exists.
-func (s *simulation) flipBit(n *node, _ time.Duration) {
+func (s *simulation) flipBits(n *node, _ time.Duration) {
 	published := s.getPublishedPosition(n, s.quorum.nodes[n.name].GetStoreId())
 	writes := slices.DeleteFunc(slices.Clone(n.diskWrites), func(write diskWrite) bool { return uint64(write.position) >= published })
 	if len(writes) == 0 || s.faults.diskLossCount > 0 {
 		return
 	}
-	write := chooseItem(s, writes[len(writes)/2:]...)
-	offset := write.Offset + s.random.Int64N(int64(write.Length))
-	if slices.ContainsFunc(n.diskWrites[len(writes):], func(later diskWrite) bool {
-		return later.Path == write.Path && later.Offset <= offset && offset < later.Offset+int64(later.Length)
-	}) {
-		return
-	}
-	if n.disk.FlipBit(write.Path, offset, s.random.UintN(8)) == nil {
-		s.tracef("%s has a flipped bit in %s at offset %d", n.name, write.Path, offset)
-		s.faults.diskLossCount, s.faults.maxDiskLossCount, n.hasFlippedBit, n.hasLostDisk = 1, 1, true, true
+	for range chooseItem(s, 1, 4, 12) {
+		write := chooseItem(s, writes[len(writes)/2:]...)
+		offset := write.Offset + s.random.Int64N(int64(write.Length))
+		isOverwritten := slices.ContainsFunc(n.diskWrites[len(writes):], func(later diskWrite) bool {
+			return later.Path == write.Path && later.Offset <= offset && offset < later.Offset+int64(later.Length)
+		})
+		if !isOverwritten && n.disk.FlipBit(write.Path, offset, s.random.UintN(8)) == nil {
+			s.tracef("%s has a flipped bit in %s at offset %d", n.name, write.Path, offset)
+			s.faults.diskLossCount, s.faults.maxDiskLossCount, n.hasFlippedBit, n.hasLostDisk = 1, 1, true, true
+		}
 	}
 }
 

@@ -41,7 +41,10 @@ func (s *simulation) observeChange(t *term, event quorum.Event) {
 	case quorum.TableNodes:
 		previous, record := s.quorum.nodes[name], decodeValue(s, event, &wire.NodeRecord{})
 		s.tracef("quorum: node %s store=%04x incarnation=%d draining=%t deleted=%t", name, uint16(record.StoreId), record.Incarnation, record.IsDraining, event.IsDelete)
-		if s.quorum.nodes[name] = record; previous.GetStoreId() == 0 || record.StoreId == previous.StoreId || event.IsDelete {
+		if n := s.findNode(name); event.IsDelete && slices.Max(s.faults.impairedUntil[n.region][:]) > s.now-s.timeouts.NodeTimeout {
+			n.hasLostDisk = true // To remove a node that is down gives up the lost writes that it keeps.
+		}
+		if s.quorum.nodes[name] = record; previous.GetStoreId() == 0 || record.StoreId == previous.StoreId || record.StoreId == 0 {
 			return
 		}
 		if s.countPath("new store ID"); !s.findNode(name).needsNewStoreID {
@@ -105,7 +108,7 @@ func (s *simulation) addGroup(record *wire.GroupRecord) *groupModel {
 func (s *simulation) checkNewEpoch(g *groupModel, previous *wire.GroupRecord) {
 	record, old := g.record, g.getCurrentEpoch()
 	fork, report := record.GetFork(), record.FindReport(record.Epoch)
-	if record.Epoch != old.number+1 || fork > uint64(len(old.log)) {
+	if record.Epoch <= old.number || fork > uint64(len(old.log)) {
 		s.reportFailure("%s is followed by epoch %d at fork %d, and its log ends at %d", old, record.Epoch, fork, len(old.log))
 		return
 	}

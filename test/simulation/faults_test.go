@@ -119,7 +119,7 @@ var faultKinds = []faultKind{
 	{"empty disk", func(s *simulation, n *node, duration time.Duration) { s.loseDisk(n, vfs.NewMemory(), duration) }},
 	{"restored disk", (*simulation).restoreDisk},
 	{"full disk", (*simulation).fillDisk},
-	{"bit flip", (*simulation).flipBit},
+	{"bit flip", (*simulation).flipBits},
 	{"quorum outage", func(s *simulation, _ *node, duration time.Duration) { s.incrementFor(&s.quorum.outageCount, duration) }},
 	{"second coordinator", func(s *simulation, _ *node, duration time.Duration) {
 		if s.hasChance(50) {

@@ -97,15 +97,27 @@ func (s *simulation) forceBlockedGroups(task *eventloop.Task) {
 			failureCount++
 		}
 	}
-	if failureCount < 2 {
-		return
-	}
 	for _, g := range s.listLiveGroups() {
+		if failureCount == 0 || failureCount == 1 && !g.getCurrentEpoch().isExposedByFailover() {
+			continue
+		}
 		response, err := callAdmin(s, task, (*coordinator.Coordinator).ListVolumes, &epochvolv1.ListVolumesRequest{Names: []string{g.record.Volumes[0].Name}})
 		if err == nil && response.Volumes[0].BlockedReason != "" && !response.Volumes[0].IsServing && s.promoteGroup(task, g, true) == nil {
 			s.countPath("double failure needed force")
 		}
 	}
+}
+
+// isExposedByFailover reports whether a failover took writes from a mirror, which the old owner's disk may lack,
+// and no follower has been complete since. The loss of the new owner's disk is then a second failure.
+func (e *epochModel) isExposedByFailover() bool {
+	for _, progress := range e.followers {
+		if progress.wasComplete && progress.completeEnd >= e.getFork() {
+			return false
+		}
+	}
+	old := e.previous
+	return old != nil && (old.report != nil && e.getFork() > max(old.confirmed, old.acknowledged) || old.isExposedByFailover())
 }
 
 // checkRepaired returns an error unless the quorum's records and the API show a cluster with nothing left to do.

@@ -93,11 +93,12 @@ func (g *groupModel) getCurrentEpoch() *epochModel { return g.epochs[len(g.epoch
 
 // findEpoch returns the epoch that a node acts in. It fails the run unless the quorum has committed that epoch.
 func (s *simulation) findEpoch(g *groupModel, number uint64) *epochModel {
-	if number == 0 || number > uint64(len(g.epochs)) {
+	index := slices.IndexFunc(g.epochs, func(e *epochModel) bool { return e.number == number })
+	if index < 0 {
 		s.reportFailure("%s has no committed epoch %d", g.name, number)
 		return g.getCurrentEpoch()
 	}
-	return g.epochs[number-1]
+	return g.epochs[index]
 }
 
 func (s *simulation) findGroup(id uint64) *groupModel {

@@ -197,6 +197,9 @@ func (i *instance) injectDiskFault(operation vfs.Operation) error {
 		i.hasDiskError = true
 		i.simulation.tracef("%s: %s of %s fails", n.name, operation.Kind, operation.Path)
 		i.simulation.markRegionImpaired(n.region, time.Second)
+		if operation.Kind == vfs.OperationOpen {
+			return syscall.EMFILE // EIO would mean that the file is unreadable, which is the loss of the disk.
+		}
 		return syscall.EIO
 	}
 	return nil

@@ -253,6 +253,8 @@ func TestMirrorSealedAloneEndsTheEpoch(t *testing.T) {
 		if c.promoteGroup(c.task, c.group, false) == nil {
 			c.reportFailure("a promotion succeeded with only the mirror sealed")
 		}
+		c.network.isCallLost = nil
+		c.waitUntilEpoch(2)
 	})
 }
 
@@ -390,7 +392,6 @@ func TestForcedFetchIntoHoleGivesPrefix(t *testing.T) {
 		c.faults.maxDiskLossCount = 2
 		c.loseDisk(c.owner, backup, 0)
 		c.loseDisk(c.witness, vfs.NewMemory(), 0)
-		c.blockSessions(nil)
 		c.task.Sleep(4 * time.Second)
 		c.waitUntil(c.task, recoveryTimeout, func() error { return c.promoteGroup(c.task, c.group, true) })
 	})

@@ -16,7 +16,10 @@ import (
 	"testing"
 	"time"
 
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -39,6 +42,7 @@ var requiredPaths = []string{
 	"ambiguous transaction committed", "stale coordinator committed", "transaction conflict", "leader change",
 	"power loss inside a disk operation", "store failure", "disk restored", "new store ID", "write refused for lack of space",
 	"garbage collection relocated data", "durability probe", "synchronous reply", "snapshot read", "drill read", "group deleted", "node removed",
+	"quorum rebuilt", "log: repaired a corrupt block",
 }
 
 func TestMain(m *testing.M) {
@@ -68,6 +72,9 @@ func (s *simulation) runRandomScript(task *eventloop.Task) {
 	duration := chooseItem(s, 6*time.Second, 12*time.Second, 24*time.Second)
 	if s.hasChance(10) {
 		s.checkRegionFailover(task)
+		duration /= 2
+	} else if s.hasChance(6) {
+		s.checkQuorumRebuild(task)
 		duration /= 2
 	}
 	s.runFaults(task, duration)
@@ -99,6 +106,27 @@ func (s *simulation) checkRegionFailover(task *eventloop.Task) {
 	}
 	s.countPath("volumes writable during a region loss")
 	s.endAllFaults()
+}
+
+// checkQuorumRebuild loses the quorum under load, perhaps with a region. The recoveries that follow meet the random faults.
+func (s *simulation) checkQuorumRebuild(task *eventloop.Task) {
+	s.waitUntil(task, recoveryTimeout, func() error { return s.checkRepaired(task) })
+	task.Sleep(time.Second)
+	s.loseQuorum()
+	if s.hasChance(50) {
+		chooseItem(s, s.cutRegionPower, s.isolateRegion)(s.random.IntN(regionCount), s.chooseDuration(0, 20*time.Second))
+	}
+	request := &epochvolv1.RebuildQuorumRequest{RequestId: 1}
+	s.waitUntil(task, recoveryTimeout, func() error {
+		_, err := callAdmin(s, task, (*coordinator.Coordinator).RebuildQuorum, request)
+		return err
+	})
+	for _, g := range s.groups {
+		if s.quorum.values[quorum.GetGroupKey(uint64(g.id))].Revision == 0 {
+			s.reportFailure("the rebuilt quorum lacks %s", g.name)
+		}
+	}
+	s.countPath("quorum rebuilt")
 }
 
 func runSeed(seed uint64, trace io.Writer) (*simulation, error) {
