@@ -3,8 +3,6 @@ package cli
 import (
 	"fmt"
 	"log/slog"
-	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -13,20 +11,13 @@ import (
 
 func init() { registerCommand(newNodeCommand) }
 
-// A node allocates up to 1 GB/s of short-lived buffers over a small live heap, so the default of 100%
-// would collect dozens of times a second. The limit keeps the process under 2 GiB when the live heap is large.
-const (
-	nodeGCPercent        = 400
-	nodeMemoryLimitBytes = 1792 << 20
-)
-
 func newNodeCommand(app *application) *cobra.Command {
 	var options node.Options
 	command := &cobra.Command{
 		Use:   "node --name NAME",
 		Short: "Run a storage node, or administer nodes",
 		Long: "With --name, run that node of the configuration until SIGTERM. It logs JSON to standard error.\n" +
-			"GOGC and GOMEMLIMIT replace its memory settings.",
+			"GOGC, GOMEMLIMIT and GOMAXPROCS replace its runtime settings.",
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.Name == "" {
 				return fmt.Errorf("missing --name or subcommand; see `%s --help`", command.CommandPath())
@@ -37,12 +28,7 @@ func newNodeCommand(app *application) *cobra.Command {
 			options.Logger = slog.New(slog.NewJSONHandler(app.stderr, nil)).With("node", options.Name)
 			slog.SetDefault(options.Logger)
 			// The Go runtime has already raised the limit of open files to its hard limit.
-			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(nodeGCPercent)
-			}
-			if os.Getenv("GOMEMLIMIT") == "" {
-				debug.SetMemoryLimit(nodeMemoryLimitBytes)
-			}
+			node.ConfigureRuntime()
 			if err := node.Run(command.Context(), options); err != nil {
 				return fmt.Errorf("run node %s: %w", options.Name, err)
 			}

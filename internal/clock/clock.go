@@ -10,7 +10,7 @@ import (
 	"github.com/epochvol/epochvol/internal/config"
 )
 
-const pollInterval = 50 * time.Millisecond
+const pollInterval = 100 * time.Millisecond
 
 // Clock implements eventloop.Clock. Its zero value is the machine's clock.
 type Clock struct {

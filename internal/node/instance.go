@@ -46,9 +46,11 @@ type trackedLoop struct {
 }
 
 func (l *trackedLoop) RunBlocking(work, done func()) {
-	l.blockingWork.Go(func() {
+	l.blockingWork.Add(1)
+	reactor.StartBlocking(func() {
 		work()
 		l.Post(done)
+		l.blockingWork.Done()
 	})
 }
 

@@ -25,18 +25,17 @@ const (
 	maxQueueDelay = 250 * time.Microsecond
 	// A worker that stays in one fiber for a whole watchdogInterval no longer counts, and is replaced.
 	watchdogInterval = 10 * time.Millisecond
-	// For shortWaitMilliseconds an idle worker waits without telling Go's scheduler, which would otherwise
-	// wake its monitor thread every 20 µs. That occupies one of GOMAXPROCS, so it needs minShortWaitProcessorCount.
-	shortWaitMilliseconds      = 5
-	minShortWaitProcessorCount = 4
-	maxEventCount              = 256
+	// For rawWaitMilliseconds an idle worker waits without telling Go's scheduler, whose monitor thread would
+	// otherwise wake every 20 µs after each pause. That occupies one of GOMAXPROCS, so it needs minRawWaitProcessorCount.
+	rawWaitMilliseconds      = 1000
+	minRawWaitProcessorCount = 6
+	maxEventCount            = 256
 )
 
 // reactor is the process's scheduler of fibers.
 type reactor struct {
 	pollDescriptor, signalDescriptor int
 	maxWorkerCount                   int
-	usesShortWait                    bool
 	startTime                        time.Time
 	// events belongs to the worker that polls.
 	events [maxEventCount]unix.EpollEvent
@@ -59,11 +58,13 @@ type worker struct {
 	isInFiber, hasProgressed, isStuck bool
 }
 
+var hasProcessorsToSpare = sync.OnceValue(func() bool { return runtime.GOMAXPROCS(0) >= minRawWaitProcessorCount })
+
 var getReactor = sync.OnceValues(func() (*reactor, error) {
 	processorCount := runtime.GOMAXPROCS(0)
 	r := &reactor{
-		maxWorkerCount: max(1, min(processorCount-2, runtime.NumCPU())), usesShortWait: processorCount >= minShortWaitProcessorCount,
-		startTime: time.Now(), activeCount: 1,
+		maxWorkerCount: max(1, min(processorCount-3, runtime.NumCPU())),
+		startTime:      time.Now(), activeCount: 1,
 	}
 	var err error
 	if r.pollDescriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err == nil {
@@ -206,8 +207,8 @@ func (r *reactor) pollSockets() {
 
 func (r *reactor) waitForEvents(shouldSleep bool) int {
 	timeoutMilliseconds := 0
-	if shouldSleep && r.usesShortWait {
-		timeoutMilliseconds = shortWaitMilliseconds
+	if shouldSleep && hasProcessorsToSpare() {
+		timeoutMilliseconds = rawWaitMilliseconds
 	}
 	// The runtime's preemption signal ends this call with EINTR, so it never delays the garbage collector.
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(r.pollDescriptor), uintptr(unsafe.Pointer(&r.events[0])), maxEventCount, uintptr(timeoutMilliseconds), 0, 0)

@@ -141,7 +141,7 @@ func (s *stream) hasRoomFor(sequence store.Sequence, now time.Duration) bool {
 	if s.position < o.logStart || o.getAgeAfter(s.position, now) >= maxCreditAge {
 		return false
 	}
-	unsentBytes, creditLimit := o.getEndBytes(sequence)-o.getEndBytes(s.position), sender.getCreditLimit()
+	unsentBytes, creditLimit := o.getEndBytes(sequence)-o.getEndBytes(s.position)-uint64(s.fragmentBytes), sender.getCreditLimit()
 	return sender.creditBytes-s.creditBytes+unsentBytes <= creditLimit || unsentBytes <= creditLimit/uint64(max(1, sender.ready.count))
 }
 

@@ -42,6 +42,7 @@ func (e *Engine) startCommit(now time.Duration) {
 	*c = commitState{isRunning: true, startTime: now, durablePosition: c.durablePosition, owners: make([]*owner, 0, len(owners))}
 	for _, o := range owners {
 		o.isAwaitingCommit, o.committing = false, o.appended
+		o.mirror.scheduleSend()
 	}
 	for _, r := range receivers {
 		r.prepareReply()

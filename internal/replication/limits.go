@@ -68,7 +68,7 @@ const (
 	maxBatchBytes      = 1 << 20
 	minQuantumBytes    = 16 << 10
 	// A batch for another region waits this long for more records, unless a flush waits for it.
-	batchInterval = 4 * time.Millisecond
+	batchInterval = 10 * time.Millisecond
 
 	// Beyond maxRetainedBytes of log in memory, only groups below lightGroupBytes get sequences.
 	maxRetainedBytes = 512 << 20

@@ -226,7 +226,6 @@ func (o *owner) appendRecord(entry logEntry) {
 		o.isAwaitingCommit = true
 		e.commit.owners = append(e.commit.owners, o)
 	}
-	o.mirror.scheduleSend()
 	e.scheduleFlush()
 }
 

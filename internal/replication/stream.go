@@ -162,10 +162,10 @@ func (s *stream) sendCommand(entry *wire.LogEntry) {
 	}
 }
 
-// getLimit returns the last record that the follower may receive. The mirror's copy runs in parallel with the owner's disk.
+// getLimit returns the last record that the follower may receive. The mirror gets each commit as it starts, in one batch.
 func (s *stream) getLimit() store.Sequence {
 	if s.isMirror() {
-		return s.owner.appended
+		return max(s.owner.committing, s.owner.durable)
 	}
 	return s.owner.durable
 }
