@@ -184,7 +184,7 @@ func newCertificateRotateCommand(app *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			app.printLine("Updated every ca-cert.pem in %s. Copy each directory to its holder, and restart the controllers one at a time.", store.directory)
+			app.printLine("Updated every ca-cert.pem in %s. Copy each directory to its holder.", store.directory)
 			return nil
 		},
 	}
