@@ -14,7 +14,14 @@ import (
 
 func TestRollingRestartLosesNothingAndCausesNoFailover(t *testing.T) {
 	c := startCluster(t)
-	attachedWriter, writers := c.createAttachment().startWriter(), c.startDurabilityWriters()
+	writers := map[string]*appendWriter{"attached": c.createAttachment().startWriter()}
+	// Every node owns a volume.
+	for _, region := range c.config.Regions {
+		for _, mode := range []string{"async", "sync"} {
+			c.createVolume(region+"-"+mode, "1GiB", region, "--mode", mode)
+			writers[region+"-"+mode] = c.startGoClientWriter(region + "-" + mode)
+		}
+	}
 	uris := map[string]string{}
 	for _, v := range c.listVolumes() {
 		uris[v.Name] = v.URI
@@ -24,10 +31,13 @@ func TestRollingRestartLosesNothingAndCausesNoFailover(t *testing.T) {
 		c.terminateProcess(name)
 		c.runLocal("start", name)
 		c.waitForResponse(name, "/readyz", http.StatusOK, "")
-		attachedWriter.waitForProgress()
-		c.waitForProgress(writers)
+		for _, writer := range writers {
+			writer.waitForProgress()
+		}
 	}
-	attachedWriter.stopAndCheckLossless(uris["attached"])
+	for name, writer := range writers {
+		writer.stopAndCheckLossless(uris[name])
+	}
 	c.expectVolumes("its first URI", func(v *volume) bool { return v.GetUri() == uris[v.GetName()] })
 	if failovers := c.listFailovers(); len(failovers) != 0 {
 		t.Errorf("failovers are %v, expected none", failovers)

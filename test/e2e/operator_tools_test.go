@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -40,6 +41,18 @@ func (c *testCluster) runOnVolume(name string, commands ...string) {
 func (c *testCluster) runOnReadOnlyExport(uri string, commands ...string) {
 	c.t.Helper()
 	tryQemuIO([]string{"--read-only", "--format", "raw", uri}, commands...).requireOutput(c.t)
+}
+
+// startGoClientWriter starts an appendWriter that follows the volume's owner.
+func (c *testCluster) startGoClientWriter(name string) *appendWriter {
+	c.t.Helper()
+	device, err := c.openClient().OpenDevice(c.t.Context(), name)
+	requireSuccess(c.t, err)
+	c.t.Cleanup(func() { device.Close() })
+	return c.startAppendWriter(func(_ context.Context, data []byte, offset uint64) error {
+		_, err := device.WriteAt(data, int64(offset))
+		return err
+	})
 }
 
 // waitUntilServedIn waits until every volume is served in region.

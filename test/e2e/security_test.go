@@ -2,7 +2,6 @@ package e2e_test
 
 import (
 	"bytes"
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -210,13 +209,7 @@ func TestCertificatesRotateWithoutARestart(t *testing.T) {
 	c := startCluster(t, "--tls", "--nodes-per-region", "1")
 	tenantDirectory, oldDirectory := c.createTenant("acme"), filepath.Join(t.TempDir(), "old")
 	requireSuccess(t, os.CopyFS(oldDirectory, os.DirFS(tenantDirectory)))
-	device, err := c.openClient().OpenDevice(t.Context(), "acme-db")
-	requireSuccess(t, err)
-	t.Cleanup(func() { device.Close() })
-	writer := c.startAppendWriter(func(_ context.Context, data []byte, offset uint64) error {
-		_, err := device.WriteAt(data, int64(offset))
-		return err
-	})
+	writer := c.startGoClientWriter("acme-db")
 	dialVolume := func(directory string) error {
 		connection, err := nbd.Dial(t.Context(), c.getURI("acme-db"), nbd.DialOptions{TLSConfig: loadClientTLSConfig(t, directory)})
 		if err == nil {

@@ -1,0 +1,48 @@
+# Rebuilding the quorum, and what the operational tests found
+
+## Rebuilding a lost quorum
+Each node stores the newest record of each of its groups, and an epoch serves only after a remote follower has adopted
+it. So the nodes of any two regions know every epoch that has served. A backup of etcd was rejected: it is always older
+than the nodes, and restoring it lowers epochs.
+
+The first design took the newest record of each group, raised its version and next epoch by 1,000, and set the owner's
+incarnation to 0 to force a lossless recovery. Reading it against the protocol showed these gaps:
+
+| Gap | Fix |
+|---|---|
+| A follower took incarnation 0 for an earlier process of the owner, and would have skipped the lease wait. | 0 means unknown, and counts the latest grant. |
+| A node that was partitioned during the rebuild returns as a running process that no record names, and only starting processes register. | The controller adopts a process of an older quorum generation. |
+| A wiped node would restart at incarnation 1, which its peers refuse. | Dumps include what each node knows of its peers. A new quorum registers nobody until every node has answered or 3 s have passed. |
+| The empty quorum answered `not_found` before its first poll, which ends every `attach`. | It answers `unavailable` during those 3 s. |
+| "Every node of two regions answers" is met by empty disks. | While any node is silent, an empty store counts as silent too. `--force` overrides it. |
+| The wait for the operator counted as every node's downtime. | Observation starts after the rebuild. |
+| One node with a foreign store would have stopped a working cluster. | Only a quorum without groups asks for a rebuild. |
+
+A record that only a stale node holds may be a deleted volume, or the last copy of a live one. Revisions cannot tell
+them apart after a restart, so the rebuild keeps it unless its name was reused.
+
+With 4,000 volumes on six nodes, the command took 0.65 s, and all were served in a new epoch at most 1.5 s later (one run,
+local cluster, shared 32-core machine).
+
+## Bugs that the end-to-end tests found
+| Bug | Cause | Fix |
+|---|---|---|
+| With a full standby and a full witness, acknowledged writes stayed in one region: lag was 98 s and rising, and the writer hung. | A follower reported that it was full only once it refused records. By then the owner had given sequences to more, and those cannot fail. | Grants and confirmations carry the follower's free bytes below 97%. The owner delays a write whose space depends on unconfirmed ones, and refuses one that fits nowhere. |
+| A full witness would never release its ranges (found by reading, after the first bug). | The command travels on its stream, which restarted only when it had space. | An inactive stream restarts regardless. |
+| A record larger than a small store's overshoot was accepted (the same). | Nobody called `CanFit`. | Owner and follower call it. |
+| `quorum rebuild` always failed. | The client probes with `GetStatus` before a long call, and took its refusal for a failure. | A refusal is an answer. |
+
+The margin of 3% covers all of a follower's groups together, and the owner accounts for each group alone. Many groups
+can therefore still overrun a store so small that 3% is less than what is in flight to it.
+
+## Wrong guesses
+- **A trim lets a full standby catch up.** It does not. The standby has a hole, so its old range stays pinned until a
+  backfill closes the hole, and the backfill needs space. The witness keeps the window meanwhile, and becomes the standby
+  after `rebuild_delay`; the full node then releases everything. The test now checks that, and the runbook states it.
+- **A node survives bad clients under a cap of 1 GiB by default.** It ran out of memory, because its default
+  `GOMEMLIMIT` is 1,792 MiB and `GOGC` is 400. With `GOMEMLIMIT=768MiB` it survives the same clients under the same cap.
+  The node does not detect a cap, so the runbook says to set the variable.
+
+## A filesystem that fills before `capacity`
+With a 48 MiB tmpfs under an owner of 1 GiB, the node exited with `no space left on device`. Its volume moved after
+`node_timeout` in the same generation, and qemu-io, through `attach`, paused for about 30 s and had no error.
