@@ -1,9 +1,6 @@
 package store
 
-import (
-	"fmt"
-	"slices"
-)
+import "fmt"
 
 const (
 	// maxStepMutationCount ends a RunIndexStep at the next commit boundary.
@@ -324,38 +321,6 @@ func (s *Store) foldChunk(chunk []foldedEntry) error {
 	for _, folded := range chunk {
 		if r := folded.current; r != nil && len(r.tail) > 0 && r.tail[0] == folded.entry {
 			r.dropTailPrefix(1)
-		}
-	}
-	return nil
-}
-
-func (s *Store) insertEntry(r *replica, e *entry) error {
-	layout := e.getLayout()
-	if layout.start == layout.end || containsVolume(r.deletedVolumes, e.volume) {
-		s.addEntryLiveBytes(e, -BlockSizeBytes)
-		return nil
-	}
-	treeIndex, exists := r.searchTrees(e.volume)
-	if !exists {
-		r.trees = slices.Insert(r.trees, treeIndex, &tree{group: r.group, volume: e.volume, root: s.createNode(&nodeContent{})})
-	}
-	t := r.trees[treeIndex]
-	for dataIndex, block := range e.blocks {
-		version := indexVersion{layout.getBlock(dataIndex), e.sequence, uint64(block.location), block.checksum}
-		if _, err := s.insertVersion(t, version, r.retentionPins); err != nil {
-			return err
-		}
-	}
-	for block, leafCount := layout.zeroStart, 0; block < layout.zeroEnd; leafCount++ {
-		run := makeZeroRun(block, layout.zeroEnd, e.sequence)
-		if leafCount == maxInlineLeafCount {
-			t.pendingZeroRuns = append(t.pendingZeroRuns, run)
-			s.queueTree(t)
-			break
-		}
-		var err error
-		if block, err = s.insertVersion(t, run, r.retentionPins); err != nil {
-			return err
 		}
 	}
 	return nil

@@ -63,7 +63,7 @@ func (s *Store) isCollectionAhead() bool {
 	c, logBytes := &s.collection, s.counters.logBytes.Load()
 	earnedBytes := 1.25 * c.copyRatio * float64(min(logBytes-c.creditedLogBytes, s.options.SegmentBytes/4))
 	c.creditBytes, c.creditedLogBytes = min(max(c.creditBytes+earnedBytes, 0), float64(s.options.SegmentBytes/2)), logBytes
-	if c.creditBytes > 0 || len(c.candidates) == 0 || s.isShortOfSegments() {
+	if c.creditBytes > 0 || len(c.candidates) == 0 || s.space.isCollectionUrgent.Load() || s.isShortOfSegments() {
 		return false
 	}
 	if s.space.isIdle.Load() {
@@ -231,7 +231,7 @@ func (s *Store) relocateCandidates() error {
 		}
 	}
 	reads, fetchBlocks, requestBytes := c.reads, s.fetchInBackground, backgroundRequestBytes
-	if s.isShortOfSegments() { // The writers already wait for the collection.
+	if s.space.isCollectionUrgent.Load() { // Throughput now matters more than the latency of commits.
 		fetchBlocks, requestBytes = s.fetchBlocks, maxWriteBytes
 	}
 	// A corrupt block is copied as it is, and an unreadable one as zeros. Its checksum stays in the

@@ -138,6 +138,7 @@ func (s *Store) ComputeDigest(group GroupID, at Sequence, cursor Cursor, readsDa
 			}
 		}
 		plan.allocateBuffer(len(plan.reads))
+		plan.isBackground = true
 		return err
 	})
 	if err != nil {

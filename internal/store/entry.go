@@ -30,8 +30,9 @@ type entry struct {
 	// record holds the data until it is committed, and then as a cache.
 	record atomic.Pointer[Record]
 	// blocks has one element for each block of data. A reader may use it once record is nil.
-	blocks      []blockReference
-	singleBlock [1]blockReference
+	blocks []blockReference
+	// inlineBlocks is the array of blocks for a small record, which saves an allocation and a cache miss.
+	inlineBlocks [2]blockReference
 }
 
 func newEntry(record *Record) *entry {
@@ -52,8 +53,8 @@ func (e *entry) getHeader() Record {
 }
 
 func (e *entry) allocateBlocks(blockCount uint64) {
-	if blockCount <= 1 {
-		e.blocks = e.singleBlock[:blockCount]
+	if blockCount <= uint64(len(e.inlineBlocks)) {
+		e.blocks = e.inlineBlocks[:blockCount]
 	} else {
 		e.blocks = make([]blockReference, blockCount)
 	}

@@ -46,8 +46,12 @@ func (s *Store) resolveSegments(reads []blockRead) (err error) {
 }
 
 // readVerifiedBlocks is fetchBlocks, and returns the blocks that are unreadable or fail their checksum.
-func (s *Store) readVerifiedBlocks(reads []blockRead, buffer []byte) (corruptions []*CorruptionError, err error) {
-	if err := s.fetchBlocks(reads, buffer); err != nil {
+func (s *Store) readVerifiedBlocks(plan *readPlan) (corruptions []*CorruptionError, err error) {
+	reads, buffer, fetchBlocks := plan.reads, plan.buffer, s.fetchBlocks
+	if plan.isBackground {
+		fetchBlocks = s.fetchInBackground
+	}
+	if err := fetchBlocks(reads, buffer); err != nil {
 		return nil, err
 	}
 	for index := range reads {
@@ -61,7 +65,7 @@ func (s *Store) readVerifiedBlocks(reads []blockRead, buffer []byte) (corruption
 // fetchBlocks sorts reads by location, and fills buffer, with zeros for the blocks that give EIO.
 // It holds no lock, and returns errSegmentReleased if the lookups must be repeated.
 func (s *Store) fetchBlocks(reads []blockRead, buffer []byte) error {
-	slices.SortFunc(reads, func(a, b blockRead) int { return cmp.Compare(a.location, b.location) })
+	sortReads(reads)
 	var err error
 	for remaining := reads; len(remaining) > 0 && err == nil; {
 		remaining, err = s.fetchBatch(remaining, buffer)
@@ -72,9 +76,13 @@ func (s *Store) fetchBlocks(reads []blockRead, buffer []byte) error {
 	return err
 }
 
-// fetchInBackground is fetchBlocks for sorted reads, with about backgroundRequestBytes of work in
-// the disk's queue at a time.
+func sortReads(reads []blockRead) {
+	slices.SortFunc(reads, func(a, b blockRead) int { return cmp.Compare(a.location, b.location) })
+}
+
+// fetchInBackground is fetchBlocks with about backgroundRequestBytes of work in the disk's queue at a time.
 func (s *Store) fetchInBackground(reads []blockRead, buffer []byte) error {
+	sortReads(reads)
 	for len(reads) > 0 {
 		count := 1
 		for costBytes := location(BlockSizeBytes); count < len(reads) && costBytes < backgroundRequestBytes; count++ {

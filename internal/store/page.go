@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/epochvol/epochvol/internal/vfs"
 )
@@ -29,6 +30,8 @@ const (
 	maxTreeLevel        = 64
 	manifestLevel       = 255
 	pageWriteBytes      = 1 << 20
+	// maxPageReadCount bounds the page reads that a commit can wait behind.
+	maxPageReadCount = 64
 )
 
 // pageReference is the zero value if there is no page.
@@ -113,7 +116,9 @@ func (s *Store) readPages(references []pageReference, visit func(index int, head
 		length := roundUp(offset%BlockSizeBytes+uint64(min(max(reference.length, 1), maxPageBytes)), BlockSizeBytes)
 		requests[index] = vfs.Request{Source: source.segmentFile, Buffer: vfs.AllocateBuffer(int(length)), Offset: int64(offset - offset%BlockSizeBytes)}
 	}
-	vfs.ReadBatch(s.options.Filesystem, requests)
+	for batch := range slices.Chunk(requests, maxPageReadCount) {
+		vfs.ReadBatch(s.options.Filesystem, batch)
+	}
 	for index, reference := range references {
 		if err := requests[index].Err; err != nil {
 			return classifyReadError(fmt.Errorf("read page: location=%#x: %w", reference.location, err))

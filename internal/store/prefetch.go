@@ -97,7 +97,7 @@ func (s *Store) prefetchMutations(mutations []mutation) {
 	for index := range mutations {
 		replicas[index] = s.applied.replicas[mutations[index].group]
 		if e := mutations[index].entry; e != nil {
-			sum += uint64(e.sequence) + uint64(e.singleBlock[0].location)
+			sum += uint64(e.sequence) + uint64(e.inlineBlocks[0].location)
 		}
 	}
 	for _, r := range replicas[:len(mutations)] {
@@ -107,7 +107,7 @@ func (s *Store) prefetchMutations(mutations []mutation) {
 	}
 	for _, r := range replicas[:len(mutations)] {
 		if r != nil && len(r.tail) > 0 {
-			sum += uint64(r.tail[0].unixNanoseconds)
+			sum += uint64(r.tail[0].unixNanoseconds) + uint64(len(r.tail[0].blocks))
 		}
 	}
 	s.applied.prefetchSum += sum

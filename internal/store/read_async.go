@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -24,7 +23,7 @@ func (s *Store) StartRead(group GroupID, volume VolumeID, block, blockCount uint
 		return
 	}
 	reads, buffer := plan.reads, plan.buffer
-	slices.SortFunc(reads, func(a, b blockRead) int { return cmp.Compare(a.location, b.location) })
+	sortReads(reads)
 	requests := make([]vfs.Request, 0, 1)
 	for start, end := 0, 1; start < len(reads); end++ {
 		first := &reads[start]

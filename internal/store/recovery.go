@@ -277,7 +277,7 @@ func (s *Store) verifyCommitData(mutations []mutation) (isComplete bool, err err
 			}
 		}
 	}
-	corruptions, err := s.readVerifiedBlocks(reads, vfs.AllocateBuffer(len(reads)*BlockSizeBytes))
+	corruptions, err := s.readVerifiedBlocks(&readPlan{reads: reads, buffer: vfs.AllocateBuffer(len(reads) * BlockSizeBytes)})
 	if err == nil && slices.ContainsFunc(reads, func(read blockRead) bool { return read.isUnreadable }) {
 		// A torn write is readable, so this commit cannot be dropped as one.
 		err = fmt.Errorf("%w: a block of the last commit is unreadable", ErrCorrupt)

@@ -12,8 +12,9 @@ type replica struct {
 	group  GroupID
 	ranges []Range
 	// singleRange is the array of ranges until it has several, which saves a cache miss.
-	singleRange            [1]Range
-	horizon                Sequence
+	singleRange [1]Range
+	horizon     Sequence
+	// horizonUnixNanoseconds is the time of the record before the tail, or 0 if it is unknown.
 	horizonUnixNanoseconds int64
 	// tail holds consecutive records up to the end. In the applied state it starts after the
 	// horizon. In the current state it also keeps the earlier records that are not yet in the index.
@@ -84,6 +85,9 @@ func searchArchives(archives []*archive, epoch Epoch) (int, bool) {
 }
 
 func (r *replica) dropTailPrefix(entryCount int) {
+	if entryCount > 0 {
+		r.horizonUnixNanoseconds = r.tail[entryCount-1].unixNanoseconds
+	}
 	if r.tail = r.tail[entryCount:]; len(r.tail) == 0 {
 		r.tail, r.overlay = nil, nil
 	}
@@ -127,12 +131,15 @@ type mutationEffect struct {
 func (r *replica) applyMutation(m *mutation) (effect mutationEffect) {
 	switch m.kind {
 	case mutationAppend:
+		if len(r.tail) == cap(r.tail) {
+			r.tail = slices.Grow(r.tail, min(1+len(r.tail)*8, 8+len(r.tail))) // A short, moving tail would allocate at every append.
+		}
 		r.tail = append(r.tail, m.entry)
 		r.ranges[len(r.ranges)-1].End++
 	case mutationSetHorizon:
 		if horizon := min(m.sequence, r.getEnd()); horizon > r.horizon {
 			effect.foldedEntries = r.tail[len(r.tail)-int(r.getEnd()-r.horizon):][:horizon-r.horizon]
-			r.horizon, r.horizonUnixNanoseconds = horizon, effect.foldedEntries[len(effect.foldedEntries)-1].unixNanoseconds
+			r.horizon = horizon
 		}
 	case mutationAddRange:
 		if m.sequence > r.horizon {

@@ -21,6 +21,7 @@ func (s *Store) ScanVersions(group GroupID, r Range, cursor Cursor, maxBytes int
 			return fmt.Errorf("scan versions: group=%d end=%d exceeds horizon=%d", group, r.End, view.horizon)
 		}
 		scan = versionScan{group: group, sequences: r, cursor: cursor, remainingBytes: min(max(maxBytes, 1), maxScanBytes), plan: plan}
+		plan.isBackground = true
 		return s.scanReplica(&scan, view)
 	})
 	if err == nil && scan.blockedTree != nil {

@@ -34,12 +34,12 @@ type scrubStep struct {
 func (s *Store) RunScrubStep() (ScrubResult, error) {
 	s.scrubMutex.Lock()
 	defer s.scrubMutex.Unlock()
-	step := scrubStep{scrubCursor: s.scrub}
+	step := scrubStep{scrubCursor: s.scrub, readPlan: readPlan{isBackground: true}}
 	if err := s.runMaintenance(func() error { return s.planScrubStep(&step) }); err != nil {
 		return ScrubResult{}, err
 	}
 	step.allocateBuffer(len(step.reads))
-	corruptions, err := s.readVerifiedBlocks(step.reads, step.buffer)
+	corruptions, err := s.readVerifiedBlocks(&step.readPlan)
 	if errors.Is(err, errSegmentReleased) {
 		return ScrubResult{}, nil // The next call repeats the step.
 	} else if err != nil {

@@ -58,6 +58,8 @@ type spaceGauges struct {
 	reservedCount, checkpointSegmentCount atomic.Int64
 	// collectionDeficit is the result of countCollectionDeficit.
 	collectionDeficit atomic.Int64
+	// isCollectionUrgent means that callers will soon be throttled, or already are.
+	isCollectionUrgent atomic.Bool
 	// isExhausted means that garbage collection is needed and can free nothing.
 	isExhausted                                   atomic.Bool
 	isIdle, hasSmallCommits, isLogSegmentHalfFull atomic.Bool
@@ -113,6 +115,7 @@ func (s *Store) publishSpaceGauges() {
 	s.space.reservedCount.Store(s.countReservedSegments())
 	s.space.checkpointSegmentCount.Store(s.countCheckpointSegments(0))
 	s.space.collectionDeficit.Store(s.countCollectionDeficit())
+	s.space.isCollectionUrgent.Store(s.countFreeDeficit() > maxPacedDeficit || s.isShortOfSegments())
 }
 
 // countCheckpointSegments returns how many segments a checkpoint of at least minPageBytes can open.
@@ -140,7 +143,12 @@ func (s *Store) countCollectionDeficit() int64 {
 		toleratedBytes = applied.liveBytes/4 + s.options.SegmentBytes
 	}
 	return max(applied.sealedCount-applied.emptyCount-int64((applied.liveBytes+toleratedBytes)/s.options.SegmentBytes),
-		s.getLowFreeCount()+s.limits.releaseBatchCount+1-s.pool.freeCount.Load()-applied.emptyCount)
+		s.countFreeDeficit())
+}
+
+// countFreeDeficit returns how many more segments must be empty for a checkpoint to release a whole batch in time.
+func (s *Store) countFreeDeficit() int64 {
+	return s.getLowFreeCount() + s.limits.releaseBatchCount + 1 - s.pool.freeCount.Load() - s.applied.emptyCount
 }
 
 // isCheckpointDue takes isCollectionBlocked if no more segments will be emptied before a checkpoint.

@@ -159,7 +159,7 @@ func (s *Store) GetReplica(group GroupID) ReplicaState {
 		Ranges: slices.Clone(r.ranges), Horizon: r.horizon, EndUnixNanoseconds: r.horizonUnixNanoseconds,
 		Metadata: r.metadata, Pins: slices.Clone(r.pins),
 	}
-	if r.getEnd() > r.horizon {
+	if len(r.tail) > 0 {
 		state.EndUnixNanoseconds = r.tail[len(r.tail)-1].unixNanoseconds
 	}
 	for _, archive := range r.archives {

@@ -92,7 +92,7 @@ func TestMaintenanceRequestsAreSmallAndFilesAreRecycled(t *testing.T) {
 			fillStore(t, s, blockCount)
 			filesystem.SetFaultInjector(func(o vfs.Operation) error {
 				isTransfer := o.Kind == vfs.OperationRead || o.Kind == vfs.OperationWrite
-				if o.Kind == vfs.OperationRemove || isTransfer && o.Length > backgroundRequestBytes+maxPageBytes && !s.isShortOfSegments() {
+				if o.Kind == vfs.OperationRemove || isTransfer && o.Length > backgroundRequestBytes+maxPageBytes && !s.space.isCollectionUrgent.Load() {
 					t.Errorf("unexpected operation %+v", o)
 				}
 				return nil

@@ -31,6 +31,8 @@ type viewRequirement struct {
 type readPlan struct {
 	reads  []blockRead
 	buffer []byte
+	// isBackground keeps the reads from delaying commits and other reads.
+	isBackground bool
 }
 
 // blockSource is where one block's data is: in memory if data is not nil, else on disk.
@@ -85,7 +87,7 @@ func (s *Store) readReplica(group GroupID, requirement viewRequirement, lookUp f
 		if err != nil || len(plan.reads) == 0 {
 			return err
 		}
-		corruptions, err := s.readVerifiedBlocks(plan.reads, plan.buffer)
+		corruptions, err := s.readVerifiedBlocks(&plan)
 		if len(corruptions) > 0 {
 			return corruptions[0]
 		}
