@@ -1,0 +1,50 @@
+# The seeded simulation
+
+## Problem
+The engine and the coordinator were written before they had ever run. Faults on real processes take seconds each and cannot be replayed,
+and the defects that matter need three or four faults in one order.
+
+## Design
+One event queue in virtual time runs the production `replication.Engine`, `coordinator.Coordinator` and `store.Store`. docs/testing.md lists the faults and the checks.
+
+- **An exact model instead of `internal/history`.** That checker sees what clients see, and must allow every outcome of a write without a reply. The simulation reads
+  each record from the owner's store as it is appended, matches it to a pending request, and so knows every volume at every sequence of every epoch. Any replica can
+  then be compared with it at any moment, in any range, and a defect shows where it happens, not only if a later failover exposes it.
+- **Durability probes.** At 1% of the acknowledgements and confirmations, 10% of the seals and every fetch, the disk is cloned as after a power loss, opened and checked.
+  A missing fsync or wait fails within the first four seeds, without a crash at the right moment.
+- **Swarm testing.** Each seed enables 15, 30 or 60% of the fault kinds, and a subset of the commands. Some seeds also inject a fault just after a seal, a fetch or a new epoch.
+- **Short runs.** 6 to 24 s of faults, timeouts of 2 to 8 s, volumes of at most 32 blocks: 18 s of virtual time and about 55 ms of CPU for a seed.
+
+Wrong guess: that random faults would reach every rule. The first 300 seeds missed 12 of the protocol and fsync mutations (mutations.md), which need an exact
+order or a race of milliseconds. Those have directed scenarios.
+
+## Defects found
+A seed names a run of the code at that time. The rate is of the run that found it.
+
+| # | Seed, rate | Effect | Cause | Fix |
+|---|---|---|---|---|
+| 1 | 451, 1 in 100 | A node never served again | A late or second registration raised its incarnation after the quorum had recorded the process, which was then no longer "starting" | Register it again |
+| 2 | 25, 1 in 800 | A region stayed `resyncing` for six hours | A lost verification call waited for its timeout | The node reports its running verifications, and the coordinator gives up if there is none |
+| 3 | 170, 1 in 1,000 | A restarted, intact owner never served again | Its only remote follower had lost its disk, and recovery waited to seal that store | The owner's seal suffices when no follower's store exists; lost followers are retired with the floor at the fork |
+| 4 | 5567, 28661, 2 in 31,000 | **Acknowledged writes lost without a report** | Each start rewrote the pins, which advanced the store's position. After a few starts a restored disk passed the position in the quorum and kept its store ID | A start changes nothing |
+| 5 | 33673, 1 in 25,000 | **A volume that was no prefix**, after a forced promotion | A fetch inserted versions into a hole, and the store discarded them at once because backfill had brought later ones | Pin the end of the range first |
+| 6 | 18859, 1 in 25,000 | A mirror never confirmed again | A recovery sealed only the mirror and gave up, and only remote followers told the owner of a seal | A mirror's grants carry its seals too |
+| 7 | 12523, 1 in 1,800 | Two drains never finished | Each counted on the other's node | The transaction is conditional on the other node's record |
+| 8 | 126750, 1 in 30,000 | A report never listed its lost writes | A drained old owner was removed before it had itemized them | Removal waits, unless the node is gone |
+
+Found by reading the code around defect 1, and fixed with it: an old store ID that a stale coordinator had handed out was accepted as new; and the known position of a
+replaced store was reset only by the coordinator that registered the new one, so that another could take the next restart for a restore.
+
+No defect was found in the store.
+
+## Limits that the simulation showed
+- **A restore is detected only up to what the quorum has recorded.** That is about 2 s ago for a connected node, but for a node that is cut off it is the start of the
+  partition. If an isolated old owner is restored to a state from the partition, its report lists too few writes.
+- **A corrupt block in the only copy of a write stops its group** if the owner restarts before it has shipped that write (seed 374; 7 in 12,000 seeds with the present
+  bit flips). The node logs `no replica could repair a corrupt block` and retries. The way out is to empty that node's disk, which fails over with a report.
+- **A failover through the mirror can leave the group exposed** (seed 1804). The mirror may hold writes that the old owner's disk lacks, and until a standby is complete
+  only the new owner has them. If its disk is lost then, recovery waits for `--force`.
+
+## Mistakes in the simulation itself
+- The model missed records that a failed store had accepted and that still reached the mirror (seed 77). It now takes those from the wire.
+- An injected EIO on opening a segment is, by the store's contract, a lost disk (seed 121518). Opening now fails with EMFILE.
