@@ -40,7 +40,11 @@ can therefore still overrun a store so small that 3% is less than what is in fli
   backfill closes the hole, and the backfill needs space. The witness keeps the window meanwhile, and becomes the standby
   after `rebuild_delay`; the full node then releases everything. The test now checks that, and the runbook states it.
 - **A node survives bad clients under a cap of 1 GiB by default.** It ran out of memory, because its default
-  `GOMEMLIMIT` is 1,792 MiB and `GOGC` is 400. With `GOMEMLIMIT=768MiB` it survives the same clients under the same cap.
+  `GOMEMLIMIT` is 1,792 MiB and `GOGC` is 400.
+- **Three quarters of the cap is a safe `GOMEMLIMIT`.** With 768 MiB the node still crashed once, when it could not map
+  a thread's stack. Eight further runs had at most 752 MiB resident but up to 1,059 MiB mapped, which is what the test's
+  `RLIMIT_DATA` counts: 32 MiB buffers are allocated faster than they are collected. With 512 MiB, under the same cap and
+  clients, eight runs mapped at most 896 MiB. The test also shrinks libc's thread stacks, which the static release lacks.
   The node does not detect a cap, so the runbook says to set the variable.
 
 ## A filesystem that fills before `capacity`

@@ -56,12 +56,14 @@ func expectClose(t *testing.T, description string, socket net.Conn) {
 
 func TestBadClientsUnderAMemoryCapDoNotDisturbAnotherTenant(t *testing.T) {
 	const connectionCount = 48
+	requirePrograms(t, "prlimit")
 	c := startCluster(t, "--tls", "--nodes-per-region", "1")
 	badTLSConfig, goodTLSConfig := loadClientTLSConfig(t, c.createTenant("bad")), loadClientTLSConfig(t, c.createTenant("good"))
 	node := c.config.Nodes[0]
-	// The requests below announce 13.5 GiB. The garbage collector's limit must be below the cap, as the runbook says.
+	// The requests below announce 13.5 GiB. The garbage collector's limit is 512 MiB below the cap, as the runbook says.
 	c.terminateProcess(node.Name)
-	executeProgram([]string{"GOMEMLIMIT=768MiB"}, binaryPath, "local", "start", "--dir", c.directory, node.Name).requireOutput(t)
+	// The cap counts mappings, and a binary that links libc maps an unused stack of 8 MiB for each thread by default.
+	executeProgram([]string{"GOMEMLIMIT=512MiB"}, "prlimit", "--stack=262144", binaryPath, "local", "start", "--dir", c.directory, node.Name).requireOutput(t)
 	c.waitForVolumes("a second epoch", func(v *volume) bool { return v.GetEpoch() == 2 && v.GetIsServing() })
 	c.limitMemory(node.Name, 1<<30)
 	var sockets []net.Conn
