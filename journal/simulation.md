@@ -48,3 +48,4 @@ No defect was found in the store.
 ## Mistakes in the simulation itself
 - The model missed records that a failed store had accepted and that still reached the mirror (seed 77). It now takes those from the wire.
 - An injected EIO on opening a segment is, by the store's contract, a lost disk (seed 121518). Opening now fails with EMFILE.
+- The full-disk fault wrote to the store of a node that did not serve yet, which no real volume does, and so hid a restore as in defect 4 (seed 226213).

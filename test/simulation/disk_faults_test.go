@@ -61,7 +61,7 @@ func (s *simulation) flipBits(n *node, _ time.Duration) {
 	}
 }
 
-// fillerGroup stands for the other volumes of a node whose store fills up.
+// fillerGroup stands for the other volumes of a node whose store fills up. Like them, it changes only while the node serves.
 const fillerGroup store.GroupID = 1
 
 var fillerData = make([]byte, 32*store.BlockSizeBytes)
@@ -86,7 +86,7 @@ func (s *simulation) fillDisk(n *node, duration time.Duration) {
 			return
 		}
 		s.scheduleEvent(10*time.Millisecond, appendFiller)
-		if i.store.GetSpaceState() == store.SpaceAvailable {
+		if i.engine.IsReady() && i.store.GetSpaceState() == store.SpaceAvailable {
 			end, length := getReplicaEnd(i.store.GetReplica(fillerGroup)), uint64(len(fillerData))
 			i.store.Append(fillerGroup, &store.Record{
 				Sequence: store.Sequence(end + 1), Kind: store.KindWrite, Volume: 1, Offset: end * length, Length: length, Data: fillerData, Checksums: checksums,
@@ -99,7 +99,7 @@ func (s *simulation) fillDisk(n *node, duration time.Duration) {
 }
 
 func (n *node) releaseFiller() {
-	if i := n.instance; i != nil && n.fullDiskCount == 0 && slices.Contains(i.store.ListGroups(), fillerGroup) {
+	if i := n.instance; i != nil && i.engine.IsReady() && n.fullDiskCount == 0 && slices.Contains(i.store.ListGroups(), fillerGroup) {
 		i.store.DeleteReplica(fillerGroup)
 		i.RunBlocking(func() { _, _ = i.store.Commit() }, func() {})
 	}

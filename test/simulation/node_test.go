@@ -64,6 +64,7 @@ type instance struct {
 	store     *store.Store
 	engine    *replication.Engine
 	endpoints []*endpoint
+	hasServed bool
 
 	// The disk operation at which a countdown reaches 0 is a power loss, or fails with EIO.
 	crashCountdown, errorCountdown int
@@ -133,7 +134,6 @@ func (n *node) startProcess() {
 	i.afterCallback, i.observedPosition = i.inspectInstance, i.store.GetPosition()
 	n.disk.SetFaultInjector(i.injectDiskFault)
 	n.instance, n.isPoweredOff = i, false
-	n.releaseFiller()
 }
 
 // stopProcess ends the process at once. Nothing that it does from here on has an effect.
@@ -208,7 +208,10 @@ func (i *instance) injectDiskFault(operation vfs.Operation) error {
 // inspectInstance runs after each callback of the process.
 func (i *instance) inspectInstance() {
 	if i.crashedDisk == nil {
-		i.node.needsNewStoreID = i.node.needsNewStoreID && !i.engine.IsReady()
+		if !i.hasServed && i.engine.IsReady() {
+			i.hasServed, i.node.needsNewStoreID = true, false
+			i.node.releaseFiller()
+		}
 		i.observeAppends()
 		return
 	}
