@@ -13,7 +13,8 @@ nor delay other volumes.
 | The same with `TCP_INQ` | Not built. It would reveal a FIN behind the data, but does not cover Unix sockets |
 
 The chosen loop misses a close that shares its poller event with the last data. A read deadline restarts
-it 500 ms after a read. The options were not timed against each other.
+it 500 ms after a read. The options were not timed against each other. The poller of
+socket-io.md has since replaced that loop, and sees the close directly.
 
 ## Backpressure
 One first-in first-out semaphore for each client would let four throttled connections of 64 MiB block
