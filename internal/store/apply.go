@@ -34,7 +34,9 @@ type appliedState struct {
 	liveBytes, indexBytes, dirtyBytes uint64
 	// uncheckpointedBytes counts the log and the pages since the checkpoint; payloadBytes, its mutations.
 	uncheckpointedBytes, payloadBytes uint64
-	lastSealNumber                    uint64
+	// dirtiedPageCount counts the pages replaced since the checkpoint, which a restart may have to read.
+	dirtiedPageCount uint64
+	lastSealNumber   uint64
 	// sealedCount includes the emptyCount segments without live bytes, which a checkpoint releases.
 	sealedCount, emptyCount int64
 	// victimCount counts the segments collected since the last change of live data.

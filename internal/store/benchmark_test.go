@@ -159,6 +159,16 @@ func BenchmarkRead(b *testing.B) {
 			w.readBlocks(b, index%(w.blockCount-256), 256)
 		}
 	})
+	b.Run("scan", func(b *testing.B) {
+		b.SetBytes(int64(w.blockCount-1) * BlockSizeBytes)
+		for b.Loop() {
+			for cursor, isDone := (Cursor{}), false; !isDone; {
+				var err error
+				_, cursor, isDone, err = w.store.ScanVersions(0, Range{0, w.ends[0] - 1}, cursor, 4<<20)
+				requireNoError(b, err)
+			}
+		}
+	})
 }
 
 // BenchmarkRestart opens a store that was killed with a whole checkpoint interval to replay.

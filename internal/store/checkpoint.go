@@ -30,7 +30,7 @@ func (s *Store) writeCheckpoint() error {
 	if err := s.writeSuperblock(); err != nil {
 		return fmt.Errorf("write superblock: %w", err)
 	}
-	s.applied.uncheckpointedBytes, s.applied.payloadBytes = 0, 0
+	s.applied.uncheckpointedBytes, s.applied.payloadBytes, s.applied.dirtiedPageCount = 0, 0, 0
 	s.counters.checkpointCount.Add(1)
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()

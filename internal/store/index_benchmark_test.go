@@ -11,12 +11,12 @@ import (
 )
 
 var (
-	indexBlockCount  = flag.Uint64("index-blocks", 3<<20, "blocks in BenchmarkIndex, a multiple of 24,576")
+	indexBlockCount  = flag.Uint64("index-blocks", 3<<20, "blocks in BenchmarkIndex, a multiple of 256 times -index-volumes")
+	indexVolumeCount = flag.Uint64("index-volumes", 96, "volumes in BenchmarkIndex")
 	indexInsertCount = flag.Uint64("index-inserts", 1<<20, "overwrites of each distribution in BenchmarkIndex")
 )
 
 const (
-	indexVolumeCount = 96
 	// indexCheckpointCount is the default checkpoint interval, in blocks.
 	indexCheckpointCount = 512 << 20 / BlockSizeBytes
 	indexLookupCount     = 20000
@@ -64,13 +64,13 @@ func (w *indexWorkload) insertRecord(b *testing.B, group GroupID, block, blockCo
 	}
 }
 
-// BenchmarkIndex loads -index-blocks sequentially into 96 volumes. It then overwrites and looks up single
+// BenchmarkIndex loads -index-blocks sequentially. It then overwrites and looks up single
 // blocks, whose rank is a uniform variate or its fourth power. journal/index.md has the results.
 func BenchmarkIndex(b *testing.B) {
 	s := openStore(b, Options{Filesystem: vfs.NewOS(), Directory: b.TempDir(), CapacityBytes: 8 << 40})
-	w, volumeBlockCount := &indexWorkload{store: s}, *indexBlockCount/indexVolumeCount
+	w, volumeBlockCount := &indexWorkload{store: s}, *indexBlockCount / *indexVolumeCount
 	start := time.Now()
-	for group := range GroupID(indexVolumeCount) {
+	for group := range GroupID(*indexVolumeCount) {
 		s.applied.replicas[group] = newReplica(group)
 		for block := uint64(0); block < volumeBlockCount; block += foldChunkBlockCount {
 			w.insertRecord(b, group, block, foldChunkBlockCount, 64*indexCheckpointCount)
@@ -93,7 +93,40 @@ func BenchmarkIndex(b *testing.B) {
 			}
 		})
 	}
+	b.Run("status-and-trim", func(b *testing.B) {
+		for group := GroupID(0); b.Loop(); group++ {
+			w.measureStatusAndTrim(b, group, volumeBlockCount)
+		}
+	})
 	requireNoError(b, s.closeFiles())
+}
+
+// measureStatusAndTrim lists the allocation of one full volume, then trims it. Use -benchtime 1x.
+func (w *indexWorkload) measureStatusAndTrim(b *testing.B, group GroupID, blockCount uint64) {
+	s := w.store
+	s.replicas[group] = newReplica(group)
+	reportDuration(b, "status-s", func() {
+		for block := uint64(0); block < blockCount; {
+			runs, err := s.GetAllocation(group, 1, block, blockCount-block, maxSequence)
+			if err != nil || len(runs) != 1 || !runs[0].HasData {
+				b.Fatalf("block=%d: runs=%v, %v", block, runs, err)
+			}
+			block += runs[0].BlockCount
+			requireNoError(b, s.limitIndexMemory())
+		}
+	})
+	w.sequence++
+	r, trim := s.applied.replicas[group], &entry{sequence: w.sequence, kind: KindZero, volume: 1, length: blockCount * BlockSizeBytes}
+	s.applied.foldQueue = append(s.applied.foldQueue, foldedEntry{entry: trim, applied: r})
+	reportDuration(b, "trim-visible-s", func() { requireNoError(b, s.foldEntries()) })
+	reportDuration(b, "trim-freed-s", func() {
+		for len(s.applied.queuedTrees) > 0 {
+			requireNoError(b, s.runDeferredTreeWork())
+		}
+	})
+	if dataCount := r.trees[0].root.dataCount; dataCount != 0 {
+		b.Fatalf("dataCount=%d after the trim", dataCount)
+	}
 }
 
 func (w *indexWorkload) measureOperations(b *testing.B, drawBlock func() (GroupID, uint64)) {

@@ -104,26 +104,46 @@ func decodeNodeBody(level uint32, body []byte) (*nodeContent, error) {
 	return content, nil
 }
 
+// planPageReads returns the requests for references, and the index of each page's request.
+// Consecutive pages share a request if they are close on disk, as siblings usually are.
+func (s *Store) planPageReads(references []pageReference) (requests []vfs.Request, requestIndexes []int, err error) {
+	getEnd := func(reference pageReference) location {
+		return location(roundUp(uint64(reference.location)+uint64(min(max(reference.length, 1), maxPageBytes)), BlockSizeBytes))
+	}
+	requestIndexes = make([]int, len(references))
+	for index := 0; index < len(references); {
+		start, end := references[index].location/BlockSizeBytes*BlockSizeBytes, getEnd(references[index])
+		source, err := s.pool.findSegment(start)
+		if err != nil {
+			return nil, nil, err
+		}
+		for ; index < len(references); index++ {
+			next := references[index]
+			if next.location < start || next.location > end+maxReadGapBytes || getEnd(next) > start+backgroundRequestBytes {
+				break
+			}
+			end, requestIndexes[index] = max(end, getEnd(next)), len(requests)
+		}
+		requests = append(requests, vfs.Request{Source: source.segmentFile, Buffer: vfs.AllocateBuffer(int(end - start)), Offset: int64(start.getOffset())})
+	}
+	return requests, requestIndexes, nil
+}
+
 // readPages reads the pages in parallel, and calls visit with each, in order.
 func (s *Store) readPages(references []pageReference, visit func(index int, header pageHeader, body []byte) error) error {
-	requests := make([]vfs.Request, len(references))
-	for index, reference := range references {
-		source, err := s.pool.findSegment(reference.location)
-		if err != nil {
-			return err
-		}
-		offset := reference.location.getOffset()
-		length := roundUp(offset%BlockSizeBytes+uint64(min(max(reference.length, 1), maxPageBytes)), BlockSizeBytes)
-		requests[index] = vfs.Request{Source: source.segmentFile, Buffer: vfs.AllocateBuffer(int(length)), Offset: int64(offset - offset%BlockSizeBytes)}
+	requests, requestIndexes, err := s.planPageReads(references)
+	if err != nil {
+		return err
 	}
 	for batch := range slices.Chunk(requests, maxPageReadCount) {
 		vfs.ReadBatch(s.options.Filesystem, batch)
 	}
 	for index, reference := range references {
-		if err := requests[index].Err; err != nil {
-			return classifyReadError(fmt.Errorf("read page: location=%#x: %w", reference.location, err))
+		request := &requests[requestIndexes[index]]
+		if request.Err != nil {
+			return classifyReadError(fmt.Errorf("read page: location=%#x: %w", reference.location, request.Err))
 		}
-		data := requests[index].Buffer[reference.location.getOffset()%BlockSizeBytes:]
+		data := request.Buffer[reference.location.getOffset()-uint64(request.Offset):]
 		header, body, isValid := decodePage(data)
 		if !isValid || byteOrder.Uint32(data) != reference.checksum {
 			return fmt.Errorf("%w: page at location=%#x fails its checksum", ErrCorrupt, reference.location)

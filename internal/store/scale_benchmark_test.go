@@ -26,7 +26,7 @@ func reportDuration(b *testing.B, unit string, run func()) {
 }
 
 // BenchmarkScale stores -stored-bytes in 4,000 volumes, and measures memory, restarts and idle polls.
-// The killed store has a whole checkpoint interval of uniformly random writes to replay.
+// The store is killed just before a checkpoint, with uniformly random writes to replay.
 func BenchmarkScale(b *testing.B) {
 	options := Options{Filesystem: vfs.NewOS(), Directory: b.TempDir(), CapacityBytes: max(*benchmarkStoredBytes*2, 16<<30)}
 	w := &workload{store: openStore(b, options), blockCount: *benchmarkStoredBytes / BlockSizeBytes, ends: make([]Sequence, workloadGroupCount)}
@@ -35,9 +35,12 @@ func BenchmarkScale(b *testing.B) {
 	for b.Loop() {
 		requireNoError(b, w.store.Close())
 		reportDuration(b, "restart-s", func() { w.store = openStore(b, options) })
-		intervalBytes := w.store.options.CheckpointIntervalBytes
-		w.store.options.CheckpointIntervalBytes = 1 << 40
-		w.writeBlocks(b, int(intervalBytes/BlockSizeBytes), func(int) uint64 { return rand.Uint64N(w.blockCount) })
+		const roundBlockCount = 2048
+		for applied := &w.store.applied; applied.dirtiedPageCount+2*roundBlockCount < maxDirtiedPageCount &&
+			applied.uncheckpointedBytes+2*roundBlockCount*BlockSizeBytes < w.store.options.CheckpointIntervalBytes; {
+			w.writeBlocks(b, roundBlockCount, func(int) uint64 { return rand.Uint64N(w.blockCount) })
+			settleStore(b, w.store)
+		}
 		reportHeapBytes(b, "heap-MiB")
 		requireNoError(b, w.store.closeFiles())
 		reportDuration(b, "restart-killed-s", func() { w.store = openStore(b, options) })

@@ -9,6 +9,8 @@ const (
 	maxOvershootBytes = 40 << 20
 	// relocationSegmentCount is how many segments the collection of one segment can open.
 	relocationSegmentCount = 2
+	// maxDirtiedPageCount forces a checkpoint, and so bounds the random reads of a restart.
+	maxDirtiedPageCount = 65536
 )
 
 // spaceLimits are the thresholds that follow from the options. As the free segments decrease,
@@ -154,7 +156,8 @@ func (s *Store) countFreeDeficit() int64 {
 // isCheckpointDue takes isCollectionBlocked if no more segments will be emptied before a checkpoint.
 func (s *Store) isCheckpointDue(isCollectionBlocked bool) bool {
 	applied, freeCount := &s.applied, s.pool.freeCount.Load()
-	if max(applied.uncheckpointedBytes, uint64(applied.emptyCount)*s.options.SegmentBytes) >= s.options.CheckpointIntervalBytes {
+	if max(applied.uncheckpointedBytes, uint64(applied.emptyCount)*s.options.SegmentBytes) >= s.options.CheckpointIntervalBytes ||
+		applied.dirtiedPageCount >= maxDirtiedPageCount {
 		return true
 	}
 	if freeCount > s.getLowFreeCount() {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/vfs"
@@ -103,6 +104,33 @@ func TestMaintenanceRequestsAreSmallAndFilesAreRecycled(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAllocationOfDenseVolumeReadsFewPages(t *testing.T) {
+	const blockCount = 8000
+	filesystem := vfs.NewMemory()
+	options := makeTestOptions(filesystem)
+	options.nodeEntryCount = 8
+	s := openStore(t, options)
+	fillStore(t, s, blockCount)
+	s = reopenStore(t, s)
+	readCount := 0
+	filesystem.SetFaultInjector(func(vfs.Operation) error { readCount++; return nil })
+	requireRuns := func(at Sequence, expected ...AllocationRun) {
+		t.Helper()
+		if runs, err := s.GetAllocation(1, 1, 5, blockCount, at); err != nil || len(runs) < len(expected) || !slices.Equal(runs[:len(expected)], expected) {
+			t.Fatalf("at=%d: runs=%v err=%v, expected them to start with %v", at, runs, err, expected)
+		}
+	}
+	if requireRuns(maxSequence, AllocationRun{blockCount - 5, true}, AllocationRun{5, false}); readCount > 10 {
+		t.Fatalf("readCount=%d, expected one path of the tree", readCount)
+	}
+	trim := appendRecord(s, 1, KindZero, 4000, 3)
+	requireRuns(trim.Sequence-1, AllocationRun{blockCount - 5, true})
+	requireRuns(trim.Sequence, AllocationRun{3995, true}, AllocationRun{3, false})
+	s.SetHorizon(1, trim.Sequence)
+	settleStore(t, s)
+	requireRuns(trim.Sequence, AllocationRun{3995, true}, AllocationRun{3, false})
 }
 
 func FuzzDecodeSummary(f *testing.F) {

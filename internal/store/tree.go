@@ -106,6 +106,7 @@ func (s *Store) markDirty(n *node) {
 		s.addLiveBytes(n.page.location, -int64(n.page.length))
 		// A leaf's encoding can grow without a new version, so this reserves its largest size.
 		s.applied.dirtyBytes += max(uint64(n.page.length), uint64(pageHeaderBytes+len(n.content.Load().versions)*encodedVersionBytes))
+		s.applied.dirtiedPageCount++
 		n.page = pageReference{}
 	}
 }
