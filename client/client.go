@@ -43,7 +43,7 @@ type controllerEndpoint struct {
 	service epochvolv1connect.AdminServiceClient
 }
 
-// Option changes a default of Open and New.
+// Option changes a default of OpenClient and NewClient.
 type Option func(*settings)
 
 type settings struct {
@@ -55,17 +55,17 @@ func WithRetryTimeout(timeout time.Duration) Option {
 	return func(s *settings) { s.retryTimeout = timeout }
 }
 
-// Open returns a client of the cluster that the file configPath describes. It opens no connection yet.
-func Open(configPath string, options ...Option) (*Client, error) {
-	cluster, err := config.Load(configPath)
+// OpenClient returns a client of the cluster that the file configPath describes. It opens no connection yet.
+func OpenClient(configPath string, options ...Option) (*Client, error) {
+	cluster, err := config.LoadFile(configPath)
 	if err != nil {
 		return nil, err
 	}
-	return New(cluster, options...)
+	return NewClient(cluster, options...)
 }
 
-// New is Open for a configuration that is already loaded.
-func New(cluster *config.Cluster, options ...Option) (*Client, error) {
+// NewClient is OpenClient for a configuration that is already loaded.
+func NewClient(cluster *config.Cluster, options ...Option) (*Client, error) {
 	selected := settings{retryTimeout: DefaultRetryTimeout}
 	for _, option := range options {
 		option(&selected)
@@ -77,7 +77,7 @@ func New(cluster *config.Cluster, options ...Option) (*Client, error) {
 		return nil, errors.New("create client: the configuration names no controller")
 	}
 	// An empty name selects the certificate that this machine holds.
-	clusterNetwork, err := network.New(cluster, security.Identity{Role: security.RoleAdministrator}, "")
+	clusterNetwork, err := network.NewNetwork(cluster, security.Identity{Role: security.RoleAdministrator}, "")
 	if err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
 	}

@@ -184,11 +184,11 @@ func (d *Device) failDevice(cause error) {
 	}
 }
 
-// Submit starts request without blocking. The device uses request and its Data until it calls
-// OnComplete, exactly once and possibly inside Submit. OnComplete may call Submit, but must not block.
-func (d *Device) Submit(request *Request) {
+// SubmitRequest starts request without blocking. The device uses request and its Data until it calls
+// OnComplete, exactly once and possibly inside SubmitRequest. OnComplete may call SubmitRequest, but must not block.
+func (d *Device) SubmitRequest(request *Request) {
 	if err := d.enqueueRequest(request); err != nil {
-		request.Complete(err)
+		request.CompleteRequest(err)
 	}
 }
 
@@ -208,7 +208,7 @@ func (d *Device) enqueueRequest(request *Request) error {
 	}
 	pending.element = d.pending.PushBack(pending)
 	if d.connection != nil {
-		d.connection.Submit(&pending.attempt)
+		d.connection.SubmitRequest(&pending.attempt)
 	}
 	return nil
 }
@@ -268,5 +268,5 @@ func (r *deviceRequest) handleReply(attempt *Request) {
 	d.mutex.Unlock()
 	r.original.Data, r.original.Extents = attempt.Data, attempt.Extents
 	r.original.Epoch, r.original.Sequence = attempt.Epoch, attempt.Sequence
-	r.original.Complete(attempt.Err)
+	r.original.CompleteRequest(attempt.Err)
 }

@@ -62,7 +62,7 @@ func (d *Device) followOwner() {
 func (d *Device) dialOwner(ctx context.Context, uri string, connectionNumber uint64) (*nbd.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	connection, err := nbd.Dial(ctx, uri, nbd.DialOptions{
+	connection, err := nbd.DialExport(ctx, uri, nbd.DialOptions{
 		TLSConfig:        d.client.network.GetNBDClientTLSConfig(),
 		SessionID:        d.sessionID,
 		ConnectionNumber: connectionNumber,
@@ -97,7 +97,7 @@ func (d *Device) useConnection(ctx context.Context, connection *nbd.Client) {
 		}
 		d.connection, d.sizeBytes, d.lastReplyTime = connection, connection.GetInfo().SizeBytes, time.Now()
 		for element := d.pending.Front(); element != nil; element = element.Next() {
-			connection.Submit(&element.Value.(*deviceRequest).attempt)
+			connection.SubmitRequest(&element.Value.(*deviceRequest).attempt)
 		}
 	}
 	d.mutex.Unlock()
@@ -147,7 +147,7 @@ func (d *Device) finishDevice(failure error) {
 	d.journal.discardOldest(len(d.journal.records))
 	d.mutex.Unlock()
 	for _, request := range requests {
-		request.Complete(failure)
+		request.CompleteRequest(failure)
 	}
 	close(d.done)
 }

@@ -34,8 +34,8 @@ func (d *Device) WriteAt(data []byte, offset int64) (int, error) {
 	return int(byteCount), err
 }
 
-// Trim releases the space of a range, which then reads as zeros.
-func (d *Device) Trim(offset, length int64) error {
+// TrimRange releases the space of a range, which then reads as zeros.
+func (d *Device) TrimRange(offset, length int64) error {
 	_, err := d.executeRange(CommandTrim, offset, length, nil)
 	return err
 }
@@ -46,9 +46,9 @@ func (d *Device) WriteZeroes(offset, length int64) error {
 	return err
 }
 
-// Flush returns, on a volume in synchronous mode, once every write acknowledged before the call
+// FlushWrites returns, on a volume in synchronous mode, once every write acknowledged before the call
 // is durable in a second region.
-func (d *Device) Flush() error {
+func (d *Device) FlushWrites() error {
 	if err := d.executeRequest(&Request{Command: CommandFlush}); err != nil {
 		return fmt.Errorf("flush volume %q: %w", d.name, err)
 	}
@@ -99,7 +99,7 @@ func (d *Device) checkRange(command Command, offset, length int64) error {
 func (d *Device) executeRequest(request *Request) error {
 	completed := make(chan struct{})
 	request.OnComplete = func(*Request) { close(completed) }
-	d.Submit(request)
+	d.SubmitRequest(request)
 	<-completed
 	return request.Err
 }

@@ -44,7 +44,7 @@ func startDeviceFixture(t *testing.T) deviceFixture {
 	f := deviceFixture{controller: nbdtest.StartController(t), owner: startMockOwner(t, "db", nbdtest.NewVolume(deviceTestBytes))}
 	f.announceOwner(f.owner.uri, 1)
 	var err error
-	f.client, err = New(f.controller.Cluster)
+	f.client, err = NewClient(f.controller.Cluster)
 	nbdtest.RequireSuccess(t, err)
 	t.Cleanup(f.client.Close)
 	f.device = f.openDevice(t, "db")
@@ -74,7 +74,7 @@ func (f deviceFixture) announceFork(epoch, sequence uint64) {
 func (f deviceFixture) submitWrites(count int) <-chan *Request {
 	completed := make(chan *Request, count)
 	for index := range count {
-		f.device.Submit(&Request{Command: CommandWrite, Length: 1, Data: []byte{byte(index + 1)}, OnComplete: func(request *Request) { completed <- request }})
+		f.device.SubmitRequest(&Request{Command: CommandWrite, Length: 1, Data: []byte{byte(index + 1)}, OnComplete: func(request *Request) { completed <- request }})
 	}
 	return completed
 }
@@ -101,9 +101,9 @@ func TestDeviceBlockingMethods(t *testing.T) {
 	expected := bytes.Repeat([]byte("epochvol!"), MaxPayloadBytes/9+1000)
 	_, err := f.device.WriteAt(expected, 7)
 	nbdtest.RequireSuccess(t, err)
-	nbdtest.RequireSuccess(t, f.device.Trim(7, 5000))
+	nbdtest.RequireSuccess(t, f.device.TrimRange(7, 5000))
 	nbdtest.RequireSuccess(t, f.device.WriteZeroes(10007, 3))
-	nbdtest.RequireSuccess(t, f.device.Flush())
+	nbdtest.RequireSuccess(t, f.device.FlushWrites())
 	clear(expected[:5000])
 	clear(expected[10000:10003])
 	actual := make([]byte, len(expected))
@@ -122,7 +122,7 @@ func TestDeviceBlockingMethods(t *testing.T) {
 	if _, actual := f.owner.volume.GetPosition(); actual != sequence {
 		t.Fatalf("refused calls advanced the sequence from %d to %d", sequence, actual)
 	}
-	f.owner.volume.SetInterceptor(func(request *Request) { request.Complete(nbd.ErrNoSpace) })
+	f.owner.volume.SetInterceptor(func(request *Request) { request.CompleteRequest(nbd.ErrNoSpace) })
 	nbdtest.RequireError(t, f.device.WriteZeroes(0, 1), ErrNoSpace)
 }
 
@@ -141,8 +141,8 @@ func TestOpenDeviceReportsCause(t *testing.T) {
 func TestDeviceResendsInOrderToNewOwner(t *testing.T) {
 	for name, handleAtOldOwner := range map[string]func(*Request){
 		"silent":  func(*Request) {},
-		"fenced":  func(request *Request) { request.Complete(nbd.ErrNotPermitted) },
-		"closing": func(request *Request) { request.Complete(nbd.ErrDisconnected) },
+		"fenced":  func(request *Request) { request.CompleteRequest(nbd.ErrNotPermitted) },
+		"closing": func(request *Request) { request.CompleteRequest(nbd.ErrDisconnected) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startDeviceFixture(t)
@@ -205,7 +205,7 @@ func TestDeviceListsLostWritesAcrossEpochs(t *testing.T) {
 	f.announceFork(3, 3)
 
 	nbdtest.RequireError(t, nbdtest.ReceiveValue(t, unanswered).Err, ErrGenerationChanged)
-	nbdtest.RequireError(t, f.device.Flush(), ErrGenerationChanged)
+	nbdtest.RequireError(t, f.device.FlushWrites(), ErrGenerationChanged)
 	nbdtest.RequireSuccess(t, f.device.Close())
 	lostWrites, isComplete := f.device.GetLostWrites()
 	for index, write := range lostWrites {
@@ -285,7 +285,7 @@ func TestDeviceCloseFailsPendingRequests(t *testing.T) {
 	completed := f.submitWrites(1)
 	nbdtest.RequireSuccess(t, f.device.Close())
 	nbdtest.RequireError(t, nbdtest.ReceiveValue(t, completed).Err, ErrDeviceClosed)
-	nbdtest.RequireError(t, f.device.Flush(), ErrDeviceClosed)
+	nbdtest.RequireError(t, f.device.FlushWrites(), ErrDeviceClosed)
 }
 
 func TestDevicesShareListCalls(t *testing.T) {

@@ -43,7 +43,7 @@ func newMockAdminClient(t *testing.T, retryTimeout time.Duration, handlers ...ht
 		t.Cleanup(server.Close)
 		cluster.Controllers = append(cluster.Controllers, config.Controller{Name: fmt.Sprintf("controller-%d", index), APIAddress: server.Listener.Addr().String()})
 	}
-	c, err := New(cluster, WithRetryTimeout(retryTimeout))
+	c, err := NewClient(cluster, WithRetryTimeout(retryTimeout))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -158,7 +158,7 @@ func TestUntrustedCertificateIsNotRetried(t *testing.T) {
 	if _, err := security.CreateClusterCertificates(cluster); err != nil {
 		t.Fatal(err)
 	}
-	c, err := New(cluster)
+	c, err := NewClient(cluster)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,5 +14,5 @@ func main() {
 	ctx, stopNotifications := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal cancels the command. A second one terminates the process.
 	context.AfterFunc(ctx, stopNotifications)
-	os.Exit(cli.Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	os.Exit(cli.RunCommandLine(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 }

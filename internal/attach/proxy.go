@@ -47,7 +47,7 @@ func ServeDevice(ctx context.Context, device *client.Device, listener net.Listen
 		Logger:  logger,
 		Limits:  nbd.Limits{MaxConnectionCount: maxConnectionCount, MaxConnectionRequestCount: maxConnectionRequestCount},
 	})
-	err := errors.Join(server.Serve(ctx, listener), device.Close())
+	err := errors.Join(server.ServeConnections(ctx, listener), device.Close())
 	if failure := device.GetError(); !errors.Is(failure, client.ErrDeviceClosed) {
 		return failure
 	}
@@ -82,7 +82,7 @@ type export struct {
 
 func (e export) GetInfo() nbd.ExportInfo { return nbd.ExportInfo{SizeBytes: e.sizeBytes} }
 
-func (e export) Submit(request *nbd.Request) {
+func (e export) SubmitRequest(request *nbd.Request) {
 	sendReply := request.OnComplete
 	request.OnComplete = func(request *nbd.Request) {
 		// An error reply would claim that the write has no effect, which is unknown.
@@ -91,7 +91,7 @@ func (e export) Submit(request *nbd.Request) {
 		}
 		sendReply(request)
 	}
-	e.device.Submit(request)
+	e.device.SubmitRequest(request)
 }
 
 func (export) Close() {}

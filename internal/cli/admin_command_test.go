@@ -69,7 +69,7 @@ func TestDrillRenewsUntilInterrupted(t *testing.T) {
 		return &epochvolv1.UpdateDrillResponse{Uris: map[string]string{"db": "nbd://host/db+drill.1f"}, LostWriteCount: new(uint64(12)), LagSeconds: new(0.04)}, nil
 	})
 	var stdout strings.Builder
-	if status := Run(ctx, []string{"drill", "db", "--config", mock.configPath}, strings.NewReader(""), &stdout, io.Discard); status != 0 {
+	if status := RunCommandLine(ctx, []string{"drill", "db", "--config", mock.configPath}, strings.NewReader(""), &stdout, io.Discard); status != 0 {
 		t.Fatalf("status=%d, expected 0", status)
 	}
 	for _, expected := range []string{"12 acknowledged writes (lag 40ms)", "qemu-img create -f qcow2 -F raw -b 'nbd://host/db+drill.1f' 'db-drill.qcow2'"} {

@@ -61,7 +61,7 @@ func startMockAdminCluster(t *testing.T) *mockAdminCluster {
 			NBDAddress: formatAddress(2), PeerAddress: formatAddress(3), ControlAddress: formatAddress(4),
 		})
 	}
-	if err := cluster.Save(mock.configPath); err != nil {
+	if err := cluster.SaveFile(mock.configPath); err != nil {
 		t.Fatal(err)
 	}
 	answerCall[epochvolv1.GetStatusRequest](mock, &epochvolv1.GetStatusResponse{})
@@ -117,7 +117,7 @@ func getRequests[Request proto.Message](mock *mockAdminCluster) []Request {
 func (m *mockAdminCluster) runCommand(commandLine, input string, expectedStatus int, expectedTexts ...string) (stdout, stderr string) {
 	m.t.Helper()
 	var stdoutBuffer, stderrBuffer bytes.Buffer
-	status := Run(m.t.Context(), append(strings.Fields(commandLine), "--config", m.configPath), strings.NewReader(input), &stdoutBuffer, &stderrBuffer)
+	status := RunCommandLine(m.t.Context(), append(strings.Fields(commandLine), "--config", m.configPath), strings.NewReader(input), &stdoutBuffer, &stderrBuffer)
 	stdout, stderr = stdoutBuffer.String(), stderrBuffer.String()
 	if status != expectedStatus {
 		m.t.Fatalf("%s: status=%d, expected %d; stdout=%q stderr=%q", commandLine, status, expectedStatus, stdout, stderr)

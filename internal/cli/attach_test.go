@@ -30,12 +30,12 @@ func startAttachFixture(t *testing.T, arguments ...string) *attachFixture {
 	f := &attachFixture{controller: nbdtest.StartController(t), lines: make(chan string, 16), status: make(chan int, 1)}
 	f.startOwner(t, nbdtest.NewVolume(1<<20))
 	configPath := filepath.Join(t.TempDir(), "cluster.yaml")
-	nbdtest.RequireSuccess(t, f.controller.Cluster.Save(configPath))
+	nbdtest.RequireSuccess(t, f.controller.Cluster.SaveFile(configPath))
 	var ctx context.Context
 	ctx, f.cancel = context.WithCancel(t.Context())
 	outputReader, outputWriter := io.Pipe()
 	go func() {
-		f.status <- Run(ctx, append([]string{"attach", "db", "--config", configPath}, arguments...), nil, outputWriter, &f.stderr)
+		f.status <- RunCommandLine(ctx, append([]string{"attach", "db", "--config", configPath}, arguments...), nil, outputWriter, &f.stderr)
 		_ = outputWriter.Close()
 	}()
 	go func() {
@@ -62,7 +62,7 @@ func (f *attachFixture) startOwner(t *testing.T, volume *nbdtest.Volume) {
 }
 
 func dialAttachment(t *testing.T, uri string) *nbd.Client {
-	connection, err := nbd.Dial(t.Context(), uri, nbd.DialOptions{})
+	connection, err := nbd.DialExport(t.Context(), uri, nbd.DialOptions{})
 	nbdtest.RequireSuccess(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	return connection
@@ -85,7 +85,7 @@ func TestAttachIsTransparentWithinGeneration(t *testing.T) {
 		}
 	}
 	uri.ExportName = "db@2"
-	_, err = nbd.Dial(t.Context(), uri.String(), nbd.DialOptions{})
+	_, err = nbd.DialExport(t.Context(), uri.String(), nbd.DialOptions{})
 	nbdtest.RequireError(t, err, nbd.ErrUnknownExport)
 	f.cancel()
 	if status := nbdtest.ReceiveValue(t, f.status); status != 0 {

@@ -88,7 +88,7 @@ func (f *benchFlags) buildOptions(command *cobra.Command) error {
 	f.set.SizeBytes, f.set.WorkingSetBytes = uint64(f.size), uint64(f.workingSet)
 	f.set.RequestBytes = uint32(min(f.requestSize, math.MaxUint32))
 	f.options.Sets = []loadgen.VolumeSet{f.set}
-	return f.options.Validate()
+	return f.options.ValidateOptions()
 }
 
 func (a *application) runBench(ctx context.Context, f *benchFlags) error {

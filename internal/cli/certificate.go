@@ -68,7 +68,7 @@ func (a *application) issueCertificates(store *certificateStore, identities []se
 
 func parseIdentityArguments(arguments []string) (security.Identity, error) {
 	identity := security.Identity{Role: security.Role(arguments[0]), Name: arguments[1]}
-	return identity, identity.Validate()
+	return identity, identity.ValidateIdentity()
 }
 
 func newCertificateIssueCommand(app *application) *cobra.Command {

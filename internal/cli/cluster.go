@@ -11,7 +11,7 @@ func (a *application) loadConfig() (*config.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return config.Load(path)
+	return config.LoadFile(path)
 }
 
 // openClient returns a client of the selected cluster.
@@ -20,5 +20,5 @@ func (a *application) openClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.Open(path, client.WithRetryTimeout(a.retryTimeout))
+	return client.OpenClient(path, client.WithRetryTimeout(a.retryTimeout))
 }

@@ -25,7 +25,7 @@ func newControllerCommand(app *application) *cobra.Command {
 			}
 			options.Logger = slog.New(slog.NewJSONHandler(app.stderr, nil)).With("controller", options.Name)
 			slog.SetDefault(options.Logger)
-			return controller.Run(command.Context(), options)
+			return controller.RunController(command.Context(), options)
 		},
 	}
 	command.Flags().StringVar(&options.Name, "name", "", "the controller's `name` in the configuration")

@@ -16,7 +16,7 @@ func newDemoCommand(app *application) *cobra.Command {
 			"lost writes, fails back, and checks every promise. It needs no privileges and removes what it creates.",
 		Args: requireArguments(0),
 		RunE: func(command *cobra.Command, _ []string) error {
-			return demo.Run(command.Context(), "", app.stdout)
+			return demo.RunDemo(command.Context(), "", app.stdout)
 		},
 	}
 }

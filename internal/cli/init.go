@@ -154,7 +154,7 @@ func (o *initOptions) buildCluster() (*config.Cluster, error) {
 			})
 		}
 	}
-	return cluster, cluster.Validate()
+	return cluster, cluster.ValidateCluster()
 }
 
 // chooseListenHost does not listen on a host's name, which the host itself often resolves to a loopback address.
@@ -180,7 +180,7 @@ func writeNewCluster(cluster *config.Cluster, outputDirectory string) error {
 		return fmt.Errorf("create --dir: %w", err)
 	}
 	if cluster.Security.CertificateDirectory == "" {
-		return cluster.Save(configPath)
+		return cluster.SaveFile(configPath)
 	}
 	if err := os.Mkdir(certificateDirectory, 0o750); err != nil {
 		return fmt.Errorf("create certificate directory: %w", err)
@@ -189,7 +189,7 @@ func writeNewCluster(cluster *config.Cluster, outputDirectory string) error {
 	resolvedCluster.Security.CertificateDirectory = certificateDirectory
 	_, err := security.CreateClusterCertificates(&resolvedCluster)
 	if err == nil {
-		err = cluster.Save(configPath)
+		err = cluster.SaveFile(configPath)
 	}
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(certificateDirectory))

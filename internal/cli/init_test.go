@@ -15,7 +15,7 @@ import (
 func expectSetupOutput(t *testing.T, commandLine string, expectedStatus int, expectedText string) {
 	t.Helper()
 	var output bytes.Buffer
-	status := Run(t.Context(), strings.Fields(commandLine), strings.NewReader(""), &output, &output)
+	status := RunCommandLine(t.Context(), strings.Fields(commandLine), strings.NewReader(""), &output, &output)
 	if status != expectedStatus || !strings.Contains(output.String(), expectedText) {
 		t.Fatalf("%s: status=%d output=%q, expected status=%d and %q", commandLine, status, output.String(), expectedStatus, expectedText)
 	}
@@ -27,7 +27,7 @@ func TestInitWritesUsableCluster(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "cluster")
 	commandLine := "init --nodes-per-host 2 --dir " + directory + testInitHosts
 	expectSetupOutput(t, commandLine, 0, "--name east-controller --bootstrap")
-	cluster, err := config.Load(filepath.Join(directory, "cluster.yaml"))
+	cluster, err := config.LoadFile(filepath.Join(directory, "cluster.yaml"))
 	if err != nil {
 		t.Fatal(err)
 	}

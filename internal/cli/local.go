@@ -29,19 +29,19 @@ func newLocalCommand(app *application) *cobra.Command {
 		newLocalUpCommand(app),
 		newLocalDownCommand(),
 		newLocalStatusCommand(app),
-		newLocalProcessCommand("kill", "Kill processes with SIGKILL", (*localcluster.Cluster).Kill),
-		newLocalProcessCommand("start", "Launch stopped processes", (*localcluster.Cluster).Start),
-		newLocalProcessCommand("bootstrap", "Launch stopped processes, and let wiped controllers form an empty quorum", (*localcluster.Cluster).Bootstrap),
-		newLocalProcessCommand("pause", "Suspend processes with SIGSTOP", (*localcluster.Cluster).Pause),
-		newLocalProcessCommand("resume", "Resume paused processes", (*localcluster.Cluster).Resume),
-		newLocalProcessCommand("wipe", "Kill processes and empty their data directories", (*localcluster.Cluster).Wipe),
+		newLocalProcessCommand("kill", "Kill processes with SIGKILL", (*localcluster.Cluster).KillTargets),
+		newLocalProcessCommand("start", "Launch stopped processes", (*localcluster.Cluster).StartTargets),
+		newLocalProcessCommand("bootstrap", "Launch stopped processes, and let wiped controllers form an empty quorum", (*localcluster.Cluster).BootstrapTargets),
+		newLocalProcessCommand("pause", "Suspend processes with SIGSTOP", (*localcluster.Cluster).PauseTargets),
+		newLocalProcessCommand("resume", "Resume paused processes", (*localcluster.Cluster).ResumeTargets),
+		newLocalProcessCommand("wipe", "Kill processes and empty their data directories", (*localcluster.Cluster).WipeTargets),
 		newLocalClusterCommand("partition --dir DIRECTORY REGION [REGION]", "Cut a region off from both others, or cut one link", requireArgumentRange(1, 2),
 			func(command *cobra.Command, cluster *localcluster.Cluster, regions []string) error {
-				return cluster.Partition(command.Context(), regions...)
+				return cluster.PartitionRegion(command.Context(), regions...)
 			}),
 		newLocalClusterCommand("heal --dir DIRECTORY", "End every partition", requireArguments(0),
 			func(command *cobra.Command, cluster *localcluster.Cluster, _ []string) error {
-				return cluster.Heal(command.Context())
+				return cluster.HealPartitions(command.Context())
 			}),
 		newLocalLinkCommand(),
 		newLocalClockCommand(),
@@ -62,7 +62,7 @@ func newLocalClusterCommand(use, short string, validateArguments cobra.Positiona
 	command := &cobra.Command{
 		Use: use, Short: short, Args: validateArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			cluster, err := localcluster.Open(directory, "")
+			cluster, err := localcluster.OpenCluster(directory, "")
 			if err != nil {
 				return err
 			}
@@ -119,7 +119,7 @@ func newLocalUpCommand(app *application) *cobra.Command {
 			}
 			options.LossPercent = getIfChanged(command, "loss", &lossPercent)
 			startTime := time.Now()
-			cluster, err := localcluster.Up(command.Context(), options)
+			cluster, err := localcluster.StartCluster(command.Context(), options)
 			if err != nil {
 				return err
 			}
@@ -172,7 +172,9 @@ func newLocalDownCommand() *cobra.Command {
 		Use:   "down --dir DIRECTORY",
 		Short: "Stop every process, and keep the data",
 		Args:  requireArguments(0),
-		RunE:  func(command *cobra.Command, _ []string) error { return localcluster.Down(command.Context(), directory) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return localcluster.StopCluster(command.Context(), directory)
+		},
 	}
 	addLocalDirectoryFlag(command, &directory)
 	return command

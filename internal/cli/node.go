@@ -29,7 +29,7 @@ func newNodeCommand(app *application) *cobra.Command {
 			slog.SetDefault(options.Logger)
 			// The Go runtime has already raised the limit of open files to its hard limit.
 			node.ConfigureRuntime()
-			if err := node.Run(command.Context(), options); err != nil {
+			if err := node.RunNode(command.Context(), options); err != nil {
 				return fmt.Errorf("run node %s: %w", options.Name, err)
 			}
 			options.Logger.Info("node stopped")

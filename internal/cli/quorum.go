@@ -43,7 +43,7 @@ func (a *application) openQuorumOperator() (*config.Cluster, quorum.Operator, er
 	if err != nil {
 		return nil, nil, err
 	}
-	clusterNetwork, err := network.New(cluster, security.Identity{Role: security.RoleAdministrator}, "")
+	clusterNetwork, err := network.NewNetwork(cluster, security.Identity{Role: security.RoleAdministrator}, "")
 	if err != nil {
 		return nil, nil, err
 	}

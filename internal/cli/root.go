@@ -58,8 +58,8 @@ func registerSubcommands(parentName string, constructors ...commandConstructor) 
 	}
 }
 
-// Run executes one command line, without the program name, and returns its exit status.
-func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+// RunCommandLine executes one command line, without the program name, and returns its exit status.
+func RunCommandLine(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	app := &application{stdin: stdin, stdout: stdout, stderr: stderr}
 	return app.executeCommand(ctx, arguments)
 }

@@ -54,7 +54,7 @@ func TestConfigComesFromEnvironment(t *testing.T) {
 	for path, expectedStatus := range map[string]int{"": 1, startMockAdminCluster(t).configPath: 0} {
 		t.Setenv(configEnvironmentVariable, path)
 		var output strings.Builder
-		if status := Run(t.Context(), []string{"region", "list"}, strings.NewReader(""), &output, &output); status != expectedStatus {
+		if status := RunCommandLine(t.Context(), []string{"region", "list"}, strings.NewReader(""), &output, &output); status != expectedStatus {
 			t.Errorf("%s=%q: status=%d, expected %d: %s", configEnvironmentVariable, path, status, expectedStatus, &output)
 		}
 	}
@@ -75,7 +75,7 @@ func TestVolumeListFormats(t *testing.T) {
 	mock.expectSuccess("volume list", "200 GiB", "nbd://host/a")
 	t.Setenv(configEnvironmentVariable, mock.configPath)
 	var completions strings.Builder
-	Run(t.Context(), []string{"__complete", "volume", "uri", "b"}, strings.NewReader(""), &completions, io.Discard)
+	RunCommandLine(t.Context(), []string{"__complete", "volume", "uri", "b"}, strings.NewReader(""), &completions, io.Discard)
 	if !strings.HasPrefix(completions.String(), "b\n:") {
 		t.Errorf("completions=%q, expected only b", &completions)
 	}

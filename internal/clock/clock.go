@@ -25,9 +25,9 @@ type Clock struct {
 	emulatedOrigin time.Duration
 }
 
-// Start returns the clock of the named process. In an emulated cluster, the clock follows
+// StartClock returns the clock of the named process. In an emulated cluster, the clock follows
 // the process's entry in the clock file until ctx is done.
-func Start(ctx context.Context, cluster *config.Cluster, processName string) (*Clock, error) {
+func StartClock(ctx context.Context, cluster *config.Cluster, processName string) (*Clock, error) {
 	if cluster.Emulation == nil || cluster.Emulation.ClockFile == "" {
 		return &Clock{}, nil
 	}
@@ -52,7 +52,7 @@ func (c *Clock) GetMonotonicTime() time.Duration {
 	return c.scaleTime(readBootTime())
 }
 
-// GetWallTime returns the time of day, plus the emulated offset and the drift since Start.
+// GetWallTime returns the time of day, plus the emulated offset and the drift since StartClock.
 func (c *Clock) GetWallTime() time.Time {
 	now := time.Now().Round(0)
 	if !c.isEmulated {

@@ -13,10 +13,10 @@ import (
 func startEmulatedClock(t *testing.T, settings Settings) (clock *Clock, path string) {
 	t.Helper()
 	path = filepath.Join(t.TempDir(), "clocks.json")
-	if err := settings.Save(path); err != nil {
+	if err := settings.SaveFile(path); err != nil {
 		t.Fatal(err)
 	}
-	clock, err := Start(t.Context(), &config.Cluster{Emulation: &config.Emulation{ClockFile: path}}, "east-1")
+	clock, err := StartClock(t.Context(), &config.Cluster{Emulation: &config.Emulation{ClockFile: path}}, "east-1")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -42,7 +42,7 @@ func TestRateScalesBothTimes(t *testing.T) {
 
 func TestOffsetMovesOnlyWallTime(t *testing.T) {
 	clock, path := startEmulatedClock(t, Settings{})
-	if err := (Settings{"east-1": {Offset: -time.Hour, Rate: 1}}).Save(path); err != nil {
+	if err := (Settings{"east-1": {Offset: -time.Hour, Rate: 1}}).SaveFile(path); err != nil {
 		t.Fatal(err)
 	}
 	for deadline := time.Now().Add(10 * time.Second); time.Since(clock.GetWallTime()) < 59*time.Minute; time.Sleep(time.Millisecond) {

@@ -25,8 +25,8 @@ type Setting struct {
 	Rate float64 `json:"rate"`
 }
 
-// Validate checks the range of the rate.
-func (s Setting) Validate() error {
+// ValidateSetting checks the range of the rate.
+func (s Setting) ValidateSetting() error {
 	if s.Rate >= minRate && s.Rate <= maxRate {
 		return nil
 	}
@@ -66,7 +66,7 @@ func LoadSettings(path string) (Settings, error) {
 	}
 	settings := Settings{}
 	for processName, setting := range file.Processes {
-		if err := setting.Validate(); err != nil {
+		if err := setting.ValidateSetting(); err != nil {
 			return nil, fmt.Errorf("clock file %s: process %s: %w", path, processName, err)
 		}
 		settings[processName] = setting
@@ -74,8 +74,8 @@ func LoadSettings(path string) (Settings, error) {
 	return settings, nil
 }
 
-// Save replaces the clock file at path atomically.
-func (s Settings) Save(path string) error {
+// SaveFile replaces the clock file at path atomically.
+func (s Settings) SaveFile(path string) error {
 	content, err := json.MarshalIndent(settingsFile{Version: fileVersion, Processes: s}, "", "  ")
 	if err != nil {
 		return fmt.Errorf("encode clock file %s: %w", path, err)

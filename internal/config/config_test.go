@@ -24,7 +24,7 @@ func loadText(t *testing.T, directory, text string) (*Cluster, error) {
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	return Load(path)
+	return LoadFile(path)
 }
 
 func TestLoadAppliesDefaultsAndResolvesPaths(t *testing.T) {
@@ -61,7 +61,7 @@ func TestEquivalentFilesLoadEqually(t *testing.T) {
 		t.Fatal(err)
 	}
 	savedPath := filepath.Join(directory, "saved.yaml")
-	if err := expected.Save(savedPath); err != nil {
+	if err := expected.SaveFile(savedPath); err != nil {
 		t.Fatal(err)
 	}
 	saved, err := os.ReadFile(savedPath)

@@ -15,9 +15,9 @@ import (
 
 const maxFileBytes = 4 * MiB
 
-// Load reads and validates the file at path. It applies the defaults, and resolves
+// LoadFile reads and validates the file at path. It applies the defaults, and resolves
 // relative paths against the file's directory.
-func Load(path string) (*Cluster, error) {
+func LoadFile(path string) (*Cluster, error) {
 	cluster, err := readCluster(path)
 	if err != nil {
 		return nil, fmt.Errorf("load configuration %s: %w", path, err)
@@ -48,7 +48,7 @@ func readCluster(path string) (*Cluster, error) {
 	}
 	cluster.completeAddresses()
 	cluster.resolvePaths(filepath.Dir(absolutePath))
-	if err := cluster.Validate(); err != nil {
+	if err := cluster.ValidateCluster(); err != nil {
 		return nil, err
 	}
 	return cluster, nil
@@ -118,8 +118,8 @@ func (c *Cluster) resolvePaths(directory string) {
 	}
 }
 
-// Save replaces the file at path atomically.
-func (c *Cluster) Save(path string) error {
+// SaveFile replaces the file at path atomically.
+func (c *Cluster) SaveFile(path string) error {
 	var content bytes.Buffer
 	encoder := yaml.NewEncoder(&content)
 	encoder.SetIndent(2)

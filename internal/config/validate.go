@@ -81,8 +81,8 @@ func validateVersion(version int) error {
 	return nil
 }
 
-// Validate returns the first error of the configuration.
-func (c *Cluster) Validate() error {
+// ValidateCluster returns the first error of the configuration.
+func (c *Cluster) ValidateCluster() error {
 	v := validator{cluster: c, users: map[string]string{}}
 	if err := validateVersion(c.Version); err != nil {
 		return err

@@ -30,7 +30,7 @@ import (
 // minCompressedBytes is the smallest response that is compressed for a client that accepts gzip.
 const minCompressedBytes = 16 << 10
 
-// Options configures Run.
+// Options configures RunController.
 type Options struct {
 	Cluster *config.Cluster
 	// Name selects one of Cluster.Controllers.
@@ -56,8 +56,8 @@ type controller struct {
 	volumePacer, failoverPacer listingPacer
 }
 
-// Run serves until ctx is done, then transfers leadership and returns nil.
-func Run(ctx context.Context, options Options) error {
+// RunController serves until ctx is done, then transfers leadership and returns nil.
+func RunController(ctx context.Context, options Options) error {
 	settings, err := options.Cluster.FindController(options.Name)
 	if err != nil {
 		return err
@@ -72,10 +72,10 @@ func Run(ctx context.Context, options Options) error {
 		Options: options, adminClients: map[string]epochvolv1connect.AdminServiceClient{},
 		volumePacer: newListingPacer(), failoverPacer: newListingPacer(),
 	}
-	if c.network, err = network.New(c.Cluster, security.Identity{Role: security.RoleController, Name: c.Name}, settings.Region); err != nil {
+	if c.network, err = network.NewNetwork(c.Cluster, security.Identity{Role: security.RoleController, Name: c.Name}, settings.Region); err != nil {
 		return err
 	}
-	if c.clock, err = clock.Start(ctx, c.Cluster, c.Name); err != nil {
+	if c.clock, err = clock.StartClock(ctx, c.Cluster, c.Name); err != nil {
 		return err
 	}
 	directoryLock, err := vfs.NewOS().LockDirectory(settings.DataDirectory)
@@ -85,12 +85,12 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("open data directory: %w", err)
 	}
 	defer directoryLock.Close()
-	apiListener, err := c.network.Listen(settings.APIAddress, settings.ListenHost, security.RoleController, security.RoleAdministrator, security.RoleTenant)
+	apiListener, err := c.network.OpenListener(settings.APIAddress, settings.ListenHost, security.RoleController, security.RoleAdministrator, security.RoleTenant)
 	if err != nil {
 		return err
 	}
 	defer apiListener.Close()
-	quorumListener, err := c.network.Listen(settings.QuorumAddress, settings.ListenHost, security.RoleController)
+	quorumListener, err := c.network.OpenListener(settings.QuorumAddress, settings.ListenHost, security.RoleController)
 	if err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func Run(ctx context.Context, options Options) error {
 	apiContext, stopAPI := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
 		defer stopAPI()
-		return c.member.Run(ctx)
+		return c.member.RunMember(ctx)
 	})
 	group.Go(func() error { return c.network.ServeHTTP(apiContext, apiListener, c.newHandler(registry)) })
 	group.Go(func() error {

@@ -27,7 +27,7 @@ func dispatchCall[Request, Response any](ctx context.Context, c *controller, req
 		var response *Response
 		var err error
 		if !t.awaitOnLoop(ctx, func(finish func()) {
-			t.coordinator.Spawn(func(task *eventloop.Task) {
+			t.coordinator.SpawnTask(func(task *eventloop.Task) {
 				response, err = localMethod(t.coordinator, task, request)
 				finish()
 			})

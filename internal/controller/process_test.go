@@ -40,9 +40,9 @@ func TestMain(m *testing.M) {
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil)).With("controller", os.Args[3])
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	cluster, err := config.Load(os.Args[2])
+	cluster, err := config.LoadFile(os.Args[2])
 	if err == nil {
-		err = Run(ctx, Options{Cluster: cluster, Name: os.Args[3], Bootstrap: os.Args[4] == "true", Logger: logger})
+		err = RunController(ctx, Options{Cluster: cluster, Name: os.Args[3], Bootstrap: os.Args[4] == "true", Logger: logger})
 	}
 	stop()
 	if err != nil {
@@ -111,19 +111,19 @@ func startTestCluster(t *testing.T, usesTLS bool) *testCluster {
 		_, err = security.CreateClusterCertificates(c.config)
 		checkError(t, err)
 	}
-	checkError(t, c.config.Save(c.configPath))
+	checkError(t, c.config.SaveFile(c.configPath))
 	c.wan, err = wan.NewServer(c.config, c.links)
 	checkError(t, err)
-	go func() { _ = c.wan.Serve(t.Context(), proxyListeners, controlListener) }()
+	go func() { _ = c.wan.ServeConnections(t.Context(), proxyListeners, controlListener) }()
 	for index, node := range c.config.Nodes {
-		nodeNetwork, err := network.New(c.config, security.Identity{Role: security.RoleNode, Name: node.Name}, node.Region)
+		nodeNetwork, err := network.NewNetwork(c.config, security.Identity{Role: security.RoleNode, Name: node.Name}, node.Region)
 		checkError(t, err)
-		listener, err := nodeNetwork.Listen(node.ControlAddress, "", security.RoleController)
+		listener, err := nodeNetwork.OpenListener(node.ControlAddress, "", security.RoleController)
 		checkError(t, err)
 		_, handler := wireconnect.NewNodeServiceHandler(&c.nodes[index])
 		go func() { _ = nodeNetwork.ServeHTTP(t.Context(), listener, handler) }()
 	}
-	c.network, err = network.New(c.config, security.Identity{Role: security.RoleAdministrator, Name: security.DefaultAdministratorName}, "")
+	c.network, err = network.NewNetwork(c.config, security.Identity{Role: security.RoleAdministrator, Name: security.DefaultAdministratorName}, "")
 	checkError(t, err)
 	c.httpClient = c.network.NewHTTPClient("")
 	c.httpClient.Timeout = 5 * time.Second

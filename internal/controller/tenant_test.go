@@ -76,14 +76,14 @@ func TestTenantSeesOnlyItsOwnVolumes(t *testing.T) {
 	}
 	authority, err := security.CreateClusterCertificates(cluster)
 	checkError(t, err)
-	checkError(t, authority.Issue(security.Identity{Role: security.RoleTenant, Name: "alpha"}, nil, security.DefaultValidity))
+	checkError(t, authority.IssueCertificate(security.Identity{Role: security.RoleTenant, Name: "alpha"}, nil, security.DefaultValidity))
 	openNetwork := func(role security.Role, name string) *network.Network {
-		result, err := network.New(cluster, security.Identity{Role: role, Name: name}, "")
+		result, err := network.NewNetwork(cluster, security.Identity{Role: role, Name: name}, "")
 		checkError(t, err)
 		return result
 	}
 	server := openNetwork(security.RoleController, "east")
-	listener, err := server.Listen("127.0.0.1:0", "")
+	listener, err := server.OpenListener("127.0.0.1:0", "")
 	checkError(t, err)
 	mux := http.NewServeMux()
 	mux.Handle(newAdminHandler(&twoTenantService{}))

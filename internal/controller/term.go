@@ -29,17 +29,17 @@ func (c *controller) runTerm(leadership *quorum.Leadership) {
 	t := &term{leadership: leadership, loop: eventloop.NewRunner(c.clock)}
 	var workers sync.WaitGroup
 	workers.Go(func() {
-		t.loop.Run(ctx)
+		t.loop.RunCallbacks(ctx)
 		// No callback runs any more, so this goroutine is still the loop.
 		if t.coordinator != nil {
-			t.coordinator.Stop()
+			t.coordinator.StopTasks()
 		}
 	})
 	workers.Go(func() {
-		c.member.Watch(ctx, func(update quorum.Update) {
+		c.member.WatchRecords(ctx, func(update quorum.Update) {
 			isApplied := t.runOnLoop(ctx, func() {
 				if t.coordinator == nil {
-					t.coordinator = coordinator.New(c.newCoordinatorOptions(ctx, t.loop))
+					t.coordinator = coordinator.NewCoordinator(c.newCoordinatorOptions(ctx, t.loop))
 				}
 				t.coordinator.ApplyUpdate(update)
 			})
@@ -68,7 +68,7 @@ func (t *term) runOnLoop(ctx context.Context, callback func()) bool {
 // It returns false if ctx is done or the term ends first, and then start may still run.
 func (t *term) awaitOnLoop(ctx context.Context, start func(finish func())) bool {
 	finished := make(chan struct{})
-	t.loop.Post(func() {
+	t.loop.PostCallback(func() {
 		if ctx.Err() == nil {
 			start(func() { close(finished) })
 		}
@@ -100,7 +100,7 @@ func (c *controller) newCoordinatorOptions(ctx context.Context, loop eventloop.L
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Commit: func(transactions []quorum.Transaction, done func([]quorum.Outcome)) {
 			var outcomes []quorum.Outcome
-			loop.RunBlocking(func() { outcomes = c.member.Commit(ctx, transactions) }, func() { done(outcomes) })
+			loop.RunBlocking(func() { outcomes = c.member.CommitTransactions(ctx, transactions) }, func() { done(outcomes) })
 		},
 		CallNode: func(node *wire.NodeRecord, request *wire.NodeRequest, timeout time.Duration, done func(*wire.NodeResponse, error)) {
 			call := &wire.RelayRequest{ControlAddress: node.ControlAddress, Region: node.Region, Request: request}

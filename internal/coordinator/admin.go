@@ -16,7 +16,7 @@ import (
 )
 
 // The administration methods, in the files admin_*.go, implement epochvolv1.AdminService. Each runs inside
-// Spawn and is safe to retry. This file holds what they share.
+// SpawnTask and is safe to retry. This file holds what they share.
 
 // maxConflictCount bounds the attempts of a change whose record keeps changing.
 const maxConflictCount = 8

@@ -133,16 +133,16 @@ func (c *Coordinator) ApplyUpdate(update quorum.Update) {
 	for _, n := range c.nodeList {
 		if !n.isPolling {
 			n.isPolling = true
-			c.Spawn(func(task *eventloop.Task) { c.pollNode(task, n) })
+			c.SpawnTask(func(task *eventloop.Task) { c.pollNode(task, n) })
 		} else if c.hasChangesFor(n) {
-			n.wakeup.Notify()
+			n.wakeup.NotifyWaiters()
 		}
 	}
 	if !c.isPlanning {
 		c.isPlanning = true
-		c.Spawn(c.runPlanner)
+		c.SpawnTask(c.runPlanner)
 	}
-	c.stateChanged.Notify()
+	c.stateChanged.NotifyWaiters()
 }
 
 // listKeys returns a new map whose keys are those of the quorum.

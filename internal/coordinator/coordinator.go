@@ -63,19 +63,19 @@ type Coordinator struct {
 	recoveryCount    uint64
 }
 
-// New returns a coordinator that starts to work with the first call of ApplyUpdate.
-func New(options Options) *Coordinator {
+// NewCoordinator returns a coordinator that starts to work with the first call of ApplyUpdate.
+func NewCoordinator(options Options) *Coordinator {
 	c := &Coordinator{options: options, scheduler: eventloop.NewScheduler(options.Loop), logger: options.Logger}
 	c.cache = newCache(options.Cluster.Regions)
 	c.observationStart = c.getTime()
 	return c
 }
 
-// Spawn runs body as a task, from which it may call the administration methods. Stop ends it.
-func (c *Coordinator) Spawn(body func(*eventloop.Task)) { c.scheduler.Spawn(body) }
+// SpawnTask runs body as a task, from which it may call the administration methods. StopTasks ends it.
+func (c *Coordinator) SpawnTask(body func(*eventloop.Task)) { c.scheduler.SpawnTask(body) }
 
-// Stop ends all activity.
-func (c *Coordinator) Stop() { c.scheduler.Stop() }
+// StopTasks ends all activity.
+func (c *Coordinator) StopTasks() { c.scheduler.StopTasks() }
 
 func (c *Coordinator) getTime() time.Duration { return c.scheduler.GetMonotonicTime() }
 
@@ -130,7 +130,7 @@ func (c *Coordinator) checkRecords() error {
 func createPut(key string, revision int64, value proto.Message) quorum.Transaction {
 	return quorum.Transaction{
 		Conditions: []quorum.Condition{{Key: key, Revision: revision}},
-		Changes:    []quorum.Change{{Key: key, Value: wire.Marshal(value)}},
+		Changes:    []quorum.Change{{Key: key, Value: wire.MarshalMessage(value)}},
 	}
 }
 
@@ -169,7 +169,7 @@ func (c *Coordinator) commitTransactions(task *eventloop.Task, transactions ...q
 func (c *Coordinator) commitUnchecked(task *eventloop.Task, transactions ...quorum.Transaction) []error {
 	var outcomes []quorum.Outcome
 	if len(transactions) > 0 {
-		task.Await(func(wake func()) {
+		task.AwaitCallback(func(wake func()) {
 			c.options.Commit(transactions, func(result []quorum.Outcome) {
 				outcomes = result
 				wake()
@@ -196,7 +196,7 @@ func (c *Coordinator) commitUnchecked(task *eventloop.Task, transactions ...quor
 func (c *Coordinator) callNode(task *eventloop.Task, n *node, request *wire.NodeRequest, timeout time.Duration) (response *wire.NodeResponse, err error) {
 	request.FormatVersion, request.ClusterId = wire.FormatVersion, c.options.Cluster.ClusterID
 	request.NodeName, request.StoreId = n.record.Name, n.record.StoreId
-	task.Await(func(wake func()) {
+	task.AwaitCallback(func(wake func()) {
 		c.options.CallNode(n.record, request, timeout, func(result *wire.NodeResponse, callErr error) {
 			response, err = result, callErr
 			wake()

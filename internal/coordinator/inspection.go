@@ -66,7 +66,7 @@ func (c *Coordinator) startInspections(plan *inspectionPlan) {
 	start := func(batches *nodeBatches[*group], inspect func(*eventloop.Task, *node, []*group)) {
 		for _, n := range batches.nodes {
 			groups := batches.items[n]
-			c.Spawn(func(task *eventloop.Task) {
+			c.SpawnTask(func(task *eventloop.Task) {
 				for _, g := range groups {
 					g.isInspecting = true
 				}
@@ -86,10 +86,10 @@ func (c *Coordinator) callVerify(task *eventloop.Task, owner *node, request *wir
 	var response *wire.NodeResponse
 	var err error
 	isDone, processID, activeTime := false, owner.record.ProcessId, c.getTime()
-	c.Spawn(func(task *eventloop.Task) {
+	c.SpawnTask(func(task *eventloop.Task) {
 		response, err = c.callNode(task, owner, &wire.NodeRequest{Kind: &wire.NodeRequest_Verify{Verify: request}}, verifyTimeout)
 		isDone = true
-		c.stateChanged.Notify()
+		c.stateChanged.NotifyWaiters()
 	})
 	for !task.WaitUntil(&c.stateChanged, time.Second, func() bool { return isDone }) {
 		if owner.record.ProcessId != processID || !owner.hasReplied(c.getTime()) {

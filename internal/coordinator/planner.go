@@ -40,7 +40,7 @@ func (c *Coordinator) runPlanner(task *eventloop.Task) {
 		}
 		lastTime = c.getTime()
 		// A large fleet is planned less often, so that planning takes a small part of the loop.
-		task.Sleep(max(planInterval, 4*(lastTime-now)))
+		task.SleepFor(max(planInterval, 4*(lastTime-now)))
 	}
 }
 
@@ -78,17 +78,17 @@ func (c *Coordinator) planChanges() {
 	// An owner has few partners, so a batch in this order calls few nodes.
 	slices.SortStableFunc(recoveries, func(a, b *recovery) int { return strings.Compare(a.record.Owner.Node, b.record.Owner.Node) })
 	for batch := range slices.Chunk(recoveries, maxRecoveryBatchSize) {
-		c.Spawn(func(task *eventloop.Task) { c.recoverGroups(task, batch) })
+		c.SpawnTask(func(task *eventloop.Task) { c.recoverGroups(task, batch) })
 	}
 	if len(moves) > 0 {
 		c.moveBatchCount++
-		c.Spawn(func(task *eventloop.Task) {
+		c.SpawnTask(func(task *eventloop.Task) {
 			c.recoverGroups(task, moves)
 			c.moveBatchCount--
 		})
 	}
 	if len(changed) > 0 {
-		c.Spawn(func(task *eventloop.Task) {
+		c.SpawnTask(func(task *eventloop.Task) {
 			setBusy(changed, true)
 			c.commitTransactions(task, transactions...)
 			setBusy(changed, false)

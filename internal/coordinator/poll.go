@@ -108,10 +108,10 @@ func (c *Coordinator) pollNode(task *eventloop.Task, n *node) {
 			c.publishFloors(n, request.IncludeGroups)
 		}
 		if err != nil {
-			task.Sleep(pollInterval / 2)
+			task.SleepFor(pollInterval / 2)
 			continue
 		}
-		task.Sleep(max(0, startTime+max(minPollInterval, pollIntervalPerNode*time.Duration(len(c.nodeList)))-c.getTime()))
+		task.SleepFor(max(0, startTime+max(minPollInterval, pollIntervalPerNode*time.Duration(len(c.nodeList)))-c.getTime()))
 		interval := pollInterval
 		if c.getTime() < n.eagerPollEnd || n.status.GetRevision() == 0 {
 			interval = min(max(eagerPollInterval, c.getMaxReportAge()/2), pollInterval)
@@ -202,7 +202,7 @@ func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
 func (c *Coordinator) applyStatus(n *node, status *wire.NodeStatus, hasGroups bool, requestTime time.Duration) {
 	now := c.getTime()
 	n.status, n.replyTime = status, now
-	defer c.stateChanged.Notify()
+	defer c.stateChanged.NotifyWaiters()
 	if status.ProcessId != n.record.ProcessId || status.QuorumId != c.cluster.GetQuorumId() {
 		return
 	}
@@ -267,7 +267,7 @@ func (c *Coordinator) publishFloors(n *node, hasGroups bool) {
 	}
 	n.nextFloorTime = now + groupPollInterval*9/10
 	key := quorum.TableFloors.GetKey(n.record.Name)
-	c.Spawn(func(task *eventloop.Task) { c.commitTransactions(task, createPut(key, c.keyRevisions[key], floors)) })
+	c.SpawnTask(func(task *eventloop.Task) { c.commitTransactions(task, createPut(key, c.keyRevisions[key], floors)) })
 }
 
 func (c *Coordinator) getMaxReportAge() time.Duration {
@@ -283,7 +283,7 @@ func (c *Coordinator) refreshStatuses(task *eventloop.Task, groups []*group) {
 	for _, g := range groups {
 		if n := c.nodes[g.record.Owner.Node]; n.hasReplied(now) && n.groupRequestTime < oldestTime && !isListed[n] && now-n.replyTime < pollInterval+refreshTimeout {
 			isListed[n], owners, n.isRefreshRequested = true, append(owners, n), true
-			n.wakeup.Notify()
+			n.wakeup.NotifyWaiters()
 		}
 	}
 	task.WaitUntil(&c.stateChanged, refreshTimeout, func() bool {

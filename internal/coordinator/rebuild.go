@@ -170,7 +170,7 @@ func (c *Coordinator) commitRebuild(task *eventloop.Task, clusterRevision int64,
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(values)) {
-		addChange(quorum.Change{Key: key, Value: wire.Marshal(values[key])})
+		addChange(quorum.Change{Key: key, Value: wire.MarshalMessage(values[key])})
 	}
 	for _, err := range c.commitUnchecked(task, transactions...) {
 		if err != nil {

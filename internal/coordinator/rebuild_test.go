@@ -80,13 +80,13 @@ func runRebuildTest(t *testing.T, recordsByNode map[string][]*wire.GroupRecord, 
 			f.dumps[name] = dump
 		}
 		loop := eventloop.NewRunner(bubbleClock{time.Now()})
-		f.Coordinator = New(Options{
+		f.Coordinator = NewCoordinator(Options{
 			Loop: loop, Logger: slog.New(slog.DiscardHandler), Cluster: cluster, Random: rand.New(rand.NewPCG(1, 2)),
 			Commit: func(transactions []quorum.Transaction, done func([]quorum.Outcome)) {
-				loop.Post(func() { done(f.applyTransactions(transactions)) })
+				loop.PostCallback(func() { done(f.applyTransactions(transactions)) })
 			},
 			CallNode: func(node *wire.NodeRecord, _ *wire.NodeRequest, _ time.Duration, done func(*wire.NodeResponse, error)) {
-				loop.Post(func() {
+				loop.PostCallback(func() {
 					if dump, isUp := f.dumps[node.Name]; isUp {
 						done(&wire.NodeResponse{Dump: dump.DumpResult, Status: proto.CloneOf(dump.status)}, nil)
 					} else {
@@ -95,19 +95,19 @@ func runRebuildTest(t *testing.T, recordsByNode map[string][]*wire.GroupRecord, 
 				})
 			},
 		})
-		go loop.Run(t.Context())
+		go loop.RunCallbacks(t.Context())
 		bodyDone, stopDone := make(chan struct{}), make(chan struct{})
-		loop.Post(func() {
+		loop.PostCallback(func() {
 			f.ApplyUpdate(quorum.Update{IsSnapshot: true, Revision: f.revision})
-			f.Spawn(func(task *eventloop.Task) {
+			f.SpawnTask(func(task *eventloop.Task) {
 				defer close(bodyDone)
-				task.Sleep(time.Second)
+				task.SleepFor(time.Second)
 				body(f, task)
 			})
 		})
 		<-bodyDone
-		loop.Post(func() {
-			f.Stop()
+		loop.PostCallback(func() {
+			f.StopTasks()
 			close(stopDone)
 		})
 		<-stopDone
@@ -200,7 +200,7 @@ func TestRebuildCanBeRepeatedAfterAnyTransaction(t *testing.T) {
 			f.expectRebuild(task, &epochvolv1.RebuildQuorumRequest{}, "timeout")
 			f.allowedCount = -1
 			revision := f.revision
-			task.Sleep(2 * coldStartTimeout)
+			task.SleepFor(2 * coldStartTimeout)
 			_, err := f.CreateVolumes(task, &epochvolv1.CreateVolumesRequest{Names: []string{"db"}, SizeBytes: 512, Region: "west"})
 			if err == nil || !strings.Contains(err.Error(), "quorum rebuild") || f.revision != revision {
 				f.t.Errorf("allowedCount=%d: the incomplete quorum advanced by %d revisions, and a creation returned %v", allowedCount, f.revision-revision, err)

@@ -101,7 +101,7 @@ func (c *Coordinator) recoverGroups(task *eventloop.Task, recoveries []*recovery
 	if len(failed) > 0 {
 		c.logger.Warn("groups could not recover", "group_count", len(failed), "first_volume", failed[0].record.Volumes[0].Name, "first_error", failed[0].err)
 	}
-	c.stateChanged.Notify()
+	c.stateChanged.NotifyWaiters()
 }
 
 func listPending(recoveries []*recovery) []*recovery {
@@ -179,7 +179,7 @@ func (c *Coordinator) sealReplicas(task *eventloop.Task, recoveries []*recovery)
 			return false
 		})
 		// The followers are asked again, since only their own clocks decide.
-		task.Sleep(leaseRemaining)
+		task.SleepFor(leaseRemaining)
 	}
 }
 

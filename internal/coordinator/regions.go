@@ -88,7 +88,7 @@ func (c *Coordinator) planRegion(r *region, now time.Duration) {
 		return
 	}
 	r.isBusy = true
-	c.Spawn(func(task *eventloop.Task) {
+	c.SpawnTask(func(task *eventloop.Task) {
 		if c.commitTransactions(task, createPut(quorum.TableRegions.GetKey(r.name), r.revision, &wire.RegionRecord{State: state}))[0] == nil {
 			c.logger.Warn("a region changed its state", "region", r.name, "state", regionStateNames[state])
 			c.planChanges()

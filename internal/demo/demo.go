@@ -40,9 +40,9 @@ type demonstration struct {
 	load      *loadgen.Run
 }
 
-// Run performs the demo and describes it on output. executablePath is the epochvol binary;
+// RunDemo performs the demo and describes it on output. executablePath is the epochvol binary;
 // "" is the running executable. It returns an error if a step fails or a promise is violated.
-func Run(ctx context.Context, executablePath string, output io.Writer) error {
+func RunDemo(ctx context.Context, executablePath string, output io.Writer) error {
 	d := &demonstration{output: output, startTime: time.Now()}
 	d.printStep("Starting three regions on this machine, 40 to 80 ms apart")
 	options := localcluster.Options{ExecutablePath: executablePath, Capacity: nodeCapacity}
@@ -64,10 +64,10 @@ func WithTemporaryCluster(ctx context.Context, options localcluster.Options, use
 		return fmt.Errorf("create the cluster's directory: %w", err)
 	}
 	options.Directory, options.OwnerPID = directory, os.Getpid()
-	cluster, err := localcluster.Up(ctx, options)
+	cluster, err := localcluster.StartCluster(ctx, options)
 	if err == nil {
 		err = use(cluster)
-		err = errors.Join(err, cluster.Down(context.WithoutCancel(ctx)))
+		err = errors.Join(err, cluster.StopCluster(context.WithoutCancel(ctx)))
 	}
 	if ctx.Err() != nil {
 		return errors.Join(context.Cause(ctx), os.RemoveAll(directory))
@@ -79,12 +79,12 @@ func WithTemporaryCluster(ctx context.Context, options localcluster.Options, use
 }
 
 func (d *demonstration) runSteps(ctx context.Context) (err error) {
-	if d.client, err = client.New(d.cluster.GetConfig()); err != nil {
+	if d.client, err = client.NewClient(d.cluster.GetConfig()); err != nil {
 		return err
 	}
 	defer d.client.Close()
 	d.printStep("Running a database workload on 4 asynchronous and 2 synchronous volumes of 200 GiB in %s", failedRegion)
-	if d.load, err = loadgen.Start(ctx, loadgen.Options{
+	if d.load, err = loadgen.StartRun(ctx, loadgen.Options{
 		Cluster: d.cluster.GetConfig(), HistoryPath: filepath.Join(d.cluster.GetDirectory(), "demo.history"), Keep: true,
 		Sets: []loadgen.VolumeSet{
 			{Prefix: "async", Count: 4, Region: failedRegion, Rate: 1600, WorkingSetBytes: 32 << 20},

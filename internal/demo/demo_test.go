@@ -36,7 +36,7 @@ func TestDemoPassesAndCleansUp(t *testing.T) {
 	t.Setenv("TMPDIR", temporaryDirectory)
 
 	var output strings.Builder
-	if err := Run(t.Context(), executablePath, io.MultiWriter(&output, t.Output())); err != nil {
+	if err := RunDemo(t.Context(), executablePath, io.MultiWriter(&output, t.Output())); err != nil {
 		t.Fatal(err)
 	}
 	for _, expected := range []string{"east -> ", "The reports are complete", "Every promise held"} {
@@ -46,7 +46,7 @@ func TestDemoPassesAndCleansUp(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	if err := Run(ctx, executablePath, cancellingWriter{"Cutting", cancel}); !errors.Is(err, context.Canceled) {
+	if err := RunDemo(ctx, executablePath, cancellingWriter{"Cutting", cancel}); !errors.Is(err, context.Canceled) {
 		t.Errorf("error of the cancelled demo is %v, expected %v", err, context.Canceled)
 	}
 	if entries, err := os.ReadDir(temporaryDirectory); err != nil || len(entries) > 0 {

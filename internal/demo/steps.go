@@ -49,13 +49,13 @@ func (d *demonstration) killRegion(ctx context.Context) error {
 	d.printStep("Cutting %s off, and killing all its processes %s later. The other regions declare it failed after %s",
 		failedRegion, isolationDuration, d.cluster.GetConfig().Timeouts.RegionTimeout)
 	d.load.NoteFault(failedRegion)
-	if err := d.cluster.Partition(ctx, failedRegion); err != nil {
+	if err := d.cluster.PartitionRegion(ctx, failedRegion); err != nil {
 		return err
 	}
 	if err := waitFor(ctx, isolationDuration); err != nil {
 		return err
 	}
-	if err := d.cluster.Kill(ctx, failedRegion); err != nil {
+	if err := d.cluster.KillTargets(ctx, failedRegion); err != nil {
 		return err
 	}
 	var statistics []loadgen.VolumeStatistics
@@ -87,10 +87,10 @@ func (d *demonstration) killRegion(ctx context.Context) error {
 
 func (d *demonstration) restoreRegion(ctx context.Context) error {
 	d.printStep("Restarting %s. It saves the writes that never left it, and resynchronizes", failedRegion)
-	if err := d.cluster.Heal(ctx); err != nil {
+	if err := d.cluster.HealPartitions(ctx); err != nil {
 		return err
 	}
-	if err := d.cluster.Start(ctx, failedRegion); err != nil {
+	if err := d.cluster.StartTargets(ctx, failedRegion); err != nil {
 		return err
 	}
 	var failovers []*epochvolv1.Failover
@@ -166,7 +166,7 @@ func (d *demonstration) failBack(ctx context.Context) error {
 }
 
 func (d *demonstration) checkHistory(ctx context.Context) error {
-	if _, err := d.load.Stop(ctx); err != nil {
+	if _, err := d.load.StopLoad(ctx); err != nil {
 		return err
 	}
 	d.printStep("Checking every request and reply, including a full read after the failover, against the promises")

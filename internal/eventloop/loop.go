@@ -21,8 +21,8 @@ type Clock interface {
 // Loop runs callbacks one at a time. Its methods never block, and may be called on any goroutine.
 type Loop interface {
 	Clock
-	// Post runs callback after every callback that is already queued.
-	Post(callback func())
+	// PostCallback runs callback after every callback that is already queued.
+	PostCallback(callback func())
 	// PostAfter runs callback after about delay. Code that needs an exact duration reads the clock.
 	PostAfter(delay time.Duration, callback func())
 	// RunBlocking runs work outside the loop, and then done on it.
@@ -38,7 +38,7 @@ type Runner struct {
 	fiber *reactor.Fiber
 }
 
-// NewRunner returns a loop that queues callbacks until Run is called, and runs them on that goroutine.
+// NewRunner returns a loop that queues callbacks until RunCallbacks is called, and runs them on that goroutine.
 func NewRunner(clock Clock) *Runner { return NewRunnerOn(clock, &reactor.Fiber{}) }
 
 // NewRunnerOn returns a loop that runs on fiber, and so can share a thread with the sockets that it serves.
@@ -46,10 +46,10 @@ func NewRunnerOn(clock Clock, fiber *reactor.Fiber) *Runner {
 	return &Runner{Clock: clock, fiber: fiber}
 }
 
-// Run executes callbacks until ctx is done.
-func (r *Runner) Run(ctx context.Context) {
-	defer context.AfterFunc(ctx, r.fiber.Wake)()
-	r.fiber.Run(func() {
+// RunCallbacks executes callbacks until ctx is done.
+func (r *Runner) RunCallbacks(ctx context.Context) {
+	defer context.AfterFunc(ctx, r.fiber.SendWakeup)()
+	r.fiber.RunBody(func() {
 		var batch []func()
 		for ctx.Err() == nil {
 			r.mutex.Lock()
@@ -59,31 +59,31 @@ func (r *Runner) Run(ctx context.Context) {
 				batch[index] = nil
 				callback()
 			}
-			r.fiber.Wait()
+			r.fiber.WaitForWakeup()
 		}
 	})
 }
 
-// Post implements Loop.
-func (r *Runner) Post(callback func()) {
+// PostCallback implements Loop.
+func (r *Runner) PostCallback(callback func()) {
 	r.mutex.Lock()
 	wasEmpty := len(r.queue) == 0
 	r.queue = append(r.queue, callback)
 	r.mutex.Unlock()
 	if wasEmpty {
-		r.fiber.Wake()
+		r.fiber.SendWakeup()
 	}
 }
 
 // PostAfter implements Loop.
 func (r *Runner) PostAfter(delay time.Duration, callback func()) {
-	time.AfterFunc(delay, func() { r.Post(callback) })
+	time.AfterFunc(delay, func() { r.PostCallback(callback) })
 }
 
 // RunBlocking implements Loop.
 func (r *Runner) RunBlocking(work, done func()) {
 	go func() {
 		work()
-		r.Post(done)
+		r.PostCallback(done)
 	}()
 }

@@ -29,8 +29,8 @@ func NewScheduler(loop Loop) *Scheduler {
 	return &Scheduler{Loop: loop, tasks: map[*Task]struct{}{}}
 }
 
-// Spawn runs body as a task, until its first wait. It does nothing after Stop.
-func (s *Scheduler) Spawn(body func(*Task)) {
+// SpawnTask runs body as a task, until its first wait. It does nothing after StopTasks.
+func (s *Scheduler) SpawnTask(body func(*Task)) {
 	if s.isStopped {
 		return
 	}
@@ -49,16 +49,16 @@ func (s *Scheduler) Spawn(body func(*Task)) {
 	task.resume()
 }
 
-// Stop ends every task at its present wait; deferred calls run. It must not be called from a task.
-func (s *Scheduler) Stop() {
+// StopTasks ends every task at its present wait; deferred calls run. It must not be called from a task.
+func (s *Scheduler) StopTasks() {
 	s.isStopped = true
 	for task := range s.tasks {
 		task.stop()
 	}
 }
 
-// Await calls start and waits until the function that it passed to start is first called.
-func (t *Task) Await(start func(wake func())) {
+// AwaitCallback calls start and waits until the function that it passed to start is first called.
+func (t *Task) AwaitCallback(start func(wake func())) {
 	isWoken, isSuspended := false, false
 	start(func() {
 		if isWoken {
@@ -67,7 +67,7 @@ func (t *Task) Await(start func(wake func())) {
 		isWoken = true
 		if isSuspended {
 			// Resuming through the queue keeps the waker's own state consistent until it returns.
-			t.scheduler.Post(func() { t.resume() })
+			t.scheduler.PostCallback(func() { t.resume() })
 		}
 	})
 	if isWoken {
@@ -79,14 +79,14 @@ func (t *Task) Await(start func(wake func())) {
 	}
 }
 
-// Sleep waits for about delay.
-func (t *Task) Sleep(delay time.Duration) {
-	t.Await(func(wake func()) { t.scheduler.PostAfter(delay, wake) })
+// SleepFor waits for about delay.
+func (t *Task) SleepFor(delay time.Duration) {
+	t.AwaitCallback(func(wake func()) { t.scheduler.PostAfter(delay, wake) })
 }
 
 // RunBlocking runs work outside the loop and waits for it.
 func (t *Task) RunBlocking(work func()) {
-	t.Await(func(wake func()) { t.scheduler.RunBlocking(work, wake) })
+	t.AwaitCallback(func(wake func()) { t.scheduler.RunBlocking(work, wake) })
 }
 
 // RunParallel runs body for each index below count, in at most concurrency tasks, and waits for all.
@@ -94,10 +94,10 @@ func (t *Task) RunParallel(count, concurrency int, body func(task *Task, index i
 	if count == 0 {
 		return
 	}
-	t.Await(func(wake func()) {
+	t.AwaitCallback(func(wake func()) {
 		nextIndex, finishedCount := 0, 0
 		for range min(count, concurrency) {
-			t.scheduler.Spawn(func(task *Task) {
+			t.scheduler.SpawnTask(func(task *Task) {
 				for nextIndex < count {
 					index := nextIndex
 					nextIndex++
@@ -114,8 +114,8 @@ func (t *Task) RunParallel(count, concurrency int, body func(task *Task, index i
 // Signal wakes the tasks that wait for a change of state. The zero value is ready to use.
 type Signal struct{ waiters []func() }
 
-// Notify wakes every task that waits for s.
-func (s *Signal) Notify() {
+// NotifyWaiters wakes every task that waits for s.
+func (s *Signal) NotifyWaiters() {
 	waiters := s.waiters
 	s.waiters = nil
 	for _, wake := range waiters {
@@ -132,10 +132,10 @@ func (t *Task) WaitUntil(signal *Signal, timeout time.Duration, condition func()
 	hasTimedOut := false
 	t.scheduler.PostAfter(timeout, func() {
 		hasTimedOut = true
-		signal.Notify()
+		signal.NotifyWaiters()
 	})
 	for !hasTimedOut {
-		t.Await(func(wake func()) { signal.waiters = append(signal.waiters, wake) })
+		t.AwaitCallback(func(wake func()) { signal.waiters = append(signal.waiters, wake) })
 		if condition() {
 			return true
 		}

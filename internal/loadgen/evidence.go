@@ -117,7 +117,7 @@ func (r *Run) recordLostWrites(ctx context.Context, failover *epochvolv1.Failove
 	return nil
 }
 
-// startInspection runs inspect in the background. Stop waits for it.
+// startInspection runs inspect in the background. StopLoad waits for it.
 func (r *Run) startInspection(inspect func()) {
 	r.inspectionCount.Add(1)
 	r.supervisors.Go(func() {
@@ -155,7 +155,7 @@ func (v *volume) probeOutdatedExport(ctx context.Context, outdated *epochvolv1.V
 		return
 	}
 	uri.ExportName = outdatedURI.ExportName
-	nbdClient, err := nbd.Dial(ctx, uri.String(), nbd.DialOptions{TLSConfig: v.run.network.GetNBDClientTLSConfig()})
+	nbdClient, err := nbd.DialExport(ctx, uri.String(), nbd.DialOptions{TLSConfig: v.run.network.GetNBDClientTLSConfig()})
 	if err == nil {
 		_ = nbdClient.Close()
 	}
@@ -259,7 +259,7 @@ func (v *volume) recordReads(ctx context.Context, uri, snapshotName string, read
 		read.Command, read.Data = nbd.CommandRead, buffer
 		sendTime := v.run.getTime()
 		readContext, cancel := context.WithTimeout(ctx, v.run.options.StopTimeout)
-		err := c.client.Execute(readContext, &read)
+		err := c.client.ExecuteRequest(readContext, &read)
 		cancel()
 		if err != nil {
 			return err

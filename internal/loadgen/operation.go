@@ -85,7 +85,7 @@ func (o *operation) submitRequest() {
 	if request.Command == nbd.CommandWrite {
 		o.volume.payloads.FillBuffer(request.Data, o.content, request.Offset)
 	}
-	o.connection.client.Submit(request)
+	o.connection.client.SubmitRequest(request)
 }
 
 // describeRequest returns the history's form of a completed request.

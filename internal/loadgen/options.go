@@ -2,7 +2,7 @@
 // every read, follows volumes through failovers, and can record a history for package history.
 // docs/bench.md defines the workloads and the figures.
 //
-// A test calls Start, injects faults with a NoteFault before each, and then calls Stop and Close.
+// A test calls StartRun, injects faults with a NoteFault before each, and then calls StopLoad and Close.
 package loadgen
 
 import (
@@ -51,7 +51,7 @@ type Options struct {
 	HistoryPath string
 	// Keep makes Close keep the volumes that the run has created. Reused volumes are always kept.
 	Keep bool
-	// StopTimeout bounds the wait for each unanswered request in a prefill and in Stop.
+	// StopTimeout bounds the wait for each unanswered request in a prefill and in StopLoad.
 	StopTimeout time.Duration
 	// Progress, if not nil, receives one line for each phase and each second.
 	Progress io.Writer
@@ -86,8 +86,8 @@ type VolumeSet struct {
 	ConnectionCount int
 }
 
-// Validate returns an error that names the first invalid value. It does not contact the cluster.
-func (o Options) Validate() error {
+// ValidateOptions returns an error that names the first invalid value. It does not contact the cluster.
+func (o Options) ValidateOptions() error {
 	_, err := o.applyDefaults()
 	return err
 }

@@ -23,7 +23,7 @@ import (
 // maxErrorExampleCount bounds the errors that are described.
 const maxErrorExampleCount = 5
 
-// Run is a running load. Its methods are safe for concurrent use, except that Stop and Close must not overlap.
+// Run is a running load. Its methods are safe for concurrent use, except that StopLoad and Close must not overlap.
 type Run struct {
 	options   Options
 	client    *client.Client
@@ -70,9 +70,9 @@ type Run struct {
 	lastRecoveryTime time.Duration
 }
 
-// Start creates or reuses the volumes, connects to them, and starts the load. ctx bounds only
-// the start. The caller must call Close, unless Start fails.
-func Start(ctx context.Context, options Options) (*Run, error) {
+// StartRun creates or reuses the volumes, connects to them, and starts the load. ctx bounds only
+// the start. The caller must call Close, unless StartRun fails.
+func StartRun(ctx context.Context, options Options) (*Run, error) {
 	r, err := newRun(options)
 	if err != nil {
 		return nil, err
@@ -98,10 +98,10 @@ func newRun(options Options) (*Run, error) {
 	for index := range r.meters {
 		r.meters[index] = &meter{sample: newSample()}
 	}
-	if r.client, err = client.New(options.Cluster); err != nil {
+	if r.client, err = client.NewClient(options.Cluster); err != nil {
 		return nil, err
 	}
-	if r.network, err = network.New(options.Cluster, security.Identity{Role: security.RoleAdministrator}, ""); err != nil {
+	if r.network, err = network.NewNetwork(options.Cluster, security.Identity{Role: security.RoleAdministrator}, ""); err != nil {
 		return nil, err
 	}
 	r.scraper = newScraper(options.Cluster, r.network)
@@ -206,10 +206,10 @@ func (r *Run) waitUntilIdle(ctx context.Context) error {
 	}
 }
 
-// Stop ends the load and waits for the outstanding requests. With a history, it then reads every
+// StopLoad ends the load and waits for the outstanding requests. With a history, it then reads every
 // written sector and snapshot, records the failover reports, and completes the file. The Result
 // is never nil. The error includes wrong reads and error replies.
-func (r *Run) Stop(ctx context.Context) (*Result, error) {
+func (r *Run) StopLoad(ctx context.Context) (*Result, error) {
 	r.stopLoad()
 	err := r.waitUntilIdle(ctx)
 	result := r.buildResult(r.measurement)
@@ -261,7 +261,7 @@ func (r *Run) Close() error {
 	return err
 }
 
-// CheckHistory checks the history that Stop has completed. The error wraps history.ErrViolation if a promise is violated.
+// CheckHistory checks the history that StopLoad has completed. The error wraps history.ErrViolation if a promise is violated.
 func (r *Run) CheckHistory() (*history.Result, error) {
 	if r.recorder == nil {
 		return nil, errors.New("check history: Options.HistoryPath is empty")
@@ -374,7 +374,7 @@ func (r *Run) printProgress(format string, arguments ...any) {
 // RunBenchmark runs the load for its warmup and duration, and cleans up. It ends early at the
 // first error. The Result is nil only if the load never started.
 func RunBenchmark(ctx context.Context, options Options, duration time.Duration) (*Result, error) {
-	r, err := Start(ctx, options)
+	r, err := StartRun(ctx, options)
 	if err != nil {
 		return nil, err
 	}
@@ -382,7 +382,7 @@ func RunBenchmark(ctx context.Context, options Options, duration time.Duration) 
 	for r.getTime() < endTime && r.errorCount.Load() == 0 && ctx.Err() == nil {
 		sleepFor(ctx, min(endTime-r.getTime(), pollInterval))
 	}
-	result, err := r.Stop(ctx)
+	result, err := r.StopLoad(ctx)
 	if ctx.Err() != nil {
 		err = errors.Join(context.Cause(ctx), r.GetError())
 	}

@@ -24,7 +24,7 @@ func buildOptions(t *testing.T, cluster *mockCluster, sets ...VolumeSet) Options
 
 func startLoad(t *testing.T, options Options) *Run {
 	t.Helper()
-	run, err := Start(t.Context(), options)
+	run, err := StartRun(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -52,7 +52,7 @@ func waitForCommits(t *testing.T, run *Run) {
 // stopAndCheck expects a run without errors or violations, with at least one case of each of promises.
 func stopAndCheck(t *testing.T, run *Run, promises ...history.Promise) (*Result, *history.Result) {
 	t.Helper()
-	result, err := run.Stop(t.Context())
+	result, err := run.StopLoad(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -108,7 +108,7 @@ func TestWorkloadsReuseKeptVolumes(t *testing.T) {
 	if names := cluster.listVolumeNames(); !slices.Equal(names, []string{"bench-7", "bench-8"}) {
 		t.Errorf("volumes are %v, expected bench-7 and bench-8", names)
 	}
-	_, err := Start(t.Context(), buildOptions(t, cluster, VolumeSet{FirstIndex: 7, Mode: "sync"}))
+	_, err := StartRun(t.Context(), buildOptions(t, cluster, VolumeSet{FirstIndex: 7, Mode: "sync"}))
 	if err == nil || !strings.Contains(err.Error(), "bench-7 exists") {
 		t.Errorf("error for a volume of another mode is %v", err)
 	}
@@ -128,7 +128,7 @@ func TestRunResendsWithinAGeneration(t *testing.T) {
 					duplicate.OnComplete = func(*nbd.Request) {}
 					v.disk.ExecuteRequest(&duplicate)
 				})
-				request.Complete(nbd.ErrDisconnected)
+				request.CompleteRequest(nbd.ErrDisconnected)
 			})
 		})
 		waitUntilAllVolumes(t, run, "every volume is disconnected", func(statistics VolumeStatistics) bool { return !statistics.IsWritable })
@@ -169,7 +169,7 @@ func TestRunFollowsAFailoverFromASilentOwner(t *testing.T) {
 
 func TestHistoryRevealsAFalseForkAndALostSynchronousFlush(t *testing.T) {
 	run := runThroughFailover(t, "sync", 5)
-	if _, err := run.Stop(t.Context()); err != nil {
+	if _, err := run.StopLoad(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	verdict, err := run.CheckHistory()
@@ -194,8 +194,8 @@ func TestRunFailsOnAWrongReadOrAnErrorReply(t *testing.T) {
 			request.Command = nbd.CommandTrim
 			disk.ExecuteRequest(request)
 		},
-		"no space left":      func(_ *nbdtest.Volume, request *nbd.Request) { request.Complete(nbd.ErrNoSpace) },
-		"input/output error": func(_ *nbdtest.Volume, request *nbd.Request) { request.Complete(nbd.ErrIO) },
+		"no space left":      func(_ *nbdtest.Volume, request *nbd.Request) { request.CompleteRequest(nbd.ErrNoSpace) },
+		"input/output error": func(_ *nbdtest.Volume, request *nbd.Request) { request.CompleteRequest(nbd.ErrIO) },
 	} {
 		t.Run(expected, func(t *testing.T) {
 			cluster := startMockCluster(t)
@@ -210,7 +210,7 @@ func TestRunFailsOnAWrongReadOrAnErrorReply(t *testing.T) {
 				})
 			})
 			nbdtest.WaitUntil(t, "the run has an error", func() bool { return run.GetError() != nil })
-			if result, err := run.Stop(t.Context()); err == nil || !strings.Contains(err.Error(), expected) || result.ErrorCount == 0 {
+			if result, err := run.StopLoad(t.Context()); err == nil || !strings.Contains(err.Error(), expected) || result.ErrorCount == 0 {
 				t.Errorf("error is %v with errorCount=%d, expected %q", err, result.ErrorCount, expected)
 			}
 		})
@@ -228,9 +228,9 @@ func TestRefusalBeforeADisconnectIsNotAnError(t *testing.T) {
 			}
 			v.disk.SetInterceptor(func(next *nbd.Request) {
 				v.disk.SetInterceptor(nil)
-				next.Complete(nbd.ErrDisconnected)
+				next.CompleteRequest(nbd.ErrDisconnected)
 			})
-			request.Complete(nbd.ErrNotPermitted)
+			request.CompleteRequest(nbd.ErrNotPermitted)
 		})
 	})
 	waitUntilAllVolumes(t, run, "the volume recovers", func(statistics VolumeStatistics) bool { return statistics.RecoveryCount == 1 })

@@ -134,7 +134,7 @@ func (r *Run) dialConnection(ctx context.Context, listing *epochvolv1.Volume, ur
 	options.TLSConfig = r.network.GetNBDClientTLSConfig()
 	dialTime := r.getTime()
 	options.UsesReactor = true
-	nbdClient, err := nbd.Dial(ctx, uri, options)
+	nbdClient, err := nbd.DialExport(ctx, uri, options)
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ const (
 	maxBacklogLength = 1 << 18
 )
 
-// VolumeStatistics describes one volume since Start, or since the last ResetVolumeStatistics.
+// VolumeStatistics describes one volume since StartRun, or since the last ResetVolumeStatistics.
 type VolumeStatistics struct {
 	Name string
 	// Region, Epoch and Generation are the API's latest values.

@@ -75,7 +75,7 @@ func TestValidateNamesTheInvalidValue(t *testing.T) {
 		"overlap":        {Sets: []VolumeSet{{Count: 2}, {FirstIndex: 2}}},
 		"a burst needs":  {Sets: []VolumeSet{{}}, BurstDuration: time.Second},
 	} {
-		if err := options.Validate(); err == nil || !strings.Contains(err.Error(), expected) {
+		if err := options.ValidateOptions(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected one with %q", err, expected)
 		}
 	}

@@ -64,9 +64,9 @@ type member struct {
 
 var wanMember = member{name: "wan", kind: KindWAN}
 
-// Open returns the cluster that Up has created in directory, whether it runs or not.
+// OpenCluster returns the cluster that StartCluster has created in directory, whether it runs or not.
 // executablePath is the epochvol binary that starts its processes; "" is the running executable.
-func Open(directory, executablePath string) (*Cluster, error) {
+func OpenCluster(directory, executablePath string) (*Cluster, error) {
 	c, err := newCluster(directory, executablePath)
 	if err != nil {
 		return nil, err
@@ -108,7 +108,7 @@ func (c *Cluster) checkExists() error {
 }
 
 func (c *Cluster) loadConfig() error {
-	cluster, err := config.Load(c.GetConfigPath())
+	cluster, err := config.LoadFile(c.GetConfigPath())
 	if err != nil {
 		return err
 	}

@@ -38,7 +38,7 @@ func TestMain(m *testing.M) {
 }
 
 func runFakeProcess(kind string, arguments []string) error {
-	cluster, err := Open(".", "")
+	cluster, err := OpenCluster(".", "")
 	if err != nil {
 		return err
 	}
@@ -82,11 +82,11 @@ func startCluster(t *testing.T, options Options) *Cluster {
 	if options.OwnerPID == 0 {
 		options.OwnerPID = os.Getpid()
 	}
-	cluster, err := Up(t.Context(), options)
+	cluster, err := StartCluster(t.Context(), options)
 	requireSuccess(t, err)
 	t.Cleanup(func() {
 		if cluster.checkExists() == nil {
-			requireSuccess(t, cluster.Down(context.Background()))
+			requireSuccess(t, cluster.StopCluster(context.Background()))
 		}
 	})
 	return cluster
@@ -117,11 +117,11 @@ func getAllProcesses(t *testing.T, cluster *Cluster) []process {
 
 func TestFaultsAffectOnlyTheirTargets(t *testing.T) {
 	cluster, ctx := startCluster(t, Options{}), t.Context()
-	requireSuccess(t, cluster.Pause(ctx, "east", "west-2"))
+	requireSuccess(t, cluster.PauseTargets(ctx, "east", "west-2"))
 	expectProcesses(t, cluster, StatePaused, "east-controller", "east-1", "east-2", "west-2")
-	requireSuccess(t, cluster.Kill(ctx, "east"))
-	requireSuccess(t, cluster.Resume(ctx, "west"))
-	requireSuccess(t, cluster.Wipe(ctx, "north-controller"))
+	requireSuccess(t, cluster.KillTargets(ctx, "east"))
+	requireSuccess(t, cluster.ResumeTargets(ctx, "west"))
+	requireSuccess(t, cluster.WipeTargets(ctx, "north-controller"))
 	expectProcesses(t, cluster, StatePaused)
 	expectProcesses(t, cluster, StateStopped, "east-controller", "north-controller", "east-1", "east-2")
 	for _, controller := range cluster.GetConfig().Controllers {
@@ -129,7 +129,7 @@ func TestFaultsAffectOnlyTheirTargets(t *testing.T) {
 			t.Errorf("%s: isEmpty=%t after wiping north-controller", controller.Name, isEmpty)
 		}
 	}
-	requireSuccess(t, cluster.Start(ctx, "east-1"))
+	requireSuccess(t, cluster.StartTargets(ctx, "east-1"))
 	expectProcesses(t, cluster, StateStopped, "east-controller", "north-controller", "east-2")
 }
 
@@ -137,12 +137,12 @@ func TestSecondUpKeepsTheClusterAndNeverBootstraps(t *testing.T) {
 	cluster, ctx := startCluster(t, Options{NodesPerRegion: 1}), t.Context()
 	bandwidth := 100 * config.MiB
 	requireSuccess(t, cluster.SetLink(ctx, "north", "west", LinkChange{Bandwidth: &bandwidth}))
-	requireSuccess(t, cluster.Partition(ctx, "east"))
-	requireSuccess(t, cluster.Wipe(ctx, "west"))
-	requireSuccess(t, cluster.Down(ctx))
+	requireSuccess(t, cluster.PartitionRegion(ctx, "east"))
+	requireSuccess(t, cluster.WipeTargets(ctx, "west"))
+	requireSuccess(t, cluster.StopCluster(ctx))
 	expectProcesses(t, cluster, StateRunning)
 
-	if _, err := Up(ctx, Options{Directory: cluster.GetDirectory(), NodesPerRegion: 2}); err == nil || !strings.Contains(err.Error(), "nodes per region is 1") {
+	if _, err := StartCluster(ctx, Options{Directory: cluster.GetDirectory(), NodesPerRegion: 2}); err == nil || !strings.Contains(err.Error(), "nodes per region is 1") {
 		t.Errorf("error is %v, expected a mismatch of the node count", err)
 	}
 	reopened := startCluster(t, Options{Directory: cluster.GetDirectory()})
@@ -164,7 +164,7 @@ func TestSecondUpKeepsTheClusterAndNeverBootstraps(t *testing.T) {
 func TestFailedUpLeavesOnlyLogs(t *testing.T) {
 	directory := t.TempDir()
 	t.Setenv(failingProcessVariable, "north-2")
-	if _, err := Up(t.Context(), Options{Directory: directory, OwnerPID: os.Getpid()}); err == nil || !strings.Contains(err.Error(), "injected failure") {
+	if _, err := StartCluster(t.Context(), Options{Directory: directory, OwnerPID: os.Getpid()}); err == nil || !strings.Contains(err.Error(), "injected failure") {
 		t.Fatalf("error is %v, expected the end of the failed process's log", err)
 	}
 	workingDirectories, _ := filepath.Glob("/proc/[0-9]*/cwd")
@@ -181,7 +181,7 @@ func TestUpRefusesAForeignDataDirectory(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, dataDirectoryName, "precious")
 	requireSuccess(t, os.MkdirAll(path, 0o755))
-	if _, err := Up(t.Context(), Options{Directory: directory}); err == nil || !strings.Contains(err.Error(), "already contains data") {
+	if _, err := StartCluster(t.Context(), Options{Directory: directory}); err == nil || !strings.Contains(err.Error(), "already contains data") {
 		t.Errorf("error is %v, expected a refusal", err)
 	}
 	_, err := os.Stat(path)
@@ -199,7 +199,7 @@ func startSleeper(t *testing.T) *exec.Cmd {
 func TestClusterEndsWithItsOwnerOrItsDirectory(t *testing.T) {
 	owner := startSleeper(t)
 	owned, deleted := startCluster(t, Options{NodesPerRegion: 1, OwnerPID: owner.Process.Pid}), startCluster(t, Options{NodesPerRegion: 1})
-	requireSuccess(t, owned.Pause(t.Context(), "east"))
+	requireSuccess(t, owned.PauseTargets(t.Context(), "east"))
 	processes := append(getAllProcesses(t, owned), getAllProcesses(t, deleted)...)
 	requireSuccess(t, owner.Process.Kill())
 	requireSuccess(t, os.RemoveAll(deleted.GetDirectory()))

@@ -40,7 +40,7 @@ func (change LinkChange) applyToLink(link *wan.Link) error {
 	assignIfSet(&link.RoundTrip, change.RoundTrip)
 	assignIfSet(&link.LossPercent, change.LossPercent)
 	assignIfSet(&link.Bandwidth, change.Bandwidth)
-	return link.Validate()
+	return link.ValidateLink()
 }
 
 func (c *Cluster) runOnTargets(ctx context.Context, targets []string, operation func(s *state, members []member) error) error {
@@ -51,9 +51,9 @@ func (c *Cluster) runOnTargets(ctx context.Context, targets []string, operation 
 	return c.runWithState(ctx, func(s *state) error { return operation(s, members) })
 }
 
-// Kill sends SIGKILL to all processes of the targets at once, and returns when they have exited.
+// KillTargets sends SIGKILL to all processes of the targets at once, and returns when they have exited.
 // Bytes that they have written but that the WAN has not yet sent are lost.
-func (c *Cluster) Kill(ctx context.Context, targets ...string) error {
+func (c *Cluster) KillTargets(ctx context.Context, targets ...string) error {
 	return c.runOnTargets(ctx, targets, func(s *state, members []member) error { return c.killMembers(ctx, s, members) })
 }
 
@@ -72,16 +72,16 @@ func (c *Cluster) killMembers(ctx context.Context, s *state, members []member) e
 	return errors.Join(err, waitForState(ctx, processes, StateStopped, signalTimeout))
 }
 
-// Start launches each process of the targets that is stopped, and the WAN if that is stopped.
+// StartTargets launches each process of the targets that is stopped, and the WAN if that is stopped.
 // It does not wait until they are ready.
-func (c *Cluster) Start(ctx context.Context, targets ...string) error {
+func (c *Cluster) StartTargets(ctx context.Context, targets ...string) error {
 	return c.runOnTargets(ctx, targets, func(s *state, members []member) error {
 		return c.startMembers(ctx, s, members, &reservation{})
 	})
 }
 
-// Bootstrap is Start with --bootstrap for each controller whose data directory is empty.
-func (c *Cluster) Bootstrap(ctx context.Context, targets ...string) error {
+// BootstrapTargets is StartTargets with --bootstrap for each controller whose data directory is empty.
+func (c *Cluster) BootstrapTargets(ctx context.Context, targets ...string) error {
 	return c.runOnTargets(ctx, targets, func(s *state, members []member) error {
 		for index := range members {
 			members[index].isBootstrapping = true
@@ -90,13 +90,13 @@ func (c *Cluster) Bootstrap(ctx context.Context, targets ...string) error {
 	})
 }
 
-// Pause suspends the processes of the targets with SIGSTOP.
-func (c *Cluster) Pause(ctx context.Context, targets ...string) error {
+// PauseTargets suspends the processes of the targets with SIGSTOP.
+func (c *Cluster) PauseTargets(ctx context.Context, targets ...string) error {
 	return c.changeProcessState(ctx, targets, syscall.SIGSTOP, StatePaused)
 }
 
-// Resume reverses Pause.
-func (c *Cluster) Resume(ctx context.Context, targets ...string) error {
+// ResumeTargets reverses Pause.
+func (c *Cluster) ResumeTargets(ctx context.Context, targets ...string) error {
 	return c.changeProcessState(ctx, targets, syscall.SIGCONT, StateRunning)
 }
 
@@ -113,8 +113,8 @@ func (c *Cluster) changeProcessState(ctx context.Context, targets []string, sign
 	})
 }
 
-// Wipe kills the processes of the targets, empties their data directories and leaves them stopped.
-func (c *Cluster) Wipe(ctx context.Context, targets ...string) error {
+// WipeTargets kills the processes of the targets, empties their data directories and leaves them stopped.
+func (c *Cluster) WipeTargets(ctx context.Context, targets ...string) error {
 	return c.runOnTargets(ctx, targets, func(s *state, members []member) error {
 		for _, m := range members {
 			if expected := filepath.Join(c.directory, dataDirectoryName, m.name); m.dataDirectory != expected {
@@ -145,8 +145,8 @@ func removeEntries(directory string) error {
 	return err
 }
 
-// Partition cuts the link between two regions, or both links of one region. Partitions accumulate until Heal.
-func (c *Cluster) Partition(ctx context.Context, regions ...string) error {
+// PartitionRegion cuts the link between two regions, or both links of one region. Partitions accumulate until HealPartitions.
+func (c *Cluster) PartitionRegion(ctx context.Context, regions ...string) error {
 	if len(regions) != 1 && len(regions) != 2 {
 		return fmt.Errorf("partition %q: expected one or two regions", regions)
 	}
@@ -156,8 +156,8 @@ func (c *Cluster) Partition(ctx context.Context, regions ...string) error {
 	})
 }
 
-// Heal ends every partition. The other conditions of the links stay.
-func (c *Cluster) Heal(ctx context.Context) error {
+// HealPartitions ends every partition. The other conditions of the links stay.
+func (c *Cluster) HealPartitions(ctx context.Context) error {
 	return c.changeLinks(ctx, nil, func(link *wan.Link) error {
 		link.IsPartitioned = false
 		return nil
@@ -210,11 +210,11 @@ func (c *Cluster) SetClock(ctx context.Context, target string, change ClockChang
 			setting := settings.GetSetting(m.name)
 			assignIfSet(&setting.Offset, change.Offset)
 			assignIfSet(&setting.Rate, change.Rate)
-			if err := setting.Validate(); err != nil {
+			if err := setting.ValidateSetting(); err != nil {
 				return err
 			}
 			settings[m.name] = setting
 		}
-		return settings.Save(c.config.Emulation.ClockFile)
+		return settings.SaveFile(c.config.Emulation.ClockFile)
 	})
 }

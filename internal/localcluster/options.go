@@ -27,7 +27,7 @@ const (
 	RegionNorth = "north"
 )
 
-// Options configures Up. A zero field selects the default for a new cluster, and the present
+// Options configures StartCluster. A zero field selects the default for a new cluster, and the present
 // value for an existing one. Only the links and the owner of an existing cluster can be changed.
 type Options struct {
 	Directory string
@@ -68,7 +68,7 @@ func (o Options) validateValues() error {
 	for index := range placeholderAddresses {
 		placeholderAddresses[index] = "127.0.0.1:" + strconv.Itoa(firstPort+index)
 	}
-	return o.buildConfig(placeholderAddresses).Validate()
+	return o.buildConfig(placeholderAddresses).ValidateCluster()
 }
 
 func (o Options) applyToLinks(links []wan.Link) error {

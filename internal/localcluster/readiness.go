@@ -28,12 +28,12 @@ func (c *Cluster) waitUntilReady(ctx context.Context, s *state) error {
 	if !slices.ContainsFunc(s.Links, func(link wan.Link) bool { return !link.IsPartitioned }) {
 		return nil // No quorum can form before the partitions are healed.
 	}
-	adminClient, err := client.New(c.config)
+	adminClient, err := client.NewClient(c.config)
 	if err != nil {
 		return err
 	}
 	defer adminClient.Close()
-	clientNetwork, err := network.New(c.config, security.Identity{Role: security.RoleAdministrator}, "")
+	clientNetwork, err := network.NewNetwork(c.config, security.Identity{Role: security.RoleAdministrator}, "")
 	if err != nil {
 		return err
 	}

@@ -21,11 +21,11 @@ const shutdownTimeout = 10 * time.Second
 // createdNames lists what creating a cluster adds to its directory, except for the logs and the lock.
 var createdNames = []string{configFileName, clockFileName, dataDirectoryName, certificateDirectoryName, launchFileName, stateFileName}
 
-// Up creates the cluster in options.Directory, or reopens the one that is there, and starts or
+// StartCluster creates the cluster in options.Directory, or reopens the one that is there, and starts or
 // resumes every process that is not running. It returns when the active controller reports
 // every node up that it can reach. If it fails, it kills the processes that it has started,
 // and removes a cluster that it has created, except for the logs.
-func Up(ctx context.Context, options Options) (*Cluster, error) {
+func StartCluster(ctx context.Context, options Options) (*Cluster, error) {
 	c, err := newCluster(options.Directory, options.ExecutablePath)
 	if err != nil {
 		return nil, err
@@ -78,7 +78,7 @@ func (c *Cluster) createAndStart(ctx context.Context, options Options, owner *pr
 	if err != nil {
 		return err
 	}
-	if err := options.buildConfig(addresses[1:]).Save(c.GetConfigPath()); err != nil {
+	if err := options.buildConfig(addresses[1:]).SaveFile(c.GetConfigPath()); err != nil {
 		return err
 	}
 	if err := c.loadConfig(); err != nil {
@@ -135,8 +135,8 @@ func (c *Cluster) startAll(ctx context.Context, s *state, options Options, ports
 	return c.saveState(s)
 }
 
-// Down stops every process with SIGTERM, or with SIGKILL after 10 s. It keeps the directory.
-func (c *Cluster) Down(ctx context.Context) error {
+// StopCluster stops every process with SIGTERM, or with SIGKILL after 10 s. It keeps the directory.
+func (c *Cluster) StopCluster(ctx context.Context) error {
 	return c.runWithState(ctx, func(s *state) error {
 		// The WAN is last, so that the others can finish what they are sending.
 		wanProcess := s.Processes[wanMember.name]
@@ -148,8 +148,8 @@ func (c *Cluster) Down(ctx context.Context) error {
 	})
 }
 
-// Down stops the cluster in directory, even if its cluster.yaml is missing or invalid.
-func Down(ctx context.Context, directory string) error {
+// StopCluster stops the cluster in directory, even if its cluster.yaml is missing or invalid.
+func StopCluster(ctx context.Context, directory string) error {
 	c, err := newCluster(directory, "")
 	if err != nil {
 		return err
@@ -157,5 +157,5 @@ func Down(ctx context.Context, directory string) error {
 	if err := c.checkExists(); err != nil {
 		return err
 	}
-	return c.Down(ctx)
+	return c.StopCluster(ctx)
 }

@@ -43,7 +43,7 @@ func (c *Cluster) ServeWAN(ctx context.Context) error {
 	}
 	slog.Info("serving the emulated WAN", "control_address", s.WANControlAddress)
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return server.Serve(groupContext, proxyListeners, controlListener) })
+	group.Go(func() error { return server.ServeConnections(groupContext, proxyListeners, controlListener) })
 	group.Go(func() error { return c.watchOwner(groupContext, s, launchFile) })
 	group.Go(func() error {
 		c.followConfig(groupContext, server)
@@ -68,7 +68,7 @@ func (c *Cluster) followConfig(ctx context.Context, server *wan.Server) {
 			continue
 		}
 		// A file that is being edited is tried again on the next tick.
-		if cluster, err := config.Load(c.GetConfigPath()); err == nil {
+		if cluster, err := config.LoadFile(c.GetConfigPath()); err == nil {
 			server.SetRoutes(cluster)
 			loadedTime = info.ModTime()
 		}

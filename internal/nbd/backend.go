@@ -65,8 +65,8 @@ type Request struct {
 	OnComplete func(*Request)
 }
 
-// Complete sets Err and calls OnComplete.
-func (r *Request) Complete(err error) {
+// CompleteRequest sets Err and calls OnComplete.
+func (r *Request) CompleteRequest(err error) {
 	r.Err = err
 	r.OnComplete(r)
 }
@@ -98,9 +98,9 @@ type Backend interface {
 // Export is one connection's handle of a volume.
 type Export interface {
 	GetInfo() ExportInfo
-	// Submit starts a request that the server has validated against GetInfo. It must not block.
+	// SubmitRequest starts a request that the server has validated against GetInfo. It must not block.
 	// Replies are sent in the order of completion.
-	Submit(request *Request)
-	// Close is called once, after the last Submit. Pending requests must still complete.
+	SubmitRequest(request *Request)
+	// Close is called once, after the last SubmitRequest. Pending requests must still complete.
 	Close()
 }

@@ -86,15 +86,15 @@ func (c *Client) GetError() error {
 	return c.closeError
 }
 
-// Submit queues request without blocking. Requests are sent in the order of submission.
+// SubmitRequest queues request without blocking. Requests are sent in the order of submission.
 //
 // The client uses request and its Data until OnComplete. A read is stored in Data if its capacity
 // suffices, and in a new buffer otherwise. OnComplete runs on the connection's receiving goroutine,
-// or inside Submit if the request is malformed or the connection has ended. When the connection
+// or inside SubmitRequest if the request is malformed or the connection has ended. When the connection
 // ends, pending requests complete in the order of submission with an error that wraps ErrDisconnected.
-func (c *Client) Submit(request *Request) {
+func (c *Client) SubmitRequest(request *Request) {
 	if err := c.enqueueRequest(request); err != nil {
-		request.Complete(err)
+		request.CompleteRequest(err)
 	}
 }
 
@@ -126,7 +126,7 @@ func (c *Client) enqueueRequest(request *Request) error {
 	header.cookie = c.serialNumber<<slotIndexBits | uint64(slotIndex)
 	c.slots[slotIndex] = requestSlot{request: request, cookie: header.cookie}
 	if len(c.unsent.headers) == 0 {
-		c.writer.Wake()
+		c.writer.SendWakeup()
 	}
 	c.unsent.headers = appendRequestHeader(c.unsent.headers, header)
 	if request.Command == CommandWrite {
@@ -150,12 +150,12 @@ func (c *Client) checkRequest(request *Request) error {
 	}
 }
 
-// Execute submits request, replacing its OnComplete, and returns its result.
+// ExecuteRequest submits request, replacing its OnComplete, and returns its result.
 // NBD cannot cancel one request, so the end of ctx closes the connection.
-func (c *Client) Execute(ctx context.Context, request *Request) error {
+func (c *Client) ExecuteRequest(ctx context.Context, request *Request) error {
 	completed := make(chan struct{})
 	request.OnComplete = func(*Request) { close(completed) }
-	c.Submit(request)
+	c.SubmitRequest(request)
 	select {
 	case <-completed:
 	case <-ctx.Done():
@@ -168,19 +168,19 @@ func (c *Client) Execute(ctx context.Context, request *Request) error {
 	return nil
 }
 
-// ReadData fills data from offset, as Execute does.
+// ReadData fills data from offset, as ExecuteRequest does.
 func (c *Client) ReadData(ctx context.Context, data []byte, offset uint64) error {
-	return c.Execute(ctx, &Request{Command: CommandRead, Offset: offset, Length: getPayloadLength(data), Data: data})
+	return c.ExecuteRequest(ctx, &Request{Command: CommandRead, Offset: offset, Length: getPayloadLength(data), Data: data})
 }
 
-// WriteData writes data at offset, as Execute does.
+// WriteData writes data at offset, as ExecuteRequest does.
 func (c *Client) WriteData(ctx context.Context, data []byte, offset uint64) error {
-	return c.Execute(ctx, &Request{Command: CommandWrite, Offset: offset, Length: getPayloadLength(data), Data: data})
+	return c.ExecuteRequest(ctx, &Request{Command: CommandWrite, Offset: offset, Length: getPayloadLength(data), Data: data})
 }
 
-// Flush flushes every acknowledged write, as Execute does.
-func (c *Client) Flush(ctx context.Context) error {
-	return c.Execute(ctx, &Request{Command: CommandFlush})
+// FlushWrites flushes every acknowledged write, as ExecuteRequest does.
+func (c *Client) FlushWrites(ctx context.Context) error {
+	return c.ExecuteRequest(ctx, &Request{Command: CommandFlush})
 }
 
 // getPayloadLength saturates, so that checkRequest refuses a length that uint32 would truncate.
@@ -197,7 +197,7 @@ func (c *Client) Close() error {
 		c.unsent.headers = appendRequestHeader(c.unsent.headers, requestHeader{command: commandDisconnect})
 		c.mutex.Unlock()
 		_ = c.socket.SetDeadline(time.Now().Add(disconnectTimeout))
-		c.writer.Wake()
+		c.writer.SendWakeup()
 		return nil
 	}
 	c.mutex.Unlock()
@@ -212,13 +212,13 @@ func (c *Client) abortConnection(cause error) {
 	}
 	c.mutex.Unlock()
 	_ = c.socket.Close()
-	c.writer.Wake()
+	c.writer.SendWakeup()
 }
 
 func (c *Client) runConnection() {
 	var sender sync.WaitGroup
-	sender.Go(func() { c.writer.Run(c.sendRequests) })
-	c.reader.Run(func() { c.abortConnection(newReplyReader(c).receiveReplies()) })
+	sender.Go(func() { c.writer.RunBody(c.sendRequests) })
+	c.reader.RunBody(func() { c.abortConnection(newReplyReader(c).receiveReplies()) })
 	// The sender may still reference payloads, which belong to the caller again after OnComplete.
 	sender.Wait()
 
@@ -229,7 +229,7 @@ func (c *Client) runConnection() {
 	c.mutex.Unlock()
 	slices.SortFunc(pending, func(a, b requestSlot) int { return cmp.Compare(a.cookie, b.cookie) })
 	for _, slot := range pending {
-		slot.request.Complete(closeError)
+		slot.request.CompleteRequest(closeError)
 	}
 	close(c.closed)
 }
@@ -242,7 +242,7 @@ func (c *Client) sendRequests() {
 		isClosing := c.closeError != nil
 		c.mutex.Unlock()
 		if len(batch.headers) == 0 && !isClosing {
-			c.writer.Wait()
+			c.writer.WaitForWakeup()
 			continue
 		}
 		if err := batch.sendMessages(c.stream); err != nil {
@@ -277,5 +277,5 @@ func (c *Client) completeRequest(cookie uint64, request *Request, err error) {
 	c.slots[slotIndex] = requestSlot{}
 	c.freeSlotIndexes = append(c.freeSlotIndexes, slotIndex)
 	c.mutex.Unlock()
-	request.Complete(err)
+	request.CompleteRequest(err)
 }

@@ -17,7 +17,7 @@ const (
 	maxOptionReplyCount = 64
 )
 
-// DialOptions configures Dial. The zero value is valid for a plaintext URI.
+// DialOptions configures DialExport. The zero value is valid for a plaintext URI.
 type DialOptions struct {
 	// UsesReactor makes thousands of connections cheap. OnComplete then shares a thread with all of them.
 	UsesReactor bool
@@ -57,8 +57,8 @@ func (e *HandshakeError) Unwrap() error {
 	}
 }
 
-// Dial connects to the export at uri. ctx and a timeout of 30 s bound the handshake only.
-func Dial(ctx context.Context, uri string, options DialOptions) (*Client, error) {
+// DialExport connects to the export at uri. ctx and a timeout of 30 s bound the handshake only.
+func DialExport(ctx context.Context, uri string, options DialOptions) (*Client, error) {
 	parsed, err := ParseURI(uri)
 	if err != nil {
 		return nil, err

@@ -39,7 +39,7 @@ func TestReadsReturnWritesOfAnyAlignment(t *testing.T) {
 		client := startFixture(t, nbd.ServerOptions{}).dialExport(t, "disk", nbd.DialOptions{UseBlockStatus: useBlockStatus})
 		for index, length := range []int{1, 511, 4096, 65536 - 28, 65536, 200001, nbd.MaxPayloadBytes} {
 			write := nbd.Request{Command: nbd.CommandWrite, IsFUA: true, Offset: uint64(index * 333), Length: uint32(length), Data: generateBytes(length)}
-			nbdtest.RequireSuccess(t, client.Execute(t.Context(), &write))
+			nbdtest.RequireSuccess(t, client.ExecuteRequest(t.Context(), &write))
 			if write.Epoch != 1 || write.Sequence != uint64(index+1) {
 				t.Fatalf("write has epoch=%d sequence=%d, expected 1 and %d", write.Epoch, write.Sequence, index+1)
 			}
@@ -49,7 +49,7 @@ func TestReadsReturnWritesOfAnyAlignment(t *testing.T) {
 				t.Fatalf("read of length=%d differs from the write", length)
 			}
 		}
-		nbdtest.RequireSuccess(t, client.Flush(t.Context()))
+		nbdtest.RequireSuccess(t, client.FlushWrites(t.Context()))
 		nbdtest.RequireError(t, client.ReadData(t.Context(), make([]byte, 2), volumeBytes-1), nbd.ErrInvalid)
 		nbdtest.RequireError(t, client.WriteData(t.Context(), make([]byte, 2), volumeBytes-1), nbd.ErrNoSpace)
 	}
@@ -69,9 +69,9 @@ func TestPipelinedWritesKeepTheirOrder(t *testing.T) {
 func TestBlockStatusFollowsTrim(t *testing.T) {
 	client := startFixture(t, nbd.ServerOptions{}).dialExport(t, "disk", nbd.DialOptions{UseBlockStatus: true})
 	nbdtest.RequireSuccess(t, client.WriteData(t.Context(), generateBytes(16384), 0))
-	nbdtest.RequireSuccess(t, client.Execute(t.Context(), &nbd.Request{Command: nbd.CommandTrim, Length: 4096}))
+	nbdtest.RequireSuccess(t, client.ExecuteRequest(t.Context(), &nbd.Request{Command: nbd.CommandTrim, Length: 4096}))
 	status := nbd.Request{Command: nbd.CommandBlockStatus, Length: 20000}
-	nbdtest.RequireSuccess(t, client.Execute(t.Context(), &status))
+	nbdtest.RequireSuccess(t, client.ExecuteRequest(t.Context(), &status))
 	expected := []nbd.Extent{{LengthBytes: 4096, IsZero: true}, {LengthBytes: 12288}, {LengthBytes: 3616, IsZero: true}}
 	if !slices.Equal(status.Extents, expected) {
 		t.Fatalf("extents are %v, expected %v", status.Extents, expected)
@@ -79,7 +79,7 @@ func TestBlockStatusFollowsTrim(t *testing.T) {
 }
 
 func TestHandshakeErrorCarriesServerText(t *testing.T) {
-	_, err := nbd.Dial(t.Context(), startFixture(t, nbd.ServerOptions{}).GetURI("absent"), nbd.DialOptions{})
+	_, err := nbd.DialExport(t.Context(), startFixture(t, nbd.ServerOptions{}).GetURI("absent"), nbd.DialOptions{})
 	nbdtest.RequireError(t, err, nbd.ErrUnknownExport)
 	if !strings.Contains(err.Error(), `no volume is named "absent"`) {
 		t.Fatalf("error %q lacks the server's text", err)
@@ -92,7 +92,7 @@ func TestDialEndsWithItsContext(t *testing.T) {
 	defer listener.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	_, err = nbd.Dial(ctx, "nbd://"+listener.Addr().String(), nbd.DialOptions{})
+	_, err = nbd.DialExport(ctx, "nbd://"+listener.Addr().String(), nbd.DialOptions{})
 	nbdtest.RequireError(t, err, context.DeadlineExceeded)
 }
 
@@ -105,7 +105,7 @@ func TestDisconnectDeliversCompletedRepliesAndFailsTheRest(t *testing.T) {
 		completed := submitWrites(client, 3000, generateBytes(512))
 		f.volume.ExecuteRequest(nbdtest.ReceiveValue(t, held))
 		if second := nbdtest.ReceiveValue(t, held); isByRequest {
-			second.Complete(nbd.ErrDisconnected)
+			second.CompleteRequest(nbd.ErrDisconnected)
 		} else {
 			f.backend.DisconnectClients()
 		}
@@ -117,7 +117,7 @@ func TestDisconnectDeliversCompletedRepliesAndFailsTheRest(t *testing.T) {
 				t.Fatalf("completion %d has offset=%d", index, request.Offset)
 			}
 		}
-		nbdtest.RequireError(t, client.Flush(t.Context()), nbd.ErrDisconnected)
+		nbdtest.RequireError(t, client.FlushWrites(t.Context()), nbd.ErrDisconnected)
 	}
 }
 
@@ -137,7 +137,7 @@ func BenchmarkWrite(b *testing.B) {
 	for name, shape := range map[string]struct{ connectionCount, depth int }{"32x32": {32, 32}, "4000x1": {4000, 1}} {
 		b.Run(name, func(b *testing.B) {
 			f := startFixture(b, nbd.ServerOptions{})
-			f.volume.SetInterceptor(func(request *nbd.Request) { request.Complete(nil) })
+			f.volume.SetInterceptor(func(request *nbd.Request) { request.CompleteRequest(nil) })
 			clients := make([]*nbd.Client, shape.connectionCount)
 			for index := range clients {
 				clients[index] = f.dialExport(b, "disk", nbd.DialOptions{})
@@ -150,11 +150,11 @@ func BenchmarkWrite(b *testing.B) {
 			for index := range min(streamCount, b.N) {
 				client, remainingCount := clients[index%len(clients)], (b.N-index+streamCount-1)/streamCount
 				streams.Add(1)
-				client.Submit(&nbd.Request{Command: nbd.CommandWrite, Length: 4096, Data: data, OnComplete: func(request *nbd.Request) {
+				client.SubmitRequest(&nbd.Request{Command: nbd.CommandWrite, Length: 4096, Data: data, OnComplete: func(request *nbd.Request) {
 					if request.Err != nil {
 						b.Error(request.Err)
 					} else if remainingCount--; remainingCount > 0 {
-						client.Submit(request)
+						client.SubmitRequest(request)
 						return
 					}
 					streams.Done()

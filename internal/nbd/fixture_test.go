@@ -31,7 +31,7 @@ func startFixture(t testing.TB, options nbd.ServerOptions) fixture {
 
 func (f fixture) dialExport(t testing.TB, name string, options nbd.DialOptions) *nbd.Client {
 	t.Helper()
-	client, err := nbd.Dial(t.Context(), f.GetURI(name), options)
+	client, err := nbd.DialExport(t.Context(), f.GetURI(name), options)
 	nbdtest.RequireSuccess(t, err)
 	t.Cleanup(func() { _ = client.Close() })
 	return client
@@ -52,7 +52,7 @@ func generateBytes(length int) []byte {
 func submitWrites(client *nbd.Client, count int, data []byte) <-chan *nbd.Request {
 	completed := make(chan *nbd.Request, count)
 	for index := range count {
-		client.Submit(&nbd.Request{
+		client.SubmitRequest(&nbd.Request{
 			Command: nbd.CommandWrite, Offset: uint64(index), Length: uint32(len(data)), Data: data,
 			OnComplete: func(request *nbd.Request) { completed <- request },
 		})

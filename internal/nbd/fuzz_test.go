@@ -82,7 +82,7 @@ func FuzzServer(f *testing.F) {
 		// The volume panics on a payload that is shorter than its request.
 		backend.AddVolume("disk", nbdtest.NewVolume(1<<20))
 		server := nbd.NewServer(nbd.ServerOptions{Backend: backend, Logger: slog.New(slog.DiscardHandler)})
-		nbdtest.RequireError(t, server.Serve(t.Context(), &singleListener{socket: newScriptedSocket(bytes.NewReader(input))}), net.ErrClosed)
+		nbdtest.RequireError(t, server.ServeConnections(t.Context(), &singleListener{socket: newScriptedSocket(bytes.NewReader(input))}), net.ErrClosed)
 		if server.GetConnectionCount() != 0 || server.GetPooledBytes() != 0 || len(backend.GetClients()) != 0 {
 			t.Fatalf("connectionCount=%d pooledBytes=%d exportCount=%d, expected 0", server.GetConnectionCount(), server.GetPooledBytes(), len(backend.GetClients()))
 		}
@@ -110,17 +110,17 @@ func FuzzClient(f *testing.F) {
 		socket := newScriptedSocket(handshakeReader)
 		options := nbd.DialOptions{UseBlockStatus: true, DialContext: func(context.Context, string, string) (net.Conn, error) { return socket, nil }}
 		// A first handshake shows whether the input suffices, so that the second cannot block on the pipe.
-		client, err := nbd.Dial(t.Context(), "nbd://scripted/disk", options)
+		client, err := nbd.DialExport(t.Context(), "nbd://scripted/disk", options)
 		if err != nil {
 			return
 		}
 		nbdtest.ReceiveValue(t, client.GetClosedChannel())
 		socket = newScriptedSocket(io.MultiReader(bytes.NewReader(handshake), replyReader))
-		client, err = nbd.Dial(t.Context(), "nbd://scripted/disk", options)
+		client, err = nbd.DialExport(t.Context(), "nbd://scripted/disk", options)
 		nbdtest.RequireSuccess(t, err)
 		var completionCount atomic.Int32
 		for _, command := range []nbd.Command{nbd.CommandRead, nbd.CommandWrite, nbd.CommandBlockStatus} {
-			client.Submit(&nbd.Request{Command: command, Offset: 8, Length: 8, Data: make([]byte, 8), OnComplete: func(*nbd.Request) { completionCount.Add(1) }})
+			client.SubmitRequest(&nbd.Request{Command: command, Offset: 8, Length: 8, Data: make([]byte, 8), OnComplete: func(*nbd.Request) { completionCount.Add(1) }})
 		}
 		go func() {
 			_, _ = replyWriter.Write(replies)

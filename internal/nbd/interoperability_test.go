@@ -91,7 +91,7 @@ func TestClientAgainstQEMUServer(t *testing.T) {
 	t.Cleanup(func() { _ = server.Wait() })
 	var client *nbd.Client
 	nbdtest.WaitUntil(t, "qemu-nbd accepted a connection", func() bool {
-		client, _ = nbd.Dial(t.Context(), uri.String(), nbd.DialOptions{UseBlockStatus: true})
+		client, _ = nbd.DialExport(t.Context(), uri.String(), nbd.DialOptions{UseBlockStatus: true})
 		return client != nil
 	})
 	defer client.Close()
@@ -122,7 +122,7 @@ func startTLSFixture(t *testing.T, limits nbd.Limits) tlsFixture {
 }
 
 func (f tlsFixture) issueCredentials(t *testing.T, identity security.Identity, hosts ...string) *security.Credentials {
-	nbdtest.RequireSuccess(t, f.authority.Issue(identity, hosts, time.Hour))
+	nbdtest.RequireSuccess(t, f.authority.IssueCertificate(identity, hosts, time.Hour))
 	credentials, err := security.LoadCredentials(f.directory, identity)
 	nbdtest.RequireSuccess(t, err)
 	return credentials
@@ -134,7 +134,7 @@ func (f tlsFixture) issueTenantOptions(t *testing.T, name string) nbd.DialOption
 
 func TestTLSIsForcedAndIdentifiesClients(t *testing.T) {
 	f := startTLSFixture(t, nbd.Limits{MaxClientConnectionCount: 1})
-	_, err := nbd.Dial(t.Context(), "nbd://"+f.Address+"/disk", nbd.DialOptions{})
+	_, err := nbd.DialExport(t.Context(), "nbd://"+f.Address+"/disk", nbd.DialOptions{})
 	nbdtest.RequireError(t, err, nbd.ErrExportRefused)
 	f.waitForConnectionCount(t, 0)
 	raw := f.dialRaw(t)
@@ -143,7 +143,7 @@ func TestTLSIsForcedAndIdentifiesClients(t *testing.T) {
 	f.waitForConnectionCount(t, 0)
 	anonymous := f.issueTenantOptions(t, "anonymous")
 	anonymous.TLSConfig.Certificates, anonymous.TLSConfig.GetClientCertificate = nil, nil
-	if _, err := nbd.Dial(t.Context(), f.GetURI("disk"), anonymous); err == nil {
+	if _, err := nbd.DialExport(t.Context(), f.GetURI("disk"), anonymous); err == nil {
 		t.Fatal("a client without a certificate connected")
 	}
 	f.waitForConnectionCount(t, 0)
@@ -157,7 +157,7 @@ func TestTLSIsForcedAndIdentifiesClients(t *testing.T) {
 		t.Fatal("the read differs from the write")
 	}
 	f.dialExport(t, "disk", f.issueTenantOptions(t, "second"))
-	if _, err := nbd.Dial(t.Context(), f.GetURI("disk"), f.issueTenantOptions(t, "first")); err == nil {
+	if _, err := nbd.DialExport(t.Context(), f.GetURI("disk"), f.issueTenantOptions(t, "first")); err == nil {
 		t.Fatal("a tenant exceeded its connection limit with a second certificate")
 	}
 }

@@ -108,9 +108,9 @@ func (s *Server) GetPooledBytes() int64 {
 	return s.limits.MaxServerBytes - s.bytePool.freeBytes.Load()
 }
 
-// Serve accepts connections until ctx ends, and then returns nil. Before it returns, it closes
+// ServeConnections accepts connections until ctx ends, and then returns nil. Before it returns, it closes
 // listener, every connection and every export. It does not wait for pending requests.
-func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+func (s *Server) ServeConnections(ctx context.Context, listener net.Listener) error {
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	ctx, cancel := context.WithCancel(ctx)

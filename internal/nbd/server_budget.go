@@ -138,7 +138,7 @@ func (b *connectionBudget) releaseUsage(usage budgetUsage) {
 	b.mutex.Lock()
 	b.usage.addUsage(budgetUsage{-usage.requestCount, -usage.reservedBytes, -usage.pooledBytes})
 	b.mutex.Unlock()
-	notify(b.released)
+	notifyChannel(b.released)
 }
 
 // waitUntilIdle returns when every request is released, or ctx ends.

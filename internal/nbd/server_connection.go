@@ -85,11 +85,11 @@ func (c *connection) serveClient(ctx context.Context) {
 		released:   make(chan struct{}, 1),
 	}
 	var sender sync.WaitGroup
-	sender.Go(func() { c.writer.Run(c.sendReplies) })
+	sender.Go(func() { c.writer.RunBody(c.sendReplies) })
 
 	decoder := requestDecoder{connection: c}
 	var err error
-	c.reader.Run(func() { err = c.receiveRequests(&decoder) })
+	c.reader.RunBody(func() { err = c.receiveRequests(&decoder) })
 	decoder.discardPartialRequest()
 	if errors.Is(err, errDisconnectRequested) {
 		c.budget.waitUntilIdle(c.stopContext)
@@ -123,7 +123,7 @@ func (c *connection) stopConnection() {
 		c.isStopping = true
 		c.cancel()
 		_ = c.socket.SetReadDeadline(time.Now())
-		c.writer.Wake()
+		c.writer.SendWakeup()
 	}
 }
 
@@ -169,7 +169,7 @@ func (r *serverRequest) enqueueReply(*Request) {
 	isFirst := len(c.completed) == 1
 	c.mutex.Unlock()
 	if isFirst {
-		c.writer.Wake()
+		c.writer.SendWakeup()
 	}
 }
 
@@ -184,7 +184,7 @@ func (c *connection) sendReplies() {
 		isStopping = c.isStopping
 		c.mutex.Unlock()
 		if len(requests) == 0 && !isStopping {
-			c.writer.Wait()
+			c.writer.WaitForWakeup()
 		}
 
 		var usage budgetUsage

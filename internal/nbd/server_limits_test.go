@@ -18,7 +18,7 @@ func TestConnectionLimits(t *testing.T) {
 	for _, limits := range []nbd.Limits{{MaxConnectionCount: 1}, {MaxClientConnectionCount: 1}} {
 		f := startFixture(t, nbd.ServerOptions{Limits: limits})
 		first := f.dialExport(t, "disk", nbd.DialOptions{})
-		if _, err := nbd.Dial(t.Context(), f.GetURI("disk"), nbd.DialOptions{}); err == nil {
+		if _, err := nbd.DialExport(t.Context(), f.GetURI("disk"), nbd.DialOptions{}); err == nil {
 			t.Fatalf("limits=%+v: a second connection succeeded", limits)
 		}
 		nbdtest.RequireSuccess(t, first.Close())
@@ -50,7 +50,7 @@ func TestSlowClientsTimeOutAndIdleClientsDoNot(t *testing.T) {
 	if _, sequence := f.volume.GetPosition(); sequence != 1 || f.GetPooledBytes() != 0 {
 		t.Fatalf("sequence=%d pooledBytes=%d, expected 1 and 0", sequence, f.GetPooledBytes())
 	}
-	nbdtest.RequireSuccess(t, idle.Flush(t.Context()))
+	nbdtest.RequireSuccess(t, idle.FlushWrites(t.Context()))
 }
 
 func TestExhaustedPoolDoesNotBlockSmallRequests(t *testing.T) {
@@ -71,8 +71,8 @@ func TestExhaustedPoolDoesNotBlockSmallRequests(t *testing.T) {
 		if len(held) != 0 || f.GetPooledBytes() != poolBytes {
 			t.Fatalf("limits=%+v: %d further requests were admitted, and pooledBytes=%d", limits, len(held), f.GetPooledBytes())
 		}
-		first.Complete(nil)
-		nbdtest.ReceiveValue(t, held).Complete(nil)
+		first.CompleteRequest(nil)
+		nbdtest.ReceiveValue(t, held).CompleteRequest(nil)
 		nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, firstCompleted).Err)
 		nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, secondCompleted).Err)
 	}
@@ -102,7 +102,7 @@ func TestRequestCountLimitAppliesBackpressure(t *testing.T) {
 		if len(held) != expectedCount {
 			t.Fatalf("%d requests are in flight, expected %d", len(held), expectedCount)
 		}
-		(<-held).Complete(nil)
+		(<-held).CompleteRequest(nil)
 		nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, completed).Err)
 	}
 }

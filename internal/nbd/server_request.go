@@ -115,9 +115,9 @@ func (d *requestDecoder) advancePayload(byteCount int) error {
 	}
 	d.partial, d.deadline = nil, time.Time{}
 	if request.Err != nil {
-		request.Complete(request.Err)
+		request.CompleteRequest(request.Err)
 	} else {
-		c.export.Submit(&request.Request)
+		c.export.SubmitRequest(&request.Request)
 	}
 	return nil
 }

@@ -154,9 +154,9 @@ func TestAbruptCloseClosesExportWithPendingRequests(t *testing.T) {
 
 func TestMalformedExportResultBecomesEIO(t *testing.T) {
 	f := startFixture(t, nbd.ServerOptions{})
-	f.volume.SetInterceptor(func(request *nbd.Request) { request.Complete(nil) })
+	f.volume.SetInterceptor(func(request *nbd.Request) { request.CompleteRequest(nil) })
 	client := f.dialExport(t, "disk", nbd.DialOptions{UseBlockStatus: true})
 	for _, command := range []nbd.Command{nbd.CommandRead, nbd.CommandBlockStatus} {
-		nbdtest.RequireError(t, client.Execute(t.Context(), &nbd.Request{Command: command, Length: 512}), nbd.ErrIO)
+		nbdtest.RequireError(t, client.ExecuteRequest(t.Context(), &nbd.Request{Command: command, Length: 512}), nbd.ErrIO)
 	}
 }

@@ -77,8 +77,8 @@ func resetSlice[T any](elements []T, maxCapacity int) []T {
 	return elements[:0]
 }
 
-// notify wakes the receiver of signal, a channel with capacity 1, without blocking.
-func notify(signal chan<- struct{}) {
+// notifyChannel wakes the receiver of signal, a channel with capacity 1, without blocking.
+func notifyChannel(signal chan<- struct{}) {
 	select {
 	case signal <- struct{}{}:
 	default:

@@ -26,8 +26,8 @@ func (l batchingListener) Accept() (net.Conn, error) {
 	return &reactor.BatchingConnection{Conn: connection}, nil
 }
 
-// Abort closes a connection from Dial or Listen without the TLS alert, whose write can block.
-func Abort(connection net.Conn) { _ = reactor.GetSocket(connection).Close() }
+// AbortConnection closes a connection from DialAddress or OpenListener without the TLS alert, whose write can block.
+func AbortConnection(connection net.Conn) { _ = reactor.GetSocket(connection).Close() }
 
 // RequestBBR selects BBR congestion control. It fails if the kernel lacks BBR or does not allow it.
 func RequestBBR(connection net.Conn) error {

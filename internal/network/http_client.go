@@ -28,7 +28,7 @@ func (n *Network) NewHTTPClient(region string) *http.Client {
 		Transport: &hostTransports{
 			transports: make(map[string]*http.Transport),
 			dial: func(ctx context.Context, _, address string) (net.Conn, error) {
-				return n.Dial(ctx, region, address)
+				return n.DialAddress(ctx, region, address)
 			},
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

@@ -10,9 +10,9 @@ import (
 	"github.com/epochvol/epochvol/internal/security"
 )
 
-// Listen accepts cluster traffic at address, whose host listenHost replaces unless it is empty. With TLS,
+// OpenListener accepts cluster traffic at address, whose host listenHost replaces unless it is empty. With TLS,
 // a client must have one of roles (any role if none is given), and its handshake runs on the first read.
-func (n *Network) Listen(address, listenHost string, roles ...security.Role) (net.Listener, error) {
+func (n *Network) OpenListener(address, listenHost string, roles ...security.Role) (net.Listener, error) {
 	listenAddress, err := n.ResolveListenAddress(address, listenHost)
 	if err != nil {
 		return nil, err
@@ -37,7 +37,7 @@ func (n *Network) ListenNBD(address, listenHost string) (net.Listener, *tls.Conf
 	return listener, n.credentials.NewServerConfig(tls.VersionTLS12, security.RoleTenant, security.RoleAdministrator), nil
 }
 
-// ResolveListenAddress returns the IP:PORT that Listen binds, or the error with which it refuses plaintext.
+// ResolveListenAddress returns the IP:PORT that OpenListener binds, or the error with which it refuses plaintext.
 func (n *Network) ResolveListenAddress(address, listenHost string) (string, error) {
 	return n.resolveListenAddress(address, listenHost, n.cluster.Security.AllowPlaintextCluster, "allow_plaintext_cluster")
 }

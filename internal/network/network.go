@@ -37,10 +37,10 @@ type Network struct {
 	usesReactor bool
 }
 
-// New loads the certificate of identity if the cluster uses TLS. The region is "" for a client outside
+// NewNetwork loads the certificate of identity if the cluster uses TLS. The region is "" for a client outside
 // the emulated WAN. A client leaves identity.Name empty to use the administrator's or tenant's
 // certificate that its machine holds (see security.FindClientIdentity).
-func New(cluster *config.Cluster, identity security.Identity, region string) (*Network, error) {
+func NewNetwork(cluster *config.Cluster, identity security.Identity, region string) (*Network, error) {
 	network := &Network{cluster: cluster, identity: identity, region: region}
 	if !network.UsesClusterTLS() && !network.UsesNBDTLS() {
 		return network, nil
@@ -93,9 +93,9 @@ func (n *Network) GetNBDClientTLSConfig() *tls.Config {
 	return n.credentials.NewClientConfig(security.RoleNode)
 }
 
-// Dial connects to the node or controller at address in region: through the WAN proxy if the WAN is
+// DialAddress connects to the node or controller at address in region: through the WAN proxy if the WAN is
 // emulated and region is not this process's, and then with TLS if configured.
-func (n *Network) Dial(ctx context.Context, region, address string) (net.Conn, error) {
+func (n *Network) DialAddress(ctx context.Context, region, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	connection, err := n.dialTCP(ctx, region, address)
@@ -110,7 +110,7 @@ func (n *Network) Dial(ctx context.Context, region, address string) (net.Conn, e
 	}
 	client := tls.Client(&reactor.BatchingConnection{Conn: connection}, n.credentials.NewClientConfig(security.RoleNode, security.RoleController))
 	if err := client.HandshakeContext(ctx); err != nil {
-		Abort(connection)
+		AbortConnection(connection)
 		return nil, &net.OpError{Op: "dial", Net: "tls", Err: fmt.Errorf("handshake with %s: %w", address, err)}
 	}
 	return client, nil
@@ -129,13 +129,13 @@ func (n *Network) dialTCP(ctx context.Context, region, address string) (net.Conn
 	if err != nil {
 		return nil, err
 	}
-	stop := context.AfterFunc(ctx, func() { Abort(connection) })
+	stop := context.AfterFunc(ctx, func() { AbortConnection(connection) })
 	err = requestTunnel(connection, address)
 	if !stop() {
 		err = ctx.Err()
 	}
 	if err != nil {
-		Abort(connection)
+		AbortConnection(connection)
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: fmt.Errorf("connect to %s through WAN proxy %s: %w", address, proxyAddress, err)}
 	}
 	return connection, nil

@@ -38,8 +38,8 @@ func createTLSNetworks(t *testing.T) map[security.Role]*Network {
 	networks := map[security.Role]*Network{}
 	for _, role := range []security.Role{security.RoleNode, security.RoleController, security.RoleAdministrator, security.RoleTenant} {
 		identity := security.Identity{Role: role, Name: "test"}
-		requireSuccess(t, authority.Issue(identity, nil, time.Hour))
-		networks[role], err = New(cluster, identity, "east")
+		requireSuccess(t, authority.IssueCertificate(identity, nil, time.Hour))
+		networks[role], err = NewNetwork(cluster, identity, "east")
 		requireSuccess(t, err)
 	}
 	return networks
@@ -47,7 +47,7 @@ func createTLSNetworks(t *testing.T) map[security.Role]*Network {
 
 func startHTTPServer(t *testing.T, network *Network, handler http.Handler, roles ...security.Role) (url string) {
 	t.Helper()
-	listener, err := network.Listen("127.0.0.1:0", "", roles...)
+	listener, err := network.OpenListener("127.0.0.1:0", "", roles...)
 	requireSuccess(t, err)
 	result := make(chan error, 1)
 	go func() { result <- network.ServeHTTP(t.Context(), listener, handler) }()
@@ -205,23 +205,23 @@ func TestDialUsesProxyBetweenRegionsOnly(t *testing.T) {
 	defer proxy.Close()
 	proxyAddress := proxy.Listener.Addr().String()
 	network := &Network{region: "east", cluster: &config.Cluster{Emulation: &config.Emulation{WANProxies: map[string]string{"east": proxyAddress}}}}
-	connection, err := network.Dial(t.Context(), "west", "127.0.0.1:1")
+	connection, err := network.DialAddress(t.Context(), "west", "127.0.0.1:1")
 	requireSuccess(t, err)
 	defer connection.Close()
 	if content, err := io.ReadAll(connection); string(content) != "tunnel" {
 		t.Errorf("content=%q err=%v, expected the first bytes of the tunnel", content, err)
 	}
-	if _, err := network.Dial(t.Context(), "west", proxyAddress); err == nil || !strings.Contains(err.Error(), "502") {
+	if _, err := network.DialAddress(t.Context(), "west", proxyAddress); err == nil || !strings.Contains(err.Error(), "502") {
 		t.Errorf("error is %v, expected the proxy's refusal", err)
 	}
-	connection, err = network.Dial(t.Context(), "east", proxyAddress)
+	connection, err = network.DialAddress(t.Context(), "east", proxyAddress)
 	requireSuccess(t, err)
-	Abort(connection)
+	AbortConnection(connection)
 }
 
 func TestWriteBuffersUnderTLS(t *testing.T) {
 	network := createTLSNetworks(t)[security.RoleNode]
-	listener, err := network.Listen("127.0.0.1:0", "", security.RoleNode)
+	listener, err := network.OpenListener("127.0.0.1:0", "", security.RoleNode)
 	requireSuccess(t, err)
 	defer listener.Close()
 	expected := make([]byte, 768<<10)
@@ -236,7 +236,7 @@ func TestWriteBuffersUnderTLS(t *testing.T) {
 		}
 		result <- err
 	}()
-	connection, err := network.Dial(t.Context(), "east", listener.Addr().String())
+	connection, err := network.DialAddress(t.Context(), "east", listener.Addr().String())
 	requireSuccess(t, err)
 	defer connection.Close()
 	if actual, err := io.ReadAll(connection); !bytes.Equal(actual, expected) {

@@ -49,7 +49,7 @@ func (l *trackedLoop) RunBlocking(work, done func()) {
 	l.blockingWork.Add(1)
 	reactor.StartBlocking(func() {
 		work()
-		l.Post(done)
+		l.PostCallback(done)
 		l.blockingWork.Done()
 	})
 }
@@ -63,12 +63,12 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		return err
 	}
 	defer nbdListener.Close()
-	peerListener, err := dataNetwork.Listen(settings.PeerAddress, settings.ListenHost, security.RoleNode)
+	peerListener, err := dataNetwork.OpenListener(settings.PeerAddress, settings.ListenHost, security.RoleNode)
 	if err != nil {
 		return err
 	}
 	defer peerListener.Close()
-	controlListener, err := p.network.Listen(settings.ControlAddress, settings.ListenHost, security.RoleController, security.RoleAdministrator, security.RoleNode)
+	controlListener, err := p.network.OpenListener(settings.ControlAddress, settings.ListenHost, security.RoleController, security.RoleAdministrator, security.RoleNode)
 	if err != nil {
 		return err
 	}
@@ -89,8 +89,8 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		}
 	}()
 	i.nbdServer = nbd.NewServer(nbd.ServerOptions{Backend: backend{i}, TLSConfig: nbdTLSConfig, Logger: p.Logger})
-	i.transport = transport.New(transport.Options{
-		Dial: dataNetwork.Dial, Accept: i.acceptSession, Region: settings.Region, Compression: p.Compression, Logger: p.Logger,
+	i.transport = transport.NewTransport(transport.Options{
+		Dial: dataNetwork.DialAddress, Accept: i.acceptSession, Region: settings.Region, Compression: p.Compression, Logger: p.Logger,
 	})
 	storeFailures := make(chan error, 1)
 	if i.engine, err = replication.NewEngine(replication.Options{
@@ -117,11 +117,11 @@ func (i *instance) serveListeners(ctx context.Context, storeFailures <-chan erro
 	defer loopGoroutine.Wait()
 	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopLoop()
-	loopGoroutine.Go(func() { i.loop.Run(loopContext) })
+	loopGoroutine.Go(func() { i.loop.RunCallbacks(loopContext) })
 
 	servers, serverContext := errgroup.WithContext(i.ctx)
-	servers.Go(func() error { return i.nbdServer.Serve(i.ctx, nbdListener) })
-	servers.Go(func() error { return i.transport.Serve(peerListener) })
+	servers.Go(func() error { return i.nbdServer.ServeConnections(i.ctx, nbdListener) })
+	servers.Go(func() error { return i.transport.ServeConnections(peerListener) })
 	servers.Go(func() error { return i.network.ServeHTTP(i.ctx, controlListener, i.newControlHandler()) })
 
 	var err error
@@ -140,11 +140,11 @@ func (i *instance) serveListeners(ctx context.Context, storeFailures <-chan erro
 func (i *instance) shutDownEngine(storeFailures <-chan error) error {
 	i.Logger.Info("node is stopping")
 	done := make(chan struct{})
-	i.loop.Post(func() { i.engine.Shutdown(func() { close(done) }) })
+	i.loop.PostCallback(func() { i.engine.ShutDownEngine(func() { close(done) }) })
 	select {
 	case <-done:
 	case <-time.After(shutdownTimeout):
-		i.loop.Post(i.engine.Stop)
+		i.loop.PostCallback(i.engine.StopEngine)
 		return fmt.Errorf("shut down: the last commit did not finish within %s", shutdownTimeout)
 	}
 	select {
@@ -161,7 +161,7 @@ var errStopping = errors.New("the node is stopping")
 // callEngine runs start on the loop, and waits until it calls reply, which it does at most once.
 func callEngine[T any](ctx context.Context, i *instance, start func(reply func(T))) (result T, err error) {
 	results := make(chan T, 1)
-	i.loop.Post(func() { start(func(result T) { results <- result }) })
+	i.loop.PostCallback(func() { start(func(result T) { results <- result }) })
 	select {
 	case result = <-results:
 		return result, nil

@@ -19,7 +19,7 @@ import (
 // minReplacementInterval ends the process, instead of a loop, on a disk that also corrupts an empty store.
 const minReplacementInterval = time.Minute
 
-// Options configures Run.
+// Options configures RunNode.
 type Options struct {
 	Cluster     *config.Cluster
 	Name        string
@@ -38,9 +38,9 @@ type process struct {
 	replacementCount int
 }
 
-// Run serves the node until ctx is done, and then returns nil after a graceful shutdown.
+// RunNode serves the node until ctx is done, and then returns nil after a graceful shutdown.
 // It replaces a corrupt store with an empty one, which the cluster then rebuilds.
-func Run(ctx context.Context, options Options) error {
+func RunNode(ctx context.Context, options Options) error {
 	p := &process{Options: options}
 	if err := p.checkConfiguration(); err != nil {
 		return err
@@ -49,7 +49,7 @@ func Run(ctx context.Context, options Options) error {
 	clockContext, stopClock := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopClock()
 	var err error
-	if p.clock, err = clock.Start(clockContext, p.Cluster, p.Name); err != nil {
+	if p.clock, err = clock.StartClock(clockContext, p.Cluster, p.Name); err != nil {
 		return err
 	}
 	if p.directory, err = lockDataDirectory(p.settings.DataDirectory); err != nil {
@@ -81,7 +81,7 @@ func (p *process) checkConfiguration() (err error) {
 	if p.settings, err = p.Cluster.FindNode(p.Name); err != nil {
 		return err
 	}
-	if p.network, err = network.New(p.Cluster, security.Identity{Role: security.RoleNode, Name: p.Name}, p.settings.Region); err != nil {
+	if p.network, err = network.NewNetwork(p.Cluster, security.Identity{Role: security.RoleNode, Name: p.Name}, p.settings.Region); err != nil {
 		return err
 	}
 	for _, address := range []string{p.settings.PeerAddress, p.settings.ControlAddress} {

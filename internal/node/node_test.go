@@ -84,13 +84,13 @@ func createCluster(t *testing.T) testCluster {
 	authority, err := security.CreateClusterCertificates(cluster)
 	requireSuccess(t, err)
 	for _, identity := range []security.Identity{controllerIdentity, tenantIdentity, otherTenantIdentity} {
-		requireSuccess(t, authority.Issue(identity, nil, time.Hour))
+		requireSuccess(t, authority.IssueCertificate(identity, nil, time.Hour))
 	}
 	return testCluster{cluster, t}
 }
 
 func (c testCluster) runNode(ctx context.Context, name string) error {
-	return Run(ctx, Options{Cluster: c.Cluster, Name: name, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name)})
+	return RunNode(ctx, Options{Cluster: c.Cluster, Name: name, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name)})
 }
 
 // startNode returns once the node is healthy. stop requires a clean shutdown.
@@ -111,7 +111,7 @@ func (c testCluster) startNode(node config.Node) (stop func()) {
 }
 
 func (c testCluster) createNetwork(identity security.Identity) *network.Network {
-	clientNetwork, err := network.New(c.Cluster, identity, "")
+	clientNetwork, err := network.NewNetwork(c.Cluster, identity, "")
 	requireSuccess(c.t, err)
 	return clientNetwork
 }
@@ -182,7 +182,7 @@ func TestVolumeIsReplicatedAndRestrictedToItsTenant(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	dial := func(identity security.Identity) (*nbd.Client, error) {
-		return nbd.Dial(ctx, uri, nbd.DialOptions{TLSConfig: cluster.createNetwork(identity).GetNBDClientTLSConfig()})
+		return nbd.DialExport(ctx, uri, nbd.DialOptions{TLSConfig: cluster.createNetwork(identity).GetNBDClientTLSConfig()})
 	}
 	expected, actual := make([]byte, 1<<20), make([]byte, 1<<20)
 	_, _ = rand.Read(expected)
@@ -190,7 +190,7 @@ func TestVolumeIsReplicatedAndRestrictedToItsTenant(t *testing.T) {
 	requireSuccess(t, err)
 	defer tenant.Close()
 	requireSuccess(t, tenant.WriteData(ctx, expected, 4096))
-	requireSuccess(t, tenant.Flush(ctx)) // It returns once west-1 has confirmed the write.
+	requireSuccess(t, tenant.FlushWrites(ctx)) // It returns once west-1 has confirmed the write.
 
 	administrator, err := dial(administratorIdentity)
 	requireSuccess(t, err)

@@ -64,7 +64,7 @@ func (s *peerSession) HandleMessage(data []byte) error {
 	if err := s.postedBytes.Acquire(s.instance.ctx, byteCount); err != nil {
 		return transport.ErrClosed
 	}
-	s.instance.loop.Post(func() {
+	s.instance.loop.PostCallback(func() {
 		s.postedBytes.Release(byteCount)
 		s.instance.engine.HandleMessage(s, message)
 	})
@@ -72,7 +72,7 @@ func (s *peerSession) HandleMessage(data []byte) error {
 }
 
 func (s *peerSession) HandleClose(cause error) {
-	s.instance.loop.Post(func() { s.instance.engine.HandleClose(s) })
+	s.instance.loop.PostCallback(func() { s.instance.engine.HandleClose(s) })
 	if !errors.Is(cause, transport.ErrClosed) {
 		s.instance.sessionWarnings.Do(func() { s.instance.Logger.Info("a peer session closed", "peer_address", s.peerAddress, "cause", cause) })
 	}

@@ -42,7 +42,7 @@ func newTestCluster(t *testing.T) *testCluster {
 	for index := range c.members {
 		var addresses [2]string
 		for position := range addresses {
-			listener := c.listen(host + ":0")
+			listener := c.openListener(host + ":0")
 			defer listener.Close()
 			addresses[position] = listener.Addr().String()
 		}
@@ -70,7 +70,7 @@ func (c *testCluster) checkError(err error) {
 	}
 }
 
-func (c *testCluster) listen(address string) net.Listener {
+func (c *testCluster) openListener(address string) net.Listener {
 	listener, err := net.Listen("tcp", address)
 	c.checkError(err)
 	return listener
@@ -82,18 +82,18 @@ func (c *testCluster) startMembers(bootstrap bool, indexes ...int) {
 		peers := maps.Clone(c.operator)
 		delete(peers, controller.Name)
 		member, err := NewMember(Options{
-			Cluster: c.config, Name: controller.Name, Bootstrap: bootstrap, Listener: c.listen(controller.QuorumAddress), Peers: peers,
+			Cluster: c.config, Name: controller.Name, Bootstrap: bootstrap, Listener: c.openListener(controller.QuorumAddress), Peers: peers,
 			Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("name", controller.Name), Registerer: prometheus.NewRegistry(),
 		})
 		c.checkError(err)
 		_, handler := wireconnect.NewQuorumServiceHandler(member)
-		server, apiListener := &http.Server{Handler: handler}, c.listen(controller.APIAddress)
+		server, apiListener := &http.Server{Handler: handler}, c.openListener(controller.APIAddress)
 		ctx, cancel := context.WithCancel(context.Background())
 		var workers sync.WaitGroup
 		workers.Go(func() { _ = server.Serve(apiListener) })
 		workers.Go(func() {
 			defer server.Close()
-			if err := member.Run(ctx); err != nil {
+			if err := member.RunMember(ctx); err != nil {
 				c.Errorf("run %s: %v", controller.Name, err)
 			}
 		})
@@ -158,14 +158,14 @@ func (c *testCluster) getMemberID(index int) uint64 {
 func (c *testCluster) putKey(index int, key string) {
 	c.Helper()
 	c.waitUntil("the put of "+key+" commits", func() bool {
-		return c.members[index].Commit(c.Context(), []Transaction{{Changes: []Change{{Key: schemaPrefix + key, Value: []byte(key)}}}})[0].IsCommitted
+		return c.members[index].CommitTransactions(c.Context(), []Transaction{{Changes: []Change{{Key: schemaPrefix + key, Value: []byte(key)}}}})[0].IsCommitted
 	})
 }
 
 func (c *testCluster) readSnapshot(index int) (snapshot Update) {
 	ctx, cancel := context.WithTimeout(c.Context(), testTimeout)
 	defer cancel()
-	c.members[index].Watch(ctx, func(update Update) {
+	c.members[index].WatchRecords(ctx, func(update Update) {
 		if !snapshot.IsSnapshot {
 			snapshot = update
 		}

@@ -19,7 +19,7 @@ const (
 	maxPackedTransactionCount = 512
 	maxPackedBytes            = 512 << 10
 
-	// maxRequestsPerCommit keeps a large Commit from delaying the others by more than a few requests.
+	// maxRequestsPerCommit keeps a large CommitTransactions from delaying the others by more than a few requests.
 	maxRequestsPerCommit = 16
 	maxRequestsInFlight  = 512
 	// requestTimeout is short because a proposal that is lost in a change of leader gets no answer.
@@ -35,9 +35,9 @@ type packedRequest struct {
 	sizeBytes int
 }
 
-// Commit evaluates each transaction atomically, in no particular order, and returns their outcomes.
+// CommitTransactions evaluates each transaction atomically, in no particular order, and returns their outcomes.
 // Transactions that are evaluated together share a revision.
-func (m *Member) Commit(ctx context.Context, transactions []Transaction) []Outcome {
+func (m *Member) CommitTransactions(ctx context.Context, transactions []Transaction) []Outcome {
 	outcomes := make([]Outcome, len(transactions))
 	var group errgroup.Group
 	group.SetLimit(maxRequestsPerCommit)

@@ -45,7 +45,7 @@ func TestCommitAndWatch(t *testing.T) {
 	defer watcher.Wait()
 	defer cancel()
 	watcher.Go(func() {
-		c.members[1].Watch(ctx, func(update Update) {
+		c.members[1].WatchRecords(ctx, func(update Update) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			if update.IsSnapshot {
@@ -65,8 +65,8 @@ func TestCommitAndWatch(t *testing.T) {
 
 	const count = 4000
 	member, transactions := c.members[0], newCreations("many", count, 300)
-	countCommitted(t, member.Commit(ctx, transactions[:10]))
-	outcomes := member.Commit(ctx, transactions)
+	countCommitted(t, member.CommitTransactions(ctx, transactions[:10]))
+	outcomes := member.CommitTransactions(ctx, transactions)
 	if actual := countCommitted(t, outcomes); actual != count-10 || outcomes[9].IsCommitted {
 		t.Fatalf("%d transactions committed, expected all %d whose key was absent", actual, count-10)
 	}
@@ -77,11 +77,11 @@ func TestCommitAndWatch(t *testing.T) {
 		deletion.Changes = append(deletion.Changes, Change{Key: key, IsDelete: true})
 	}
 	deletion.Conditions[1999].Revision++
-	if countCommitted(t, member.Commit(ctx, []Transaction{deletion})) != 0 {
+	if countCommitted(t, member.CommitTransactions(ctx, []Transaction{deletion})) != 0 {
 		t.Fatal("a transaction with one false condition committed")
 	}
 	deletion.Conditions[1999].Revision--
-	last := member.Commit(ctx, []Transaction{deletion})
+	last := member.CommitTransactions(ctx, []Transaction{deletion})
 	if countCommitted(t, last) != 1 {
 		t.Fatal("the transaction with 2000 true conditions did not commit")
 	}
@@ -107,7 +107,7 @@ func TestCommitAndWatch(t *testing.T) {
 func TestDependentTransactionsAreSerializable(t *testing.T) {
 	c := startTestCluster(t)
 	first, second := schemaPrefix+"first", schemaPrefix+"second"
-	outcomes := c.members[0].Commit(t.Context(), []Transaction{
+	outcomes := c.members[0].CommitTransactions(t.Context(), []Transaction{
 		{Conditions: []Condition{{Key: second}}, Changes: []Change{{Key: first}}},
 		{Conditions: []Condition{{Key: first}}, Changes: []Change{{Key: second}}},
 	})
@@ -141,7 +141,7 @@ func TestLoad(t *testing.T) {
 	var records []Transaction
 	for round, valueBytes := range []int{300, 300, 300, 1600} {
 		transactions, startTime := newCreations(fmt.Sprint("record", round), 40000, valueBytes), time.Now()
-		committedCount := countCommitted(t, member.Commit(t.Context(), transactions))
+		committedCount := countCommitted(t, member.CommitTransactions(t.Context(), transactions))
 		t.Logf("%d transactions of %d bytes: %s", committedCount, valueBytes, time.Since(startTime))
 		records = append(records, transactions...)
 	}
@@ -156,7 +156,7 @@ func TestLoad(t *testing.T) {
 			sendTime := startTime.Add(time.Duration(second+1)*time.Second + time.Duration(index)*time.Second/300)
 			time.Sleep(time.Until(sendTime))
 			puts.Go(func() {
-				if err := member.Commit(t.Context(), []Transaction{{Changes: floor.Changes}})[0].Err; err != nil {
+				if err := member.CommitTransactions(t.Context(), []Transaction{{Changes: floor.Changes}})[0].Err; err != nil {
 					t.Error(err)
 				}
 				latencies[index] = time.Since(sendTime)
@@ -182,6 +182,6 @@ func TestLoad(t *testing.T) {
 	for index, record := range records {
 		records[index] = Transaction{Changes: []Change{{Key: record.Changes[0].Key, IsDelete: true}}}
 	}
-	countCommitted(t, member.Commit(t.Context(), records))
+	countCommitted(t, member.CommitTransactions(t.Context(), records))
 	c.waitUntil("the database is defragmented", func() bool { return member.GetState().Raft.DatabaseBytes < sizes[119]/2 })
 }

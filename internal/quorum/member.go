@@ -39,7 +39,7 @@ type Options struct {
 	// Bootstrap permits forming a new quorum if every controller has it and an empty directory.
 	Bootstrap bool
 	Logger    *slog.Logger
-	// Listener accepts etcd's peer traffic, and terminates TLS if PeerTLS is set. Run closes it.
+	// Listener accepts etcd's peer traffic, and terminates TLS if PeerTLS is set. RunMember closes it.
 	Listener net.Listener
 	// PeerTLS configures the connections that etcd opens. Nil selects plaintext.
 	PeerTLS *PeerTLS
@@ -74,7 +74,7 @@ type Member struct {
 	peerStates map[string]*wire.MemberState
 }
 
-// NewMember opens the data directory. The member takes part in nothing until Run.
+// NewMember opens the data directory. The member takes part in nothing until RunMember.
 func NewMember(options Options) (*Member, error) {
 	controller, err := options.Cluster.FindController(options.Name)
 	if err != nil {
@@ -100,14 +100,14 @@ func NewMember(options Options) (*Member, error) {
 	return m, nil
 }
 
-// Run joins the quorum, and joins again whenever the member is removed. When ctx is done
+// RunMember joins the quorum, and joins again whenever the member is removed. When ctx is done
 // it transfers leadership, stops the member and returns nil.
-func (m *Member) Run(ctx context.Context) error {
+func (m *Member) RunMember(ctx context.Context) error {
 	peerTransport, err := m.startPeerTransport()
 	if err != nil {
 		return err
 	}
-	defer peerTransport.close()
+	defer peerTransport.closeTransport()
 	group, ctx := errgroup.WithContext(ctx)
 	for name, peer := range m.options.Peers {
 		group.Go(func() error {
@@ -149,7 +149,7 @@ func (m *Member) joinAndServe(ctx context.Context, peerTransport *peerTransport)
 	transferLeadership(server, m.getHealthyVoters(server))
 	m.setLogPosition(nil)
 	m.server.Store(nil)
-	server.stop()
+	server.stopServer()
 	if ctx.Err() == nil {
 		m.logger.Warn("quorum member stopped; joining again")
 		sleep(ctx, peerPollIntervalRunning)

@@ -91,7 +91,7 @@ func (m *Member) readAuthorities() string {
 	return string(content)
 }
 
-func (t *peerTransport) close() { _ = t.server.Close() }
+func (t *peerTransport) closeTransport() { _ = t.server.Close() }
 
 func (m *Member) servePeer(writer http.ResponseWriter, request *http.Request) {
 	// Browsers add one of these headers to every POST, and etcd never does.

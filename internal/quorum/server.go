@@ -111,7 +111,7 @@ func (s *runningServer) isLeader() bool {
 	return s.Leader() == s.MemberID() && !isClosed(s.StoppingNotify())
 }
 
-func (s *runningServer) stop() {
+func (s *runningServer) stopServer() {
 	_ = s.client.Close() // An in-process client returns only the error of its own cancellation.
 	s.HardStop()
 }

@@ -16,10 +16,10 @@ const (
 	maxUpdateEventCount     = 1 << 16
 )
 
-// Watch calls apply with a linearizable snapshot and then with every later revision, in order,
+// WatchRecords calls apply with a linearizable snapshot and then with every later revision, in order,
 // until ctx is done. If the member restarts or history is compacted first, it calls apply with
 // another snapshot. It calls apply on its own goroutine, and one update may hold several revisions.
-func (m *Member) Watch(ctx context.Context, apply func(Update)) {
+func (m *Member) WatchRecords(ctx context.Context, apply func(Update)) {
 	for {
 		err := m.watchFromSnapshot(ctx, apply)
 		if !sleep(ctx, snapshotRetryDelay) {

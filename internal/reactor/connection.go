@@ -76,7 +76,7 @@ func GetFibers(connection net.Conn) (reader, writer *Fiber) {
 
 // WriteBuffers writes the concatenation of buffers: with writev in plaintext, and as full records with few system
 // calls under TLS, whose handshake must be complete. It modifies the elements of buffers, but not their bytes.
-// Only the connection's writer calls it, and it may consume a pending Wake.
+// Only the connection's writer calls it, and it may consume a pending wakeup.
 func WriteBuffers(connection net.Conn, buffers net.Buffers) error {
 	switch connection := connection.(type) {
 	case *Socket:

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Fiber is one flow of control that waits for events. Within Run it is a coroutine of the reactor, and
+// Fiber is one flow of control that waits for events. Within RunBody it is a coroutine of the reactor, and
 // must block for long only through its own methods and its Socket. Otherwise it is the calling goroutine.
 type Fiber struct {
 	// reactor is nil for a fiber that always stays on its goroutine.
@@ -16,25 +16,25 @@ type Fiber struct {
 	next      *Fiber
 	readyTime time.Duration
 
-	// Both are set within Run.
+	// Both are set within RunBody.
 	resume  func() (struct{}, bool)
 	suspend func(struct{}) bool
-	// wakeup ends a wait outside Run, and finished ends Run.
+	// wakeup ends a wait outside RunBody, and finished ends RunBody.
 	wakeup, finished chan struct{}
 
 	mutex sync.Mutex
-	// hasToken means that Wake was called since the last wait ended.
+	// hasToken means that SendWakeup was called since the last wait ended.
 	hasToken, isParked, isCoroutine bool
 }
 
-// NewFiber returns a fiber that Run schedules on the process's reactor.
+// NewFiber returns a fiber that RunBody schedules on the process's reactor.
 func NewFiber() (*Fiber, error) {
 	r, err := getReactor()
 	return &Fiber{reactor: r}, err
 }
 
-// Run runs body on the reactor, and returns when it has returned.
-func (f *Fiber) Run(body func()) {
+// RunBody runs body on the reactor, and returns when it has returned.
+func (f *Fiber) RunBody(body func()) {
 	if f.reactor == nil {
 		body()
 		return
@@ -65,9 +65,9 @@ func (f *Fiber) parkUnlessWoken(isCoroutine bool) (isParked bool) {
 	return f.isParked
 }
 
-// Wait returns once Wake has been called since the previous Wait returned. The caller then checks its
+// WaitForWakeup returns once SendWakeup has been called since the previous WaitForWakeup returned. The caller then checks its
 // condition, since a fiber has several reasons to be woken.
-func (f *Fiber) Wait() {
+func (f *Fiber) WaitForWakeup() {
 	if f.suspend != nil {
 		f.suspend(struct{}{})
 		return
@@ -80,8 +80,8 @@ func (f *Fiber) Wait() {
 	}
 }
 
-// Wake ends the present or the next Wait. It may be called on any goroutine, and never blocks.
-func (f *Fiber) Wake() {
+// SendWakeup ends the present or the next WaitForWakeup. It may be called on any goroutine, and never blocks.
+func (f *Fiber) SendWakeup() {
 	f.mutex.Lock()
 	wasParked, isCoroutine := f.isParked, f.isCoroutine
 	f.isParked, f.hasToken = false, !wasParked
@@ -94,13 +94,13 @@ func (f *Fiber) Wake() {
 	}
 }
 
-// Yield lets the other ready fibers run first. Like Wait, it consumes a pending Wake.
-func (f *Fiber) Yield() {
-	f.Wake()
-	f.Wait()
+// YieldThread lets the other ready fibers run first. Like WaitForWakeup, it consumes a pending wakeup.
+func (f *Fiber) YieldThread() {
+	f.SendWakeup()
+	f.WaitForWakeup()
 }
 
-// RunBlocking runs work, which may block, without occupying the reactor. It consumes a pending Wake.
+// RunBlocking runs work, which may block, without occupying the reactor. It consumes a pending wakeup.
 func (f *Fiber) RunBlocking(work func()) {
 	if f.suspend == nil {
 		work()
@@ -110,10 +110,10 @@ func (f *Fiber) RunBlocking(work func()) {
 	go func() {
 		work()
 		close(done)
-		f.Wake()
+		f.SendWakeup()
 	}()
 	for {
-		f.Wait()
+		f.WaitForWakeup()
 		select {
 		case <-done:
 			return

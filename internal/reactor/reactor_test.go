@@ -45,7 +45,7 @@ func TestFibersTransferMoreThanTheSocketBuffersHold(t *testing.T) {
 			_ = plain.Close() // The close shares its event with the last data.
 		})
 		transfers.Go(func() {
-			writer.Run(func() {
+			writer.RunBody(func() {
 				buffers := net.Buffers{nil, expected[:5<<20]}
 				for offset := 5 << 20; offset < len(expected); offset += 1 << 10 {
 					buffers = append(buffers, expected[offset:offset+1<<10])
@@ -56,7 +56,7 @@ func TestFibersTransferMoreThanTheSocketBuffersHold(t *testing.T) {
 			})
 		})
 		transfers.Go(func() {
-			reader.Run(func() {
+			reader.RunBody(func() {
 				if actual, err := io.ReadAll(polled); err != nil || !bytes.Equal(actual, expected) {
 					t.Errorf("received %d bytes (err=%v) that differ from the %d sent", len(actual), err, len(expected))
 				}
@@ -71,14 +71,14 @@ func TestDeadlineAndCloseEndAWait(t *testing.T) {
 	reader, writer := GetFibers(polled)
 	var readErr, writeErr error
 	requireSuccess(t, polled.SetDeadline(time.Now().Add(50*time.Millisecond)))
-	reader.Run(func() { _, readErr = polled.Read(make([]byte, 1)) })
-	writer.Run(func() { writeErr = WriteBuffers(polled, net.Buffers{make([]byte, 64<<20)}) })
+	reader.RunBody(func() { _, readErr = polled.Read(make([]byte, 1)) })
+	writer.RunBody(func() { writeErr = WriteBuffers(polled, net.Buffers{make([]byte, 64<<20)}) })
 	if !errors.Is(readErr, os.ErrDeadlineExceeded) || !errors.Is(writeErr, os.ErrDeadlineExceeded) {
 		t.Errorf("readErr=%v writeErr=%v, expected timeouts", readErr, writeErr)
 	}
 	requireSuccess(t, polled.SetDeadline(time.Time{}))
 	time.AfterFunc(50*time.Millisecond, func() { _ = polled.Close() })
-	reader.Run(func() { _, readErr = polled.Read(make([]byte, 1)) })
+	reader.RunBody(func() { _, readErr = polled.Read(make([]byte, 1)) })
 	if !errors.Is(readErr, net.ErrClosed) {
 		t.Errorf("readErr=%v, expected %v", readErr, net.ErrClosed)
 	}
@@ -93,7 +93,7 @@ func TestBlockedFibersDoNotStopOthers(t *testing.T) {
 	runFiber := func(body func(*Fiber)) {
 		fiber, err := NewFiber()
 		requireSuccess(t, err)
-		finished.Go(func() { fiber.Run(func() { body(fiber) }) })
+		finished.Go(func() { fiber.RunBody(func() { body(fiber) }) })
 	}
 	for range blockedCount {
 		runFiber(func(*Fiber) {

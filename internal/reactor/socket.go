@@ -103,7 +103,7 @@ func (s *Socket) applyEvents(events uint32) {
 	}
 	if events&(unix.EPOLLIN|closeEvents) != 0 {
 		s.mayHaveInput.Store(true)
-		s.reader.Wake()
+		s.reader.SendWakeup()
 	}
 	if events&(unix.EPOLLOUT|closeEvents) != 0 && s.isWriteBlocked.Swap(false) {
 		s.wakeWriters()
@@ -111,8 +111,8 @@ func (s *Socket) applyEvents(events uint32) {
 }
 
 func (s *Socket) wakeWriters() {
-	s.writer.Wake()
-	s.plainWriter.Wake()
+	s.writer.SendWakeup()
+	s.plainWriter.SendWakeup()
 }
 
 func (s *Socket) createError(operation string, err error) error {
@@ -132,9 +132,9 @@ func (s *Socket) checkUsable(operation string, deadline *time.Time) error {
 
 func (f *Fiber) waitUntil(deadline *time.Time) {
 	if deadline != nil {
-		defer time.AfterFunc(time.Until(*deadline), f.Wake).Stop()
+		defer time.AfterFunc(time.Until(*deadline), f.SendWakeup).Stop()
 	}
-	f.Wait()
+	f.WaitForWakeup()
 }
 
 // WaitForInput returns once a Read may find input, so that an idle reader needs no buffer.
@@ -150,7 +150,7 @@ func (s *Socket) WaitForInput() error {
 			s.reader.waitUntil(deadline)
 		case s.readBytes >= quantumBytes:
 			s.readBytes = 0
-			s.reader.Yield()
+			s.reader.YieldThread()
 		default:
 			return nil
 		}
@@ -255,7 +255,7 @@ func (s *Socket) writeBuffers(f *Fiber, buffers [][]byte) (totalBytes int, err e
 		if f == &s.writer {
 			if s.writtenBytes += byteCount; s.writtenBytes >= quantumBytes {
 				s.writtenBytes = 0
-				f.Yield()
+				f.YieldThread()
 			}
 		}
 	}
@@ -288,7 +288,7 @@ func (s *Socket) Close() error {
 		return s.createError("close", net.ErrClosed)
 	}
 	s.reactor.setSocket(s.descriptor, nil)
-	s.reader.Wake()
+	s.reader.SendWakeup()
 	s.wakeWriters()
 	return unix.Close(s.descriptor)
 }
@@ -315,7 +315,7 @@ func (s *Socket) SetDeadline(deadline time.Time) error {
 // SetReadDeadline implements net.Conn.
 func (s *Socket) SetReadDeadline(deadline time.Time) error {
 	s.readDeadline.Store(convertDeadline(deadline))
-	s.reader.Wake()
+	s.reader.SendWakeup()
 	return nil
 }
 

@@ -89,11 +89,11 @@ func (o *owner) isLightAfter(sequence store.Sequence) bool {
 func (o *owner) admitWrite(w *write, isStoreFull bool) {
 	defer o.releaseEdges(w)
 	if w.record.Kind == store.KindWrite && isStoreFull {
-		w.request.Complete(nbd.ErrNoSpace)
+		w.request.CompleteRequest(nbd.ErrNoSpace)
 		return
 	}
 	if err := w.mergeEdges(); err != nil {
-		w.request.Complete(err)
+		w.request.CompleteRequest(err)
 		return
 	}
 	needsConfirmation := w.request.IsFUA && w.export.isSynchronous
@@ -110,7 +110,7 @@ func (o *owner) cancelWrites(export *Export) {
 			o.waitingWrites.pushBack(w)
 		} else {
 			o.releaseEdges(w)
-			w.request.Complete(nbd.ErrDisconnected)
+			w.request.CompleteRequest(nbd.ErrDisconnected)
 		}
 	}
 	o.scheduleAdmission()

@@ -100,7 +100,7 @@ func (e *Engine) advanceBackfills() {
 	}
 	for e.backfill.taskCount < maxBackfillTaskCount && takeGroup() != nil {
 		e.backfill.taskCount++
-		e.scheduler.Spawn(func(task *eventloop.Task) {
+		e.scheduler.SpawnTask(func(task *eventloop.Task) {
 			for g := takeGroup(); g != nil; g = takeGroup() {
 				g.runBackfill(task)
 			}
@@ -134,7 +134,7 @@ func (g *group) runBackfill(task *eventloop.Task) {
 		startTime := max(e.backfill.nextRequestTime, now)
 		e.backfill.nextRequestTime = startTime + getTransferTime(requestBytes)
 		if startTime > now {
-			task.Sleep(startTime - now)
+			task.SleepFor(startTime - now)
 		}
 		hole := g.findUnscannedHole()
 		if hole == nil {
@@ -202,7 +202,7 @@ func (g *group) insertVersions(task *eventloop.Task, versions []store.Version) e
 		case space == store.SpaceFull:
 			return errStoreFull
 		case space == store.SpaceThrottled:
-			task.Sleep(maintenanceInterval)
+			task.SleepFor(maintenanceInterval)
 			continue
 		}
 		var piece []store.Version
@@ -219,7 +219,7 @@ func (g *group) insertVersions(task *eventloop.Task, versions []store.Version) e
 			b.isInserting = true
 			e.awaitDurable(task)
 			b.isInserting, b.pendingBytes = false, 0
-			b.insertDone.Notify()
+			b.insertDone.NotifyWaiters()
 		}
 	}
 	if g.changeCount != changeCount {

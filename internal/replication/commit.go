@@ -27,7 +27,7 @@ func (e *Engine) afterDurable(callback func()) {
 	e.scheduleFlush()
 }
 
-func (e *Engine) awaitDurable(task *eventloop.Task) { task.Await(e.afterDurable) }
+func (e *Engine) awaitDurable(task *eventloop.Task) { task.AwaitCallback(e.afterDurable) }
 
 func (e *Engine) isDiskStalled(now time.Duration) bool {
 	return e.commit.isRunning && now-e.commit.startTime > diskStallTimeout
@@ -73,7 +73,7 @@ func (e *Engine) startCommit(now time.Duration) {
 // startMaintenance starts the store's background work.
 func (e *Engine) startMaintenance() {
 	for _, runStep := range []func() (bool, error){e.store.RunIndexStep, e.store.RunGarbageCollectionStep} {
-		e.scheduler.Spawn(func(task *eventloop.Task) {
+		e.scheduler.SpawnTask(func(task *eventloop.Task) {
 			interval := maintenanceInterval
 			for {
 				var hasMoreWork bool
@@ -85,7 +85,7 @@ func (e *Engine) startMaintenance() {
 					return
 				}
 				if !hasMoreWork {
-					task.Sleep(interval)
+					task.SleepFor(interval)
 				}
 				if interval = maintenanceInterval; e.store.GetPosition() == position {
 					interval = tickInterval
@@ -94,7 +94,7 @@ func (e *Engine) startMaintenance() {
 		})
 	}
 	if e.options.ScrubBytesPerSecond > 0 {
-		e.scheduler.Spawn(e.runScrubber)
+		e.scheduler.SpawnTask(e.runScrubber)
 	}
 }
 

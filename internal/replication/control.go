@@ -27,15 +27,15 @@ func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeR
 	case *wire.NodeRequest_Seal:
 		e.sealGroups(kind.Seal, reply)
 	case *wire.NodeRequest_Fetch:
-		e.scheduler.Spawn(func(task *eventloop.Task) { reply(e.fetchGroups(task, kind.Fetch)) })
+		e.scheduler.SpawnTask(func(task *eventloop.Task) { reply(e.fetchGroups(task, kind.Fetch)) })
 	case *wire.NodeRequest_Verify:
-		e.scheduler.Spawn(func(task *eventloop.Task) {
+		e.scheduler.SpawnTask(func(task *eventloop.Task) {
 			e.verificationCount++
 			reply(e.verifyGroups(task, kind.Verify))
 			e.verificationCount--
 		})
 	case *wire.NodeRequest_Archive:
-		e.scheduler.Spawn(func(task *eventloop.Task) { reply(e.readArchives(task, kind.Archive)) })
+		e.scheduler.SpawnTask(func(task *eventloop.Task) { reply(e.readArchives(task, kind.Archive)) })
 	case *wire.NodeRequest_Drill:
 		if result, err := e.updateDrill(kind.Drill); err != nil {
 			reply(&wire.NodeResponse{Error: describeError(err)})
@@ -142,7 +142,7 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment) error {
 	e.revision = assignment.Revision
 	e.identity.QuorumId, e.identity.QuorumGeneration, e.identity.QuorumRevision = assignment.QuorumId, assignment.QuorumGeneration, assignment.Revision
 	e.saveIdentity()
-	e.afterDurable(e.stateChanged.Notify)
+	e.afterDurable(e.stateChanged.NotifyWaiters)
 	if !wasReady {
 		e.readyTime = e.getTime()
 		e.connectedTime = e.readyTime

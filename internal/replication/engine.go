@@ -109,7 +109,7 @@ func NewEngine(options Options) (*Engine, error) {
 			return nil, err
 		}
 	}
-	e.scheduler.Post(func() {
+	e.scheduler.PostCallback(func() {
 		e.startMaintenance()
 		e.runTick()
 	})
@@ -145,7 +145,9 @@ func (e *Engine) loadIdentity() error {
 	return nil
 }
 
-func (e *Engine) saveIdentity() { e.store.SetMetadata(nodeMetadataGroup, wire.Marshal(e.identity)) }
+func (e *Engine) saveIdentity() {
+	e.store.SetMetadata(nodeMetadataGroup, wire.MarshalMessage(e.identity))
+}
 
 // IsReady reports whether the node is registered in the quorum and serves.
 func (e *Engine) IsReady() bool { return e.revision != 0 && !e.isStopped }
@@ -186,14 +188,14 @@ func (e *Engine) runTick() {
 		e.advanceBackfills()
 	}
 	e.scheduleFlush()
-	e.stateChanged.Notify()
+	e.stateChanged.NotifyWaiters()
 }
 
 // scheduleFlush runs flushWork after the events that are queued now, so that they share one commit and one batch.
 func (e *Engine) scheduleFlush() {
 	if !e.isFlushScheduled {
 		e.isFlushScheduled = true
-		e.scheduler.Post(e.flushWork)
+		e.scheduler.PostCallback(e.flushWork)
 	}
 }
 
@@ -221,17 +223,17 @@ func (e *Engine) flushWork() {
 	e.isFlushScheduled = false
 }
 
-// Shutdown stops admitting writes, waits a bounded time for the followers to confirm the log, stops
+// ShutDownEngine stops admitting writes, waits a bounded time for the followers to confirm the log, stops
 // the engine and calls done.
-func (e *Engine) Shutdown(done func()) {
+func (e *Engine) ShutDownEngine(done func()) {
 	if e.isStopped {
 		done()
 		return
 	}
 	e.isShuttingDown = true
-	e.scheduler.Spawn(func(task *eventloop.Task) {
-		defer e.scheduler.Post(func() {
-			e.Stop()
+	e.scheduler.SpawnTask(func(task *eventloop.Task) {
+		defer e.scheduler.PostCallback(func() {
+			e.StopEngine()
 			done()
 		})
 		task.WaitUntil(&e.stateChanged, shutdownTimeout, func() bool {
@@ -241,8 +243,8 @@ func (e *Engine) Shutdown(done func()) {
 	})
 }
 
-// Stop ends all activity at once: it closes every export and session. It must not be called from a task.
-func (e *Engine) Stop() {
+// StopEngine ends all activity at once: it closes every export and session. It must not be called from a task.
+func (e *Engine) StopEngine() {
 	if e.isStopped {
 		return
 	}
@@ -254,14 +256,14 @@ func (e *Engine) Stop() {
 	for _, p := range e.peerList {
 		p.closeSessions()
 	}
-	e.scheduler.Stop()
+	e.scheduler.StopTasks()
 }
 
 // failStore stops the engine after an error that leaves the store unusable.
 func (e *Engine) failStore(err error) {
-	e.scheduler.Post(func() {
+	e.scheduler.PostCallback(func() {
 		if !e.isStopped {
-			e.Stop()
+			e.StopEngine()
 			e.options.OnFailure(err)
 		}
 	})

@@ -72,7 +72,7 @@ func (e *Engine) OpenExport(name string, client Client, disconnect func(), reply
 		reply(nil, err)
 		return
 	}
-	e.scheduler.Spawn(func(task *eventloop.Task) {
+	e.scheduler.SpawnTask(func(task *eventloop.Task) {
 		defer func() { reply(export, err) }()
 		task.WaitUntil(&e.stateChanged, openExportTimeout, func() bool {
 			g := e.groupsByVolume[wire.GetVolumeName(name)]
@@ -208,10 +208,10 @@ func (x *Export) closeExport() {
 func (x *Export) GetInfo() nbd.ExportInfo { return x.info }
 
 // Close implements nbd.Export.
-func (x *Export) Close() { x.group.engine.scheduler.Post(x.closeExport) }
+func (x *Export) Close() { x.group.engine.scheduler.PostCallback(x.closeExport) }
 
-// Submit implements nbd.Export. It computes a write's checksums on the caller's goroutine.
-func (x *Export) Submit(request *nbd.Request) {
+// SubmitRequest implements nbd.Export. It computes a write's checksums on the caller's goroutine.
+func (x *Export) SubmitRequest(request *nbd.Request) {
 	var w *write
 	if command := request.Command; command == nbd.CommandWrite || command == nbd.CommandTrim || command == nbd.CommandWriteZeroes {
 		w = &write{request: request, export: x, record: store.Record{Kind: store.KindZero, Volume: x.volume, Offset: request.Offset, Length: uint64(request.Length)}}
@@ -222,18 +222,18 @@ func (x *Export) Submit(request *nbd.Request) {
 			w.prepareRecord()
 		}
 	}
-	x.group.engine.scheduler.Post(func() {
+	x.group.engine.scheduler.PostCallback(func() {
 		switch o := x.owner; {
 		case x.isClosed:
-			request.Complete(nbd.ErrDisconnected)
+			request.CompleteRequest(nbd.ErrDisconnected)
 		case w != nil && o == nil:
-			request.Complete(nbd.ErrNotPermitted)
+			request.CompleteRequest(nbd.ErrNotPermitted)
 		case w != nil:
 			o.enqueueWrite(w)
 		case request.Command != nbd.CommandFlush && request.Length > 0:
 			x.serveRead(request)
 		case o == nil:
-			request.Complete(nil)
+			request.CompleteRequest(nil)
 		case x.isSynchronous:
 			o.replyWhenServing(request, o.acknowledged)
 		default:

@@ -102,7 +102,7 @@ func (g *group) addFetchedRecords(task *eventloop.Task, start store.Sequence, re
 	}
 	changeCount := g.changeCount
 	for g.engine.store.GetSpaceState() == store.SpaceThrottled {
-		task.Sleep(maintenanceInterval)
+		task.SleepFor(maintenanceInterval)
 	}
 	switch {
 	case g.changeCount != changeCount || len(records) == 0:

@@ -61,7 +61,7 @@ func (g *group) getEpoch() store.Epoch { return store.Epoch(g.metadata.Record.Ge
 
 func (g *group) isSealed() bool { return store.Epoch(g.metadata.SealedEpoch) >= g.getEpoch() }
 
-func (g *group) saveMetadata() { g.engine.store.SetMetadata(g.id, wire.Marshal(g.metadata)) }
+func (g *group) saveMetadata() { g.engine.store.SetMetadata(g.id, wire.MarshalMessage(g.metadata)) }
 
 func (g *group) getRanges() []store.Range { return g.engine.store.GetReplica(g.id).Ranges }
 
@@ -144,7 +144,7 @@ func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
 	g.applyRole()
 	g.saveMetadata()
 	g.closeInvalidExports()
-	e.stateChanged.Notify()
+	e.stateChanged.NotifyWaiters()
 	return g
 }
 

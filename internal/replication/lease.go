@@ -89,7 +89,7 @@ func (p *peer) requestLease(now time.Duration) {
 	if p.leaseLink == nil {
 		p.leaseLink, p.leaseProgressTime, p.appliedSealNumber = p.openLink(LaneLease), now, 0
 	}
-	p.leaseLink.send(&wire.PeerMessage{Kind: &wire.PeerMessage_LeaseRequest{LeaseRequest: &wire.LeaseRequest{
+	p.leaseLink.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_LeaseRequest{LeaseRequest: &wire.LeaseRequest{
 		SendNanoseconds: int64(now), AppliedSealNumber: p.appliedSealNumber,
 	}}}, nil)
 }
@@ -114,7 +114,7 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 		grant.Seals = append(grant.Seals, &wire.GroupSeal{GroupId: uint64(pending.group.id), Epoch: pending.seal.Epoch})
 	}
 	p.lastGrantTime = now
-	l.send(&wire.PeerMessage{Kind: &wire.PeerMessage_LeaseGrant{LeaseGrant: grant}}, nil)
+	l.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_LeaseGrant{LeaseGrant: grant}}, nil)
 }
 
 // applyGrant applies the seals first, and then extends the lease from the time at which it was requested.
@@ -140,6 +140,6 @@ func (p *peer) applyGrant(grant *wire.LeaseGrant) {
 		for _, o := range e.owners {
 			o.resumeRequests()
 		}
-		e.stateChanged.Notify()
+		e.stateChanged.NotifyWaiters()
 	}
 }

@@ -24,8 +24,8 @@ const (
 
 // Session is an ordered, bidirectional stream of messages. Its methods never block.
 type Session interface {
-	// Send sends the concatenation of buffers, which stay unchanged, as one message.
-	Send(buffers [][]byte)
+	// SendMessage sends the concatenation of buffers, which stay unchanged, as one message.
+	SendMessage(buffers [][]byte)
 	Close()
 }
 
@@ -57,7 +57,7 @@ func sendMessage(session Session, header *wire.PeerMessage, payload [][]byte) in
 	binary.LittleEndian.PutUint32(encoded, uint32(len(encoded)-messagePrefixBytes))
 	binary.LittleEndian.PutUint32(encoded[4:], store.ComputeChecksum(encoded[messagePrefixBytes:]))
 	buffers := make([][]byte, 0, 1+len(payload))
-	session.Send(append(append(buffers, encoded), payload...))
+	session.SendMessage(append(append(buffers, encoded), payload...))
 	return len(encoded)
 }
 

@@ -74,7 +74,7 @@ func (g *group) startOwner() {
 	e.owners = append(e.owners, o)
 	o.applyRecord()
 	if o.isLoading {
-		e.scheduler.Spawn(o.loadLog)
+		e.scheduler.SpawnTask(o.loadLog)
 	}
 }
 
@@ -93,7 +93,7 @@ func (o *owner) loadLog(task *eventloop.Task) {
 		}
 		if err != nil {
 			e.logger.Error("read the unconfirmed log", "group", o.group.id, "after", after, "error", err)
-			task.Sleep(time.Second)
+			task.SleepFor(time.Second)
 			continue
 		}
 		now := e.getTime()
@@ -120,14 +120,14 @@ func (g *group) stopOwner() {
 	o.engine.admission.retainedBytes -= o.getRetainedBytes()
 	for o.log.count > 0 {
 		if request := o.log.popFront().request; request != nil {
-			request.Complete(nbd.ErrDisconnected)
+			request.CompleteRequest(nbd.ErrDisconnected)
 		}
 	}
 	for o.waitingWrites.count > 0 {
-		o.waitingWrites.popFront().request.Complete(nbd.ErrDisconnected)
+		o.waitingWrites.popFront().request.CompleteRequest(nbd.ErrDisconnected)
 	}
 	for _, held := range o.heldReplies {
-		held.request.Complete(nbd.ErrDisconnected)
+		held.request.CompleteRequest(nbd.ErrDisconnected)
 	}
 	o.heldReplies, o.edgeBlocks = nil, nil
 }
@@ -281,13 +281,13 @@ func (o *owner) acknowledgeRequests(now time.Duration) {
 		if request := entry.request; request != nil {
 			entry.request = nil
 			request.Epoch, request.Sequence = uint64(o.epoch), uint64(sequence)
-			request.Complete(nil)
+			request.CompleteRequest(nil)
 		}
 	}
 	o.heldReplies = slices.DeleteFunc(o.heldReplies, func(held heldReply) bool {
 		isDue := held.requiredSequence <= o.confirmed
 		if isDue {
-			held.request.Complete(nil)
+			held.request.CompleteRequest(nil)
 		}
 		return isDue
 	})
@@ -297,7 +297,7 @@ func (o *owner) acknowledgeRequests(now time.Duration) {
 // replyWhenServing answers a successful flush or read, under a lease, once requiredSequence is confirmed.
 func (o *owner) replyWhenServing(request *nbd.Request, requiredSequence store.Sequence) {
 	if o.isFenced {
-		request.Complete(nbd.ErrDisconnected)
+		request.CompleteRequest(nbd.ErrDisconnected)
 		return
 	}
 	o.heldReplies = append(o.heldReplies, heldReply{request, requiredSequence})

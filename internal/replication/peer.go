@@ -107,14 +107,14 @@ func (p *peer) openLink(lane Lane) *link {
 	e := p.engine
 	l := &link{session: e.options.Network.OpenSession(p.record, lane), peer: p, lane: lane}
 	e.sessions[l.session] = l
-	l.send(&wire.PeerMessage{Kind: &wire.PeerMessage_Hello{Hello: &wire.Hello{
+	l.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_Hello{Hello: &wire.Hello{
 		FormatVersion: wire.FormatVersion, ClusterId: e.options.ClusterID, Node: e.options.NodeName,
 		Incarnation: e.identity.Incarnation, DestinationNode: p.name, Lane: uint32(lane),
 	}}}, nil)
 	return l
 }
 
-func (l *link) send(header *wire.PeerMessage, payload [][]byte) {
+func (l *link) sendMessage(header *wire.PeerMessage, payload [][]byte) {
 	if l.isClosed {
 		return
 	}

@@ -75,9 +75,9 @@ func (g *group) addTemporaryPin(pin *temporaryPin) error {
 	}
 	g.temporaryPins = append(g.temporaryPins, pin)
 	g.applyPins()
-	g.engine.scheduler.Spawn(func(task *eventloop.Task) {
+	g.engine.scheduler.SpawnTask(func(task *eventloop.Task) {
 		for g.hasTemporaryPin(pin) && g.engine.getTime() < pin.expiry {
-			task.Sleep(time.Second)
+			task.SleepFor(time.Second)
 		}
 		g.removeTemporaryPin(pin)
 	})

@@ -29,7 +29,7 @@ func (g *group) startRead(read func() error, done func(error)) {
 func (g *group) readBlocks(volume store.VolumeID, block, blockCount uint64, at store.Sequence, done func([]byte, error)) {
 	e := g.engine
 	e.store.StartRead(g.id, volume, block, blockCount, at, func(data []byte) {
-		e.scheduler.Post(func() {
+		e.scheduler.PostCallback(func() {
 			if data != nil {
 				done(data, nil)
 				return
@@ -55,7 +55,7 @@ func (e *Engine) runReads() {
 				next.done(err)
 				return
 			}
-			e.scheduler.Spawn(func(task *eventloop.Task) {
+			e.scheduler.SpawnTask(func(task *eventloop.Task) {
 				defer func() { next.done(err) }() // Also when the engine stops during the repair.
 				err = next.group.retryAfterRepair(task, next.read, err)
 			})
@@ -92,9 +92,9 @@ func (x *Export) serveRead(request *nbd.Request) {
 func (x *Export) finishRead(request *nbd.Request, err error) {
 	switch {
 	case x.isClosed: // The replica may have been cut or deleted during the read.
-		request.Complete(nbd.ErrDisconnected)
+		request.CompleteRequest(nbd.ErrDisconnected)
 	case err != nil || x.owner == nil:
-		request.Complete(err)
+		request.CompleteRequest(err)
 	default:
 		x.owner.replyWhenServing(request, 0)
 	}

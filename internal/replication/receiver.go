@@ -66,7 +66,7 @@ func (r *receiver) scheduleReply() {
 		return
 	}
 	// A peer in the same region sends only to mirrors, which confirm from memory.
-	e.scheduler.Post(func() {
+	e.scheduler.PostCallback(func() {
 		r.prepareReply()
 		r.sendReply()
 	})
@@ -216,6 +216,6 @@ func (r *receiver) prepareReply() {
 }
 
 func (r *receiver) sendReply() {
-	r.link.send(&wire.PeerMessage{Kind: &wire.PeerMessage_LogReply{LogReply: r.reply}}, nil)
+	r.link.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_LogReply{LogReply: r.reply}}, nil)
 	r.reply = nil
 }

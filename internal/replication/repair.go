@@ -66,14 +66,14 @@ func (g *group) repairBlock(task *eventloop.Task, corruption *store.CorruptionEr
 
 // runScrubber reads the whole store, repeatedly and at a bounded rate, and repairs what is corrupt.
 func (e *Engine) runScrubber(task *eventloop.Task) {
-	task.Sleep(LossWindow)
+	task.SleepFor(LossWindow)
 	for {
 		var result store.ScrubResult
 		var err error
 		task.RunBlocking(func() { result, err = e.store.RunScrubStep() })
 		if e.checkStoreError(err) != nil {
 			e.logger.Error("scrub the store", "error", err)
-			task.Sleep(scrubPassInterval)
+			task.SleepFor(scrubPassInterval)
 		}
 		e.metrics.ScrubbedBytes += result.ReadBytes
 		for _, corruption := range result.Corruptions {
@@ -85,6 +85,6 @@ func (e *Engine) runScrubber(task *eventloop.Task) {
 		if result.IsPassComplete {
 			delay += scrubPassInterval
 		}
-		task.Sleep(max(delay, time.Millisecond))
+		task.SleepFor(max(delay, time.Millisecond))
 	}
 }

@@ -229,7 +229,7 @@ func (s *sender) sendBatches(now time.Duration) {
 		s.sentBytes += uint64(b.weight)
 		s.lastSendTime = now
 		s.unconfirmedBatches.pushBack(sentBatch{now, s.sentBytes})
-		s.link.send(&wire.PeerMessage{Kind: &wire.PeerMessage_LogBatch{LogBatch: &wire.LogBatch{Entries: b.entries, SentBytes: s.sentBytes}}}, b.payload)
+		s.link.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_LogBatch{LogBatch: &wire.LogBatch{Entries: b.entries, SentBytes: s.sentBytes}}}, b.payload)
 	}
 }
 

@@ -80,10 +80,10 @@ func (g *group) callSource(task *eventloop.Task, node string, request *wire.Sour
 	c.lastNumber++
 	call := &sourceCall{number: c.lastNumber}
 	request.RequestNumber, request.GroupId, request.Epoch = call.number, uint64(g.id), uint64(g.getEpoch())
-	task.Await(func(wake func()) {
+	task.AwaitCallback(func(wake func()) {
 		call.wake = wake
 		c.calls = append(c.calls, call)
-		c.link.send(&wire.PeerMessage{Kind: &wire.PeerMessage_SourceRequest{SourceRequest: request}}, nil)
+		c.link.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_SourceRequest{SourceRequest: request}}, nil)
 	})
 	switch {
 	case g.changeCount != changeCount:

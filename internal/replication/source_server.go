@@ -15,7 +15,7 @@ const backfillShare = 0.25
 
 // serveSource answers a peer's read from a replica.
 func (e *Engine) serveSource(l *link, request *wire.SourceRequest) {
-	e.scheduler.Spawn(func(task *eventloop.Task) {
+	e.scheduler.SpawnTask(func(task *eventloop.Task) {
 		result := &sourceResult{SourceReply: &wire.SourceReply{}}
 		if err := e.readSource(task, l.peer, request, result); err != nil {
 			result = &sourceResult{SourceReply: &wire.SourceReply{Error: describeError(err)}}
@@ -31,7 +31,7 @@ func (e *Engine) serveSource(l *link, request *wire.SourceRequest) {
 				Sequence: uint64(version.Sequence), Checksums: version.Checksums,
 			}), append(payload, version.Data)
 		}
-		l.send(&wire.PeerMessage{Kind: &wire.PeerMessage_SourceReply{SourceReply: result.SourceReply}}, payload)
+		l.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_SourceReply{SourceReply: result.SourceReply}}, payload)
 	})
 }
 
@@ -84,7 +84,7 @@ func (g *group) scanVersions(task *eventloop.Task, p *peer, span store.Range, cu
 		now, rate := e.getTime(), max(p.sender.drainRate*backfillShare, minSourceBytes)
 		delay := min(max(p.source.backfillTime-now, 0), sourceTimeout/2)
 		p.source.backfillTime = now + delay + time.Duration(float64(maxBytes)/rate*float64(time.Second))
-		task.Sleep(delay)
+		task.SleepFor(delay)
 	}
 	var next store.Cursor
 	err := g.readWithRepair(task, func() (err error) {

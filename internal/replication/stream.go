@@ -286,7 +286,7 @@ func (e *Engine) applyConfirmation(p *peer, confirmation *wire.Confirmation, now
 		if !o.isForkConfirmed && end >= o.fork {
 			o.isForkConfirmed = true
 			o.startSnapshots()
-			e.stateChanged.Notify()
+			e.stateChanged.NotifyWaiters()
 		}
 		o.scheduleAdmission()
 	}

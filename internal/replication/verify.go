@@ -34,7 +34,7 @@ func (e *Engine) verifyGroup(task *eventloop.Task, g *group, request *wire.Verif
 		return g != nil && g.owner != nil && g.owner.standby.isResponsive(now) && !g.owner.standby.isCurrent(now)
 	}
 	for deadline := e.getTime() + standbyRetentionTime; isBehind(e.getTime()) && e.getTime() < deadline; {
-		task.Sleep(tickInterval)
+		task.SleepFor(tickInterval)
 	}
 	if g == nil || g.owner == nil || g.owner.isLoading {
 		return fmt.Errorf("node %s does not serve the group", e.options.NodeName)
@@ -85,7 +85,7 @@ func (e *Engine) verifyGroup(task *eventloop.Task, g *group, request *wire.Verif
 			}
 		}
 	})
-	e.scheduler.Spawn(func(task *eventloop.Task) {
+	e.scheduler.SpawnTask(func(task *eventloop.Task) {
 		// If this fails, the pin expires.
 		_, _ = g.callSource(task, standby.peer.name, &wire.SourceRequest{Operation: wire.SourceOperation_SOURCE_OPERATION_UNPIN, Through: result.Sequence})
 	})

@@ -78,9 +78,9 @@ func (a *Authority) getPath(fileName string) string {
 	return filepath.Join(GetAuthorityDirectory(a.certificateDirectory), fileName)
 }
 
-// Issue writes a new key and certificate for identity, replacing any that exist. A node's or a
+// IssueCertificate writes a new key and certificate for identity, replacing any that exist. A node's or a
 // controller's certificate is valid for hosts (DNS names or IP addresses); other roles take none.
-func (a *Authority) Issue(identity Identity, hosts []string, validity time.Duration) error {
+func (a *Authority) IssueCertificate(identity Identity, hosts []string, validity time.Duration) error {
 	template, err := buildTemplate(identity, hosts, validity)
 	if err != nil {
 		return fmt.Errorf("issue certificate of %s: %w", identity, err)
@@ -168,7 +168,7 @@ func (a *Authority) writeBundles(bundle []*x509.Certificate) error {
 func GetQuorumServerName(controllerName string) string { return controllerName + ".invalid" }
 
 func buildTemplate(identity Identity, hosts []string, validity time.Duration) (*x509.Certificate, error) {
-	if err := identity.Validate(); err != nil {
+	if err := identity.ValidateIdentity(); err != nil {
 		return nil, err
 	}
 	if validity <= 0 {

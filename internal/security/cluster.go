@@ -30,7 +30,7 @@ func CreateClusterCertificates(cluster *config.Cluster) (*Authority, error) {
 	return authority, nil
 }
 
-// IssueForCluster calls Issue with the hosts that cluster configures for identity.
+// IssueForCluster calls IssueCertificate with the hosts that cluster configures for identity.
 func (a *Authority) IssueForCluster(cluster *config.Cluster, identity Identity, validity time.Duration) error {
 	var addresses, hosts []string
 	switch identity.Role {
@@ -55,5 +55,5 @@ func (a *Authority) IssueForCluster(cluster *config.Cluster, identity Identity, 
 		}
 		hosts = append(hosts, host)
 	}
-	return a.Issue(identity, hosts, validity)
+	return a.IssueCertificate(identity, hosts, validity)
 }

@@ -32,7 +32,7 @@ type keyMaterial struct {
 
 // LoadCredentials reads and verifies the files of identity under certificateDirectory.
 func LoadCredentials(certificateDirectory string, identity Identity) (*Credentials, error) {
-	if err := identity.Validate(); err != nil {
+	if err := identity.ValidateIdentity(); err != nil {
 		return nil, err
 	}
 	credentials := &Credentials{identity: identity, files: GetFiles(certificateDirectory, identity), loadTime: time.Now()}

@@ -57,8 +57,8 @@ type Identity struct {
 // String returns ROLE:NAME.
 func (i Identity) String() string { return string(i.Role) + ":" + i.Name }
 
-// Validate returns an error for an unknown role or an invalid name.
-func (i Identity) Validate() error {
+// ValidateIdentity returns an error for an unknown role or an invalid name.
+func (i Identity) ValidateIdentity() error {
 	if !slices.Contains(allRoles, i.Role) {
 		return fmt.Errorf("role %q is unknown: expected one of %v", i.Role, allRoles)
 	}
@@ -72,7 +72,7 @@ func ParseIdentity(text string) (Identity, error) {
 		return Identity{}, fmt.Errorf("identity %q is invalid: expected ROLE:NAME", text)
 	}
 	identity := Identity{Role: Role(role), Name: name}
-	if err := identity.Validate(); err != nil {
+	if err := identity.ValidateIdentity(); err != nil {
 		return Identity{}, err
 	}
 	return identity, nil
@@ -121,7 +121,7 @@ func ListIdentities(certificateDirectory string) ([]Identity, error) {
 		}
 		for _, entry := range entries {
 			identity := Identity{Role: role, Name: entry.Name()}
-			if !entry.Type().IsRegular() && identity.Validate() == nil {
+			if !entry.Type().IsRegular() && identity.ValidateIdentity() == nil {
 				identities = append(identities, identity)
 			}
 		}

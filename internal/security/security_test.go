@@ -33,7 +33,7 @@ func createTestAuthority(t *testing.T) *Authority {
 
 func issueCredentials(t *testing.T, authority *Authority, identity Identity) *Credentials {
 	t.Helper()
-	requireSuccess(t, authority.Issue(identity, nil, time.Hour))
+	requireSuccess(t, authority.IssueCertificate(identity, nil, time.Hour))
 	credentials, err := LoadCredentials(authority.certificateDirectory, identity)
 	requireSuccess(t, err)
 	return credentials
@@ -101,8 +101,8 @@ func TestAuthorityRotatesWithoutRestart(t *testing.T) {
 	serverConfig, clientConfig := node.NewServerConfig(tls.VersionTLS13), tenant.NewClientConfig(RoleNode)
 	for index, step := range []func() error{
 		func() error { return authority.AddKey("test") },
-		func() error { return authority.Issue(testNode, nil, time.Hour) },
-		func() error { return authority.Issue(testTenant, nil, time.Hour) },
+		func() error { return authority.IssueCertificate(testNode, nil, time.Hour) },
+		func() error { return authority.IssueCertificate(testTenant, nil, time.Hour) },
 		authority.RetireOldKeys,
 		// A key that does not match its certificate, as during a copy.
 		func() error { return writeKey(node.files.KeyFile, authority.key) },
@@ -122,7 +122,7 @@ func TestAuthorityRotatesWithoutRestart(t *testing.T) {
 func TestIssuedFiles(t *testing.T) {
 	authority := createTestAuthority(t)
 	for _, identity := range []Identity{testNode, testController} {
-		requireSuccess(t, authority.Issue(identity, []string{"127.0.0.1", "host.example"}, time.Hour))
+		requireSuccess(t, authority.IssueCertificate(identity, []string{"127.0.0.1", "host.example"}, time.Hour))
 		files := GetFiles(authority.certificateDirectory, identity)
 		certificates, err := ReadCertificates(files.CertificateFile)
 		requireSuccess(t, err)
@@ -144,7 +144,7 @@ func TestIssuedFiles(t *testing.T) {
 		}
 	}
 	for _, host := range []string{ControllerHostName, "*.example"} {
-		if authority.Issue(testNode, []string{host}, time.Hour) == nil {
+		if authority.IssueCertificate(testNode, []string{host}, time.Hour) == nil {
 			t.Errorf("a node's certificate was issued for host %q", host)
 		}
 	}

@@ -31,7 +31,7 @@ func measureThroughput(b *testing.B, options fixtureOptions, maxStripeCount, mes
 	}
 	sendMessage := func(index int) {
 		window <- struct{}{}
-		session.Send(messages[index%len(messages)])
+		session.SendMessage(messages[index%len(messages)])
 	}
 	// The warm-up opens the stripes and fills the window, so the loop runs at the rate of delivery.
 	for index, startTime := 0, time.Now(); time.Since(startTime) < 500*time.Millisecond+15*options.link.RoundTrip; index++ {
@@ -100,7 +100,7 @@ func BenchmarkCompressionBelowCapacity(b *testing.B) {
 			defer ticker.Stop()
 			sendMessage := func() {
 				<-ticker.C
-				session.Send(message)
+				session.SendMessage(message)
 			}
 			for range 500 {
 				sendMessage()
@@ -141,9 +141,9 @@ func BenchmarkRoundTrip(b *testing.B) {
 	for _, usesTLS := range []bool{false, true} {
 		b.Run(fmt.Sprintf("TLS=%t", usesTLS), func(b *testing.B) {
 			request, reply := [][]byte{make([]byte, 64), make([]byte, 4096)}, [][]byte{make([]byte, 64)}
-			opened := createFixture(b, fixtureOptions{usesTLS: usesTLS, onServerMessage: func(session *Session, _ []byte) { session.Send(reply) }}).openSession(2)
+			opened := createFixture(b, fixtureOptions{usesTLS: usesTLS, onServerMessage: func(session *Session, _ []byte) { session.SendMessage(reply) }}).openSession(2)
 			for b.Loop() {
-				opened.Send(request)
+				opened.SendMessage(request)
 				<-opened.messages
 			}
 		})

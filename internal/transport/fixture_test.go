@@ -83,12 +83,12 @@ func createFixture(tb testing.TB, options fixtureOptions) *fixture {
 		cluster.Security.CertificateDirectory = tb.TempDir()
 		authority, err := security.CreateAuthority(cluster.Security.CertificateDirectory, cluster.ClusterID)
 		requireSuccess(tb, err)
-		requireSuccess(tb, authority.Issue(identity, nil, time.Hour))
+		requireSuccess(tb, authority.IssueCertificate(identity, nil, time.Hour))
 	}
-	nodeNetwork, err := network.New(cluster, identity, "east")
+	nodeNetwork, err := network.NewNetwork(cluster, identity, "east")
 	requireSuccess(tb, err)
 	nodeNetwork = nodeNetwork.WithReactor()
-	listener, err := nodeNetwork.Listen("127.0.0.1:0", "", security.RoleNode)
+	listener, err := nodeNetwork.OpenListener("127.0.0.1:0", "", security.RoleNode)
 	requireSuccess(tb, err)
 	f := &fixture{destination: Destination{Region: "east", Address: listener.Addr().String()}, accepted: make(chan *endpoint, 16)}
 	if options.isCrossRegion {
@@ -99,7 +99,7 @@ func createFixture(tb testing.TB, options fixtureOptions) *fixture {
 		startWAN(tb, cluster, options.link)
 	}
 	transportOptions := Options{
-		Dial: nodeNetwork.Dial, Region: "east", Compression: options.compression, Logger: slog.New(slog.DiscardHandler),
+		Dial: nodeNetwork.DialAddress, Region: "east", Compression: options.compression, Logger: slog.New(slog.DiscardHandler),
 		Accept: func(session *Session) Handler {
 			accepted := newEndpoint()
 			accepted.Session, accepted.onMessage = session, options.onServerMessage
@@ -107,9 +107,9 @@ func createFixture(tb testing.TB, options fixtureOptions) *fixture {
 			return accepted
 		},
 	}
-	f.client, f.server = New(transportOptions), New(transportOptions)
+	f.client, f.server = NewTransport(transportOptions), NewTransport(transportOptions)
 	result := make(chan error, 1)
-	go func() { result <- f.server.Serve(listener) }()
+	go func() { result <- f.server.ServeConnections(listener) }()
 	tb.Cleanup(func() {
 		f.client.Close()
 		f.server.Close()
@@ -142,7 +142,7 @@ func startWAN(tb testing.TB, cluster *config.Cluster, link wan.Link) {
 	requireSuccess(tb, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
-	go func() { result <- server.Serve(ctx, proxyListeners, listeners[len(cluster.Regions)]) }()
+	go func() { result <- server.ServeConnections(ctx, proxyListeners, listeners[len(cluster.Regions)]) }()
 	tb.Cleanup(func() {
 		cancel()
 		requireSuccess(tb, <-result)

@@ -39,13 +39,13 @@ type receiver struct {
 	isClosed          bool
 }
 
-func (r *receiver) initialize(chunkBytes int) {
+func (r *receiver) initializeReceiver(chunkBytes int) {
 	r.chunkBytes = chunkBytes
 	r.progress.L = &r.mutex
 	r.messages = make(map[uint64]*incomingMessage)
 }
 
-func (r *receiver) close() {
+func (r *receiver) closeReceiver() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isClosed, r.messages = true, nil

@@ -55,7 +55,7 @@ func (q *sendQueue) popChunk(chunkBytes int, payloads [][]byte) (chunkHeader, []
 		q.messages[0] = outgoingMessage{}
 		remainingMessages := q.messages[1:]
 		if len(remainingMessages) == 0 {
-			remainingMessages = q.messages[:0] // Keeps the capacity, so that the next Send does not allocate.
+			remainingMessages = q.messages[:0] // Keeps the capacity, so that the next SendMessage does not allocate.
 		}
 		*q = sendQueue{
 			messages:      remainingMessages,
@@ -91,10 +91,10 @@ type stripeWriter struct {
 
 func (w *stripeWriter) writeChunks() error {
 	session := w.session
-	defer context.AfterFunc(session.ctx, w.fiber.Wake)()
+	defer context.AfterFunc(session.ctx, w.fiber.SendWakeup)()
 	for session.ctx.Err() == nil {
 		if !w.takeBatch() {
-			w.fiber.Wait()
+			w.fiber.WaitForWakeup()
 			continue
 		}
 		byteCount := w.encodeBatch()

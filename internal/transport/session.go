@@ -55,17 +55,17 @@ func newSession(transport *Transport, parameters hello, peerAddress string) *Ses
 	if parameters.isCrossRegion {
 		session.traffic = &transport.crossRegionTraffic
 	}
-	session.receiver.initialize(parameters.getChunkBytes())
+	session.receiver.initializeReceiver(parameters.getChunkBytes())
 	return session
 }
 
 // GetPeerAddress returns the address of the other side, for logs.
 func (s *Session) GetPeerAddress() string { return s.peerAddress }
 
-// Send queues the concatenation of buffers as one message. The caller must not modify buffers or their
+// SendMessage queues the concatenation of buffers as one message. The caller must not modify buffers or their
 // bytes afterwards. A message above MaxMessageBytes or a full queue closes the session, and a closed
 // session discards the message.
-func (s *Session) Send(buffers [][]byte) {
+func (s *Session) SendMessage(buffers [][]byte) {
 	messageBytes := 0
 	for _, buffer := range buffers {
 		messageBytes += len(buffer)
@@ -93,10 +93,10 @@ func (s *Session) Send(buffers [][]byte) {
 // Close ends the session, and discards the messages that are not yet sent.
 func (s *Session) Close() { s.cancel(ErrClosed) }
 
-// run calls serveFirstStripe, which returns only when the session is closed, and then reports the close.
-func (s *Session) run(serveFirstStripe func()) {
+// runSession calls serveFirstStripe, which returns only when the session is closed, and then reports the close.
+func (s *Session) runSession(serveFirstStripe func()) {
 	s.transport.sessionCount.Add(1)
-	context.AfterFunc(s.ctx, s.receiver.close)
+	context.AfterFunc(s.ctx, s.receiver.closeReceiver)
 	serveFirstStripe()
 	// Goroutines are added under the mutex while ctx is not done, so none is added after this.
 	s.mutex.Lock()
@@ -118,7 +118,7 @@ func (s *Session) wakeWriter() {
 	for _, writer := range s.writers {
 		if writer.isIdle {
 			writer.isIdle = false
-			writer.fiber.Wake()
+			writer.fiber.SendWakeup()
 			return
 		}
 	}
@@ -172,7 +172,7 @@ func (s *Session) dialStripe(isJoin bool) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer context.AfterFunc(s.ctx, func() { network.Abort(connection) })()
+	defer context.AfterFunc(s.ctx, func() { network.AbortConnection(connection) })()
 	parameters := s.parameters
 	parameters.isJoin = isJoin
 	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
@@ -180,7 +180,7 @@ func (s *Session) dialStripe(isJoin bool) (net.Conn, error) {
 		err = readReply(connection)
 	}
 	if err != nil {
-		network.Abort(connection)
+		network.AbortConnection(connection)
 		return nil, fmt.Errorf("handshake with %s: %w", s.peerAddress, err)
 	}
 	return connection, nil
@@ -190,7 +190,7 @@ func (s *Session) dialStripe(isJoin bool) (net.Conn, error) {
 func (s *Session) serveStripe(connection net.Conn) {
 	s.transport.stripeCount.Add(1)
 	defer s.transport.stripeCount.Add(-1)
-	context.AfterFunc(s.ctx, func() { network.Abort(connection) })
+	context.AfterFunc(s.ctx, func() { network.AbortConnection(connection) })
 	_ = connection.SetDeadline(time.Time{})
 	if s.parameters.isCrossRegion {
 		// Both only improve throughput, and a kernel may refuse BBR.
@@ -203,11 +203,11 @@ func (s *Session) serveStripe(connection net.Conn) {
 	if s.ctx.Err() == nil {
 		s.writers = append(s.writers, writer)
 		s.goroutines.Go(func() {
-			writerFiber.Run(func() { s.cancel(fmt.Errorf("send to %s: %w", s.peerAddress, writer.writeChunks())) })
+			writerFiber.RunBody(func() { s.cancel(fmt.Errorf("send to %s: %w", s.peerAddress, writer.writeChunks())) })
 		})
 	}
 	s.mutex.Unlock()
-	readerFiber.Run(func() {
+	readerFiber.RunBody(func() {
 		s.cancel(fmt.Errorf("receive from %s: %w", s.peerAddress, s.receiver.readChunks(connection, readerFiber, s.observeHeader)))
 	})
 }

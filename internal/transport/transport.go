@@ -83,13 +83,13 @@ type Transport struct {
 	acceptedSessions map[sessionID]*Session
 }
 
-// New returns a transport without sessions.
-func New(options Options) *Transport {
+// NewTransport returns a transport without sessions.
+func NewTransport(options Options) *Transport {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	return &Transport{options: options, ctx: ctx, cancel: cancel, acceptedSessions: make(map[sessionID]*Session)}
 }
 
-// Close closes every session, including later ones, and ends Serve. It does not wait.
+// Close closes every session, including later ones, and ends ServeConnections. It does not wait.
 func (t *Transport) Close() { t.cancel(ErrClosed) }
 
 // GetStatistics returns the current counters.
@@ -115,7 +115,7 @@ func (t *Transport) OpenSession(destination Destination, handler Handler) *Sessi
 	session := newSession(t, parameters, destination.Address)
 	session.destination = &destination
 	session.receiver.handler = handler
-	go session.run(func() {
+	go session.runSession(func() {
 		connection, err := session.dialStripe(false)
 		if err != nil {
 			session.cancel(err)
@@ -126,8 +126,8 @@ func (t *Transport) OpenSession(destination Destination, handler Handler) *Sessi
 	return session
 }
 
-// Serve accepts sessions from a listener of package network until Close, which closes the listener.
-func (t *Transport) Serve(listener net.Listener) error {
+// ServeConnections accepts sessions from a listener of package network until Close, which closes the listener.
+func (t *Transport) ServeConnections(listener net.Listener) error {
 	defer context.AfterFunc(t.ctx, func() { _ = listener.Close() })()
 	limiter := network.NewClientLimiter(maxHandshakesPerClient)
 	for {
@@ -147,7 +147,7 @@ func (t *Transport) Serve(listener net.Listener) error {
 }
 
 func (t *Transport) acceptStripe(connection net.Conn, limiter *network.ClientLimiter) {
-	defer network.Abort(connection)
+	defer network.AbortConnection(connection)
 	if !limiter.AddConnection(connection) {
 		limiter.RemoveConnection(connection)
 		return
@@ -176,7 +176,7 @@ func (t *Transport) acceptStripe(connection net.Conn, limiter *network.ClientLim
 		serve()
 		return
 	}
-	session.run(serve)
+	session.runSession(serve)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.acceptedSessions, parameters.sessionID)

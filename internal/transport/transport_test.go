@@ -42,7 +42,7 @@ func sendRandomMessages(session *Session, seed uint64) (messages [][]byte) {
 			length := random.IntN(len(rest) + 1)
 			buffers, rest = append(buffers, rest[:length]), rest[length:]
 		}
-		session.Send(buffers)
+		session.SendMessage(buffers)
 		messages = append(messages, message)
 	}
 	return messages
@@ -88,9 +88,9 @@ func TestMessagesArriveInOrderInBothDirections(t *testing.T) {
 func TestLargestMessage(t *testing.T) {
 	f := createFixture(t, fixtureOptions{isCrossRegion: true})
 	opened, message := f.openSession(4), createBlocks(MaxMessageBytes, 1)
-	opened.Send([][]byte{message})
+	opened.SendMessage([][]byte{message})
 	expectMessages(t, receiveValue(t, f.accepted), [][]byte{message})
-	opened.Send([][]byte{message, {0}})
+	opened.SendMessage([][]byte{message, {0}})
 	if cause := receiveValue(t, opened.causes); !strings.Contains(cause.Error(), "exceeds") {
 		t.Errorf("cause is %v, expected the size limit", cause)
 	}
@@ -100,7 +100,7 @@ func TestFullQueueClosesSession(t *testing.T) {
 	f := createFixture(t, fixtureOptions{onServerMessage: func(*Session, []byte) { <-t.Context().Done() }})
 	opened, message := f.openSession(1), [][]byte{make([]byte, 1<<20)}
 	for range 2 * maxQueuedBytes >> 20 {
-		opened.Send(message)
+		opened.SendMessage(message)
 	}
 	if cause := receiveValue(t, opened.causes); !errors.Is(cause, ErrQueueFull) {
 		t.Errorf("cause is %v, expected ErrQueueFull", cause)
@@ -116,14 +116,14 @@ func TestBacklogOfEitherSideOpensStripesAndEnablesCompression(t *testing.T) {
 		}
 		message := [][]byte{createBlocks(64<<10, 50)}
 		for range 5 {
-			sender.Send(message)
+			sender.SendMessage(message)
 			expectMessages(t, receiver, message)
 		}
 		if statistics := senderTransport.GetStatistics(); statistics.StripeCount != 1 || statistics.CompressionSavedBytes != 0 {
 			t.Fatalf("isServerSending=%t: %+v, expected one stripe and no compression without a backlog", isServerSending, statistics)
 		}
 		for range 1000 {
-			sender.Send(message)
+			sender.SendMessage(message)
 		}
 		for range 1000 {
 			expectMessages(t, receiver, message)
@@ -146,7 +146,7 @@ func TestFailedStripeClosesBothSidesAfterAPrefix(t *testing.T) {
 	messages := sendRandomMessages(opened.Session, 3)
 	waitUntil(t, "all stripes are open", func() bool { return f.client.GetStatistics().StripeCount == 4 })
 	<-connections
-	network.Abort(<-connections)
+	network.AbortConnection(<-connections)
 	if receiveValue(t, opened.causes) == nil || receiveValue(t, accepted.causes) == nil {
 		t.Fatal("a session closed without a cause")
 	}
@@ -205,7 +205,7 @@ func TestReorderingIsBounded(t *testing.T) {
 	const messageBytes, messageCount = sameRegionChunkBytes, 2 * maxReorderBytes / sameRegionChunkBytes
 	payload, deliveredCount := make([]byte, messageBytes), 0
 	r := &receiver{handler: &endpoint{onMessage: func(*Session, []byte) { deliveredCount++ }}}
-	r.initialize(messageBytes)
+	r.initializeReceiver(messageBytes)
 	var laterChunks []io.Reader
 	for number := 1; number < messageCount; number++ {
 		header := chunkHeader{messageNumber: uint64(number), messageBytes: messageBytes, payloadBytes: messageBytes}
@@ -243,7 +243,7 @@ var invalidStreams = map[string][]byte{
 func TestInvalidChunkIsAnError(t *testing.T) {
 	for name, stream := range invalidStreams {
 		r := &receiver{handler: newEndpoint()}
-		r.initialize(fuzzChunkBytes)
+		r.initializeReceiver(fuzzChunkBytes)
 		if err := r.readChunks(bytes.NewReader(stream), &reactor.Fiber{}, func(chunkHeader) {}); errors.Is(err, io.EOF) {
 			t.Errorf("%s: the stream was accepted", name)
 		}
@@ -258,10 +258,10 @@ func FuzzReadChunks(f *testing.F) {
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		var deliveredCount uint64
 		r := &receiver{handler: &endpoint{onMessage: func(*Session, []byte) { deliveredCount++ }}}
-		r.initialize(fuzzChunkBytes)
+		r.initializeReceiver(fuzzChunkBytes)
 		_ = r.readChunks(bytes.NewReader(stream), &reactor.Fiber{}, func(header chunkHeader) {
 			if r.bufferedBytes+header.messageBytes+messageOverheadBytes > maxReorderBytes {
-				r.close() // No other stripe will end the wait.
+				r.closeReceiver() // No other stripe will end the wait.
 			}
 		})
 		if deliveredCount != r.nextMessageNumber || deliveredCount > uint64(len(stream)/headerBytes) {

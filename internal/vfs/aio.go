@@ -82,11 +82,11 @@ var getReadQueue = sync.OnceValues(func() (q *readQueue, err error) {
 	for index := range uint64(maxInFlightCount) {
 		q.freeIndexes = append(q.freeIndexes, index)
 	}
-	go q.fiber.Run(func() {
+	go q.fiber.RunBody(func() {
 		for {
 			q.reapCompletions()
 			q.submitReads()
-			q.fiber.Wait()
+			q.fiber.WaitForWakeup()
 		}
 	})
 	return q, nil
@@ -113,7 +113,7 @@ func (*OS) StartReads(requests []Request, done func()) {
 		q.mutex.Unlock()
 	}
 	if queueErr == nil {
-		q.fiber.Wake()
+		q.fiber.SendWakeup()
 	}
 	batch.completeRead()
 }
@@ -146,7 +146,7 @@ func (q *readQueue) reapCompletions() {
 	var noWait unix.Timespec
 	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, maxInFlightCount, uintptr(unsafe.Pointer(&q.events[0])), uintptr(unsafe.Pointer(&noWait)), 0)
 	if errno != 0 { // EINTR, and then no event was taken.
-		q.fiber.Wake()
+		q.fiber.SendWakeup()
 		return
 	}
 	for _, event := range q.events[:count] {
@@ -179,7 +179,7 @@ func (q *readQueue) submitReads() {
 		count++
 	}
 	if len(q.waiting) > 0 && len(q.freeIndexes) > 0 {
-		q.fiber.Wake()
+		q.fiber.SendWakeup()
 	}
 	q.mutex.Unlock()
 	for pointers := q.pointers[:count]; len(pointers) > 0; {
@@ -187,7 +187,7 @@ func (q *readQueue) submitReads() {
 		if errno != 0 { // The error is that of the first read.
 			q.releaseSlot(pointers[0].data).repeatBlocking()
 			submittedCount = 1
-			q.fiber.Wake()
+			q.fiber.SendWakeup()
 		}
 		pointers = pointers[submittedCount:]
 	}

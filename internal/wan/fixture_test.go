@@ -55,7 +55,7 @@ func startFixture(t testing.TB, link Link) *fixture {
 	f.client = NewClient(controlListener.Addr().String(), cluster.ClusterID)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
-	go func() { result <- f.server.Serve(ctx, listeners, controlListener) }()
+	go func() { result <- f.server.ServeConnections(ctx, listeners, controlListener) }()
 	t.Cleanup(func() {
 		cancel()
 		if err := <-result; err != nil {

@@ -32,8 +32,8 @@ func (l Link) IsBetween(first, second string) bool {
 	return l.Regions == [2]string{first, second} || l.Regions == [2]string{second, first}
 }
 
-// Validate checks the range of each condition.
-func (l Link) Validate() error {
+// ValidateLink checks the range of each condition.
+func (l Link) ValidateLink() error {
 	if l.RoundTrip < 0 || l.RoundTrip > maxRoundTrip {
 		return fmt.Errorf("invalid round trip %s: expected 0 to %s", l.RoundTrip, maxRoundTrip)
 	}

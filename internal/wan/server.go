@@ -50,8 +50,8 @@ func NewServer(cluster *config.Cluster, links []Link) (*Server, error) {
 	return s, nil
 }
 
-// Serve runs the proxy of each region and the control API until ctx is done. It closes the listeners.
-func (s *Server) Serve(ctx context.Context, proxyListeners map[string]net.Listener, controlListener net.Listener) error {
+// ServeConnections runs the proxy of each region and the control API until ctx is done. It closes the listeners.
+func (s *Server) ServeConnections(ctx context.Context, proxyListeners map[string]net.Listener, controlListener net.Listener) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	serveHandler := func(listener net.Listener, handler http.Handler) {
 		server := &http.Server{Handler: handler, ReadHeaderTimeout: readHeaderTimeout}
@@ -81,7 +81,7 @@ func (s *Server) SetLinks(links []Link) error {
 		if link.Regions[0] == link.Regions[1] || s.paths[link.Regions] == nil {
 			return fmt.Errorf("invalid link %q: expected two different regions of %q", link.Regions, s.cluster.Regions)
 		}
-		if err := link.Validate(); err != nil {
+		if err := link.ValidateLink(); err != nil {
 			return err
 		}
 	}

@@ -13,8 +13,8 @@ import (
 // FormatVersion is the version of the quorum's records, the nodes' metadata and all messages.
 const FormatVersion = 1
 
-// Marshal encodes message deterministically.
-func Marshal(message proto.Message) []byte { return MarshalAppend(nil, message) }
+// MarshalMessage encodes message deterministically.
+func MarshalMessage(message proto.Message) []byte { return MarshalAppend(nil, message) }
 
 // MarshalAppend appends the encoding of message to buffer. Encoding fails only for a string that
 // is not UTF-8, and every name is validated before it enters a message.

@@ -93,7 +93,7 @@ func TestBadNBDRequestsChangeNothing(t *testing.T) {
 		}
 	}
 	for _, suffix := range []string{"x", "@2", "+absent"} {
-		if _, err := nbd.Dial(t.Context(), uri+suffix, nbd.DialOptions{}); err == nil {
+		if _, err := nbd.DialExport(t.Context(), uri+suffix, nbd.DialOptions{}); err == nil {
 			t.Errorf("export %s was opened", uri+suffix)
 		}
 	}
@@ -160,7 +160,7 @@ func TestDataDirectoryInUseIsRefused(t *testing.T) {
 	eastController.APIAddress, northController.APIAddress = northController.APIAddress, eastController.APIAddress
 	eastController.QuorumAddress, northController.QuorumAddress = northController.QuorumAddress, eastController.QuorumAddress
 	path := filepath.Join(t.TempDir(), "conflicting.yaml")
-	requireSuccess(t, conflicting.Save(path))
+	requireSuccess(t, conflicting.SaveFile(path))
 	for kind, name := range map[string]string{"node": eastNode.Name, "controller": eastController.Name} {
 		result := executeProgram(nil, binaryPath, kind, "--config", path, "--name", name)
 		result.expectError(t, filepath.Join(c.directory, "data", name))

@@ -119,7 +119,7 @@ func TestBadClientsUnderAMemoryCapDoNotDisturbAnotherTenant(t *testing.T) {
 		exchangeBytes(t, writer, 0, buildExtent(1))
 	}
 
-	good, err := nbd.Dial(t.Context(), c.getURI("good-db"), nbd.DialOptions{TLSConfig: goodTLSConfig})
+	good, err := nbd.DialExport(t.Context(), c.getURI("good-db"), nbd.DialOptions{TLSConfig: goodTLSConfig})
 	requireSuccess(t, err)
 	defer good.Close()
 	// The large request needs the memory that all clients share.

@@ -149,7 +149,7 @@ func startCluster(t *testing.T, flags ...string) *testCluster {
 	t.Cleanup(c.stopAndCheckLogs)
 	c.bringUp(append([]string{"--capacity", "1GiB"}, flags...)...)
 	var err error
-	c.config, err = config.Load(c.configPath)
+	c.config, err = config.LoadFile(c.configPath)
 	requireSuccess(t, err)
 	return c
 }
@@ -288,7 +288,7 @@ func (c *testCluster) getLocalStatus() localcluster.Status {
 // openClient returns a Go client that is closed with the test.
 func (c *testCluster) openClient() *client.Client {
 	c.t.Helper()
-	adminClient, err := client.Open(c.configPath)
+	adminClient, err := client.OpenClient(c.configPath)
 	requireSuccess(c.t, err)
 	c.t.Cleanup(adminClient.Close)
 	return adminClient
@@ -297,7 +297,7 @@ func (c *testCluster) openClient() *client.Client {
 // dialExport returns a plaintext NBD connection that is closed with the test.
 func (c *testCluster) dialExport(uri string) *nbd.Client {
 	c.t.Helper()
-	connection, err := nbd.Dial(c.t.Context(), uri, nbd.DialOptions{})
+	connection, err := nbd.DialExport(c.t.Context(), uri, nbd.DialOptions{})
 	requireSuccess(c.t, err)
 	c.t.Cleanup(func() { connection.Close() })
 	return connection

@@ -79,7 +79,7 @@ type testLoad struct {
 // startLoad returns once every volume is protected and has committed a write. The load ends with the test.
 func (c *testCluster) startLoad(sets ...loadgen.VolumeSet) *testLoad {
 	c.t.Helper()
-	run, err := loadgen.Start(c.t.Context(), loadgen.Options{
+	run, err := loadgen.StartRun(c.t.Context(), loadgen.Options{
 		Cluster: c.config, Sets: sets, Seed: 1, Keep: true, HistoryPath: filepath.Join(c.t.TempDir(), "load.history"),
 	})
 	requireSuccess(c.t, err)
@@ -192,7 +192,7 @@ func (l *testLoad) summarizeVolumes(namePart string) (total loadgen.VolumeStatis
 // The history must have at least one case of each of testedPromises.
 func (l *testLoad) stopAndCheck(testedPromises ...history.Promise) (*loadgen.Result, *history.Result) {
 	l.t.Helper()
-	result, err := l.Stop(l.t.Context())
+	result, err := l.StopLoad(l.t.Context())
 	requireSuccess(l.t, err)
 	verdict, err := l.CheckHistory()
 	requireSuccess(l.t, err)

@@ -147,7 +147,7 @@ func TestLocalWANDelaysSynchronousFlushes(t *testing.T) {
 		c.runLocal("link", "east", region, "--rtt", roundTrip.String())
 	}
 	startTime := time.Now()
-	requireSuccess(t, errors.Join(connection.WriteData(t.Context(), bytes.Repeat([]byte{1}, 4096), 0), connection.Flush(t.Context())))
+	requireSuccess(t, errors.Join(connection.WriteData(t.Context(), bytes.Repeat([]byte{1}, 4096), 0), connection.FlushWrites(t.Context())))
 	if duration := time.Since(startTime); duration < roundTrip {
 		t.Errorf("a synchronous write and flush took %s, expected at least the round trip of %s", duration, roundTrip)
 	}

@@ -57,7 +57,7 @@ func (c *testCluster) addNodeToConfiguration(name, region string) {
 		*address = listener.Addr().String()
 	}
 	c.config.Nodes = append(c.config.Nodes, node)
-	requireSuccess(c.t, c.config.Save(c.configPath))
+	requireSuccess(c.t, c.config.SaveFile(c.configPath))
 }
 
 func TestNodeIsAddedAndAnotherDrainedAndRemovedUnderLoad(t *testing.T) {

@@ -104,7 +104,7 @@ func (c *testCluster) getHTTPAddresses() map[string]string {
 
 // fetchPath requests path from a node or controller, as an administrator and on a new connection.
 func (c *testCluster) fetchPath(processName, path string) (statusCode int, body string, err error) {
-	clientNetwork, err := network.New(c.config, security.Identity{Role: security.RoleAdministrator}, "")
+	clientNetwork, err := network.NewNetwork(c.config, security.Identity{Role: security.RoleAdministrator}, "")
 	if err != nil {
 		return 0, "", err
 	}

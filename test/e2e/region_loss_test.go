@@ -26,7 +26,7 @@ func (c *testCluster) expectOutdatedName(name string) {
 // expectRefusal checks that a node answers at uri and refuses the export. It returns the refusal.
 func (c *testCluster) expectRefusal(uri string) error {
 	c.t.Helper()
-	connection, err := nbd.Dial(c.t.Context(), uri, nbd.DialOptions{})
+	connection, err := nbd.DialExport(c.t.Context(), uri, nbd.DialOptions{})
 	if err == nil {
 		connection.Close()
 	}

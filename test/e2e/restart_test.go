@@ -69,7 +69,7 @@ func (w *durabilityWriter) verifyExtents(ctx context.Context, connection *nbd.Cl
 
 // runConnection returns when the connection fails or ctx is done.
 func (w *durabilityWriter) runConnection(ctx context.Context) error {
-	connection, err := nbd.Dial(ctx, w.uri, nbd.DialOptions{})
+	connection, err := nbd.DialExport(ctx, w.uri, nbd.DialOptions{})
 	if err != nil {
 		return err
 	}

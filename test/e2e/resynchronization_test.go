@@ -75,7 +75,7 @@ func TestResynchronizationSurvivesAKillAtEveryStep(t *testing.T) {
 	c.writeRandomData("db", mebibyte, rand.Perm(changedBytes/mebibyte))
 	load.runPastLossWindow()
 	c.config.Replication.BackfillRate = backfillRate
-	requireSuccess(t, c.config.Save(c.configPath))
+	requireSuccess(t, c.config.SaveFile(c.configPath))
 	restartProcesses := func(targets ...string) {
 		c.runLocal("kill", targets...)
 		c.runLocal("start", targets...)

@@ -92,7 +92,7 @@ func expectTLSAlert(t *testing.T, address, directory string) {
 func (c *testCluster) createForeignConfiguration() (foreign *config.Cluster, path string) {
 	c.t.Helper()
 	directory := c.t.TempDir()
-	foreign, err := config.Load(c.configPath)
+	foreign, err := config.LoadFile(c.configPath)
 	requireSuccess(c.t, err)
 	foreign.Security.CertificateDirectory = filepath.Join(directory, "certificates")
 	for index, node := range foreign.Nodes {
@@ -101,7 +101,7 @@ func (c *testCluster) createForeignConfiguration() (foreign *config.Cluster, pat
 	_, err = security.CreateClusterCertificates(foreign)
 	requireSuccess(c.t, err)
 	path = filepath.Join(directory, "cluster.yaml")
-	requireSuccess(c.t, foreign.Save(path))
+	requireSuccess(c.t, foreign.SaveFile(path))
 	return foreign, path
 }
 
@@ -211,7 +211,7 @@ func TestCertificatesRotateWithoutARestart(t *testing.T) {
 	requireSuccess(t, os.CopyFS(oldDirectory, os.DirFS(tenantDirectory)))
 	writer := c.startGoClientWriter("acme-db")
 	dialVolume := func(directory string) error {
-		connection, err := nbd.Dial(t.Context(), c.getURI("acme-db"), nbd.DialOptions{TLSConfig: loadClientTLSConfig(t, directory)})
+		connection, err := nbd.DialExport(t.Context(), c.getURI("acme-db"), nbd.DialOptions{TLSConfig: loadClientTLSConfig(t, directory)})
 		if err == nil {
 			connection.Close()
 		}

@@ -135,7 +135,7 @@ func TestWitnessCoversAndThenReplacesAFullStandby(t *testing.T) {
 	c := startCluster(t, "--nodes-per-region", "1", "--capacity", "256MiB", "--rebuild-delay", "10s")
 	c.runLocal("wipe", "west-1")
 	c.config.Nodes[slices.IndexFunc(c.config.Nodes, func(node config.Node) bool { return node.Name == "west-1" })].Capacity = 32 << 20
-	requireSuccess(t, c.config.Save(c.configPath))
+	requireSuccess(t, c.config.SaveFile(c.configPath))
 	c.runLocal("start", "west-1")
 	c.waitForResponse("west-1", "/readyz", http.StatusOK, "")
 	c.createVolume("db", "1GiB", "east", "--standby", "west", "--mode", "sync")

@@ -173,7 +173,7 @@ func TestDeletedSnapshotFreesItsSpaceOnEveryReplica(t *testing.T) {
 	if err := connection.ReadData(t.Context(), make([]byte, 4096), 0); err == nil {
 		t.Error("an open connection still reads the deleted snapshot")
 	}
-	if _, err := nbd.Dial(t.Context(), uri, nbd.DialOptions{}); !errors.Is(err, nbd.ErrUnknownExport) {
+	if _, err := nbd.DialExport(t.Context(), uri, nbd.DialOptions{}); !errors.Is(err, nbd.ErrUnknownExport) {
 		t.Errorf("opening the deleted snapshot returned %v, expected %v", err, nbd.ErrUnknownExport)
 	}
 	c.runOnVolume("db", "read -P 2 0 16M")
@@ -215,7 +215,7 @@ func TestDrillOpensAFixedCopyThatAnOverlayCanWrite(t *testing.T) {
 
 	requireSuccess(t, command.Process.Signal(os.Interrupt))
 	requireSuccess(t, command.Wait())
-	if _, err := nbd.Dial(t.Context(), copyURI, nbd.DialOptions{}); !errors.Is(err, nbd.ErrUnknownExport) {
+	if _, err := nbd.DialExport(t.Context(), copyURI, nbd.DialOptions{}); !errors.Is(err, nbd.ErrUnknownExport) {
 		t.Errorf("opening the closed drill returned %v, expected %v", err, nbd.ErrUnknownExport)
 	}
 }

@@ -25,7 +25,7 @@ func callAdmin[Request, Response proto.Message](s *simulation, task *eventloop.T
 ) (response Response, err error) {
 	t, isWaiting := s.quorum.leader, true
 	err = errTimeout
-	task.Await(func(wake func()) {
+	task.AwaitCallback(func(wake func()) {
 		var checkDeadline func()
 		deadline := s.now + administrationTimeout
 		checkDeadline = func() {
@@ -36,8 +36,8 @@ func callAdmin[Request, Response proto.Message](s *simulation, task *eventloop.T
 			}
 		}
 		checkDeadline()
-		t.Post(func() {
-			t.coordinator.Spawn(func(task *eventloop.Task) {
+		t.PostCallback(func() {
+			t.coordinator.SpawnTask(func(task *eventloop.Task) {
 				if result, resultErr := method(t.coordinator, task, request); isWaiting {
 					response, err = result, resultErr
 				}
@@ -46,7 +46,7 @@ func callAdmin[Request, Response proto.Message](s *simulation, task *eventloop.T
 		})
 	})
 	isWaiting = false
-	s.tracef("administration: %s %s: error=%v", request.ProtoReflect().Descriptor().Name(), lazyText(func() string { return describeMessage(request) }), err)
+	s.writeTrace("administration: %s %s: error=%v", request.ProtoReflect().Descriptor().Name(), lazyText(func() string { return describeMessage(request) }), err)
 	return response, err
 }
 
@@ -109,10 +109,10 @@ var administrationActions = []administrationAction{
 func (s *simulation) runAdministration(task *eventloop.Task) {
 	percent, interval := chooseItem(s, 15, 40, 80), chooseItem(s, time.Second, 3*time.Second, 6*time.Second)
 	actions := slices.DeleteFunc(slices.Clone(administrationActions), func(administrationAction) bool { return !s.hasChance(percent) })
-	for task.Sleep(s.chooseDuration(0, interval)); s.faults.isActive && len(actions) > 0; task.Sleep(s.chooseDuration(0, interval)) {
+	for task.SleepFor(s.chooseDuration(0, interval)); s.faults.isActive && len(actions) > 0; task.SleepFor(s.chooseDuration(0, interval)) {
 		g, action := chooseItem(s, s.listLiveGroups()...), chooseItem(s, actions...)
 		s.faults.commandCount++
-		s.tasks.Spawn(func(task *eventloop.Task) {
+		s.tasks.SpawnTask(func(task *eventloop.Task) {
 			if g == nil {
 				_ = s.createRandomVolumes(task)
 			} else if action(s, task, g, chooseItem(s, g.record.Volumes...).Name) != nil {
@@ -168,7 +168,7 @@ func (s *simulation) runDrill(task *eventloop.Task, g *groupModel, volume string
 	request := &epochvolv1.UpdateDrillRequest{Target: volume, DrillId: s.random.Uint64() | 1, LifetimeSeconds: 4}
 	response, err := callAdmin(s, task, (*coordinator.Coordinator).UpdateDrill, request)
 	if err == nil {
-		task.Sleep(s.chooseDuration(0, 2*time.Second))
+		task.SleepFor(s.chooseDuration(0, 2*time.Second))
 		s.openDrill(s.findNode(response.Node), g, chooseItem(s, g.record.Volumes...), request.DrillId)
 	}
 	return err
@@ -180,13 +180,13 @@ func (s *simulation) reinstallNode(task *eventloop.Task, _ *groupModel, _ string
 	if _, err := callAdmin(s, task, (*coordinator.Coordinator).DrainNode, &epochvolv1.DrainNodeRequest{Name: n.name}); err != nil {
 		return err
 	}
-	task.Sleep(s.chooseDuration(0, 3*time.Second))
+	task.SleepFor(s.chooseDuration(0, 3*time.Second))
 	_, err := callAdmin(s, task, (*coordinator.Coordinator).RemoveNode, &epochvolv1.RemoveNodeRequest{Name: n.name})
 	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
 		return err
 	}
 	s.countPath("node removed")
-	task.Sleep(s.chooseDuration(0, 2*time.Second))
+	task.SleepFor(s.chooseDuration(0, 2*time.Second))
 	settings := s.cluster.Nodes[n.index]
 	s.waitUntil(task, recoveryTimeout, func() error {
 		_, err := callAdmin(s, task, (*coordinator.Coordinator).AddNode, &epochvolv1.AddNodeRequest{

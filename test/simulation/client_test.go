@@ -106,7 +106,7 @@ func (s *simulation) runClients(task *eventloop.Task) {
 				c.closeConnection()
 			}
 		}
-		task.Sleep(s.chooseDuration(0, chooseItem(s, time.Millisecond, s.operationInterval, 2*s.operationInterval)))
+		task.SleepFor(s.chooseDuration(0, chooseItem(s, time.Millisecond, s.operationInterval, 2*s.operationInterval)))
 	}
 }
 
@@ -143,7 +143,7 @@ func (s *simulation) openExport(n *node, g *groupModel, volume *wire.VolumeRecor
 		return c
 	}
 	s.clients.connections = append(s.clients.connections, c)
-	i.Post(func() {
+	i.PostCallback(func() {
 		i.engine.OpenExport(name, replication.Client{}, func() { c.isClosed = true }, func(export *replication.Export, err error) {
 			if errors.Is(err, nbd.ErrExportRefused) {
 				s.countPath("outdated export name refused")
@@ -157,7 +157,7 @@ func (s *simulation) openExport(n *node, g *groupModel, volume *wire.VolumeRecor
 				c.isClosed = true
 			}
 			if c.isClosed = c.isClosed || err != nil; !c.isClosed {
-				s.tracef("%s opens export %s", i.name, name)
+				s.writeTrace("%s opens export %s", i.name, name)
 				c.export, c.epoch = export, s.findEpoch(g, record.GetEpoch())
 				bind(c)
 			}
@@ -244,7 +244,7 @@ func (s *simulation) submitRequest(c *connection, request nbd.Request) *operatio
 		}
 	}
 	c.pendingCount++
-	c.export.Submit(&o.request)
+	c.export.SubmitRequest(&o.request)
 	return o
 }
 

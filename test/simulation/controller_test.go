@@ -70,7 +70,7 @@ func (s *simulation) startQuorum() {
 // loseQuorum replaces the quorum with a newly bootstrapped one.
 func (s *simulation) loseQuorum() {
 	q := &s.quorum
-	s.tracef("FAULT the quorum is lost")
+	s.writeTrace("FAULT the quorum is lost")
 	for _, t := range q.terms {
 		t.stopTerm()
 	}
@@ -117,8 +117,8 @@ func (s *simulation) electLeader(staleTime time.Duration) {
 	q.termCount++
 	t := &term{process: s.newProcess(fmt.Sprintf("controller-%d@%s", q.termCount, regionNames[regions[0]])), host: getControllerHost(regions[0]), lastQuorumTime: s.now}
 	t.quorumLossCount = q.lossCount
-	s.tracef("%s is elected", t.name)
-	t.coordinator = coordinator.New(coordinator.Options{
+	s.writeTrace("%s is elected", t.name)
+	t.coordinator = coordinator.NewCoordinator(coordinator.Options{
 		Loop: t, Logger: slog.New(logHandler{t.process}), Cluster: s.cluster, ControllerName: t.name, NBDScheme: "nbd",
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Commit: t.commitTransactions, CallNode: t.callNode,
 	})
@@ -128,9 +128,9 @@ func (s *simulation) electLeader(staleTime time.Duration) {
 
 func (t *term) stopTerm() {
 	if !t.isDead {
-		t.simulation.tracef("%s stops", t.name)
+		t.simulation.writeTrace("%s stops", t.name)
 		t.isDead = true
-		t.coordinator.Stop()
+		t.coordinator.StopTasks()
 	}
 }
 
@@ -161,7 +161,7 @@ func (t *term) deliverUpdate(isSnapshot bool) {
 		update.Events = slices.Concat(q.changes[t.revision-1:]...)
 	}
 	t.revision = update.Revision
-	t.Post(func() { t.coordinator.ApplyUpdate(update) })
+	t.PostCallback(func() { t.coordinator.ApplyUpdate(update) })
 }
 
 // commitTransactions implements coordinator.Options.Commit. After an error, a transaction may commit much later.
@@ -250,7 +250,7 @@ func (t *term) callNode(record *wire.NodeRecord, request *wire.NodeRequest, time
 	finish := func(response *wire.NodeResponse, err error) {
 		if !isAnswered {
 			isAnswered = true
-			t.Post(func() { done(response, err) })
+			t.PostCallback(func() { done(response, err) })
 		}
 	}
 	s.scheduleEvent(timeout, func() { finish(nil, errTimeout) })
@@ -262,7 +262,7 @@ func (t *term) callNode(record *wire.NodeRecord, request *wire.NodeRequest, time
 			}
 			return
 		}
-		i.Post(func() {
+		i.PostCallback(func() {
 			i.engine.HandleRequest(received, func(response *wire.NodeResponse) {
 				if !i.isDead {
 					i.inspectCall(t, received, response)

@@ -12,7 +12,7 @@ func (s *simulation) loseDisk(n *node, disk *vfs.Memory, duration time.Duration)
 	if s.faults.diskLossCount >= s.faults.maxDiskLossCount {
 		return
 	}
-	s.tracef("%s gets another disk", n.name)
+	s.writeTrace("%s gets another disk", n.name)
 	s.faults.diskLossCount++
 	n.cutPower()
 	n.replaceDisk(disk)
@@ -55,7 +55,7 @@ func (s *simulation) flipBits(n *node, _ time.Duration) {
 			return later.Path == write.Path && later.Offset <= offset && offset < later.Offset+int64(later.Length)
 		})
 		if !isOverwritten && n.disk.FlipBit(write.Path, offset, s.random.UintN(8)) == nil {
-			s.tracef("%s has a flipped bit in %s at offset %d", n.name, write.Path, offset)
+			s.writeTrace("%s has a flipped bit in %s at offset %d", n.name, write.Path, offset)
 			s.faults.diskLossCount, s.faults.maxDiskLossCount, n.hasFlippedBit, n.hasLostDisk = 1, 1, true, true
 		}
 	}

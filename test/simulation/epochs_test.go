@@ -40,7 +40,7 @@ func (s *simulation) observeChange(t *term, event quorum.Event) {
 		s.observeRegion(slices.Index(regionNames, name), decodeValue(s, event, &wire.RegionRecord{}).State, event.Revision)
 	case quorum.TableNodes:
 		previous, record := s.quorum.nodes[name], decodeValue(s, event, &wire.NodeRecord{})
-		s.tracef("quorum: node %s store=%04x incarnation=%d draining=%t deleted=%t", name, uint16(record.StoreId), record.Incarnation, record.IsDraining, event.IsDelete)
+		s.writeTrace("quorum: node %s store=%04x incarnation=%d draining=%t deleted=%t", name, uint16(record.StoreId), record.Incarnation, record.IsDraining, event.IsDelete)
 		if n := s.findNode(name); event.IsDelete && slices.Max(s.faults.impairedUntil[n.region][:]) > s.now-s.timeouts.NodeTimeout {
 			n.hasLostDisk = true // To remove a node that is down gives up the lost writes that it keeps.
 		}
@@ -70,7 +70,7 @@ func (s *simulation) observeFloor(e *epochModel, floor uint64) {
 func (s *simulation) observeGroup(t *term, id uint64, event quorum.Event) {
 	g := s.findGroup(id)
 	if event.IsDelete {
-		s.tracef("quorum: %s is deleted", g.name)
+		s.writeTrace("quorum: %s is deleted", g.name)
 		s.countPath("group deleted")
 		g.isDeleted = true
 		return
@@ -80,7 +80,7 @@ func (s *simulation) observeGroup(t *term, id uint64, event quorum.Event) {
 	if g == nil {
 		g = s.addGroup(record)
 	}
-	s.tracef("quorum: %s by %s: %s", g.name, t.name, lazyText(func() string { return describeRecord(record) }))
+	s.writeTrace("quorum: %s by %s: %s", g.name, t.name, lazyText(func() string { return describeRecord(record) }))
 	previous := g.record
 	if g.record = record; record.Epoch != previous.Epoch {
 		s.checkNewEpoch(g, previous)
@@ -274,7 +274,7 @@ func (s *simulation) checkCompletedReport(old *epochModel, report *wire.Failover
 
 func (s *simulation) observeRegion(index int, state wire.RegionState, revision int64) {
 	r := &s.quorum.regions[index]
-	s.tracef("quorum: region %s is %s", regionNames[index], state)
+	s.writeTrace("quorum: region %s is %s", regionNames[index], state)
 	s.countPath("region becomes " + state.String())
 	switch {
 	case r.state == wire.RegionState_REGION_STATE_ACTIVE:

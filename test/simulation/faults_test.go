@@ -142,20 +142,20 @@ func (s *simulation) runFaults(task *eventloop.Task, duration time.Duration) {
 		f.enabled = slices.DeleteFunc(slices.Clone(faultKinds), func(faultKind) bool { return !s.hasChance(percent) })
 	}
 	f.isActive, f.maxDiskLossCount = true, chooseItem(s, 1, 1, 3)
-	s.tasks.Spawn(s.runAdministration)
+	s.tasks.SpawnTask(s.runAdministration)
 	interval := chooseItem(s, time.Second, 3*time.Second, 6*time.Second)
 	for deadline := s.now + duration; s.now < deadline; {
 		if n := chooseItem(s, s.nodes...); n.instance != nil {
 			n.backups = append(n.backups, diskBackup{n.disk.Clone(), n.instance.getIdentity(), n.instance.store.GetPosition()})
 		}
 		s.injectRandomFault()
-		task.Sleep(min(s.chooseDuration(0, interval), deadline-s.now))
+		task.SleepFor(min(s.chooseDuration(0, interval), deadline-s.now))
 	}
 	s.endAllFaults()
 }
 
 func (s *simulation) endAllFaults() {
-	s.tracef("all faults end")
+	s.writeTrace("all faults end")
 	s.faults.isActive, s.network.isSessionBlocked, s.network.isCallLost = false, nil, nil
 	for _, n := range s.nodes {
 		s.changeInstance(n, func(i *instance) { i.crashCountdown, i.errorCountdown = 0, 0 })
@@ -171,7 +171,7 @@ func (s *simulation) injectRandomFault() {
 	if g := chooseItem(s, s.listLiveGroups()...); g != nil && s.hasChance(40) {
 		n = s.findNode(g.record.Owner.Node)
 	}
-	s.tracef("FAULT %s at %s for %s", kind.name, n.name, duration)
+	s.writeTrace("FAULT %s at %s for %s", kind.name, n.name, duration)
 	kind.inject(s, n, duration)
 }
 
@@ -249,8 +249,8 @@ func (s *simulation) beginOutage(n *node, duration time.Duration) {
 func (s *simulation) shutDownNode(n *node, duration time.Duration) {
 	s.changeInstance(n, func(i *instance) {
 		s.markRegionImpaired(n.region, lossWindow)
-		i.Post(func() {
-			i.engine.Shutdown(func() {
+		i.PostCallback(func() {
+			i.engine.ShutDownEngine(func() {
 				if err := i.store.Close(); i.filterReadError(err) != nil && !i.hasDiskError {
 					s.reportFailure("close the store of node %s: %v", n.name, err)
 				}
@@ -299,7 +299,7 @@ func (s *simulation) blockTraffic(duration time.Duration, isBlocked func(from, t
 		}
 	}
 	s.scheduleFaultEnd(duration, func() {
-		s.tracef("a partition ends")
+		s.writeTrace("a partition ends")
 		for _, count := range counts {
 			*count--
 		}
@@ -323,7 +323,7 @@ func (s *simulation) pauseProcess(p *process, duration time.Duration) {
 
 // setInvalidClock gives a clock a rate that voids lease exclusivity and the loss window, and no other promise.
 func (s *simulation) setInvalidClock(p *process, rate float64, duration time.Duration) {
-	s.tracef("the clock of %s has rate %.1f", p.name, rate)
+	s.writeTrace("the clock of %s has rate %.1f", p.name, rate)
 	s.faults.hasInvalidClock = true
 	p.setClockRate(rate)
 	s.scheduleFaultEnd(duration, func() { p.setClockRate(1) })

@@ -32,7 +32,7 @@ func (s *simulation) waitUntil(task *eventloop.Task, timeout time.Duration, chec
 			s.traceReplicas()
 			s.reportFailure("after %s: %v", timeout, err)
 		}
-		task.Sleep(200 * time.Millisecond)
+		task.SleepFor(200 * time.Millisecond)
 	}
 }
 
@@ -179,7 +179,7 @@ func (s *simulation) checkRecordSettled(record *wire.GroupRecord) error {
 // awaitConnection returns an error unless the node accepts c.
 func (s *simulation) awaitConnection(task *eventloop.Task, c *connection) error {
 	for deadline := s.now + 2*lossWindow; !c.isClosed && !c.isEnded() && c.export == nil && s.now < deadline; {
-		task.Sleep(10 * time.Millisecond)
+		task.SleepFor(10 * time.Millisecond)
 	}
 	if !c.isUsable() {
 		return fmt.Errorf("export %s is not served", c.name)
@@ -189,7 +189,7 @@ func (s *simulation) awaitConnection(task *eventloop.Task, c *connection) error 
 
 // awaitOperation returns an error unless o succeeds within lossWindow.
 func (s *simulation) awaitOperation(task *eventloop.Task, o *operation) error {
-	for deadline := s.now + lossWindow; !o.isCompleted; task.Sleep(10 * time.Millisecond) {
+	for deadline := s.now + lossWindow; !o.isCompleted; task.SleepFor(10 * time.Millisecond) {
 		if s.now >= deadline || o.connection.instance.isDead {
 			return fmt.Errorf("%s got no reply", o)
 		}

@@ -218,7 +218,7 @@ func (i *instance) appendEntry(e *epochModel, record *store.Record) {
 	}
 	if record.Kind == store.KindMarker {
 		entry.snapshotID = record.Offset
-		s.tracef("%s appends %s sequence %d: marker of snapshot %d", i.name, e, record.Sequence, record.Offset)
+		s.writeTrace("%s appends %s sequence %d: marker of snapshot %d", i.name, e, record.Sequence, record.Offset)
 	} else {
 		index := slices.IndexFunc(i.unsequenced, func(o *operation) bool { return o.connection.epoch == e && o.matchesRecord(record) })
 		if index < 0 {
@@ -233,7 +233,7 @@ func (i *instance) appendEntry(e *epochModel, record *store.Record) {
 			state[sector] = uint16(record.Sequence)
 		}
 		entry.volumes[record.Volume] = &state
-		s.tracef("%s appends %s sequence %d: %s", i.name, e, record.Sequence, entry.operation)
+		s.writeTrace("%s appends %s sequence %d: %s", i.name, e, record.Sequence, entry.operation)
 	}
 	e.log = append(e.log, entry)
 }
@@ -263,7 +263,7 @@ func (i *instance) checkAcknowledgement(o *operation) {
 		s.reportFailure("%s was acknowledged with epoch %d and sequence %d, and has sequence %d of %s", o, o.request.Epoch, o.request.Sequence, o.sequence, e)
 		return
 	}
-	s.tracef("%s acknowledges %s sequence %d", i.name, e, o.sequence)
+	s.writeTrace("%s acknowledges %s sequence %d", i.name, e, o.sequence)
 	if o.sequence <= e.acknowledged || slices.ContainsFunc(e.log[e.acknowledged:o.sequence-1], func(entry *logEntry) bool { return entry.operation != nil }) {
 		s.reportFailure("sequence %d of %s was acknowledged out of order, after sequence %d", o.sequence, e, e.acknowledged)
 		return
@@ -365,7 +365,7 @@ func (i *instance) inspectMessage(from *endpoint, data []byte) {
 	}
 	for _, confirmation := range header.GetLogReply().GetConfirmations() {
 		e, end := s.findEpoch(s.findGroup(confirmation.GroupId), confirmation.Epoch), confirmation.RangeBounds[len(confirmation.RangeBounds)-1]
-		s.tracef("%s confirms %s: %v", i.name, e, confirmation.RangeBounds)
+		s.writeTrace("%s confirms %s: %v", i.name, e, confirmation.RangeBounds)
 		if slices.Contains(e.sealedStores, i.getIdentity().StoreId) {
 			s.reportFailure("node %s confirmed sequence %d of %s after it had sealed that epoch", i.name, end, e)
 		}
@@ -383,7 +383,7 @@ func (i *instance) inspectMessage(from *endpoint, data []byte) {
 func (i *instance) inspectCall(t *term, request *wire.NodeRequest, response *wire.NodeResponse) {
 	s := i.simulation
 	if request.GetSynchronize() == nil || response.Error != "" {
-		s.tracef("%s answers %s: %s: %s", i.name, t.name, lazyText(func() string { return s.describeRequest(request) }), lazyText(func() string { return describeMessage(response) }))
+		s.writeTrace("%s answers %s: %s: %s", i.name, t.name, lazyText(func() string { return s.describeRequest(request) }), lazyText(func() string { return describeMessage(response) }))
 	}
 	for index, result := range response.Seals {
 		if record := request.GetSeal().Records[index]; !result.IsSuperseded && !request.GetSeal().IsPreview {

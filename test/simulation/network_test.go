@@ -99,7 +99,7 @@ func (i *instance) addEndpoint(e *endpoint) {
 	i.endpoints = append(slices.DeleteFunc(i.endpoints, func(other *endpoint) bool { return other.isClosed }), e)
 }
 
-func (e *endpoint) Send(buffers [][]byte) {
+func (e *endpoint) SendMessage(buffers [][]byte) {
 	if e.isClosed || e.instance.isDead {
 		return
 	}
@@ -130,7 +130,7 @@ func (e *endpoint) resetEndpoint() {
 	if i := e.instance; !e.isClosed {
 		e.closeEndpoint()
 		if i != nil {
-			i.Post(func() { i.engine.HandleClose(e) })
+			i.PostCallback(func() { i.engine.HandleClose(e) })
 		}
 	}
 }
@@ -188,5 +188,5 @@ func (e *endpoint) receivePacket(data []byte) {
 		i.simulation.reportFailure("node %s cannot decode a message of node %s: %v", e.node.name, e.remote.node.name, err)
 		return
 	}
-	i.Post(func() { i.engine.HandleMessage(e, message) })
+	i.PostCallback(func() { i.engine.HandleMessage(e, message) })
 }

@@ -108,7 +108,7 @@ func (n *node) startProcess() {
 	if n.instance != nil || n.outageCount > 0 {
 		return
 	}
-	s.tracef("%s starts", n.name)
+	s.writeTrace("%s starts", n.name)
 	i := &instance{process: s.newProcess(n.name), node: n, decodedMetadata: map[store.GroupID]decodedMetadata{}, drillSequences: map[uint64]uint64{}}
 	var err error
 	if i.store, err = s.openStore(n.disk); errors.Is(err, store.ErrCorrupt) && n.hasFlippedBit {
@@ -153,13 +153,13 @@ func (n *node) stopProcess() {
 		n.simulation.reportFailure("node %s found %d digests that differ from its standby's", n.name, metrics.DigestMismatchCount)
 	}
 	n.disk, n.instance, i.isDead = n.disk.Clone(), nil, true
-	i.engine.Stop()
+	i.engine.StopEngine()
 }
 
 // killProcess is SIGKILL: the kernel closes the sessions and keeps the unsynced writes.
 func (n *node) killProcess() {
 	if i := n.instance; i != nil {
-		n.simulation.tracef("%s is killed", n.name)
+		n.simulation.writeTrace("%s is killed", n.name)
 		n.stopProcess()
 		for _, e := range i.endpoints {
 			e.closeEndpoint()
@@ -169,7 +169,7 @@ func (n *node) killProcess() {
 
 // cutPower drops or tears the unsynced writes, and closes no session.
 func (n *node) cutPower() {
-	n.simulation.tracef("%s loses power", n.name)
+	n.simulation.writeTrace("%s loses power", n.name)
 	n.stopProcess()
 	n.disk, n.isPoweredOff = n.cloneCrashedDisk(), true
 }
@@ -195,7 +195,7 @@ func (i *instance) injectDiskFault(operation vfs.Operation) error {
 	}
 	if i.errorCountdown--; i.errorCountdown == 0 {
 		i.hasDiskError = true
-		i.simulation.tracef("%s: %s of %s fails", n.name, operation.Kind, operation.Path)
+		i.simulation.writeTrace("%s: %s of %s fails", n.name, operation.Kind, operation.Path)
 		i.simulation.markRegionImpaired(n.region, time.Second)
 		if operation.Kind == vfs.OperationOpen {
 			return syscall.EMFILE // EIO would mean that the file is unreadable, which is the loss of the disk.
@@ -224,7 +224,7 @@ func (i *instance) inspectInstance() {
 
 func (i *instance) handleStoreFailure(err error) {
 	n, s := i.node, i.simulation
-	s.tracef("%s: the store failed: %v", n.name, err)
+	s.writeTrace("%s: the store failed: %v", n.name, err)
 	s.countPath("store failure")
 	n.killProcess()
 	switch {

@@ -46,7 +46,7 @@ func (p *process) setClockRate(rate float64) {
 	p.clockOrigin, p.clockStart, p.clockRate = p.GetMonotonicTime(), p.simulation.now, rate
 }
 
-func (p *process) Post(callback func()) {
+func (p *process) PostCallback(callback func()) {
 	if !p.isDead {
 		p.queue = append(p.queue, callback)
 		p.markRunnable()

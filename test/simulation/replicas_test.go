@@ -18,7 +18,7 @@ import (
 // runReplicaChecks compares a random replica with the model, repeatedly.
 func (s *simulation) runReplicaChecks(task *eventloop.Task) {
 	for {
-		task.Sleep(s.chooseDuration(0, time.Second))
+		task.SleepFor(s.chooseDuration(0, time.Second))
 		if i, g := chooseItem(s, s.nodes...).instance, chooseItem(s, s.groups...); i != nil && g != nil {
 			i.checkReplica(g)
 		}

@@ -54,8 +54,8 @@ func runScenario(t *testing.T, nodesPerRegion int, regionTimeout time.Duration, 
 			c.owner, c.standby, c.witness = s.findNode(c.group.record.Owner.Node), c.findFollower(wire.Role_ROLE_STANDBY), c.findFollower(wire.Role_ROLE_WITNESS)
 			c.connectToOwner()
 			c.writeBlocks(0, 1)
-			s.tasks.Spawn(s.runReplicaChecks)
-			task.Sleep(2 * time.Second)
+			s.tasks.SpawnTask(s.runReplicaChecks)
+			task.SleepFor(2 * time.Second)
 			script(c)
 			s.endAllFaults()
 			s.checkLiveness(task)
@@ -68,7 +68,7 @@ func runScenario(t *testing.T, nodesPerRegion int, regionTimeout time.Duration, 
 func (c *scenario) requireSuccess(err error) {
 	if err != nil {
 		c.reportFailure("%v", err)
-		c.task.Sleep(untilEnd) // The run has ended, so this does not return.
+		c.task.SleepFor(untilEnd) // The run has ended, so this does not return.
 	}
 }
 
@@ -98,8 +98,8 @@ func (c *scenario) writeBlocks(blocks ...uint64) {
 // startReads reads from the present connection every 20 ms, for as long as it is open.
 func (c *scenario) startReads() {
 	reading := c.connection
-	c.tasks.Spawn(func(task *eventloop.Task) {
-		for ; reading.isUsable() && !c.clients.isStopped; task.Sleep(20 * time.Millisecond) {
+	c.tasks.SpawnTask(func(task *eventloop.Task) {
+		for ; reading.isUsable() && !c.clients.isStopped; task.SleepFor(20 * time.Millisecond) {
 			if reading.pendingCount < maxPendingCount {
 				c.submitRequest(reading, nbd.Request{Command: nbd.CommandRead, Length: sectorBytes})
 			}
@@ -112,7 +112,7 @@ func (c *scenario) waitUntilRepaired() {
 }
 
 func (c *scenario) waitUntilTrue(description string, condition func() bool) {
-	for deadline := c.now + recoveryTimeout; !condition(); c.task.Sleep(5 * time.Millisecond) {
+	for deadline := c.now + recoveryTimeout; !condition(); c.task.SleepFor(5 * time.Millisecond) {
 		if c.now > deadline {
 			c.requireSuccess(fmt.Errorf("timeout until %s", description))
 		}
@@ -151,7 +151,7 @@ func (c *scenario) isOwnerSession(from *endpoint) bool {
 // loseOwnerCalls makes the owner unreachable for the coordinator alone.
 func (c *scenario) loseOwnerCalls() {
 	c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to == c.owner }
-	c.task.Sleep(4 * time.Second)
+	c.task.SleepFor(4 * time.Second)
 }
 
 func (c *scenario) requireLostWriteCount(epoch uint64, expected int) {
@@ -169,7 +169,7 @@ func TestSlowOwnerStopsBeforeFastFollowersFenceIt(t *testing.T) {
 		c.startReads()
 		c.blockSessions(c.isOwnerSession)
 		c.waitUntilPromoted()
-		c.task.Sleep(time.Second)
+		c.task.SleepFor(time.Second)
 	})
 }
 
@@ -181,7 +181,7 @@ func TestRestartedFollowersWaitForTheirEarlierGrants(t *testing.T) {
 		c.restartNode(c.standby)
 		c.restartNode(c.witness)
 		c.waitUntilPromoted()
-		c.task.Sleep(time.Second)
+		c.task.SleepFor(time.Second)
 	})
 }
 
@@ -193,10 +193,10 @@ func TestGrantThatWaitedThroughPauseGivesNoLease(t *testing.T) {
 			return slices.ContainsFunc(c.owner.instance.endpoints, func(e *endpoint) bool { return e.lane == replication.LaneLease && e.isOpener && len(e.inFlight) > 0 })
 		})
 		c.pauseProcess(c.owner.instance.process, 6*time.Second)
-		c.task.Sleep(500 * time.Millisecond)
+		c.task.SleepFor(500 * time.Millisecond)
 		c.blockSessions(c.isOwnerSession)
 		c.waitUntilPromoted()
-		c.task.Sleep(4 * time.Second)
+		c.task.SleepFor(4 * time.Second)
 	})
 }
 
@@ -216,7 +216,7 @@ func TestSealOfUnknownGroupHolds(t *testing.T) {
 		c.group = c.groups[1]
 		c.waitUntilPromoted()
 		c.blockSessions(nil)
-		c.task.Sleep(4 * time.Second)
+		c.task.SleepFor(4 * time.Second)
 	})
 }
 
@@ -228,7 +228,7 @@ func TestSealOutlivesDeletedReplica(t *testing.T) {
 		c.waitUntilPromoted()
 		_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).DeleteVolumes, &epochvolv1.DeleteVolumesRequest{Names: []string{"first"}})
 		c.requireSuccess(err)
-		c.task.Sleep(time.Second)
+		c.task.SleepFor(time.Second)
 		c.blockSessions(nil)
 		c.waitUntilTrue("the old owner disconnects its client", c.connection.isEnded)
 	})
@@ -280,9 +280,9 @@ func (c *scenario) scanHoleWithoutLog(block uint64) {
 	})
 	c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneBulk || isLogToStandby(from) })
 	c.writeBlocks(block)
-	c.task.Sleep(1500 * time.Millisecond)
+	c.task.SleepFor(1500 * time.Millisecond)
 	c.blockSessions(isLogToStandby)
-	c.task.Sleep(1500 * time.Millisecond)
+	c.task.SleepFor(1500 * time.Millisecond)
 }
 
 func TestHoleStaysOpenUntilOverwritesArrive(t *testing.T) {
@@ -302,7 +302,7 @@ func TestOwnerStopsAcknowledgingWhileOnlyLeasesPass(t *testing.T) {
 		deadline := c.now + lossWindow - time.Second
 		for c.now < deadline+2*lossWindow {
 			o := c.submitWrite(c.connection, 2)
-			if c.task.Sleep(200 * time.Millisecond); o.isAcknowledged && o.acknowledgeTime > deadline {
+			if c.task.SleepFor(200 * time.Millisecond); o.isAcknowledged && o.acknowledgeTime > deadline {
 				c.reportFailure("sequence %d was acknowledged although nothing has been confirmed for %s", o.sequence, c.now-deadline+lossWindow-time.Second)
 			}
 		}
@@ -313,14 +313,14 @@ func TestRestoredDiskIsDetectedAfterManyStarts(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		backup := c.owner.disk.Clone()
 		c.writeBlocks(2)
-		c.task.Sleep(3 * time.Second)
+		c.task.SleepFor(3 * time.Second)
 		c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneLog })
 		c.writeBlocks(3)
 		c.faults.maxDiskLossCount = 1
 		c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to == c.owner }
 		c.loseDisk(c.owner, backup, 0)
 		for range 20 {
-			c.task.Sleep(100 * time.Millisecond)
+			c.task.SleepFor(100 * time.Millisecond)
 			c.shutDownNode(c.owner, 0)
 		}
 		c.network.isCallLost = nil
@@ -372,9 +372,9 @@ func TestOwnerWithWitnessLeaseIsNotReplaced(t *testing.T) {
 			return c.isOwnerSession(from) && (from.node == c.standby || from.remote.node == c.standby)
 		})
 		c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to != c.standby }
-		c.task.Sleep(4 * time.Second)
+		c.task.SleepFor(4 * time.Second)
 		err := c.promoteGroup(c.task, c.group, false)
-		if c.task.Sleep(time.Second); err == nil {
+		if c.task.SleepFor(time.Second); err == nil {
 			c.reportFailure("a promotion succeeded although neither the owner nor the witness was sealed")
 		}
 	})
@@ -392,7 +392,7 @@ func TestForcedFetchIntoHoleGivesPrefix(t *testing.T) {
 		c.faults.maxDiskLossCount = 2
 		c.loseDisk(c.owner, backup, 0)
 		c.loseDisk(c.witness, vfs.NewMemory(), 0)
-		c.task.Sleep(4 * time.Second)
+		c.task.SleepFor(4 * time.Second)
 		c.waitUntil(c.task, recoveryTimeout, func() error { return c.promoteGroup(c.task, c.group, true) })
 	})
 }

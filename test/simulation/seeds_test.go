@@ -61,14 +61,14 @@ func (s *simulation) startWorkload(task *eventloop.Task, groupCount int) {
 		}
 		return nil
 	})
-	s.tasks.Spawn(s.runClients)
-	s.tasks.Spawn(s.runReplicaChecks)
+	s.tasks.SpawnTask(s.runClients)
+	s.tasks.SpawnTask(s.runReplicaChecks)
 }
 
 // runRandomScript runs random faults and then checks liveness. Some seeds first lose one region of a healthy cluster.
 func (s *simulation) runRandomScript(task *eventloop.Task) {
 	s.startWorkload(task, chooseItem(s, 1, 1, 2, 3))
-	task.Sleep(s.chooseDuration(0, 2*time.Second))
+	task.SleepFor(s.chooseDuration(0, 2*time.Second))
 	duration := chooseItem(s, 6*time.Second, 12*time.Second, 24*time.Second)
 	if s.hasChance(10) {
 		s.checkRegionFailover(task)
@@ -84,9 +84,9 @@ func (s *simulation) runRandomScript(task *eventloop.Task) {
 // checkRegionFailover requires every volume to be writable while one region stays lost, and within the loss window.
 func (s *simulation) checkRegionFailover(task *eventloop.Task) {
 	s.waitUntil(task, recoveryTimeout, func() error { return s.checkRepaired(task) })
-	task.Sleep(s.chooseDuration(0, time.Second))
+	task.SleepFor(s.chooseDuration(0, time.Second))
 	region, failureTime := s.findNode(chooseItem(s, s.groups...).record.Owner.Node).region, s.now
-	s.tracef("FAULT region %s is lost", regionNames[region])
+	s.writeTrace("FAULT region %s is lost", regionNames[region])
 	chooseItem(s, s.cutRegionPower, s.isolateRegion)(region, 2*recoveryTimeout)
 	for _, g := range s.groups {
 		s.waitUntil(task, recoveryTimeout-(s.now-failureTime), func() error {
@@ -111,7 +111,7 @@ func (s *simulation) checkRegionFailover(task *eventloop.Task) {
 // checkQuorumRebuild loses the quorum under load, perhaps with a region. The recoveries that follow meet the random faults.
 func (s *simulation) checkQuorumRebuild(task *eventloop.Task) {
 	s.waitUntil(task, recoveryTimeout, func() error { return s.checkRepaired(task) })
-	task.Sleep(time.Second)
+	task.SleepFor(time.Second)
 	s.loseQuorum()
 	if s.hasChance(50) {
 		chooseItem(s, s.cutRegionPower, s.isolateRegion)(s.random.IntN(regionCount), s.chooseDuration(0, 20*time.Second))

@@ -150,10 +150,10 @@ func (s *simulation) runScript(script func(*eventloop.Task)) (err error) {
 		}
 		err = s.failure
 	}()
-	s.tracef("settings: %+v", s.settings)
+	s.writeTrace("settings: %+v", s.settings)
 	s.tasks = eventloop.NewScheduler(&process{simulation: s, name: "script", clockRate: 1})
 	s.startCluster()
-	s.tasks.Spawn(func(task *eventloop.Task) {
+	s.tasks.SpawnTask(func(task *eventloop.Task) {
 		script(task)
 		s.isDone = true
 	})
@@ -161,7 +161,7 @@ func (s *simulation) runScript(script func(*eventloop.Task)) (err error) {
 		s.runProcesses()
 		next := s.events.popEvent()
 		if s.now = next.time; next.process != nil {
-			next.process.Post(next.callback)
+			next.process.PostCallback(next.callback)
 		} else {
 			next.callback()
 		}
@@ -187,7 +187,7 @@ func (s *simulation) startCluster() {
 // stopProcesses ends every coroutine of the run.
 func (s *simulation) stopProcesses() {
 	s.trace = nil
-	s.tasks.Stop()
+	s.tasks.StopTasks()
 	for _, n := range s.nodes {
 		n.stopProcess()
 	}
@@ -205,11 +205,11 @@ func (s *simulation) scheduleEvent(delay time.Duration, callback func()) {
 func (s *simulation) reportFailure(format string, arguments ...any) {
 	if !s.isDone {
 		s.isDone, s.failure = true, fmt.Errorf("at %.3fs: %s", s.now.Seconds(), fmt.Sprintf(format, arguments...))
-		s.tracef("FAILURE %v", s.failure)
+		s.writeTrace("FAILURE %v", s.failure)
 	}
 }
 
-func (s *simulation) tracef(format string, arguments ...any) {
+func (s *simulation) writeTrace(format string, arguments ...any) {
 	if s.trace != nil {
 		_, _ = fmt.Fprintf(s.trace, "%10.6f %s\n", s.now.Seconds(), fmt.Sprintf(format, arguments...))
 	}
@@ -251,7 +251,7 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 		for attribute := range record.Attrs {
 			text += " " + attribute.String()
 		}
-		s.tracef("%s %s: %s", h.process.name, record.Level, text)
+		s.writeTrace("%s %s: %s", h.process.name, record.Level, text)
 	}
 	return nil
 }

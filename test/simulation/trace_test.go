@@ -53,11 +53,11 @@ func describeRecord(record *wire.GroupRecord) string {
 // traceReplicas writes the state of every replica.
 func (s *simulation) traceReplicas() {
 	for _, g := range s.groups {
-		s.tracef("%s (%x): deleted=%t %s", g.name, g.id, g.isDeleted, describeRecord(g.record))
+		s.writeTrace("%s (%x): deleted=%t %s", g.name, g.id, g.isDeleted, describeRecord(g.record))
 		for _, n := range s.nodes {
 			if n.instance != nil {
 				replica := n.instance.getReplica(g)
-				s.tracef("  %s: epoch=%d version=%d sealed=%d ranges=%v horizon=%d pins=%v holes=%v", n.name, replica.Record.GetEpoch(), replica.Record.GetVersion(),
+				s.writeTrace("  %s: epoch=%d version=%d sealed=%d ranges=%v horizon=%d pins=%v holes=%v", n.name, replica.Record.GetEpoch(), replica.Record.GetVersion(),
 					replica.SealedEpoch, replica.Ranges, replica.Horizon, replica.ReplicaState.Pins, replica.Holes)
 			}
 		}

@@ -96,8 +96,8 @@ type export struct {
 	disconnect func()
 }
 
-func (e *export) GetInfo() nbd.ExportInfo     { return e.volume.GetInfo() }
-func (e *export) Submit(request *nbd.Request) { e.volume.submitRequest(request) }
+func (e *export) GetInfo() nbd.ExportInfo            { return e.volume.GetInfo() }
+func (e *export) SubmitRequest(request *nbd.Request) { e.volume.submitRequest(request) }
 
 func (e *export) Close() {
 	e.backend.mutex.Lock()
@@ -128,7 +128,7 @@ func StartServer(t testing.TB, options nbd.ServerOptions) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		if err := server.Serve(ctx, reactor.Listener{Listener: listener}); err != nil {
+		if err := server.ServeConnections(ctx, reactor.Listener{Listener: listener}); err != nil {
 			t.Errorf("serve NBD: %v", err)
 		}
 	})

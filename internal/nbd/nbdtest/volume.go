@@ -107,7 +107,7 @@ func (v *Volume) ExecuteRequest(request *nbd.Request) {
 		request.Epoch, request.Sequence = v.epoch, v.sequence
 	}
 	// Completing under the mutex keeps the replies in sequence order.
-	request.Complete(nil)
+	request.CompleteRequest(nil)
 }
 
 // GetContent returns a copy of length bytes at offset.
