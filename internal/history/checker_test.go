@@ -171,6 +171,13 @@ var scenarios = []struct {
 		s.main.writeSectors(2, 0, 1)
 		s.failOver(s.main, selectValue[uint64](isViolating, 0, 1))
 	}},
+	{"flush covers a lost write of another volume of the group", PromiseSynchronousDurability, Volume{Group: "g", IsSynchronous: true}, func(s *script, isViolating bool) {
+		other := s.addVolume("w", Volume{Group: "g"})
+		other.writeSectors(1, 0, 1)
+		s.main.addOperation(KindFlush, 0, 0)
+		s.failOver(s.main, selectValue[uint64](isViolating, 0, 1))
+		s.failOver(other, selectValue[uint64](isViolating, 0, 1))
+	}},
 	{"FUA write is lost without force", PromiseSynchronousDurability, Volume{IsSynchronous: true}, func(s *script, isViolating bool) {
 		s.main.writeSectors(1, 0, 1).IsFUA = true
 		_, report := s.failOver(s.main, 0)
@@ -253,6 +260,11 @@ var scenarios = []struct {
 	{"new connection has the size before a resize", PromiseResize, Volume{}, func(s *script, isViolating bool) {
 		s.observeOwnership("east", 1, 1).ServedSizeBytes = 2 << 30
 		s.openConnection("v", "east", 1, 1).SizeBytes = selectValue[uint64](isViolating, 1<<30, 2<<30)
+	}},
+	{"failover undoes a resize", PromiseResize, Volume{}, func(s *script, isViolating bool) {
+		s.observeOwnership("east", 1, 1).ServedSizeBytes = 2 << 30
+		connection, _ := s.failOver(s.main, 0)
+		connection.SizeBytes = selectValue[uint64](isViolating, 1<<30, 2<<30)
 	}},
 	{"snapshot contains a later write", PromiseSnapshot, Volume{}, func(s *script, isViolating bool) {
 		first, later := s.main.writeSectors(1, 0, 1), s.main.writeSectors(3, 0, 1)

@@ -218,7 +218,7 @@ func (g *groupChecker) checkConnectionSize(connection *connectionRecord, firstSe
 	}
 	var expectedBytes uint64
 	for key, servedTime := range firstServedTimes {
-		if key[0] == connection.Generation && servedTime < connection.DialTime {
+		if key[0] <= connection.Generation && servedTime < connection.DialTime {
 			expectedBytes = max(expectedBytes, key[1])
 		}
 	}

@@ -52,8 +52,8 @@ type replay struct {
 	scannedCount int
 	// laterSequences[i] is the lowest sequence acknowledged for the era's operations[i:].
 	laterSequences []uint64
-	// lastSequences holds each volume's highest acknowledged sequence so far.
-	lastSequences map[*volumeRecord]uint64
+	// acknowledgedSequence is the highest acknowledged sequence so far, of any volume of the group.
+	acknowledgedSequence uint64
 	// durableSequence is the highest sequence that a synchronous flush or FUA write, durableProof, covers.
 	durableSequence uint64
 	durableProof    *operationRecord
@@ -61,7 +61,7 @@ type replay struct {
 
 func newReplay(g *groupChecker) *replay {
 	sectors := newSectorIndex(g.groupRecord)
-	return &replay{groupChecker: g, sectors: sectors, state: make([]*operationRecord, sectors.slotCount), lastSequences: map[*volumeRecord]uint64{}}
+	return &replay{groupChecker: g, sectors: sectors, state: make([]*operationRecord, sectors.slotCount)}
 }
 
 func (r *replay) checkEras() {
@@ -132,9 +132,8 @@ func (r *replay) replayOperations(current *era) {
 		for ; len(completions) > 0 && completions[0].completeTime < before; completions = completions[1:] {
 			operation := completions[0]
 			if operation.isAcknowledgedMutation() && !operation.isLost {
-				volume := operation.connection.volume
 				r.visibleSequence = max(r.visibleSequence, operation.sequence)
-				r.lastSequences[volume] = max(r.lastSequences[volume], operation.sequence)
+				r.acknowledgedSequence = max(r.acknowledgedSequence, operation.sequence)
 			} else if findings := pendingFindings[operation]; findings != nil {
 				r.applyFindings(findings)
 				delete(pendingFindings, operation)
@@ -151,7 +150,7 @@ func (r *replay) replayOperations(current *era) {
 				pendingFindings[operation] = findings
 			}
 		case operation.kind == KindFlush:
-			r.noteDurability(operation, r.lastSequences[operation.connection.volume])
+			r.noteDurability(operation, r.acknowledgedSequence)
 		case operation.outcome == OutcomeUnknown:
 			unknown := r.unknownWrites[operation]
 			unknown.minSequence = max(unknown.minSequence, r.visibleSequence+1)
@@ -222,9 +221,7 @@ func (r *replay) cutLineage(fork uint64) {
 	}
 	r.lineage, r.appliedCount = r.lineage[:survivorCount], min(r.appliedCount, survivorCount)
 	r.visibleSequence, r.durableSequence = fork, min(r.durableSequence, fork)
-	for volume, sequence := range r.lastSequences {
-		r.lastSequences[volume] = min(sequence, fork)
-	}
+	r.acknowledgedSequence = min(r.acknowledgedSequence, fork)
 	r.observed = nil
 	for _, unknown := range r.unknownOrder {
 		if unknown.maxSequence > fork {
