@@ -1,6 +1,7 @@
 package network
 
 import (
+	"crypto/tls"
 	"net"
 	"syscall"
 
@@ -28,6 +29,14 @@ func (l batchingListener) Accept() (net.Conn, error) {
 
 // AbortConnection closes a connection from DialAddress or OpenListener without the TLS alert, whose write can block.
 func AbortConnection(connection net.Conn) { _ = reactor.GetSocket(connection).Close() }
+
+// GetPeerCertificateName returns the ROLE:NAME that the peer proved in the completed handshake, or "" for plaintext.
+func GetPeerCertificateName(connection net.Conn) string {
+	if tlsConnection, usesTLS := connection.(*tls.Conn); usesTLS {
+		return tlsConnection.ConnectionState().PeerCertificates[0].Subject.CommonName
+	}
+	return ""
+}
 
 // RequestBBR selects BBR congestion control. It fails if the kernel lacks BBR or does not allow it.
 func RequestBBR(connection net.Conn) error {

@@ -2,10 +2,12 @@ package node
 
 import (
 	"errors"
+	"fmt"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/security"
 	"github.com/epochvol/epochvol/internal/transport"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -29,7 +31,9 @@ type peerSession struct {
 	*transport.Session
 	instance    *instance
 	peerAddress string
-	postedBytes *semaphore.Weighted
+	// certificateName is that of a peer that opened the session with TLS.
+	certificateName string
+	postedBytes     *semaphore.Weighted
 }
 
 func (i *instance) newPeerSession(peerAddress string) *peerSession {
@@ -49,13 +53,16 @@ func (i *instance) OpenSession(peer *wire.NodeRecord, lane replication.Lane) rep
 
 func (i *instance) acceptSession(accepted *transport.Session) transport.Handler {
 	session := i.newPeerSession(accepted.GetPeerAddress())
-	session.Session = accepted
+	session.Session, session.certificateName = accepted, accepted.GetPeerCertificateName()
 	return session
 }
 
 // HandleMessage decodes outside the loop, since verifying checksums is most of a message's cost.
 func (s *peerSession) HandleMessage(data []byte) error {
 	message, err := replication.DecodeMessage(data)
+	if err == nil {
+		err = s.checkClaimedNode(message)
+	}
 	if err != nil {
 		s.instance.Logger.Error("a peer sent an invalid message", "peer_address", s.peerAddress, "error", err)
 		return err
@@ -68,6 +75,15 @@ func (s *peerSession) HandleMessage(data []byte) error {
 		s.postedBytes.Release(byteCount)
 		s.instance.engine.HandleMessage(s, message)
 	})
+	return nil
+}
+
+// checkClaimedNode keeps the certificate of one node, such as a removed one, from acting as another node.
+func (s *peerSession) checkClaimedNode(message *replication.Message) error {
+	name, isHello := message.GetClaimedNode()
+	if claimed := (security.Identity{Role: security.RoleNode, Name: name}); isHello && s.certificateName != "" && s.certificateName != claimed.String() {
+		return fmt.Errorf("the peer claims to be %s, but its certificate names %s", claimed, s.certificateName)
+	}
 	return nil
 }
 

@@ -134,6 +134,11 @@ func verifyChecksums(data []byte, checksums []uint32) error {
 	return nil
 }
 
+// GetClaimedNode returns the sender's name if the message opens a session.
+func (m *Message) GetClaimedNode() (name string, isHello bool) {
+	return m.header.GetHello().GetNode(), m.header.GetHello() != nil
+}
+
 // takePayload removes the next byteCount bytes from the payload.
 func (m *Message) takePayload(byteCount int) []byte {
 	if byteCount == 0 {

@@ -37,6 +37,8 @@ type Session struct {
 	goroutines  sync.WaitGroup
 	receiver    receiver
 
+	peerCertificateName string
+
 	mutex sync.Mutex
 	queue sendQueue
 	// queueStartTime is when the queue last became non-empty.
@@ -61,6 +63,9 @@ func newSession(transport *Transport, parameters hello, peerAddress string) *Ses
 
 // GetPeerAddress returns the address of the other side, for logs.
 func (s *Session) GetPeerAddress() string { return s.peerAddress }
+
+// GetPeerCertificateName returns the ROLE:NAME of the peer that opened the session with TLS, and otherwise "".
+func (s *Session) GetPeerCertificateName() string { return s.peerCertificateName }
 
 // SendMessage queues the concatenation of buffers as one message. The caller must not modify buffers or their
 // bytes afterwards. A message above MaxMessageBytes or a full queue closes the session, and a closed

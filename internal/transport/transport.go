@@ -157,7 +157,7 @@ func (t *Transport) acceptStripe(connection net.Conn, limiter *network.ClientLim
 	limiter.RemoveConnection(connection)
 	var session *Session
 	if err == nil {
-		session, err = t.reserveStripe(parameters, connection.RemoteAddr().String())
+		session, err = t.reserveStripe(parameters, connection)
 	}
 	if err != nil {
 		t.options.Logger.Warn("refused a peer connection", "address", connection.RemoteAddr().String(), "error", err)
@@ -183,17 +183,22 @@ func (t *Transport) acceptStripe(connection net.Conn, limiter *network.ClientLim
 }
 
 // reserveStripe creates the session of a first stripe, or counts a further stripe in session.goroutines.
-func (t *Transport) reserveStripe(parameters hello, peerAddress string) (*Session, error) {
+func (t *Transport) reserveStripe(parameters hello, connection net.Conn) (*Session, error) {
+	certificateName := network.GetPeerCertificateName(connection)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	session, exists := t.acceptedSessions[parameters.sessionID]
 	if exists != parameters.isJoin {
 		return nil, fmt.Errorf("isJoin=%t, but sessionExists=%t", parameters.isJoin, exists)
 	}
+	if exists && certificateName != session.peerCertificateName {
+		return nil, fmt.Errorf("certificateName=%q cannot join a session of %q", certificateName, session.peerCertificateName)
+	}
 	if exists {
 		return session, session.reserveAcceptedStripe()
 	}
-	session = newSession(t, parameters, peerAddress)
+	session = newSession(t, parameters, connection.RemoteAddr().String())
+	session.peerCertificateName = certificateName
 	session.receiver.handler = t.options.Accept(session)
 	t.acceptedSessions[parameters.sessionID] = session
 	return session, nil
