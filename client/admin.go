@@ -42,12 +42,22 @@ func (c *Client) ListVolumes(ctx context.Context, request *epochvolv1.ListVolume
 	return callHedged(ctx, c, adminService.ListVolumes, request)
 }
 
-// DeleteVolumes deletes the named volumes and their data.
+// DeleteVolumes deletes the named volumes and their data. Without request.Ids, it looks up the present ones first.
 // A zero request.RequestId is replaced, in a copy of request, with a random value.
 func (c *Client) DeleteVolumes(ctx context.Context, request *epochvolv1.DeleteVolumesRequest) (*epochvolv1.DeleteVolumesResponse, error) {
+	request = proto.CloneOf(request)
 	if request.GetRequestId() == 0 {
-		request = proto.CloneOf(request)
 		request.RequestId = GenerateID()
+	}
+	if request.GetIds() == nil && len(request.GetNames()) > 0 {
+		listing, err := c.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: request.GetNames()})
+		if err != nil {
+			return nil, err
+		}
+		request.Ids = map[string]string{}
+		for _, volume := range listing.GetVolumes() {
+			request.Ids[volume.GetName()] = volume.GetId()
+		}
 	}
 	return callHedged(ctx, c, adminService.DeleteVolumes, request)
 }
@@ -107,8 +117,16 @@ func (c *Client) ListSnapshots(ctx context.Context, request *epochvolv1.ListSnap
 	return callHedged(ctx, c, adminService.ListSnapshots, request)
 }
 
-// DeleteSnapshot deletes a snapshot of a volume or group.
+// DeleteSnapshot deletes a snapshot of a volume or group. Without request.Id, it looks up the present one first.
 func (c *Client) DeleteSnapshot(ctx context.Context, request *epochvolv1.DeleteSnapshotRequest) (*epochvolv1.DeleteSnapshotResponse, error) {
+	if request.GetId() == 0 {
+		snapshots, err := c.GetSnapshot(ctx, request.GetTarget(), request.GetName())
+		if err != nil {
+			return nil, err
+		}
+		request = proto.CloneOf(request)
+		request.Id = snapshots[0].GetId()
+	}
 	return callHedged(ctx, c, adminService.DeleteSnapshot, request)
 }
 

@@ -136,7 +136,8 @@ func newSnapshotDeleteCommand(app *application) *cobra.Command {
 			return err
 		}
 		// The snapshot existed, so not_found means that an earlier attempt of this call has deleted it.
-		if _, err := admin.DeleteSnapshot(ctx, &epochvolv1.DeleteSnapshotRequest{Target: target, Name: name}); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+		request := &epochvolv1.DeleteSnapshotRequest{Target: target, Name: name, Id: snapshots[0].GetId()}
+		if _, err := admin.DeleteSnapshot(ctx, request); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 			return fmt.Errorf("delete %s: %w", summary, err)
 		}
 		app.printLine("Deleted %s", summary)

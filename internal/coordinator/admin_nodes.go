@@ -102,7 +102,9 @@ func (c *Coordinator) RemoveNode(task *eventloop.Task, request *epochvolv1.Remov
 		}
 		for _, g := range n.groups {
 			if c.getDowntime(n, c.getTime()) < c.options.Cluster.Timeouts.NodeTimeout && !n.region.isFailed() &&
-				slices.ContainsFunc(g.record.Reports, func(report *wire.FailoverReport) bool { return isItemizable(report) && report.OldOwner.Node == request.Name }) {
+				slices.ContainsFunc(g.record.Reports, func(report *wire.FailoverReport) bool {
+					return isItemizable(report) && report.OldOwner.Node == request.Name
+				}) {
 				return nil, createError(connect.CodeUnavailable, "node %s has not listed the writes that it lost in a failover yet", request.Name)
 			}
 		}

@@ -80,7 +80,7 @@ func (c *Coordinator) ListSnapshots(_ *eventloop.Task, request *epochvolv1.ListS
 				response.Snapshots = append(response.Snapshots, &epochvolv1.Snapshot{
 					Name: snapshot.Name, Volume: volume.Name, Group: record.Name, Sequence: snapshot.Sequence, SizeBytes: sizeBytes,
 					CreateTime: convertTime(snapshot.CreateUnixNanoseconds), Uri: c.formatURI(record.Owner.Node, volume.GetSnapshotExportName(snapshot.Name)),
-					IsReady: snapshot.Sequence != 0,
+					IsReady: snapshot.Sequence != 0, Id: snapshot.RequestId,
 				})
 			}
 		}
@@ -96,7 +96,7 @@ func (c *Coordinator) DeleteSnapshot(task *eventloop.Task, request *epochvolv1.D
 		if err != nil {
 			return nil, err
 		}
-		if g.record.FindSnapshot(request.Name) == nil {
+		if snapshot := g.record.FindSnapshot(request.Name); snapshot == nil || request.Id != 0 && request.Id != snapshot.RequestId {
 			return nil, createError(connect.CodeNotFound, "%s has no snapshot %q", request.Target, request.Name)
 		}
 		next := (&recordEdit{record: g.record}).editRecord()

@@ -89,7 +89,7 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 	record, status := g.record, c.getStatus(g, now)
 	standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()
 	described := &epochvolv1.Volume{
-		Id: fmt.Sprintf("%016x-%d", record.Id, volume.Id), Name: volume.Name, Uri: c.formatURI(record.Owner.Node, volume.GetExportName()),
+		Id: formatVolumeID(record, volume), Name: volume.Name, Uri: c.formatURI(record.Owner.Node, volume.GetExportName()),
 		Region: record.Owner.Region, Node: record.Owner.Node, HomeRegion: record.HomeRegion, Group: record.Name, Tenant: record.Tenant,
 		Epoch: record.Epoch, Generation: volume.Generation, Mode: modeAsync, SizeBytes: volume.SizeBytes,
 		StandbyRegion: standby.GetRegion(), StandbyNode: standby.GetNode(),
@@ -314,4 +314,8 @@ func (c *Coordinator) GetMetrics() Metrics {
 		metrics.RegionStates[r.Name] = r.State
 	}
 	return metrics
+}
+
+func formatVolumeID(record *wire.GroupRecord, volume *wire.VolumeRecord) string {
+	return fmt.Sprintf("%016x-%d", record.Id, volume.Id)
 }

@@ -201,6 +201,9 @@ func (c *Coordinator) DeleteVolumes(task *eventloop.Task, request *epochvolv1.De
 			if err != nil {
 				return nil, err
 			}
+			if id := request.Ids[name]; id != "" && id != formatVolumeID(g.record, volume) {
+				continue
+			}
 			index, isListed := indexes[g]
 			if !isListed {
 				index, indexes[g] = len(records), len(records)

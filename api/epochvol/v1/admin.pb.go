@@ -642,8 +642,11 @@ func (x *ListVolumesResponse) GetVolumes() []*Volume {
 type DeleteVolumesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A random value that the caller keeps across retries of one request.
-	RequestId     uint64   `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Names         []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	RequestId uint64   `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Names     []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	// Volume.id by name. A name that now has another ID is skipped, so that a delayed
+	// copy of this request cannot delete a later volume of the same name.
+	Ids           map[string]string `protobuf:"bytes,3,rep,name=ids,proto3" json:"ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +691,13 @@ func (x *DeleteVolumesRequest) GetRequestId() uint64 {
 func (x *DeleteVolumesRequest) GetNames() []string {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *DeleteVolumesRequest) GetIds() map[string]string {
+	if x != nil {
+		return x.Ids
 	}
 	return nil
 }
@@ -2200,7 +2210,9 @@ type Snapshot struct {
 	// A read-only NBD export at the current owner.
 	Uri string `protobuf:"bytes,7,opt,name=uri,proto3" json:"uri,omitempty"`
 	// True once a remote follower holds the snapshot.
-	IsReady       bool `protobuf:"varint,8,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
+	IsReady bool `protobuf:"varint,8,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
+	// Changes when a name is deleted and created again.
+	Id            uint64 `protobuf:"varint,9,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2289,6 +2301,13 @@ func (x *Snapshot) GetIsReady() bool {
 		return x.IsReady
 	}
 	return false
+}
+
+func (x *Snapshot) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 // A snapshot covers every volume of a group. `target` names a volume or a group.
@@ -2479,9 +2498,12 @@ func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
 }
 
 type DeleteSnapshotRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Target        string                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target string                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Snapshot.id, or 0 for any. Another ID is the error `not_found`, so that a delayed
+	// copy of this request cannot delete a later snapshot of the same name.
+	Id            uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2528,6 +2550,13 @@ func (x *DeleteSnapshotRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *DeleteSnapshotRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 type DeleteSnapshotResponse struct {
@@ -3187,11 +3216,15 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x12ListVolumesRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"D\n" +
 	"\x13ListVolumesResponse\x12-\n" +
-	"\avolumes\x18\x01 \x03(\v2\x13.epochvol.v1.VolumeR\avolumes\"K\n" +
+	"\avolumes\x18\x01 \x03(\v2\x13.epochvol.v1.VolumeR\avolumes\"\xc1\x01\n" +
 	"\x14DeleteVolumesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\x17\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12<\n" +
+	"\x03ids\x18\x03 \x03(\v2*.epochvol.v1.DeleteVolumesRequest.IdsEntryR\x03ids\x1a6\n" +
+	"\bIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x17\n" +
 	"\x15DeleteVolumesResponse\"H\n" +
 	"\x13ResizeVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -3325,7 +3358,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\bwarnings\x18\r \x03(\tR\bwarnings\x1aC\n" +
 	"\x15ProtectionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xf1\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x81\x02\n" +
 	"\bSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\tR\x06volume\x12\x14\n" +
@@ -3336,7 +3369,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\vcreate_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"createTime\x12\x10\n" +
 	"\x03uri\x18\a \x01(\tR\x03uri\x12\x19\n" +
-	"\bis_ready\x18\b \x01(\bR\aisReady\"b\n" +
+	"\bis_ready\x18\b \x01(\bR\aisReady\x12\x0e\n" +
+	"\x02id\x18\t \x01(\x04R\x02id\"b\n" +
 	"\x15CreateSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
@@ -3346,10 +3380,11 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x14ListSnapshotsRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\"L\n" +
 	"\x15ListSnapshotsResponse\x123\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x15.epochvol.v1.SnapshotR\tsnapshots\"C\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x15.epochvol.v1.SnapshotR\tsnapshots\"S\n" +
 	"\x15DeleteSnapshotRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x18\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x04R\x02id\"\x18\n" +
 	"\x16DeleteSnapshotResponse\"\x91\x01\n" +
 	"\x12UpdateDrillRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x19\n" +
@@ -3426,7 +3461,7 @@ func file_epochvol_v1_admin_proto_rawDescGZIP() []byte {
 	return file_epochvol_v1_admin_proto_rawDescData
 }
 
-var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*Volume)(nil),                 // 0: epochvol.v1.Volume
 	(*Fork)(nil),                   // 1: epochvol.v1.Fork
@@ -3473,73 +3508,75 @@ var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*RemoveNodeResponse)(nil),     // 42: epochvol.v1.RemoveNodeResponse
 	(*RebuildQuorumRequest)(nil),   // 43: epochvol.v1.RebuildQuorumRequest
 	(*RebuildQuorumResponse)(nil),  // 44: epochvol.v1.RebuildQuorumResponse
-	nil,                            // 45: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	nil,                            // 46: epochvol.v1.UpdateDrillResponse.UrisEntry
-	(*timestamppb.Timestamp)(nil),  // 47: google.protobuf.Timestamp
+	nil,                            // 45: epochvol.v1.DeleteVolumesRequest.IdsEntry
+	nil,                            // 46: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	nil,                            // 47: epochvol.v1.UpdateDrillResponse.UrisEntry
+	(*timestamppb.Timestamp)(nil),  // 48: google.protobuf.Timestamp
 }
 var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: epochvol.v1.Volume.backfill:type_name -> epochvol.v1.Backfill
 	1,  // 1: epochvol.v1.Volume.forks:type_name -> epochvol.v1.Fork
 	0,  // 2: epochvol.v1.ListVolumesResponse.volumes:type_name -> epochvol.v1.Volume
-	17, // 3: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
-	47, // 4: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	47, // 5: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
-	47, // 6: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
-	47, // 7: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
-	47, // 8: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
-	17, // 9: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
-	47, // 10: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
-	20, // 11: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
-	23, // 12: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
-	24, // 13: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
-	25, // 14: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
-	45, // 15: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	2,  // 16: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
-	47, // 17: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	28, // 18: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
-	46, // 19: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
-	47, // 20: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	3,  // 21: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
-	5,  // 22: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
-	7,  // 23: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
-	9,  // 24: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
-	11, // 25: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
-	13, // 26: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
-	15, // 27: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
-	18, // 28: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
-	21, // 29: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
-	26, // 30: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
-	29, // 31: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
-	31, // 32: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
-	33, // 33: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
-	35, // 34: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
-	37, // 35: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
-	39, // 36: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
-	41, // 37: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
-	43, // 38: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
-	4,  // 39: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
-	6,  // 40: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
-	8,  // 41: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
-	10, // 42: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
-	12, // 43: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
-	14, // 44: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
-	16, // 45: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
-	19, // 46: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
-	22, // 47: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
-	27, // 48: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
-	30, // 49: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
-	32, // 50: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
-	34, // 51: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
-	36, // 52: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
-	38, // 53: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
-	40, // 54: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
-	42, // 55: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
-	44, // 56: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
-	39, // [39:57] is the sub-list for method output_type
-	21, // [21:39] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	45, // 3: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
+	17, // 4: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
+	48, // 5: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	48, // 6: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
+	48, // 7: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
+	48, // 8: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
+	48, // 9: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
+	17, // 10: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
+	48, // 11: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
+	20, // 12: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
+	23, // 13: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
+	24, // 14: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
+	25, // 15: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
+	46, // 16: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	2,  // 17: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
+	48, // 18: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	28, // 19: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
+	47, // 20: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
+	48, // 21: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	3,  // 22: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
+	5,  // 23: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
+	7,  // 24: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
+	9,  // 25: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
+	11, // 26: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
+	13, // 27: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
+	15, // 28: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
+	18, // 29: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
+	21, // 30: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
+	26, // 31: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
+	29, // 32: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
+	31, // 33: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
+	33, // 34: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
+	35, // 35: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
+	37, // 36: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
+	39, // 37: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
+	41, // 38: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
+	43, // 39: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
+	4,  // 40: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
+	6,  // 41: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
+	8,  // 42: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
+	10, // 43: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
+	12, // 44: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
+	14, // 45: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
+	16, // 46: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
+	19, // 47: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
+	22, // 48: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
+	27, // 49: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
+	30, // 50: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
+	32, // 51: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
+	34, // 52: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
+	36, // 53: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
+	38, // 54: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
+	40, // 55: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
+	42, // 56: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
+	44, // 57: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
+	40, // [40:58] is the sub-list for method output_type
+	22, // [22:40] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_epochvol_v1_admin_proto_init() }
@@ -3557,7 +3594,7 @@ func file_epochvol_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_epochvol_v1_admin_proto_rawDesc), len(file_epochvol_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
