@@ -66,7 +66,7 @@ func (e *Engine) admitWrites(now time.Duration) {
 		switch {
 		case o.waitingWrites.count == 0 || !o.canServe(now) || !(*o.waitingWrites.getItem(0)).hasEdgesLoaded() ||
 			o.findFollowerSpace(*o.waitingWrites.getItem(0), now) == store.SpaceThrottled ||
-			a.retainedBytes > maxRetainedBytes && !o.isLightAfter(o.logStart):
+			a.retainedBytes > e.options.MaxRetainedBytes && !o.isLightAfter(o.logStart):
 			o.isAdmitting = false // A lease, an edge block, a confirmation or a tick schedules it again.
 		case e.commit.pendingBytes >= maxPendingCommitBytes && !o.isLightAfter(o.durable):
 			deferred = append(deferred, o)
@@ -135,6 +135,9 @@ func (s *stream) hasRoomFor(sequence store.Sequence, now time.Duration) bool {
 		return false
 	}
 	o, sender := s.owner, &s.peer.sender
+	if sequence > o.confirmed && !s.peer.isWithinSpaceShare() {
+		return false
+	}
 	if sequence <= s.position {
 		return true
 	}

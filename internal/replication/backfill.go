@@ -140,6 +140,10 @@ func (g *group) runBackfill(task *eventloop.Task) {
 		if hole == nil {
 			return
 		}
+		if e.describeSpace().FreeBytes == 0 { // The rest of the store is for the writes that owners have admitted.
+			g.backfill.retryTime = e.getTime() + retryInterval
+			return
+		}
 		result, err := g.scanHole(task, g.metadata.Record.Owner.Node, hole, requestBytes)
 		if err != nil {
 			if !errors.Is(err, errReplicaChanged) {

@@ -8,6 +8,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -35,6 +36,8 @@ type Options struct {
 	BackfillBytesPerSecond uint64
 	// ScrubBytesPerSecond disables scrubbing if it is 0.
 	ScrubBytesPerSecond uint64
+	// Beyond MaxRetainedBytes of log in memory, only light groups get sequences. 0 selects the default.
+	MaxRetainedBytes uint64
 	// OnFailure is called once, after the engine has stopped because the store failed.
 	OnFailure func(error)
 }
@@ -90,6 +93,7 @@ const nodeMetadataGroup store.GroupID = 0
 
 // NewEngine loads the node's state from its store and starts its periodic work. It is called before the loop runs.
 func NewEngine(options Options) (*Engine, error) {
+	options.MaxRetainedBytes = cmp.Or(options.MaxRetainedBytes, DefaultMaxRetainedBytes)
 	now := options.Loop.GetMonotonicTime()
 	e := &Engine{
 		options: options, scheduler: eventloop.NewScheduler(options.Loop), store: options.Store, logger: options.Logger,

@@ -70,9 +70,9 @@ const (
 	// A batch for another region waits this long for more records, unless a flush waits for it.
 	batchInterval = 10 * time.Millisecond
 
-	// Beyond maxRetainedBytes of log in memory, only groups below lightGroupBytes get sequences.
-	maxRetainedBytes = 512 << 20
-	// Beyond maxPendingCommitBytes waiting for the next commit, the same holds.
+	// DefaultMaxRetainedBytes is the default of Options.MaxRetainedBytes.
+	DefaultMaxRetainedBytes = 512 << 20
+	// Beyond maxPendingCommitBytes waiting for the next commit, only groups below lightGroupBytes get sequences.
 	maxPendingCommitBytes = 2 << 20
 	lightGroupBytes       = 64 << 10
 	// Owners refuse data at this percentage of the store's usable bytes, which leaves the rest to followers.

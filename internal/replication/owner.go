@@ -153,6 +153,7 @@ func (o *owner) applyRecord() {
 	for _, s := range previous {
 		s.closeStream()
 	}
+	o.updateUnconfirmedBytes()
 	if o.isLoading {
 		return
 	}
@@ -213,6 +214,7 @@ func (o *owner) appendEntry(entry logEntry) {
 	o.log.pushBack(entry)
 	o.appended++
 	o.engine.admission.retainedBytes += weight
+	o.updateUnconfirmedBytes()
 }
 
 // appendRecord gives entry's record the next sequence. From here on its request is never answered with an error.
@@ -309,13 +311,13 @@ func (o *owner) trimLog(now time.Duration) {
 	newStart := o.getHorizon()
 	o.group.raiseHorizon(newStart)
 	if s := o.standby; s != nil && s.end < newStart && s.position >= o.logStart &&
-		o.engine.admission.retainedBytes < maxRetainedBytes/2 && o.getAgeAfter(s.end, now) < standbyRetentionTime {
+		o.engine.admission.retainedBytes < o.engine.options.MaxRetainedBytes/2 && o.getAgeAfter(s.end, now) < standbyRetentionTime {
 		newStart = s.end // A standby that is briefly behind continues from the log, without a hole.
 	}
 	// A follower that receives the log is not interrupted merely because another has confirmed first.
 	for _, s := range [...]*stream{o.standby, o.witness} {
 		if s != nil && s.isFlowing() && s.position < newStart && o.getAgeAfter(s.position, now) < standbyRetentionTime &&
-			o.engine.admission.retainedBytes < maxRetainedBytes*3/4 {
+			o.engine.admission.retainedBytes < o.engine.options.MaxRetainedBytes*3/4 {
 			newStart = s.position
 		}
 	}

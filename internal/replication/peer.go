@@ -17,6 +17,8 @@ type peer struct {
 	// Heartbeats go to a partner, and to any peer that follows a group of this node.
 	isPartner   bool
 	streamCount int
+	// unconfirmedBytes is the unconfirmed log of all groups of which the peer is a remote follower.
+	unconfirmedBytes uint64
 
 	leaseState
 	grantState

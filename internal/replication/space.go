@@ -8,7 +8,9 @@ import (
 )
 
 // A write that has a sequence can no longer be refused, and one that no remote follower can store would
-// stay outside the loss window. So the owner admits a write only if a follower has reported space for it.
+// stay outside the loss window. So the owner admits a write only if a follower has reported space for it
+// and for the node's other unconfirmed writes. Other nodes count on the same space, so the owner
+// acknowledges a write before its confirmation only within the node's equal share.
 
 func (e *Engine) updateSpaceState() {
 	usage := e.store.GetUsage()
@@ -25,7 +27,7 @@ func (e *Engine) describeSpace() *wire.FollowerSpace {
 }
 
 // findFollowerSpace returns SpaceFull if w fits in no remote follower that grants a lease, and
-// SpaceThrottled if that depends on the space that the group's unconfirmed writes will take.
+// SpaceThrottled if that depends on the space that the node's unconfirmed writes will take.
 func (o *owner) findFollowerSpace(w *write, now time.Duration) store.SpaceState {
 	dataBytes, state := uint64(len(w.record.Data)), store.SpaceFull
 	if dataBytes == 0 {
@@ -35,10 +37,32 @@ func (o *owner) findFollowerSpace(w *write, now time.Duration) store.SpaceState 
 		if !s.hasLease(now) || dataBytes > s.peer.space.GetFreeBytes() {
 			continue
 		}
-		if o.getEndBytes(o.appended)-o.getEndBytes(o.confirmed)+s.peer.space.UnappliedBytes+dataBytes <= s.peer.space.FreeBytes {
+		if s.peer.getPendingBytes()+dataBytes <= s.peer.space.FreeBytes {
 			return store.SpaceAvailable
 		}
 		state = store.SpaceThrottled
 	}
 	return state
+}
+
+// getPendingBytes returns what the peer may still have to store for this node, beyond its last report.
+func (p *peer) getPendingBytes() uint64 { return p.unconfirmedBytes + p.space.GetUnappliedBytes() }
+
+// isWithinSpaceShare reports whether the peer could store as many pending bytes for every node as for this one.
+func (p *peer) isWithinSpaceShare() bool {
+	return p.getPendingBytes() <= p.space.GetFreeBytes()/uint64(len(p.engine.peerList))
+}
+
+// updateUnconfirmedBytes charges the group's unconfirmed log to both remote followers, since either may have to store it.
+func (o *owner) updateUnconfirmedBytes() {
+	unconfirmedBytes := o.getEndBytes(o.appended) - o.getEndBytes(o.confirmed)
+	o.standby.setUnconfirmedBytes(unconfirmedBytes)
+	o.witness.setUnconfirmedBytes(unconfirmedBytes)
+}
+
+func (s *stream) setUnconfirmedBytes(unconfirmedBytes uint64) {
+	if s != nil {
+		s.peer.unconfirmedBytes += unconfirmedBytes - s.unconfirmedBytes
+		s.unconfirmedBytes = unconfirmedBytes
+	}
 }

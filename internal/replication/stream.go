@@ -25,6 +25,8 @@ type stream struct {
 	fragmentBytes int
 	sentHorizon   store.Sequence
 	creditBytes   uint64
+	// unconfirmedBytes is the stream's part of peer.unconfirmedBytes.
+	unconfirmedBytes uint64
 	// commands are entries that precede the next record.
 	commands    []*wire.LogEntry
 	releaseTime time.Duration
@@ -49,6 +51,7 @@ func newStream(o *owner, follower *wire.Follower) *stream {
 func (s *stream) closeStream() {
 	s.isClosed, s.isActive = true, false
 	s.updateCredit()
+	s.setUnconfirmedBytes(0)
 	s.peer.streamCount--
 }
 
@@ -283,6 +286,7 @@ func (e *Engine) applyConfirmation(p *peer, confirmation *wire.Confirmation, now
 	}
 	if !s.isMirror() {
 		o.confirmed = max(o.confirmed, end)
+		o.updateUnconfirmedBytes()
 		if !o.isForkConfirmed && end >= o.fork {
 			o.isForkConfirmed = true
 			o.startSnapshots()

@@ -2,13 +2,16 @@ package e2e_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/config"
@@ -127,6 +130,42 @@ func TestFullFollowersRefuseWritesWithinTheLossWindow(t *testing.T) {
 	c.verifyVolumes()
 	c.runCommand("volume", "switchover", "db")
 	c.expectChunks("db", fillerChunkCount/2)
+}
+
+// Each group's writes fit in the followers' last free space, and those of all groups together do not.
+func TestManyGroupsCannotOverrunFullFollowers(t *testing.T) {
+	const groupCount = 24
+	c := startCluster(t, "--nodes-per-region", "1", "--capacity", "64MiB", "--rtt", "300ms,300ms,80ms")
+	c.runCommand("volume", "create", "db", "--count", strconv.Itoa(groupCount), "--size", "1GiB", "--region", "east", "--standby", "west")
+	c.createVolume("filler", "1GiB", "west", "--standby", "north")
+	_, err := c.writeChunks("filler", 44)
+	requireSuccess(t, err)
+	c.waitForVolume("filler", "no lag", func(v *volume) bool { return v.GetConfirmedSequence() == 44 })
+	connections := make([]*nbd.Client, groupCount)
+	for index := range connections {
+		connections[index] = c.dialExport(c.getURI(fmt.Sprintf("db-%d", index+1)))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), defaultTimeout)
+	defer cancel()
+	var writers sync.WaitGroup
+	for _, connection := range connections {
+		writers.Go(func() {
+			var err error
+			for index := 0; err == nil; index++ {
+				err = connection.WriteData(ctx, buildChunk(index), uint64(index)*chunkBytes)
+			}
+			if !errors.Is(err, nbd.ErrNoSpace) {
+				t.Errorf("the error is %v, expected %v", err, nbd.ErrNoSpace)
+			}
+		})
+	}
+	writers.Wait()
+	c.waitForVolumes("every acknowledged write in another region", func(v *volume) bool {
+		return v.GetIsServing() && v.GetConfirmedSequence() >= v.GetLastSequence()
+	})
+	if breachCount := c.getStatus().GetLagBreachCount(); breachCount != 0 {
+		t.Errorf("breachCount=%d, expected 0", breachCount)
+	}
 }
 
 func TestWitnessCoversAndThenReplacesAFullStandby(t *testing.T) {
