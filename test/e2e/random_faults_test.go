@@ -11,12 +11,15 @@ import (
 	"testing"
 	"time"
 
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/loadgen"
 )
 
 const (
 	faultsPerCluster = 25
+	// The clusters whose seed is a multiple of saturatedSeedInterval get more load than their links carry.
+	saturatedSeedInterval = 4
 	// The short timeouts let a failure of a few seconds end before, during or after its recovery.
 	scheduleRegionTimeout = 4 * time.Second
 	scheduleNodeTimeout   = 6 * time.Second
@@ -56,7 +59,15 @@ func TestRandomFaults(t *testing.T) {
 
 func runFaultSchedule(t *testing.T, seed uint64, expectedFaultCount int) {
 	c := startCluster(t, "--region-timeout", scheduleRegionTimeout.String(), "--node-timeout", scheduleNodeTimeout.String())
-	s := &faultSchedule{t: t, cluster: c, load: c.startLoad(buildMixedVolumeSets(c.config.Regions)...), random: rand.New(rand.NewPCG(seed, 0))}
+	sets := buildMixedVolumeSets(c.config.Regions)
+	if seed%saturatedSeedInterval == 0 {
+		// Acknowledged writes then queue for the links, which puts the loss window to the test.
+		sets = append(sets, loadgen.VolumeSet{Prefix: "heavy", Count: 3, Rate: 3000, WorkingSetBytes: 12 * mebibyte, ConnectionCount: 2})
+		for index, region := range c.config.Regions {
+			c.runLocal("link", region, c.config.Regions[(index+1)%len(c.config.Regions)], "--bandwidth", "3MB")
+		}
+	}
+	s := &faultSchedule{t: t, cluster: c, load: c.startLoad(sets...), random: rand.New(rand.NewPCG(seed, 0))}
 	s.waitUntilHealed()
 	for s.faultCount < expectedFaultCount && !t.Failed() {
 		s.runRound()
@@ -115,6 +126,7 @@ func (s *faultSchedule) runRound() {
 	kind := s.remainingKinds[0]
 	s.remainingKinds = s.remainingKinds[1:]
 	s.generations = s.getGenerations()
+	earlierReports := s.cluster.listFailovers()
 
 	var commands sync.WaitGroup
 	defer commands.Wait()
@@ -151,8 +163,21 @@ func (s *faultSchedule) runRound() {
 	}
 	commands.Wait()
 	s.waitUntilHealed()
+	s.expectNoExemption(earlierReports, kind)
 	if generations := s.getGenerations(); isSingle && failures[0].lostRegion == "" && !maps.Equal(generations, s.generations) {
 		s.t.Errorf("after %s %v the generations are %v, expected the unchanged %v", kind.name, targets, generations, s.generations)
+	}
+}
+
+// expectNoExemption checks the two fields with which a new report would exempt itself from the history's checks.
+func (s *faultSchedule) expectNoExemption(earlierReports []*epochvolv1.Failover, kind failureKind) {
+	for _, report := range s.cluster.listFailovers() {
+		isEarlier := slices.ContainsFunc(earlierReports, func(earlier *epochvolv1.Failover) bool {
+			return earlier.GetVolume() == report.GetVolume() && earlier.GetNewEpoch() == report.GetNewEpoch()
+		})
+		if !isEarlier && (len(report.GetVoidGuarantees()) > 0 || report.GetItemizationNote() != "" && !kind.losesDisk) {
+			s.t.Errorf("after %s the report is {%v}, expected no void guarantee, and every lost write listed", kind.name, report)
+		}
 	}
 }
 
