@@ -19,6 +19,8 @@ const (
 	acceptRetryDelay = 100 * time.Millisecond
 	// warningInterval keeps a misbehaving client from flooding the log.
 	warningInterval = time.Second
+	// DefaultMaxClientBytes is the default of Limits.MaxClientBytes. That of Limits.MaxServerBytes is twice the client's limit.
+	DefaultMaxClientBytes = 256 << 20
 )
 
 // Limits bounds what clients can take from a Server. A field that is not positive has its default.
@@ -34,11 +36,12 @@ type Limits struct {
 	MaxConnectionRequestCount int
 	// MaxConnectionBytes, MaxClientBytes and MaxServerBytes bound the unanswered requests beyond
 	// each connection's reserve of 128 KiB. Each is raised to hold one request of MaxPayloadBytes.
-	// Defaults: 64, 256 and 512 MiB.
+	// Defaults: 64 MiB, 256 MiB and twice MaxClientBytes.
 	MaxConnectionBytes, MaxClientBytes, MaxServerBytes int64
 }
 
 func (l Limits) applyDefaults() Limits {
+	maxClientBytes := max(cmp.Or(max(l.MaxClientBytes, 0), DefaultMaxClientBytes), maxRequestCostBytes)
 	return Limits{
 		HandshakeTimeout:          cmp.Or(max(l.HandshakeTimeout, 0), 10*time.Second),
 		TransferTimeout:           cmp.Or(max(l.TransferTimeout, 0), 30*time.Second),
@@ -46,8 +49,8 @@ func (l Limits) applyDefaults() Limits {
 		MaxClientConnectionCount:  cmp.Or(max(l.MaxClientConnectionCount, 0), 20000),
 		MaxConnectionRequestCount: cmp.Or(max(l.MaxConnectionRequestCount, 0), 1024),
 		MaxConnectionBytes:        max(cmp.Or(max(l.MaxConnectionBytes, 0), 64<<20), maxRequestCostBytes),
-		MaxClientBytes:            max(cmp.Or(max(l.MaxClientBytes, 0), 256<<20), maxRequestCostBytes),
-		MaxServerBytes:            max(cmp.Or(max(l.MaxServerBytes, 0), 512<<20), maxRequestCostBytes),
+		MaxClientBytes:            maxClientBytes,
+		MaxServerBytes:            max(cmp.Or(max(l.MaxServerBytes, 0), 2*maxClientBytes), maxRequestCostBytes),
 	}
 }
 

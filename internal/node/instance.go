@@ -79,7 +79,10 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		return err
 	}
 	i := &instance{process: p, loop: &trackedLoop{Runner: eventloop.NewRunnerOn(p.clock, fiber)}, sessionWarnings: rate.Sometimes{First: 10, Interval: 10 * time.Second}}
-	if i.store, err = store.Open(store.Options{Filesystem: vfs.NewOS(), Directory: p.directory.getStorePath(), CapacityBytes: uint64(settings.Capacity)}); err != nil {
+	if i.store, err = store.Open(store.Options{
+		Filesystem: vfs.NewOS(), Directory: p.directory.getStorePath(), CapacityBytes: uint64(settings.Capacity),
+		MaxCacheBytes: scaleToMemoryLimit(store.DefaultMaxCacheBytes),
+	}); err != nil {
 		return err
 	}
 	defer func() {
@@ -88,7 +91,10 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 			err = closeErr
 		}
 	}()
-	i.nbdServer = nbd.NewServer(nbd.ServerOptions{Backend: backend{i}, TLSConfig: nbdTLSConfig, Logger: p.Logger})
+	i.nbdServer = nbd.NewServer(nbd.ServerOptions{
+		Backend: backend{i}, TLSConfig: nbdTLSConfig, Logger: p.Logger,
+		Limits: nbd.Limits{MaxClientBytes: int64(scaleToMemoryLimit(nbd.DefaultMaxClientBytes))},
+	})
 	i.transport = transport.NewTransport(transport.Options{
 		Dial: dataNetwork.DialAddress, Accept: i.acceptSession, Region: settings.Region, Compression: p.Compression, Logger: p.Logger,
 	})
@@ -97,7 +103,8 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		Loop: i.loop, Network: i, Store: i.store, Logger: p.Logger,
 		ClusterID: p.Cluster.ClusterID, NodeName: p.Name, ProcessID: max(rand.Uint64(), 1),
 		BackfillBytesPerSecond: uint64(p.Cluster.Replication.BackfillRate), ScrubBytesPerSecond: uint64(p.Cluster.Replication.ScrubRate),
-		OnFailure: func(err error) { storeFailures <- err },
+		MaxRetainedBytes: scaleToMemoryLimit(replication.DefaultMaxRetainedBytes),
+		OnFailure:        func(err error) { storeFailures <- err },
 	}); err != nil {
 		return fmt.Errorf("load %s: %w", p.directory.getStorePath(), err)
 	}

@@ -24,7 +24,7 @@ func (d replyDetector) HandleClose(error) { d <- false }
 
 // requestLease reports whether east-1 answers a lease request that claims to come from west-1.
 func (c testCluster) requestLease(identity security.Identity) bool {
-	peerTransport := transport.New(transport.Options{Dial: c.createNetwork(identity).Dial, Region: "west", Logger: slog.Default()})
+	peerTransport := transport.NewTransport(transport.Options{Dial: c.createNetwork(identity).DialAddress, Region: "west", Logger: slog.Default()})
 	defer peerTransport.Close()
 	detector := make(replyDetector, 2)
 	session := peerTransport.OpenSession(transport.Destination{Region: "east", Address: c.Nodes[0].PeerAddress, MaxStripeCount: 1}, detector)

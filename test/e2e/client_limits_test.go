@@ -4,17 +4,12 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
-	"regexp"
-	"strconv"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/epochvol/epochvol/internal/nbd"
 )
@@ -25,18 +20,6 @@ const (
 	nbdCommandRead      = uint16(0)
 	nbdMaxPayloadBytes  = uint32(32 << 20)
 )
-
-// limitMemory lets the process map additionalBytes more of private memory. Beyond that, it crashes.
-func (c *testCluster) limitMemory(name string, additionalBytes uint64) {
-	c.t.Helper()
-	pid := c.findProcess(name).PID
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	requireSuccess(c.t, err)
-	dataKibibytes, err := strconv.ParseUint(string(regexp.MustCompile(`VmData:\s*(\d+)`).FindSubmatch(status)[1]), 10, 64)
-	requireSuccess(c.t, err)
-	limitBytes := dataKibibytes<<10 + additionalBytes
-	requireSuccess(c.t, unix.Prlimit(pid, unix.RLIMIT_DATA, &unix.Rlimit{Cur: limitBytes, Max: limitBytes}, nil))
-}
 
 // exchangeBytes sends fields, and then reads and discards replyBytes.
 func exchangeBytes(t *testing.T, socket net.Conn, replyBytes int64, fields ...any) {
@@ -60,12 +43,11 @@ func TestBadClientsUnderAMemoryCapDoNotDisturbAnotherTenant(t *testing.T) {
 	c := startCluster(t, "--tls", "--nodes-per-region", "1")
 	badTLSConfig, goodTLSConfig := loadClientTLSConfig(t, c.createTenant("bad")), loadClientTLSConfig(t, c.createTenant("good"))
 	node := c.config.Nodes[0]
-	// The requests below announce 13.5 GiB. The garbage collector's limit is 512 MiB below the cap, as the runbook says.
+	// The requests below announce 13.5 GiB. The node has default settings, and crashes if it maps more than 1 GiB.
 	c.terminateProcess(node.Name)
 	// The cap counts mappings, and a binary that links libc maps an unused stack of 8 MiB for each thread by default.
-	executeProgram([]string{"GOMEMLIMIT=512MiB"}, "prlimit", "--stack=262144", binaryPath, "local", "start", "--dir", c.directory, node.Name).requireOutput(t)
+	executeProgram([]string{"GOMEMLIMIT="}, "prlimit", "--data=1073741824", "--stack=262144", binaryPath, "local", "start", "--dir", c.directory, node.Name).requireOutput(t)
 	c.waitForVolumes("a second epoch", func(v *volume) bool { return v.GetEpoch() == 2 && v.GetIsServing() })
-	c.limitMemory(node.Name, 1<<30)
 	var sockets []net.Conn
 	closeSockets := func() {
 		for _, socket := range sockets {
