@@ -61,7 +61,9 @@ func (b backend) ListExports(context.Context, nbd.ClientInfo) ([]string, error) 
 }
 
 func (b backend) OpenExport(ctx context.Context, name string, _ nbd.ClientInfo, _ func()) (nbd.Export, error) {
-	if qualifiedName := getQualifiedName(b.device); name != "" && name != b.device.GetName() && name != qualifiedName {
+	// As at a node, a name without a generation means the first, whose client must not reach a reverted disk.
+	isFirstGenerationName := b.device.GetGeneration() == 1 && (name == "" || name == b.device.GetName())
+	if qualifiedName := getQualifiedName(b.device); name != qualifiedName && !isFirstGenerationName {
 		return nil, fmt.Errorf("%w: %q was requested, and this proxy serves only %q", nbd.ErrUnknownExport, name, qualifiedName)
 	}
 	ctx, cancel := context.WithTimeout(ctx, sizeRefreshTimeout)

@@ -26,9 +26,10 @@ type attachFixture struct {
 	cancel context.CancelFunc
 }
 
-func startAttachFixture(t *testing.T, arguments ...string) *attachFixture {
+func startAttachFixture(t *testing.T, generation uint64, arguments ...string) *attachFixture {
 	f := &attachFixture{controller: nbdtest.StartController(t), lines: make(chan string, 16), status: make(chan int, 1)}
 	f.startOwner(t, nbdtest.NewVolume(1<<20))
+	f.controller.UpdateVolume("db", func(volume *epochvolv1.Volume) { volume.Generation = generation })
 	configPath := filepath.Join(t.TempDir(), "cluster.yaml")
 	nbdtest.RequireSuccess(t, f.controller.Cluster.SaveFile(configPath))
 	var ctx context.Context
@@ -69,7 +70,7 @@ func dialAttachment(t *testing.T, uri string) *nbd.Client {
 }
 
 func TestAttachIsTransparentWithinGeneration(t *testing.T) {
-	f := startAttachFixture(t, "--listen", "unix:"+filepath.Join(t.TempDir(), "s"))
+	f := startAttachFixture(t, 1, "--listen", "unix:"+filepath.Join(t.TempDir(), "s"))
 	uri, err := nbd.ParseURI(nbdtest.ReceiveValue(t, f.lines))
 	if err != nil || uri.ExportName != "db@1" {
 		t.Fatalf("attach printed %v with error %v, expected the export db@1", uri, err)
@@ -93,8 +94,21 @@ func TestAttachIsTransparentWithinGeneration(t *testing.T) {
 	}
 }
 
+func TestAttachRefusesEveryNameOfAnEarlierGeneration(t *testing.T) {
+	f := startAttachFixture(t, 2, "--listen", "127.0.0.1:0")
+	uri, err := nbd.ParseURI(nbdtest.ReceiveValue(t, f.lines))
+	nbdtest.RequireSuccess(t, err)
+	dialAttachment(t, uri.String())
+	for _, uri.ExportName = range []string{"", "db", "db@1"} {
+		_, err = nbd.Dial(t.Context(), uri.String(), nbd.DialOptions{})
+		nbdtest.RequireError(t, err, nbd.ErrUnknownExport)
+	}
+	f.cancel()
+	nbdtest.ReceiveValue(t, f.status)
+}
+
 func TestAttachReportsLostWritesAndExits(t *testing.T) {
-	f := startAttachFixture(t, "--listen", "127.0.0.1:0", "--json")
+	f := startAttachFixture(t, 1, "--listen", "127.0.0.1:0", "--json")
 	var ready struct{ URI string }
 	nbdtest.RequireSuccess(t, json.Unmarshal([]byte(nbdtest.ReceiveValue(t, f.lines)), &ready))
 	connection := dialAttachment(t, ready.URI)
