@@ -100,7 +100,7 @@ func TestAttachRefusesEveryNameOfAnEarlierGeneration(t *testing.T) {
 	nbdtest.RequireSuccess(t, err)
 	dialAttachment(t, uri.String())
 	for _, uri.ExportName = range []string{"", "db", "db@1"} {
-		_, err = nbd.Dial(t.Context(), uri.String(), nbd.DialOptions{})
+		_, err = nbd.DialExport(t.Context(), uri.String(), nbd.DialOptions{})
 		nbdtest.RequireError(t, err, nbd.ErrUnknownExport)
 	}
 	f.cancel()

@@ -34,7 +34,7 @@ func (c testCluster) requestLease(identity security.Identity) bool {
 		}}},
 		{Kind: &wire.PeerMessage_LeaseRequest{LeaseRequest: &wire.LeaseRequest{}}},
 	} {
-		header := wire.Marshal(message)
+		header := wire.MarshalMessage(message)
 		prefix := binary.LittleEndian.AppendUint32(nil, uint32(len(header)))
 		session.SendMessage([][]byte{binary.LittleEndian.AppendUint32(prefix, store.ComputeChecksum(header)), header})
 	}
