@@ -15,11 +15,13 @@ import (
 func TestRollingRestartLosesNothingAndCausesNoFailover(t *testing.T) {
 	c := startCluster(t)
 	writers := map[string]*appendWriter{"attached": c.createAttachment().startWriter()}
-	// Every node owns a volume.
+	// These load every node and verify their extents at each reconnection. The others must never see an error.
+	durabilityWriters := c.startDurabilityWriters()
 	for _, region := range c.config.Regions {
 		for _, mode := range []string{"async", "sync"} {
-			c.createVolume(region+"-"+mode, "1GiB", region, "--mode", mode)
-			writers[region+"-"+mode] = c.startGoClientWriter(region + "-" + mode)
+			name := "client-" + region + "-" + mode
+			c.createVolume(name, "1GiB", region, "--mode", mode)
+			writers[name] = c.startGoClientWriter(name)
 		}
 	}
 	uris := map[string]string{}
@@ -34,6 +36,7 @@ func TestRollingRestartLosesNothingAndCausesNoFailover(t *testing.T) {
 		for _, writer := range writers {
 			writer.waitForProgress()
 		}
+		c.waitForProgress(durabilityWriters)
 	}
 	for name, writer := range writers {
 		writer.stopAndCheckLossless(uris[name])
