@@ -1,0 +1,118 @@
+package e2e_test
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+)
+
+var fixturePath = flag.String("write-fixture", "", "generate the data directories of the present formats into this new archive")
+
+// startFixtureCluster returns a cluster whose processes are stopped and have no data. Its cluster ID and
+// quorum addresses, which the stored data contains, are fixed; the ports are below those that `local` chooses.
+func startFixtureCluster(t *testing.T) (c *testCluster, dataDirectory string) {
+	c = startCluster(t, "--nodes-per-region", "1", "--capacity", "64MiB", "--region-timeout", "3s")
+	c.runLocal("wipe", c.config.Regions...)
+	c.runLocal("down")
+	c.config.ClusterID = "format-fixture"
+	for index := range c.config.Controllers {
+		c.config.Controllers[index].QuorumAddress = fmt.Sprint("127.0.0.1:", 10200+index)
+	}
+	requireSuccess(t, c.config.SaveFile(c.configPath))
+	return c, filepath.Join(c.directory, "data")
+}
+
+// writeFixture stores every kind of record: plain, grouped, resized and recreated volumes, a snapshot, zeroed
+// and partial blocks, a complete report with its lost write, an open report, a witness's range, a checkpoint
+// and a log after it.
+func writeFixture(t *testing.T, path string) {
+	c, dataDirectory := startFixtureCluster(t)
+	c.runLocal("bootstrap", c.listControllerNames()...)
+	c.bringUp()
+	c.createVolume("recreated", "1MiB", "north")
+	c.runCommand("volume", "delete", "recreated", "--yes")
+	c.createVolume("recreated", "1MiB", "north", "--standby", "east", "--tenant", "acme")
+	c.createVolume("data", "1MiB", "east", "--standby", "north", "--group", "db")
+	c.createVolume("log", "1MiB", "east", "--group", "db", "--mode", "sync")
+	c.createVolume("away", "1MiB", "west", "--standby", "north", "--mode", "sync")
+	c.runOnVolume("data", "write -P 1 0 256k", "write -P 2 512 1k", "write -z 64k 64k")
+	c.runCommand("snapshot", "create", "db", "first")
+	c.runCommand("volume", "resize", "data", "--size", "200GiB")
+	c.runOnVolume("data", "write -P 3 0 4k", "write -P 4 199G 8k")
+	c.runOnVolume("log", "write -P 5 0 4k", "flush")
+	c.runOnVolume("away", "write -P 6 0 4k", "flush")
+
+	connection := c.dialExport(c.getURI("data"))
+	c.runLocal("partition", "east")
+	requireSuccess(t, connection.WriteData(t.Context(), slices.Repeat([]byte{7}, 4096), 4096))
+	c.waitForVolume("data", "it has failed over", func(v *volume) bool { return v.Region == "north" && v.IsServing })
+	c.runLocal("heal")
+	c.waitUntilActive("east")
+	c.terminateProcess("east-1")
+	c.runLocal("start", "east-1")
+
+	c.runLocal("kill", "west")
+	c.waitForVolume("away", "it has failed over", func(v *volume) bool { return v.Region == "north" && v.IsServing })
+	c.runOnVolume("away", "write -P 8 4k 4k", "flush")
+	c.runOnVolume("recreated", "write -P 9 0 1M")
+	c.runLocal("kill", "east")
+	c.runLocal("kill", "north")
+	executeProgram(nil, "tar", "--create", "--xz", "--owner=0", "--group=0", "--file", path, "--directory", dataDirectory, ".").requireOutput(t)
+}
+
+// Data that a release has stored must open whole in every later one, so an archive in testdata is never
+// changed. When a format changes, add another: go test ./test/e2e -run TestStoredData -write-fixture testdata/NAME.tar.xz
+func TestStoredDataOfEveryFormatOpensWhole(t *testing.T) {
+	requirePrograms(t, "qemu-io", "tar", "xz")
+	if *fixturePath != "" {
+		if _, err := os.Stat(*fixturePath); err == nil {
+			t.Fatalf("%s exists already", *fixturePath)
+		}
+		writeFixture(t, *fixturePath)
+		return
+	}
+	checkFixture(t, "testdata/formats-1.tar.xz")
+}
+
+func checkFixture(t *testing.T, path string) {
+	c, dataDirectory := startFixtureCluster(t)
+	executeProgram(nil, "tar", "--extract", "--no-same-owner", "--file", path, "--directory", dataDirectory).requireOutput(t)
+	c.runLocal("start", c.config.Regions...)
+	for _, node := range c.config.Nodes {
+		c.runCommand("node", "add", node.Name) // Records this run's addresses.
+	}
+	c.waitUntilActive("west")
+	c.waitForVolumes("its standby is complete", hasCompleteStandby)
+
+	var descriptions []string
+	for _, v := range runForMessages[epochvolv1.Volume](c, "volume", "list") {
+		descriptions = append(descriptions, fmt.Sprint(v.Name, " ", v.Generation, " ", v.SizeBytes, " ", v.Mode, " ", v.Group, " ", v.Tenant, " ", v.HomeRegion, " ", v.Region))
+	}
+	if expected := []string{
+		"away 2 1048576 sync   west north", "data 2 214748364800 async db  east north", "log 2 1048576 sync db  east north", "recreated 2 1048576 async  acme north north",
+	}; !slices.Equal(descriptions, expected) {
+		t.Errorf("the volumes are\n%s\nexpected\n%s", strings.Join(descriptions, "\n"), strings.Join(expected, "\n"))
+	}
+	c.runOnVolume("data", "read -P 3 0 4k", "read -P 1 4k 60k", "read -P 0 64k 64k", "read -P 1 128k 128k", "read -P 0 256k 768k", "read -P 4 199G 8k")
+	c.runOnVolume("log", "read -P 5 0 4k", "read -P 0 4k 1020k")
+	c.runOnVolume("away", "read -P 6 0 4k", "read -P 8 4k 4k", "read -P 0 8k 1016k")
+	c.runOnVolume("recreated", "read -P 9 0 1M")
+	c.runOnReadOnlyExport(c.getSnapshotURI("data", "first"),
+		"read -P 1 0 512", "read -P 2 512 1k", "read -P 1 1536 64000", "read -P 0 64k 64k", "read -P 1 128k 128k", "read -P 0 256k 768k")
+	c.verifyVolumes()
+
+	if report := c.getFailover("away"); report.State != "complete" || report.LastSurvivingSequence != 1 || report.LostWriteCount != 0 {
+		t.Errorf("the report of away is %v, expected a complete one at sequence 1 without lost writes", report)
+	}
+	exportDirectory := filepath.Join(t.TempDir(), "lost")
+	c.runCommand("failover", "export", "data", "--dir", exportDirectory)
+	if data, err := os.ReadFile(filepath.Join(exportDirectory, "data.bin")); err != nil || !slices.Equal(data, slices.Repeat([]byte{7}, 4096)) {
+		t.Errorf("the lost write has %d bytes (err=%v), expected 4096 bytes of 7", len(data), err)
+	}
+}
