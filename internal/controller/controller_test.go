@@ -24,7 +24,13 @@ func TestCutOffLeaderStopsAnswering(t *testing.T) {
 		t.Fatalf("expected only the active controller to export %s", regionMetric)
 	}
 	follower := epochvolv1connect.NewAdminServiceClient(c.httpClient, c.getURL(others[0]))
-	if _, err := follower.ListVolumes(t.Context(), &epochvolv1.ListVolumesRequest{Names: []string{"absent"}}); connect.CodeOf(err) != connect.CodeNotFound {
+	var err error
+	// A new quorum is unavailable until it knows that its nodes hold no earlier records.
+	c.waitUntil("an answer to a forwarded call", func() bool {
+		_, err = follower.ListVolumes(t.Context(), &epochvolv1.ListVolumesRequest{Names: []string{"absent"}})
+		return connect.CodeOf(err) != connect.CodeUnavailable
+	})
+	if connect.CodeOf(err) != connect.CodeNotFound {
 		t.Fatalf("a forwarded call returned %v, expected the leader's not_found", err)
 	}
 	c.setPartitioned(true, leader, others...)
