@@ -35,8 +35,15 @@ type cache struct {
 	names map[string]nameEntry
 	// keyRevisions holds every key that the other fields do not give the revision of.
 	keyRevisions map[string]int64
+	// pairCounts holds how many groups each pair of nodes shares.
+	pairCounts map[nodePair]int
 	// summary is nil after any change but that of a floor.
 	summary *clusterSummary
+}
+
+type nodePair struct {
+	owner, follower string
+	role            wire.Role
 }
 
 type nameEntry struct {
@@ -99,7 +106,7 @@ type group struct {
 func newCache(regionNames []string) cache {
 	c := cache{
 		regions: map[string]*region{}, nodes: map[string]*node{}, groups: map[uint64]*group{},
-		names: map[string]nameEntry{}, keyRevisions: map[string]int64{},
+		names: map[string]nameEntry{}, keyRevisions: map[string]int64{}, pairCounts: map[nodePair]int{},
 	}
 	for _, name := range regionNames {
 		c.regions[name] = &region{name: name, standbyCounts: map[string]int{}}
@@ -326,6 +333,7 @@ func (c *Coordinator) indexGroup(g *group, delta int) {
 		}
 		if follower := record.FindFollower(name); follower != nil {
 			n.roleCounts[follower.Role] += delta
+			c.pairCounts[nodePair{record.Owner.Node, name, follower.Role}] += delta
 		} else if name == record.Owner.Node {
 			n.roleCounts[roleOwner] += delta
 		}

@@ -13,18 +13,25 @@ type placement struct {
 	now           time.Duration
 	roleCounts    map[*node][roleCount]int
 	standbyCounts map[[2]*region]int
+	pairCounts    map[nodePair]int
 }
 
 func (c *Coordinator) newPlacement(now time.Duration) *placement {
-	return &placement{coordinator: c, now: now, roleCounts: map[*node][roleCount]int{}, standbyCounts: map[[2]*region]int{}}
+	return &placement{coordinator: c, now: now, roleCounts: map[*node][roleCount]int{}, standbyCounts: map[[2]*region]int{}, pairCounts: map[nodePair]int{}}
 }
 
 // getLoad returns the cost of giving n one more replica in role: its replicas for each byte of free space.
 // Free space counts in tenths of the capacity, so that nodes that are about equally full take turns.
-func (p *placement) getLoad(n *node, role wire.Role) float64 {
+// The replicas of owner's groups count twice, or else each owner would use only one of its partners.
+func (p *placement) getLoad(n, owner *node, role wire.Role) float64 {
+	replicaCount := n.roleCounts[role] + p.roleCounts[n][role] + 1
+	if owner != nil {
+		pair := nodePair{owner.record.Name, n.record.Name, role}
+		replicaCount += p.coordinator.pairCounts[pair] + p.pairCounts[pair]
+	}
 	capacity := float64(max(n.status.CapacityBytes, 1))
 	freeTenths := max(1, 10-int(10*float64(n.status.LiveBytes)/capacity))
-	return float64(n.roleCounts[role]+p.roleCounts[n][role]+1) / (capacity * float64(freeTenths))
+	return float64(replicaCount) / (capacity * float64(freeTenths))
 }
 
 func (p *placement) isEligible(n, owner *node, role wire.Role, record *wire.GroupRecord) bool {
@@ -45,7 +52,7 @@ func (p *placement) isEligible(n, owner *node, role wire.Role, record *wire.Grou
 func (p *placement) findNode(owner *node, r *region, role wire.Role, record *wire.GroupRecord) *node {
 	var best *node
 	consider := func(n *node) {
-		if p.isEligible(n, owner, role, record) && (best == nil || p.getLoad(n, role) < p.getLoad(best, role)) {
+		if p.isEligible(n, owner, role, record) && (best == nil || p.getLoad(n, owner, role) < p.getLoad(best, owner, role)) {
 			best = n
 		}
 	}
@@ -69,6 +76,9 @@ func (p *placement) chooseNode(owner *node, r *region, role wire.Role, record *w
 		counts := p.roleCounts[n]
 		counts[role]++
 		p.roleCounts[n] = counts
+		if owner != nil {
+			p.pairCounts[nodePair{owner.record.Name, n.record.Name, role}]++
+		}
 		if role == wire.Role_ROLE_STANDBY {
 			p.standbyCounts[[2]*region{owner.region, r}]++
 		}
