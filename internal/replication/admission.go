@@ -125,7 +125,32 @@ func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) b
 	if o.standby.hasRoomFor(sequence, now) {
 		return true
 	}
-	return o.witness != nil && o.witness.isActive && !o.standby.isCurrent(now) && o.witness.hasRoomFor(sequence, now)
+	return o.witness != nil && o.witness.isActive && !o.standby.isCurrent(now) && o.witness.hasRoomFor(sequence, now) &&
+		o.standby.takeCatchUpCredit(sequence, now)
+}
+
+// takeCatchUpCredit limits the writes on the witness's pace to half of what a lagging standby receives.
+// Otherwise a load between the rates of the two links would keep that standby incomplete for as long as it lasts.
+func (s *stream) takeCatchUpCredit(sequence store.Sequence, now time.Duration) bool {
+	if !s.isReceiving(now) {
+		return true
+	}
+	if s.catchUpBytes < 0 {
+		return false
+	}
+	s.catchUpBytes -= int(s.owner.getEndBytes(sequence) - s.owner.getEndBytes(sequence-1))
+	return true
+}
+
+// isReceiving reports whether the follower takes the log, however slowly. Unlike isResponsive, it
+// tolerates the gaps between the confirmations of a saturated link, while the follower grants leases.
+func (s *stream) isReceiving(now time.Duration) bool {
+	if s == nil || !s.isFlowing() || !s.hasLease(now) {
+		return false
+	}
+	p := s.peer
+	return s.isResponsive(now) ||
+		!p.sender.hasFailed && p.sender.getSilence(now) < standbyLagLimit && p.getSilence(now) < silenceTimeout+2*p.minRoundTrip
 }
 
 // hasRoomFor reports whether the record at sequence is on the wire, which the sender's window bounds,

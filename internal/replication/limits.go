@@ -58,6 +58,8 @@ const (
 	// The log is retained this long for a standby that is behind; after that it is backfilled.
 	standbyRetentionTime = 5 * time.Second
 	streamRetryInterval  = time.Second
+	// maxCatchUpBytes bounds the burst of a group whose standby lags.
+	maxCatchUpBytes = 256 << 10
 )
 
 // Batches and memory.

@@ -25,6 +25,8 @@ type stream struct {
 	fragmentBytes int
 	sentHorizon   store.Sequence
 	creditBytes   uint64
+	// catchUpBytes grows with what is sent, and shrinks with what is acknowledged on the witness's pace.
+	catchUpBytes int
 	// unconfirmedBytes is the stream's part of peer.unconfirmedBytes.
 	unconfirmedBytes uint64
 	// commands are entries that precede the next record.
@@ -251,6 +253,7 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 		}
 		// The follower applies a horizon only up to its end.
 		s.sentHorizon = min(horizon, s.position)
+		s.catchUpBytes = min(s.catchUpBytes+(len(data)+entryOverheadBytes)/2, maxCatchUpBytes)
 		appendEntry(entry, data)
 	}
 	s.updateCredit()
