@@ -122,56 +122,103 @@ func (g *group) runBackfill(task *eventloop.Task) {
 	e := g.engine
 	g.backfill.isRunning = true
 	defer func() { g.backfill.isRunning = false }()
-	rate := float64(max(e.options.BackfillBytesPerSecond, store.BlockSizeBytes))
-	getTransferTime := func(byteCount int) time.Duration {
-		return time.Duration(float64(byteCount) / rate * float64(time.Second))
-	}
-	requestBytes := minSourceBytes
-	for g.findUnscannedHole() != nil {
-		// The request's size is reserved from the rate limit, and what it leaves unused is returned.
-		requestBytes = min(requestBytes, int(rate/4), max(minSourceBytes, 2*maxSourceBytes/e.backfill.taskCount))
-		now := e.getTime()
-		startTime := max(e.backfill.nextRequestTime, now)
-		e.backfill.nextRequestTime = startTime + getTransferTime(requestBytes)
-		if startTime > now {
-			task.SleepFor(startTime - now)
-		}
-		hole := g.findUnscannedHole()
-		if hole == nil {
-			return
-		}
-		if e.describeSpace().FreeBytes == 0 { // The rest of the store is for the writes that owners have admitted.
-			g.backfill.retryTime = e.getTime() + retryInterval
-			return
-		}
-		result, err := g.scanHole(task, g.metadata.Record.Owner.Node, hole, requestBytes)
-		if err != nil {
+	for hole := g.findUnscannedHole(); hole != nil; hole = g.findUnscannedHole() {
+		if err := g.backfillHole(task, hole); err != nil {
 			if !errors.Is(err, errReplicaChanged) {
 				e.logger.Debug("backfill will be retried", "group", g.id, "error", err)
 			}
 			g.backfill.retryTime = e.getTime() + retryInterval
 			return
 		}
-		e.backfill.nextRequestTime -= getTransferTime(requestBytes - result.dataBytes)
-		if e.getTime()-startTime < time.Second {
-			requestBytes = min(2*requestBytes, maxSourceBytes)
-		} else {
-			requestBytes = max(requestBytes/2, minSourceBytes)
-		}
-		hole.RemainingBytes = max(hole.RemainingBytes, result.EstimatedBytes, uint64(result.dataBytes)) - uint64(result.dataBytes)
-		g.backfill.transferredBytes += uint64(result.dataBytes)
-		g.backfill.totalBytes += uint64(result.dataBytes)
-		g.saveMetadata()
-		g.scheduleConfirmation()
 	}
 	g.closeHoles()
 }
 
+// backfillHole scans hole to its end, or until the owner's stream stops. It inserts each reply during
+// the request for the next one. The hole's cursor advances only past inserted versions.
+func (g *group) backfillHole(task *eventloop.Task, hole *wire.Hole) error {
+	changeCount, requestBytes, cursor := g.changeCount, minSourceBytes, getHoleCursor(hole)
+	var received *sourceResult
+	for {
+		var next *sourceResult
+		var errs [2]error
+		task.RunParallel(len(errs), len(errs), func(task *eventloop.Task, index int) {
+			switch {
+			case g.changeCount != changeCount:
+				errs[index] = errReplicaChanged
+			case index == 0 && (received == nil || !received.IsDone):
+				next, errs[index] = g.requestPacedScan(task, hole, cursor, &requestBytes)
+			case index == 1 && received != nil:
+				if errs[index] = g.applyScan(task, hole, received); errs[index] == nil {
+					g.recordProgress(hole, received)
+				}
+			}
+		})
+		if err := errors.Join(errs[:]...); err != nil || next == nil {
+			return err
+		}
+		received, cursor = next, store.Cursor{Volume: store.VolumeID(next.CursorVolume), Block: next.CursorBlock}
+	}
+}
+
+// requestPacedScan waits for the node's rate limit, and adapts requestBytes to the reply's latency.
+// It returns no result if hole is no longer the one to scan.
+func (g *group) requestPacedScan(task *eventloop.Task, hole *wire.Hole, cursor store.Cursor, requestBytes *int) (*sourceResult, error) {
+	e := g.engine
+	rate := float64(max(e.options.BackfillBytesPerSecond, store.BlockSizeBytes))
+	getTransferTime := func(byteCount int) time.Duration {
+		return time.Duration(float64(byteCount) / rate * float64(time.Second))
+	}
+	// The request's size is reserved from the rate limit, and what it leaves unused is returned.
+	maxBytes := min(*requestBytes, int(rate/4), max(minSourceBytes, 2*maxSourceBytes/e.backfill.taskCount))
+	now := e.getTime()
+	startTime := max(e.backfill.nextRequestTime, now)
+	e.backfill.nextRequestTime = startTime + getTransferTime(maxBytes)
+	if startTime > now {
+		task.SleepFor(startTime - now)
+	}
+	if g.findUnscannedHole() != hole {
+		return nil, nil
+	}
+	result, err := g.requestScan(task, g.metadata.Record.Owner.Node, hole, cursor, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	e.backfill.nextRequestTime -= getTransferTime(maxBytes - result.dataBytes)
+	if e.getTime()-startTime < time.Second {
+		*requestBytes = min(2*maxBytes, maxSourceBytes)
+	} else {
+		*requestBytes = max(maxBytes/2, minSourceBytes)
+	}
+	return result, nil
+}
+
+func (g *group) recordProgress(hole *wire.Hole, result *sourceResult) {
+	hole.RemainingBytes = max(hole.RemainingBytes, result.EstimatedBytes, uint64(result.dataBytes)) - uint64(result.dataBytes)
+	g.backfill.transferredBytes += uint64(result.dataBytes)
+	g.backfill.totalBytes += uint64(result.dataBytes)
+	g.saveMetadata()
+	g.scheduleConfirmation()
+}
+
+func getHoleCursor(hole *wire.Hole) store.Cursor {
+	return store.Cursor{Volume: store.VolumeID(hole.CursorVolume), Block: hole.CursorBlock}
+}
+
 // scanHole inserts the next versions of hole from node, and advances the hole's cursor.
-func (g *group) scanHole(task *eventloop.Task, node string, hole *wire.Hole, maxBytes int) (*sourceResult, error) {
+func (g *group) scanHole(task *eventloop.Task, node string, hole *wire.Hole, maxBytes int) error {
+	result, err := g.requestScan(task, node, hole, getHoleCursor(hole), maxBytes)
+	if err != nil {
+		return err
+	}
+	return g.applyScan(task, hole, result)
+}
+
+// requestScan reads the versions of hole from cursor on, and adopts the source's pins.
+func (g *group) requestScan(task *eventloop.Task, node string, hole *wire.Hole, cursor store.Cursor, maxBytes int) (*sourceResult, error) {
 	result, err := g.callSource(task, node, &wire.SourceRequest{
 		Operation: wire.SourceOperation_SOURCE_OPERATION_SCAN, After: hole.Start, Through: hole.End,
-		CursorVolume: hole.CursorVolume, CursorBlock: hole.CursorBlock, MaxBytes: uint32(maxBytes),
+		CursorVolume: uint32(cursor.Volume), CursorBlock: cursor.Block, MaxBytes: uint32(maxBytes),
 	})
 	if err != nil {
 		return nil, err
@@ -181,12 +228,16 @@ func (g *group) scanHole(task *eventloop.Task, node string, hole *wire.Hole, max
 			g.pinSnapshot(pin.SnapshotId, store.Sequence(pin.Sequence))
 		}
 	}
+	return result, nil
+}
+
+func (g *group) applyScan(task *eventloop.Task, hole *wire.Hole, result *sourceResult) error {
 	if err := g.insertVersions(task, result.versions); err != nil {
-		return nil, err
+		return err
 	}
 	hole.CursorVolume, hole.CursorBlock, hole.IsScanned = result.CursorVolume, result.CursorBlock, result.IsDone
 	hole.RequiredEnd = max(hole.RequiredEnd, result.Horizon)
-	return result, nil
+	return nil
 }
 
 var errStoreFull = errors.New("the store is full")

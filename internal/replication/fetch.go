@@ -74,7 +74,7 @@ func (g *group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, req
 		}
 		defer g.removeTemporaryPin(pin)
 		for hole := (&wire.Hole{Start: uint64(start), End: uint64(indexedEnd)}); !hole.IsScanned; {
-			if _, err := g.scanHole(task, source.Node, hole, requestBytes); err != nil {
+			if err := g.scanHole(task, source.Node, hole, requestBytes); err != nil {
 				return err
 			}
 		}
