@@ -35,6 +35,7 @@ type Client struct {
 	// preferredIndex is the index in controllers of the one that answered last.
 	preferredIndex atomic.Int32
 	retryTimeout   time.Duration
+	usesReactor    bool
 }
 
 type controllerEndpoint struct {
@@ -48,11 +49,19 @@ type Option func(*settings)
 
 type settings struct {
 	retryTimeout time.Duration
+	usesReactor  bool
 }
 
 // WithRetryTimeout replaces DefaultRetryTimeout.
 func WithRetryTimeout(timeout time.Duration) Option {
 	return func(s *settings) { s.retryTimeout = timeout }
+}
+
+// WithSharedPoller runs the connections of all devices on one polling thread, which saves thread wakeups
+// (journal/measurements.md). It is off by default because that thread keeps one of GOMAXPROCS, and a slow
+// OnComplete delays every device. Use it in a process that mainly performs block I/O.
+func WithSharedPoller() Option {
+	return func(s *settings) { s.usesReactor = true }
 }
 
 // OpenClient returns a client of the cluster that the file configPath describes. It opens no connection yet.
@@ -81,7 +90,7 @@ func NewClient(cluster *config.Cluster, options ...Option) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
-	c := &Client{network: clusterNetwork, httpClient: clusterNetwork.NewHTTPClient(""), retryTimeout: selected.retryTimeout}
+	c := &Client{network: clusterNetwork, httpClient: clusterNetwork.NewHTTPClient(""), retryTimeout: selected.retryTimeout, usesReactor: selected.usesReactor}
 	for _, controller := range cluster.Controllers {
 		c.controllers = append(c.controllers, controllerEndpoint{
 			name:    controller.Name,

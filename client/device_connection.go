@@ -67,6 +67,7 @@ func (d *Device) dialOwner(ctx context.Context, uri string, connectionNumber uin
 		SessionID:        d.sessionID,
 		ConnectionNumber: connectionNumber,
 		UseBlockStatus:   true,
+		UsesReactor:      d.client.usesReactor,
 	})
 	if err != nil {
 		return nil, err

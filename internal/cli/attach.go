@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochvol/epochvol/client"
 	"github.com/epochvol/epochvol/internal/attach"
+	"github.com/epochvol/epochvol/internal/node"
 )
 
 func init() { registerCommand(newAttachCommand) }
@@ -40,6 +41,7 @@ func newAttachCommand(app *application) *cobra.Command {
 		if *address == "" {
 			return fmt.Errorf("missing --listen; usage: %s", command.UseLine())
 		}
+		node.ConfigureRuntime()
 		return app.attachVolume(command.Context(), arguments[0], *address, *isJSON)
 	}
 	return command
@@ -50,7 +52,7 @@ func (a *application) attachVolume(ctx context.Context, name, address string, is
 	if err != nil {
 		return err
 	}
-	clusterClient, err := a.openClient()
+	clusterClient, err := a.openClient(client.WithSharedPoller())
 	if err != nil {
 		return err
 	}

@@ -15,10 +15,10 @@ func (a *application) loadConfig() (*config.Cluster, error) {
 }
 
 // openClient returns a client of the selected cluster.
-func (a *application) openClient() (*client.Client, error) {
+func (a *application) openClient(options ...client.Option) (*client.Client, error) {
 	path, err := a.getConfigPath()
 	if err != nil {
 		return nil, err
 	}
-	return client.OpenClient(path, client.WithRetryTimeout(a.retryTimeout))
+	return client.OpenClient(path, append(options, client.WithRetryTimeout(a.retryTimeout))...)
 }

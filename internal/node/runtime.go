@@ -22,7 +22,7 @@ const (
 	minProcessorCount, maxProcessorCount = 6, 8
 )
 
-// ConfigureRuntime tunes Go's runtime for a process that runs one node. GOGC, GOMEMLIMIT and GOMAXPROCS take precedence.
+// ConfigureRuntime tunes Go's runtime for a process that runs one node or one attach proxy. GOGC, GOMEMLIMIT and GOMAXPROCS take precedence.
 func ConfigureRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(max(runtime.GOMAXPROCS(0), minProcessorCount), maxProcessorCount))
