@@ -44,9 +44,6 @@ type Options struct {
 
 // Engine is one node's protocol state. Its methods are called on the loop.
 type Engine struct {
-	mirrorLogEnd   store.Sequence
-	mirrorLogBytes int
-
 	options   Options
 	scheduler *eventloop.Scheduler
 	store     *store.Store

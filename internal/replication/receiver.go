@@ -60,22 +60,16 @@ func (r *receiver) scheduleReply() {
 		return
 	}
 	r.isAwaitingCommit = true
-	e.commit.receivers = append(e.commit.receivers, r)
-	e.scheduleFlush()
-}
-
-// storeMirrorRecord appends a copy of record to one replica that all mirrors of the node share. That replica is
-// deleted every maxMirrorLogBytes and never indexed or read, so this is the least that a tail on disk costs.
-func (e *Engine) storeMirrorRecord(record store.Record) {
-	const mirrorLogID, maxMirrorLogBytes = store.GroupID(1), 64 << 20
-	if e.mirrorLogEnd == 0 || e.mirrorLogBytes > maxMirrorLogBytes {
-		e.store.DeleteReplica(mirrorLogID)
-		e.mirrorLogEnd, e.mirrorLogBytes = 0, 0
+	if r.link.peer.isRemote() {
+		e.commit.receivers = append(e.commit.receivers, r)
+		e.scheduleFlush()
+		return
 	}
-	e.mirrorLogEnd++
-	e.mirrorLogBytes += len(record.Data) + entryOverheadBytes
-	record.Sequence, record.Epoch = e.mirrorLogEnd, 1
-	e.store.Append(mirrorLogID, &record)
+	// A peer in the same region sends only to mirrors, which confirm from memory.
+	e.scheduler.PostCallback(func() {
+		r.prepareReply()
+		r.sendReply()
+	})
 }
 
 func (r *receiver) applyEntry(entry *wire.LogEntry, data []byte) {
@@ -170,7 +164,6 @@ func (g *group) receiveRecord(record *store.Record) {
 		g.stopStream()
 	case g.mirror != nil:
 		g.mirror.appendRecord(record)
-		g.engine.storeMirrorRecord(*record)
 	case record.Kind == store.KindWrite && (g.engine.store.GetSpaceState() == store.SpaceFull || !g.engine.store.CanFit(uint64(len(record.Data)))):
 		g.stopStream()
 	default:
