@@ -42,7 +42,7 @@ and the standby catches up only afterwards. At 1 MB/s a light volume stalled for
 ## Tests that were wrong
 - `local kill` lets the WAN deliver what is in flight, so a region kill with 400 volumes lost no write and tested no cut. The tests partition the region first.
 - With the active controller in the partitioned region, `volume promote` sealed the old owner directly, and the lease decided nothing. The fencing test moves the leadership first.
-- The rebuild test killed a second region while a wiped controller was still a learner. A region is `active` once its replicas are, whatever its controller's state. The test waits for the vote.
+- The rebuild test killed a second region while a wiped controller was still a learner. That was the product's fault: a region now becomes `active` only once its controllers vote, and the test's extra wait is gone again.
 - The overload test verified the standbys while they were still more than 100 MB behind. It first waits until no log goes to a witness.
 
 ## Figures with -targets

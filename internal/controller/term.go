@@ -97,7 +97,8 @@ func (c *controller) newCoordinatorOptions(ctx context.Context, loop eventloop.L
 	}
 	return coordinator.Options{
 		Loop: loop, Logger: c.Logger, Cluster: c.Cluster, ControllerName: c.Name, NBDScheme: nbdScheme,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Random:         rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		IsRegionVoting: c.member.IsRegionVoting,
 		Commit: func(transactions []quorum.Transaction, done func([]quorum.Outcome)) {
 			var outcomes []quorum.Outcome
 			loop.RunBlocking(func() { outcomes = c.member.CommitTransactions(ctx, transactions) }, func() { done(outcomes) })

@@ -41,6 +41,8 @@ type Options struct {
 	Random         *rand.Rand
 	// NBDScheme is "nbd" or "nbds".
 	NBDScheme string
+	// IsRegionVoting reports whether the region's controllers vote in the quorum. Nil means that they always do.
+	IsRegionVoting func(region string) bool
 
 	Commit   func(transactions []quorum.Transaction, done func([]quorum.Outcome))
 	CallNode func(node *wire.NodeRecord, request *wire.NodeRequest, timeout time.Duration, done func(*wire.NodeResponse, error))

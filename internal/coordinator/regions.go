@@ -70,6 +70,12 @@ func (c *Coordinator) isRegionUnreachable(r *region, now time.Duration) bool {
 	return slices.Min(observationTimes) >= timeout
 }
 
+// isAwaitingVote keeps a region resyncing while its controllers rejoin, since `active` tells the operator that
+// another region may be lost. A controller that stays away delays it by at most node_timeout.
+func (c *Coordinator) isAwaitingVote(r *region, now time.Duration) bool {
+	return c.options.IsRegionVoting != nil && now-r.changeTime < c.options.Cluster.Timeouts.NodeTimeout && !c.options.IsRegionVoting(r.name)
+}
+
 // planRegion moves a region through active, failed and resyncing.
 func (c *Coordinator) planRegion(r *region, now time.Duration) {
 	state := r.state
@@ -81,7 +87,7 @@ func (c *Coordinator) planRegion(r *region, now time.Duration) {
 		}
 	case c.isRegionUnreachable(r, now):
 		state = wire.RegionState_REGION_STATE_FAILED
-	case !r.isActive() && r.pendingReplicaCount == 0 && slices.ContainsFunc(r.nodes, func(n *node) bool { return n.isUp(now) }):
+	case !r.isActive() && r.pendingReplicaCount == 0 && slices.ContainsFunc(r.nodes, func(n *node) bool { return n.isUp(now) }) && !c.isAwaitingVote(r, now):
 		state = wire.RegionState_REGION_STATE_ACTIVE
 	}
 	if state == r.state {

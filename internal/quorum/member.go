@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -198,8 +199,21 @@ func (m *Member) GetLeaderName() string {
 }
 
 // CheckReady returns nil if the member is a voter that has caught up and knows a leader.
-func (m *Member) CheckReady() error {
-	state := m.GetState()
+func (m *Member) CheckReady() error { return checkVoting(m.GetState()) }
+
+// IsRegionVoting reports whether every controller of region is ready, as of its latest poll.
+func (m *Member) IsRegionVoting(region string) bool {
+	states := append(m.getPeerStates(), m.GetState())
+	for _, controller := range m.options.Cluster.Controllers {
+		isVoting := func(state *wire.MemberState) bool { return state.Name == controller.Name && checkVoting(state) == nil }
+		if controller.Region == region && !slices.ContainsFunc(states, isVoting) {
+			return false
+		}
+	}
+	return true
+}
+
+func checkVoting(state *wire.MemberState) error {
 	switch {
 	case state.Raft == nil:
 		return fmt.Errorf("%w: %s", ErrNotRunning, state.WaitingReason)

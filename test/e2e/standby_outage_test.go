@@ -95,8 +95,6 @@ func TestStandbyIsRebuiltInTheThirdRegionAfterRebuildDelay(t *testing.T) {
 	c.runLocal("start", "west")
 	c.waitUntilActive("west")
 	c.waitUntilRedundant()
-	// A region's state describes its replicas only. Until the wiped controller votes, the loss of east would end the quorum.
-	c.waitForMemberID("")
 	load.killRegion("east")
 	reportDuration(t, "recovery time", load.waitForFailover("east"), recoveryTarget)
 	c.expectVolumes("an owner in north", func(v *volume) bool { return v.GetRegion() == "north" })
