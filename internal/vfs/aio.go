@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -72,6 +73,11 @@ type readBatch struct {
 var closeMutex sync.RWMutex
 
 var getReadQueue = sync.OnceValues(func() (q *readQueue, err error) {
+	defer func() {
+		if err != nil {
+			slog.Warn("Linux AIO is unavailable, so each read blocks a thread", "error", err)
+		}
+	}()
 	q = &readQueue{}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, maxInFlightCount, uintptr(unsafe.Pointer(&q.context)), 0); errno != 0 {
 		return nil, fmt.Errorf("io_setup (see the sysctl fs.aio-max-nr): %w", errno)
@@ -100,14 +106,14 @@ func (*OS) StartReads(requests []Request, done func()) {
 	for index := range requests {
 		read := queuedRead{request: &requests[index], batch: batch}
 		var file File
-		if read.request.Err = queueErr; queueErr == nil {
-			file, read.request.Err = read.request.Source.GetFile()
-		}
-		if read.request.Err != nil {
+		if file, read.request.Err = read.request.Source.GetFile(); read.request.Err != nil {
 			batch.completeRead()
 			continue
 		}
-		read.file = file.(*osFile)
+		if read.file = file.(*osFile); queueErr != nil {
+			read.repeatBlocking()
+			continue
+		}
 		q.mutex.Lock()
 		q.waiting = append(q.waiting, read)
 		q.mutex.Unlock()
@@ -124,8 +130,8 @@ func (b *readBatch) completeRead() {
 	}
 }
 
-// repeatBlocking handles whatever is not a plain, whole read: one that would have blocked in io_submit,
-// the end of the file, or an error, which it thereby confirms.
+// repeatBlocking handles whatever is not a plain, whole read: one without an AIO context, one that would have
+// blocked in io_submit, the end of the file, or an error, which it thereby confirms.
 func (r queuedRead) repeatBlocking() {
 	go func() {
 		r.request.Err = r.file.ReadRange(r.request.Buffer, r.request.Offset)
