@@ -7,6 +7,7 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/nbd"
 )
 
@@ -53,7 +54,7 @@ func (d *Device) followOwner() {
 			}
 			outage := time.Since(d.outageTime)
 			d.mutex.Unlock()
-			sleepWithContext(ctx, getReconnectDelay(outage))
+			clock.SleepFor(ctx, getReconnectDelay(outage))
 		}
 		cancel()
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/clock"
 )
 
 const (
@@ -115,7 +117,7 @@ func (d *Device) RefreshSize(ctx context.Context) (int64, error) {
 		if err = d.GetError(); err == nil && uint64(d.GetSize()) >= volume.GetSizeBytes() {
 			return d.GetSize(), nil
 		}
-		if !sleepWithContext(ctx, initialPollInterval) {
+		if !clock.SleepFor(ctx, initialPollInterval) {
 			err = context.Cause(ctx)
 		}
 	}

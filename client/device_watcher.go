@@ -9,6 +9,7 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/clock"
 )
 
 const (
@@ -86,7 +87,7 @@ func (w *volumeWatcher) runRounds(ctx context.Context) {
 		if len(devices) > 0 {
 			w.refreshDevices(ctx, devices)
 		}
-		sleepWithContext(ctx, max(minReconnectDelay, time.Duration(len(devices))*delayPerVolume))
+		clock.SleepFor(ctx, max(minReconnectDelay, time.Duration(len(devices))*delayPerVolume))
 		if !hasOutage {
 			select {
 			case <-w.wakeSignal:

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/clock"
 )
 
 const (
@@ -123,7 +124,7 @@ func callHedged[Request, Response any](ctx context.Context, c *Client, method ad
 				if outcome == outcomeRejected {
 					return
 				}
-				sleepWithContext(callContext, minimumRetryDelay+rand.N(minimumRetryDelay))
+				clock.SleepFor(callContext, minimumRetryDelay+rand.N(minimumRetryDelay))
 			}
 		})
 	}
@@ -186,28 +187,18 @@ func callMonitored[Request, Response any](ctx context.Context, c *Client, method
 			return nil, connect.NewError(connect.CodeUnavailable,
 				fmt.Errorf("the call still fails after %s of retries: %s at %s: %w", c.retryTimeout, controller.name, controller.address, err))
 		}
-		sleepWithContext(ctx, retryDelay)
+		clock.SleepFor(ctx, retryDelay)
 	}
 }
 
 // probeUntilFailure returns when ctx ends or service fails to answer a probe within probeTimeout.
 func probeUntilFailure(ctx context.Context, service adminService) {
-	for sleepWithContext(ctx, probeInterval) {
+	for clock.SleepFor(ctx, probeInterval) {
 		probeContext, cancelProbe := context.WithTimeout(ctx, probeTimeout)
 		_, err := service.GetStatus(probeContext, &epochvolv1.GetStatusRequest{})
 		cancelProbe()
 		if classifyAttempt(err) != outcomeAnswered {
 			return
 		}
-	}
-}
-
-// sleepWithContext returns false if ctx ends before duration has elapsed.
-func sleepWithContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/api/epochvol/v1/epochvolv1connect"
+	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/security"
 )
@@ -190,7 +191,7 @@ func TestLongCallIsSentOnceAndOutlivesRetryTimeout(t *testing.T) {
 			return answerStatus(ctx, request)
 		}
 		verifyCount.Add(1)
-		sleepWithContext(ctx, retryTimeout+time.Second)
+		clock.SleepFor(ctx, retryTimeout+time.Second)
 		return connect.NewResponse(&epochvolv1.VerifyVolumeResponse{IsIdentical: true}), nil
 	})
 	result, err := newMockAdminClient(t, retryTimeout, handler, handler, handler).VerifyVolume(t.Context(), &epochvolv1.VerifyVolumeRequest{})

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/clock"
 )
 
 // The interval between polls grows from initialPollInterval to maxPollInterval.
@@ -221,7 +222,7 @@ func pollUntilComplete(ctx context.Context, reportProgress ProgressFunc, pollOnc
 			if progress.CompletedCount == progress.TotalCount {
 				return nil
 			}
-			if sleepWithContext(ctx, interval) {
+			if clock.SleepFor(ctx, interval) {
 				continue
 			}
 			err = context.Cause(ctx)

@@ -15,8 +15,6 @@ import (
 	"github.com/epochvol/epochvol/internal/node"
 )
 
-func init() { registerCommand(newAttachCommand) }
-
 // attachLossReport is the last line of `attach --json` after a change of generation.
 type attachLossReport struct {
 	Volume     string             `json:"volume"`

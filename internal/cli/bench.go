@@ -15,8 +15,6 @@ import (
 	"github.com/epochvol/epochvol/internal/localcluster"
 )
 
-func init() { registerCommand(newBenchCommand) }
-
 // benchFlags holds the flags of `bench`.
 type benchFlags struct {
 	options                       loadgen.Options

@@ -12,8 +12,6 @@ import (
 	"github.com/epochvol/epochvol/internal/security"
 )
 
-func init() { registerCommand(newCertificateCommand) }
-
 func newCertificateCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "certificate",

@@ -11,8 +11,6 @@ import (
 	"github.com/epochvol/epochvol/internal/history"
 )
 
-func init() { registerCommand(newCheckCommand) }
-
 func newCheckCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check HISTORY...",

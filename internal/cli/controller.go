@@ -8,8 +8,6 @@ import (
 	"github.com/epochvol/epochvol/internal/controller"
 )
 
-func init() { registerCommand(newControllerCommand) }
-
 func newControllerCommand(app *application) *cobra.Command {
 	var options controller.Options
 	command := &cobra.Command{

@@ -6,8 +6,6 @@ import (
 	"github.com/epochvol/epochvol/internal/demo"
 )
 
-func init() { registerCommand(newDemoCommand) }
-
 func newDemoCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",

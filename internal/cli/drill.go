@@ -22,8 +22,6 @@ const (
 	drillCloseTimeout    = 5 * time.Second
 )
 
-func init() { registerCommand(newDrillCommand) }
-
 func newDrillCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use: "drill TARGET", Short: "Rehearse recovery on a read-only copy at the standby",

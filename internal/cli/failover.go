@@ -14,8 +14,6 @@ import (
 
 const failoverStateComplete = "complete"
 
-func init() { registerCommand(newFailoverCommand) }
-
 func newFailoverCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "failover", Short: "Read failover reports and export lost writes"}
 	command.AddCommand(newFailoverListCommand(app), newFailoverShowCommand(app), newFailoverExportCommand(app))
@@ -79,7 +77,7 @@ func findFailover(ctx context.Context, admin *client.Client, name string, newEpo
 		epochs = append(epochs, formatInteger(report.GetNewEpoch()))
 	}
 	if len(epochs) == 0 {
-		return nil, fmt.Errorf("volume %s has no failover report", name)
+		return nil, fmt.Errorf("volume %s has no failover report; one is written when a failover commits, and `epochvol volume show %[1]s` prints the present state", name)
 	}
 	return nil, fmt.Errorf("volume %s has no failover report with new epoch %d; its reports have the new epochs %s", name, newEpoch, summarizeNames(epochs, len(epochs)))
 }

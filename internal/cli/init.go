@@ -19,8 +19,6 @@ import (
 	"github.com/epochvol/epochvol/internal/security"
 )
 
-func init() { registerCommand(newInitCommand) }
-
 const (
 	initConfigFileName           = "cluster.yaml"
 	initCertificateDirectoryName = "certificates"

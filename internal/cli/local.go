@@ -16,8 +16,6 @@ import (
 	"github.com/epochvol/epochvol/internal/localcluster"
 )
 
-func init() { registerCommand(newLocalCommand) }
-
 func newLocalCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "local",
@@ -130,7 +128,8 @@ func newLocalUpCommand(app *application) *cobra.Command {
 	flags, timeouts := command.Flags(), config.NewCluster().Timeouts
 	flags.IntVar(&options.NodesPerRegion, "nodes-per-region", 0, fmt.Sprintf("number of storage nodes in each region (default %d)", localcluster.DefaultNodesPerRegion))
 	flags.Var(&options.Capacity, "capacity", fmt.Sprintf("disk space that each node may use (default %s)", localcluster.DefaultCapacity))
-	flags.DurationSliceVar(&options.RoundTrips, "rtt", nil, "round `trips` east-west,east-north,west-north (default 40ms,60ms,80ms)")
+	flags.DurationSliceVar(&options.RoundTrips, "rtt", nil, "round-trip `times` east-west,east-north,west-north")
+	flags.Lookup("rtt").DefValue = "40ms,60ms,80ms" // Only for the help: nil keeps the links of an existing cluster.
 	flags.Var((*percentValue)(&lossPercent), "loss", "packet loss on every link, each way")
 	flags.BoolVar(&options.EnableTLS, "tls", false, "use mutual TLS for the cluster, administration and NBD")
 	flags.BoolVar(&options.DisableMirror, "no-mirror", false, "keep no second copy of unshipped writes in the home region")

@@ -9,8 +9,6 @@ import (
 	"github.com/epochvol/epochvol/internal/node"
 )
 
-func init() { registerCommand(newNodeCommand) }
-
 func newNodeCommand(app *application) *cobra.Command {
 	var options node.Options
 	command := &cobra.Command{
@@ -38,5 +36,6 @@ func newNodeCommand(app *application) *cobra.Command {
 	}
 	command.Flags().StringVar(&options.Name, "name", "", "`name` of the node in the configuration")
 	command.Flags().Var(&options.Compression, "compression", "compression between regions: auto (while the link is saturated), off or always")
+	command.AddCommand(newNodeListCommand(app), newNodeAddCommand(app), newNodeDrainCommand(app), newNodeRemoveCommand(app))
 	return command
 }

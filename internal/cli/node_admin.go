@@ -12,10 +12,6 @@ import (
 	"github.com/epochvol/epochvol/client"
 )
 
-func init() {
-	registerSubcommands("node", newNodeListCommand, newNodeAddCommand, newNodeDrainCommand, newNodeRemoveCommand)
-}
-
 func newNodeListCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List storage nodes, their space and their roles", Args: requireArguments(0)}
 	isJSON := addJSONFlag(command)

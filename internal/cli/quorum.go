@@ -17,8 +17,6 @@ import (
 	"github.com/epochvol/epochvol/internal/wire/wireconnect"
 )
 
-func init() { registerCommand(newQuorumCommand) }
-
 // quorumMemberRow is one element of the output of `quorum status --json`.
 type quorumMemberRow struct {
 	Name   string `json:"name"`
@@ -34,7 +32,7 @@ type quorumMemberRow struct {
 
 func newQuorumCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "quorum", Short: "Inspect and repair the controllers' quorum"}
-	command.AddCommand(newQuorumStatusCommand(app), newQuorumReplaceCommand(app))
+	command.AddCommand(newQuorumStatusCommand(app), newQuorumReplaceCommand(app), newQuorumRebuildCommand(app))
 	return command
 }
 

@@ -10,8 +10,6 @@ import (
 	"github.com/epochvol/epochvol/client"
 )
 
-func init() { registerSubcommands("quorum", newQuorumRebuildCommand) }
-
 func newQuorumRebuildCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use: "rebuild", Short: "Refill a newly bootstrapped quorum from the nodes' stores",

@@ -3,14 +3,21 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/client"
+	"github.com/epochvol/epochvol/internal/clock"
 )
 
-func init() { registerCommand(newRegionCommand) }
+const (
+	// activationTimeout covers the start and a short resynchronization of a region that has just returned.
+	activationTimeout      = 10 * time.Second
+	activationPollInterval = 200 * time.Millisecond
+)
 
 func newRegionCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "region", Short: "List regions, and move all of a region's volumes"}
@@ -46,14 +53,38 @@ func (a *application) printRegions(regions []*epochvolv1.Region) error {
 func newRegionFailbackCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use: "failback REGION", Short: "Return every volume whose home is REGION, without loss",
+		Long: "Returns every volume whose home is REGION, without loss. A region gets no volume until it is active.\n" +
+			"Without --no-wait, the command allows " + activationTimeout.String() + " for that, as after a restart of the region.",
 		Args: requireNames("region", 1, 1), ValidArgsFunction: app.completeRegionNames,
 	}
 	wait := addWaitFlags(command)
 	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+		if !wait.isDisabled {
+			if err := waitForActivation(ctx, admin, arguments[0]); err != nil {
+				return err
+			}
+		}
 		return app.moveRegionVolumes(ctx, admin, wait, &epochvolv1.MoveVolumesRequest{FailbackRegion: arguments[0]},
 			"to "+arguments[0], func(region string) bool { return region == arguments[0] })
 	})
 	return command
+}
+
+// waitForActivation waits up to activationTimeout while the region is failed or resyncing.
+// The cluster itself refuses a move to a region that is unknown or still not active.
+func waitForActivation(ctx context.Context, admin *client.Client, name string) error {
+	for deadline := time.Now().Add(activationTimeout); ; {
+		status, err := admin.GetStatus(ctx, &epochvolv1.GetStatusRequest{})
+		if err != nil {
+			return fmt.Errorf("get the state of region %s: %w", name, err)
+		}
+		isInactive := slices.ContainsFunc(status.GetRegions(), func(region *epochvolv1.Region) bool {
+			return region.GetName() == name && region.GetState() != "active"
+		})
+		if !isInactive || time.Now().After(deadline) || !clock.SleepFor(ctx, activationPollInterval) {
+			return context.Cause(ctx)
+		}
+	}
 }
 
 func newRegionEvacuateCommand(app *application) *cobra.Command {

@@ -1,4 +1,4 @@
-// Package cli implements the epochvol command line. Each command's file registers it from init.
+// Package cli implements the epochvol command line.
 //
 // A command uses RunE, takes its context from command.Context(), writes its result to
 // application.stdout, and writes prompts and progress to application.stderr.
@@ -33,29 +33,6 @@ type application struct {
 	configPath string
 	// retryTimeout bounds the retries of one administration call.
 	retryTimeout time.Duration
-}
-
-type commandConstructor func(app *application) *cobra.Command
-
-// commandRegistration attaches a command to the top-level command parentName, or to the root if that is empty.
-type commandRegistration struct {
-	parentName  string
-	constructor commandConstructor
-}
-
-var topLevelRegistrations, subcommandRegistrations []commandRegistration
-
-// registerCommand adds a top-level command. Call it from init.
-func registerCommand(constructor commandConstructor) {
-	topLevelRegistrations = append(topLevelRegistrations, commandRegistration{constructor: constructor})
-}
-
-// registerSubcommands adds commands below the top-level command parentName, which another
-// file may register; otherwise it only groups them. Call it from init.
-func registerSubcommands(parentName string, constructors ...commandConstructor) {
-	for _, constructor := range constructors {
-		subcommandRegistrations = append(subcommandRegistrations, commandRegistration{parentName, constructor})
-	}
 }
 
 // RunCommandLine executes one command line, without the program name, and returns its exit status.
@@ -93,19 +70,11 @@ func newRootCommand(app *application) *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
 	})
-	topLevelCommands := map[string]*cobra.Command{}
-	for _, registration := range topLevelRegistrations {
-		command := registration.constructor(app)
-		topLevelCommands[command.Name()] = command
-		root.AddCommand(command)
-	}
-	for _, registration := range subcommandRegistrations {
-		if topLevelCommands[registration.parentName] == nil {
-			topLevelCommands[registration.parentName] = &cobra.Command{Use: registration.parentName}
-			root.AddCommand(topLevelCommands[registration.parentName])
-		}
-		topLevelCommands[registration.parentName].AddCommand(registration.constructor(app))
-	}
+	root.AddCommand(
+		newDemoCommand(app), newLocalCommand(app), newWANCommand(),
+		newInitCommand(app), newCertificateCommand(app), newNodeCommand(app), newControllerCommand(app), newQuorumCommand(app),
+		newStatusCommand(app), newVolumeCommand(app), newSnapshotCommand(app), newDrillCommand(app), newFailoverCommand(app), newRegionCommand(app),
+		newAttachCommand(app), newBenchCommand(app), newCheckCommand(app))
 	root.InitDefaultCompletionCmd()
 	rejectUnknownSubcommands(root)
 	return root

@@ -12,8 +12,6 @@ import (
 	"github.com/epochvol/epochvol/client"
 )
 
-func init() { registerCommand(newSnapshotCommand) }
-
 func newSnapshotCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use: "snapshot", Short: "Create, list, open and delete read-only snapshots",

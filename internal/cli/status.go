@@ -13,8 +13,6 @@ import (
 
 var protectionStates = []string{"protected", "degraded", "exposed", "unknown"}
 
-func init() { registerCommand(newStatusCommand) }
-
 func newStatusCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Show regions, links, nodes, protection and lag", Args: requireArguments(0)}
 	isJSON := addJSONFlag(command)

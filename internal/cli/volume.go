@@ -13,8 +13,6 @@ import (
 	"github.com/epochvol/epochvol/client"
 )
 
-func init() { registerCommand(newVolumeCommand) }
-
 func newVolumeCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "volume", Short: "Create, inspect, move and delete volumes"}
 	command.AddCommand(

@@ -192,6 +192,26 @@ func TestMovesCheckTheFinalRegion(t *testing.T) {
 	mock.expectSuccess("region failback east", "Moved 0 volumes")
 }
 
+func TestFailbackWaitsForAReturningRegion(t *testing.T) {
+	mock := startMockAdminCluster(t)
+	states := []string{"failed", "resyncing", "active"}
+	state := states[0]
+	handleCall(mock, func(*epochvolv1.GetStatusRequest) (*epochvolv1.GetStatusResponse, error) {
+		if len(states) > 0 {
+			state, states = states[0], states[1:]
+		}
+		return &epochvolv1.GetStatusResponse{Regions: []*epochvolv1.Region{{Name: "east", State: state}, {Name: "west", State: "failed"}}}, nil
+	})
+	handleCall(mock, func(*epochvolv1.MoveVolumesRequest) (*epochvolv1.MoveVolumesResponse, error) {
+		if state != "active" {
+			return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("region east is %s", state))
+		}
+		return &epochvolv1.MoveVolumesResponse{}, nil
+	})
+	mock.expectFailure("region failback east --no-wait", "region east is failed")
+	mock.expectSuccess("region failback east", "Moved 0 volumes")
+}
+
 func TestForcedPromotionPreviewsAndAsks(t *testing.T) {
 	mock := startMockAdminCluster(t)
 	mock.answerVolumeStates(&epochvolv1.Volume{Name: "db", Epoch: 3, IsServing: true})

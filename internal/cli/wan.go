@@ -6,9 +6,7 @@ import (
 	"github.com/epochvol/epochvol/internal/localcluster"
 )
 
-func init() { registerCommand(newWANCommand) }
-
-func newWANCommand(*application) *cobra.Command {
+func newWANCommand() *cobra.Command {
 	command := newLocalClusterCommand("wan --dir DIRECTORY", "Run the emulated WAN of a local cluster; `local up` starts it", requireArguments(0),
 		func(command *cobra.Command, cluster *localcluster.Cluster, _ []string) error {
 			return cluster.ServeWAN(command.Context())

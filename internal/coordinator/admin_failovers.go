@@ -121,9 +121,9 @@ func (c *Coordinator) PromoteVolume(task *eventloop.Task, request *epochvolv1.Pr
 	var blocked *blockedError
 	switch {
 	case errors.As(r.err, &blocked):
-		return nil, createError(connect.CodeFailedPrecondition, "promote volume %s: %w", volume.Name, r.err)
+		return nil, connect.NewError(connect.CodeFailedPrecondition, r.err)
 	case r.err != nil:
-		return nil, createError(connect.CodeUnavailable, "promote volume %s: %w", volume.Name, r.err)
+		return nil, connect.NewError(connect.CodeUnavailable, r.err)
 	}
 	return &epochvolv1.PromoteVolumeResponse{Failover: describeFailover(volume, r.report)}, nil
 }

@@ -73,7 +73,7 @@ func (c *Coordinator) ListVolumes(task *eventloop.Task, request *epochvolv1.List
 	return response, nil
 }
 
-// getProtection returns the owner's verdict, unless a follower that it relies on has lost its store since.
+// getProtection returns the state that the owner reports, unless a follower that it relies on has lost its store since.
 func (c *Coordinator) getProtection(g *group, status *wire.GroupStatus) wire.Protection {
 	standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
 	if status != nil && !status.IsSealed && c.findStore(standby.GetMember()) == nil {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -17,6 +18,8 @@ const (
 	maxRequestNameCount = 4000
 	maxGroupVolumeCount = 64
 	maxGroupCount       = 200_000
+
+	standbyCatchUpTimeout = 10 * time.Second
 
 	modeAsync = "async"
 	modeSync  = "sync"
@@ -253,6 +256,11 @@ func (c *Coordinator) VerifyVolume(task *eventloop.Task, request *epochvolv1.Ver
 	if err != nil {
 		return nil, err
 	}
+	// Just after a restart or a move the standby is still catching up. After the timeout the owner reports the cause.
+	task.WaitUntil(&c.stateChanged, standbyCatchUpTimeout, func() bool {
+		status := c.getStatus(g, c.getTime())
+		return g.isDeleted || status.GetIsServing() && status.GetIsStandbyComplete() && status.GetIsStandbyCurrent()
+	})
 	record := g.record
 	owner := c.findStore(record.Owner)
 	if !owner.isReachable(c.getTime()) {
@@ -260,7 +268,7 @@ func (c *Coordinator) VerifyVolume(task *eventloop.Task, request *epochvolv1.Ver
 	}
 	response, err := c.callVerify(task, owner, &wire.VerifyRequest{GroupIds: []uint64{record.Id}, VolumeId: volume.Id, ReadsData: true})
 	if err := getResultError(response, err, 0); err != nil {
-		return nil, createError(connect.CodeFailedPrecondition, "verify volume %s: %w", volume.Name, err)
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	result := response.Results[0]
 	return &epochvolv1.VerifyVolumeResponse{

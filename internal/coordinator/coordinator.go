@@ -3,7 +3,7 @@
 // so that a simulation runs the same code. Every change is a compare-and-swap, so safety never
 // depends on there being only one coordinator.
 //
-// A failover passes through poll.go (what the nodes observe), regions.go (the verdict), planner.go
+// A failover passes through poll.go (what the nodes observe), regions.go (failure detection), planner.go
 // (which groups), recovery.go (seal, fetch, commit), fork.go (what survives) and epoch.go (the new record).
 package coordinator
 

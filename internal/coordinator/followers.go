@@ -76,7 +76,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, p *placemen
 			edit.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_RETIRED
 			edit.record.Floor = g.floor
 			if n == nil {
-				replaced = c.nodes[follower.Member.Node] // An old disk is still a head start.
+				replaced = c.nodes[follower.Member.Node] // An old disk still shortens the backfill.
 			}
 		case n == nil && g.record.FindCountedFollower(wire.Role_ROLE_STANDBY) == nil && g.record.FindCountedFollower(wire.Role_ROLE_WITNESS) == nil:
 			// The owner cannot serve until this node is named again. An earlier epoch may have confirmed up to the fork.

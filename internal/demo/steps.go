@@ -129,7 +129,7 @@ func (d *demonstration) showLostWrites(ctx context.Context, failovers []*epochvo
 		counts = append(counts, fmt.Sprintf("%s: %d", report.GetVolume(), report.GetLostWriteCount()))
 		lostBytes += report.GetLostBytes()
 	}
-	d.printStep("The reports are complete: %d lost writes, %s (%s)", itemCount, humanize.IBytes(lostBytes), strings.Join(counts, ", "))
+	d.printStep("The reports are complete: %d lost writes, acknowledged or in flight, %s (%s)", itemCount, humanize.IBytes(lostBytes), strings.Join(counts, ", "))
 	if itemCount == 0 {
 		return nil
 	}

@@ -53,7 +53,7 @@ var promiseTexts = [promiseCount]struct{ name, description string }{
 // maxExampleCount bounds the violations that are described for each promise.
 const maxExampleCount = 10
 
-// PromiseResult is the verdict on one promise. A CaseCount of 0 means that the history did not test it.
+// PromiseResult is the outcome for one promise. A CaseCount of 0 means that the history did not test it.
 type PromiseResult struct {
 	Name           string `json:"name"`
 	Description    string `json:"description"`
@@ -63,7 +63,7 @@ type PromiseResult struct {
 	Examples []string `json:"examples"`
 }
 
-// Result is the verdict on a set of histories.
+// Result is the outcome for a set of histories.
 type Result struct {
 	VolumeCount    int    `json:"volume_count"`
 	OperationCount uint64 `json:"operation_count"`
@@ -100,13 +100,13 @@ func (r *Result) WriteText(output io.Writer) error {
 	const rowFormat = "%-9s %-23s %10v %10v  %s\n"
 	text = fmt.Appendf(text, rowFormat, "RESULT", "PROMISE", "CASES", "VIOLATIONS", "DESCRIPTION")
 	for _, promise := range r.Promises {
-		verdict := "ok"
+		outcome := "ok"
 		if promise.ViolationCount > 0 {
-			verdict = "VIOLATED"
+			outcome = "VIOLATED"
 		} else if promise.CaseCount == 0 {
-			verdict = "untested"
+			outcome = "untested"
 		}
-		text = fmt.Appendf(text, rowFormat, verdict, promise.Name, promise.CaseCount, promise.ViolationCount, promise.Description)
+		text = fmt.Appendf(text, rowFormat, outcome, promise.Name, promise.CaseCount, promise.ViolationCount, promise.Description)
 		for _, example := range promise.Examples {
 			text = fmt.Appendf(text, "    %s\n", example)
 		}

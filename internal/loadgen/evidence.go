@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/history"
 	"github.com/epochvol/epochvol/internal/nbd"
 )
@@ -33,7 +34,7 @@ type reportKey struct {
 
 // watchReports records reports while the run lasts, since a cluster keeps only the recent ones.
 func (r *Run) watchReports(ctx context.Context) {
-	for sleepFor(ctx, reportPollInterval) {
+	for clock.SleepFor(ctx, reportPollInterval) {
 		if r.recoveringCount.Load() == 0 && r.hasPendingReports.Swap(false) {
 			if openCount, err := r.collectReports(ctx); err != nil || openCount > 0 {
 				r.hasPendingReports.Store(true)
@@ -130,7 +131,7 @@ func (r *Run) startInspection(inspect func()) {
 func (v *volume) inspectFailover(ctx context.Context, outdated *epochvolv1.Volume) {
 	deadline := v.run.getTime() + maxReadbackDelay
 	for isWaiting := true; isWaiting; isWaiting = v.run.recoveringCount.Load() > 0 && v.run.getTime() < deadline {
-		if !sleepFor(ctx, pollInterval) {
+		if !clock.SleepFor(ctx, pollInterval) {
 			return
 		}
 	}

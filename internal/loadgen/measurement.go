@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/epochvol/epochvol/internal/clock"
 )
 
 // measurement holds what the sampler has gathered between the end of the warmup and the end of the load.
@@ -31,7 +33,7 @@ func (r *Run) measureLoad(ctx context.Context) *measurement {
 	m := &measurement{total: newSample(), lags: newHistogram()}
 	if r.options.Warmup > 0 {
 		r.printProgress("warming up for %s", r.options.Warmup)
-		sleepFor(ctx, r.options.Warmup)
+		clock.SleepFor(ctx, r.options.Warmup)
 		r.takeSample()
 		r.ResetVolumeStatistics()
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/epochvol/epochvol/client"
+	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/history"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/network"
@@ -196,7 +197,7 @@ func (r *Run) waitUntilIdle(ctx context.Context) error {
 		if index < 0 {
 			return nil
 		}
-		if !sleepFor(ctx, minRedialDelay) {
+		if !clock.SleepFor(ctx, minRedialDelay) {
 			err := fmt.Errorf("volume %s is disconnected or does not answer: %w", r.volumes[index].name, context.Cause(ctx))
 			if dialError := r.lastDialError.Load(); dialError != nil {
 				return fmt.Errorf("%w; last connection error: %w", err, *dialError)
@@ -237,7 +238,7 @@ func (r *Run) readEverything(ctx context.Context) error {
 	waitContext, cancel := context.WithTimeout(ctx, r.options.StopTimeout)
 	defer cancel()
 	for r.inspectionCount.Load() > 0 {
-		if !sleepFor(waitContext, minRedialDelay) {
+		if !clock.SleepFor(waitContext, minRedialDelay) {
 			return fmt.Errorf("wait for the readback after a failover: %w", context.Cause(waitContext))
 		}
 	}
@@ -380,7 +381,7 @@ func RunBenchmark(ctx context.Context, options Options, duration time.Duration) 
 	}
 	endTime := r.loadStartTime + options.Warmup + duration
 	for r.getTime() < endTime && r.errorCount.Load() == 0 && ctx.Err() == nil {
-		sleepFor(ctx, min(endTime-r.getTime(), pollInterval))
+		clock.SleepFor(ctx, min(endTime-r.getTime(), pollInterval))
 	}
 	result, err := r.StopLoad(ctx)
 	if ctx.Err() != nil {

@@ -56,16 +56,16 @@ func stopAndCheck(t *testing.T, run *Run, promises ...history.Promise) (*Result,
 	if err != nil {
 		t.Fatal(err)
 	}
-	verdict, err := run.CheckHistory()
+	checkResult, err := run.CheckHistory()
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, promise := range promises {
-		if verdict.Promises[promise].CaseCount == 0 {
-			t.Errorf("the history has no case of %s", verdict.Promises[promise].Name)
+		if checkResult.Promises[promise].CaseCount == 0 {
+			t.Errorf("the history has no case of %s", checkResult.Promises[promise].Name)
 		}
 	}
-	return result, verdict
+	return result, checkResult
 }
 
 func TestBenchmarkMeasuresAndDeletesItsVolumes(t *testing.T) {
@@ -159,11 +159,11 @@ func runThroughFailover(t *testing.T, mode string, forkError uint64) *Run {
 }
 
 func TestRunFollowsAFailoverFromASilentOwner(t *testing.T) {
-	result, verdict := stopAndCheck(t, runThroughFailover(t, "async", 0), history.PromiseFencing, history.PromiseExactPrefix,
+	result, checkResult := stopAndCheck(t, runThroughFailover(t, "async", 0), history.PromiseFencing, history.PromiseExactPrefix,
 		history.PromiseLossReport, history.PromiseOutdatedExport, history.PromiseResynchronization)
-	if result.Recovery.Count != 3 || result.OpenReportCount != 0 || verdict.FailoverCount != 3 || verdict.LostWriteCount == 0 {
+	if result.Recovery.Count != 3 || result.OpenReportCount != 0 || checkResult.FailoverCount != 3 || checkResult.LostWriteCount == 0 {
 		t.Errorf("recoveries=%d openReports=%d failovers=%d lostWrites=%d, expected 3, 0, 3 and some",
-			result.Recovery.Count, result.OpenReportCount, verdict.FailoverCount, verdict.LostWriteCount)
+			result.Recovery.Count, result.OpenReportCount, checkResult.FailoverCount, checkResult.LostWriteCount)
 	}
 }
 
@@ -172,13 +172,13 @@ func TestHistoryRevealsAFalseForkAndALostSynchronousFlush(t *testing.T) {
 	if _, err := run.StopLoad(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	verdict, err := run.CheckHistory()
+	checkResult, err := run.CheckHistory()
 	if !errors.Is(err, history.ErrViolation) {
 		t.Fatalf("error is %v, expected a violation", err)
 	}
 	for _, promise := range []history.Promise{history.PromiseExactPrefix, history.PromiseLossReport, history.PromiseSynchronousDurability} {
-		if verdict.Promises[promise].ViolationCount == 0 {
-			t.Errorf("%s has no violation", verdict.Promises[promise].Name)
+		if checkResult.Promises[promise].ViolationCount == 0 {
+			t.Errorf("%s has no violation", checkResult.Promises[promise].Name)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
+	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/network"
 )
@@ -80,7 +81,7 @@ func (s *scraper) scrapePeriodically(ctx context.Context) {
 	var workers sync.WaitGroup
 	for _, target := range s.targets {
 		workers.Go(func() {
-			for sleepFor(ctx, scrapeInterval) {
+			for clock.SleepFor(ctx, scrapeInterval) {
 				s.scrapeTarget(ctx, target)
 			}
 		})

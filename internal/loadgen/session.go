@@ -11,6 +11,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/client"
+	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/history"
 	"github.com/epochvol/epochvol/internal/nbd"
 )
@@ -243,7 +244,7 @@ func (v *volume) endSession(ctx context.Context, s *session) {
 		v.abandonGeneration(s.listing, listing)
 		v.probeFencing(s)
 		v.run.supervisors.Go(func() {
-			sleepFor(ctx, fencingProbeDuration)
+			clock.SleepFor(ctx, fencingProbeDuration)
 			s.closeConnections()
 		})
 	} else {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/history"
 	"github.com/epochvol/epochvol/internal/nbd"
 )
@@ -342,7 +343,7 @@ func (v *volume) executeAction(ctx context.Context, generate func() action) erro
 			return nil
 		}
 		// The classification of an error reply is final after refusalCloseTimeout.
-		if errors.Is(err, errAbandoned) || (sleepFor(ctx, refusalCloseTimeout+2*pollInterval) && v.run.errorCount.Load() == errorCount) {
+		if errors.Is(err, errAbandoned) || (clock.SleepFor(ctx, refusalCloseTimeout+2*pollInterval) && v.run.errorCount.Load() == errorCount) {
 			continue
 		}
 		return fmt.Errorf("%s on volume %s: offset=%d length=%d: %w", next.command, v.name, v.workingSet.getOffset(next.position), next.length, err)

@@ -7,6 +7,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/client"
+	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/history"
 )
 
@@ -21,20 +22,10 @@ const (
 	regionPollInterval = 250 * time.Millisecond
 )
 
-// sleepFor returns false if ctx ends before duration has passed.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
 // watchSessions classifies error replies, wakes the supervisors of obsolete sessions, and
 // maintains the counts that drive polling. It never waits for the API.
 func (r *Run) watchSessions(ctx context.Context) {
-	for sleepFor(ctx, pollInterval) {
+	for clock.SleepFor(ctx, pollInterval) {
 		now := r.getTime()
 		var recoveringCount, silentCount int64
 		for _, v := range r.volumes {
@@ -147,7 +138,7 @@ func (r *Run) recordOwnership(listing *epochvolv1.Volume, requestTime, replyTime
 
 // watchRegions records the region states. A failed poll only leaves a change of owner unchecked.
 func (r *Run) watchRegions(ctx context.Context) {
-	for isRunning := true; isRunning; isRunning = sleepFor(ctx, regionPollInterval) {
+	for isRunning := true; isRunning; isRunning = clock.SleepFor(ctx, regionPollInterval) {
 		_ = r.pollRegions(ctx)
 	}
 }

@@ -14,7 +14,6 @@
 package localcluster
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -165,13 +164,4 @@ func (c *Cluster) resolveTargets(targets []string) ([]member, error) {
 
 func (c *Cluster) newWANClient(s *state) *wan.Client {
 	return wan.NewClient(s.WANControlAddress, c.config.ClusterID)
-}
-
-// GetWANCounters returns the traffic of each ordered pair of regions since the WAN process started.
-func (c *Cluster) GetWANCounters(ctx context.Context) ([]wan.Counter, error) {
-	s, err := c.loadState()
-	if err != nil {
-		return nil, err
-	}
-	return c.newWANClient(s).GetCounters(ctx)
 }

@@ -57,9 +57,6 @@ func NewNetwork(cluster *config.Cluster, identity security.Identity, region stri
 	return network, nil
 }
 
-// GetIdentity returns the identity of this process.
-func (n *Network) GetIdentity() security.Identity { return n.identity }
-
 // UsesClusterTLS reports whether nodes, the quorum and administration use TLS.
 func (n *Network) UsesClusterTLS() bool {
 	return n.cluster.Security.CertificateDirectory != "" && !n.cluster.Security.AllowPlaintextCluster

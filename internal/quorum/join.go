@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -34,7 +35,7 @@ func (m *Member) waitForAdmission(ctx context.Context) (startPlan, error) {
 		isFirstController: m.options.Cluster.Controllers[0].Name == m.options.Name,
 	}
 	majorityStartTime, reasonStartTime, loggedReason := time.Now(), time.Now(), ""
-	for sleep(ctx, statePollInterval) {
+	for clock.SleepFor(ctx, statePollInterval) {
 		view.local, view.peers, view.majorityDuration = m.GetState(), m.getPeerStates(), time.Since(majorityStartTime)
 		decision := view.decideJoin()
 		switch decision.action {
@@ -54,7 +55,7 @@ func (m *Member) waitForAdmission(ctx context.Context) (startPlan, error) {
 				return m.adoptAdmission(members)
 			}
 			decision.reason = fmt.Sprintf("leader %s has not admitted this member: %v", decision.peer.Name, err)
-			sleep(ctx, 4*peerPollIntervalJoining)
+			clock.SleepFor(ctx, 4*peerPollIntervalJoining)
 		}
 		if !decision.hasMajority {
 			majorityStartTime = time.Now()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/clock"
 )
 
 const (
@@ -23,7 +25,7 @@ type Leadership struct {
 // ctx is done. The Leadership ends when the member loses it or ctx is done.
 func (m *Member) WaitForLeadership(ctx context.Context) *Leadership {
 	leadership := &Leadership{done: make(chan struct{})}
-	for sleep(ctx, statePollInterval) {
+	for clock.SleepFor(ctx, statePollInterval) {
 		if server := m.server.Load(); server != nil && server.isLeader() && leadership.confirmWithMajority(ctx, server) {
 			go leadership.monitorServer(ctx, server)
 			return leadership
@@ -45,12 +47,12 @@ func (l *Leadership) monitorServer(ctx context.Context, server *runningServer) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		for sleep(ctx, confirmationInterval) {
+		for clock.SleepFor(ctx, confirmationInterval) {
 			l.confirmWithMajority(ctx, server)
 		}
 	}()
 	for server.isLeader() {
-		if !sleep(ctx, statePollInterval) {
+		if !clock.SleepFor(ctx, statePollInterval) {
 			return
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/wire"
 	"github.com/epochvol/epochvol/internal/wire/wireconnect"
@@ -139,7 +140,7 @@ func (m *Member) joinAndServe(ctx context.Context, peerTransport *peerTransport)
 		if plan.learnerID != 0 {
 			// Starting a learner reads the membership from a peer, so a partition can fail it.
 			m.logger.Warn("starting as a learner failed; retrying", "error", err)
-			sleep(ctx, time.Second)
+			clock.SleepFor(ctx, time.Second)
 			return nil
 		}
 		return fmt.Errorf("start quorum member: name=%s directory=%s: %w", m.options.Name, m.directory.path, err)
@@ -153,7 +154,7 @@ func (m *Member) joinAndServe(ctx context.Context, peerTransport *peerTransport)
 	server.stopServer()
 	if ctx.Err() == nil {
 		m.logger.Warn("quorum member stopped; joining again")
-		sleep(ctx, peerPollIntervalRunning)
+		clock.SleepFor(ctx, peerPollIntervalRunning)
 	}
 	return nil
 }
@@ -258,16 +259,6 @@ func (m *Member) setLogPosition(position *wire.LogPosition) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.logPosition = position
-}
-
-// sleep returns true after duration, or false as soon as ctx is done.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 func isClosed(channel <-chan struct{}) bool {

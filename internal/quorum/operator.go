@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/wire"
 	"github.com/epochvol/epochvol/internal/wire/wireconnect"
 )
@@ -54,7 +55,7 @@ func (o Operator) FetchStates(ctx context.Context) (map[string]*wire.MemberState
 func (o Operator) ReplaceMember(ctx context.Context, name string) (isPromoted bool, err error) {
 	var oldID uint64
 	hasOldID, lastError := false, ErrNoLeader
-	for ok := true; ok; ok = sleep(ctx, operatorRetryDelay) {
+	for ok := true; ok; ok = clock.SleepFor(ctx, operatorRetryDelay) {
 		states, _ := o.FetchStates(ctx)
 		leader := FindLeader(slices.Collect(maps.Values(states)))
 		if leader == nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/wire"
 	"github.com/epochvol/epochvol/internal/wire/wireconnect"
 )
@@ -42,7 +43,7 @@ func (m *Member) pollPeer(ctx context.Context, name string, peer wireconnect.Quo
 		if m.GetLeaderName() != "" {
 			interval = peerPollIntervalRunning
 		}
-		if !sleep(ctx, interval) {
+		if !clock.SleepFor(ctx, interval) {
 			return
 		}
 	}
@@ -80,7 +81,7 @@ func (m *Member) IsPeerReachable(name string) bool {
 func (m *Member) saveObservations(ctx context.Context) error {
 	var savedIndexes map[uint64]uint64
 	for isRunning := true; isRunning; {
-		isRunning = sleep(ctx, observationSaveInterval)
+		isRunning = clock.SleepFor(ctx, observationSaveInterval)
 		m.mutex.Lock()
 		observedIndexes := maps.Clone(m.observedIndexes)
 		m.mutex.Unlock()

@@ -15,6 +15,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/features"
+
+	"github.com/epochvol/epochvol/internal/clock"
 )
 
 const (
@@ -119,7 +121,7 @@ func (s *runningServer) stopServer() {
 // maintainServer promotes learners and defragments the database, until ctx is done, server stops,
 // or server must restart.
 func (m *Member) maintainServer(ctx context.Context, server *runningServer) {
-	for sleep(ctx, maintenanceInterval) && !isClosed(server.StoppingNotify()) {
+	for clock.SleepFor(ctx, maintenanceInterval) && !isClosed(server.StoppingNotify()) {
 		if authorities := m.readAuthorities(); authorities != "" && authorities != server.authorities {
 			m.logger.Info("the trusted certificate authorities changed, and etcd reads them only at its start")
 			return
@@ -135,7 +137,7 @@ func (m *Member) maintainServer(ctx context.Context, server *runningServer) {
 		startTime := time.Now()
 		if err := server.Defragment(); err != nil {
 			m.logger.Error("defragmenting the database failed", "error", err)
-			sleep(ctx, historyRetention)
+			clock.SleepFor(ctx, historyRetention)
 			continue
 		}
 		m.logger.Info("defragmented the database", "old_bytes", totalBytes, "bytes", server.Backend().Size(), "seconds", time.Since(startTime).Seconds())

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/epochvol/epochvol/internal/clock"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 func (m *Member) WatchRecords(ctx context.Context, apply func(Update)) {
 	for {
 		err := m.watchFromSnapshot(ctx, apply)
-		if !sleep(ctx, snapshotRetryDelay) {
+		if !clock.SleepFor(ctx, snapshotRetryDelay) {
 			return
 		}
 		m.logger.Debug("restarting the watch", "error", err)

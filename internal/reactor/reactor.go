@@ -195,7 +195,7 @@ func (r *reactor) pollSockets() {
 	}
 	r.socketsMutex.RLock()
 	for _, event := range r.events[:eventCount] {
-		// An event of a closed socket can reach its successor, which then tries one call in vain.
+		// An event of a closed socket can reach its successor, whose next call then returns EAGAIN.
 		if descriptor := int(event.Fd); descriptor < len(r.sockets) && r.sockets[descriptor] != nil {
 			r.sockets[descriptor].applyEvents(event.Events)
 		}

@@ -15,7 +15,7 @@ const (
 	contactTimeout = time.Second
 	// A lease session without a grant for this long is reopened, since TCP's own retries back off.
 	leaseSessionTimeout = 2 * time.Second
-	// A node that hears no other region for this long is isolated, and no judge of other nodes.
+	// A node that hears no other region for this long is isolated, and its observations of other nodes do not count.
 	isolationTimeout = 3 * time.Second
 	pauseThreshold   = time.Second
 	diskStallTimeout = 2 * time.Second

@@ -194,25 +194,25 @@ func (l *testLoad) stopAndCheck(testedPromises ...history.Promise) (*loadgen.Res
 	l.t.Helper()
 	result, err := l.StopLoad(l.t.Context())
 	requireSuccess(l.t, err)
-	verdict, err := l.CheckHistory()
+	checkResult, err := l.CheckHistory()
 	requireSuccess(l.t, err)
 	for _, promise := range append([]history.Promise{history.PromiseDataIntegrity, history.PromiseNoStaleRead}, testedPromises...) {
-		if verdict.Promises[promise].CaseCount == 0 {
-			l.t.Errorf("the history has no case of the promise %s", verdict.Promises[promise].Name)
+		if checkResult.Promises[promise].CaseCount == 0 {
+			l.t.Errorf("the history has no case of the promise %s", checkResult.Promises[promise].Name)
 		}
 	}
 	l.t.Logf("history: volumes=%d blocks_per_second=%.0f operations=%d failovers=%d lost_writes=%d max_loss_seconds=%.3f max_lag_seconds=%.3f",
-		verdict.VolumeCount, result.BlocksPerSecond, verdict.OperationCount, verdict.FailoverCount, verdict.LostWriteCount, verdict.MaxLossSeconds, result.Lag.Max/1000)
-	return result, verdict
+		checkResult.VolumeCount, result.BlocksPerSecond, checkResult.OperationCount, checkResult.FailoverCount, checkResult.LostWriteCount, checkResult.MaxLossSeconds, result.Lag.Max/1000)
+	return result, checkResult
 }
 
 // stopAndCheckLossless is stopAndCheck for a run that may neither lose a write nor change an export name.
 // It then compares every standby with its owner.
 func (l *testLoad) stopAndCheckLossless() *loadgen.Result {
 	l.t.Helper()
-	result, verdict := l.stopAndCheck()
-	if verdict.LostWriteCount != 0 {
-		l.t.Errorf("%d acknowledged writes are lost, expected 0", verdict.LostWriteCount)
+	result, checkResult := l.stopAndCheck()
+	if checkResult.LostWriteCount != 0 {
+		l.t.Errorf("%d acknowledged writes are lost, expected 0", checkResult.LostWriteCount)
 	}
 	l.cluster.expectVolumes("generation 1", func(v *volume) bool { return v.GetGeneration() == 1 })
 	l.cluster.verifyVolumes()

@@ -117,7 +117,7 @@ func TestPartitionedRegionIsFencedDespiteItsClock(t *testing.T) {
 		}
 	}
 	load.waitUntilWritable()
-	if _, verdict := load.stopAndCheck(append(failoverPromises, history.PromiseFencing)...); verdict.LostWriteCount == 0 {
+	if _, checkResult := load.stopAndCheck(append(failoverPromises, history.PromiseFencing)...); checkResult.LostWriteCount == 0 {
 		t.Error("no write was acknowledged beyond a fork, so the test has shown nothing about such writes")
 	}
 	c.verifyVolumes()

@@ -101,7 +101,7 @@ func TestResynchronizationSurvivesAKillAtEveryStep(t *testing.T) {
 		t.Errorf("region is {%v}, expected it to be resyncing, with pending replicas and no volume", region)
 	}
 	c.tryCommand("volume", "create", "new", "--size", "1GiB", "--region", "east").expectError(t, "resyncing")
-	c.tryCommand("region", "failback", "east").expectError(t, "resyncing")
+	c.tryCommand("region", "failback", "east", "--no-wait").expectError(t, "resyncing")
 	restartProcesses(c.getVolume("db").GetNode())
 	waitForBackfill(changedBytes / 8)
 	restartProcesses(c.getStatus().GetActiveController())
