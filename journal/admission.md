@@ -12,7 +12,7 @@ for 0.5 s when the standby dies.
   acknowledged when it is on the wire. The wire holds two round trips plus 200 ms of drain, starting from 512 KiB. Groups take turns in pieces of at least 16 KiB.
   A credit lets writes be acknowledged ahead of the wire, which covers bursts and the half second until the witness takes over.
 
-The witness is started after 400 ms plus two round trips of silence instead of the design's 1 s, so that the credit can be short.
+The witness is started after 400 ms plus two round trips of silence instead of the 1 s that was first planned, so that the credit can be short.
 
 ## What failed
 end-to-end.md and fleet.md have the runs.

@@ -28,7 +28,7 @@ At 1 MB/s, which is the documented minimum of 0.5 MB/s for each pair of nodes, t
 now gets a minimum credit of 256 KiB instead of 1 MiB, which gave 4.2 s. The minimum window stays at 512 KiB, since a smaller
 one would also limit the throughput to a follower with slow commits.
 
-Still open: the design aims for a lag of 2 s. Under sustained overload the standby passes that at times, the witness takes the log,
+Still open: the target is a lag of 2 s. Under sustained overload the standby passes that at times, the witness takes the log,
 and the standby catches up only afterwards. At 1 MB/s a light volume stalled for 1.3 s; at 2 MB/s for 0.2 s.
 
 ## Other bugs

@@ -9,9 +9,9 @@ An asynchronous write is acknowledged by the owner alone, so a partitioned owner
 - **Chosen:** seals for the data, and node-pair leases from either remote follower for the acknowledgements.
 
 ## Changes to the starting design
-- **The record names the owner's incarnation.** The design has the owner store seals for epochs that it does not know yet. With the incarnation in the record, a restarted process can serve no earlier epoch at all, so the owner keeps those seals in memory, and the controller sees a restart by comparing two numbers. Followers still store theirs.
-- **Nodes cut their replica when the seal brings the record.** The design views ranges through the history in the recoverer. A seal carries the committed record, the node adopts it first, and the cut is written once.
+- **The record names the owner's incarnation.** The starting design has the owner store seals for epochs that it does not know yet. With the incarnation in the record, a restarted process can serve no earlier epoch at all, so the owner keeps those seals in memory, and the controller sees a restart by comparing two numbers. Followers still store theirs.
+- **Nodes cut their replica when the seal brings the record.** The starting design views ranges through the history in the recoverer. A seal carries the committed record, the node adopts it first, and the cut is written once.
 - **A fenced owner closes without replying.** An EPERM would reach the guest even where the generation is unchanged (a restart, a switchover); a closed connection makes QEMU and `attach` resend.
-- **A mirror says itself whether it is synchronized.** The design stores a mark in the record, which costs one transaction for each group after every change of epoch or mirror. Instead the first stream start of an (epoch, follower number) carries the owner's end, and the mirror is synchronized once it reaches it. The first idea, a plain flag, was wrong: a mirror that is dropped and added again would keep a stale flag while the owner acknowledged without it. Follower numbers, which are never reused, fix that.
+- **A mirror says itself whether it is synchronized.** The starting design stores a mark in the record, which costs one transaction for each group after every change of epoch or mirror. Instead the first stream start of an (epoch, follower number) carries the owner's end, and the mirror is synchronized once it reaches it. The first idea, a plain flag, was wrong: a mirror that is dropped and added again would keep a stale flag while the owner acknowledged without it. Follower numbers, which are never reused, fix that.
 - **The log position detects an old disk.** The incarnation alone misses a copy taken while the process ran. The floor record, which is rewritten every second anyway, also carries the store's durable position.
 - **Removal of a follower is driven by the controller.** The record marks it `removing`; the owner never counts a marked follower; the controller retires it once the owner reports that version *and serves*. Without the last condition a restarted owner could report a `confirmed` below what the removed follower had confirmed to its predecessor.

@@ -4,7 +4,7 @@ docs/performance.md has the final figures, and measurements.md their runs. This 
 figure is one run of the database mix on 4,000 volumes at 60,000 blocks/s, 6 s after 5 s of warm-up, on an otherwise idle 32-core virtual
 machine. Runs of one configuration differ by about 10% in CPU and by a factor of 2 in p99.
 
-## The roofline of this machine
+## The roofline of the test machine
 | | Measured |
 |---|---|
 | 6 writers, direct write and `fdatasync`, 16 / 64 / 256 KiB | 0.13 / 0.44 / 1.0 to 1.7 GB/s; 0.76 / 0.87 / 0.9 to 1.5 ms each |

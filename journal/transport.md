@@ -12,7 +12,7 @@ One TCP connection carries about 38 MB/s at a round trip of 80 ms (iperf3, BBR, 
 | Reordering memory | 64 MiB; the next message is exempt, which prevents deadlock | |
 | Number of stripes | 1, times 4 whenever the queue stays non-empty for 10 ms. The accepting side asks with a flag in a chunk header. | 32 from the start costs idle nodes thousands of sockets. Doubling needs five handshakes in series instead of three. |
 | A failed stripe | Closes the session | Retransmission would duplicate the resumption that replication needs anyway. |
-| Who writes | One goroutine per stripe | Writing in `Send` saves a handoff, but moves encryption and the system call onto the event loop. |
+| Who writes | One goroutine per stripe | Writing in `SendMessage` saves a handoff, but moves encryption and the system call onto the event loop. |
 
 Stripes stay open until their session closes. BBR is requested between regions, where with 0.5% loss one CUBIC connection carried 0.10 Gbit/s against 0.22 (iperf3).
 
