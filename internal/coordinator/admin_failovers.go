@@ -177,7 +177,8 @@ func (c *Coordinator) ListLostWrites(task *eventloop.Task, request *epochvolv1.L
 		return response, nil
 	}
 	n := c.findStore(report.OldOwner)
-	if n == nil || n.region.isFailed() {
+	// A report can be complete before its region has changed from failed to resyncing.
+	if n == nil || n.region.isFailed() && !n.isReachable(c.getTime()) {
 		return nil, createError(connect.CodeFailedPrecondition, "the %d lost writes were saved on node %s, whose store is lost or whose region has failed", report.LostWriteCount, report.OldOwner.Node)
 	}
 	query := &wire.ArchiveQuery{GroupId: g.record.Id, NewEpoch: report.NewEpoch, AfterSequence: max(request.AfterSequence, report.Fork), IncludeRecords: true}
