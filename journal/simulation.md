@@ -49,3 +49,12 @@ No defect was found in the store.
 - The model missed records that a failed store had accepted and that still reached the mirror (seed 77). It now takes those from the wire.
 - An injected EIO on opening a segment is, by the store's contract, a lost disk (seed 121518). Opening now fails with EMFILE.
 - The full-disk fault wrote to the store of a node that did not serve yet, which no real volume does, and so hid a restore as in defect 4 (seed 226213).
+
+## The longest run, and an open defect
+At commit eb536f0, 70000 seeds from 200000 gave no safety failure and one liveness failure. A run of 100,000 after the last fix is still to be done.
+10,000 seeds took 70 to 178 s on 10 cores of an AMD EPYC that ran other work.
+
+**Open: seed 247657.** A mirror receives a write in parallel with the owner's disk. The owner lost power before sequence 52 was durable, and a recovery that never committed
+fetched 52 from the mirror into the standby. When the owner returned with its 51 writes, it no longer counted as intact, because a sealed remote follower ended above it.
+With the witness's store lost as well, recovery waits for `--force`, although every acknowledged write is there. By the same reasoning, with the witness present and the
+mirror restarted, it would report a possible loss that did not happen. A fix: store each follower's end with its seal, and compare the owner with that, not with what a fetch added.
