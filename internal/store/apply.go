@@ -13,8 +13,9 @@ const (
 	maxPendingZeroRunCount = 256
 	// idleWindowPollCount is about 2.5 s of calls of RunIndexStep.
 	idleWindowPollCount = 128
-	// smallCommitBytes is the mean commit size below which a new segment is zero-filled.
-	smallCommitBytes = 64 << 10
+	// smallCommitBytes is the mean commit size below which a new segment is zero-filled. The zeros
+	// then cost the disk no more than the metadata write that they save each commit.
+	smallCommitBytes = 16 << 10
 )
 
 // appliedState is guarded by Store.maintenanceMutex.

@@ -53,20 +53,30 @@ func (w *workload) locateBlock(index uint64) (GroupID, uint64) {
 	return GroupID(index % uint64(len(w.ends))), index / uint64(len(w.ends)) * workloadStride
 }
 
-// writeBlocks keeps at most two commits of 256 blocks in progress.
-func (w *workload) writeBlocks(b *testing.B, writeCount int, pickIndex func(int) uint64) {
-	s, commitRequests := w.store, make(chan struct{})
+// startMaintenance polls the store as a node does, until the result is called.
+func startMaintenance(s *Store) (stopMaintenance func()) {
 	var workers sync.WaitGroup
 	var isDone atomic.Bool
 	for _, runStep := range []func() (bool, error){s.RunIndexStep, s.RunGarbageCollectionStep} {
 		workers.Go(func() {
 			for !isDone.Load() {
-				if hasMoreWork, _ := runStep(); !hasMoreWork { // The last Commit reports any failure.
+				if hasMoreWork, _ := runStep(); !hasMoreWork { // The next Commit reports any failure.
 					time.Sleep(20 * time.Millisecond)
 				}
 			}
 		})
 	}
+	return func() {
+		isDone.Store(true)
+		workers.Wait()
+	}
+}
+
+// writeBlocks keeps at most two commits of 256 blocks in progress.
+func (w *workload) writeBlocks(b *testing.B, writeCount int, pickIndex func(int) uint64) {
+	s, commitRequests := w.store, make(chan struct{})
+	defer startMaintenance(s)()
+	var workers sync.WaitGroup
 	w.commitDurations = nil
 	workers.Go(func() {
 		for range commitRequests {
@@ -90,7 +100,6 @@ func (w *workload) writeBlocks(b *testing.B, writeCount int, pickIndex func(int)
 		}
 	}
 	close(commitRequests)
-	isDone.Store(true)
 	workers.Wait()
 	commitStore(b, s)
 }

@@ -47,7 +47,7 @@ type Options struct {
 	nodeEntryCount int
 	// garbagePercent is the garbage that a busy store tolerates, relative to its live data.
 	garbagePercent uint64
-	// usesGreedySelection ignores the age of victims. It gains nothing, and copies about 5% more of
+	// usesGreedySelection ignores the age of victims. It gains nothing, and copies up to 4% more of
 	// a skewed load; only BenchmarkCollection sets it, for the comparison in journal/garbage-collection.md.
 	usesGreedySelection bool
 }

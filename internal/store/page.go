@@ -90,13 +90,12 @@ func decodeNodeBody(level uint32, body []byte) (*nodeContent, error) {
 	case level > 0 && level <= maxTreeLevel && len(body) > 0 && len(body)%encodedChildBytes == 0:
 		childCount := len(body) / encodedChildBytes
 		content.firstBlocks, content.children = make([]uint64, childCount), make([]*node, childCount)
+		nodes := make([]node, childCount) // One array saves a cache miss for each child in an eviction pass.
 		for index := range childCount {
 			data := body[index*encodedChildBytes:][:encodedChildBytes]
 			content.firstBlocks[index] = byteOrder.Uint64(data)
-			content.children[index] = &node{
-				page:        decodePageReference(data[8:]),
-				nodeSummary: nodeSummary{Sequence(byteOrder.Uint64(data[24:])), byteOrder.Uint64(data[32:]), byteOrder.Uint64(data[40:])},
-			}
+			content.children[index], nodes[index].page = &nodes[index], decodePageReference(data[8:])
+			nodes[index].nodeSummary = nodeSummary{Sequence(byteOrder.Uint64(data[24:])), byteOrder.Uint64(data[32:]), byteOrder.Uint64(data[40:])}
 		}
 	default:
 		return nil, fmt.Errorf("%w: index page has level=%d and bodyBytes=%d", ErrCorrupt, level, len(body))
