@@ -17,6 +17,9 @@ type temporaryPin struct {
 	drillID         uint64
 	unixNanoseconds int64
 	expiry          time.Duration
+	// readerCount is the number of digests that a standby is computing at the pin.
+	readerCount int
+	isReleased  bool
 }
 
 func (g *group) applyPins() { g.engine.store.SetPins(g.id, g.listPins()) }

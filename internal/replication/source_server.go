@@ -56,7 +56,7 @@ func (e *Engine) readSource(task *eventloop.Task, p *peer, request *wire.SourceR
 	case wire.SourceOperation_SOURCE_OPERATION_DIGEST:
 		err = g.serveDigest(task, span.End, cursor, request.ReadsData, result)
 	case wire.SourceOperation_SOURCE_OPERATION_UNPIN:
-		g.removeTemporaryPin(g.findDigestPin(span.End))
+		g.releaseDigestPin(task, span.End)
 	case wire.SourceOperation_SOURCE_OPERATION_BLOCK:
 		var version store.Version
 		version, err = g.readVersion(task, blockAddress{cursor.Volume, cursor.Block}, span.End)

@@ -130,7 +130,16 @@ func (g *group) pinForDigest(sequence store.Sequence) {
 }
 
 func (g *group) findDigestPin(sequence store.Sequence) *temporaryPin {
-	return g.findTemporaryPin(func(pin *temporaryPin) bool { return pin.drillID == 0 && pin.sequence == sequence })
+	return g.findTemporaryPin(func(pin *temporaryPin) bool { return pin.drillID == 0 && pin.sequence == sequence && !pin.isReleased })
+}
+
+// releaseDigestPin removes one pin of sequence. Concurrent verifications share pins, so it waits for the pin's readers.
+func (g *group) releaseDigestPin(task *eventloop.Task, sequence store.Sequence) {
+	if pin := g.findDigestPin(sequence); pin != nil {
+		pin.isReleased = true
+		task.WaitUntil(&g.engine.stateChanged, digestPinLifetime, func() bool { return pin.readerCount == 0 })
+		g.removeTemporaryPin(pin)
+	}
 }
 
 func (g *group) serveDigest(task *eventloop.Task, sequence store.Sequence, cursor store.Cursor, readsData bool, result *sourceResult) error {
@@ -140,6 +149,8 @@ func (g *group) serveDigest(task *eventloop.Task, sequence store.Sequence, curso
 		return fmt.Errorf("the replica does not hold the state at sequence %d", sequence)
 	}
 	pin := g.findDigestPin(sequence)
+	pin.readerCount++
+	defer func() { pin.readerCount-- }()
 	for deadline := e.getTime() + digestCallTime; !result.IsDone && e.getTime() < deadline; {
 		step, err := g.computeDigest(task, pin, cursor, readsData)
 		if err != nil {

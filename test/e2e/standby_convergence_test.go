@@ -21,3 +21,15 @@ func TestRegionResynchronizesUnderMoreLoadThanItsLinkCarries(t *testing.T) {
 	c.waitUntilActive("west")
 	load.expectLagWithinLossWindow(load.stopAndCheckLossless())
 }
+
+// The empty volume's verification ends while the other one still reads at the same sequence.
+func TestVolumesOfAGroupAreVerifiedConcurrently(t *testing.T) {
+	c := startCluster(t, "--nodes-per-region", "1", "--rtt", "1ms,1ms,1ms")
+	c.createVolume("empty", "1GiB", "east", "--group", "both")
+	c.createVolume("filled", "1GiB", "east", "--group", "both")
+	_, err := c.writeChunks("filled", 64)
+	requireSuccess(t, err)
+	for range 10 {
+		c.verifyVolumes()
+	}
+}
