@@ -33,7 +33,7 @@ local cluster, shared 32-core machine).
 | `quorum rebuild` always failed. | The client probes with `GetStatus` before a long call, and took its refusal for a failure. | A refusal is an answer. |
 
 The margin of 3% covers all of a follower's groups together, and the owner accounts for each group alone. Many groups
-can therefore still overrun a store so small that 3% is less than what is in flight to it.
+could therefore overrun a store so small that 3% is less than what is in flight to it. independent-check.md has the fix.
 
 ## Wrong guesses
 - **A trim lets a full standby catch up.** It does not. The standby has a hole, so its old range stays pinned until a
@@ -45,7 +45,7 @@ can therefore still overrun a store so small that 3% is less than what is in fli
   a thread's stack. Eight further runs had at most 752 MiB resident but up to 1,059 MiB mapped, which is what the test's
   `RLIMIT_DATA` counts: 32 MiB buffers are allocated faster than they are collected. With 512 MiB, under the same cap and
   clients, eight runs mapped at most 896 MiB. The test also shrinks libc's thread stacks, which the static release lacks.
-  The node does not detect a cap, so the runbook says to set the variable.
+  The node now derives that limit from its cap (independent-check.md).
 
 ## A filesystem that fills before `capacity`
 With a 48 MiB tmpfs under an owner of 1 GiB, the node exited with `no space left on device`. Its volume moved after
