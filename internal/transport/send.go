@@ -78,6 +78,7 @@ type stripeWriter struct {
 	session    *Session
 	connection net.Conn
 	fiber      *reactor.Fiber
+	index      int  // In session.writers.
 	isIdle     bool // Guarded by session.mutex.
 	compressor compressor
 
@@ -114,7 +115,7 @@ func (w *stripeWriter) takeBatch() bool {
 	chunkBytes := session.parameters.getChunkBytes()
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
-	if w.isIdle = session.queue.isEmpty(); w.isIdle {
+	if w.isIdle = session.queue.isEmpty() || w.index >= session.countUsableStripes(); w.isIdle {
 		return false
 	}
 	w.chunks, w.payloads = w.chunks[:0], w.payloads[:0]

@@ -21,6 +21,9 @@ const (
 	backlogDelay       = 10 * time.Millisecond
 	stripeGrowthFactor = 4
 	stripeRetryDelay   = time.Second
+	// Between regions, the queue gets one more stripe for each bytesPerStripe of its size or timePerStripe of its age.
+	bytesPerStripe = 1 << 20
+	timePerStripe  = 50 * time.Millisecond
 	// maxUnsentBytes keeps chunks out of a stripe that is backed up, where the kernel would queue megabytes.
 	maxUnsentBytes = crossRegionChunkBytes
 )
@@ -89,6 +92,9 @@ func (s *Session) SendMessage(buffers [][]byte) {
 		s.wakeWriter()
 	default: // A writer is already awake, and wakes the next if it leaves chunks in the queue.
 		s.queue.pushMessage(buffers, messageBytes)
+		if s.parameters.isCrossRegion {
+			s.wakeWriter() // The queue may now be large or old enough for another stripe.
+		}
 		if s.hasBacklog() {
 			s.openStripes()
 		}
@@ -112,15 +118,25 @@ func (s *Session) runSession(serveFirstStripe func()) {
 	s.receiver.handler.HandleClose(context.Cause(s.ctx))
 }
 
-// hasBacklog requires the mutex.
+// hasBacklog reports whether the queue could use more stripes than are open. It requires the mutex.
 func (s *Session) hasBacklog() bool {
-	return !s.queue.isEmpty() && time.Since(s.queueStartTime) >= backlogDelay
+	return !s.queue.isEmpty() && time.Since(s.queueStartTime) >= backlogDelay && s.countUsableStripes() > len(s.writers)
 }
 
-// wakeWriter wakes the first idle writer, so that light traffic stays on one stripe and is not reordered.
+// countUsableStripes returns how many stripes, from the first, may take chunks now. A stripe with little
+// traffic repairs a loss by a timeout instead of in one round trip, and every later message waits for it.
+// It requires the mutex.
+func (s *Session) countUsableStripes() int {
+	if !s.parameters.isCrossRegion {
+		return MaxStripeCount + 1
+	}
+	return 1 + max(s.queue.queuedBytes/bytesPerStripe, int(time.Since(s.queueStartTime)/timePerStripe))
+}
+
+// wakeWriter wakes the first usable idle writer, so that light traffic stays on one stripe and is not reordered.
 // It requires the mutex.
 func (s *Session) wakeWriter() {
-	for _, writer := range s.writers {
+	for _, writer := range s.writers[:min(len(s.writers), s.countUsableStripes())] {
 		if writer.isIdle {
 			writer.isIdle = false
 			writer.fiber.SendWakeup()
@@ -206,7 +222,7 @@ func (s *Session) serveStripe(connection net.Conn) {
 	writer := &stripeWriter{session: s, connection: connection, fiber: writerFiber}
 	s.mutex.Lock()
 	if s.ctx.Err() == nil {
-		s.writers = append(s.writers, writer)
+		writer.index, s.writers = len(s.writers), append(s.writers, writer)
 		s.goroutines.Go(func() {
 			writerFiber.RunBody(func() { s.cancel(fmt.Errorf("send to %s: %w", s.peerAddress, writer.writeChunks())) })
 		})
