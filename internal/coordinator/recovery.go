@@ -69,9 +69,32 @@ func (c *Coordinator) recoverGroups(task *eventloop.Task, recoveries []*recovery
 		r.err = c.checkReachability(r)
 	}
 	c.sealReplicas(task, recoveries)
-	c.fetchReplicas(task, recoveries)
-	c.commitEpochs(task, recoveries)
+	// A fetch can take seconds, so it delays only the groups that fetch on the same node. The others are under nil.
+	var batches nodeBatches[*recovery]
+	for _, r := range recoveries {
+		var fetchingNode *node
+		if r.err == nil && r.needsFetch() {
+			if fetchingNode = c.findStore(r.candidate.member); fetchingNode == nil {
+				r.err = errConflict
+			}
+		}
+		batches.addItem(fetchingNode, r)
+	}
+	batches.runBatches(task, func(task *eventloop.Task, n *node, items []*recovery) {
+		if n != nil {
+			c.fetchReplicas(task, n, items)
+		}
+		c.commitEpochs(task, items)
+		c.finishRecoveries(items)
+	})
+}
 
+func (r *recovery) needsFetch() bool {
+	return !r.isPreview && r.candidate.getCompleteEnd() < r.choice.fork
+}
+
+// finishRecoveries returns the groups to the planner, and logs the outcomes.
+func (c *Coordinator) finishRecoveries(recoveries []*recovery) {
 	var committed, failed []*recovery
 	for _, r := range recoveries {
 		r.group.isBusy = false
@@ -251,32 +274,22 @@ func (c *Coordinator) chooseCandidate(r *recovery) error {
 	return c.checkTargetRegion(r, r.candidate.member.Region)
 }
 
-// fetchReplicas makes each candidate complete and durable through its fork. After a plain region loss nothing is lacking.
-func (c *Coordinator) fetchReplicas(task *eventloop.Task, recoveries []*recovery) {
-	var batches nodeBatches[*recovery]
-	for _, r := range listPending(recoveries) {
-		if n := c.findStore(r.candidate.member); n == nil {
-			r.err = errConflict
-		} else if !r.isPreview && r.candidate.getCompleteEnd() < r.choice.fork {
-			batches.addItem(n, r)
-		}
-	}
-	batches.runBatches(task, func(task *eventloop.Task, n *node, items []*recovery) {
-		request := &wire.FetchRequest{}
-		for _, r := range items {
-			fetch := &wire.GroupFetch{GroupId: r.record.Id, Epoch: r.record.Epoch, Fork: r.choice.fork}
-			for _, replica := range r.replicas {
-				if replica != r.candidate {
-					fetch.Sources = append(fetch.Sources, &wire.FetchSource{Node: replica.member.Node, Ranges: replica.Ranges, Horizon: replica.Horizon})
-				}
+// fetchReplicas makes the candidates on n complete and durable through their forks. After a plain region loss nothing is lacking.
+func (c *Coordinator) fetchReplicas(task *eventloop.Task, n *node, recoveries []*recovery) {
+	request := &wire.FetchRequest{}
+	for _, r := range recoveries {
+		fetch := &wire.GroupFetch{GroupId: r.record.Id, Epoch: r.record.Epoch, Fork: r.choice.fork}
+		for _, replica := range r.replicas {
+			if replica != r.candidate {
+				fetch.Sources = append(fetch.Sources, &wire.FetchSource{Node: replica.member.Node, Ranges: replica.Ranges, Horizon: replica.Horizon})
 			}
-			request.Groups = append(request.Groups, fetch)
 		}
-		response, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Fetch{Fetch: request}}, fetchTimeout)
-		for index, r := range items {
-			r.err = getResultError(response, err, index)
-		}
-	})
+		request.Groups = append(request.Groups, fetch)
+	}
+	response, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Fetch{Fetch: request}}, fetchTimeout)
+	for index, r := range recoveries {
+		r.err = getResultError(response, err, index)
+	}
 }
 
 // getResultError returns the error of a call, or of its result at index.
