@@ -43,6 +43,9 @@ const (
 	maxCreditAge   = time.Second
 	// minCreditBytes covers a link whose rate is unknown. One that is known to be the limit gets less.
 	minCongestedCreditBytes = 256 << 10
+	// On a link that stays saturated, credit gains no throughput, and is lag that the next failure starts from.
+	standingBacklogTickCount = 10
+	backloggedCreditTime     = 100 * time.Millisecond
 	// Acknowledged writes that have waited overdueCreditAge for the wire get overdueBatchPercent of each batch, oldest first.
 	overdueCreditAge    = 250 * time.Millisecond
 	overdueBatchPercent = 75

@@ -39,6 +39,8 @@ type sender struct {
 	drainedBytes uint64
 	// isCongested means that the last confirmed batch took longer than the window time, with the window full.
 	isCongested bool
+	// backlogTickCount is the number of consecutive ticks at which the link was saturated.
+	backlogTickCount int
 }
 
 // drainSample is an amount that the peer confirmed at one time.
@@ -78,6 +80,9 @@ func (s *sender) getWindowBytes() uint64 {
 }
 
 func (s *sender) getCreditLimit() uint64 {
+	if s.hasStandingBacklog() {
+		return max(minCongestedCreditBytes, uint64(s.drainRate*backloggedCreditTime.Seconds()))
+	}
 	minBytes := uint64(minCreditBytes)
 	if s.isCongested {
 		minBytes = minCongestedCreditBytes
@@ -86,7 +91,14 @@ func (s *sender) getCreditLimit() uint64 {
 }
 
 // inheritDrainRate applies the estimate of a standby's link to the witness's, which carried nothing to measure.
-func (s *sender) inheritDrainRate(standby *sender) { s.drainRate = max(s.drainRate, standby.drainRate) }
+// A saturated link keeps its own estimate.
+func (s *sender) inheritDrainRate(standby *sender) {
+	if !s.hasStandingBacklog() {
+		s.drainRate = max(s.drainRate, standby.drainRate)
+	}
+}
+
+func (s *sender) hasStandingBacklog() bool { return s.backlogTickCount >= standingBacklogTickCount }
 
 // measureDrain sets drainRate to the average over the window time, or lets it decay if that is lower.
 // If the confirmed bytes took longer, the average covers that latency: one slow stripe makes the peer
@@ -142,6 +154,9 @@ func (s *sender) runTick(now time.Duration) {
 				s.ready.pushBack(next)
 			}
 		}
+	}
+	if s.backlogTickCount++; !s.isSaturated() {
+		s.backlogTickCount = 0
 	}
 	s.collectOverdueStreams(now)
 	if s.ready.count > 0 {
