@@ -54,7 +54,7 @@ No defect was found in the store.
 At commit eb536f0, 70000 seeds from 200000 gave no safety failure and one liveness failure. A run of 100,000 after the last fix is still to be done.
 10,000 seeds took 70 to 178 s on 10 cores of an AMD EPYC that ran other work.
 
-**Open: seed 247657.** A mirror receives a write in parallel with the owner's disk. The owner lost power before sequence 52 was durable, and a recovery that never committed
+**Defect 9, seed 247657.** A mirror receives a write in parallel with the owner's disk. The owner lost power before sequence 52 was durable, and a recovery that never committed
 fetched 52 from the mirror into the standby. When the owner returned with its 51 writes, it no longer counted as intact, because a sealed remote follower ended above it.
 With the witness's store lost as well, recovery waits for `--force`, although every acknowledged write is there. By the same reasoning, with the witness present and the
-mirror restarted, it would report a possible loss that did not happen. A fix: store each follower's end with its seal, and compare the owner with that, not with what a fetch added.
+mirror restarted, it would report a possible loss that did not happen. Each follower now stores its end with its seal, and the owner is compared with that, not with what a fetch added.

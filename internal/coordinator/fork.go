@@ -74,7 +74,8 @@ func chooseFork(record *wire.GroupRecord, floor uint64, replicas []*sealedReplic
 			continue
 		}
 		sealedRemoteCount++
-		choice.lastKnownSequence = max(choice.lastKnownSequence, replica.getEnd())
+		// An earlier attempt may have fetched writes from the mirror that never became durable on the owner.
+		choice.lastKnownSequence = max(choice.lastKnownSequence, replica.getEnd()-replica.FetchedRecordCount)
 		choice.leaseRemaining = max(choice.leaseRemaining, time.Duration(replica.LeaseRemainingNanoseconds))
 	}
 	owner := findReplica(replicas, record.Owner)

@@ -40,6 +40,7 @@ func (g *group) sealEpoch() {
 	}
 	e, record := g.engine, g.metadata.Record
 	g.metadata.SealedEpoch = record.Epoch
+	g.metadata.SealedEnd = uint64(g.end)
 	g.inbound = inboundStream{}
 	g.changeCount++
 	g.stopOwner()
@@ -66,6 +67,9 @@ func (g *group) describeReplica(now time.Duration) *wire.SealResult {
 	result := &wire.SealResult{
 		Horizon: uint64(replica.Horizon), EndUnixNanoseconds: replica.EndUnixNanoseconds,
 		LeaseRemainingNanoseconds: int64(max(0, g.leaseExpiry-now)),
+	}
+	if g.isSealed() {
+		result.FetchedRecordCount = uint64(g.end - min(g.end, max(store.Sequence(g.metadata.SealedEnd), g.horizon)))
 	}
 	for _, r := range replica.Ranges {
 		result.Ranges = append(result.Ranges, encodeRange(r))

@@ -1300,8 +1300,10 @@ type SealResult struct {
 	LeaseRemainingNanoseconds int64 `protobuf:"varint,5,opt,name=lease_remaining_nanoseconds,json=leaseRemainingNanoseconds,proto3" json:"lease_remaining_nanoseconds,omitempty"`
 	// The node is the record's mirror and holds every write that the owner acknowledged beyond `confirmed`.
 	IsMirrorSynchronized bool `protobuf:"varint,6,opt,name=is_mirror_synchronized,json=isMirrorSynchronized,proto3" json:"is_mirror_synchronized,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The records at the end that a recovery fetched after the seal. The owner's disk need not hold them.
+	FetchedRecordCount uint64 `protobuf:"varint,7,opt,name=fetched_record_count,json=fetchedRecordCount,proto3" json:"fetched_record_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SealResult) Reset() {
@@ -1374,6 +1376,13 @@ func (x *SealResult) GetIsMirrorSynchronized() bool {
 		return x.IsMirrorSynchronized
 	}
 	return false
+}
+
+func (x *SealResult) GetFetchedRecordCount() uint64 {
+	if x != nil {
+		return x.FetchedRecordCount
+	}
+	return 0
 }
 
 type FetchSource struct {
@@ -2342,7 +2351,7 @@ const file_control_proto_rawDesc = "" +
 	"\vSealRequest\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.epochvol.wire.GroupRecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"is_preview\x18\x02 \x01(\bR\tisPreview\"\xa9\x02\n" +
+	"is_preview\x18\x02 \x01(\bR\tisPreview\"\xdb\x02\n" +
 	"\n" +
 	"SealResult\x12#\n" +
 	"\ris_superseded\x18\x01 \x01(\bR\fisSuperseded\x124\n" +
@@ -2350,7 +2359,8 @@ const file_control_proto_rawDesc = "" +
 	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x120\n" +
 	"\x14end_unix_nanoseconds\x18\x04 \x01(\x03R\x12endUnixNanoseconds\x12>\n" +
 	"\x1blease_remaining_nanoseconds\x18\x05 \x01(\x03R\x19leaseRemainingNanoseconds\x124\n" +
-	"\x16is_mirror_synchronized\x18\x06 \x01(\bR\x14isMirrorSynchronized\"q\n" +
+	"\x16is_mirror_synchronized\x18\x06 \x01(\bR\x14isMirrorSynchronized\x120\n" +
+	"\x14fetched_record_count\x18\a \x01(\x04R\x12fetchedRecordCount\"q\n" +
 	"\vFetchSource\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x124\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x1c.epochvol.wire.SequenceRangeR\x06ranges\x12\x18\n" +

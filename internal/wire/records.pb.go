@@ -1572,11 +1572,13 @@ func (x *Hole) GetRemainingBytes() uint64 {
 type ReplicaMetadata struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest record that the node has adopted; absent once no record names the node.
-	Record        *GroupRecord   `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	SealedEpoch   uint64         `protobuf:"varint,2,opt,name=sealed_epoch,json=sealedEpoch,proto3" json:"sealed_epoch,omitempty"`
-	PendingSeals  []*PendingSeal `protobuf:"bytes,3,rep,name=pending_seals,json=pendingSeals,proto3" json:"pending_seals,omitempty"`
-	Pins          []*SnapshotPin `protobuf:"bytes,4,rep,name=pins,proto3" json:"pins,omitempty"`
-	Holes         []*Hole        `protobuf:"bytes,5,rep,name=holes,proto3" json:"holes,omitempty"`
+	Record       *GroupRecord   `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	SealedEpoch  uint64         `protobuf:"varint,2,opt,name=sealed_epoch,json=sealedEpoch,proto3" json:"sealed_epoch,omitempty"`
+	PendingSeals []*PendingSeal `protobuf:"bytes,3,rep,name=pending_seals,json=pendingSeals,proto3" json:"pending_seals,omitempty"`
+	Pins         []*SnapshotPin `protobuf:"bytes,4,rep,name=pins,proto3" json:"pins,omitempty"`
+	Holes        []*Hole        `protobuf:"bytes,5,rep,name=holes,proto3" json:"holes,omitempty"`
+	// The end of the replica when sealed_epoch was sealed.
+	SealedEnd     uint64 `protobuf:"varint,6,opt,name=sealed_end,json=sealedEnd,proto3" json:"sealed_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1644,6 +1646,13 @@ func (x *ReplicaMetadata) GetHoles() []*Hole {
 		return x.Holes
 	}
 	return nil
+}
+
+func (x *ReplicaMetadata) GetSealedEnd() uint64 {
+	if x != nil {
+		return x.SealedEnd
+	}
+	return 0
 }
 
 // What a node stores about itself.
@@ -1891,13 +1900,15 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"is_scanned\x18\x05 \x01(\bR\tisScanned\x12!\n" +
 	"\frequired_end\x18\x06 \x01(\x04R\vrequiredEnd\x12'\n" +
-	"\x0fremaining_bytes\x18\a \x01(\x04R\x0eremainingBytes\"\x84\x02\n" +
+	"\x0fremaining_bytes\x18\a \x01(\x04R\x0eremainingBytes\"\xa3\x02\n" +
 	"\x0fReplicaMetadata\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12!\n" +
 	"\fsealed_epoch\x18\x02 \x01(\x04R\vsealedEpoch\x12?\n" +
 	"\rpending_seals\x18\x03 \x03(\v2\x1a.epochvol.wire.PendingSealR\fpendingSeals\x12.\n" +
 	"\x04pins\x18\x04 \x03(\v2\x1a.epochvol.wire.SnapshotPinR\x04pins\x12)\n" +
-	"\x05holes\x18\x05 \x03(\v2\x13.epochvol.wire.HoleR\x05holes\"\xa1\x02\n" +
+	"\x05holes\x18\x05 \x03(\v2\x13.epochvol.wire.HoleR\x05holes\x12\x1d\n" +
+	"\n" +
+	"sealed_end\x18\x06 \x01(\x04R\tsealedEnd\"\xa1\x02\n" +
 	"\fNodeMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +

@@ -1,0 +1,28 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+func TestOwnerIsIntactOnlyIfItHoldsWhatItShipped(t *testing.T) {
+	owner, standby, witness := &wire.Member{Node: "owner"}, &wire.Member{Node: "standby"}, &wire.Member{Node: "witness"}
+	record := &wire.GroupRecord{Owner: owner, Followers: []*wire.Follower{{Member: standby}, {Member: witness, Role: wire.Role_ROLE_WITNESS}}}
+	for _, test := range []struct {
+		name               string
+		fetchedRecordCount uint64
+		isIntact           bool
+	}{
+		{"an earlier recovery fetched the standby's last write from the mirror", 1, true},
+		{"the owner shipped the standby's last write and has lost it", 0, false},
+	} {
+		choice := chooseFork(record, 50, []*sealedReplica{
+			{owner, &wire.SealResult{Ranges: []*wire.SequenceRange{{End: 51}}}},
+			{standby, &wire.SealResult{Ranges: []*wire.SequenceRange{{End: 52}}, FetchedRecordCount: test.fetchedRecordCount}},
+		})
+		if guarantees := choice.listVoidGuarantees(); choice.fork != 52 || choice.isLossless != test.isIntact || (len(guarantees) == 0) != test.isIntact {
+			t.Errorf("%s: fork=%d isLossless=%t voidGuarantees=%q, expected fork 52 and isIntact=%t", test.name, choice.fork, choice.isLossless, guarantees, test.isIntact)
+		}
+	}
+}
