@@ -230,14 +230,14 @@ func (s *Store) relocateCandidates() error {
 			return err
 		}
 	}
-	reads, fetchBlocks, requestBytes := c.reads, s.fetchInBackground, backgroundRequestBytes
+	reads, requestBytes := c.reads, backgroundRequestBytes
 	if s.space.isCollectionUrgent.Load() { // Throughput now matters more than the latency of commits.
-		fetchBlocks, requestBytes = s.fetchBlocks, maxWriteBytes
+		requestBytes = maxWriteBytes
 	}
 	// A corrupt block is copied as it is, and an unreadable one as zeros. Its checksum stays in the
 	// index, so it is still reported, and can still be repaired.
 	c.buffer = extendBuffer(c.buffer[:0], len(reads)*BlockSizeBytes)
-	if err := fetchBlocks(reads, c.buffer); errors.Is(err, errSegmentReleased) {
+	if err := s.fetchPlan(&readPlan{reads, c.buffer, requestBytes}); errors.Is(err, errSegmentReleased) {
 		return nil
 	} else if err != nil {
 		return err

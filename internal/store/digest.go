@@ -167,7 +167,7 @@ func (s *Store) ComputeDigest(group GroupID, at Sequence, cursor Cursor, readsDa
 			}
 		}
 		plan.allocateBuffer(len(plan.reads))
-		plan.isBackground = true
+		plan.queueBytes = scanQueueBytes
 		return err
 	})
 	if err != nil {

@@ -45,13 +45,10 @@ func (s *Store) resolveSegments(reads []blockRead) (err error) {
 	return err
 }
 
-// readVerifiedBlocks is fetchBlocks, and returns the blocks that are unreadable or fail their checksum.
+// readVerifiedBlocks is fetchPlan, and returns the blocks that are unreadable or fail their checksum.
 func (s *Store) readVerifiedBlocks(plan *readPlan) (corruptions []*CorruptionError, err error) {
-	reads, buffer, fetchBlocks := plan.reads, plan.buffer, s.fetchBlocks
-	if plan.isBackground {
-		fetchBlocks = s.fetchInBackground
-	}
-	if err := fetchBlocks(reads, buffer); err != nil {
+	reads, buffer := plan.reads, plan.buffer
+	if err := s.fetchPlan(plan); err != nil {
 		return nil, err
 	}
 	for index := range reads {
@@ -80,15 +77,18 @@ func sortReads(reads []blockRead) {
 	slices.SortFunc(reads, func(a, b blockRead) int { return cmp.Compare(a.location, b.location) })
 }
 
-// fetchInBackground is fetchBlocks with about backgroundRequestBytes of work in the disk's queue at a time.
-func (s *Store) fetchInBackground(reads []blockRead, buffer []byte) error {
-	sortReads(reads)
-	for len(reads) > 0 {
+// fetchPlan is fetchBlocks within the plan's queueBytes.
+func (s *Store) fetchPlan(plan *readPlan) error {
+	if plan.queueBytes == 0 {
+		return s.fetchBlocks(plan.reads, plan.buffer)
+	}
+	sortReads(plan.reads)
+	for reads := plan.reads; len(reads) > 0; {
 		count := 1
-		for costBytes := location(BlockSizeBytes); count < len(reads) && costBytes < backgroundRequestBytes; count++ {
+		for costBytes := location(BlockSizeBytes); count < len(reads) && costBytes < location(plan.queueBytes); count++ {
 			costBytes += min(reads[count].location-reads[count-1].location, maxReadGapBytes+2*BlockSizeBytes)
 		}
-		if err := s.fetchBlocks(reads[:count], buffer); err != nil {
+		if err := s.fetchBlocks(reads[:count], plan.buffer); err != nil {
 			return err
 		}
 		reads = reads[count:]

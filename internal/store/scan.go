@@ -9,6 +9,8 @@ const (
 	// estimateNodeCount bounds the nodes that EstimateScanBytes visits.
 	estimateNodeCount = 256
 	maxScanBytes      = 32 << 20
+	// scanQueueBytes is larger than backgroundRequestBytes, because somebody waits for a scan or a digest.
+	scanQueueBytes = 2 << 20
 )
 
 // ScanVersions returns the next retained versions with a sequence in r, in the order of volumes
@@ -21,7 +23,7 @@ func (s *Store) ScanVersions(group GroupID, r Range, cursor Cursor, maxBytes int
 			return fmt.Errorf("scan versions: group=%d end=%d exceeds horizon=%d", group, r.End, view.horizon)
 		}
 		scan = versionScan{group: group, sequences: r, cursor: cursor, remainingBytes: min(max(maxBytes, 1), maxScanBytes), plan: plan}
-		plan.isBackground = true
+		plan.queueBytes = scanQueueBytes
 		return s.scanReplica(&scan, view)
 	})
 	if err == nil && scan.blockedTree != nil {

@@ -34,7 +34,7 @@ type scrubStep struct {
 func (s *Store) RunScrubStep() (ScrubResult, error) {
 	s.scrubMutex.Lock()
 	defer s.scrubMutex.Unlock()
-	step := scrubStep{scrubCursor: s.scrub, readPlan: readPlan{isBackground: true}}
+	step := scrubStep{scrubCursor: s.scrub, readPlan: readPlan{queueBytes: backgroundRequestBytes}}
 	if err := s.runMaintenance(func() error { return s.planScrubStep(&step) }); err != nil {
 		return ScrubResult{}, err
 	}

@@ -31,8 +31,8 @@ type viewRequirement struct {
 type readPlan struct {
 	reads  []blockRead
 	buffer []byte
-	// isBackground keeps the reads from delaying commits and other reads.
-	isBackground bool
+	// queueBytes, unless it is 0, bounds the work in the disk's queue, which delays commits.
+	queueBytes int
 }
 
 // blockSource is where one block's data is: in memory if data is not nil, else on disk.
