@@ -6,11 +6,14 @@ The review did not cover the store's code.
 ## Found by running it
 | Finding | Change |
 |---|---|
+| `volume switchover` of a partitioned region reported success, although a failover with possible loss had moved the volume | A move fails if the generation has changed |
 | `region failback` just after `local start` failed, since the region was still `failed` or `resyncing` | It allows 10 s for the region to become `active`. An unbounded wait was rejected: a script would hang on a region that is still down, or that needs hours |
 | `volume verify` just after a restart failed, and named the volume twice | It allows 10 s for the standby |
 | One demo run failed at listing lost writes: a report can be complete while its region is still `failed` | The list is refused only if the old owner is also unreachable |
 | The README killed a region just after an asynchronous write, which may lose it | Its volume is synchronous |
 | The demo printed 306 and 291 lost writes | The first includes writes in flight, and says so |
+
+Still open: a move to a region that then fails stays blocked until that region returns, and is not redirected to the third.
 
 Of 32 variants of `cluster.yaml`, 15 loaded with the right result. The other 17 were invalid names, values or YAML, and were refused. None was misread.
 

@@ -19,8 +19,8 @@ const (
 	completionTimeout  = 2 * time.Second
 )
 
-// withAdminClient returns a RunE that calls runCommand with a client of the selected cluster.
-func (a *application) withAdminClient(runCommand func(ctx context.Context, admin *client.Client, arguments []string) error) func(*cobra.Command, []string) error {
+// createAdminRunner returns a RunE that calls runCommand with a client of the selected cluster.
+func (a *application) createAdminRunner(runCommand func(ctx context.Context, admin *client.Client, arguments []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		admin, err := a.openClient()
 		if err != nil {

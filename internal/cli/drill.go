@@ -32,7 +32,7 @@ func newDrillCommand(app *application) *cobra.Command {
 	}
 	duration := command.Flags().Duration("duration", 0, "close the copy after this long (default: when interrupted)")
 	isJSON := addJSONFlag(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		if *duration < 0 {
 			return fmt.Errorf("invalid --duration %s: expected a positive duration", *duration)
 		}

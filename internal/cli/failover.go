@@ -26,7 +26,7 @@ func newFailoverListCommand(app *application) *cobra.Command {
 		Args: requireNames("volume", 0, 1), ValidArgsFunction: app.completeVolumeNames,
 	}
 	isJSON := addJSONFlag(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		request := &epochvolv1.ListFailoversRequest{}
 		if len(arguments) > 0 {
 			request.Name = arguments[0]
@@ -104,7 +104,7 @@ func newFailoverShowCommand(app *application) *cobra.Command {
 		Args: requireNames("volume", 1, 1), ValidArgsFunction: app.completeVolumeNames,
 	}
 	newEpoch, isJSON := addEpochFlag(command), addJSONFlag(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		report, err := findFailover(ctx, admin, arguments[0], *newEpoch)
 		if err != nil {
 			return err

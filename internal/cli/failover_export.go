@@ -35,7 +35,7 @@ func newFailoverExportCommand(app *application) *cobra.Command {
 	outputDirectory := command.Flags().String("dir", "", "output `directory`, which must be empty or absent (required)")
 	_ = command.MarkFlagRequired("dir") // This fails only for an unknown flag.
 	newEpoch := addEpochFlag(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		report, err := findFailover(ctx, admin, arguments[0], *newEpoch)
 		if err != nil {
 			return err

@@ -15,7 +15,7 @@ import (
 func newNodeListCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List storage nodes, their space and their roles", Args: requireArguments(0)}
 	isJSON := addJSONFlag(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, _ []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, _ []string) error {
 		status, err := admin.GetStatus(ctx, &epochvolv1.GetStatusRequest{})
 		if err != nil {
 			return fmt.Errorf("list nodes: %w", err)
@@ -45,7 +45,7 @@ func newNodeAddCommand(app *application) *cobra.Command {
 		Long: "Records the region and addresses that the configuration file gives for NAME in the quorum.\n" +
 			"The node receives volumes once its process is running.",
 		Args: requireNames("node", 1, 1), ValidArgsFunction: cobra.NoFileCompletions,
-		RunE: app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+		RunE: app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 			cluster, err := app.loadConfig()
 			if err != nil {
 				return err
@@ -73,7 +73,7 @@ func newNodeDrainCommand(app *application) *cobra.Command {
 	}
 	isCancelled := command.Flags().Bool("cancel", false, "stop draining, and let the node receive roles again")
 	wait := addWaitFlags(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		name := arguments[0]
 		if _, err := admin.DrainNode(ctx, &epochvolv1.DrainNodeRequest{Name: name, IsCancelled: *isCancelled}); err != nil {
 			return fmt.Errorf("drain node %s: %w", name, err)
@@ -102,7 +102,7 @@ func newNodeRemoveCommand(app *application) *cobra.Command {
 		Args: requireNames("node", 1, 1), ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	isPreconfirmed := addYesFlag(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		name := arguments[0]
 		if _, err := admin.GetNode(ctx, name); err != nil {
 			return fmt.Errorf("remove node: %w", err)

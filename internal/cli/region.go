@@ -28,7 +28,7 @@ func newRegionCommand(app *application) *cobra.Command {
 func newRegionListCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List regions and their states", Args: requireArguments(0)}
 	isJSON := addJSONFlag(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, _ []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, _ []string) error {
 		status, err := admin.GetStatus(ctx, &epochvolv1.GetStatusRequest{})
 		if err != nil {
 			return fmt.Errorf("list regions: %w", err)
@@ -58,7 +58,7 @@ func newRegionFailbackCommand(app *application) *cobra.Command {
 		Args: requireNames("region", 1, 1), ValidArgsFunction: app.completeRegionNames,
 	}
 	wait := addWaitFlags(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		if !wait.isDisabled {
 			if err := waitForActivation(ctx, admin, arguments[0]); err != nil {
 				return err
@@ -93,7 +93,7 @@ func newRegionEvacuateCommand(app *application) *cobra.Command {
 		Args: requireNames("region", 1, 1), ValidArgsFunction: app.completeRegionNames,
 	}
 	wait := addWaitFlags(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		return app.moveRegionVolumes(ctx, admin, wait, &epochvolv1.MoveVolumesRequest{EvacuateRegion: arguments[0]},
 			"out of "+arguments[0], func(region string) bool { return region != arguments[0] })
 	})
@@ -103,6 +103,10 @@ func newRegionEvacuateCommand(app *application) *cobra.Command {
 func (a *application) moveRegionVolumes(ctx context.Context, admin *client.Client, wait *waitFlags,
 	request *epochvolv1.MoveVolumesRequest, direction string, isExpectedRegion func(string) bool,
 ) error {
+	listing, err := admin.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{})
+	if err != nil {
+		return fmt.Errorf("list volumes: %w", err)
+	}
 	response, err := admin.MoveVolumes(ctx, request)
 	if err != nil {
 		return fmt.Errorf("move volumes %s: %w", direction, err)
@@ -111,7 +115,7 @@ func (a *application) moveRegionVolumes(ctx context.Context, admin *client.Clien
 		a.printLine("Moving %s %s", formatQuantity(len(response.GetNames()), "volume"), direction)
 		return nil
 	}
-	volumes, err := a.waitForMoves(ctx, admin, wait, response.GetNames(), isExpectedRegion)
+	volumes, err := a.waitForMoves(ctx, admin, wait, response.GetNames(), listing.GetVolumes(), isExpectedRegion)
 	if err != nil {
 		return err
 	}

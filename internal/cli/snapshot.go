@@ -28,7 +28,7 @@ func newSnapshotCreateCommand(app *application) *cobra.Command {
 	}
 	isJSON, wait := addJSONFlag(command), addWaitFlags(command)
 	command.MarkFlagsMutuallyExclusive("json", "no-wait")
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		target, name := arguments[0], arguments[1]
 		if _, err := admin.CreateSnapshot(ctx, &epochvolv1.CreateSnapshotRequest{Target: target, Name: name}); err != nil {
 			return fmt.Errorf("create snapshot %s of %s: %w", name, target, err)
@@ -72,7 +72,7 @@ func newSnapshotListCommand(app *application) *cobra.Command {
 		Args: requireNames("target", 0, 1), ValidArgsFunction: app.completeVolumeNames,
 	}
 	isJSON := addJSONFlag(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		request := &epochvolv1.ListSnapshotsRequest{}
 		if len(arguments) > 0 {
 			request.Target = arguments[0]
@@ -103,7 +103,7 @@ func newSnapshotURICommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use: "uri TARGET NAME", Short: "Print a snapshot's read-only NBD URI, one line for each volume of a group",
 		Args: requireNames("target or snapshot", 2, 2), ValidArgsFunction: app.completeVolumeNames,
-		RunE: app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+		RunE: app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 			snapshots, err := admin.GetSnapshot(ctx, arguments[0], arguments[1])
 			if err != nil {
 				return fmt.Errorf("get snapshot: %w", err)
@@ -120,7 +120,7 @@ func newSnapshotDeleteCommand(app *application) *cobra.Command {
 		Args: requireNames("target or snapshot", 2, 2), ValidArgsFunction: app.completeVolumeNames,
 	}
 	isPreconfirmed := addYesFlag(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		target, name := arguments[0], arguments[1]
 		snapshots, err := admin.GetSnapshot(ctx, target, name)
 		if err != nil {

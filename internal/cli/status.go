@@ -16,7 +16,7 @@ var protectionStates = []string{"protected", "degraded", "exposed", "unknown"}
 func newStatusCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Show regions, links, nodes, protection and lag", Args: requireArguments(0)}
 	isJSON := addJSONFlag(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, _ []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, _ []string) error {
 		status, err := admin.GetStatus(ctx, &epochvolv1.GetStatusRequest{})
 		if err != nil {
 			return fmt.Errorf("get status: %w", err)

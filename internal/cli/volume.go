@@ -28,7 +28,7 @@ func newVolumeListCommand(app *application) *cobra.Command {
 	var region, tenant string
 	app.addRegionFlag(command, &region, "region", "list only the volumes that this region owns")
 	command.Flags().Var(nameFlag{"tenant", &tenant}, "tenant", "list only this tenant's volumes")
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, _ []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, _ []string) error {
 		if region != "" {
 			if err := app.checkRegionExists(region); err != nil {
 				return err
@@ -75,7 +75,7 @@ func newVolumeURICommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use: "uri NAME", Short: "Print a volume's current NBD URI",
 		Args: requireNames("volume", 1, 1), ValidArgsFunction: app.completeVolumeNames,
-		RunE: app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+		RunE: app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 			volume, err := admin.GetVolume(ctx, arguments[0])
 			if err != nil {
 				return fmt.Errorf("get volume %s: %w", arguments[0], err)
@@ -92,7 +92,7 @@ func newVolumeShowCommand(app *application) *cobra.Command {
 		Args: requireNames("volume", 1, 1), ValidArgsFunction: app.completeVolumeNames,
 	}
 	isJSON := addJSONFlag(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		volume, err := admin.GetVolume(ctx, arguments[0])
 		if err != nil {
 			return fmt.Errorf("get volume %s: %w", arguments[0], err)
@@ -149,7 +149,7 @@ func newVolumeVerifyCommand(app *application) *cobra.Command {
 		Args: requireNames("volume", 1, 1), ValidArgsFunction: app.completeVolumeNames,
 	}
 	isJSON := addJSONFlag(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		name := arguments[0]
 		result, err := admin.VerifyVolume(ctx, &epochvolv1.VerifyVolumeRequest{Name: name})
 		if err != nil {

@@ -86,7 +86,7 @@ func newVolumeCreateCommand(app *application) *cobra.Command {
 	_, _ = command.MarkFlagRequired("size"), command.MarkFlagRequired("region")
 	command.MarkFlagsMutuallyExclusive("json", "no-wait")
 
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		names, err := expandVolumeNames(command, arguments, *count)
 		if err != nil {
 			return err
@@ -148,7 +148,7 @@ func newVolumeDeleteCommand(app *application) *cobra.Command {
 	}
 	count := command.Flags().Int("count", 0, "delete `N` volumes, NAME-1 ... NAME-N")
 	isPreconfirmed := addYesFlag(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, arguments []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		names, err := expandVolumeNames(command, arguments, *count)
 		if err != nil {
 			return err
@@ -186,7 +186,7 @@ func newVolumeResizeCommand(app *application) *cobra.Command {
 	command.Flags().Var(&size, "size", "new size, such as 400GiB (required)")
 	_ = command.MarkFlagRequired("size") // This fails only for an unknown flag.
 	wait := addWaitFlags(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, names []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, names []string) error {
 		if err := validateVolumeSize(size); err != nil {
 			return err
 		}

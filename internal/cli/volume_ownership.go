@@ -20,7 +20,7 @@ func newVolumeSwitchoverCommand(app *application) *cobra.Command {
 	var targetRegion string
 	app.addRegionFlag(command, &targetRegion, "to", "destination region (default: the standby's)")
 	wait := addWaitFlags(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, names []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, names []string) error {
 		volume, err := admin.GetVolume(ctx, names[0])
 		if err != nil {
 			return fmt.Errorf("get volume %s: %w", names[0], err)
@@ -35,7 +35,7 @@ func newVolumeSwitchoverCommand(app *application) *cobra.Command {
 		if wait.isDisabled {
 			return nil
 		}
-		volumes, err := app.waitForMoves(ctx, admin, wait, names, func(region string) bool { return region == targetRegion })
+		volumes, err := app.waitForMoves(ctx, admin, wait, names, []*epochvolv1.Volume{volume}, func(region string) bool { return region == targetRegion })
 		if err != nil {
 			return err
 		}
@@ -48,21 +48,30 @@ func newVolumeSwitchoverCommand(app *application) *cobra.Command {
 	return command
 }
 
-// waitForMoves waits until no named volume is moving, and fails if one has ended in an unexpected region.
-func (a *application) waitForMoves(ctx context.Context, admin *client.Client, wait *waitFlags, names []string, isExpectedRegion func(string) bool) ([]*epochvolv1.Volume, error) {
+// waitForMoves waits until no named volume is moving, and fails if one has ended in an unexpected region,
+// or in a later generation than it has in initialVolumes.
+func (a *application) waitForMoves(ctx context.Context, admin *client.Client, wait *waitFlags,
+	names []string, initialVolumes []*epochvolv1.Volume, isExpectedRegion func(string) bool,
+) ([]*epochvolv1.Volume, error) {
 	volumes, err := a.waitForVolumes(ctx, wait.timeout, "wait until moved", names, admin.WaitUntilMoved)
 	if err != nil {
 		return nil, err
 	}
-	var misplacedVolumes []string
+	initialGenerations := map[string]uint64{}
+	for _, volume := range initialVolumes {
+		initialGenerations[volume.GetId()] = volume.GetGeneration()
+	}
+	var failures []string
 	for _, volume := range volumes {
-		if !isExpectedRegion(volume.GetRegion()) {
-			misplacedVolumes = append(misplacedVolumes, volume.GetName()+" is in "+volume.GetRegion())
+		if generation, isKnown := initialGenerations[volume.GetId()]; isKnown && volume.GetGeneration() > generation {
+			failures = append(failures, volume.GetName()+" failed over to "+volume.GetRegion()+" and may have lost writes")
+		} else if !isExpectedRegion(volume.GetRegion()) {
+			failures = append(failures, volume.GetName()+" is in "+volume.GetRegion())
 		}
 	}
-	if len(misplacedVolumes) > 0 {
+	if len(failures) > 0 {
 		return nil, fmt.Errorf("the move of %s was superseded or abandoned: %s",
-			formatQuantity(len(misplacedVolumes), "volume"), summarizeNames(misplacedVolumes, len(misplacedVolumes)))
+			formatQuantity(len(failures), "volume"), summarizeNames(failures, len(failures)))
 	}
 	return volumes, nil
 }
@@ -77,7 +86,7 @@ func newVolumePromoteCommand(app *application) *cobra.Command {
 	}
 	isForced := command.Flags().Bool("force", false, "proceed although a follower is unreachable or confirmed writes are missing; shows the loss and asks first")
 	isPreconfirmed, isJSON, wait := addYesFlag(command), addJSONFlag(command), addWaitFlags(command)
-	command.RunE = app.withAdminClient(func(ctx context.Context, admin *client.Client, names []string) error {
+	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, names []string) error {
 		name := names[0]
 		volume, err := admin.GetVolume(ctx, name)
 		if err != nil {

@@ -192,8 +192,24 @@ func TestMovesCheckTheFinalRegion(t *testing.T) {
 	mock.expectSuccess("region failback east", "Moved 0 volumes")
 }
 
+func TestMoveFailsIfAFailoverMayHaveLostWrites(t *testing.T) {
+	mock := startMockAdminCluster(t)
+	for _, commandLine := range []string{"volume switchover db", "region evacuate east", "region failback west"} {
+		volume := &epochvolv1.Volume{Name: "db", Region: "east", StandbyRegion: "west", Generation: 1, IsServing: true}
+		handleCall(mock, func(*epochvolv1.ListVolumesRequest) (*epochvolv1.ListVolumesResponse, error) {
+			return &epochvolv1.ListVolumesResponse{Volumes: []*epochvolv1.Volume{volume}}, nil
+		})
+		handleCall(mock, func(*epochvolv1.MoveVolumesRequest) (*epochvolv1.MoveVolumesResponse, error) {
+			volume = &epochvolv1.Volume{Name: "db", Region: "west", Generation: 2, IsServing: true}
+			return &epochvolv1.MoveVolumesResponse{Names: []string{"db"}}, nil
+		})
+		mock.expectFailure(commandLine, "db failed over to west and may have lost writes")
+	}
+}
+
 func TestFailbackWaitsForAReturningRegion(t *testing.T) {
 	mock := startMockAdminCluster(t)
+	answerCall[epochvolv1.ListVolumesRequest](mock, &epochvolv1.ListVolumesResponse{})
 	states := []string{"failed", "resyncing", "active"}
 	state := states[0]
 	handleCall(mock, func(*epochvolv1.GetStatusRequest) (*epochvolv1.GetStatusResponse, error) {

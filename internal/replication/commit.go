@@ -21,13 +21,13 @@ type commitState struct {
 	callbacks    []func()
 }
 
-// afterDurable calls callback once every mutation of the store so far is durable.
-func (e *Engine) afterDurable(callback func()) {
+// callWhenDurable calls callback once every mutation of the store so far is durable.
+func (e *Engine) callWhenDurable(callback func()) {
 	e.commit.callbacks = append(e.commit.callbacks, callback)
 	e.scheduleFlush()
 }
 
-func (e *Engine) awaitDurable(task *eventloop.Task) { task.AwaitCallback(e.afterDurable) }
+func (e *Engine) awaitDurable(task *eventloop.Task) { task.AwaitCallback(e.callWhenDurable) }
 
 func (e *Engine) isDiskStalled(now time.Duration) bool {
 	return e.commit.isRunning && now-e.commit.startTime > diskStallTimeout

@@ -78,7 +78,7 @@ func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, reply func(*w
 	if r := request.Registration; r != nil && e.revision == 0 && r.ProcessId == e.options.ProcessID && r.Incarnation > e.identity.Incarnation {
 		e.identity.StoreId, e.identity.Incarnation, e.hasIdentity = r.StoreId, r.Incarnation, false
 		e.saveIdentity()
-		e.afterDurable(func() {
+		e.callWhenDurable(func() {
 			e.hasIdentity = e.identity.Incarnation == r.Incarnation
 			reply(&wire.NodeResponse{Status: e.getStatus(request)})
 		})
@@ -142,7 +142,7 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment) error {
 	e.revision = assignment.Revision
 	e.identity.QuorumId, e.identity.QuorumGeneration, e.identity.QuorumRevision = assignment.QuorumId, assignment.QuorumGeneration, assignment.Revision
 	e.saveIdentity()
-	e.afterDurable(e.stateChanged.NotifyWaiters)
+	e.callWhenDurable(e.stateChanged.NotifyWaiters)
 	if !wasReady {
 		e.readyTime = e.getTime()
 		e.connectedTime = e.readyTime

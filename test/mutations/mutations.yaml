@@ -142,7 +142,7 @@
   rule: A seal is durable before it is answered
   edits:
     - file: internal/replication/seal.go
-      old: "e.afterDurable(func() { reply(&wire.NodeResponse{Seals: results}) })"
+      old: "e.callWhenDurable(func() { reply(&wire.NodeResponse{Seals: results}) })"
       new: "reply(&wire.NodeResponse{Seals: results})"
 - name: seal-dies-with-replica
   rule: A seal outlives its replica
@@ -218,7 +218,7 @@
   edits:
     - file: internal/replication/receiver.go
       old: "\tif r.link.peer.isRemote() {\n\t\te.commit.receivers"
-      new: "\tif e.afterDurable(func() {}); false {\n\t\te.commit.receivers"
+      new: "\tif e.callWhenDurable(func() {}); false {\n\t\te.commit.receivers"
 - name: fetch-not-durable
   rule: The candidate's fetched records are durable before the commit
   edits:
