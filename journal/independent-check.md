@@ -41,12 +41,13 @@ A name in `code` is a row of `epochvol check`, applied by `TestRandomFaults`. "S
 | A node that answers a synchronous flush without the confirmation | Caught by both of two seeds |
 
 The first 200 faults passed, but under their light load no lost write was older than 3 ms at the failure. Every fourth seed now
-saturates its links. That raised the age to 1.6 s, and found the first two defects below.
+saturates its links. That raised the age to 1.6 s, and found the first three defects below.
 
 ## Defects
 | Found by | Effect | Cause | Fix |
 |---|---|---|---|
 | Seed 104 | A region stayed `resyncing` for as long as the overload lasted | Once a standby was 2 s behind, writers ran at the pace of the witness's link, and it got a new hole every 5 s | Writers get half of what a lagging standby receives. The directed test timed out after 2 min before; it now takes 38 s in all |
+| Seed 104, later | A report could not be listed, and its retries filled a link, so that standbys never caught up | A listing without data still moved pages of 8 MiB from the node to the controller, which outlasted the client's timeout | The node computes the checksums and sends data only on request, in pages of 512 KiB |
 | Seed 108 | `volume verify` failed | Verifications of one group shared a pin, and the first to end removed it | A release waits for the pin's readers. Releasing the newest pin was a wrong guess: the second pin can arrive after the first release |
 | Reading | **Acknowledged writes stayed in one region**: a lag of 120 s with 24 groups on full followers | Each group counted on the same free bytes, and backfill could use the margin | Admission counts the node's whole unconfirmed log. Beyond the node's share of the space, a write is acknowledged only once confirmed |
 | Reading | **A deletion could destroy a later volume or snapshot of the same name** | The client sends a call to several controllers, and a paused one executes its copy later | The request carries the object's ID |

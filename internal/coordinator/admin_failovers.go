@@ -181,18 +181,21 @@ func (c *Coordinator) ListLostWrites(task *eventloop.Task, request *epochvolv1.L
 	if n == nil || n.region.isFailed() && !n.isReachable(c.getTime()) {
 		return nil, createError(connect.CodeFailedPrecondition, "the %d lost writes were saved on node %s, whose store is lost or whose region has failed", report.LostWriteCount, report.OldOwner.Node)
 	}
-	query := &wire.ArchiveQuery{GroupId: g.record.Id, NewEpoch: report.NewEpoch, AfterSequence: max(request.AfterSequence, report.Fork), IncludeRecords: true}
+	query := &wire.ArchiveQuery{
+		GroupId: g.record.Id, NewEpoch: report.NewEpoch, AfterSequence: max(request.AfterSequence, report.Fork),
+		IncludeRecords: true, IncludeData: request.IncludeData,
+	}
 	reply, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Archive{Archive: &wire.ArchiveRequest{Queries: []*wire.ArchiveQuery{query}}}}, fetchTimeout)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
 	for _, page := range reply.Archives {
-		if page.Error != "" || page.Range == nil {
+		if page.Error != "" || page.Range == nil || len(page.WriteChecksums) != len(page.Records) {
 			return nil, createError(connect.CodeDataLoss, "node %s cannot read the lost writes of volume %s: %s", n.record.Name, volume.Name, page.Error)
 		}
-		for _, record := range page.Records {
+		for index, record := range page.Records {
 			if record.VolumeId == volume.Id && store.RecordKind(record.Kind) != store.KindMarker {
-				response.LostWrites = append(response.LostWrites, describeLostWrite(volume.Name, record, request.IncludeData))
+				response.LostWrites = append(response.LostWrites, describeLostWrite(volume.Name, record, page.WriteChecksums[index]))
 			}
 			if response.NextAfterSequence = record.Sequence; record.Sequence == page.Range.End {
 				response.NextAfterSequence = 0
@@ -202,16 +205,13 @@ func (c *Coordinator) ListLostWrites(task *eventloop.Task, request *epochvolv1.L
 	return response, nil
 }
 
-func describeLostWrite(volumeName string, record *wire.LogRecord, includesData bool) *epochvolv1.LostWrite {
+func describeLostWrite(volumeName string, record *wire.LogRecord, checksum uint32) *epochvolv1.LostWrite {
 	lost := &epochvolv1.LostWrite{
 		Sequence: record.Sequence, Epoch: record.Epoch, Volume: volumeName, Offset: record.Offset, Length: record.Length,
 		Time: convertTime(record.UnixNanoseconds), Kind: "zero",
 	}
 	if store.RecordKind(record.Kind) == store.KindWrite {
-		data := record.Data[record.Offset%store.BlockSizeBytes:][:record.Length]
-		if lost.Kind, lost.Checksum = "write", store.ComputeChecksum(data); includesData {
-			lost.Data = data
-		}
+		lost.Kind, lost.Checksum, lost.Data = "write", checksum, record.Data
 	}
 	return lost
 }

@@ -12,8 +12,12 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// archivePageBytes bounds the data of one page of lost writes.
-const archivePageBytes = 8 << 20
+const (
+	// archivePageBytes bounds the data that is read for one page of lost writes.
+	archivePageBytes = 8 << 20
+	// archiveDataPageBytes bounds a page that carries the data, which must cross a busy link within a client's timeout.
+	archiveDataPageBytes = 512 << 10
+)
 
 // HandleRequest serves a controller's call. It may never call reply if the engine stops.
 func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeResponse)) {
@@ -178,20 +182,35 @@ func (e *Engine) readArchives(task *eventloop.Task, request *wire.ArchiveRequest
 		if !query.IncludeRecords {
 			continue
 		}
-		var records []*store.Record
+		pageBytes := archivePageBytes
+		if query.IncludeData {
+			pageBytes = archiveDataPageBytes
+		}
 		var err error
 		task.RunBlocking(func() {
-			records, err = e.store.ReadArchive(g.id, epoch, store.Sequence(query.AfterSequence), archivePageBytes)
+			var records []*store.Record
+			records, err = e.store.ReadArchive(g.id, epoch, store.Sequence(query.AfterSequence), pageBytes)
+			for _, record := range records {
+				appendLostWrite(page, record, query.IncludeData)
+			}
 		})
 		if e.checkStoreError(err) != nil {
 			page.Error = describeError(err)
 		}
-		for _, record := range records {
-			encoded := encodeRecord(record)
-			encoded.Data = record.Data
-			page.Records = append(page.Records, encoded)
-		}
 	}
 	e.awaitDurable(task)
 	return response
+}
+
+// appendLostWrite adds record to page. Its data are the bytes that the client wrote, not whole blocks.
+func appendLostWrite(page *wire.ArchivePage, record *store.Record, includesData bool) {
+	encoded, checksum := encodeRecord(record), uint32(0)
+	encoded.Checksums = nil
+	if record.Kind == store.KindWrite {
+		data := record.Data[record.Offset%store.BlockSizeBytes:][:record.Length]
+		if checksum = store.ComputeChecksum(data); includesData {
+			encoded.Data = data
+		}
+	}
+	page.Records, page.WriteChecksums = append(page.Records, encoded), append(page.WriteChecksums, checksum)
 }

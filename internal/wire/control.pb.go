@@ -1713,6 +1713,7 @@ type ArchiveQuery struct {
 	AfterSequence uint64                 `protobuf:"varint,3,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	// Return one page of records; otherwise only the totals.
 	IncludeRecords bool `protobuf:"varint,4,opt,name=include_records,json=includeRecords,proto3" json:"include_records,omitempty"`
+	IncludeData    bool `protobuf:"varint,5,opt,name=include_data,json=includeData,proto3" json:"include_data,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1771,6 +1772,13 @@ func (x *ArchiveQuery) GetAfterSequence() uint64 {
 func (x *ArchiveQuery) GetIncludeRecords() bool {
 	if x != nil {
 		return x.IncludeRecords
+	}
+	return false
+}
+
+func (x *ArchiveQuery) GetIncludeData() bool {
+	if x != nil {
+		return x.IncludeData
 	}
 	return false
 }
@@ -1936,11 +1944,13 @@ type ArchivePage struct {
 	WriteCount uint64 `protobuf:"varint,2,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
 	ByteCount  uint64 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	// The saved sequences; empty if nothing was cut.
-	Range         *SequenceRange `protobuf:"bytes,4,opt,name=range,proto3" json:"range,omitempty"`
-	Records       []*LogRecord   `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
-	Error         string         `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Range   *SequenceRange `protobuf:"bytes,4,opt,name=range,proto3" json:"range,omitempty"`
+	Records []*LogRecord   `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
+	Error   string         `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	// For each record, the CRC-32C of the bytes that the client wrote, or 0 unless it is a write.
+	WriteChecksums []uint32 `protobuf:"fixed32,7,rep,packed,name=write_checksums,json=writeChecksums,proto3" json:"write_checksums,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ArchivePage) Reset() {
@@ -2013,6 +2023,13 @@ func (x *ArchivePage) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *ArchivePage) GetWriteChecksums() []uint32 {
+	if x != nil {
+		return x.WriteChecksums
+	}
+	return nil
 }
 
 type DrillRequest struct {
@@ -2385,12 +2402,13 @@ const file_control_proto_rawDesc = "" +
 	"\fowner_digest\x18\x03 \x01(\x06R\vownerDigest\x12%\n" +
 	"\x0estandby_digest\x18\x04 \x01(\x06R\rstandbyDigest\x12\x1f\n" +
 	"\vblock_count\x18\x05 \x01(\x04R\n" +
-	"blockCount\"\x96\x01\n" +
+	"blockCount\"\xb9\x01\n" +
 	"\fArchiveQuery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1b\n" +
 	"\tnew_epoch\x18\x02 \x01(\x04R\bnewEpoch\x12%\n" +
 	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\x12'\n" +
-	"\x0finclude_records\x18\x04 \x01(\bR\x0eincludeRecords\"G\n" +
+	"\x0finclude_records\x18\x04 \x01(\bR\x0eincludeRecords\x12!\n" +
+	"\finclude_data\x18\x05 \x01(\bR\vincludeData\"G\n" +
 	"\x0eArchiveRequest\x125\n" +
 	"\aqueries\x18\x01 \x03(\v2\x1b.epochvol.wire.ArchiveQueryR\aqueries\"\xfb\x01\n" +
 	"\tLogRecord\x12\x1a\n" +
@@ -2402,7 +2420,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06length\x18\x06 \x01(\x04R\x06length\x12)\n" +
 	"\x10unix_nanoseconds\x18\a \x01(\x10R\x0funixNanoseconds\x12\x1c\n" +
 	"\tchecksums\x18\b \x03(\aR\tchecksums\x12\x12\n" +
-	"\x04data\x18\t \x01(\fR\x04data\"\xe6\x01\n" +
+	"\x04data\x18\t \x01(\fR\x04data\"\x8f\x02\n" +
 	"\vArchivePage\x12\x19\n" +
 	"\bis_ready\x18\x01 \x01(\bR\aisReady\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -2411,7 +2429,8 @@ const file_control_proto_rawDesc = "" +
 	"byte_count\x18\x03 \x01(\x04R\tbyteCount\x122\n" +
 	"\x05range\x18\x04 \x01(\v2\x1c.epochvol.wire.SequenceRangeR\x05range\x122\n" +
 	"\arecords\x18\x05 \x03(\v2\x18.epochvol.wire.LogRecordR\arecords\x12\x14\n" +
-	"\x05error\x18\x06 \x01(\tR\x05error\"\x96\x01\n" +
+	"\x05error\x18\x06 \x01(\tR\x05error\x12'\n" +
+	"\x0fwrite_checksums\x18\a \x03(\aR\x0ewriteChecksums\"\x96\x01\n" +
 	"\fDrillRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x19\n" +
 	"\bdrill_id\x18\x02 \x01(\x06R\adrillId\x121\n" +
