@@ -45,7 +45,7 @@ func computeSpaceLimits(options Options) spaceLimits {
 		commitBytes:       min(capacityBytes/32, 32<<20),
 		backlogBytes:      min(capacityBytes/8, 512<<20),
 	}
-	limits.releaseBatchCount = max(1, min(limits.segmentCount/48, int64(options.CheckpointIntervalBytes/segmentBytes)))
+	limits.releaseBatchCount = max(1, min(limits.segmentCount/32, int64(options.CheckpointIntervalBytes/segmentBytes)))
 	// Three segments are open for writing, and two more keep a full store clear of the throttle.
 	reservedCount := int64(divideRoundingUp(limits.indexReserveBytes, segmentBytes)) + 1 + relocationSegmentCount
 	dataSegmentCount := limits.segmentCount - reservedCount - limits.overshootCount - 5
