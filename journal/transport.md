@@ -10,7 +10,7 @@ One TCP connection carries about 38 MB/s at a round trip of 80 ms (iperf3, BBR, 
 | Chunk size | 128 KiB between regions, 512 KiB inside one | A whole message on one stripe: 32 MiB would hold every later message for a second. |
 | Reassembly | Chunks are read into the message's final allocation, and the stripe that completes the next message delivers it. | A reordering goroutine adds a handoff to each message. |
 | Reordering memory | 64 MiB; the next message is exempt, which prevents deadlock | |
-| Number of stripes | 1, times 4 whenever the queue stays non-empty for 10 ms. The accepting side asks with a flag in a chunk header. | 32 from the start costs idle nodes thousands of sockets. Doubling needs five handshakes in series instead of three. |
+| Number of stripes | 1, times 4 whenever the queue stays non-empty for 10 ms. Between regions each further stripe also needs 1 MiB of queue or 50 ms of its age (fleet.md). The accepting side asks with a flag in a chunk header. | 32 from the start costs idle nodes thousands of sockets. Doubling needs five handshakes in series instead of three. |
 | A failed stripe | Closes the session | Retransmission would duplicate the resumption that replication needs anyway. |
 | Who writes | One goroutine per stripe | Writing in `SendMessage` saves a handoff, but moves encryption and the system call onto the event loop. |
 
@@ -31,7 +31,7 @@ Stripes stay open until their session closes. BBR is requested between regions, 
 | No loss | 102 | 810 to 820 | 1,620 to 1,770 |
 | 0.5% loss | 34 to 36 | 282 to 285 | 709 to 719 |
 
-The emulation gives one connection 102 MB/s without loss, more than a real link. Its rate with loss is near the real one, and there 8 stripes miss 500 MB/s, so the log may open 32. Backfill may open 16, and leases use 1. The sessions have not been measured on separate machines, so the effects of BBR and `TCP_NOTSENT_LOWAT` on them are unmeasured.
+The emulation gives one connection 102 MB/s without loss, more than a real link. Its rate with loss is near the real one, and there 8 stripes miss 500 MB/s, so the log may open 32. Backfill may open 16, and leases use 1. fleet.md has the sessions on separate machines; the effect of `TCP_NOTSENT_LOWAT` is unmeasured.
 
 In a plaintext profile, system calls take 67% of the CPU time and zeroing the allocations 8%. Under TLS, system calls take 42% and the cipher 30%.
 

@@ -1,0 +1,67 @@
+# The fleet on separate machines
+
+docs/fleet.md has the current figures, the machines and the method. This file has every run in order, and what each one broke.
+Every run that ended recorded histories, and `epochvol check` found no violation in any. Each configuration ran once, so a comparison
+below is one run against one run, on machines whose speed varies by a factor of 2.
+
+## Runs
+| # | Nodes, volumes, blocks/s | Event | Result |
+|---|---|---|---|
+| 1 | 9, 4,000, 20,000 | None; the first run on separate machines | Commit 6.1 / 23 ms (p50 / p99), 405 µs of CPU a block |
+| 2 | 9, 4,000, 30,000 | Four power losses | Nothing lost. Lag reached 3.7 s after all regions restarted. |
+| 3 | 9, 4,000, 20,000 and a burst | Loss of the leader's region; return | Last volume 12.4 s. Lag stayed at 3.9 s for 9 s. The return raised commit p99 from 27 to 745 ms. |
+| 4 | 9, 4,000, 20,000 | Partition; clock steps of +4, -12, +15 and -7 s | No violation. `bench` reported 23 server cores instead of 8. |
+| 5, 6 | 300, 4,000 and 40,000, up to 10,000 | None | The steady figures |
+| 7 | 300, 40,000, 10,000 | Loss of the region with all volumes | **Last volume 73 s. The region was still `failed` 150 s after its return.** |
+| 8 | The same | The same, and failback | Last volume 18.6 s, `active` 55 s after the return. Failback moved about 80 volumes a second with pauses of 5 s, and **`bench` failed** because it was still running 2 minutes after the load ended. |
+| 9 | The same | The same, without failback | Last volume 17.4 s, `active` 17 s after the return |
+| 10 | 12 of 4 cores, and 24 of 2; 1,000, 35,000 | None | Commit 10 / 67 ms and 10 / 53 ms. A mistake in the driver left the histories unchecked. |
+| 11 | The same, 75,000 | BBR inside the regions | 21 / 135 ms and 24 / 1,417 ms; 147 and 177 µs a block |
+| 12 | The same | CUBIC inside the regions, no slow start after idle | 22 / 108 ms and 22 / 217 ms. Kept, with 4 cores. |
+| 13 | 48, 4,000, 300,000 | Burst to 900,000 for 60 s | 805,000 carried, lag 2.8 s. Commit p99 130 ms outside the burst. |
+| 14 | The same | Loss of the leader's region in a burst; return; failback | **Last volume 22.3 s. Lag 9.4 s, with 140 breaches on three nodes.** |
+| 15 | The same | The 30-minute run | **Stopped after 150 s: the lag was 1 to 3 s.** No history was completed. |
+
+## What broke
+### The coordinator's cache never caught up (run 7)
+The watch handed the coordinator one revision and waited until its loop had applied it. 300 nodes commit 300 revisions a second, and in the
+failover a turn of the loop took hundreds of milliseconds. The cache fell 30 s behind, every committed promotion "did not arrive within 3s" and
+was tried again, and that kept the loop full. The quorum itself committed in 65 ms throughout. The watch now merges the pending revisions.
+
+Three things filled the loop, and were fixed with it, so their gains are not separated (73 s to 18.6 s together):
+- A listing checked all 300 nodes once for each name: 2 s of CPU in 6 s.
+- Each batch of 1,000 recoveries called all 200 nodes. Forty batches opened up to 8,000 connections: 4 s of TLS handshakes in 6 s. Batches are now sorted by owner.
+- Each registration made every node report all its groups 20 times a second.
+
+### Clients starved the coordinator (runs 3 and 8)
+Clients poll fastest in a failover. With 4,000 volumes, status calls took 38% of the controller's CPU time; they now share a summary whose
+age may be 25 µs for each group. With 40,000, listings took half of the loop even without the check of nodes. Large listings now take turns,
+which cut the region's return from 55 to 17 s. A failback of 40,000 volumes was not timed again.
+
+### Each owner used one of its two partners (seen in run 14)
+`ss` showed 3.9 GB on one mirror session and none on the other. With equal nodes, the least loaded partner was always the first. Placement
+now counts an owner's own replicas twice. Commit p99 at 300,000 blocks/s fell from about 130 ms to about 70.
+
+### One fetch held 1,000 promotions (run 14)
+Some standbys had lagged in the burst, so the witnesses had more. Their fetch over saturated links took 8.2 s, and the whole batch waited. Groups are now committed by fetching node.
+
+### The credit was a standing queue (runs 13 and 14)
+On a link that stays saturated, acknowledging ahead of the wire gains nothing, and the lag was 2 to 2.8 s throughout the burst. When the
+standby was then lost, that backlog had to cross the witness's saturated link, which also inherited the lost link's rate. After one second of saturation the
+credit is now 100 ms instead of 500, and such a link inherits nothing. A second rise to 7.7 s, 30 s after the fault, had no such cause; the stripes below may explain it.
+
+### Stripes made a lossy path slower (run 15)
+One node of 48 had all the lag. Its session to one peer carried about 7 MB/s on 16 connections, with 5 to 15% retransmitted segments and timeouts of up to
+900 ms. Any backlog of 10 ms, so any 1 MiB write, woke every stripe. A stripe with two segments in flight repairs a loss only by a timeout, and the session
+delivers in order, so all stripes waited for the unluckiest. The emulated WAN had not shown this. A further stripe now needs 1 MiB of queue or 50 ms of its age.
+On the same machines the worst lag fell from about 1.6 s to 0.2 s at the median (with the smaller credit, which applies only to a saturated link). On the emulated
+WAN, 8 stripes at 0.5% loss carried 245 and 279 MB/s against 280 and 274 before. With 32 the runs overlap (234 to 634 against 248 to 611, on an overloaded machine).
+
+### Smaller
+- A returning standby set the pace with a rate estimate of zero (run 3). It now starts from the witness's.
+- `bench` took a step of a node's wall clock for a restart (run 4). It now looks at the counters.
+
+## Wrong guesses
+- That smaller machines would do better, since each has its own tunnel. Twice the nodes cost 20% more CPU a block, and a hot volume fills a small node sooner.
+- That BBR's pacing was the commit's tail. CUBIC gained 20%; the unused partner was worth twice that.
+- That the quorum would be the limit at 40,000 volumes. It took 40,000 transactions in about 3 s. The limit was the one loop that reads it.
