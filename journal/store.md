@@ -31,7 +31,7 @@ fio, direct write plus `fdatasync`, idle machine:
 | 64 KiB | 438 µs | 249 µs |
 | 256 KiB | 421 µs | 340 µs |
 
-Zero-filling a new file doubles the bytes written, so it is done only while commits average under 64 KiB.
+Zero-filling a new file doubles the bytes written, so it was done only while commits averaged under 64 KiB (now 16 KiB).
 
 ## Processor time
 Wrong guess: a tree insertion would cost under 1 µs. With 4,000 volumes nearly every pointer is a cache miss, and the profile
@@ -49,7 +49,9 @@ The three changes of the second row were measured only together. In the profile,
 At 75% full the first version wrote 2,337 bytes of index a block (4 GiB), because a shortage of segments forces checkpoints
 and each rewrites most leaves. The larger release gave 1,203 (2 GiB).
 
-## Misses, and what to try next
+## Misses of the first version
+[garbage-collection.md](garbage-collection.md) and [index.md](index.md) have what followed.
+
 - 17 µs a block against a budget of 3. System calls take 18% of the profile, copying 10%, applying mutations 18%, garbage
   collection 17% and the mutations themselves 12%. Most of the last three is cache misses; huge pages for the whole heap are untried.
 - 27,000 blocks/s at 75% full. One goroutine reads a victim, writes the copies, updates the index and checkpoints, in turn.
@@ -58,6 +60,25 @@ and each rewrites most leaves. The larger release gave 1,203 (2 GiB).
   With `io_submit`, fio reached 271 MB/s for a fifth of the processor time a read, so `vfs.OS.ReadBatch` should use it.
 - Under saturation garbage collection lags, and the files reached 3.7 times the live data, although it starts at 2.
 
+## A second pass over processor time
+Three alternating runs each, at a load average of 90 to 130.
+
+| Change | Before | After |
+|---|---|---|
+| One descent for a run of unwritten blocks (`BenchmarkIndex`, load) | 876 to 1,061 ns a block | 472 to 603 ns |
+| Overwrites in place, without recomputing the leaf's summary (`BenchmarkIndex`, uniform) | 3.4 to 4.2 µs | 3.3 to 3.6 µs |
+| Huge pages for the whole heap (`BenchmarkOverwrite`, one run; not kept) | 12.8 µs a block | 12.3 µs |
+| Everything kept, with the changes to garbage collection (`BenchmarkOverwrite`, 25% full) | 12.1 to 14.6 µs | 13.1 to 13.8 µs |
+
+The budget of 3 to 5 µs is missed, and the total did not measurably improve. Copying a cold block takes 16% of the profile, system
+calls 13%, and the generator 8%; the rest is spread over cache misses. In one profile of a node under the database mix, commits,
+mutations, the index and collection together took about 14% of its processor time, so the double application of mutations was left alone.
+
 ## Tests
+`FuzzDecodeMutations` once failed without a failing input. With `-fuzztime 1s`, 9 of 150 runs on a loaded machine ended with
+`context deadline exceeded`, and none with another error. Go 1.26's `internal/fuzz` compares the expired context's error with
+that of its child, which is cancelled a moment later. A count, such as `-fuzztime 1000000x`, has no deadline. Three million
+executions found no failing input.
+
 500 seeds of the model test and 2,000 of the injected-failure test passed on the first version. Leaving out the sync of a
 commit, of a checkpoint's segments, of the superblock or of the directory each makes `TestCrashAtEveryOperation` fail.
