@@ -170,7 +170,17 @@ func (s *stream) hasRoomFor(sequence store.Sequence, now time.Duration) bool {
 		return false
 	}
 	unsentBytes, creditLimit := o.getEndBytes(sequence)-o.getEndBytes(s.position)-uint64(s.fragmentBytes), sender.getCreditLimit()
-	return sender.creditBytes-s.creditBytes+unsentBytes <= creditLimit || unsentBytes <= creditLimit/uint64(max(1, sender.ready.count))
+	totalBytes := sender.creditBytes - s.creditBytes + unsentBytes
+	if totalBytes <= creditLimit || unsentBytes <= creditLimit/uint64(max(1, sender.ready.count)) {
+		return true
+	}
+	// A standing backlog reduces the credit of the groups that cause it. Another group may use the rest of creditTime.
+	return !s.hasStandingBacklog() && unsentBytes <= creditLimit && float64(totalBytes) <= sender.drainRate*creditTime.Seconds()
+}
+
+// hasStandingBacklog reports whether the stream has had unsent records for standingBacklogTickCount ticks.
+func (s *stream) hasStandingBacklog() bool {
+	return s.isReady && s.owner.engine.tickCount-s.readyTickCount >= standingBacklogTickCount
 }
 
 // updateCredit accounts for the acknowledged bytes that the stream has not sent.

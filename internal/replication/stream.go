@@ -20,6 +20,8 @@ type stream struct {
 	// isStopped means that the follower refused records at stopTime.
 	isStopped, isClosed, isReady bool
 	stopTime                     time.Duration
+	// readyTickCount is the engine's tickCount when isReady last became true.
+	readyTickCount uint64
 	// position is the last record that was sent whole, and fragmentBytes what was sent of the next.
 	position      store.Sequence
 	fragmentBytes int
@@ -188,7 +190,7 @@ func (s *stream) enqueueStream() {
 		return
 	}
 	if !s.isReady {
-		s.isReady = true
+		s.isReady, s.readyTickCount = true, s.owner.engine.tickCount
 		sender.ready.pushBack(s)
 	}
 	sender.isUrgent = sender.isUrgent || !s.isStarted || s.owner.group.hasSynchronousVolume()
