@@ -29,3 +29,19 @@ The guess that `always` costs CPU time on any data was wrong: on zeros it saves 
 ## Limits
 - `auto` cannot tell a saturated link from a saturated receiver: it also compressed on saturated loopback.
 - If replication's window, and not the sockets, holds the sender back, there is no backlog and `auto` does not compress.
+
+## On disk: estimated, not built
+s2 on 64 MiB of the database mix's payloads and of random bytes, one thread, three runs on a loaded machine:
+
+| Unit of compression | Size of the mix | Encode, µs per 4 KiB | Decode | Encode of random bytes |
+|---|---|---|---|---|
+| 4 KiB | 53.6% | 2.4 to 2.8 | 0.9 | 1.7 to 2.1 |
+| 16 KiB | 52.1% | 2.4 to 3.4 | 0.8 to 1.0 | 1.3 to 1.9 |
+| 128 KiB | 51.8% | 2.5 to 3.0 | 0.7 to 0.8 | 0.9 to 1.3 |
+
+Single blocks compress almost as well as large units here, because the mix's compressible half is constant bytes. Compressing both copies would cost about
+5 µs a block, a tenth of the CPU at saturation, and 16 to 21 µs on text like the rows above. It would save 46% of the disk's bytes on this data and nothing on encrypted volumes.
+
+It is not built. It would raise the disk's limit in bytes, but the latency target is missed at a fraction of that limit, on the number of commits
+(throughput.md), which compression does not change. A block would no longer be an aligned 4 KiB, so direct reads, the index's addresses and garbage collection would
+all need lengths, and an overwrite could need more space than the block that it replaces. It is worth building where capacity is the cost.
