@@ -1,6 +1,6 @@
 # The independent check
 
-Done by an engineer who wrote none of the code. All runs: one shared 32-core machine at a load average of 30 to 85.
+Done by an engineer who wrote none of the code. All runs: one shared 32-core machine at a load average of 30 to 130.
 
 ## Promises and their checks
 A name in `code` is a row of `epochvol check`, applied by `TestRandomFaults`. "Schedule" is an assertion of that test itself.
@@ -54,6 +54,9 @@ saturates its links. That raised the age to 1.6 s, and found the first three def
 | A caveat | **A restarted `attach` served the reverted disk** to a client of `NAME` or the empty name | It accepted both in any generation | Only in generation 1, as a node does |
 | Reading | Any node's certificate, also a removed node's, could act as another node | The name in `Hello` was not checked | It must match the certificate, and so must every stripe |
 | A caveat | A node crashed under a cap of 1 GiB | Fixed limits | Go's limit, the NBD pools, the retained log and the caches follow the cgroup's limit or `RLIMIT_DATA`. Only the latter is tested end to end |
+
+After the last fix, seeds 1 to 8 and 101 to 108 passed: 412 faults, of which 303 made processes unreachable, with 1,485,914 operations,
+579 failover reports and 3,509 reported lost writes. The oldest of those was acknowledged 0.9 s before its failure. Eight seeds take about five minutes.
 
 ## Tests that were changed after they failed
 | Change | Judgement |
