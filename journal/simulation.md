@@ -58,3 +58,6 @@ At commit eb536f0, 70000 seeds from 200000 gave no safety failure and one livene
 fetched 52 from the mirror into the standby. When the owner returned with its 51 writes, it no longer counted as intact, because a sealed remote follower ended above it.
 With the witness's store lost as well, recovery waits for `--force`, although every acknowledged write is there. By the same reasoning, with the witness present and the
 mirror restarted, it would report a possible loss that did not happen. Each follower now stores its end with its seal, and the owner is compared with that, not with what a fetch added.
+
+**Defect 10, seed 628935, 1 in 40,000.** A node that was removed, emptied and added again started over at incarnation 1. Peers that remembered its
+incarnation 2 refused its sessions, so it was never backfilled. The quorum now keeps a removed node's last incarnation.

@@ -28,7 +28,8 @@ func (c *Coordinator) AddNode(task *eventloop.Task, request *epochvolv1.AddNodeR
 		return nil, err
 	}
 	return &epochvolv1.AddNodeResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
-		next, revision := &wire.NodeRecord{Name: request.Name, Region: request.Region}, int64(0)
+		lastIncarnation := c.names[quorum.TableRemovedNodes.GetKey(request.Name)].record.GetLastGeneration()
+		next, revision := &wire.NodeRecord{Name: request.Name, Region: request.Region, Incarnation: lastIncarnation}, int64(0)
 		if n := c.nodes[request.Name]; n != nil {
 			next, revision = proto.CloneOf(n.record), n.revision
 		} else if len(c.nodes) >= maxNodeCount {
@@ -108,7 +109,8 @@ func (c *Coordinator) RemoveNode(task *eventloop.Task, request *epochvolv1.Remov
 				return nil, createError(connect.CodeUnavailable, "node %s has not listed the writes that it lost in a failover yet", request.Name)
 			}
 		}
-		floorsKey := quorum.TableFloors.GetKey(request.Name)
+		floorsKey, removedKey := quorum.TableFloors.GetKey(request.Name), quorum.TableRemovedNodes.GetKey(request.Name)
+		guard = joinTransactions(guard, createPut(removedKey, c.names[removedKey].revision, &wire.NameRecord{LastGeneration: n.record.Incarnation}))
 		return []quorum.Transaction{joinTransactions(
 			joinTransactions(guard, createDelete(quorum.TableNodes.GetKey(request.Name), n.revision)), createDelete(floorsKey, c.keyRevisions[floorsKey]),
 		)}, nil

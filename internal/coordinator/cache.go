@@ -31,7 +31,7 @@ type cache struct {
 	nodeList        []*node // Sorted by name.
 	groups          map[uint64]*group
 	groupList       []*group // Sorted by ID; nil after a group is added or deleted.
-	// names holds the entries of both name tables, by key.
+	// names holds the entries of the tables of NameRecords, by key.
 	names map[string]nameEntry
 	// keyRevisions holds every key that the other fields do not give the revision of.
 	keyRevisions map[string]int64
@@ -191,7 +191,7 @@ func (c *Coordinator) applyEvent(event quorum.Event) error {
 	switch table {
 	case quorum.TableGroups:
 		return c.applyGroup(name, event)
-	case quorum.TableVolumeNames, quorum.TableGroupNames:
+	case quorum.TableVolumeNames, quorum.TableGroupNames, quorum.TableRemovedNodes:
 		entry := nameEntry{record: &wire.NameRecord{}, revision: event.Revision}
 		if c.names[event.Key] = entry; event.IsDelete {
 			delete(c.names, event.Key)

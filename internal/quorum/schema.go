@@ -17,6 +17,8 @@ const (
 	TableGroups      Table = "groups"       // hexadecimal group ID: GroupRecord
 	TableVolumeNames Table = "volume-names" // volume name: NameRecord
 	TableGroupNames  Table = "group-names"  // consistency group name: NameRecord
+	// TableRemovedNodes lets a node that is added again continue its incarnations, since its peers refuse lower ones.
+	TableRemovedNodes Table = "removed-nodes" // node name: NameRecord, whose last_generation is the last incarnation
 )
 
 const schemaPrefix = "/epochvol/"

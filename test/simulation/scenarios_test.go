@@ -341,6 +341,36 @@ func TestConcurrentDrainsLeaveOneNode(t *testing.T) {
 	})
 }
 
+// The other nodes refuse any incarnation below the highest that they have seen of a name.
+func TestRemovedNodeReturnsWithAnEmptyDisk(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		returning, settings := c.standby, c.cluster.Nodes[c.standby.index]
+		drainNode := func(n *node) {
+			c.waitUntil(c.task, recoveryTimeout, func() error {
+				_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).DrainNode, &epochvolv1.DrainNodeRequest{Name: n.name})
+				return err
+			})
+		}
+		c.restartNode(returning)
+		c.task.SleepFor(3 * time.Second)
+		drainNode(returning)
+		c.waitUntil(c.task, recoveryTimeout, func() error {
+			_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).RemoveNode, &epochvolv1.RemoveNodeRequest{Name: returning.name})
+			return err
+		})
+		c.faults.maxDiskLossCount = 1
+		c.loseDisk(returning, vfs.NewMemory(), 0)
+		_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).AddNode, &epochvolv1.AddNodeRequest{
+			Name: returning.name, Region: settings.Region, ControlAddress: settings.ControlAddress, PeerAddress: settings.PeerAddress, NbdAddress: settings.NBDAddress,
+		})
+		c.requireSuccess(err)
+		drainNode(c.findFollower(wire.Role_ROLE_STANDBY))
+		c.waitUntilTrue("the returning node has been backfilled", func() bool {
+			return returning.instance != nil && returning.instance.getReplica(c.group).Ranges[0].End >= 2
+		})
+	})
+}
+
 func TestIntactOwnerRecoversWithoutAnyFollowerStore(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		c.faults.maxDiskLossCount = 2
