@@ -79,7 +79,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		return err
 	}
 	i := &instance{process: p, loop: &trackedLoop{Runner: eventloop.NewRunnerOn(p.clock, fiber)}, sessionWarnings: rate.Sometimes{First: 10, Interval: 10 * time.Second}}
-	if i.store, err = store.Open(store.Options{
+	if i.store, err = store.OpenStore(store.Options{
 		Filesystem: vfs.NewOS(), Directory: p.directory.getStorePath(), CapacityBytes: uint64(settings.Capacity),
 		MaxCacheBytes: scaleToMemoryLimit(store.DefaultMaxCacheBytes),
 	}); err != nil {

@@ -292,10 +292,10 @@ func TestCorruptStoreIsReplaced(t *testing.T) {
 	cluster := createCluster(t)
 	node := cluster.Nodes[0]
 	for range 2 { // The second corrupt store replaces the first.
-		corruptStore, err := store.Open(store.Options{Filesystem: vfs.NewOS(), Directory: filepath.Join(node.DataDirectory, "store"), CapacityBytes: uint64(node.Capacity)})
+		corruptStore, err := store.OpenStore(store.Options{Filesystem: vfs.NewOS(), Directory: filepath.Join(node.DataDirectory, "store"), CapacityBytes: uint64(node.Capacity)})
 		requireSuccess(t, err)
 		corruptStore.SetMetadata(0, []byte{0xff})
-		_, err = corruptStore.Commit()
+		_, err = corruptStore.CommitMutations()
 		requireSuccess(t, errors.Join(err, corruptStore.Close()))
 
 		stop := cluster.startNode(node)

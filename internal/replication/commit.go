@@ -49,7 +49,7 @@ func (e *Engine) startCommit(now time.Duration) {
 	}
 	var position store.Position
 	var err error
-	e.scheduler.RunBlocking(func() { position, err = e.store.Commit() }, func() {
+	e.scheduler.RunBlocking(func() { position, err = e.store.CommitMutations() }, func() {
 		if err != nil {
 			e.failStore(err)
 		}

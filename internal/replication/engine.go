@@ -140,7 +140,7 @@ func (e *Engine) loadIdentity() error {
 		e.logger.Error("the store lost durable data; it takes a new store ID and catches up before it counts")
 		e.identity.StoreId = 0
 		e.saveIdentity()
-		if _, err := e.store.Commit(); err != nil {
+		if _, err := e.store.CommitMutations(); err != nil {
 			return fmt.Errorf("discard the store ID: %w", err)
 		}
 	}

@@ -97,7 +97,7 @@ func (g *group) appendRecord(record *store.Record) {
 	} else if g.isVolumeDeleted(record.Volume) {
 		record = &store.Record{Sequence: record.Sequence, Epoch: record.Epoch, Kind: store.KindMarker, UnixNanoseconds: record.UnixNanoseconds}
 	}
-	g.engine.store.Append(g.id, record)
+	g.engine.store.AppendRecord(g.id, record)
 	g.end = record.Sequence
 }
 
@@ -106,7 +106,7 @@ func (g *group) discardData() {
 	g.changeCount++
 	g.temporaryPins, g.metadata.Holes = nil, nil
 	g.saveMetadata()
-	g.engine.store.Cut(g.id, 0, 0)
+	g.engine.store.CutReplica(g.id, 0, 0)
 	g.reloadRanges()
 	g.applyPins()
 	g.closeInvalidExports()
@@ -178,7 +178,7 @@ func (g *group) cutAfter(fork store.Sequence, archive store.Epoch) {
 		g.mirror.cutAfter(fork)
 	}
 	if fork < g.end {
-		g.engine.store.Cut(g.id, fork, archive)
+		g.engine.store.CutReplica(g.id, fork, archive)
 		g.reloadRanges()
 	}
 }
@@ -278,7 +278,7 @@ func (e *Engine) removeGroup(g *group) {
 		return
 	}
 	// The seals must survive a crash between any two mutations, which rules out DeleteReplica.
-	e.store.Cut(g.id, 0, 0)
+	e.store.CutReplica(g.id, 0, 0)
 	for _, archive := range e.store.GetReplica(g.id).Archives {
 		e.store.DeleteArchive(g.id, archive.Epoch)
 	}

@@ -133,7 +133,7 @@ func (s *Store) runIndexWork() (hasMoreWork bool, err error) {
 // waitUntilApplied commits and applies the mutations through position, for a reader that needs them.
 func (s *Store) waitUntilApplied(position Position) error {
 	if Position(s.durablePosition.Load()) < position {
-		if _, err := s.Commit(); err != nil {
+		if _, err := s.CommitMutations(); err != nil {
 			return err
 		}
 	}

@@ -60,7 +60,7 @@ func startMaintenance(s *Store) (stopMaintenance func()) {
 	for _, runStep := range []func() (bool, error){s.RunIndexStep, s.RunGarbageCollectionStep} {
 		workers.Go(func() {
 			for !isDone.Load() {
-				if hasMoreWork, _ := runStep(); !hasMoreWork { // The next Commit reports any failure.
+				if hasMoreWork, _ := runStep(); !hasMoreWork { // The next CommitMutations reports any failure.
 					time.Sleep(20 * time.Millisecond)
 				}
 			}
@@ -81,7 +81,7 @@ func (w *workload) writeBlocks(b *testing.B, writeCount int, pickIndex func(int)
 	workers.Go(func() {
 		for range commitRequests {
 			start := time.Now()
-			_, _ = s.Commit()
+			_, _ = s.CommitMutations()
 			w.commitDurations = append(w.commitDurations, time.Since(start))
 		}
 	})
@@ -94,7 +94,7 @@ func (w *workload) writeBlocks(b *testing.B, writeCount int, pickIndex func(int)
 		record := *w.blocks[index%uint64(len(w.blocks))]
 		w.ends[group]++
 		record.Sequence, record.Offset, record.UnixNanoseconds = w.ends[group], block*BlockSizeBytes, 1<<60
-		s.Append(group, &record)
+		s.AppendRecord(group, &record)
 		if s.SetHorizon(group, record.Sequence-1); count%256 == 255 {
 			commitRequests <- struct{}{}
 		}
@@ -213,7 +213,7 @@ func BenchmarkSmallCommit(b *testing.B) {
 	}
 }
 
-// BenchmarkMutation measures what a write costs the event loop: one Append and one SetHorizon.
+// BenchmarkMutation measures what a write costs the event loop: one AppendRecord and one SetHorizon.
 func BenchmarkMutation(b *testing.B) {
 	const batchCount = 1024
 	s := openStore(b, makeTestOptions(vfs.NewMemory()))
@@ -221,7 +221,7 @@ func BenchmarkMutation(b *testing.B) {
 	for count := 0; b.Loop(); count++ {
 		record := &records[count%batchCount]
 		*record = Record{Sequence: Sequence(count + 1), Kind: KindMarker}
-		s.Append(1, record)
+		s.AppendRecord(1, record)
 		if s.SetHorizon(1, record.Sequence); count%batchCount == batchCount-1 {
 			b.StopTimer()
 			settleStore(b, s)

@@ -8,7 +8,7 @@ import (
 const manifestChunkBytes = 32 << 10
 
 // writeCheckpoint makes the applied state durable, then releases the segments that it does not need.
-// It runs between commits of the log, and delays neither Commit nor readers.
+// It runs between commits of the log, and delays neither CommitMutations nor readers.
 func (s *Store) writeCheckpoint() error {
 	if err := s.writeDirtyNodes(); err != nil {
 		return fmt.Errorf("write index pages: %w", err)

@@ -100,7 +100,7 @@ func measureCollection(b *testing.B, g *requestGenerator, drawRequest func() (in
 	var writtenCount, maxDiskBytes uint64
 	writeBlocks := func(group int, block, blockCount uint64) {
 		ends[group]++
-		s.Append(GroupID(group+1), &Record{
+		s.AppendRecord(GroupID(group+1), &Record{
 			Sequence: ends[group], Kind: KindWrite, Volume: 1, Offset: block * BlockSizeBytes, Length: blockCount * BlockSizeBytes,
 			Data: template.Data[:blockCount*BlockSizeBytes], Checksums: template.Checksums[:blockCount],
 		})

@@ -26,8 +26,8 @@ type commitBatch struct {
 	end logCursor
 }
 
-// Commit makes every earlier mutation durable, and returns the position of the last durable one.
-func (s *Store) Commit() (Position, error) {
+// CommitMutations makes every earlier mutation durable, and returns the position of the last durable one.
+func (s *Store) CommitMutations() (Position, error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	if err := s.commitPendingMutations(); err != nil {

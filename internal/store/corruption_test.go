@@ -83,9 +83,9 @@ func TestCorruptSummaryDoesNotStopCollection(t *testing.T) {
 func TestRepairDistinguishesArchiveFromTail(t *testing.T) {
 	s := openStore(t, makeTestOptions(vfs.NewMemory()))
 	archived := appendRecord(s, 1, KindWrite, 0, 1)
-	s.Cut(1, 0, 7)
+	s.CutReplica(1, 0, 7)
 	current := fillRecord(Record{Sequence: 1, Kind: KindWrite, Volume: 1, Length: BlockSizeBytes}, 99)
-	s.Append(1, current)
+	s.AppendRecord(1, current)
 	s = reopenStore(t, s)
 	for _, e := range s.applied.replicas[1].listEntries() {
 		flipBit(t, s, e.blocks[0].location)
@@ -190,9 +190,9 @@ func TestCorruptMetadata(t *testing.T) {
 			filesystem := vfs.NewMemory()
 			s, record := createSparseSegments(t, filesystem)
 			test.corrupt(t, reopenStore(t, s), filesystem)
-			s, err := Open(makeTestOptions(filesystem.Clone()))
+			s, err := OpenStore(makeTestOptions(filesystem.Clone()))
 			if !errors.Is(err, test.expected) {
-				t.Fatalf("Open returned %v, expected %v", err, test.expected)
+				t.Fatalf("OpenStore returned %v, expected %v", err, test.expected)
 			}
 			if err == nil {
 				requireBlocks(t, s, 3, record.Data)

@@ -19,7 +19,7 @@ import (
 // together are its mutations. A writer leaves a segment when less than minFrameBytes remains
 // before the segment's summary (summary.go).
 //
-// The nonce is secret and changes at every Open, so neither a stale frame in a recycled file nor
+// The nonce is secret and changes at every OpenStore, so neither a stale frame in a recycled file nor
 // a client's block that imitates a header can extend the log. Relocated blocks have the nonce 0.
 const (
 	frameFixedBytes    = 41

@@ -23,14 +23,14 @@ func requireNoError(t testing.TB, err error) {
 
 func openStore(t testing.TB, options Options) *Store {
 	t.Helper()
-	s, err := Open(options)
+	s, err := OpenStore(options)
 	requireNoError(t, err)
 	return s
 }
 
 func commitStore(t testing.TB, s *Store) {
 	t.Helper()
-	_, err := s.Commit()
+	_, err := s.CommitMutations()
 	requireNoError(t, err)
 }
 
@@ -97,7 +97,7 @@ func appendRecord(s *Store, group GroupID, kind RecordKind, block, blockCount ui
 	record := fillRecord(Record{
 		Sequence: sequence, Epoch: 1, Kind: kind, Volume: 1, Offset: block * BlockSizeBytes, Length: blockCount * BlockSizeBytes,
 	}, uint64(group)<<56|uint64(sequence)<<20)
-	s.Append(group, record)
+	s.AppendRecord(group, record)
 	return record
 }
 

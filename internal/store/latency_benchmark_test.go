@@ -42,14 +42,14 @@ func (s *latencyStore) writeBlocks(blockRate float64, blockCount uint64) error {
 				group, block, count = fillGroup, writtenCount-s.generator.firstIndexes[fillGroup], 32
 			}
 			s.ends[group]++
-			s.Append(GroupID(group+1), &Record{
+			s.AppendRecord(GroupID(group+1), &Record{
 				Sequence: s.ends[group], Kind: KindWrite, Volume: 1, Offset: block * BlockSizeBytes, Length: count * BlockSizeBytes,
 				Data: s.template.Data[:count*BlockSizeBytes], Checksums: s.template.Checksums[:count],
 			})
 			s.SetHorizon(GroupID(group+1), s.ends[group])
 			startTimes, writtenCount = append(startTimes, startTime), writtenCount+count
 		}
-		if _, err := s.Commit(); err != nil {
+		if _, err := s.CommitMutations(); err != nil {
 			return err
 		}
 		for _, startTime := range startTimes {

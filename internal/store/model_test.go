@@ -186,7 +186,7 @@ func (m model) generateOperation(random *rand.Rand) operation {
 		if choice < 149 {
 			sequence = pickBetween(0, end) * Sequence(min(choice-145, 1))
 		}
-		return operation{group, func(s *Store) { s.Cut(group, sequence, archive) }, func(r *modelReplica) { r.cutReplica(sequence, archive) }}
+		return operation{group, func(s *Store) { s.CutReplica(group, sequence, archive) }, func(r *modelReplica) { r.cutReplica(sequence, archive) }}
 	case choice >= 160 && choice < 166:
 		archive := Epoch(1 + random.IntN(2))
 		return operation{group, func(s *Store) { s.DeleteArchive(group, archive) }, func(r *modelReplica) { delete(r.archives, archive) }}
@@ -223,7 +223,7 @@ func (m model) generateOperation(random *rand.Rand) operation {
 		}
 	}
 	record := generateRecord(random, end+1)
-	return operation{group, func(s *Store) { s.Append(group, record) }, func(r *modelReplica) {
+	return operation{group, func(s *Store) { s.AppendRecord(group, record) }, func(r *modelReplica) {
 		r.tail, r.versions = append(r.tail, record), record.AppendVersions(r.versions)
 		r.ranges[len(r.ranges)-1].End++
 		r.times[record.Sequence] = record.UnixNanoseconds

@@ -6,7 +6,7 @@ import (
 )
 
 // Mutations never block and do no I/O. Readers see them at once. A crash keeps a prefix of them
-// that includes everything before the last Commit. A violated precondition panics.
+// that includes everything before the last CommitMutations. A violated precondition panics.
 
 type mutationKind uint8
 
@@ -45,9 +45,9 @@ type mutationDetails struct {
 	metadata []byte
 }
 
-// Append adds record, whose Sequence must follow the replica's end, to the tail.
+// AppendRecord adds record, whose Sequence must follow the replica's end, to the tail.
 // The store keeps the pointer, and the caller must not modify the record.
-func (s *Store) Append(group GroupID, record *Record) {
+func (s *Store) AppendRecord(group GroupID, record *Record) {
 	s.addMutation(mutation{kind: mutationAppend, group: group, entry: newCheckedEntry(group, record)})
 }
 
@@ -81,10 +81,10 @@ func (s *Store) SetPins(group GroupID, pins []Sequence) {
 	s.addMutation(mutation{kind: mutationSetPins, group: group, details: &mutationDetails{pins: sortedPins}})
 }
 
-// Cut removes everything above sequence. Unless archive is 0, the removed tail records are added
+// CutReplica removes everything above sequence. Unless archive is 0, the removed tail records are added
 // to the archive of that epoch. If sequence is below the horizon, the replica ends at the highest
 // covered pin or range end at or below sequence, or becomes empty. Pins and metadata remain.
-func (s *Store) Cut(group GroupID, sequence Sequence, archive Epoch) {
+func (s *Store) CutReplica(group GroupID, sequence Sequence, archive Epoch) {
 	s.addMutation(mutation{kind: mutationCut, group: group, sequence: sequence, argument: uint64(archive)})
 }
 

@@ -25,7 +25,7 @@ const (
 	DefaultMaxCacheBytes = 320 << 20
 )
 
-// Options configures Open. A size of 0 is derived from CapacityBytes.
+// Options configures OpenStore. A size of 0 is derived from CapacityBytes.
 type Options struct {
 	Filesystem vfs.Filesystem
 	Directory  string

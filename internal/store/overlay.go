@@ -10,7 +10,7 @@ const (
 	maxEntryBucketCount = 64
 )
 
-// overlay finds the records of a long tail by block. Readers build it on demand, so Append does
+// overlay finds the records of a long tail by block. Readers build it on demand, so AppendRecord does
 // no work for each block, and a replica that nobody reads has none.
 type overlay struct {
 	mutex        sync.Mutex

@@ -47,7 +47,7 @@ func (h *history) runStep() (err error) {
 	switch choice := h.random.IntN(100); {
 	case choice < 15:
 		var position Position
-		position, err = h.store.Commit()
+		position, err = h.store.CommitMutations()
 		h.committedPosition = max(h.committedPosition, position)
 	case choice < 22:
 		_, err = h.store.RunIndexStep()
@@ -67,7 +67,7 @@ func (h *history) recoverHistory(filesystem *vfs.Memory, minPosition Position) (
 	recovered := &history{random: h.random, options: h.options, filesystem: filesystem, model: model{}}
 	recovered.options.Filesystem = filesystem
 	var err error
-	if recovered.store, err = Open(recovered.options); err != nil {
+	if recovered.store, err = OpenStore(recovered.options); err != nil {
 		return nil, err
 	}
 	recovered.committedPosition = recovered.store.GetPosition()
@@ -204,7 +204,7 @@ func TestFailureOfAnyOperation(t *testing.T) {
 			err = h.runStep()
 		}
 		if kind != vfs.OperationRead {
-			_, commitErr := h.store.Commit()
+			_, commitErr := h.store.CommitMutations()
 			_, readErr := h.store.ReadBlocks(1, 1, 0, 1, 1)
 			if !errors.Is(err, injected) || !errors.Is(commitErr, ErrFailed) || !errors.Is(readErr, ErrFailed) {
 				t.Fatalf("after a failed %s: step=%v commit=%v read=%v, expected ErrFailed", kind, err, commitErr, readErr)
@@ -239,7 +239,7 @@ func TestFlippedBitNeverGivesWrongData(t *testing.T) {
 			}
 			options := h.options
 			options.Filesystem = flipped
-			s, err := Open(options)
+			s, err := OpenStore(options)
 			var corruptions []*CorruptionError
 			if err == nil {
 				corruptions, err = scrubStore(s)

@@ -78,7 +78,7 @@ func TestFullStoreKeepsWorkingAndRecovers(t *testing.T) {
 		overshoot := foldRecord(s, KindWrite, blockCount, capacityBytes/32/BlockSizeBytes)
 		for range capacityBytes / BlockSizeBytes {
 			s.SetMetadata(1, makeData(1, 1)[:500])
-			commitStore(t, s) // Without maintenance, Commit must reclaim space itself.
+			commitStore(t, s) // Without maintenance, CommitMutations must reclaim space itself.
 		}
 		s = reopenStore(t, s)
 		requireBlocks(t, s, blockCount, overshoot.Data)
@@ -117,7 +117,7 @@ func TestIgnoringSpaceFullFailsWithoutLoss(t *testing.T) {
 	var committed []*Record
 	for {
 		record := foldRecord(s, KindWrite, uint64(len(committed))*4, 4)
-		if _, err := s.Commit(); errors.Is(err, ErrNoSpace) && errors.Is(err, ErrFailed) {
+		if _, err := s.CommitMutations(); errors.Is(err, ErrNoSpace) && errors.Is(err, ErrFailed) {
 			break
 		} else if err != nil {
 			t.Fatal(err)

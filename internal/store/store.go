@@ -2,7 +2,7 @@
 //
 // A store has no goroutine, timer or clock, and is deterministic given the order of calls.
 //
-// It keeps every replica twice. A mutation changes the current state at once, in memory. Commit
+// It keeps every replica twice. A mutation changes the current state at once, in memory. CommitMutations
 // appends the mutations to the log. RunIndexStep then replays them on the applied state, which
 // also owns the index and the accounting of live blocks. A checkpoint is the applied state, and
 // recovery replays the log after it with the same code.
@@ -72,9 +72,9 @@ type counters struct {
 	writtenBytes, logBytes, relocatedBytes, checkpointBytes, commitCount, checkpointCount atomic.Uint64
 }
 
-// Open opens the store in options.Directory, or creates it. It returns an error that wraps
+// OpenStore opens the store in options.Directory, or creates it. It returns an error that wraps
 // vfs.ErrLocked, ErrUnsupportedFormat or ErrCorrupt if the directory cannot be used.
-func Open(options Options) (*Store, error) {
+func OpenStore(options Options) (*Store, error) {
 	s := &Store{options: options.applyDefaults(), replicas: map[GroupID]*replica{}}
 	s.applied.replicas = map[GroupID]*replica{}
 	err := s.options.validateSizes()
@@ -127,8 +127,8 @@ func (s *Store) closeFiles() error {
 	return errors.Join(err, s.directoryLock.Close())
 }
 
-// HasLostData reports that Open found a corrupt commit that had been durable, and dropped it and
-// all later ones. Later calls of Open report it too, until a mutation has been committed.
+// HasLostData reports that OpenStore found a corrupt commit that had been durable, and dropped it and
+// all later ones. Later calls of OpenStore report it too, until a mutation has been committed.
 func (s *Store) HasLostData() bool { return s.hasLostData }
 
 // GetPosition returns the position of the last mutation.

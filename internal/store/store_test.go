@@ -23,8 +23,8 @@ func TestOpenRefusesInvalidOptions(t *testing.T) {
 	} {
 		options := makeTestOptions(vfs.NewMemory())
 		modify(&options)
-		if _, err := Open(options); err == nil {
-			t.Errorf("%s: Open succeeded", name)
+		if _, err := OpenStore(options); err == nil {
+			t.Errorf("%s: OpenStore succeeded", name)
 		}
 	}
 }
@@ -32,8 +32,8 @@ func TestOpenRefusesInvalidOptions(t *testing.T) {
 func TestStoreOnKernelFilesystem(t *testing.T) {
 	options := Options{Filesystem: vfs.NewOS(), Directory: t.TempDir() + "/node/store", CapacityBytes: 64 << 20}
 	s := openStore(t, options)
-	if _, err := Open(options); !errors.Is(err, vfs.ErrLocked) {
-		t.Fatalf("second Open returned %v, expected ErrLocked", err)
+	if _, err := OpenStore(options); !errors.Is(err, vfs.ErrLocked) {
+		t.Fatalf("second OpenStore returned %v, expected ErrLocked", err)
 	}
 	indexed, inTail := foldRecord(s, KindWrite, 7, 300), appendRecord(s, 1, KindWrite, 1<<34, 2)
 	s.SetMetadata(0, []byte("node"))
@@ -44,8 +44,8 @@ func TestStoreOnKernelFilesystem(t *testing.T) {
 		t.Fatalf("groups=%v metadata=%q", groups, metadata)
 	}
 	requireNoError(t, s.Close())
-	if _, err := s.Commit(); !errors.Is(err, ErrClosed) {
-		t.Fatalf("Commit after Close returned %v", err)
+	if _, err := s.CommitMutations(); !errors.Is(err, ErrClosed) {
+		t.Fatalf("CommitMutations after Close returned %v", err)
 	}
 }
 
@@ -68,10 +68,10 @@ func TestViolatedPreconditionsPanicAndChangeNothing(t *testing.T) {
 	s := openStore(t, makeTestOptions(vfs.NewMemory()))
 	appendRecord(s, 1, KindWrite, 0, 1)
 	for name, mutate := range map[string]func(){
-		"sequence gap":          func() { s.Append(1, &Record{Sequence: 3, Kind: KindMarker}) },
-		"missing data":          func() { s.Append(1, &Record{Sequence: 2, Kind: KindWrite, Length: 512}) },
-		"unknown kind":          func() { s.Append(1, &Record{Sequence: 2}) },
-		"offset overflow":       func() { s.Append(1, &Record{Sequence: 2, Kind: KindZero, Offset: 1 << 63, Length: 1 << 63}) },
+		"sequence gap":          func() { s.AppendRecord(1, &Record{Sequence: 3, Kind: KindMarker}) },
+		"missing data":          func() { s.AppendRecord(1, &Record{Sequence: 2, Kind: KindWrite, Length: 512}) },
+		"unknown kind":          func() { s.AppendRecord(1, &Record{Sequence: 2}) },
+		"offset overflow":       func() { s.AppendRecord(1, &Record{Sequence: 2, Kind: KindZero, Offset: 1 << 63, Length: 1 << 63}) },
 		"range above horizon":   func() { s.AddRange(1, Range{0, 1}) },
 		"version above horizon": func() { s.InsertVersions(1, []Version{{Sequence: 1, BlockCount: 1}}) },
 		"repair without data":   func() { s.RepairBlock(1, Version{Sequence: 1, BlockCount: 1}) },
@@ -192,7 +192,7 @@ func TestConcurrentUse(t *testing.T) {
 			}
 		})
 	}
-	startWorker(func(*rand.Rand) error { _, err := s.Commit(); return err })
+	startWorker(func(*rand.Rand) error { _, err := s.CommitMutations(); return err })
 	startWorker(func(*rand.Rand) error { _, err := s.RunIndexStep(); return err })
 	startWorker(func(*rand.Rand) error { _, err := s.RunGarbageCollectionStep(); return err })
 	for range 2 {
@@ -227,12 +227,12 @@ func TestConcurrentUse(t *testing.T) {
 			return nil
 		}
 		sequence, block := end.Load()+1, random.Uint64N(blockCount)
-		s.Append(1, fillRecord(Record{Sequence: Sequence(sequence), Kind: KindWrite, Volume: 1, Offset: block * BlockSizeBytes, Length: BlockSizeBytes}, sequence<<16|block))
+		s.AppendRecord(1, fillRecord(Record{Sequence: Sequence(sequence), Kind: KindWrite, Volume: 1, Offset: block * BlockSizeBytes, Length: BlockSizeBytes}, sequence<<16|block))
 		lastSequences[block].Store(sequence)
 		s.SetHorizon(1, Sequence(max(end.Add(1), 100)-100))
 		if appendRecord(s, 2, KindWrite, block, 1); sequence%50 == 0 {
 			s.SetHorizon(2, 20)
-			s.Cut(2, 0, 0)
+			s.CutReplica(2, 0, 0)
 		}
 		return nil
 	})

@@ -49,7 +49,7 @@ type ReplicaState struct {
 	Archives []ArchiveState
 }
 
-// ArchiveState describes the records that Cut saved under one epoch.
+// ArchiveState describes the records that CutReplica saved under one epoch.
 type ArchiveState struct {
 	Epoch Epoch
 	Range Range
@@ -69,7 +69,7 @@ const (
 	SpaceFull
 )
 
-// Usage holds the store's gauges, and counters since Open.
+// Usage holds the store's gauges, and counters since OpenStore.
 type Usage struct {
 	// CapacityBytes limits DiskBytes, and UsableBytes limits LiveBytes.
 	CapacityBytes, UsableBytes uint64

@@ -88,11 +88,11 @@ func (s *simulation) fillDisk(n *node, duration time.Duration) {
 		s.scheduleEvent(10*time.Millisecond, appendFiller)
 		if i.engine.IsReady() && i.store.GetSpaceState() == store.SpaceAvailable {
 			end, length := getReplicaEnd(i.store.GetReplica(fillerGroup)), uint64(len(fillerData))
-			i.store.Append(fillerGroup, &store.Record{
+			i.store.AppendRecord(fillerGroup, &store.Record{
 				Sequence: store.Sequence(end + 1), Kind: store.KindWrite, Volume: 1, Offset: end * length, Length: length, Data: fillerData, Checksums: checksums,
 			})
 			i.store.SetHorizon(fillerGroup, store.Sequence(end+1))
-			i.RunBlocking(func() { _, _ = i.store.Commit() }, func() {}) // The engine notices a failed store by itself.
+			i.RunBlocking(func() { _, _ = i.store.CommitMutations() }, func() {}) // The engine notices a failed store by itself.
 		}
 	}
 	appendFiller()
@@ -101,6 +101,6 @@ func (s *simulation) fillDisk(n *node, duration time.Duration) {
 func (n *node) releaseFiller() {
 	if i := n.instance; i != nil && i.engine.IsReady() && n.fullDiskCount == 0 && slices.Contains(i.store.ListGroups(), fillerGroup) {
 		i.store.DeleteReplica(fillerGroup)
-		i.RunBlocking(func() { _, _ = i.store.Commit() }, func() {})
+		i.RunBlocking(func() { _, _ = i.store.CommitMutations() }, func() {})
 	}
 }

@@ -97,7 +97,7 @@ func (s *simulation) findNode(name string) *node {
 }
 
 func (s *simulation) openStore(disk *vfs.Memory) (*store.Store, error) {
-	return store.Open(store.Options{
+	return store.OpenStore(store.Options{
 		Filesystem: disk, Directory: storeDirectory, CapacityBytes: s.capacityBytes, SegmentBytes: 64 << 10,
 		CheckpointIntervalBytes: s.checkpointBytes, TailCacheBytes: s.tailCacheBytes,
 	})

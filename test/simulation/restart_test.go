@@ -14,11 +14,11 @@ import (
 func appendBlocks(t *testing.T, target *store.Store, end uint64) {
 	for block := getReplicaEnd(target.GetReplica(1)); block < end; block++ {
 		data := bytes.Repeat([]byte{byte(block + 1)}, store.BlockSizeBytes)
-		target.Append(1, &store.Record{
+		target.AppendRecord(1, &store.Record{
 			Sequence: store.Sequence(block + 1), Kind: store.KindWrite, Volume: 1, Offset: block * store.BlockSizeBytes, Length: store.BlockSizeBytes,
 			Data: data, Checksums: store.ComputeBlockChecksums(data),
 		})
-		_, err := target.Commit()
+		_, err := target.CommitMutations()
 		if err == nil {
 			_, err = target.RunIndexStep()
 		}
