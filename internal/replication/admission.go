@@ -170,6 +170,9 @@ func (s *stream) hasRoomFor(sequence store.Sequence, now time.Duration) bool {
 		return false
 	}
 	unsentBytes, creditLimit := o.getEndBytes(sequence)-o.getEndBytes(s.position)-uint64(s.fragmentBytes), sender.getCreditLimit()
+	if s.hasStandingBacklog() { // Also while a burst of confirmations leaves the window briefly open.
+		creditLimit = min(creditLimit, sender.getBackloggedCreditLimit())
+	}
 	totalBytes := sender.creditBytes - s.creditBytes + unsentBytes
 	if totalBytes <= creditLimit || unsentBytes <= creditLimit/uint64(max(1, sender.ready.count)) {
 		return true

@@ -79,9 +79,13 @@ func (s *sender) getWindowBytes() uint64 {
 	return minWindowBytes + uint64(s.drainRate*s.getWindowTime().Seconds())
 }
 
+func (s *sender) getBackloggedCreditLimit() uint64 {
+	return max(minCongestedCreditBytes, uint64(s.drainRate*backloggedCreditTime.Seconds()))
+}
+
 func (s *sender) getCreditLimit() uint64 {
 	if s.hasStandingBacklog() {
-		return max(minCongestedCreditBytes, uint64(s.drainRate*backloggedCreditTime.Seconds()))
+		return s.getBackloggedCreditLimit()
 	}
 	minBytes := uint64(minCreditBytes)
 	if s.isCongested {
