@@ -7,6 +7,9 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
+// partnerReturnTimeout is how long after a region's return only an owner's partners become its witnesses.
+const partnerReturnTimeout = 5 * time.Second
+
 // placement chooses nodes for one batch of changes, and remembers its choices until they are committed.
 type placement struct {
 	coordinator   *Coordinator
@@ -61,7 +64,9 @@ func (p *placement) findNode(owner *node, r *region, role wire.Role, record *wir
 			consider(r.nodes[index])
 		}
 	}
-	if best == nil {
+	// The first node of a returning region would otherwise become the witness of every group that lacks one.
+	isAwaitingPartners := role == wire.Role_ROLE_WITNESS && !r.isActive() && p.now-r.changeTime < partnerReturnTimeout
+	if best == nil && !isAwaitingPartners {
 		for _, n := range r.nodes {
 			consider(n)
 		}
