@@ -1,7 +1,7 @@
 # The fleet on separate machines
 
 docs/fleet.md has the current figures, the machines and the method. This file has every run in order, and what each one broke.
-Every run that ended recorded histories, and `epochvol check` found no violation in any. Each configuration ran once, so a comparison
+`epochvol check` found no violation in any run; runs 10 and 15 were not checked. Each configuration ran once, so a comparison
 below is one run against one run, on machines whose speed varies by a factor of 2.
 
 ## Runs
@@ -21,6 +21,12 @@ below is one run against one run, on machines whose speed varies by a factor of 
 | 13 | 48, 4,000, 300,000 | Burst to 900,000 for 60 s | 805,000 carried, lag 2.8 s. Commit p99 130 ms outside the burst. |
 | 14 | The same | Loss of the leader's region in a burst; return; failback | **Last volume 22.3 s. Lag 9.4 s, with 140 breaches on three nodes.** |
 | 15 | The same | The 30-minute run | **Stopped after 150 s: the lag was 1 to 3 s.** No history was completed. |
+| 16 | The same | 30 minutes, on the data of run 15 | 301,600 carried; commit 12 / 84 ms; lag p99 1.75 s. An episode at 1,600 to 1,670 s stalled volumes for up to 10.7 s; the sampler kept no figures by node, so its cause is unknown. One machine had 40% of its busy time stolen since boot. |
+| 17 | The same | Run 14 again, ended 35 s sooner | Last volume 13.3 s. **Lag 5.4 s, 14 breaches. The region never became `active`: one node was full.** |
+| 18 | The same | Partition with clock steps, started by mistake in that state | No violation. **305 writes got ENOSPC, so `bench` failed**; last volume 27 s, after the heal. |
+| 19 | 48, 4,000 in one region, 150,000 and a burst | Loss of that region | Last volume 14.2 s, lag 2.7 s |
+| 20 | 24, 2,000, 150,000 | None | Commit 12 / 64 ms |
+| 21, 22 | 6, 600, 10,000 and a burst | MTU 1,500; 0.1% and 1% loss | Lag at most 0.63 s |
 
 ## What broke
 ### The coordinator's cache never caught up (run 7)
@@ -40,7 +46,7 @@ which cut the region's return from 55 to 17 s. A failback of 40,000 volumes was 
 
 ### Each owner used one of its two partners (seen in run 14)
 `ss` showed 3.9 GB on one mirror session and none on the other. With equal nodes, the least loaded partner was always the first. Placement
-now counts an owner's own replicas twice. Commit p99 at 300,000 blocks/s fell from about 130 ms to about 70.
+now counts an owner's own replicas twice. Commit p99 at 300,000 blocks/s fell from about 130 ms to about 70 in the first minute.
 
 ### One fetch held 1,000 promotions (run 14)
 Some standbys had lagged in the burst, so the witnesses had more. Their fetch over saturated links took 8.2 s, and the whole batch waited. Groups are now committed by fetching node.
@@ -51,11 +57,18 @@ standby was then lost, that backlog had to cross the witness's saturated link, w
 credit is now 100 ms instead of 500, and such a link inherits nothing. A second rise to 7.7 s, 30 s after the fault, had no such cause; the stripes below may explain it.
 
 ### Stripes made a lossy path slower (run 15)
-One node of 48 had all the lag. Its session to one peer carried about 7 MB/s on 16 connections, with 5 to 15% retransmitted segments and timeouts of up to
+One node of 48 had all the lag. Its session to one peer carried about 7 MB/s on 16 connections, with about 4 to 11% retransmitted segments and timeouts of up to
 900 ms. Any backlog of 10 ms, so any 1 MiB write, woke every stripe. A stripe with two segments in flight repairs a loss only by a timeout, and the session
 delivers in order, so all stripes waited for the unluckiest. The emulated WAN had not shown this. A further stripe now needs 1 MiB of queue or 50 ms of its age.
 On the same machines the worst lag fell from about 1.6 s to 0.2 s at the median (with the smaller credit, which applies only to a saturated link). On the emulated
 WAN, 8 stripes at 0.5% loss carried 245 and 279 MB/s against 280 and 274 before. With 32 the runs overlap (234 to 634 against 248 to 611, on an overloaded machine).
+
+### A full node after a return (runs 17 and 18)
+One returning node had 506 replicas where another had 168, and 6.4 GB of live data. From the code, the first node that is up becomes the witness of every
+group whose partners are still starting. For 5 s after a return only partners are now chosen. That has a unit test, and was not run on the fleet.
+Whether those roles or hot volumes filled the node was not established; runs 16 and 17 used different working sets, which added up.
+
+Still open: nothing moves a standby off a full node, and the lag of 5.4 s in run 17. The rest of the commit's tail is unexplained too.
 
 ### Smaller
 - A returning standby set the pace with a rate estimate of zero (run 3). It now starts from the witness's.
