@@ -78,3 +78,7 @@ Still open: nothing moves a standby off a full node, and the lag of 5.4 s in run
 - That smaller machines would do better, since each has its own tunnel. Twice the nodes cost 20% more CPU a block, and a hot volume fills a small node sooner.
 - That BBR's pacing was the commit's tail. CUBIC gained 20%; the unused partner was worth twice that.
 - That the quorum would be the limit at 40,000 volumes. It took 40,000 transactions in about 3 s. The limit was the one loop that reads it.
+
+## Power loss, twice
+Run 2 (nine nodes, 4,000 volumes, 30,000 blocks/s) lost none of 911,435 acknowledged writes, but preceded the poller, AIO and the store's new garbage collection.
+It was repeated at commit 5aa36eb on six nodes, with a region loss added: 670,376 operations, 413 failovers, all from that region loss, and no violation.
