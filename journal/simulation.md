@@ -61,3 +61,6 @@ mirror restarted, it would report a possible loss that did not happen. Each foll
 
 **Defect 10, seed 628935, 1 in 40,000.** A node that was removed, emptied and added again started over at incarnation 1. Peers that remembered its
 incarnation 2 refused its sessions, so it was never backfilled. The quorum now keeps a removed node's last incarnation.
+
+**Defect 11, seed 819063, 1 in 100,000.** An owner restarted on a restored disk that only its followers' ends revealed, so its groups had to move to the standby's
+region, which was `resyncing` and waited for those groups. A region no longer waits for a group whose recovery waits for it.

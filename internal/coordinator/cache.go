@@ -94,6 +94,8 @@ type group struct {
 	isBusy        bool
 	retryTime     time.Duration
 	blockedReason string
+	// regionWaitEpoch is the last epoch whose recovery waited for its candidate's region to become active.
+	regionWaitEpoch uint64
 	// The times since which the owner has reported the follower as unusable, or 0.
 	standbyFailTime, mirrorFailTime time.Duration
 	// verifiedFollower is the number of the standby whose digest matched since its region returned.

@@ -50,7 +50,8 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 		return
 	}
 	// A group without an owner cannot backfill. Its recovery completes the replica before it promotes it.
-	if cause := c.findRecoveryCause(g, now); cause == causeNodeLoss || cause == causeDiskLoss || cause == causeRegionLoss && g.blockedReason != "" {
+	if cause := c.findRecoveryCause(g, now); cause == causeNodeLoss || cause == causeDiskLoss || cause == causeRegionLoss && g.blockedReason != "" ||
+		cause == causeRestart && g.regionWaitEpoch == g.record.Epoch {
 		return
 	}
 	target := c.regions[standby.Member.Region]

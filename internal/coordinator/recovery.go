@@ -178,6 +178,7 @@ func (c *Coordinator) checkTargetRegion(r *recovery, regionName string) error {
 	if target == nil || target.isActive() || regionName == r.record.Owner.Region || r.cause == causeRegionLoss || r.isForced {
 		return nil
 	}
+	r.group.regionWaitEpoch = r.record.Epoch
 	return &blockedError{fmt.Sprintf("recovery waits for region %s, which is %s", target.name, regionStateNames[target.state])}
 }
 
