@@ -64,3 +64,5 @@ incarnation 2 refused its sessions, so it was never backfilled. The quorum now k
 
 **Defect 11, seed 819063, 1 in 100,000.** An owner restarted on a restored disk that only its followers' ends revealed, so its groups had to move to the standby's
 region, which was `resyncing` and waited for those groups. A region no longer waits for a group whose recovery waits for it.
+
+After that fix, at commit 0f634f2, seeds 800,000 to 899,999 and the directed scenarios pass, and so do 205 random faults on real processes.
