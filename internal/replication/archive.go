@@ -59,8 +59,11 @@ func (e *Engine) readArchives(task *eventloop.Task, request *wire.ArchiveRequest
 
 // appendLostWrite adds record to page. Its data are the bytes that the client wrote, not whole blocks.
 func appendLostWrite(page *wire.ArchivePage, record *store.Record, includesData bool) {
-	encoded, checksum := encodeRecord(record), uint32(0)
-	encoded.Checksums = nil
+	encoded := &wire.LogRecord{
+		Sequence: uint64(record.Sequence), Epoch: uint64(record.Epoch), Kind: uint32(record.Kind), VolumeId: uint32(record.Volume),
+		Offset: record.Offset, Length: record.Length, UnixNanoseconds: record.UnixNanoseconds,
+	}
+	var checksum uint32
 	if record.Kind == store.KindWrite && record.HasPlaceholder() {
 		page.CorruptSequences = append(page.CorruptSequences, uint64(record.Sequence))
 	} else if record.Kind == store.KindWrite {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/epochvol/epochvol/internal/store"
@@ -20,22 +21,18 @@ func (b *batch) resetBatch() *batch {
 	return b
 }
 
-// appendCommand returns the weight that it adds.
-func (b *batch) appendCommand(command *wire.StreamCommand) int {
+func (b *batch) appendCommand(command *wire.StreamCommand) {
 	b.header.Commands = append(b.header.Commands, command)
 	b.weight += entryOverheadBytes
-	return entryOverheadBytes
 }
 
-// appendFragment returns the weight that it adds.
-func (b *batch) appendFragment(fragment wire.Fragment, data []byte) int {
+func (b *batch) appendFragment(fragment wire.Fragment, data []byte) {
 	fragment.PayloadBytes = uint64(len(data))
 	b.header.AppendFragment(&fragment)
 	if len(data) > 0 {
 		b.payload = append(b.payload, data)
 	}
 	b.weight += len(data) + entryOverheadBytes
-	return len(data) + entryOverheadBytes
 }
 
 func (b *batch) sendBatch(l *link, sentBytes uint64) {
@@ -59,25 +56,35 @@ type receivedFragment struct {
 	record  store.Record
 }
 
-// decodeFragments moves the payload into m.fragments, with one allocation for all records.
-func (m *Message) decodeFragments() error {
-	logBatch := m.header.GetLogBatch()
+// decodeFragments fills m.fragments, with one allocation for all records. Only a log batch may divide a record.
+func (m *Message) decodeFragments(payload *payloadReader) error {
+	sourceRecords := m.header.GetSourceReply().GetRecords()
+	logBatch := cmp.Or(m.header.GetLogBatch(), sourceRecords)
 	m.fragments = make([]receivedFragment, 0, (len(logBatch.GetFragments())+wire.FragmentIntegerCount-1)/wire.FragmentIntegerCount)
 	return logBatch.VisitFragments(func(f wire.Fragment) error {
-		if f.PayloadBytes > uint64(len(m.payload)) {
-			return fmt.Errorf("the payload lacks %d bytes", f.PayloadBytes-uint64(len(m.payload)))
+		data, err := payload.takeBytes(f.PayloadBytes)
+		if err != nil {
+			return err
 		}
 		m.fragments = append(m.fragments, receivedFragment{store.GroupID(f.GroupID), store.Epoch(f.Epoch), store.Sequence(f.Horizon), store.Record{
 			Sequence: store.Sequence(f.Sequence), Epoch: store.Epoch(f.RecordEpoch), Kind: store.RecordKind(f.Kind), Volume: store.VolumeID(f.VolumeID),
-			Offset: f.Offset, Length: f.Length, UnixNanoseconds: f.UnixNanoseconds, Data: m.takePayload(int(f.PayloadBytes)), Checksums: f.Checksums,
+			Offset: f.Offset, Length: f.Length, UnixNanoseconds: f.UnixNanoseconds, Data: data, Checksums: f.Checksums,
 		}})
-		if f.Sequence == 0 {
-			return nil
+		switch {
+		case f.Sequence != 0 && !isValidRecord(&f, &m.fragments[len(m.fragments)-1].record):
+			return fmt.Errorf("invalid record: sequence=%d kind=%d volumeID=%d offset=%d length=%d checksumCount=%d",
+				f.Sequence, f.Kind, f.VolumeID, f.Offset, f.Length, len(f.Checksums))
+		case f.Sequence != 0 && len(data) == len(f.Checksums)*store.BlockSizeBytes:
+			return verifyChecksums(data, f.Checksums)
+		case sourceRecords != nil:
+			return fmt.Errorf("incomplete record in a source reply: sequence=%d payloadBytes=%d checksumCount=%d", f.Sequence, len(data), len(f.Checksums))
 		}
-		record := &m.fragments[len(m.fragments)-1].record
-		if err := validateRecord(record); err != nil || len(record.Data) != len(record.Checksums)*store.BlockSizeBytes {
-			return err // The receiver verifies a fragmented record once it is whole.
-		}
-		return verifyChecksums(record.Data, record.Checksums)
+		return nil // The receiver verifies a fragmented record once it is whole.
 	})
+}
+
+// isValidRecord checks the values of f, since their conversion to the fields of record may have truncated them.
+func isValidRecord(f *wire.Fragment, record *store.Record) bool {
+	return f.Kind >= uint64(store.KindWrite) && f.Kind <= uint64(store.KindMarker) && f.VolumeID == uint64(record.Volume) &&
+		f.Offset <= maxByteOffset && f.Length <= maxByteOffset && len(f.Checksums) <= maxRecordBlocks && record.CountDataBlocks() == uint64(len(f.Checksums))
 }

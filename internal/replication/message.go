@@ -39,13 +39,14 @@ type Network interface {
 // Message is a decoded peer message.
 //
 // Layout, little-endian: headerBytes(4) headerChecksum(4) header payload. The header is a wire.PeerMessage
-// under a CRC-32C. The payload is the block data of its fragments, versions or records, in their order,
+// under a CRC-32C. The payload is the block data of its fragments and then of its versions, in their order,
 // and is covered by the checksums of the blocks.
 type Message struct {
 	header  *wire.PeerMessage
 	payload []byte
-	// fragments holds those of a log batch, with their part of the payload.
+	// The items of a log batch or a source reply, with their parts of the payload.
 	fragments []receivedFragment
+	versions  []store.Version
 }
 
 const (
@@ -77,43 +78,44 @@ func DecodeMessage(data []byte) (*Message, error) {
 	if err := proto.Unmarshal(data[messagePrefixBytes:headerEnd], message.header); err != nil {
 		return nil, fmt.Errorf("decode peer message: %w", err)
 	}
-	err := errors.Join(message.decodeFragments(), message.validateSourceReply(), message.header.GetLogReply().VisitConfirmations(func(wire.Confirmation) {}))
-	if err != nil {
+	payload := payloadReader(message.payload)
+	if err := errors.Join(message.decodeFragments(&payload), message.decodeVersions(&payload)); err != nil {
 		return nil, fmt.Errorf("decode peer message: %w", err)
 	}
 	return message, nil
 }
 
-func (m *Message) validateSourceReply() error {
-	remaining := m.payload
-	consume := func(checksums []uint32) error {
-		byteCount := len(checksums) * store.BlockSizeBytes
-		if byteCount > len(remaining) {
-			return fmt.Errorf("the payload lacks %d bytes", byteCount-len(remaining))
-		}
-		data := remaining[:byteCount]
-		remaining = remaining[byteCount:]
-		return verifyChecksums(data, checksums)
+// payloadReader is the part of a payload that no item has taken yet.
+type payloadReader []byte
+
+// takeBytes returns nil if byteCount is 0.
+func (r *payloadReader) takeBytes(byteCount uint64) (data []byte, err error) {
+	if byteCount > uint64(len(*r)) {
+		return nil, fmt.Errorf("the payload lacks %d bytes", byteCount-uint64(len(*r)))
 	}
-	var err error
-	for _, record := range m.header.GetSourceReply().GetRecords() {
-		err = errors.Join(err, validateRecord(decodeRecord(record, nil)), consume(record.Checksums))
+	if byteCount > 0 {
+		data, *r = (*r)[:byteCount:byteCount], (*r)[byteCount:]
 	}
+	return data, nil
+}
+
+func (m *Message) decodeVersions(payload *payloadReader) error {
 	for _, version := range m.header.GetSourceReply().GetVersions() {
 		if version.Block > maxByteOffset || version.BlockCount > maxByteOffset || version.BlockCount == 0 ||
 			len(version.Checksums) != 0 && uint64(len(version.Checksums)) != version.BlockCount {
 			return fmt.Errorf("invalid version: block=%d blockCount=%d checksumCount=%d", version.Block, version.BlockCount, len(version.Checksums))
 		}
-		err = errors.Join(err, consume(version.Checksums))
-	}
-	return err
-}
-
-func validateRecord(record *store.Record) error {
-	if record.Kind < store.KindWrite || record.Kind > store.KindMarker || record.Offset > maxByteOffset ||
-		record.Length > maxByteOffset || len(record.Checksums) > maxRecordBlocks || record.CountDataBlocks() != uint64(len(record.Checksums)) {
-		return fmt.Errorf("invalid record: sequence=%d kind=%d offset=%d length=%d checksumCount=%d",
-			record.Sequence, record.Kind, record.Offset, record.Length, len(record.Checksums))
+		data, err := payload.takeBytes(uint64(len(version.Checksums)) * store.BlockSizeBytes)
+		if err == nil {
+			err = verifyChecksums(data, version.Checksums)
+		}
+		if err != nil {
+			return err
+		}
+		m.versions = append(m.versions, store.Version{
+			Volume: store.VolumeID(version.VolumeId), Block: version.Block, BlockCount: version.BlockCount,
+			Sequence: store.Sequence(version.Sequence), Data: data, Checksums: version.Checksums,
+		})
 	}
 	return nil
 }
@@ -131,32 +133,6 @@ func verifyChecksums(data []byte, checksums []uint32) error {
 // GetClaimedNode returns the sender's name if the message opens a session.
 func (m *Message) GetClaimedNode() (name string, isHello bool) {
 	return m.header.GetHello().GetNode(), m.header.GetHello() != nil
-}
-
-// takePayload removes the next byteCount bytes from the payload.
-func (m *Message) takePayload(byteCount int) []byte {
-	if byteCount == 0 {
-		return nil
-	}
-	data := m.payload[:byteCount:byteCount]
-	m.payload = m.payload[byteCount:]
-	return data
-}
-
-// encodeRecord returns record without its data.
-func encodeRecord(record *store.Record) *wire.LogRecord {
-	return &wire.LogRecord{
-		Sequence: uint64(record.Sequence), Epoch: uint64(record.Epoch), Kind: uint32(record.Kind), VolumeId: uint32(record.Volume),
-		Offset: record.Offset, Length: record.Length, UnixNanoseconds: record.UnixNanoseconds, Checksums: record.Checksums,
-	}
-}
-
-func decodeRecord(header *wire.LogRecord, data []byte) *store.Record {
-	return &store.Record{
-		Sequence: store.Sequence(header.Sequence), Epoch: store.Epoch(header.Epoch), Kind: store.RecordKind(header.Kind),
-		Volume: store.VolumeID(header.VolumeId), Offset: header.Offset, Length: header.Length,
-		UnixNanoseconds: header.UnixNanoseconds, Data: data, Checksums: header.Checksums,
-	}
 }
 
 func encodeRange(r store.Range) *wire.SequenceRange {

@@ -237,8 +237,10 @@ func (s *sender) applyReply(reply *wire.LogReply) {
 		s.receivedBytes, s.progressTime, s.hasFailed = reply.ReceivedBytes, now, false
 	}
 	s.peer.space = reply.Space
-	// DecodeMessage has validated the rows.
-	_ = reply.VisitConfirmations(func(confirmation wire.Confirmation) { e.applyConfirmation(s.peer, &confirmation, now) })
+	if err := reply.VisitConfirmations(func(confirmation wire.Confirmation) { e.applyConfirmation(s.peer, &confirmation, now) }); err != nil {
+		e.logger.Error("a peer sent an invalid message", "peer", s.peer.name, "error", err)
+		e.closeLink(s.link)
+	}
 	if s.ready.count > 0 {
 		s.scheduleSend()
 	}

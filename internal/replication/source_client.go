@@ -91,18 +91,12 @@ func (g *group) callSource(task *eventloop.Task, node string, request *wire.Sour
 	case call.reply == nil:
 		return nil, fmt.Errorf("read from node %s: the session ended", node)
 	}
-	result := &sourceResult{SourceReply: call.reply.header.GetSourceReply(), dataBytes: len(call.reply.payload)}
+	result := &sourceResult{SourceReply: call.reply.header.GetSourceReply(), versions: call.reply.versions, dataBytes: len(call.reply.payload)}
 	if result.Error != "" {
 		return nil, fmt.Errorf("read from node %s: %s", node, result.Error)
 	}
-	for _, header := range result.Records {
-		result.records = append(result.records, decodeRecord(header, call.reply.takePayload(len(header.Checksums)*store.BlockSizeBytes)))
-	}
-	for _, version := range result.Versions {
-		result.versions = append(result.versions, store.Version{
-			Volume: store.VolumeID(version.VolumeId), Block: version.Block, BlockCount: version.BlockCount, Sequence: store.Sequence(version.Sequence),
-			Data: call.reply.takePayload(len(version.Checksums) * store.BlockSizeBytes), Checksums: version.Checksums,
-		})
+	for index := range call.reply.fragments {
+		result.records = append(result.records, &call.reply.fragments[index].record)
 	}
 	return result, nil
 }

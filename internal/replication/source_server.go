@@ -22,10 +22,12 @@ func (e *Engine) serveSource(l *link, request *wire.SourceRequest) {
 			result = &sourceResult{SourceReply: &wire.SourceReply{Error: describeError(err)}}
 		}
 		result.RequestNumber = request.RequestNumber
-		var payload [][]byte
+		var records batch
 		for _, record := range result.records {
-			result.Records, payload = append(result.Records, encodeRecord(record)), append(payload, record.Data)
+			records.appendFragment(createFirstFragment(record), record.Data)
 		}
+		result.Records = &records.header
+		payload := records.payload
 		for _, version := range result.versions {
 			result.Versions, payload = append(result.Versions, &wire.BlockVersion{
 				VolumeId: uint32(version.Volume), Block: version.Block, BlockCount: version.BlockCount,

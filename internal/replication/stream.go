@@ -231,14 +231,14 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 	if s.isClosed || s.isStopped {
 		return false
 	}
-	horizon := o.getHorizon()
+	horizon, endWeight := o.getHorizon(), b.weight+quantumBytes
 	appendCommand := func(command *wire.StreamCommand) {
 		command.GroupId, command.Epoch = uint64(o.group.id), uint64(o.epoch)
-		quantumBytes -= b.appendCommand(command)
+		b.appendCommand(command)
 	}
 	appendFragment := func(fragment wire.Fragment, data []byte) {
 		fragment.GroupID, fragment.Epoch, fragment.Horizon = uint64(o.group.id), uint64(o.epoch), uint64(horizon)
-		quantumBytes -= b.appendFragment(fragment, data)
+		b.appendFragment(fragment, data)
 	}
 	if !s.isStarted {
 		if s.position < o.logStart {
@@ -262,13 +262,13 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 		appendFragment(wire.Fragment{}, nil)
 		s.sentHorizon = horizon
 	}
-	for s.position < limit && quantumBytes > 0 {
+	for s.position < limit && b.weight < endWeight {
 		record := o.getEntry(s.position + 1).record
 		fragment, data := wire.Fragment{}, record.Data[s.fragmentBytes:]
 		if s.fragmentBytes == 0 {
 			fragment = createFirstFragment(record)
 		}
-		if fragmentBytes := max(quantumBytes, minQuantumBytes); len(data) > fragmentBytes {
+		if fragmentBytes := max(endWeight-b.weight, minQuantumBytes); len(data) > fragmentBytes {
 			data = data[:fragmentBytes]
 			s.fragmentBytes += fragmentBytes
 		} else {

@@ -1972,9 +1972,8 @@ type LogRecord struct {
 	Offset          uint64                 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length          uint64                 `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`
 	UnixNanoseconds int64                  `protobuf:"fixed64,7,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	Checksums       []uint32               `protobuf:"fixed32,8,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
-	// Empty where the data travels in the payload of a peer message.
-	Data          []byte `protobuf:"bytes,9,opt,name=data,proto3" json:"data,omitempty"`
+	// Empty unless the query asks for it.
+	Data          []byte `protobuf:"bytes,8,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2056,13 +2055,6 @@ func (x *LogRecord) GetUnixNanoseconds() int64 {
 		return x.UnixNanoseconds
 	}
 	return 0
-}
-
-func (x *LogRecord) GetChecksums() []uint32 {
-	if x != nil {
-		return x.Checksums
-	}
-	return nil
 }
 
 func (x *LogRecord) GetData() []byte {
@@ -2567,7 +2559,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0finclude_records\x18\x04 \x01(\bR\x0eincludeRecords\x12!\n" +
 	"\finclude_data\x18\x05 \x01(\bR\vincludeData\"G\n" +
 	"\x0eArchiveRequest\x125\n" +
-	"\aqueries\x18\x01 \x03(\v2\x1b.epochvol.wire.ArchiveQueryR\aqueries\"\xfb\x01\n" +
+	"\aqueries\x18\x01 \x03(\v2\x1b.epochvol.wire.ArchiveQueryR\aqueries\"\xdd\x01\n" +
 	"\tLogRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -2575,9 +2567,8 @@ const file_control_proto_rawDesc = "" +
 	"\tvolume_id\x18\x04 \x01(\rR\bvolumeId\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x06 \x01(\x04R\x06length\x12)\n" +
-	"\x10unix_nanoseconds\x18\a \x01(\x10R\x0funixNanoseconds\x12\x1c\n" +
-	"\tchecksums\x18\b \x03(\aR\tchecksums\x12\x12\n" +
-	"\x04data\x18\t \x01(\fR\x04data\"\xbc\x02\n" +
+	"\x10unix_nanoseconds\x18\a \x01(\x10R\x0funixNanoseconds\x12\x12\n" +
+	"\x04data\x18\b \x01(\fR\x04data\"\xbc\x02\n" +
 	"\vArchivePage\x12\x19\n" +
 	"\bis_ready\x18\x01 \x01(\bR\aisReady\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +

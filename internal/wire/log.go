@@ -16,7 +16,7 @@ type Fragment struct {
 	// PayloadBytes of the message's payload belong to the fragment.
 	PayloadBytes uint64
 
-	// The remaining fields are those of LogRecord. Sequence is 0 unless the fragment starts a record.
+	// The remaining fields are those of store.Record. Sequence is 0 unless the fragment starts a record.
 	Sequence, RecordEpoch, Kind, VolumeID, Offset, Length uint64
 	UnixNanoseconds                                       int64
 	Checksums                                             []uint32

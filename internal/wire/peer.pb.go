@@ -1093,10 +1093,11 @@ type SourceReply struct {
 	RequestNumber uint64                 `protobuf:"varint,1,opt,name=request_number,json=requestNumber,proto3" json:"request_number,omitempty"`
 	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	Versions      []*BlockVersion        `protobuf:"bytes,3,rep,name=versions,proto3" json:"versions,omitempty"`
-	Records       []*LogRecord           `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
-	CursorVolume  uint32                 `protobuf:"varint,5,opt,name=cursor_volume,json=cursorVolume,proto3" json:"cursor_volume,omitempty"`
-	CursorBlock   uint64                 `protobuf:"varint,6,opt,name=cursor_block,json=cursorBlock,proto3" json:"cursor_block,omitempty"`
-	IsDone        bool                   `protobuf:"varint,7,opt,name=is_done,json=isDone,proto3" json:"is_done,omitempty"`
+	// Whole records, one in each fragment.
+	Records      *LogBatch `protobuf:"bytes,4,opt,name=records,proto3" json:"records,omitempty"`
+	CursorVolume uint32    `protobuf:"varint,5,opt,name=cursor_volume,json=cursorVolume,proto3" json:"cursor_volume,omitempty"`
+	CursorBlock  uint64    `protobuf:"varint,6,opt,name=cursor_block,json=cursorBlock,proto3" json:"cursor_block,omitempty"`
+	IsDone       bool      `protobuf:"varint,7,opt,name=is_done,json=isDone,proto3" json:"is_done,omitempty"`
 	// The source's horizon after the read: it may have discarded versions overwritten at or below it.
 	Horizon uint64         `protobuf:"varint,8,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	Pins    []*SnapshotPin `protobuf:"bytes,9,rep,name=pins,proto3" json:"pins,omitempty"`
@@ -1159,7 +1160,7 @@ func (x *SourceReply) GetVersions() []*BlockVersion {
 	return nil
 }
 
-func (x *SourceReply) GetRecords() []*LogRecord {
+func (x *SourceReply) GetRecords() *LogBatch {
 	if x != nil {
 		return x.Records
 	}
@@ -1310,12 +1311,12 @@ const file_peer_proto_rawDesc = "" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
 	"blockCount\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1c\n" +
-	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"\xc4\x03\n" +
+	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"\xc3\x03\n" +
 	"\vSourceReply\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x127\n" +
-	"\bversions\x18\x03 \x03(\v2\x1b.epochvol.wire.BlockVersionR\bversions\x122\n" +
-	"\arecords\x18\x04 \x03(\v2\x18.epochvol.wire.LogRecordR\arecords\x12#\n" +
+	"\bversions\x18\x03 \x03(\v2\x1b.epochvol.wire.BlockVersionR\bversions\x121\n" +
+	"\arecords\x18\x04 \x01(\v2\x17.epochvol.wire.LogBatchR\arecords\x12#\n" +
 	"\rcursor_volume\x18\x05 \x01(\rR\fcursorVolume\x12!\n" +
 	"\fcursor_block\x18\x06 \x01(\x04R\vcursorBlock\x12\x17\n" +
 	"\ais_done\x18\a \x01(\bR\x06isDone\x12\x18\n" +
@@ -1364,8 +1365,7 @@ var file_peer_proto_goTypes = []any{
 	(*SourceReply)(nil),      // 13: epochvol.wire.SourceReply
 	(*GroupRecord)(nil),      // 14: epochvol.wire.GroupRecord
 	(*BackfillProgress)(nil), // 15: epochvol.wire.BackfillProgress
-	(*LogRecord)(nil),        // 16: epochvol.wire.LogRecord
-	(*SnapshotPin)(nil),      // 17: epochvol.wire.SnapshotPin
+	(*SnapshotPin)(nil),      // 16: epochvol.wire.SnapshotPin
 }
 var file_peer_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
@@ -1384,8 +1384,8 @@ var file_peer_proto_depIdxs = []int32{
 	6,  // 13: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
 	0,  // 14: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
 	12, // 15: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
-	16, // 16: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogRecord
-	17, // 17: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	9,  // 16: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
+	16, // 17: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
