@@ -23,8 +23,7 @@ func newDescriptorFiber(descriptor int) (*Fiber, error) {
 		return nil, err
 	}
 	s := &Socket{reactor: r, descriptor: descriptor, reader: Fiber{reactor: r}}
-	r.setSocket(descriptor, s)
-	if err := r.watchDescriptor(descriptor, unix.EPOLLIN); err != nil {
+	if err := r.addSocket(s, unix.EPOLLIN); err != nil {
 		return nil, fmt.Errorf("poll descriptor %d: %w", descriptor, err)
 	}
 	return &s.reader, nil

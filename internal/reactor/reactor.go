@@ -42,6 +42,8 @@ type reactor struct {
 
 	socketsMutex sync.RWMutex
 	sockets      []*Socket // By descriptor.
+	// lastGeneration distinguishes the sockets that have had one descriptor.
+	lastGeneration int32
 
 	sparesMutex sync.Mutex
 	spares      []*spare
@@ -75,7 +77,7 @@ var getReactor = sync.OnceValues(func() (*reactor, error) {
 	if r.pollDescriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err == nil {
 		if r.signalDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err == nil {
 			// Edge-triggered, an eventfd reports every write, so its counter is never read.
-			err = r.watchDescriptor(r.signalDescriptor, unix.EPOLLIN)
+			err = r.watchDescriptor(r.signalDescriptor, 0, unix.EPOLLIN)
 		}
 	}
 	if err != nil {
@@ -85,8 +87,10 @@ var getReactor = sync.OnceValues(func() (*reactor, error) {
 	return r, nil
 })
 
-func (r *reactor) watchDescriptor(descriptor int, events uint32) error {
-	return unix.EpollCtl(r.pollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(descriptor)})
+// watchDescriptor puts generation in Pad, which is the upper half of the data that each event returns.
+func (r *reactor) watchDescriptor(descriptor int, generation int32, events uint32) error {
+	event := unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(descriptor), Pad: generation}
+	return unix.EpollCtl(r.pollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &event)
 }
 
 func (r *reactor) enqueueFiber(f *Fiber) {
@@ -200,8 +204,8 @@ func (r *reactor) pollSockets() {
 	}
 	r.socketsMutex.RLock()
 	for _, event := range r.events[:eventCount] {
-		// An event of a closed socket can reach its successor, whose next call then returns EAGAIN.
-		if descriptor := int(event.Fd); descriptor < len(r.sockets) && r.sockets[descriptor] != nil {
+		// The descriptor may have been closed and reused since the event, and EPOLLRDHUP would make the new reader spin.
+		if descriptor := int(event.Fd); descriptor < len(r.sockets) && r.sockets[descriptor] != nil && r.sockets[descriptor].generation == event.Pad {
 			r.sockets[descriptor].applyEvents(event.Events)
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func requireSuccess(t *testing.T, err error) {
@@ -174,4 +176,45 @@ func TestTimersFireOnceAndNotEarly(t *testing.T) {
 		})
 	}
 	waitForGroup(t, &pending, "a timer did not fire")
+}
+
+// The kernel reports a closed descriptor's events while a duplicate is open (epoll(7)). That holds open
+// the interval in which a poller has received an event and has not yet found its socket.
+func TestCloseEventDoesNotReachNextSocketOfDescriptor(t *testing.T) {
+	closed, closedPeer := connectSockets(t)
+	duplicate, err := unix.Dup(closed.descriptor)
+	requireSuccess(t, err)
+	defer unix.Close(duplicate)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireSuccess(t, err)
+	defer listener.Close()
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	requireSuccess(t, err)
+	requireSuccess(t, closed.Close())
+	for { // Occupies every lower free descriptor.
+		filler, err := unix.Dup(duplicate)
+		requireSuccess(t, err)
+		if filler >= closed.descriptor {
+			requireSuccess(t, unix.Close(filler))
+			break
+		}
+		t.Cleanup(func() { _ = unix.Close(filler) })
+	}
+	successor, err := AdoptConnection(dialed)
+	requireSuccess(t, err)
+	defer successor.Close()
+	if successor.descriptor != closed.descriptor {
+		t.Fatalf("the new socket has descriptor %d, expected %d", successor.descriptor, closed.descriptor)
+	}
+
+	requireSuccess(t, closedPeer.Close())
+	requireSuccess(t, successor.SetReadDeadline(time.Now().Add(200*time.Millisecond)))
+	readCount := 0
+	for ; successor.WaitForInput() == nil; readCount++ {
+		_, err := successor.ReadAvailable(make([]byte, 1))
+		requireSuccess(t, err)
+	}
+	if readCount > 1 {
+		t.Errorf("readCount=%d on a socket without input, expected only the first read", readCount)
+	}
 }

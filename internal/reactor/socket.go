@@ -28,6 +28,7 @@ const (
 type Socket struct {
 	reactor                     *reactor
 	localAddress, remoteAddress net.Addr
+	generation                  int32
 
 	// descriptorMutex is held for reading during each system call, and for writing to close the descriptor.
 	descriptorMutex sync.RWMutex
@@ -65,21 +66,28 @@ func AdoptConnection(connection net.Conn) (*Socket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("duplicate the socket of %s: %w", s.remoteAddress, err)
 	}
-	r.setSocket(s.descriptor, s)
-	if err := r.watchDescriptor(s.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP); err != nil {
+	if err := r.addSocket(s, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP); err != nil {
 		_ = s.Close()
 		return nil, fmt.Errorf("poll the socket of %s: %w", s.remoteAddress, err)
 	}
 	return s, nil
 }
 
-func (r *reactor) setSocket(descriptor int, s *Socket) {
+func (r *reactor) addSocket(s *Socket, events uint32) error {
 	r.socketsMutex.Lock()
-	defer r.socketsMutex.Unlock()
-	for len(r.sockets) <= descriptor {
+	for len(r.sockets) <= s.descriptor {
 		r.sockets = append(r.sockets, nil)
 	}
-	r.sockets[descriptor] = s
+	r.lastGeneration++
+	r.sockets[s.descriptor], s.generation = s, r.lastGeneration
+	r.socketsMutex.Unlock()
+	return r.watchDescriptor(s.descriptor, s.generation, events)
+}
+
+func (r *reactor) removeSocket(s *Socket) {
+	r.socketsMutex.Lock()
+	defer r.socketsMutex.Unlock()
+	r.sockets[s.descriptor] = nil
 }
 
 // Listener adopts each connection that it accepts.
@@ -287,7 +295,7 @@ func (s *Socket) Close() error {
 	if s.isClosed.Swap(true) {
 		return s.createError("close", net.ErrClosed)
 	}
-	s.reactor.setSocket(s.descriptor, nil)
+	s.reactor.removeSocket(s)
 	s.reader.SendWakeup()
 	s.wakeWriters()
 	return unix.Close(s.descriptor)
