@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -189,8 +190,8 @@ func TestStopTasksRunsOnlyDeferredCalls(t *testing.T) {
 
 func TestTaskPanicReachesTheLoop(t *testing.T) {
 	defer func() {
-		if value := recover(); value != "violated invariant" {
-			t.Errorf("recovered %v, expected the task's panic", value)
+		if message, _ := recover().(string); !strings.HasPrefix(message, "violated invariant") || !strings.Contains(message, t.Name()+".func2") {
+			t.Errorf("recovered %q, expected the task's panic and its stack", message)
 		}
 	}()
 	NewScheduler(&manualLoop{}).SpawnTask(func(*Task) { panic("violated invariant") })

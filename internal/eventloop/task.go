@@ -1,7 +1,9 @@
 package eventloop
 
 import (
+	"fmt"
 	"iter"
+	"runtime/debug"
 	"time"
 )
 
@@ -39,7 +41,8 @@ func (s *Scheduler) SpawnTask(body func(*Task)) {
 		defer func() {
 			delete(s.tasks, task)
 			if value := recover(); value != nil && value != (taskStopped{}) {
-				panic(value)
+				// iter.Pull raises the panic again on the loop's stack, which does not show its origin.
+				panic(fmt.Sprintf("%v\n\nstack of the task: %s", value, debug.Stack()))
 			}
 		}()
 		task.suspend = suspend
