@@ -118,7 +118,9 @@ func (r *receiver) applyFragment(fragment *receivedFragment) {
 
 func (r *receiver) startStream(start *wire.StreamStart) {
 	record := start.Record
-	if len(record.GetHistory()) == 0 || record.GetOwner().GetNode() != r.link.peer.name || record.OwnerIncarnation != r.link.incarnation {
+	// A rebuilt record has incarnation 0. No process starts to serve from it, so its sender is the owner that served before the rebuild.
+	isOwnerProcess := record.GetOwnerIncarnation() == r.link.incarnation || record.GetOwnerIncarnation() == 0
+	if len(record.GetHistory()) == 0 || record.GetOwner().GetNode() != r.link.peer.name || !isOwnerProcess {
 		return
 	}
 	g := r.engine.adoptRecord(record)

@@ -159,6 +159,12 @@ func (c *scenario) requireLostWriteCount(epoch uint64, expected int) {
 	}
 }
 
+func (c *scenario) requirePath(name string) {
+	if c.pathCounts[name] == 0 {
+		c.reportFailure("the scenario did not reach the path %q", name)
+	}
+}
+
 func TestSlowOwnerStopsBeforeFastFollowersFenceIt(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		c.owner.instance.setClockRate(0.9)
@@ -248,6 +254,23 @@ func TestRebuiltQuorumReusesNoExportName(t *testing.T) {
 	})
 }
 
+// No seal arrives, so the owner serves from the rebuilt record when it has to start the witness's stream.
+func TestOwnerShipsToWitnessBetweenRebuildAndNextEpoch(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool { return request.GetSeal() != nil }
+		c.loseQuorum()
+		c.rebuildQuorum(c.task)
+		c.waitUntilTrue("the owner has the rebuilt record", func() bool { return c.owner.instance.getReplica(c.group).Record.MinNextEpoch != 0 })
+		c.standby.cutPower()
+		c.beginOutage(c.standby, untilEnd)
+		c.writeBlocks(2)
+		c.requireEpochAfter(lossWindow, 1)
+		if end := getReplicaEnd(c.witness.instance.getReplica(c.group).ReplicaState); end != 3 {
+			c.reportFailure("the witness's log ends at sequence %d, expected 3", end)
+		}
+	})
+}
+
 func TestMirrorThatLostItsTailDoesNotHideLoss(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneLog && from.remote.node.region != east })
@@ -281,6 +304,7 @@ func TestReportListsWritesOfEarlierEpoch(t *testing.T) {
 		c.isolateRegion(east, untilEnd)
 		c.waitUntilEpoch(3)
 		c.requireLostWriteCount(2, 2)
+		c.requirePath("fork decreased")
 	})
 }
 

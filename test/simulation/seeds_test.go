@@ -33,11 +33,12 @@ var (
 )
 
 // requiredPaths are what the fixed seeds must reach, so that a change cannot make the simulation vacuous.
+// A path that under 1% of the seeds reach is required of a scenario instead, with requirePath.
 var requiredPaths = []string{
 	"failover: region_loss", "failover: node_loss", "failover: disk_loss", "failover: promote", "repeated failover", "switchover",
 	"recovery to the same owner", "lossless failover through a mirror", "volumes writable during a region loss", "seal with an unexpired lease",
 	"failover lost acknowledged writes", "report itemized", "report cannot be itemized", "lost write listed", "outdated export name refused",
-	"forced promotion voided a guarantee", "fork decreased", "fetch", "backfill transferred data", "hole closed", "witness released",
+	"forced promotion voided a guarantee", "fetch", "backfill transferred data", "hole closed", "witness released",
 	"standby and witness exchange roles", "follower becomes FOLLOWER_STATE_RETIRED", "resynchronization checked",
 	"ambiguous transaction committed", "stale coordinator committed", "transaction conflict", "leader change",
 	"power loss inside a disk operation", "store failure", "disk restored", "new store ID", "write refused for lack of space",
