@@ -36,14 +36,16 @@ func (c *Coordinator) createRegistration(n *node) *wire.Registration {
 	storeID := n.status.Found.GetStoreId()
 	if !n.canKeepStoreID() {
 		storeID = c.generateID()
-	} else if c.isAwaitingPeers(n) {
-		return nil
 	}
 	return &wire.Registration{ProcessId: n.status.ProcessId, StoreId: storeID, Incarnation: max(n.status.Incarnation, n.record.Incarnation) + 1}
 }
 
 func (c *Coordinator) registerNode(task *eventloop.Task, n *node) {
 	if (!n.isStarting() || !n.isIdentityValid()) && !c.isUnlistedSurvivor(n) {
+		return
+	}
+	// The wait precedes the commit and not the registration, which may have come from another coordinator.
+	if n.isStarting() && n.status.StoreId == n.status.Found.GetStoreId() && c.isAwaitingPeers(n) {
 		return
 	}
 	next := proto.CloneOf(n.record)

@@ -55,7 +55,7 @@ func (e *Engine) startCommit(now time.Duration) {
 		if err != nil || e.isStopped {
 			return
 		}
-		c.isRunning, c.durablePosition = false, position
+		c.isRunning, c.durablePosition = false, e.getReportedPosition(position)
 		e.metrics.CommitDurations.addDuration(e.getTime() - now)
 		for _, o := range owners {
 			o.finishCommit()

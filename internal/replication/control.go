@@ -74,6 +74,8 @@ func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, reply func(*w
 	// A start increments the incarnation on disk, then in the quorum, and only then serves.
 	if r := request.Registration; r != nil && e.revision == 0 && r.ProcessId == e.options.ProcessID && r.Incarnation > e.identity.Incarnation {
 		e.identity.StoreId, e.identity.Incarnation, e.hasIdentity = r.StoreId, r.Incarnation, false
+		position := e.store.GetPosition()
+		e.identity.PositionBeforeRegistration, e.identity.RegistrationPosition = uint64(e.getReportedPosition(position)), uint64(position+1)
 		e.saveIdentity()
 		e.callWhenDurable(func() {
 			e.hasIdentity = e.identity.Incarnation == r.Incarnation

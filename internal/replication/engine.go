@@ -137,7 +137,7 @@ func (e *Engine) loadIdentity() error {
 		return fmt.Errorf("the data directory belongs to node %q of cluster %q, not to node %q of cluster %q",
 			e.identity.NodeName, e.identity.ClusterId, e.options.NodeName, e.options.ClusterID)
 	}
-	position := e.store.GetPosition()
+	position := e.getReportedPosition(e.store.GetPosition())
 	if e.store.HasLostData() {
 		e.logger.Error("the store lost durable data; it takes a new store ID and catches up before it counts")
 		e.identity.StoreId = 0
@@ -149,6 +149,15 @@ func (e *Engine) loadIdentity() error {
 	e.found = &wire.FoundStore{StoreId: e.identity.StoreId, Incarnation: e.identity.Incarnation, Position: uint64(position)}
 	e.commit.durablePosition = position
 	return nil
+}
+
+// getReportedPosition returns what the node reports when its store is at position. Registrations that nothing has followed
+// do not count, or a few starts could advance a restored store until it looks current.
+func (e *Engine) getReportedPosition(position store.Position) store.Position {
+	if position <= store.Position(e.identity.RegistrationPosition) {
+		return min(position, store.Position(e.identity.PositionBeforeRegistration))
+	}
+	return position
 }
 
 func (e *Engine) saveIdentity() {

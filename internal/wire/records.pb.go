@@ -1767,9 +1767,12 @@ type NodeMetadata struct {
 	QuorumRevision   int64  `protobuf:"varint,7,opt,name=quorum_revision,json=quorumRevision,proto3" json:"quorum_revision,omitempty"`
 	QuorumGeneration uint64 `protobuf:"varint,8,opt,name=quorum_generation,json=quorumGeneration,proto3" json:"quorum_generation,omitempty"`
 	// The CoordinatorTerm of quorum_revision.
-	QuorumTermId  uint64 `protobuf:"fixed64,9,opt,name=quorum_term_id,json=quorumTermId,proto3" json:"quorum_term_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QuorumTermId uint64 `protobuf:"fixed64,9,opt,name=quorum_term_id,json=quorumTermId,proto3" json:"quorum_term_id,omitempty"`
+	// Until its store passes registration_position, that of the last saved Registration, the node reports position_before_registration.
+	RegistrationPosition       uint64 `protobuf:"varint,10,opt,name=registration_position,json=registrationPosition,proto3" json:"registration_position,omitempty"`
+	PositionBeforeRegistration uint64 `protobuf:"varint,11,opt,name=position_before_registration,json=positionBeforeRegistration,proto3" json:"position_before_registration,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *NodeMetadata) Reset() {
@@ -1861,6 +1864,20 @@ func (x *NodeMetadata) GetQuorumGeneration() uint64 {
 func (x *NodeMetadata) GetQuorumTermId() uint64 {
 	if x != nil {
 		return x.QuorumTermId
+	}
+	return 0
+}
+
+func (x *NodeMetadata) GetRegistrationPosition() uint64 {
+	if x != nil {
+		return x.RegistrationPosition
+	}
+	return 0
+}
+
+func (x *NodeMetadata) GetPositionBeforeRegistration() uint64 {
+	if x != nil {
+		return x.PositionBeforeRegistration
 	}
 	return 0
 }
@@ -2027,7 +2044,7 @@ const file_records_proto_rawDesc = "" +
 	"\fcut_horizons\x18\a \x03(\v2/.epochvol.wire.ReplicaMetadata.CutHorizonsEntryR\vcutHorizons\x1a>\n" +
 	"\x10CutHorizonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc7\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbe\x03\n" +
 	"\fNodeMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2038,7 +2055,10 @@ const file_records_proto_rawDesc = "" +
 	"\tquorum_id\x18\x06 \x01(\x06R\bquorumId\x12'\n" +
 	"\x0fquorum_revision\x18\a \x01(\x03R\x0equorumRevision\x12+\n" +
 	"\x11quorum_generation\x18\b \x01(\x04R\x10quorumGeneration\x12$\n" +
-	"\x0equorum_term_id\x18\t \x01(\x06R\fquorumTermId*[\n" +
+	"\x0equorum_term_id\x18\t \x01(\x06R\fquorumTermId\x123\n" +
+	"\x15registration_position\x18\n" +
+	" \x01(\x04R\x14registrationPosition\x12@\n" +
+	"\x1cposition_before_registration\x18\v \x01(\x04R\x1apositionBeforeRegistration*[\n" +
 	"\vRegionState\x12\x17\n" +
 	"\x13REGION_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13REGION_STATE_FAILED\x10\x01\x12\x1a\n" +

@@ -295,3 +295,45 @@ func TestStaleCoordinatorCannotRegisterRestoredDisk(t *testing.T) {
 		c.requireLostWriteCount(1, 1)
 	})
 }
+
+// The first coordinator hears no peer, lets the restored disk keep its store ID, and stops. The next one hears the peers late.
+func TestIdentityFromEarlierCoordinatorWaitsForPeers(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.blockRemoteLog()
+		c.restoreBackup(c.owner, c.writeAfterBackup(c.owner))
+		isIssued := false
+		c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool {
+			isIssued = isIssued || request.GetSynchronize().GetRegistration() != nil
+			return to != c.owner
+		}
+		c.resumeQuorum()
+		c.waitUntilTrue("the first coordinator issues an identity", func() bool { return isIssued })
+		first := c.quorum.leader
+		first.stopTerm()
+		c.waitUntilTrue("the next coordinator is elected", func() bool { return c.quorum.leader != first })
+		c.task.SleepFor(time.Second)
+		c.network.isCallLost = nil
+		c.waitUntilEpoch(2)
+		c.requireLostWriteCount(1, 2)
+	})
+}
+
+// The backup is two writes old, and each start saves an identity before the peers have reported.
+func TestUncommittedRegistrationsDoNotHideRestore(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.blockRemoteLog()
+		c.restoreBackup(c.owner, c.writeAfterBackup(c.owner))
+		c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to != c.owner }
+		c.resumeQuorum()
+		for incarnation := uint64(2); incarnation <= 4; incarnation++ {
+			c.waitUntilTrue("the owner has saved an identity", func() bool {
+				return c.owner.instance != nil && c.owner.instance.getIdentity().Incarnation >= incarnation
+			})
+			c.task.SleepFor(5 * c.maxDiskLatency)
+			c.restartNode(c.owner)
+		}
+		c.network.isCallLost = nil
+		c.waitUntilEpoch(2)
+		c.requireLostWriteCount(1, 2)
+	})
+}
