@@ -101,8 +101,8 @@ type group struct {
 	isMoveQueued  bool
 	retryTime     time.Duration
 	blockedReason string
-	// isRecoveryBlocked is true if the last attempt to recover the group ended with a blockedError.
-	isRecoveryBlocked bool
+	// completedCandidate is the store that a recovery of this epoch has completed and that waits for its region, or nil.
+	completedCandidate *wire.Member
 	// The times since which the owner has reported the follower as unusable, or 0.
 	standbyFailTime, mirrorFailTime time.Duration
 	// verifiedFollower is the number of the standby whose digest matched since its region returned.
@@ -238,7 +238,7 @@ func (c *Coordinator) applyRegion(name string, event quorum.Event) error {
 	c.pass = nil
 	for _, g := range c.groups {
 		if g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetRegion() == name {
-			g.verifiedFollower, g.isRecoveryBlocked = 0, false
+			g.verifiedFollower = 0
 		}
 	}
 	return err
@@ -327,7 +327,7 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 	}
 	if record.Epoch != g.record.GetEpoch() {
 		g.floor, g.status, g.lastMeasurement, g.standbyFailTime, g.mirrorFailTime = 0, nil, nil, 0, 0
-		g.blockedReason, g.isRecoveryBlocked = "", false
+		g.blockedReason, g.completedCandidate = "", nil
 	}
 	record.Revision = event.Revision
 	g.record, g.floor = record, max(g.floor, record.Floor)

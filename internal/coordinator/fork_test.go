@@ -26,3 +26,16 @@ func TestOwnerIsIntactOnlyIfItHoldsWhatItShipped(t *testing.T) {
 		}
 	}
 }
+
+// A node that was removed and added again while its seal was in flight has no status yet.
+func TestCandidateIsChosenAmongNodesWithoutStatus(t *testing.T) {
+	c, record := &Coordinator{cache: newCache(nil)}, createTestRecord(1, 1, 1, "db", 1)
+	r := &recovery{record: record, cause: causeRegionLoss}
+	for _, follower := range record.Followers {
+		c.nodes[follower.Member.Node] = &node{record: &wire.NodeRecord{StoreId: follower.Member.StoreId}}
+		r.replicas = append(r.replicas, &sealedReplica{follower.Member, &wire.SealResult{Ranges: []*wire.SequenceRange{{}}}})
+	}
+	if err := c.chooseCandidate(r); err != nil || r.candidate != r.replicas[0] {
+		t.Errorf("candidate=%v error=%v, expected the standby", r.candidate, err)
+	}
+}

@@ -52,12 +52,11 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 	if standby == nil || c.regions[standby.Member.Region].isActive() || g.verifiedFollower == standby.Number {
 		return
 	}
-	// Without an owner the group cannot backfill, and its recovery may be waiting for this region. That
-	// recovery completes the replica before it promotes it.
-	if g.isRecoveryBlocked {
+	target := c.regions[standby.Member.Region]
+	// A sealed epoch has no owner to compare digests with, and its recovery waits for this region.
+	if n := c.findStore(g.completedCandidate); n != nil && n.region == target {
 		return
 	}
-	target := c.regions[standby.Member.Region]
 	plan.pendingReplicaCounts[target]++
 	owner, status := c.nodes[g.record.Owner.Node], c.getStatus(g, now)
 	if isIdle && !target.isFailed() && status.GetVersion() == g.record.Version && status.IsStandbyComplete && status.IsStandbyCurrent &&

@@ -88,7 +88,6 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			}
 			continue
 		}
-		g.isRecoveryBlocked = false
 		status := c.getStatus(g, now)
 		if status == nil {
 			continue

@@ -103,7 +103,7 @@ func (c *Coordinator) finishRecoveries(recoveries []*recovery) {
 			committed = append(committed, r)
 		case r.cause == causePromote || r.group.record.Epoch != r.record.Epoch:
 		default:
-			if _, r.group.isRecoveryBlocked = errors.AsType[*blockedError](r.err); r.group.isRecoveryBlocked {
+			if _, isBlocked := errors.AsType[*blockedError](r.err); isBlocked {
 				r.group.retryTime = c.getTime() + retryInterval
 			}
 			if r.group.blockedReason != r.err.Error() {
@@ -151,7 +151,7 @@ func (c *Coordinator) checkReachability(r *recovery) error {
 		return createForceError([]string{describeUnsealed(unreachable)})
 	case r.cause == causeNodeLoss && !isOwnerReachable && !c.findStore(r.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember()).isReachable(now):
 		return createNodeWaitError(r.record)
-	case r.cause == causePromote:
+	case r.cause == causePromote && c.findRecoveryCause(r.group, now) == causeNone:
 		return c.checkTargetRegion(r, r.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetRegion())
 	}
 	return nil
@@ -260,7 +260,7 @@ func (c *Coordinator) chooseCandidate(r *recovery) error {
 	}
 	// The remote replica that has least to fetch, which is the standby unless it is still being built. A full node cannot fetch.
 	getRank := func(replica *sealedReplica) uint64 {
-		if n := c.findStore(replica.member); n != nil && n.status.IsFull && replica.getCompleteEnd() < choice.fork {
+		if n := c.findStore(replica.member); n != nil && n.status.GetIsFull() && replica.getCompleteEnd() < choice.fork {
 			return 0
 		}
 		return 1 + replica.getCompleteEnd()
@@ -277,7 +277,11 @@ func (c *Coordinator) chooseCandidate(r *recovery) error {
 	if r.candidate == nil {
 		return &blockedError{"recovery waits, because no replica is reachable"}
 	}
-	return c.checkTargetRegion(r, r.candidate.member.Region)
+	// The standby's region waits for this group, so two regions that each held the other's candidate would wait for each other.
+	if standby != nil && getRank(standby) > 0 && c.checkTargetRegion(r, r.candidate.member.Region) != nil {
+		r.candidate = standby
+	}
+	return nil
 }
 
 // fetchReplicas makes the candidates on n complete and durable through their forks. After a plain region loss nothing is lacking.
@@ -307,6 +311,13 @@ func (c *Coordinator) commitEpochs(task *eventloop.Task, recoveries []*recovery)
 		owner := c.findStore(r.candidate.member)
 		if owner == nil {
 			r.err = errConflict
+			continue
+		}
+		// This follows the fetch, because the region becomes active only with a complete replica.
+		if r.err = c.checkTargetRegion(r, owner.region.name); r.err != nil {
+			if !r.isPreview && r.group.record.Epoch == r.record.Epoch {
+				r.group.completedCandidate = r.candidate.member
+			}
 			continue
 		}
 		r.report.FetchedUnixNanoseconds = c.getUnixNanoseconds()

@@ -275,6 +275,36 @@
     - file: internal/replication/seal.go
       old: "record.Owner.Node != e.options.NodeName"
       new: "record.Owner.Region != e.region"
+- name: rebuilt-record-starts-no-stream
+  rule: A follower accepts a stream with a record of a rebuilt quorum
+  edits:
+    - file: internal/replication/receiver.go
+      old: " || record.GetOwnerIncarnation() == 0"
+      new: ""
+- name: region-ignores-blocked-group
+  rule: A region waits for a standby whose group has no owner
+  edits:
+    - file: internal/coordinator/inspection.go
+      old: "n != nil && n.region == target {"
+      new: "n != nil && n.region == target || g.blockedReason != \"\" {"
+- name: region-waits-for-completed-candidate
+  rule: A region does not wait for a replica that a recovery has completed
+  edits:
+    - file: internal/coordinator/recovery.go
+      old: "r.group.completedCandidate = r.candidate.member"
+      new: ""
+- name: promotion-refused-before-fetch
+  rule: The promotion of a group without an owner completes its standby in a resyncing region
+  edits:
+    - file: internal/coordinator/recovery.go
+      old: " && c.findRecoveryCause(r.group, now) == causeNone:"
+      new: ":"
+- name: witness-awaits-its-region
+  rule: A recovery that must wait for a region completes the standby
+  edits:
+    - file: internal/coordinator/recovery.go
+      old: "standby != nil && getRank(standby) > 0 &&"
+      new: "false &&"
 
 # Each fsync of the store.
 - name: no-commit-fsync
@@ -358,6 +388,12 @@
   edits:
     - file: internal/coordinator/registration.go
       old: "c.isAwaitingPeers(n)"
+      new: "false"
+- name: registration-advances-position
+  rule: A registration does not advance the position that a node reports
+  edits:
+    - file: internal/replication/engine.go
+      old: "position <= store.Position(e.identity.RegistrationPosition)"
       new: "false"
 - name: restart-before-followers
   rule: An owner's restart waits for a follower that is starting

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,8 +18,7 @@ type regionModel struct {
 	state wire.RegionState
 	// inactiveRevision is since when the region has not been active.
 	inactiveRevision int64
-	// resyncTime is when the region last began to resynchronize, and resyncRecords were the groups' records then.
-	resyncTime    time.Duration
+	// resyncRecords were the groups' records when the region last began to resynchronize.
 	resyncRecords map[*groupModel]*wire.GroupRecord
 }
 
@@ -283,7 +281,7 @@ func (s *simulation) observeRegion(index int, state wire.RegionState, revision i
 	case r.state == wire.RegionState_REGION_STATE_ACTIVE:
 		r.inactiveRevision = revision
 	case state == wire.RegionState_REGION_STATE_RESYNCING:
-		r.resyncTime, r.resyncRecords = s.now, map[*groupModel]*wire.GroupRecord{}
+		r.resyncRecords = map[*groupModel]*wire.GroupRecord{}
 		for _, g := range s.groups {
 			r.resyncRecords[g] = g.record
 		}
@@ -298,7 +296,6 @@ func (s *simulation) observeRegion(index int, state wire.RegionState, revision i
 }
 
 // checkResynchronized requires that a standby which a region has had since it returned holds the group's history.
-// A group whose owner is out of reach cannot backfill, and does not hold the region back.
 func (s *simulation) checkResynchronized(g *groupModel, region int) {
 	r := &s.quorum.regions[region]
 	before, standby := r.resyncRecords[g], g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
@@ -306,13 +303,16 @@ func (s *simulation) checkResynchronized(g *groupModel, region int) {
 		before.FindCountedFollower(wire.Role_ROLE_STANDBY).GetNumber() != standby.Number {
 		return
 	}
-	n, owner := s.findNode(standby.Member.Node), s.findNode(g.record.Owner.Node)
-	isOwnerImpaired := slices.Max(s.faults.impairedUntil[owner.region][:]) >= r.resyncTime+time.Second || s.faults.impairedUntil[owner.region][owner.region] >= r.resyncTime-lossWindow
-	if n.instance == nil || n.hasLostDisk || owner.hasLostDisk || isOwnerImpaired || s.quorum.regions[owner.region].state != wire.RegionState_REGION_STATE_ACTIVE {
+	n := s.findNode(standby.Member.Node)
+	if n.instance == nil || n.hasLostDisk {
 		return
 	}
 	s.countPath("resynchronization checked")
-	if replica := n.instance.getReplica(g); replica.Record.GetEpoch() != before.Epoch || uint64(replica.Ranges[0].End) < before.GetFork() {
-		s.reportFailure("region %s is active, and its standby of %s is in epoch %d with ranges %v", regionNames[region], g.getCurrentEpoch(), replica.Record.GetEpoch(), replica.Ranges)
+	e, expectedEnd := g.getCurrentEpoch(), before.GetFork()
+	if slices.Contains(e.sealedStores, standby.Member.StoreId) {
+		expectedEnd = min(expectedEnd, e.getRemoteEnd()) // A restarted owner may have been lost before it shipped its fork.
+	}
+	if replica := n.instance.getReplica(g); replica.Record.GetEpoch() != before.Epoch || uint64(replica.Ranges[0].End) < expectedEnd {
+		s.reportFailure("region %s is active, and its standby of %s is in epoch %d with ranges %v", regionNames[region], e, replica.Record.GetEpoch(), replica.Ranges)
 	}
 }
