@@ -48,7 +48,7 @@ func (e *Engine) admitWrites(now time.Duration) {
 	if a.owners.count == 0 || e.isShuttingDown || a.isWaitingForSpace {
 		return
 	}
-	isFull := a.isFull || e.store.GetSpaceState() == store.SpaceFull
+	isFull := e.isFull()
 	// A heavy group that finds the next commit full keeps its turn.
 	var deferred []*owner
 	for a.owners.count > 0 && !a.isWaitingForSpace {
@@ -72,6 +72,10 @@ func (e *Engine) admitWrites(now time.Duration) {
 	for _, o := range deferred {
 		a.owners.pushBack(o)
 	}
+}
+
+func (e *Engine) isFull() bool {
+	return e.admission.isFull || e.store.GetSpaceState() == store.SpaceFull
 }
 
 func (e *Engine) resumeAdmission() {

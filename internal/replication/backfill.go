@@ -290,7 +290,7 @@ func (g *group) closeHoles() {
 		}
 		requiredEnd = max(requiredEnd, store.Sequence(hole.RequiredEnd))
 	}
-	if len(g.metadata.Holes) == 0 || g.end < requiredEnd || g.isSealed() {
+	if len(g.metadata.Holes) == 0 || g.end < requiredEnd || g.isSealed() || g.isFetching {
 		return
 	}
 	g.raiseHorizon(requiredEnd)

@@ -200,7 +200,9 @@ func (e *Engine) runTick() {
 		for _, o := range e.owners {
 			o.runTick(now)
 		}
+		e.requestForks(now)
 		e.advanceBackfills()
+		e.prepareFailovers(now)
 	}
 	e.scheduleWork()
 	e.stateChanged.NotifyWaiters()

@@ -10,16 +10,32 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-const maxFetchTaskCount = 256
+// maxFetchBytes is about the most data that one call of a controller has in flight.
+const maxFetchBytes = 4 * maxSourceBytes
+
+// fetchBudget divides the bytes in flight among the groups of a batch that are not finished.
+type fetchBudget struct{ totalBytes, groupCount int }
+
+func (b *fetchBudget) getRequestBytes() int {
+	return min(max(b.totalBytes/b.groupCount, minSourceBytes), maxSourceBytes)
+}
+
+// runFetches calls fetchGroup for each index below groupCount, with about totalBytes in flight.
+func runFetches(task *eventloop.Task, groupCount, totalBytes int, fetchGroup func(*eventloop.Task, int, *fetchBudget)) {
+	budget := &fetchBudget{totalBytes, groupCount}
+	task.RunParallel(groupCount, totalBytes/minSourceBytes, func(task *eventloop.Task, index int) {
+		fetchGroup(task, index, budget)
+		budget.groupCount--
+	})
+}
 
 // fetchGroups completes each candidate replica through its fork, from sealed replicas. It only adds
 // data, since another recovery may commit a different fork.
 func (e *Engine) fetchGroups(task *eventloop.Task, request *wire.FetchRequest) *wire.NodeResponse {
 	results := make([]*wire.GroupResult, len(request.Groups))
-	requestBytes := min(max(4*maxSourceBytes/max(1, len(results)), minSourceBytes), maxSourceBytes)
-	task.RunParallel(len(results), maxFetchTaskCount, func(task *eventloop.Task, index int) {
+	runFetches(task, len(results), maxFetchBytes, func(task *eventloop.Task, index int, budget *fetchBudget) {
 		results[index] = &wire.GroupResult{}
-		if err := e.fetchGroup(task, request.Groups[index], requestBytes); err != nil {
+		if err := e.fetchSealedGroup(task, request.Groups[index], budget); err != nil {
 			results[index].Error = describeError(err)
 		}
 	})
@@ -27,7 +43,7 @@ func (e *Engine) fetchGroups(task *eventloop.Task, request *wire.FetchRequest) *
 	return &wire.NodeResponse{Results: results}
 }
 
-func (e *Engine) fetchGroup(task *eventloop.Task, fetch *wire.GroupFetch, requestBytes int) error {
+func (e *Engine) fetchSealedGroup(task *eventloop.Task, fetch *wire.GroupFetch, budget *fetchBudget) error {
 	g := e.groups[store.GroupID(fetch.GroupId)]
 	if g != nil && !task.WaitUntil(&e.stateChanged, sourceTimeout, func() bool { return !g.isFetching }) {
 		return fmt.Errorf("node %s is still fetching the writes through sequence %d", e.options.NodeName, fetch.Fork)
@@ -35,10 +51,15 @@ func (e *Engine) fetchGroup(task *eventloop.Task, fetch *wire.GroupFetch, reques
 	if g == nil || g.getEpoch() != store.Epoch(fetch.Epoch) || !g.isSealed() || g.mirror != nil {
 		return errReplicaChanged
 	}
+	return g.fetchThroughFork(task, fetch, budget)
+}
+
+// fetchThroughFork requires that neither a stream nor a backfill changes the replica until g.changeCount does.
+func (g *group) fetchThroughFork(task *eventloop.Task, fetch *wire.GroupFetch, budget *fetchBudget) error {
 	g.isFetching = true
 	defer func() { g.isFetching = false }()
 	for g.getCompleteEnd() < store.Sequence(fetch.Fork) {
-		err := g.fetchNextRange(task, fetch, requestBytes)
+		err := g.fetchNextRange(task, fetch, budget)
 		g.reconcileHoles()
 		if err != nil {
 			return err
@@ -48,7 +69,7 @@ func (e *Engine) fetchGroup(task *eventloop.Task, fetch *wire.GroupFetch, reques
 }
 
 // fetchNextRange extends the range that starts at 0, from the source that reaches furthest.
-func (g *group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, requestBytes int) error {
+func (g *group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, budget *fetchBudget) error {
 	ranges := g.getRanges()
 	start, end := ranges[0].End, ranges[0].End
 	var source *wire.FetchSource
@@ -64,9 +85,7 @@ func (g *group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, req
 	}
 	if indexedEnd := min(end, store.Sequence(source.Horizon)); start < indexedEnd {
 		// The source has these only as versions. They are all confirmed, so no fork lies among them.
-		if indexedEnd > g.end {
-			g.addRange(store.Range{Start: indexedEnd, End: indexedEnd})
-		}
+		g.beginRange(indexedEnd)
 		g.raiseHorizon(indexedEnd)
 		pin, err := g.pinRangeEnd(indexedEnd)
 		if err != nil {
@@ -74,8 +93,11 @@ func (g *group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, req
 		}
 		defer g.removeTemporaryPin(pin)
 		for hole := (&wire.Hole{Start: uint64(start), End: uint64(indexedEnd)}); !hole.IsScanned; {
-			if err := g.scanHole(task, source.Node, hole, requestBytes); err != nil {
+			if err := g.scanHole(task, source.Node, hole, budget.getRequestBytes()); err != nil {
 				return err
+			}
+			if hole.RequiredEnd > source.Horizon {
+				return fmt.Errorf("node %s has raised its horizon from %d to %d, and may have discarded versions", source.Node, source.Horizon, hole.RequiredEnd)
 			}
 		}
 		g.addRange(store.Range{Start: start, End: indexedEnd})
@@ -85,7 +107,7 @@ func (g *group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, req
 		end = min(end, ranges[1].Start)
 	}
 	result, err := g.callSource(task, source.Node, &wire.SourceRequest{
-		Operation: wire.SourceOperation_SOURCE_OPERATION_RECORDS, After: uint64(start), Through: uint64(end), MaxBytes: uint32(requestBytes),
+		Operation: wire.SourceOperation_SOURCE_OPERATION_RECORDS, After: uint64(start), Through: uint64(end), MaxBytes: uint32(budget.getRequestBytes()),
 	})
 	if err != nil {
 		return err

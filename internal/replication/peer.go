@@ -14,7 +14,7 @@ type peer struct {
 	name   string
 	// record is nil while the quorum's list of nodes lacks the peer.
 	record *wire.NodeRecord
-	// Heartbeats go to a partner, and to any peer that follows a group of this node.
+	// Heartbeats go to a partner, and to any peer that follows a group of this node or is about to.
 	isPartner   bool
 	streamCount int
 	// unconfirmedBytes is the unconfirmed log of all groups of which the peer is a remote follower.
@@ -22,6 +22,7 @@ type peer struct {
 	// storePosition is the highest that the peer has sent for storeID. It exposes a later restore of the peer's disk.
 	storeID, storePosition uint64
 
+	successorState
 	leaseState
 	grantState
 	sender sender
@@ -39,6 +40,8 @@ type link struct {
 	incarnation uint64
 	isClosed    bool
 	receiver    *receiver
+	// isForkRequestPending limits a lease session to one such request, so that they never delay a grant for long.
+	isForkRequestPending bool
 }
 
 func (e *Engine) getPeer(name string) *peer {
@@ -90,7 +93,7 @@ func (p *peer) runTick(now time.Duration) {
 	if p.record == nil {
 		return
 	}
-	if !p.isPartner && p.streamCount == 0 {
+	if !p.isPartner && p.streamCount == 0 && now >= p.keepSessionsTime {
 		p.engine.closeLink(p.leaseLink)
 		p.engine.closeLink(p.sender.link)
 		p.heartbeatStartTime = 0
@@ -172,6 +175,10 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 		p.grantLease(l, kind.LeaseRequest)
 	case *wire.PeerMessage_LeaseGrant:
 		p.applyGrant(kind.LeaseGrant)
+	case *wire.PeerMessage_ForkRequest:
+		e.confirmForks(l, kind.ForkRequest)
+	case *wire.PeerMessage_ForkReply:
+		e.applyForkReply(l, kind.ForkReply)
 	case *wire.PeerMessage_LogBatch:
 		if l.receiver != nil {
 			l.receiver.receiveBatch(message)
@@ -184,6 +191,8 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 		e.serveSource(l, kind.SourceRequest)
 	case *wire.PeerMessage_SourceReply:
 		p.source.applyReply(e.getTime(), message)
+	case *wire.PeerMessage_Offer:
+		p.acceptOffer(kind.Offer)
 	}
 }
 

@@ -118,14 +118,15 @@ func (r *receiver) applyFragment(fragment *receivedFragment) {
 
 func (r *receiver) startStream(start *wire.StreamStart) {
 	record := start.Record
-	// A rebuilt record has incarnation 0. No process starts to serve from it, so its sender is the owner that served before the rebuild.
-	isOwnerProcess := record.GetOwnerIncarnation() == r.link.incarnation || record.GetOwnerIncarnation() == 0
-	if len(record.GetHistory()) == 0 || record.GetOwner().GetNode() != r.link.peer.name || !isOwnerProcess {
+	if len(record.GetHistory()) == 0 || !r.link.isFromOwner(record) {
 		return
 	}
 	g := r.engine.adoptRecord(record)
-	if g == nil || g.getEpoch() != store.Epoch(record.Epoch) || g.isSealed() || g.membership == nil || g.membership.Number != start.FollowerNumber {
+	if !g.canFollow(record.Epoch, start.FollowerNumber) {
 		return
+	}
+	if g.isFetching {
+		g.changeCount++ // Ends a prefetch.
 	}
 	g.inbound = inboundStream{receiver: r, isFlowing: !start.IsProbe}
 	position := store.Sequence(start.Position)
@@ -133,11 +134,28 @@ func (r *receiver) startStream(start *wire.StreamStart) {
 	case start.IsProbe:
 	case g.mirror != nil:
 		g.mirror.startAt(position, mirrorTarget{g.getEpoch(), g.membership.Number, store.Sequence(start.OwnerEnd)})
-	case position > g.end:
+	default:
+		g.beginRange(position)
+	}
+	g.scheduleConfirmation()
+}
+
+func (l *link) isFromOwner(record *wire.GroupRecord) bool {
+	// A rebuilt record has incarnation 0. No process starts to serve from it, so its sender is the owner that served before the rebuild.
+	return record.GetOwner().GetNode() == l.peer.name && (record.OwnerIncarnation == l.incarnation || record.OwnerIncarnation == 0)
+}
+
+// canFollow reports whether the replica, which may be nil, is that counted follower of epoch, and has not sealed it.
+func (g *group) canFollow(epoch, followerNumber uint64) bool {
+	return g != nil && g.getEpoch() == store.Epoch(epoch) && !g.isSealed() && g.membership != nil && g.membership.Number == followerNumber
+}
+
+// beginRange adds an empty range at position, which is confirmed, unless the replica reaches it.
+func (g *group) beginRange(position store.Sequence) {
+	if position > g.end {
 		g.addRange(store.Range{Start: position, End: position})
 		g.reconcileHoles()
 	}
-	g.scheduleConfirmation()
 }
 
 // receiveData takes the start or the continuation of a record, and appends the record once it is whole.

@@ -65,14 +65,11 @@ func (g *group) describeReplica(now time.Duration) *wire.SealResult {
 	}
 	replica := g.engine.store.GetReplica(g.id)
 	result := &wire.SealResult{
-		Horizon: uint64(replica.Horizon), EndUnixNanoseconds: replica.EndUnixNanoseconds,
+		Ranges: encodeRanges(replica.Ranges), Horizon: uint64(replica.Horizon), EndUnixNanoseconds: replica.EndUnixNanoseconds,
 		LeaseRemainingNanoseconds: int64(max(0, g.leaseExpiry-now)),
 	}
 	if g.isSealed() {
 		result.FetchedRecordCount = uint64(g.end - min(g.end, max(store.Sequence(g.metadata.SealedEnd), g.horizon)))
-	}
-	for _, r := range replica.Ranges {
-		result.Ranges = append(result.Ranges, encodeRange(r))
 	}
 	return result
 }

@@ -45,6 +45,14 @@ func (c *sourceClient) runTick(p *peer, now time.Duration) {
 	}
 }
 
+// getSourceLink returns the session of the peer's sourceClient, which it opens if there is none.
+func (p *peer) getSourceLink() *link {
+	if c := &p.source; c.link == nil {
+		c.link, c.progressTime = p.openLink(LaneBulk), p.engine.getTime()
+	}
+	return p.source.link
+}
+
 func (c *sourceClient) resetSession() {
 	calls := c.calls
 	c.link, c.calls = nil, nil
@@ -71,9 +79,6 @@ func (g *group) callSource(task *eventloop.Task, node string, request *wire.Sour
 		return nil, fmt.Errorf("read from node %s: it is not in the list of nodes", node)
 	}
 	c := &p.source
-	if c.link == nil {
-		c.link = p.openLink(LaneBulk)
-	}
 	if len(c.calls) == 0 {
 		c.progressTime = e.getTime()
 	}
@@ -83,7 +88,7 @@ func (g *group) callSource(task *eventloop.Task, node string, request *wire.Sour
 	task.AwaitCallback(func(wake func()) {
 		call.wake = wake
 		c.calls = append(c.calls, call)
-		c.link.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_SourceRequest{SourceRequest: request}}, nil)
+		p.getSourceLink().sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_SourceRequest{SourceRequest: request}}, nil)
 	})
 	switch {
 	case g.changeCount != changeCount:

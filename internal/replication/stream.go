@@ -283,24 +283,28 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 	return s.position < limit
 }
 
-// applyConfirmation records what a follower holds. Only a follower that the record counts has a stream.
-func (e *Engine) applyConfirmation(p *peer, confirmation *wire.Confirmation, now time.Duration) {
-	g := e.groups[store.GroupID(confirmation.GroupID)]
-	bounds := confirmation.RangeBounds
-	if g == nil || g.owner == nil || g.owner.epoch != store.Epoch(confirmation.Epoch) {
-		return
+// findStream returns the stream that a confirmation from p refers to, or nil. Only a follower that the record counts has one.
+func (e *Engine) findStream(p *peer, groupID, epoch, followerNumber uint64) *stream {
+	g := e.groups[store.GroupID(groupID)]
+	if g == nil || g.owner == nil || g.owner.epoch != store.Epoch(epoch) {
+		return nil
 	}
-	o := g.owner
-	var s *stream
-	for _, candidate := range [...]*stream{o.standby, o.witness, o.mirror} {
-		if candidate != nil && candidate.peer == p && candidate.follower.Number == confirmation.FollowerNumber {
-			s = candidate
+	for _, s := range [...]*stream{g.owner.standby, g.owner.witness, g.owner.mirror} {
+		if s != nil && s.peer == p && s.follower.Number == followerNumber {
+			return s
 		}
 	}
+	return nil
+}
+
+// applyConfirmation records what a follower holds.
+func (e *Engine) applyConfirmation(p *peer, confirmation *wire.Confirmation, now time.Duration) {
+	s, bounds := e.findStream(p, confirmation.GroupID, confirmation.Epoch, confirmation.FollowerNumber), confirmation.RangeBounds
 	end := store.Sequence(bounds[len(bounds)-1])
-	if s == nil || end > o.appended {
+	if s == nil || end > s.owner.appended {
 		return
 	}
+	o := s.owner
 	s.hasConfirmation, s.rangeBounds, s.end = true, append(s.rangeBounds[:0], bounds...), end
 	s.isSynchronized, s.backfill = confirmation.IsMirrorSynchronized, confirmation.Backfill
 	if confirmation.IsStopped && !s.isStopped {
@@ -312,9 +316,7 @@ func (e *Engine) applyConfirmation(p *peer, confirmation *wire.Confirmation, now
 		o.updateUnconfirmedBytes()
 		s.updateExposedBytes()
 		if !o.isForkConfirmed && end >= o.fork {
-			o.isForkConfirmed = true
-			o.startSnapshots()
-			e.stateChanged.NotifyWaiters()
+			o.markForkConfirmed()
 		}
 		o.scheduleAdmission()
 	}

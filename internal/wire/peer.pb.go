@@ -94,6 +94,9 @@ type PeerMessage struct {
 	//	*PeerMessage_LogReply
 	//	*PeerMessage_SourceRequest
 	//	*PeerMessage_SourceReply
+	//	*PeerMessage_Offer
+	//	*PeerMessage_ForkRequest
+	//	*PeerMessage_ForkReply
 	Kind isPeerMessage_Kind `protobuf_oneof:"kind"`
 	// The sender's store and its durable position. The receiver reports them to the controller.
 	StoreId       uint64 `protobuf:"fixed64,8,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -202,6 +205,33 @@ func (x *PeerMessage) GetSourceReply() *SourceReply {
 	return nil
 }
 
+func (x *PeerMessage) GetOffer() *FetchRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Offer); ok {
+			return x.Offer
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetForkRequest() *ForkList {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_ForkRequest); ok {
+			return x.ForkRequest
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetForkReply() *ForkList {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_ForkReply); ok {
+			return x.ForkReply
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetStoreId() uint64 {
 	if x != nil {
 		return x.StoreId
@@ -248,6 +278,20 @@ type PeerMessage_SourceReply struct {
 	SourceReply *SourceReply `protobuf:"bytes,7,opt,name=source_reply,json=sourceReply,proto3,oneof"`
 }
 
+type PeerMessage_Offer struct {
+	// From a witness to a standby: what it holds of the groups whose owners it does not hear. Each has one source and no fork.
+	Offer *FetchRequest `protobuf:"bytes,10,opt,name=offer,proto3,oneof"`
+}
+
+type PeerMessage_ForkRequest struct {
+	// On the lease session. The reply lists those of the request's forks that the follower has confirmed.
+	ForkRequest *ForkList `protobuf:"bytes,11,opt,name=fork_request,json=forkRequest,proto3,oneof"`
+}
+
+type PeerMessage_ForkReply struct {
+	ForkReply *ForkList `protobuf:"bytes,12,opt,name=fork_reply,json=forkReply,proto3,oneof"`
+}
+
 func (*PeerMessage_Hello) isPeerMessage_Kind() {}
 
 func (*PeerMessage_LeaseRequest) isPeerMessage_Kind() {}
@@ -261,6 +305,12 @@ func (*PeerMessage_LogReply) isPeerMessage_Kind() {}
 func (*PeerMessage_SourceRequest) isPeerMessage_Kind() {}
 
 func (*PeerMessage_SourceReply) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Offer) isPeerMessage_Kind() {}
+
+func (*PeerMessage_ForkRequest) isPeerMessage_Kind() {}
+
+func (*PeerMessage_ForkReply) isPeerMessage_Kind() {}
 
 type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -530,6 +580,111 @@ func (x *LeaseGrant) GetSpace() *FollowerSpace {
 	return nil
 }
 
+// The fork of an epoch, at one follower.
+type GroupFork struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	GroupId        uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Epoch          uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FollowerNumber uint64                 `protobuf:"varint,3,opt,name=follower_number,json=followerNumber,proto3" json:"follower_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GroupFork) Reset() {
+	*x = GroupFork{}
+	mi := &file_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupFork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupFork) ProtoMessage() {}
+
+func (x *GroupFork) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupFork.ProtoReflect.Descriptor instead.
+func (*GroupFork) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GroupFork) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *GroupFork) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GroupFork) GetFollowerNumber() uint64 {
+	if x != nil {
+		return x.FollowerNumber
+	}
+	return 0
+}
+
+type ForkList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Forks         []*GroupFork           `protobuf:"bytes,1,rep,name=forks,proto3" json:"forks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForkList) Reset() {
+	*x = ForkList{}
+	mi := &file_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForkList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForkList) ProtoMessage() {}
+
+func (x *ForkList) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForkList.ProtoReflect.Descriptor instead.
+func (*ForkList) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ForkList) GetForks() []*GroupFork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
 // What a store can still take from the owners that it follows.
 type FollowerSpace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -543,7 +698,7 @@ type FollowerSpace struct {
 
 func (x *FollowerSpace) Reset() {
 	*x = FollowerSpace{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +710,7 @@ func (x *FollowerSpace) String() string {
 func (*FollowerSpace) ProtoMessage() {}
 
 func (x *FollowerSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +723,7 @@ func (x *FollowerSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerSpace.ProtoReflect.Descriptor instead.
 func (*FollowerSpace) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FollowerSpace) GetFreeBytes() uint64 {
@@ -602,7 +757,7 @@ type StreamStart struct {
 
 func (x *StreamStart) Reset() {
 	*x = StreamStart{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +769,7 @@ func (x *StreamStart) String() string {
 func (*StreamStart) ProtoMessage() {}
 
 func (x *StreamStart) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +782,7 @@ func (x *StreamStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStart.ProtoReflect.Descriptor instead.
 func (*StreamStart) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StreamStart) GetRecord() *GroupRecord {
@@ -683,7 +838,7 @@ type StreamCommand struct {
 
 func (x *StreamCommand) Reset() {
 	*x = StreamCommand{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +850,7 @@ func (x *StreamCommand) String() string {
 func (*StreamCommand) ProtoMessage() {}
 
 func (x *StreamCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +863,7 @@ func (x *StreamCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCommand.ProtoReflect.Descriptor instead.
 func (*StreamCommand) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamCommand) GetGroupId() uint64 {
@@ -768,7 +923,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +935,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +948,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogBatch) GetCommands() []*StreamCommand {
@@ -838,7 +993,7 @@ type LogReply struct {
 
 func (x *LogReply) Reset() {
 	*x = LogReply{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +1005,7 @@ func (x *LogReply) String() string {
 func (*LogReply) ProtoMessage() {}
 
 func (x *LogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +1018,7 @@ func (x *LogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReply.ProtoReflect.Descriptor instead.
 func (*LogReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogReply) GetConfirmations() []uint64 {
@@ -913,7 +1068,7 @@ type SourceRequest struct {
 
 func (x *SourceRequest) Reset() {
 	*x = SourceRequest{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1080,7 @@ func (x *SourceRequest) String() string {
 func (*SourceRequest) ProtoMessage() {}
 
 func (x *SourceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1093,7 @@ func (x *SourceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceRequest.ProtoReflect.Descriptor instead.
 func (*SourceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SourceRequest) GetRequestNumber() uint64 {
@@ -1025,7 +1180,7 @@ type BlockVersion struct {
 
 func (x *BlockVersion) Reset() {
 	*x = BlockVersion{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1192,7 @@ func (x *BlockVersion) String() string {
 func (*BlockVersion) ProtoMessage() {}
 
 func (x *BlockVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1205,7 @@ func (x *BlockVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockVersion.ProtoReflect.Descriptor instead.
 func (*BlockVersion) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BlockVersion) GetVolumeId() uint32 {
@@ -1111,7 +1266,7 @@ type SourceReply struct {
 
 func (x *SourceReply) Reset() {
 	*x = SourceReply{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1278,7 @@ func (x *SourceReply) String() string {
 func (*SourceReply) ProtoMessage() {}
 
 func (x *SourceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1291,7 @@ func (x *SourceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReply.ProtoReflect.Descriptor instead.
 func (*SourceReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SourceReply) GetRequestNumber() uint64 {
@@ -1228,7 +1383,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\repochvol.wire\x1a\rcontrol.proto\x1a\rrecords.proto\"\xff\x03\n" +
+	"peer.proto\x12\repochvol.wire\x1a\rcontrol.proto\x1a\rrecords.proto\"\xac\x05\n" +
 	"\vPeerMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.epochvol.wire.HelloH\x00R\x05hello\x12B\n" +
 	"\rlease_request\x18\x02 \x01(\v2\x1b.epochvol.wire.LeaseRequestH\x00R\fleaseRequest\x12<\n" +
@@ -1237,7 +1392,12 @@ const file_peer_proto_rawDesc = "" +
 	"\tlog_batch\x18\x04 \x01(\v2\x17.epochvol.wire.LogBatchH\x00R\blogBatch\x126\n" +
 	"\tlog_reply\x18\x05 \x01(\v2\x17.epochvol.wire.LogReplyH\x00R\blogReply\x12E\n" +
 	"\x0esource_request\x18\x06 \x01(\v2\x1c.epochvol.wire.SourceRequestH\x00R\rsourceRequest\x12?\n" +
-	"\fsource_reply\x18\a \x01(\v2\x1a.epochvol.wire.SourceReplyH\x00R\vsourceReply\x12\x19\n" +
+	"\fsource_reply\x18\a \x01(\v2\x1a.epochvol.wire.SourceReplyH\x00R\vsourceReply\x123\n" +
+	"\x05offer\x18\n" +
+	" \x01(\v2\x1b.epochvol.wire.FetchRequestH\x00R\x05offer\x12<\n" +
+	"\ffork_request\x18\v \x01(\v2\x17.epochvol.wire.ForkListH\x00R\vforkRequest\x128\n" +
+	"\n" +
+	"fork_reply\x18\f \x01(\v2\x17.epochvol.wire.ForkListH\x00R\tforkReply\x12\x19\n" +
 	"\bstore_id\x18\b \x01(\x06R\astoreId\x12%\n" +
 	"\x0estore_position\x18\t \x01(\x04R\rstorePositionB\x06\n" +
 	"\x04kind\"\xc2\x01\n" +
@@ -1262,7 +1422,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x05seals\x18\x03 \x03(\v2\x18.epochvol.wire.GroupSealR\x05seals\x12\x1f\n" +
 	"\vseal_number\x18\x04 \x01(\x04R\n" +
 	"sealNumber\x122\n" +
-	"\x05space\x18\x05 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"W\n" +
+	"\x05space\x18\x05 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"e\n" +
+	"\tGroupFork\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
+	"\x0ffollower_number\x18\x03 \x01(\x04R\x0efollowerNumber\":\n" +
+	"\bForkList\x12.\n" +
+	"\x05forks\x18\x01 \x03(\v2\x18.epochvol.wire.GroupForkR\x05forks\"W\n" +
 	"\rFollowerSpace\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12'\n" +
@@ -1347,7 +1513,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_peer_proto_goTypes = []any{
 	(SourceOperation)(0),     // 0: epochvol.wire.SourceOperation
 	(*PeerMessage)(nil),      // 1: epochvol.wire.PeerMessage
@@ -1355,42 +1521,49 @@ var file_peer_proto_goTypes = []any{
 	(*LeaseRequest)(nil),     // 3: epochvol.wire.LeaseRequest
 	(*GroupSeal)(nil),        // 4: epochvol.wire.GroupSeal
 	(*LeaseGrant)(nil),       // 5: epochvol.wire.LeaseGrant
-	(*FollowerSpace)(nil),    // 6: epochvol.wire.FollowerSpace
-	(*StreamStart)(nil),      // 7: epochvol.wire.StreamStart
-	(*StreamCommand)(nil),    // 8: epochvol.wire.StreamCommand
-	(*LogBatch)(nil),         // 9: epochvol.wire.LogBatch
-	(*LogReply)(nil),         // 10: epochvol.wire.LogReply
-	(*SourceRequest)(nil),    // 11: epochvol.wire.SourceRequest
-	(*BlockVersion)(nil),     // 12: epochvol.wire.BlockVersion
-	(*SourceReply)(nil),      // 13: epochvol.wire.SourceReply
-	(*GroupRecord)(nil),      // 14: epochvol.wire.GroupRecord
-	(*BackfillProgress)(nil), // 15: epochvol.wire.BackfillProgress
-	(*SnapshotPin)(nil),      // 16: epochvol.wire.SnapshotPin
+	(*GroupFork)(nil),        // 6: epochvol.wire.GroupFork
+	(*ForkList)(nil),         // 7: epochvol.wire.ForkList
+	(*FollowerSpace)(nil),    // 8: epochvol.wire.FollowerSpace
+	(*StreamStart)(nil),      // 9: epochvol.wire.StreamStart
+	(*StreamCommand)(nil),    // 10: epochvol.wire.StreamCommand
+	(*LogBatch)(nil),         // 11: epochvol.wire.LogBatch
+	(*LogReply)(nil),         // 12: epochvol.wire.LogReply
+	(*SourceRequest)(nil),    // 13: epochvol.wire.SourceRequest
+	(*BlockVersion)(nil),     // 14: epochvol.wire.BlockVersion
+	(*SourceReply)(nil),      // 15: epochvol.wire.SourceReply
+	(*FetchRequest)(nil),     // 16: epochvol.wire.FetchRequest
+	(*GroupRecord)(nil),      // 17: epochvol.wire.GroupRecord
+	(*BackfillProgress)(nil), // 18: epochvol.wire.BackfillProgress
+	(*SnapshotPin)(nil),      // 19: epochvol.wire.SnapshotPin
 }
 var file_peer_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
 	3,  // 1: epochvol.wire.PeerMessage.lease_request:type_name -> epochvol.wire.LeaseRequest
 	5,  // 2: epochvol.wire.PeerMessage.lease_grant:type_name -> epochvol.wire.LeaseGrant
-	9,  // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
-	10, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
-	11, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
-	13, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
-	4,  // 7: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
-	6,  // 8: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
-	14, // 9: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
-	7,  // 10: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
-	8,  // 11: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
-	15, // 12: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
-	6,  // 13: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
-	0,  // 14: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
-	12, // 15: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
-	9,  // 16: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
-	16, // 17: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
+	12, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
+	13, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
+	15, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
+	16, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
+	7,  // 8: epochvol.wire.PeerMessage.fork_request:type_name -> epochvol.wire.ForkList
+	7,  // 9: epochvol.wire.PeerMessage.fork_reply:type_name -> epochvol.wire.ForkList
+	4,  // 10: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
+	8,  // 11: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
+	6,  // 12: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
+	17, // 13: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
+	9,  // 14: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
+	10, // 15: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
+	18, // 16: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
+	8,  // 17: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
+	0,  // 18: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
+	14, // 19: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
+	11, // 20: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
+	19, // 21: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1408,15 +1581,18 @@ func file_peer_proto_init() {
 		(*PeerMessage_LogReply)(nil),
 		(*PeerMessage_SourceRequest)(nil),
 		(*PeerMessage_SourceReply)(nil),
+		(*PeerMessage_Offer)(nil),
+		(*PeerMessage_ForkRequest)(nil),
+		(*PeerMessage_ForkReply)(nil),
 	}
-	file_peer_proto_msgTypes[7].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -130,7 +130,7 @@
   rule: A sealed follower refuses a new stream
   edits:
     - file: internal/replication/receiver.go
-      old: " || g.isSealed()"
+      old: " && !g.isSealed()"
       new: ""
 - name: grant-without-seal
   rule: A lease grant carries every unacknowledged seal
@@ -279,7 +279,7 @@
   rule: A follower accepts a stream with a record of a rebuilt quorum
   edits:
     - file: internal/replication/receiver.go
-      old: " || record.GetOwnerIncarnation() == 0"
+      old: " || record.OwnerIncarnation == 0"
       new: ""
 - name: region-ignores-blocked-group
   rule: A region waits for a standby whose group has no owner
@@ -431,3 +431,27 @@
     - file: internal/replication/owner.go
       old: "s.peer.sender.reopenIfStalled(now)"
       new: "_ = s"
+- name: prefetch-ignores-horizon
+  rule: A fetch refuses a source whose horizon has risen
+  edits:
+    - file: internal/replication/fetch.go
+      old: "hole.RequiredEnd > source.Horizon"
+      new: "false"
+- name: prefetch-beside-stream
+  rule: The start of a stream ends a prefetch
+  edits:
+    - file: internal/replication/receiver.go
+      old: "g.changeCount++ // Ends a prefetch."
+      new: ""
+- name: empty-range-confirms-inherited-log
+  rule: Only an owner without unconfirmed records asks for its fork on the lease session
+  edits:
+    - file: internal/replication/fork.go
+      old: " || o.logStart < o.fork"
+      new: ""
+- name: fork-reply-before-durable
+  rule: A follower confirms a fork on the lease session only once it is durable
+  edits:
+    - file: internal/replication/fork.go
+      old: "e.callWhenDurable(func()"
+      new: "e.scheduler.PostCallback(func()"

@@ -352,7 +352,7 @@ func (i *instance) checkRead(o *operation) {
 func (i *instance) inspectMessage(from *endpoint, data []byte) {
 	s, isRemote := i.simulation, from.node.region != from.remote.node.region
 	isStoreSuspect := i.hasDiskError || i.node.hasFlippedBit
-	if from.lane != replication.LaneLog || from.isOpener && !isStoreSuspect && (!isRemote || !s.hasChance(2)) {
+	if from.lane == replication.LaneLease && from.isOpener || from.lane == replication.LaneLog && from.isOpener && !isStoreSuspect && (!isRemote || !s.hasChance(2)) {
 		return
 	}
 	const prefixBytes = 8
@@ -386,6 +386,8 @@ func (i *instance) inspectMessage(from *endpoint, data []byte) {
 		i.observeProgress(e, &confirmation)
 		i.sampleDurability(e, end, "confirmed")
 	})
+	i.observeForkReply(header.GetForkReply(), isRemote)
+	i.observeSourceRequest(header.GetSourceRequest(), from.remote.node)
 	if err := errors.Join(fragmentErr, confirmationErr); err != nil {
 		s.reportFailure("decode a message of node %s: %v", i.name, err)
 	}

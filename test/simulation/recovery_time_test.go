@@ -1,0 +1,140 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// observeForkReply applies the rules of a confirmation to each fork of reply, which may be nil.
+func (i *instance) observeForkReply(reply *wire.ForkList, isRemote bool) {
+	s := i.simulation
+	for _, fork := range reply.GetForks() {
+		e := s.findEpoch(s.findGroup(fork.GroupId), fork.Epoch)
+		s.countPath("fork confirmed on the lease session")
+		s.writeTrace("%s confirms the fork of %s", i.name, e)
+		replica, isSealed := i.getReplica(e.group), slices.Contains(e.sealedStores, i.getIdentity().StoreId)
+		isBehind := replica.Record.GetEpoch() == e.number && getReplicaEnd(replica.ReplicaState) < e.getFork()
+		// An empty range confirms only what another region already holds.
+		if !isRemote || isSealed || isBehind || e.getRemoteEnd() < e.getFork() {
+			s.reportFailure("node %s confirmed the fork of %s: isRemote=%t isSealed=%t ranges=%v remoteEnd=%d", i.name, e, isRemote, isSealed, replica.Ranges, e.getRemoteEnd())
+		}
+		e.confirmed, e.isForkConfirmed = max(e.confirmed, e.getFork()), true
+		i.checkDurability(e, e.getFork(), "confirmed")
+	}
+}
+
+// observeSourceRequest counts the prefetches, and lets faults interrupt them. request may be nil.
+func (i *instance) observeSourceRequest(request *wire.SourceRequest, source *node) {
+	if request == nil || request.Operation > wire.SourceOperation_SOURCE_OPERATION_RECORDS {
+		return
+	}
+	s := i.simulation
+	if replica := i.getReplica(s.findGroup(request.GroupId)); replica.SealedEpoch < request.Epoch && replica.Record.GetOwner().GetNode() != source.name {
+		s.countPath("prefetch")
+		s.writeTrace("%s prefetches (%d, %d] from %s", i.name, request.After, request.Through, source.name)
+		s.triggerFault()
+	}
+}
+
+func (c *scenario) getRanges(n *node) []store.Range { return n.instance.getReplica(c.group).Ranges }
+
+func (c *scenario) isStandbyOwnerSession(from *endpoint) bool {
+	return c.isOwnerSession(from) && (from.node == c.standby || from.remote.node == c.standby)
+}
+
+// writeToWitnessOnly cuts the link to the standby, and returns the witness's end after some writes.
+func (c *scenario) writeToWitnessOnly() store.Sequence {
+	c.blockSessions(c.isStandbyOwnerSession)
+	c.writeBlocks(2, 3, 2)
+	c.task.SleepFor(2 * time.Second)
+	c.writeBlocks(4)
+	c.task.SleepFor(time.Second)
+	ranges := c.getRanges(c.witness)
+	return ranges[len(ranges)-1].End
+}
+
+// holdPrefetch silences the owner, and returns once the standby waits for the witness's reply.
+func (c *scenario) holdPrefetch(isHeld func(from *endpoint) bool) {
+	c.blockSessions(func(from *endpoint) bool { return c.isOwnerSession(from) || isHeld(from) })
+	c.waitUntilTrue("the standby prefetches", func() bool { return c.pathCounts["prefetch"] > 0 })
+}
+
+func TestStandbyPrefetchesBeforeRegionTimeout(t *testing.T) {
+	runScenario(t, 1, 10*time.Second, func(c *scenario) {
+		expectedEnd := c.writeToWitnessOnly()
+		if c.task.SleepFor(5 * time.Second); c.pathCounts["prefetch"] > 0 {
+			c.reportFailure("the standby prefetched while the witness heard the owner")
+		}
+		c.isolateRegion(east, untilEnd)
+		c.waitUntilEpoch(2)
+		if fork, fetchCount := c.group.record.GetFork(), c.pathCounts["fetch"]; fork != uint64(expectedEnd) || fetchCount != 0 {
+			c.reportFailure("fork=%d fetchCount=%d, expected fork %d without a fetch", fork, fetchCount, expectedEnd)
+		}
+	})
+}
+
+// The witness answers a scan of (start, end] after the owner has overwritten a block of it, and has raised the horizon.
+func TestPrefetchRefusesWitnessWhoseHorizonHasRisen(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.writeToWitnessOnly()
+		isRequest := func(from *endpoint) bool { return from.lane == replication.LaneBulk && from.node == c.standby }
+		c.holdPrefetch(isRequest)
+		c.blockSessions(func(from *endpoint) bool { return c.isStandbyOwnerSession(from) || isRequest(from) })
+		c.writeBlocks(2, 3, 4)
+		c.task.SleepFor(2 * time.Second)
+		c.blockSessions(c.isStandbyOwnerSession)
+		c.task.SleepFor(2 * time.Second)
+		c.standby.instance.checkReplica(c.group)
+	})
+}
+
+// The witness's reply arrives after the owner's stream has delivered the same record. No confirmation raises the horizon.
+func TestOwnerThatReturnsEndsPrefetch(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		isConfirmation := func(from *endpoint) bool { return from.lane == replication.LaneLog && !from.isOpener }
+		isReply := func(from *endpoint) bool { return from.lane != replication.LaneLease && !from.isOpener }
+		c.blockSessions(func(from *endpoint) bool { return c.isStandbyOwnerSession(from) || isConfirmation(from) })
+		expectedEnd := c.getRanges(c.standby)[0].End + 1
+		c.submitWrite(c.connection, 2)
+		c.task.SleepFor(2 * time.Second)
+		c.holdPrefetch(isReply)
+		c.blockSessions(isReply)
+		c.waitUntilTrue("the stream delivers the record", func() bool { return c.getRanges(c.standby)[0].End == expectedEnd })
+		c.blockSessions(isConfirmation)
+		c.task.SleepFor(time.Second)
+		c.standby.instance.checkReplica(c.group)
+	})
+}
+
+func TestNewOwnerServesWhileItsLogSessionIsBlocked(t *testing.T) {
+	runScenario(t, 1, 5*time.Second, func(c *scenario) {
+		c.isolateRegion(east, untilEnd)
+		c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneLog })
+		c.waitUntilEpoch(2)
+		c.task.SleepFor(time.Second)
+		c.connectToOwner()
+	})
+}
+
+func TestStandbyOpensSessionsToWitnessBeforePromotion(t *testing.T) {
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		c.connectToVolumes(4)
+		c.isolateRegion(east, untilEnd)
+		c.task.SleepFor(6 * time.Second)
+		for _, c.group = range c.groups {
+			standby, witness := c.findFollower(wire.Role_ROLE_STANDBY), c.findFollower(wire.Role_ROLE_WITNESS)
+			for _, lane := range []replication.Lane{replication.LaneLease, replication.LaneLog} {
+				if !slices.ContainsFunc(standby.instance.endpoints, func(e *endpoint) bool {
+					return e.lane == lane && e.isOpener && !e.isClosed && e.remote.node == witness
+				}) {
+					c.reportFailure("standby %s has no session of lane %d to witness %s", standby.name, lane, witness.name)
+				}
+			}
+		}
+	})
+}
