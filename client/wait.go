@@ -199,12 +199,16 @@ func (c *Client) WaitUntilDrained(ctx context.Context, name string, reportProgre
 		}
 		roleCount := int(node.GetOwnerCount() + node.GetStandbyCount() + node.GetWitnessCount() + node.GetMirrorCount())
 		maxRoleCount = max(maxRoleCount, roleCount)
+		detail := fmt.Sprintf("%s has %d owner, %d standby, %d witness and %d mirror roles",
+			name, node.GetOwnerCount(), node.GetStandbyCount(), node.GetWitnessCount(), node.GetMirrorCount())
+		if node.GetBlockedReason() != "" {
+			detail += ", and " + node.GetBlockedReason()
+		}
 		return Progress{
 			CompletedCount:   maxRoleCount - roleCount,
 			TotalCount:       maxRoleCount,
 			TransferredBytes: status.GetBackfill().GetTransferredBytes(),
-			Detail: fmt.Sprintf("%s has %d owner, %d standby, %d witness and %d mirror roles",
-				name, node.GetOwnerCount(), node.GetStandbyCount(), node.GetWitnessCount(), node.GetMirrorCount()),
+			Detail:           detail,
 		}, nil
 	})
 }

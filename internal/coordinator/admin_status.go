@@ -94,6 +94,7 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 		response.Regions, response.Links = append(response.Regions, regions[r.name]), append(response.Links, c.describeLinks(r, now)...)
 	}
 	var firstBlocked *group
+	blockedReasons := map[string]string{} // By node.
 	unmirroredCount := uint32(0)
 	for _, g := range c.listGroups() {
 		record, status, volumeCount := g.record, c.getStatus(g, now), uint32(len(g.record.Volumes))
@@ -114,6 +115,11 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 		if g.blockedReason != "" {
 			firstBlocked = g
 			blockedGroupCount++
+			for _, name := range record.ListNodes() {
+				if n := c.nodes[name]; n != nil && n.record.IsDraining {
+					blockedReasons[name] = g.blockedReason
+				}
+			}
 		}
 		if record.Owner.Region != record.HomeRegion {
 			regions[record.HomeRegion].AwayVolumeCount += volumeCount
@@ -130,7 +136,7 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 	if unmirroredCount > 0 {
 		response.Warnings = append(response.Warnings, fmt.Sprintf("%d volumes have no mirror: the loss of their owner's disk can cost the loss window (5 s)", unmirroredCount))
 	}
-	c.describeNodes(response, now)
+	c.describeNodes(response, blockedReasons, now)
 	return response, blockedGroupCount
 }
 
@@ -159,7 +165,7 @@ func (c *Coordinator) describeLinks(from *region, now time.Duration) (links []*e
 	return links
 }
 
-func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, now time.Duration) {
+func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, blockedReasons map[string]string, now time.Duration) {
 	var liveBytes uint64
 	for _, n := range c.nodeList {
 		state := "down"
@@ -172,7 +178,7 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, now 
 			state = "unknown"
 		}
 		response.Nodes = append(response.Nodes, &epochvolv1.Node{
-			Name: n.record.Name, Region: n.record.Region, State: state, Incarnation: n.record.Incarnation,
+			Name: n.record.Name, Region: n.record.Region, State: state, Incarnation: n.record.Incarnation, BlockedReason: blockedReasons[n.record.Name],
 			CapacityBytes: n.record.CapacityBytes, LiveBytes: n.status.GetLiveBytes(), NbdAddress: n.record.NbdAddress, ControlAddress: n.record.ControlAddress,
 			OwnerCount: uint32(n.roleCounts[roleOwner]), StandbyCount: uint32(n.roleCounts[wire.Role_ROLE_STANDBY]),
 			WitnessCount: uint32(n.roleCounts[wire.Role_ROLE_WITNESS]), MirrorCount: uint32(n.roleCounts[wire.Role_ROLE_MIRROR]),
@@ -194,9 +200,9 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, now 
 				capacityBytes += n.record.CapacityBytes
 			}
 		}
-		if capacityBytes < liveBytes/2 {
-			response.Warnings = append(response.Warnings, fmt.Sprintf("region %s could not hold a failover: it has %s of capacity, and after the loss of another region "+
-				"it needs a copy of all %s of data", r.name, humanize.IBytes(capacityBytes), humanize.IBytes(liveBytes/2)))
+		if maxCopyFill*float64(capacityBytes) < float64(liveBytes/2) {
+			response.Warnings = append(response.Warnings, fmt.Sprintf("region %s could not hold a failover: copies may take %.0f%% of its %s of capacity, and after the loss of another region "+
+				"it needs a copy of all %s of data", r.name, 100*maxCopyFill, humanize.IBytes(capacityBytes), humanize.IBytes(liveBytes/2)))
 		}
 	}
 }

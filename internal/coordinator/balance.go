@@ -122,7 +122,7 @@ func (c *Coordinator) findMisplacedFollower(g *group, p *placement) *node {
 }
 
 // relieveNode selects copies that have room elsewhere, until n would be within its region's limit. Large, quiet
-// groups come first, since a failover during the copy must fetch what was written meanwhile.
+// groups come first, since a group's log is sent twice during its copy.
 func (c *Coordinator) relieveNode(n *node, isUrgent bool, p *placement, selected map[*group]*node) {
 	var candidates [roleCount][]*group
 	for _, g := range n.groups {
@@ -189,7 +189,8 @@ func (c *Coordinator) planVacating(edit *recordEdit, selected *node, p *placemen
 	name := ""
 	if n != nil {
 		role, exists := findRole(record, n)
-		if exists && c.findDestination(record, n, role, p) != nil || !exists && record.FindFollower(n.record.Name) != nil && holdsCopy(role) {
+		isCopying := role == wire.Role_ROLE_STANDBY && record.FindLearner() != nil
+		if exists && (isCopying || c.findDestination(record, n, role, p) != nil) || !exists && record.FindFollower(n.record.Name) != nil && holdsCopy(role) {
 			name = n.record.Name
 		}
 	}

@@ -82,6 +82,8 @@ type node struct {
 	// roleCounts includes the followers that are being removed, and roleLoads only the roles that stay.
 	roleCounts [roleCount]int
 	roleLoads  [roleCount]load
+	// reservedBytes is the size of the copies whose assignment to the node is being committed.
+	reservedBytes int64
 	departures
 	pollState
 }

@@ -118,6 +118,9 @@ type modelVolume struct {
 	// standbyTime is since when the standby with standbyNumber has been receiving its copy.
 	standbyNumber uint64
 	standbyTime   time.Duration
+	// The same of the learner.
+	learnerNumber uint64
+	learnerTime   time.Duration
 }
 
 type modelCopy struct {
@@ -152,13 +155,14 @@ type fleetModel struct {
 	nodeCount   int
 	volumes     map[string]*modelVolume
 	pauses      []modelPause
+	commitTime  time.Duration
 }
 
 // newFleetModel starts nodeCount nodes in each of the regions east, west and north.
 func newFleetModel(t testing.TB, nodeCount int) *fleetModel {
 	m := &fleetModel{
 		modelLoop: &modelLoop{now: time.Minute}, t: t, memory: newMemoryQuorum(),
-		nodes: map[string]*modelNode{}, nodeCount: nodeCount, volumes: map[string]*modelVolume{},
+		nodes: map[string]*modelNode{}, nodeCount: nodeCount, volumes: map[string]*modelVolume{}, commitTime: modelRoundTrip,
 	}
 	cluster := config.NewCluster()
 	cluster.ClusterID, cluster.Regions = "test", []string{"east", "west", "north"}
@@ -181,7 +185,7 @@ func newFleetModel(t testing.TB, nodeCount int) *fleetModel {
 func formatModelNode(region string, index int) string { return fmt.Sprintf("%s-%03d", region, index) }
 
 func (m *fleetModel) commitTransactions(transactions []quorum.Transaction, done func([]quorum.Outcome)) {
-	m.scheduleEvent(modelRoundTrip, false, func() {
+	m.scheduleEvent(m.commitTime, false, func() {
 		var update quorum.Update
 		outcomes := make([]quorum.Outcome, len(transactions))
 		for index, transaction := range transactions {
@@ -290,13 +294,19 @@ func (m *fleetModel) describeGroup(record *wire.GroupRecord, v *modelVolume) *wi
 	standby, second := record.FindCountedFollower(wire.Role_ROLE_STANDBY), m.now.Truncate(time.Second)
 	isCurrent := standby != nil && m.nodes[standby.Member.Node].downTime == 0
 	if !isCurrent || v.standbyNumber != standby.Number {
-		v.standbyNumber, v.standbyTime = standby.GetNumber(), m.now
+		if v.standbyNumber, v.standbyTime = standby.GetNumber(), m.now; isCurrent && v.standbyNumber == v.learnerNumber {
+			v.standbyTime = v.learnerTime
+		}
+	}
+	if number := record.FindLearner().GetNumber(); number != v.learnerNumber {
+		v.learnerNumber, v.learnerTime = number, m.now
 	}
 	status := &wire.GroupStatus{
 		Id: record.Id, Epoch: record.Epoch, Version: record.Version, IsSealed: v.sealedEpoch == record.Epoch, StandbyNumber: v.standbyNumber,
 		IsServing: v.sealedEpoch != record.Epoch && m.now >= v.serveTime, IsStandbyCurrent: isCurrent, IsStandbyComplete: m.now-v.standbyTime >= modelBackfillTime,
 		Load: &wire.GroupLoad{DataBytes: uint64(v.load.dataBytes), LogBytes: uint64(v.load.writeBytesPerSecond) * uint64(second/time.Second), MonotonicNanoseconds: int64(second)},
 	}
+	status.LearnerNumber, status.IsLearnerReady = v.learnerNumber, v.learnerNumber != 0 && m.now-v.learnerTime >= modelBackfillTime
 	status.IsMirrorReleased = record.VacatedNode != ""
 	if status.IsWitnessNeeded = !status.IsStandbyComplete; status.IsStandbyComplete {
 		status.Protection = wire.Protection_PROTECTION_PROTECTED

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -147,6 +148,31 @@ func TestOverfullNodeShedsStandbysToFewPeers(t *testing.T) {
 	if count := m.measureSpread().maxPeerCount; count > 6 {
 		t.Errorf("an owner has %d peers, expected only its 6 partners", count)
 	}
+}
+
+// The other node of the region has room for about half of the copies. Several plans pass during each commit.
+func TestDrainMovesOnlyTheStandbysThatFit(t *testing.T) {
+	t.Parallel()
+	m := newFleetModel(t, 2)
+	for _, n := range m.listNodes("east") {
+		n.capacityBytes *= 4
+	}
+	m.createVolumes("east", slices.Repeat([]load{{dataBytes: modelCapacityBytes / 100}}, 240))
+	m.runFor(5 * time.Second)
+	m.commitTime = time.Second
+	drained, other := m.listNodes("west")[0], m.listNodes("west")[1]
+	runModelCommand(m, (*Coordinator).DrainNode, &epochvolv1.DrainNodeRequest{Name: drained.name})
+	m.runFor(time.Minute)
+	if fill := float64(other.liveBytes) / modelCapacityBytes; fill < maxCopyFill-0.02 || fill > maxCopyFill {
+		t.Errorf("the fill of node %s is %.2f, expected just below %.2f", other.name, fill, maxCopyFill)
+	}
+	nodes := m.coordinator.getSummary().response.Nodes
+	described := nodes[slices.IndexFunc(nodes, func(n *epochvolv1.Node) bool { return n.Name == drained.name })]
+	if !strings.Contains(described.BlockedReason, "no available node of region west has room") {
+		t.Errorf("the drained node is {%v}, expected the lack of room as its blocked_reason", described)
+	}
+	other.capacityBytes *= 2
+	m.waitUntil("the node is drained", func() bool { return m.coordinator.nodes[drained.name].roleCounts == [roleCount]int{} })
 }
 
 func TestMirrorsReturnToAPartnerThatWasAway(t *testing.T) {

@@ -35,6 +35,11 @@ func (e *recordEdit) editFollower(follower *wire.Follower) *wire.Follower {
 	return e.editRecord().FindFollower(follower.Member.Node)
 }
 
+// beginRemoval is the first step of a counted remote follower's removal.
+func (e *recordEdit) beginRemoval(follower *wire.Follower) {
+	e.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_REMOVING
+}
+
 func (e *recordEdit) dropFollower(node string) {
 	record := e.editRecord()
 	record.Followers = slices.DeleteFunc(record.Followers, func(follower *wire.Follower) bool { return follower.Member.Node == node })
@@ -73,6 +78,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, vacated *no
 			if n == nil || status.IsStandbyComplete && status.Protection == wire.Protection_PROTECTION_PROTECTED {
 				edit.dropFollower(follower.Member.Node)
 			}
+		case follower.State == wire.FollowerState_FOLLOWER_STATE_LEARNER:
 		case status.IsServing && n == nil && c.nodes[follower.Member.Node].isConnecting(p.now):
 			// The node takes its role again as soon as it is up.
 		case status.IsServing:
@@ -89,6 +95,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, vacated *no
 		}
 	}
 	c.planRoles(g, status, &edit, p)
+	c.planReplacement(g, status, &edit, p)
 	p.addMissingFollowers(&edit, owner, replaced)
 	c.planTarget(&edit, owner)
 	for _, pin := range status.ConfirmedSnapshots {
@@ -106,7 +113,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, vacated *no
 	return edit.record
 }
 
-// planRemoval begins to remove a counted follower that is lost or gone, or that the group is leaving.
+// planRemoval begins to remove a counted follower whose store is lost, and a witness or mirror that is gone or that the group is leaving.
 func (c *Coordinator) planRemoval(g *group, status *wire.GroupStatus, follower *wire.Follower, edit *recordEdit, p *placement) {
 	n, now := c.findStore(follower.Member), p.now
 	if follower.Role == wire.Role_ROLE_MIRROR {
@@ -119,34 +126,13 @@ func (c *Coordinator) planRemoval(g *group, status *wire.GroupStatus, follower *
 		return
 	}
 	isRemoved := n == nil
-	if n != nil && (isLeaving(edit.record, n) || !n.isUp(now)) {
-		isUnneeded := follower.Role == wire.Role_ROLE_WITNESS && status.IsStandbyCurrent && (status.IsStandbyComplete || !status.IsWitnessNeeded)
+	if n != nil && follower.Role == wire.Role_ROLE_WITNESS && (isLeaving(edit.record, n) || !n.isUp(now)) {
+		isUnneeded := status.IsStandbyCurrent && (status.IsStandbyComplete || !status.IsWitnessNeeded)
 		isGone := isLeaving(edit.record, n) || c.getDowntime(n, now) >= c.options.Cluster.Timeouts.NodeTimeout
 		isRemoved = isUnneeded && (n.region.isFailed() || c.getDowntime(n, now) >= witnessTimeout) ||
 			isGone && p.findNode(c.nodes[g.record.Owner.Node], n.region, follower.Role, edit.record) != nil
 	}
 	if isRemoved {
-		edit.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_REMOVING
+		edit.beginRemoval(follower)
 	}
-}
-
-// planRoles makes the witness the standby if a move leads to its region, if the standby has been unusable for
-// rebuild_delay, or if it still has the copy that it had before a move that is now abandoned.
-// Both stay counted, and the old standby keeps its copy until the new one is complete.
-func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *recordEdit, p *placement) {
-	standby, witness := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY), edit.record.FindCountedFollower(wire.Role_ROLE_WITNESS)
-	n := c.findStore(witness.GetMember())
-	if !n.isUp(p.now) || !n.region.isActive() || n.status.IsFull {
-		return
-	}
-	isOverdue := g.standbyFailTime != 0 && p.now-g.standbyFailTime >= c.options.Cluster.Timeouts.RebuildDelay
-	isReverted := status.IsWitnessComplete && c.isMoveAbandoned(edit.record) && edit.record.TargetRegion == standby.GetMember().GetRegion()
-	if !isOverdue && !isReverted && edit.record.TargetRegion != n.region.name {
-		return
-	}
-	if standby != nil {
-		edit.editFollower(standby).Role = wire.Role_ROLE_WITNESS
-	}
-	edit.editFollower(witness).Role = wire.Role_ROLE_STANDBY
-	g.standbyFailTime = 0
 }

@@ -38,7 +38,8 @@ type forkChoice struct {
 
 // isRemote reports whether the owner may have counted the follower's leases and confirmations since the floor was raised.
 func isRemote(follower *wire.Follower) bool {
-	return follower.Role != wire.Role_ROLE_MIRROR && follower.State != wire.FollowerState_FOLLOWER_STATE_RETIRED
+	return follower.Role != wire.Role_ROLE_MIRROR &&
+		(follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED || follower.State == wire.FollowerState_FOLLOWER_STATE_REMOVING)
 }
 
 func findReplica(replicas []*sealedReplica, member *wire.Member) *sealedReplica {

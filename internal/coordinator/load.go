@@ -103,19 +103,19 @@ func (c *cache) applyMeasurement(g *group, measurement *wire.GroupLoad) {
 // indexLoad adds change to the cluster, and to the nodes and the pair of regions that carry the group of record.
 func (c *cache) indexLoad(record *wire.GroupRecord, change load) {
 	c.totalLoad = c.totalLoad.addLoad(change)
-	addToNode := func(name string, role wire.Role, isCounted bool) {
+	addToNode := func(name string, role wire.Role, isStaying bool) {
 		switch n := c.nodes[name]; {
 		case n == nil:
 		case name == record.VacatedNode && holdsCopy(role):
 			n.departing = n.departing.addLoad(change)
-		case isCounted:
+		case isStaying:
 			n.roleLoads[role] = n.roleLoads[role].addLoad(change)
 		}
 	}
 	addToNode(record.Owner.Node, roleOwner, true)
 	for _, follower := range record.Followers {
 		isCounted := follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED
-		addToNode(follower.Member.Node, follower.Role, isCounted)
+		addToNode(follower.Member.Node, follower.Role, isCounted || follower.State == wire.FollowerState_FOLLOWER_STATE_LEARNER)
 		if isCounted && follower.Role == wire.Role_ROLE_STANDBY {
 			loads := c.regions[record.Owner.Region].standbyLoads
 			loads[follower.Member.Region] = loads[follower.Member.Region].addLoad(change)

@@ -66,7 +66,9 @@ func (c *Coordinator) isReadyToMove(g *group, now time.Duration) bool {
 	}
 	standby := c.findStore(g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember())
 	if !standby.isUp(now) || standby.region.name != g.record.TargetRegion || isLeaving(g.record, standby) {
-		g.blockedReason = "the move waits for a standby in region " + g.record.TargetRegion
+		if g.blockedReason == "" && g.record.FindLearner() == nil {
+			g.blockedReason = "the move waits for a standby in region " + g.record.TargetRegion
+		}
 		return false
 	}
 	return status.IsServing && status.IsStandbyComplete && status.IsStandbyCurrent && time.Duration(status.LagNanoseconds) < maxMoveLag

@@ -11,9 +11,6 @@ import (
 const (
 	// partnerReturnTimeout is how long after a region's return only an owner's partners become its witnesses.
 	partnerReturnTimeout = 5 * time.Second
-	// A node has room up to minFillLimit of its usable bytes, or up to fillLimitMargin above its region's mean.
-	minFillLimit    = 0.70
-	fillLimitMargin = 0.03
 	// newPeerCostFactor keeps an owner whose partners are unavailable on few other nodes.
 	newPeerCostFactor = 1.25
 )
@@ -24,6 +21,8 @@ type placement struct {
 	now         time.Duration
 	scale       loadScale
 	fillLimits  map[*region]float64
+	// incomingBytes caches sumIncomingBytes.
+	incomingBytes map[*node]int64
 	// rotation decides between nodes of equal cost. If it were constant, the first volumes of equal batches,
 	// which are often the busiest, would share a few nodes.
 	rotation uint16
@@ -35,7 +34,7 @@ type placement struct {
 
 func (c *Coordinator) newPlacement(now time.Duration) *placement {
 	p := &placement{
-		coordinator: c, now: now, scale: c.getLoadScale(), fillLimits: map[*region]float64{},
+		coordinator: c, now: now, scale: c.getLoadScale(), fillLimits: map[*region]float64{}, incomingBytes: map[*node]int64{},
 		roleLoads: map[*node][roleCount]load{}, standbyLoads: map[[2]*region]load{}, pairCounts: map[nodePair]int{},
 	}
 	for _, r := range c.regionList {
@@ -66,23 +65,6 @@ func (p *placement) sumLoads(n *node, roles ...wire.Role) (sum load) {
 		sum = sum.addLoad(n.roleLoads[role]).addLoad(chosen[role])
 	}
 	return sum
-}
-
-// getFill returns the part of n's usable bytes that is taken once its copies are complete and addedBytes are stored.
-func (p *placement) getFill(n *node, addedBytes int64) float64 {
-	chosenBytes := p.roleLoads[n][wire.Role_ROLE_STANDBY].dataBytes
-	return float64(max(int64(n.status.GetLiveBytes()), n.getAssignedBytes())+chosenBytes+addedBytes) / n.getCapacity()
-}
-
-// hasRoom reports whether n can take role in a group of that load and stay within its region's limit.
-func (p *placement) hasRoom(n *node, role wire.Role, groupLoad load) bool {
-	switch role {
-	case wire.Role_ROLE_MIRROR:
-		return true // A mirror stores nothing.
-	case wire.Role_ROLE_WITNESS:
-		groupLoad.dataBytes = 0
-	}
-	return !n.status.IsFull && p.getFill(n, groupLoad.dataBytes) <= p.fillLimits[n.region]
 }
 
 func (p *placement) countShared(owner, n *node, role wire.Role) int {
@@ -126,16 +108,30 @@ func (p *placement) isEligible(n, owner *node, role wire.Role, record *wire.Grou
 
 // findNode returns the node of r for role: one with room if there is any. owner is nil when the owner itself is chosen.
 func (p *placement) findNode(owner *node, r *region, role wire.Role, record *wire.GroupRecord) *node {
-	if n := p.findSpareNode(owner, r, role, record); n != nil {
+	var n *node
+	if role == wire.Role_ROLE_STANDBY {
+		n = p.findCopyNode(owner, r, record)
+	} else {
+		n = p.findSpareNode(owner, r, role, record)
+	}
+	if n != nil {
 		return n
 	}
+	// A standby without room still grants leases and receives the log, and its node pauses the copy.
 	return p.findCheapestNode(owner, r, role, record, func(*node) bool { return true })
+}
+
+// findCopyNode returns the node of r for a standby: one with room, or else one that can store the copy, or else nil.
+func (p *placement) findCopyNode(owner *node, r *region, record *wire.GroupRecord) *node {
+	if n := p.findSpareNode(owner, r, wire.Role_ROLE_STANDBY, record); n != nil {
+		return n
+	}
+	return p.findCheapestNode(owner, r, wire.Role_ROLE_STANDBY, record, func(n *node) bool { return p.canStore(n, record) })
 }
 
 // findSpareNode is findNode among the nodes with room.
 func (p *placement) findSpareNode(owner *node, r *region, role wire.Role, record *wire.GroupRecord) *node {
-	groupLoad := p.coordinator.getGroupLoad(record)
-	return p.findCheapestNode(owner, r, role, record, func(n *node) bool { return p.hasRoom(n, role, groupLoad) })
+	return p.findCheapestNode(owner, r, role, record, func(n *node) bool { return p.hasRoom(n, role, record) })
 }
 
 func listPartners(owner *node, r *region) []int {
@@ -179,16 +175,19 @@ func (p *placement) findCheapestNode(owner *node, r *region, role wire.Role, rec
 // chooseNode is findNode, and counts the choice.
 func (p *placement) chooseNode(owner *node, r *region, role wire.Role, record *wire.GroupRecord) *node {
 	n := p.findNode(owner, r, role, record)
-	if n == nil {
-		return nil
+	if n != nil {
+		p.countChoice(owner, n, role, record)
 	}
+	return n
+}
+
+func (p *placement) countChoice(owner, n *node, role wire.Role, record *wire.GroupRecord) {
 	groupLoad := p.coordinator.getGroupLoad(record)
 	p.addLoad(owner, n, role, groupLoad)
 	if role == wire.Role_ROLE_STANDBY {
-		regions := [2]*region{owner.region, r}
+		regions := [2]*region{owner.region, n.region}
 		p.standbyLoads[regions] = p.standbyLoads[regions].addLoad(groupLoad)
 	}
-	return n
 }
 
 // listOtherRegions returns the two regions besides home. The one that would take over less of home's groups,
@@ -205,7 +204,7 @@ func (p *placement) listOtherRegions(home *region) []*region {
 }
 
 // addMissingFollowers names a standby, a witness and a mirror where the record lacks one and a node is available.
-// The three are in three regions. preferred, if it is not nil, takes a remote role in its region.
+// The three are in three regions. preferred, if it is not nil, takes a remote role in its region if it has the space.
 func (p *placement) addMissingFollowers(edit *recordEdit, owner, preferred *node) {
 	for _, role := range [...]wire.Role{wire.Role_ROLE_STANDBY, wire.Role_ROLE_WITNESS} {
 		if edit.record.FindCountedFollower(role) != nil {
@@ -216,7 +215,9 @@ func (p *placement) addMissingFollowers(edit *recordEdit, owner, preferred *node
 			if r.name == other.GetMember().GetRegion() || edit.record.FindCountedFollower(role) != nil || p.isAwaitingReplacement(edit.record, r, role) {
 				continue
 			}
-			if preferred != nil && preferred.region == r && p.isEligible(preferred, owner, role, edit.record) {
+			if preferred != nil && preferred.region == r && p.isEligible(preferred, owner, role, edit.record) &&
+				(role == wire.Role_ROLE_WITNESS || p.canStore(preferred, edit.record)) {
+				p.countChoice(owner, preferred, role, edit.record)
 				edit.addFollower(preferred, role)
 			} else {
 				edit.addFollower(p.chooseNode(owner, r, role, edit.record), role)

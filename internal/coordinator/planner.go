@@ -110,7 +110,9 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 	if len(changed) > 0 {
 		c.SpawnTask(func(task *eventloop.Task) {
 			setBusy(changed, true)
+			placement.reserveChoices(1)
 			c.commitTransactions(task, transactions...)
+			placement.reserveChoices(-1)
 			setBusy(changed, false)
 		})
 	}

@@ -109,10 +109,10 @@ func (e *Engine) advanceBackfills() {
 	}
 }
 
-// findUnscannedHole returns nil unless the owner's stream is flowing, since a scan needs the owner.
+// findUnscannedHole returns nil unless the owner's stream is flowing, since a scan needs the owner, and the store has space.
 func (g *group) findUnscannedHole() *wire.Hole {
 	index := slices.IndexFunc(g.metadata.Holes, func(hole *wire.Hole) bool { return !hole.IsScanned })
-	if index < 0 || !g.inbound.isFlowing || g.inbound.receiver.link.isClosed {
+	if index < 0 || !g.inbound.isFlowing || g.inbound.receiver.link.isClosed || g.isBackfillPaused() {
 		return nil
 	}
 	return g.metadata.Holes[index]
@@ -254,7 +254,7 @@ func (g *group) insertVersions(task *eventloop.Task, versions []store.Version) e
 		switch {
 		case g.changeCount != changeCount:
 			return errReplicaChanged
-		case e.store.GetSpaceState() == store.SpaceFull:
+		case e.store.GetSpaceState() == store.SpaceFull || g.isBackfillPaused():
 			return errStoreFull
 		}
 		var piece []store.Version

@@ -49,7 +49,7 @@ func (s *sender) getBudgetBytes() uint64 {
 // countExposedBytes returns the weight of the log through sequence that the follower has yet to confirm.
 func (s *stream) countExposedBytes(sequence store.Sequence) uint64 {
 	start := max(s.end, s.startPosition)
-	if !s.isActive || s.isMirror() || sequence <= start {
+	if !s.isActive || !s.canConfirm() || sequence <= start {
 		return 0
 	}
 	return s.owner.getEndBytes(sequence) - s.owner.getEndBytes(start)

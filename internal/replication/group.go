@@ -26,7 +26,7 @@ type group struct {
 
 	// owner is not nil while this process serves the group.
 	owner *owner
-	// membership is the record's entry for this store, if it is a counted follower.
+	// membership is the record's entry for this store, if it is a counted follower or a learner.
 	membership *wire.Follower
 	inbound    inboundStream
 	mirror     *mirrorTail
@@ -231,7 +231,7 @@ func (g *group) applyRole() {
 	e, record := g.engine, g.metadata.Record
 	entry := record.FindFollower(e.options.NodeName)
 	membership := entry
-	if entry.GetState() != wire.FollowerState_FOLLOWER_STATE_COUNTED || entry.GetMember().GetStoreId() != e.identity.StoreId {
+	if entry.GetState() != wire.FollowerState_FOLLOWER_STATE_COUNTED && entry != record.FindLearner() || entry.GetMember().GetStoreId() != e.identity.StoreId {
 		membership = nil
 	}
 	if membership.GetNumber() != g.membership.GetNumber() {

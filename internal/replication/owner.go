@@ -33,6 +33,8 @@ type owner struct {
 
 	// Each is nil unless the record counts such a follower.
 	standby, witness, mirror *stream
+	// learner is nil unless the standby is being replaced. No lease, confirmation or reply depends on it.
+	learner *stream
 	// lastCopy is the last standby that had a copy when the record changed, or nil. It may be closed.
 	lastCopy *stream
 	// While isMirrorLeaving is true, only confirmed writes are acknowledged, so that the record can drop the mirror without risk.
@@ -138,12 +140,11 @@ func (g *group) stopOwner() {
 	o.heldReplies, o.edgeBlocks = nil, nil
 }
 
-// applyRecord follows the record's counted followers and starts its pending snapshots.
+// applyRecord follows the record's counted followers and its learner, and starts its pending snapshots.
 func (o *owner) applyRecord() {
 	record := o.group.metadata.Record
 	previous := o.listStreams()
-	findStream := func(role wire.Role) *stream {
-		follower := record.FindCountedFollower(role)
+	findStream := func(follower *wire.Follower) *stream {
 		if follower == nil {
 			return nil
 		}
@@ -152,13 +153,17 @@ func (o *owner) applyRecord() {
 			return newStream(o, follower)
 		}
 		s := previous[index]
+		if s.follower.State != follower.State {
+			s.isActive = false // The stream restarts, so that the former learner sends a confirmation that counts.
+		}
 		s.follower, previous = follower, slices.Delete(previous, index, index+1)
 		return s
 	}
 	if o.standby.hasCopy() {
 		o.lastCopy = o.standby
 	}
-	o.standby, o.witness, o.mirror = findStream(wire.Role_ROLE_STANDBY), findStream(wire.Role_ROLE_WITNESS), findStream(wire.Role_ROLE_MIRROR)
+	o.standby, o.witness = findStream(record.FindCountedFollower(wire.Role_ROLE_STANDBY)), findStream(record.FindCountedFollower(wire.Role_ROLE_WITNESS))
+	o.mirror, o.learner = findStream(record.FindCountedFollower(wire.Role_ROLE_MIRROR)), findStream(record.FindLearner())
 	for _, s := range previous {
 		s.closeStream()
 	}
@@ -181,7 +186,7 @@ func (o *owner) startSnapshots() {
 }
 
 func (o *owner) listStreams() []*stream {
-	return slices.DeleteFunc([]*stream{o.standby, o.witness, o.mirror}, func(s *stream) bool { return s == nil })
+	return slices.DeleteFunc([]*stream{o.standby, o.witness, o.mirror, o.learner}, func(s *stream) bool { return s == nil })
 }
 
 func (o *owner) getEntry(sequence store.Sequence) *logEntry {
@@ -248,6 +253,7 @@ func (o *owner) finishCommit() {
 	o.durable = o.committing
 	o.standby.scheduleSend()
 	o.witness.scheduleSend()
+	o.learner.scheduleSend()
 	o.scheduleAcknowledge()
 }
 
@@ -321,12 +327,14 @@ func (o *owner) replyWhenServing(request *nbd.Request, requiredSequence store.Se
 func (o *owner) trimLog(now time.Duration) {
 	newStart := o.getHorizon()
 	o.group.raiseHorizon(newStart)
-	if s := o.standby; s != nil && s.end < newStart && s.position >= o.logStart &&
-		o.engine.admission.retainedBytes < o.engine.options.MaxRetainedBytes/2 && o.getAgeAfter(s.end, now) < standbyRetentionTime {
-		newStart = s.end // A standby that is briefly behind continues from the log, without a hole.
+	for _, s := range [...]*stream{o.standby, o.learner} {
+		if s != nil && s.end < newStart && s.position >= o.logStart &&
+			o.engine.admission.retainedBytes < o.engine.options.MaxRetainedBytes/2 && o.getAgeAfter(s.end, now) < standbyRetentionTime {
+			newStart = s.end // A standby that is briefly behind continues from the log, without a hole.
+		}
 	}
 	// A follower that receives the log is not interrupted merely because another has confirmed first.
-	for _, s := range [...]*stream{o.standby, o.witness} {
+	for _, s := range [...]*stream{o.standby, o.witness, o.learner} {
 		if s != nil && s.isFlowing() && s.position < newStart && o.getAgeAfter(s.position, now) < standbyRetentionTime &&
 			o.engine.admission.retainedBytes < o.engine.options.MaxRetainedBytes*3/4 {
 			newStart = s.position
@@ -341,7 +349,7 @@ func (o *owner) trimLog(now time.Duration) {
 		o.log.popFront()
 	}
 	o.logStartBytes = newStartBytes
-	for _, s := range [...]*stream{o.standby, o.witness, o.mirror} {
+	for _, s := range [...]*stream{o.standby, o.witness, o.mirror, o.learner} {
 		if s != nil && s.isFlowing() && s.position < o.logStart {
 			s.restartStream()
 		}

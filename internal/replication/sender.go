@@ -144,7 +144,7 @@ func (s *sender) collectOverdueStreams(now time.Duration) {
 	getAge := func(next *stream) time.Duration { return next.owner.getAgeAfter(next.position, now) }
 	s.overdue = nil
 	for index := range s.ready.count {
-		if next := *s.ready.getItem(index); next.isActive && getAge(next) >= overdueAge {
+		if next := *s.ready.getItem(index); next.isActive && next != next.owner.learner && getAge(next) >= overdueAge {
 			s.overdue = append(s.overdue, next)
 		}
 	}
@@ -167,7 +167,7 @@ func (s *sender) resetSession() {
 	s.link, s.sentBytes, s.receivedBytes, s.hasFailed = nil, 0, 0, s.peer.streamCount > 0
 	s.unconfirmedBatches = queue[sentBatch]{}
 	for _, o := range s.peer.engine.owners {
-		for _, next := range [...]*stream{o.standby, o.witness, o.mirror} {
+		for _, next := range [...]*stream{o.standby, o.witness, o.mirror, o.learner} {
 			if next != nil && next.peer == s.peer && !next.isClosed {
 				next.isSynchronized = false
 				next.restartStream()

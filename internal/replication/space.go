@@ -8,6 +8,19 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
+// firstCopyPausePercent is below ownerFullPercent, so that a first copy never takes the space for the node's own writes.
+const firstCopyPausePercent = 91
+
+func getFirstCopyLimitBytes(usage store.Usage) uint64 {
+	return usage.UsableBytes / 100 * firstCopyPausePercent
+}
+
+// isBackfillPaused is false for a catch-up, whose writes the live log would have stored too, and for a recovery's fetch.
+func (g *group) isBackfillPaused() bool {
+	usage := g.engine.store.GetUsage()
+	return usage.LiveBytes+usage.UnappliedBytes > getFirstCopyLimitBytes(usage) && !g.isSealed() && g.getCompleteEnd() == 0
+}
+
 // spaceQueue shares a throttled store's space in turns between the owners, each peer's log and each
 // backfill. If the first to poll took it all, the other peers would see this node as silent.
 type spaceQueue struct {

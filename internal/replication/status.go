@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -22,7 +23,7 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 	status := &wire.NodeStatus{
 		ProcessId: e.options.ProcessID, StoreId: e.identity.StoreId, Incarnation: e.identity.Incarnation, HasIdentity: e.hasIdentity,
 		Revision: e.revision, StorePosition: uint64(e.commit.durablePosition), Found: e.found,
-		IsDiskStalled: e.isDiskStalled(now), IsFull: e.isFull(),
+		IsDiskStalled: e.isDiskStalled(now), IsFull: e.isFull(), IsFirstCopyPaused: usage.LiveBytes > getFirstCopyLimitBytes(usage),
 		CapacityBytes: usage.UsableBytes, LiveBytes: usage.LiveBytes, LagBreachCount: e.metrics.LagBreachCount,
 		QuorumId: e.identity.QuorumId, QuorumRevision: e.identity.QuorumRevision, QuorumGeneration: e.identity.QuorumGeneration,
 		QuorumTermId: e.identity.QuorumTermId,
@@ -95,8 +96,15 @@ func (g *group) getStatus(now time.Duration) *wire.GroupStatus {
 	status.IsWitnessNeeded = o.witness != nil && (o.witness.isActive || o.witness.end > 0)
 	status.IsWitnessComplete, status.Load = o.witness.hasCopy(), o.load
 	if s := o.standby; s != nil {
-		status.IsStandbyComplete, status.IsStandbyCurrent, status.Backfill = s.hasCopy(), s.hasConfirmation && s.isCurrent(now), s.backfill
-		status.StandbyNumber = s.follower.Number
+		status.StandbyNumber, status.IsStandbyComplete, status.IsStandbyCurrent = s.follower.Number, s.hasCopy(), s.hasConfirmation && s.isCurrent(now)
+	}
+	if s := o.learner; s != nil {
+		status.LearnerNumber, status.IsLearnerReady = s.follower.Number, s.hasCopy() && s.isCurrent(now)
+	}
+	if s := cmp.Or(o.learner, o.standby); s != nil {
+		if status.Backfill = s.backfill; s.getCompleteEnd() == 0 && !s.isComplete() {
+			status.MissingBytes = o.load.GetDataBytes() - min(o.load.GetDataBytes(), s.backfill.GetTransferredBytes())
+		}
 	}
 	if s := o.mirror; s != nil {
 		status.IsMirrorReleased = o.isMirrorLeaving && o.acknowledged <= o.confirmed

@@ -7,7 +7,7 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// stream is an owner's state for one counted follower. All three roles use it.
+// stream is an owner's state for one counted follower or learner. All three roles use it.
 type stream struct {
 	owner    *owner
 	follower *wire.Follower
@@ -62,6 +62,9 @@ func (s *stream) closeStream() {
 
 func (s *stream) isMirror() bool { return s.follower.Role == wire.Role_ROLE_MIRROR }
 
+// canConfirm reports whether a write that the follower holds counts as confirmed.
+func (s *stream) canConfirm() bool { return !s.isMirror() && s != s.owner.learner }
+
 // isFlowing reports whether the next record that the follower expects is position+1.
 func (s *stream) isFlowing() bool { return s.isActive && s.isStarted && !s.isStopped }
 
@@ -99,7 +102,9 @@ func (o *owner) updateStreams(now time.Duration) {
 	o.isMirrorLeaving = o.mirror != nil && (o.mirror.peer.record.GetIsDraining() || o.group.metadata.Record.VacatedNode == o.mirror.peer.name)
 	standby, witness := o.standby, o.witness
 	if witness != nil {
-		isNeeded := !standby.isCurrent(now) || standby.hasConfirmation && !standby.isComplete() && !o.areHolesCovered()
+		// A former standby keeps receiving the log, so that a failover during the copy has little to fetch.
+		isFormerStandby := witness.isActive && witness.isComplete() && witness.end > 0
+		isNeeded := !standby.isCurrent(now) || standby.hasConfirmation && !standby.isComplete() && (isFormerStandby || !o.areHolesCovered())
 		if isNeeded {
 			o.witnessNeededTime = now
 		}
@@ -121,7 +126,7 @@ func (o *owner) updateStreams(now time.Duration) {
 			witness.sendCommand(&wire.StreamCommand{ReleaseThrough: uint64(standby.getCompleteEnd())})
 		}
 	}
-	for _, s := range [...]*stream{standby, witness, o.mirror} {
+	for _, s := range [...]*stream{standby, witness, o.mirror, o.learner} {
 		if s == nil {
 			continue
 		}
@@ -170,7 +175,7 @@ func (s *stream) restartStream() {
 		s.position = o.getHorizon()
 	case s.hasConfirmation && s.end >= o.logStart:
 		s.position = min(s.end, o.durable)
-	case s == o.standby && !s.hasConfirmation:
+	case s.follower.Role == wire.Role_ROLE_STANDBY && !s.hasConfirmation:
 		s.position = o.logStart
 	default:
 		s.position = o.getHorizon()
@@ -283,13 +288,13 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 	return s.position < limit
 }
 
-// findStream returns the stream that a confirmation from p refers to, or nil. Only a follower that the record counts has one.
+// findStream returns the stream that a confirmation from p refers to, or nil. Only a counted follower or a learner has one.
 func (e *Engine) findStream(p *peer, groupID, epoch, followerNumber uint64) *stream {
 	g := e.groups[store.GroupID(groupID)]
 	if g == nil || g.owner == nil || g.owner.epoch != store.Epoch(epoch) {
 		return nil
 	}
-	for _, s := range [...]*stream{g.owner.standby, g.owner.witness, g.owner.mirror} {
+	for _, s := range [...]*stream{g.owner.standby, g.owner.witness, g.owner.mirror, g.owner.learner} {
 		if s != nil && s.peer == p && s.follower.Number == followerNumber {
 			return s
 		}
@@ -311,7 +316,7 @@ func (e *Engine) applyConfirmation(p *peer, confirmation *wire.Confirmation, now
 		s.isStopped, s.stopTime = true, now
 		o.updateStreams(now)
 	}
-	if !s.isMirror() {
+	if s.canConfirm() {
 		o.confirmed = max(o.confirmed, end)
 		o.updateUnconfirmedBytes()
 		s.updateExposedBytes()

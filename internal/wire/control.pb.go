@@ -701,9 +701,11 @@ type NodeStatus struct {
 	// The VerifyRequests in progress. They have no useful timeout, so this shows that a call was lost.
 	VerificationCount uint32 `protobuf:"varint,20,opt,name=verification_count,json=verificationCount,proto3" json:"verification_count,omitempty"`
 	// The CoordinatorTerm of quorum_revision.
-	QuorumTermId  uint64 `protobuf:"fixed64,21,opt,name=quorum_term_id,json=quorumTermId,proto3" json:"quorum_term_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QuorumTermId uint64 `protobuf:"fixed64,21,opt,name=quorum_term_id,json=quorumTermId,proto3" json:"quorum_term_id,omitempty"`
+	// The node keeps its remaining space for writes, and backfills no replica that starts empty.
+	IsFirstCopyPaused bool `protobuf:"varint,22,opt,name=is_first_copy_paused,json=isFirstCopyPaused,proto3" json:"is_first_copy_paused,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -883,6 +885,13 @@ func (x *NodeStatus) GetQuorumTermId() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetIsFirstCopyPaused() bool {
+	if x != nil {
+		return x.IsFirstCopyPaused
+	}
+	return false
+}
+
 type FoundStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for an empty store, and for one that has lost durable mutations.
@@ -1055,8 +1064,14 @@ type GroupStatus struct {
 	Load *GroupLoad `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
 	// The group is leaving its mirror's node, and no acknowledged write depends on that mirror or will.
 	IsMirrorReleased bool `protobuf:"varint,21,opt,name=is_mirror_released,json=isMirrorReleased,proto3" json:"is_mirror_released,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The follower number of the learner, or 0. If there is one, backfill and missing_bytes describe it and not the standby.
+	LearnerNumber uint64 `protobuf:"varint,22,opt,name=learner_number,json=learnerNumber,proto3" json:"learner_number,omitempty"`
+	// The learner is complete and receives the live log.
+	IsLearnerReady bool `protobuf:"varint,23,opt,name=is_learner_ready,json=isLearnerReady,proto3" json:"is_learner_ready,omitempty"`
+	// What a first copy has yet to transfer.
+	MissingBytes  uint64 `protobuf:"varint,24,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
@@ -1234,6 +1249,27 @@ func (x *GroupStatus) GetIsMirrorReleased() bool {
 		return x.IsMirrorReleased
 	}
 	return false
+}
+
+func (x *GroupStatus) GetLearnerNumber() uint64 {
+	if x != nil {
+		return x.LearnerNumber
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetIsLearnerReady() bool {
+	if x != nil {
+		return x.IsLearnerReady
+	}
+	return false
+}
+
+func (x *GroupStatus) GetMissingBytes() uint64 {
+	if x != nil {
+		return x.MissingBytes
+	}
+	return 0
 }
 
 // One measurement of a group. Two of one epoch give its write rate.
@@ -2440,7 +2476,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x1a.epochvol.wire.GroupRecordR\x06groups\x12*\n" +
 	"\x11removed_group_ids\x18\x06 \x03(\x06R\x0fremovedGroupIds\x12/\n" +
 	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\x12\x17\n" +
-	"\aterm_id\x18\b \x01(\x06R\x06termId\"\xc8\x06\n" +
+	"\aterm_id\x18\b \x01(\x06R\x06termId\"\xf9\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2466,7 +2502,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0fquorum_revision\x18\x12 \x01(\x03R\x0equorumRevision\x12+\n" +
 	"\x11quorum_generation\x18\x13 \x01(\x04R\x10quorumGeneration\x12-\n" +
 	"\x12verification_count\x18\x14 \x01(\rR\x11verificationCount\x12$\n" +
-	"\x0equorum_term_id\x18\x15 \x01(\x06R\fquorumTermId\"e\n" +
+	"\x0equorum_term_id\x18\x15 \x01(\x06R\fquorumTermId\x12/\n" +
+	"\x14is_first_copy_paused\x18\x16 \x01(\bR\x11isFirstCopyPaused\"e\n" +
 	"\n" +
 	"FoundStore\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12 \n" +
@@ -2477,7 +2514,7 @@ const file_control_proto_rawDesc = "" +
 	"\x13silence_nanoseconds\x18\x02 \x01(\x03R\x12silenceNanoseconds\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x03 \x01(\x03R\x14roundTripNanoseconds\x12\x19\n" +
 	"\bstore_id\x18\x04 \x01(\x06R\astoreId\x12%\n" +
-	"\x0estore_position\x18\x05 \x01(\x04R\rstorePosition\"\x85\a\n" +
+	"\x0estore_position\x18\x05 \x01(\x04R\rstorePosition\"\xfb\a\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2503,7 +2540,10 @@ const file_control_proto_rawDesc = "" +
 	"\x0estandby_number\x18\x12 \x01(\x04R\rstandbyNumber\x12.\n" +
 	"\x13is_witness_complete\x18\x13 \x01(\bR\x11isWitnessComplete\x12,\n" +
 	"\x04load\x18\x14 \x01(\v2\x18.epochvol.wire.GroupLoadR\x04load\x12,\n" +
-	"\x12is_mirror_released\x18\x15 \x01(\bR\x10isMirrorReleased\"|\n" +
+	"\x12is_mirror_released\x18\x15 \x01(\bR\x10isMirrorReleased\x12%\n" +
+	"\x0elearner_number\x18\x16 \x01(\x04R\rlearnerNumber\x12(\n" +
+	"\x10is_learner_ready\x18\x17 \x01(\bR\x0eisLearnerReady\x12#\n" +
+	"\rmissing_bytes\x18\x18 \x01(\x04R\fmissingBytes\"|\n" +
 	"\tGroupLoad\x12\x1d\n" +
 	"\n" +
 	"data_bytes\x18\x01 \x01(\x04R\tdataBytes\x12\x1b\n" +

@@ -129,6 +129,8 @@ const (
 	FollowerState_FOLLOWER_STATE_REMOVING FollowerState = 1
 	// No longer counted. It keeps its ranges as a source for recovery.
 	FollowerState_FOLLOWER_STATE_RETIRED FollowerState = 2
+	// The standby's replacement, in the same region. It receives the log and a backfill, and its leases and confirmations do not count.
+	FollowerState_FOLLOWER_STATE_LEARNER FollowerState = 3
 )
 
 // Enum value maps for FollowerState.
@@ -137,11 +139,13 @@ var (
 		0: "FOLLOWER_STATE_COUNTED",
 		1: "FOLLOWER_STATE_REMOVING",
 		2: "FOLLOWER_STATE_RETIRED",
+		3: "FOLLOWER_STATE_LEARNER",
 	}
 	FollowerState_value = map[string]int32{
 		"FOLLOWER_STATE_COUNTED":  0,
 		"FOLLOWER_STATE_REMOVING": 1,
 		"FOLLOWER_STATE_RETIRED":  2,
+		"FOLLOWER_STATE_LEARNER":  3,
 	}
 )
 
@@ -2066,11 +2070,12 @@ const file_records_proto_rawDesc = "" +
 	"\x04Role\x12\x10\n" +
 	"\fROLE_STANDBY\x10\x00\x12\x10\n" +
 	"\fROLE_WITNESS\x10\x01\x12\x0f\n" +
-	"\vROLE_MIRROR\x10\x02*d\n" +
+	"\vROLE_MIRROR\x10\x02*\x80\x01\n" +
 	"\rFollowerState\x12\x1a\n" +
 	"\x16FOLLOWER_STATE_COUNTED\x10\x00\x12\x1b\n" +
 	"\x17FOLLOWER_STATE_REMOVING\x10\x01\x12\x1a\n" +
-	"\x16FOLLOWER_STATE_RETIRED\x10\x02B,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
+	"\x16FOLLOWER_STATE_RETIRED\x10\x02\x12\x1a\n" +
+	"\x16FOLLOWER_STATE_LEARNER\x10\x03B,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
 
 var (
 	file_records_proto_rawDescOnce sync.Once

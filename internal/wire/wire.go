@@ -36,6 +36,11 @@ func (r *GroupRecord) FindCountedFollower(role Role) *Follower {
 	return findItem(r.GetFollowers(), func(f *Follower) bool { return f.Role == role && f.State == FollowerState_FOLLOWER_STATE_COUNTED })
 }
 
+// FindLearner returns the follower that is being built to replace the standby, or nil.
+func (r *GroupRecord) FindLearner() *Follower {
+	return findItem(r.GetFollowers(), func(f *Follower) bool { return f.State == FollowerState_FOLLOWER_STATE_LEARNER })
+}
+
 // FindVolume returns the volume called name, or nil.
 func (r *GroupRecord) FindVolume(name string) *VolumeRecord {
 	return findItem(r.GetVolumes(), func(v *VolumeRecord) bool { return v.Name == name })

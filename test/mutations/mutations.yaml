@@ -56,8 +56,8 @@
   rule: The owner has stopped counting a follower before the record retires it
   edits:
     - file: internal/coordinator/followers.go
-      old: "edit.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_REMOVING"
-      new: "edit.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_RETIRED"
+      old: "e.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_REMOVING"
+      new: "e.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_RETIRED"
 - name: retired-follower-dropped
   rule: A removed follower stays named until its replacement is complete
   edits:

@@ -205,6 +205,9 @@ func (s *simulation) checkFollowers(g *groupModel, previous *wire.GroupRecord) {
 			if before.State != follower.State {
 				s.countPath("follower becomes " + follower.State.String())
 				s.checkRetirement(g, follower)
+				if progress, exists := g.getCurrentEpoch().followers[follower.Number]; exists && follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED {
+					g.getCurrentEpoch().noteConfirmation(progress.end) // The learner's last confirmation may still be on its way.
+				}
 			} else if before.Role != follower.Role {
 				s.countPath("standby and witness exchange roles")
 			}

@@ -262,6 +262,10 @@ func (i *instance) checkReply(o *operation) {
 	}
 }
 
+func (e *epochModel) noteConfirmation(end uint64) {
+	e.confirmed, e.isForkConfirmed = max(e.confirmed, end), e.isForkConfirmed || end >= e.getFork()
+}
+
 // isVoid reports whether a forced promotion ended the epoch and voided its guarantees.
 func (e *epochModel) isVoid() bool { return len(e.report.GetVoidGuarantees()) > 0 }
 
@@ -382,7 +386,9 @@ func (i *instance) inspectMessage(from *endpoint, data []byte) {
 			e.mirrored = max(e.mirrored, end)
 			return
 		}
-		e.confirmed, e.isForkConfirmed = max(e.confirmed, end), e.isForkConfirmed || end >= e.getFork()
+		if e.group.record.FindLearner().GetNumber() != confirmation.FollowerNumber {
+			e.noteConfirmation(end)
+		}
 		i.observeProgress(e, &confirmation)
 		i.sampleDurability(e, end, "confirmed")
 	})

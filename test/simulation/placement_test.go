@@ -8,7 +8,6 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
-	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/store"
@@ -107,26 +106,6 @@ func TestRegionWithFullStandbyNodeBecomesActive(t *testing.T) {
 		c.writeBlocks(2, 3, 4)
 		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_ACTIVE)
 		c.waitUntilVacated(c.standby)
-	})
-}
-
-func TestRegionLossDuringRebalancingLosesNoConfirmedWrite(t *testing.T) {
-	runScenario(t, 2, 3*time.Second, func(c *scenario) {
-		c.blockBackfills()
-		c.fillNode(c.standby, 77)
-		c.waitUntilTrue("the old standby is retired", func() bool {
-			return c.group.record.FindFollower(c.standby.name).GetState() == wire.FollowerState_FOLLOWER_STATE_RETIRED
-		})
-		c.writeBlocks(1, 2)
-		c.task.SleepFor(time.Second)
-		response, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).ListVolumes, &epochvolv1.ListVolumesRequest{})
-		if c.requireSuccess(err); response.Volumes[0].Protection != "degraded" {
-			c.reportFailure("the volume is %s, expected degraded", response.Volumes[0].Protection)
-		}
-		c.cutRegionPower(east, untilEnd)
-		c.blockSessions(nil)
-		c.waitUntilEpoch(2)
-		c.requireLostWriteCount(1, 0)
 	})
 }
 

@@ -1832,8 +1832,10 @@ type Node struct {
 	Incarnation    uint64 `protobuf:"varint,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	NbdAddress     string `protobuf:"bytes,11,opt,name=nbd_address,json=nbdAddress,proto3" json:"nbd_address,omitempty"`
 	ControlAddress string `protobuf:"bytes,12,opt,name=control_address,json=controlAddress,proto3" json:"control_address,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a draining node: why one of its groups cannot leave it now.
+	BlockedReason string `protobuf:"bytes,13,opt,name=blocked_reason,json=blockedReason,proto3" json:"blocked_reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -1946,6 +1948,13 @@ func (x *Node) GetNbdAddress() string {
 func (x *Node) GetControlAddress() string {
 	if x != nil {
 		return x.ControlAddress
+	}
+	return ""
+}
+
+func (x *Node) GetBlockedReason() string {
+	if x != nil {
+		return x.BlockedReason
 	}
 	return ""
 }
@@ -3315,7 +3324,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12,\n" +
 	"\x12owned_volume_count\x18\x03 \x01(\rR\x10ownedVolumeCount\x12*\n" +
 	"\x11away_volume_count\x18\x04 \x01(\rR\x0fawayVolumeCount\x122\n" +
-	"\x15pending_replica_count\x18\x05 \x01(\rR\x13pendingReplicaCount\"\x88\x03\n" +
+	"\x15pending_replica_count\x18\x05 \x01(\rR\x13pendingReplicaCount\"\xaf\x03\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
@@ -3332,7 +3341,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	" \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vnbd_address\x18\v \x01(\tR\n" +
 	"nbdAddress\x12'\n" +
-	"\x0fcontrol_address\x18\f \x01(\tR\x0econtrolAddress\"\xa3\x01\n" +
+	"\x0fcontrol_address\x18\f \x01(\tR\x0econtrolAddress\x12%\n" +
+	"\x0eblocked_reason\x18\r \x01(\tR\rblockedReason\"\xa3\x01\n" +
 	"\x04Link\x12\x1f\n" +
 	"\vfrom_region\x18\x01 \x01(\tR\n" +
 	"fromRegion\x12\x1b\n" +

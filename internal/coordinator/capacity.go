@@ -1,0 +1,75 @@
+package coordinator
+
+import (
+	"cmp"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const (
+	// A node has room up to minFillLimit of its usable bytes, or up to fillLimitMargin above its region's mean.
+	minFillLimit    = 0.70
+	fillLimitMargin = 0.03
+	// A copy that no node has room for may fill one up to maxCopyFill. The node itself pauses first copies at 91%, and refuses writes at 94%.
+	maxCopyFill = 0.88
+)
+
+// sumChosenBytes returns the size of the copies that this batch, or one that is being committed, has chosen n for.
+func (p *placement) sumChosenBytes(n *node) int64 {
+	return p.roleLoads[n][wire.Role_ROLE_STANDBY].dataBytes + n.reservedBytes
+}
+
+// reserveChoices adds this batch's copies to their nodes while the batch is committed. A factor of -1 removes them.
+func (p *placement) reserveChoices(factor int64) {
+	for n, loads := range p.roleLoads {
+		n.reservedBytes += factor * loads[wire.Role_ROLE_STANDBY].dataBytes
+	}
+}
+
+// getFill returns the part of n's usable bytes that is taken once its copies are complete and addedBytes are stored.
+func (p *placement) getFill(n *node, addedBytes int64) float64 {
+	return float64(max(int64(n.status.GetLiveBytes()), n.getAssignedBytes())+p.sumChosenBytes(n)+addedBytes) / n.getCapacity()
+}
+
+// sumIncomingBytes returns what the first copies to n have yet to transfer.
+func (p *placement) sumIncomingBytes(n *node) int64 {
+	sum, isKnown := p.incomingBytes[n]
+	if isKnown {
+		return sum
+	}
+	for _, g := range n.groups {
+		switch target := cmp.Or(g.record.FindLearner(), g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)); {
+		case g.status == nil || target.GetMember().GetNode() != n.record.Name:
+		case target.Number == cmp.Or(g.status.LearnerNumber, g.status.StandbyNumber):
+			sum += int64(g.status.MissingBytes)
+		case target.Number != g.status.StandbyNumber:
+			sum += g.load.dataBytes // The owner has not reported on this follower yet.
+		}
+	}
+	p.incomingBytes[n] = sum
+	return sum
+}
+
+// canStore reports whether n stays within maxCopyFill with a copy of the group of record.
+func (p *placement) canStore(n *node, record *wire.GroupRecord) bool {
+	assigned := n.roleLoads[roleOwner].addLoad(n.roleLoads[wire.Role_ROLE_STANDBY])
+	size, _ := p.scale.normalizeLoad(assigned)
+	usedBytes := int64(size * p.scale.unitBytes)
+	// The live bytes include what no record assigns to n, such as a witness's log. They may include a former standby's copy.
+	if entry := record.FindFollower(n.record.Name); entry == nil || entry.Role != wire.Role_ROLE_STANDBY {
+		usedBytes = max(usedBytes, int64(n.status.LiveBytes)+p.sumIncomingBytes(n))
+	}
+	return !n.status.IsFull && !n.status.IsFirstCopyPaused &&
+		float64(usedBytes+p.sumChosenBytes(n)+p.coordinator.getGroupLoad(record).dataBytes) <= maxCopyFill*n.getCapacity()
+}
+
+// hasRoom reports whether n can take role in the group of record and stay within its region's limit.
+func (p *placement) hasRoom(n *node, role wire.Role, record *wire.GroupRecord) bool {
+	switch role {
+	case wire.Role_ROLE_MIRROR:
+		return true // A mirror stores nothing.
+	case wire.Role_ROLE_WITNESS:
+		return !n.status.IsFull && p.getFill(n, 0) <= p.fillLimits[n.region]
+	}
+	return p.getFill(n, p.coordinator.getGroupLoad(record).dataBytes) <= p.fillLimits[n.region] && p.canStore(n, record)
+}

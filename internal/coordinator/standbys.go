@@ -1,0 +1,102 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A standby that still works is replaced through a learner, which receives the log and a backfill while the standby stays
+// counted and current. A failover during the copy therefore has no more to fetch than any other.
+
+// planReplacement moves a standby that is gone, or that the group is leaving, to another node of its region.
+func (c *Coordinator) planReplacement(g *group, status *wire.GroupStatus, edit *recordEdit, p *placement) {
+	standby, learner := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY), edit.record.FindLearner()
+	n, destination := c.findStore(standby.GetMember()), c.findStore(learner.GetMember())
+	isGone := func(n *node) bool {
+		return n == nil || c.getDowntime(n, p.now) >= c.options.Cluster.Timeouts.NodeTimeout
+	}
+	isNeeded := isGone(n) || isLeaving(edit.record, n)
+	switch {
+	case learner == nil && n != nil && isNeeded:
+		if destination = c.chooseCopyNode(g, n.region, p); destination == nil {
+			return
+		}
+		edit.addFollower(destination, wire.Role_ROLE_STANDBY)
+		if isGone(n) {
+			edit.beginRemoval(standby)
+		} else {
+			edit.record.FindFollower(destination.record.Name).State = wire.FollowerState_FOLLOWER_STATE_LEARNER
+		}
+	case learner == nil:
+		if n.isUp(p.now) && n.status.IsFirstCopyPaused && status.MissingBytes > 0 {
+			g.blockedReason = fmt.Sprintf("the copy to node %s waits, because that node needs its remaining space for writes. %s", n.record.Name, spaceAdvice)
+		}
+	case !isNeeded || isGone(destination) || isLeaving(edit.record, destination) || destination.status.GetIsFirstCopyPaused():
+		edit.retireLearner()
+	case status.IsLearnerReady || isGone(n) || n.status.GetIsFull() && !status.IsStandbyCurrent:
+		if standby != nil {
+			edit.beginRemoval(standby)
+		}
+		edit.editFollower(learner).State = wire.FollowerState_FOLLOWER_STATE_COUNTED
+	}
+}
+
+// retireLearner takes one step, since the owner has never counted a learner. It may have been a standby before, so it keeps its data.
+func (e *recordEdit) retireLearner() {
+	if learner := e.record.FindLearner(); learner != nil {
+		e.editFollower(learner).State = wire.FollowerState_FOLLOWER_STATE_RETIRED
+	}
+}
+
+const spaceAdvice = "Add a node or free space"
+
+// chooseCopyNode returns the node of r that gets a new copy of g, and counts the choice.
+// It returns nil until g is measured, and if no node is available. If the copy fits on none, it also sets g.blockedReason.
+func (c *Coordinator) chooseCopyNode(g *group, r *region, p *placement) *node {
+	if g.load.measuredCount == 0 || !slices.ContainsFunc(r.nodes, func(n *node) bool { return p.isAvailable(n) && !isLeaving(g.record, n) }) {
+		return nil
+	}
+	owner := c.nodes[g.record.Owner.Node]
+	n := p.findCopyNode(owner, r, g.record)
+	if n == nil {
+		g.blockedReason = fmt.Sprintf("a new standby waits, because no available node of region %s has room for its %s within %.0f%% of the node's capacity. %s",
+			r.name, humanize.IBytes(uint64(g.load.dataBytes)), 100*maxCopyFill, spaceAdvice)
+		return nil
+	}
+	p.countChoice(owner, n, wire.Role_ROLE_STANDBY, g.record)
+	return n
+}
+
+// planRoles moves the standby to the witness's region if a move leads there, if the standby has been unusable for
+// rebuild_delay, or if the witness still has the copy that it had before a move that is now abandoned.
+// The old standby becomes the witness, and keeps its copy until the new one is complete.
+func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *recordEdit, p *placement) {
+	standby, witness := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY), edit.record.FindCountedFollower(wire.Role_ROLE_WITNESS)
+	n := c.findStore(witness.GetMember())
+	if !n.isUp(p.now) || !n.region.isActive() || n.status.IsFull {
+		return
+	}
+	isOverdue := g.standbyFailTime != 0 && p.now-g.standbyFailTime >= c.options.Cluster.Timeouts.RebuildDelay
+	isReverted := status.IsWitnessComplete && c.isMoveAbandoned(edit.record) && edit.record.TargetRegion == standby.GetMember().GetRegion()
+	if !isOverdue && !isReverted && edit.record.TargetRegion != n.region.name {
+		return
+	}
+	if status.IsWitnessComplete || g.load.measuredCount > 0 && p.canStore(n, g.record) {
+		p.countChoice(c.nodes[g.record.Owner.Node], n, wire.Role_ROLE_STANDBY, g.record)
+		edit.editFollower(witness).Role = wire.Role_ROLE_STANDBY
+	} else if destination := c.chooseCopyNode(g, n.region, p); destination != nil {
+		edit.beginRemoval(witness)
+		edit.addFollower(destination, wire.Role_ROLE_STANDBY)
+	} else {
+		return
+	}
+	if standby != nil {
+		edit.editFollower(standby).Role = wire.Role_ROLE_WITNESS
+	}
+	edit.retireLearner()
+	g.standbyFailTime = 0
+}
