@@ -112,7 +112,7 @@ func (e *Engine) advanceBackfills() {
 // findUnscannedHole returns nil unless the owner's stream is flowing, since a scan needs the owner, and the store has space.
 func (g *group) findUnscannedHole() *wire.Hole {
 	index := slices.IndexFunc(g.metadata.Holes, func(hole *wire.Hole) bool { return !hole.IsScanned })
-	if index < 0 || !g.inbound.isFlowing || g.inbound.receiver.link.isClosed || g.isBackfillPaused() {
+	if index < 0 || !g.inbound.isFlowing || g.inbound.receiver.link.isClosed || g.getMaxPieceBytes() == 0 {
 		return nil
 	}
 	return g.metadata.Holes[index]
@@ -251,15 +251,16 @@ func (g *group) insertVersions(task *eventloop.Task, versions []store.Version) e
 			task.WaitUntil(&b.insertDone, sourceTimeout, func() bool { return !b.isInserting })
 			continue
 		}
+		maxPieceBytes := g.getMaxPieceBytes()
 		switch {
 		case g.changeCount != changeCount:
 			return errReplicaChanged
-		case e.store.GetSpaceState() == store.SpaceFull || g.isBackfillPaused():
+		case e.store.GetSpaceState() == store.SpaceFull || maxPieceBytes == 0:
 			return errStoreFull
 		}
 		var piece []store.Version
 		pieceBytes := 0
-		for ; len(versions) > 0 && pieceBytes < backfillCommitBytes; versions = versions[1:] {
+		for ; len(versions) > 0 && pieceBytes < maxPieceBytes; versions = versions[1:] {
 			if version := versions[0]; version.Sequence <= g.horizon && !g.isVolumeDeleted(version.Volume) {
 				piece = append(piece, version)
 				pieceBytes += len(version.Data) + entryOverheadBytes

@@ -11,14 +11,19 @@ import (
 // firstCopyPausePercent is below ownerFullPercent, so that a first copy never takes the space for the node's own writes.
 const firstCopyPausePercent = 91
 
-func getFirstCopyLimitBytes(usage store.Usage) uint64 {
-	return usage.UsableBytes / 100 * firstCopyPausePercent
+// getFirstCopySpaceBytes returns how much the node's first copies may still add.
+func (e *Engine) getFirstCopySpaceBytes() int {
+	usage := e.store.GetUsage()
+	return max(0, int(usage.UsableBytes/100*firstCopyPausePercent)-int(usage.LiveBytes+usage.UnappliedBytes))
 }
 
-// isBackfillPaused is false for a catch-up, whose writes the live log would have stored too, and for a recovery's fetch.
-func (g *group) isBackfillPaused() bool {
-	usage := g.engine.store.GetUsage()
-	return usage.LiveBytes+usage.UnappliedBytes > getFirstCopyLimitBytes(usage) && !g.isSealed() && g.getCompleteEnd() == 0
+// getMaxPieceBytes returns how much the group's backfill may insert next, which is 0 while it is paused. The
+// limit of first copies does not apply to a catch-up, whose writes the live log would have stored too, or to a recovery's fetch.
+func (g *group) getMaxPieceBytes() int {
+	if spaceBytes := g.engine.getFirstCopySpaceBytes(); spaceBytes < backfillCommitBytes && !g.isSealed() && g.getCompleteEnd() == 0 {
+		return spaceBytes
+	}
+	return backfillCommitBytes
 }
 
 // spaceQueue shares a throttled store's space in turns between the owners, each peer's log and each
