@@ -62,6 +62,11 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		return err
 	}
 	i := &instance{process: p, loop: loop, sessionWarnings: rate.Sometimes{First: 10, Interval: 10 * time.Second}}
+	marker, isMarkedRunning := p.directory.getRunMarker(), false
+	isStoreCopied, err := marker.detectCopy()
+	if err != nil {
+		return err
+	}
 	if i.store, err = store.OpenStore(store.Options{
 		Filesystem: vfs.NewOS(), Directory: p.directory.getStorePath(), CapacityBytes: uint64(settings.Capacity),
 		MaxCacheBytes: scaleToMemoryLimit(store.DefaultMaxCacheBytes),
@@ -73,6 +78,9 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		if closeErr := i.store.Close(); err == nil {
 			err = closeErr
 		}
+		if isMarkedRunning {
+			err = errors.Join(err, marker.markStopped())
+		}
 	}()
 	i.nbdServer = nbd.NewServer(nbd.ServerOptions{
 		Backend: backend{i}, TLSConfig: nbdTLSConfig, Logger: p.Logger,
@@ -83,7 +91,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 	})
 	storeFailures := make(chan error, 1)
 	if i.engine, err = replication.NewEngine(replication.Options{
-		Loop: i.loop, Network: i, Store: i.store, Logger: p.Logger,
+		Loop: i.loop, Network: i, Store: i.store, IsStoreCopied: isStoreCopied, Logger: p.Logger,
 		ClusterID: p.Cluster.ClusterID, NodeName: p.Name, ProcessID: max(rand.Uint64(), 1),
 		BackfillBytesPerSecond: uint64(p.Cluster.Replication.BackfillRate), ScrubBytesPerSecond: uint64(p.Cluster.Replication.ScrubRate),
 		MaxRetainedBytes: scaleToMemoryLimit(replication.DefaultMaxRetainedBytes),
@@ -91,6 +99,10 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 	}); err != nil {
 		return fmt.Errorf("load %s: %w", p.directory.getStorePath(), err)
 	}
+	if err := marker.markRunning(); err != nil {
+		return err
+	}
+	isMarkedRunning = true
 	p.Logger.Info("node started", "region", settings.Region, "data_directory", settings.DataDirectory,
 		"nbd_address", nbdListener.Addr().String(), "peer_address", peerListener.Addr().String(), "control_address", controlListener.Addr().String(),
 		"uses_cluster_tls", p.network.UsesClusterTLS(), "uses_nbd_tls", p.network.UsesNBDTLS())

@@ -33,6 +33,8 @@ type Options struct {
 	ClusterID, NodeName string
 	// ProcessID is random at each start.
 	ProcessID uint64
+	// IsStoreCopied means that Store is a copy of one that was not closed, and so may lack its last writes.
+	IsStoreCopied bool
 
 	BackfillBytesPerSecond uint64
 	// ScrubBytesPerSecond disables scrubbing if it is 0.
@@ -138,8 +140,9 @@ func (e *Engine) loadIdentity() error {
 			e.identity.NodeName, e.identity.ClusterId, e.options.NodeName, e.options.ClusterID)
 	}
 	position := e.getReportedPosition(e.store.GetPosition())
-	if e.store.HasLostData() {
-		e.logger.Error("the store lost durable data; it takes a new store ID and catches up before it counts")
+	if e.store.HasLostData() || e.options.IsStoreCopied {
+		e.logger.Error("the store lost durable data, or is a copy of one that was not closed; it takes a new store ID and catches up before it counts",
+			"is_copied", e.options.IsStoreCopied)
 		e.identity.StoreId = 0
 		e.saveIdentity()
 		if _, err := e.store.CommitMutations(); err != nil {

@@ -63,7 +63,8 @@ func writeFixture(t *testing.T, path string) {
 	c.runOnVolume("recreated", "write -P 9 0 1M")
 	c.runLocal("kill", "east")
 	c.runLocal("kill", "north")
-	executeProgram(nil, "tar", "--create", "--xz", "--owner=0", "--group=0", "--file", path, "--directory", dataDirectory, ".").requireOutput(t)
+	// Without their markers, the copies of the killed stores keep their store IDs.
+	executeProgram(nil, "tar", "--create", "--xz", "--exclude=run-marker", "--owner=0", "--group=0", "--file", path, "--directory", dataDirectory, ".").requireOutput(t)
 }
 
 // Data that a release has stored must open whole in every later one, so an archive in testdata is never
