@@ -115,7 +115,7 @@ func validateTransaction(transaction Transaction) (sizeBytes int, err error) {
 			return 0, fmt.Errorf("invalid transaction: key %q is changed twice", change.Key)
 		}
 		changedKeys[change.Key] = true
-		sizeBytes += operationOverheadBytes + len(change.Key) + len(change.Value)
+		sizeBytes += operationOverheadBytes + len(change.Key) + len(change.Value) + trailerBytes
 	}
 	if operationCount := len(transaction.Conditions) + len(transaction.Changes); operationCount > maxTransactionOperationCount || sizeBytes > maxTransactionBytes {
 		return 0, fmt.Errorf("invalid transaction: %d operations in %d bytes exceed the limit of %d operations or %d bytes",
@@ -177,7 +177,7 @@ func encodeTransaction(transaction Transaction) *etcdserverpb.TxnRequest {
 		if change.IsDelete {
 			operation.Request = &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: []byte(change.Key)}}
 		} else {
-			operation.Request = &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: []byte(change.Key), Value: change.Value}}
+			operation.Request = &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: []byte(change.Key), Value: appendChecksum(change.Key, change.Value)}}
 		}
 		encoded.Success = append(encoded.Success, operation)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -40,6 +41,8 @@ type runningServer struct {
 	peerHandler http.Handler
 	// authorities is the content of PeerTLS.AuthorityFile at the start.
 	authorities string
+	// isCorrupt means that a record in the database has failed its checksum.
+	isCorrupt atomic.Bool
 }
 
 // startServer uses etcdserver rather than embed, so that the listener and its TLS
@@ -118,13 +121,16 @@ func (s *runningServer) stopServer() {
 	s.HardStop()
 }
 
-// maintainServer promotes learners and defragments the database, until ctx is done, server stops,
-// or server must restart.
+// maintainServer promotes learners, defragments the database and has a corrupt one replaced, until ctx is done,
+// server stops, or server must restart.
 func (m *Member) maintainServer(ctx context.Context, server *runningServer) {
 	for clock.SleepFor(ctx, maintenanceInterval) && !isClosed(server.StoppingNotify()) {
 		if authorities := m.readAuthorities(); authorities != "" && authorities != server.authorities {
 			m.logger.Info("the trusted certificate authorities changed, and etcd reads them only at its start")
 			return
+		}
+		if server.isCorrupt.Load() {
+			m.requestReplacement(ctx, server)
 		}
 		if server.isLeader() {
 			m.promoteLearners(ctx, server)

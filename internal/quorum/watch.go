@@ -36,9 +36,12 @@ func (m *Member) watchFromSnapshot(ctx context.Context, apply func(Update)) erro
 	if server == nil {
 		return ErrNotRunning
 	}
+	if server.isCorrupt.Load() {
+		return errCorruptDatabase
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	snapshot, err := readSnapshot(ctx, server.client)
+	snapshot, err := m.readSnapshot(ctx, server)
 	if err != nil {
 		return err
 	}
@@ -63,10 +66,11 @@ func (m *Member) watchFromSnapshot(ctx context.Context, apply func(Update)) erro
 			return fmt.Errorf("watch: %w", err)
 		}
 		for _, event := range response.Events {
-			update.Revision, update.Events = event.Kv.ModRevision, append(update.Events, Event{
-				Change:   Change{Key: string(event.Kv.Key), Value: event.Kv.Value, IsDelete: event.Type == clientv3.EventTypeDelete},
-				Revision: event.Kv.ModRevision,
-			})
+			decoded, err := m.decodeEntry(server, event.Kv, event.Type == clientv3.EventTypeDelete)
+			if err != nil {
+				return err
+			}
+			update.Revision, update.Events = decoded.Revision, append(update.Events, decoded)
 		}
 		if len(update.Events) >= maxUpdateEventCount || len(update.Events) > 0 && len(responses) == 0 {
 			apply(update)
@@ -76,16 +80,19 @@ func (m *Member) watchFromSnapshot(ctx context.Context, apply func(Update)) erro
 	return ErrNotRunning
 }
 
-func readSnapshot(ctx context.Context, client *clientv3.Client) (Update, error) {
+func (m *Member) readSnapshot(ctx context.Context, server *runningServer) (Update, error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
-	response, err := client.Get(ctx, schemaPrefix, clientv3.WithPrefix())
+	// All keys are read, because a corrupt one may have lost schemaPrefix.
+	response, err := server.client.Get(ctx, "", clientv3.WithPrefix())
 	if err != nil {
 		return Update{}, fmt.Errorf("read snapshot: %w", err)
 	}
 	snapshot := Update{IsSnapshot: true, Revision: response.Header.Revision, Events: make([]Event, len(response.Kvs))}
 	for index, entry := range response.Kvs {
-		snapshot.Events[index] = Event{Change: Change{Key: string(entry.Key), Value: entry.Value}, Revision: entry.ModRevision}
+		if snapshot.Events[index], err = m.decodeEntry(server, entry, false); err != nil {
+			return Update{}, err
+		}
 	}
 	return snapshot, nil
 }
