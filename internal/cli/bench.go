@@ -29,7 +29,7 @@ func newBenchCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Generate verified load, and report throughput, latency, lag and server cost",
-		Long: "Creates the volumes PREFIX-N, or overwrites those that exist, runs the load, and deletes the volumes that it created.\n" +
+		Long: "Creates the volumes PREFIX-N, or overwrites those of an earlier benchmark, runs the load, and deletes the volumes that it created.\n" +
 			"It fails on a wrong read or an error reply. Without a configuration it uses a temporary local cluster.",
 		Args: requireArguments(0),
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -51,7 +51,7 @@ func (r *Run) provisionVolumes(ctx context.Context) error {
 		r.recordEvent(history.Event{Volume: declaration})
 		r.recordOwnership(listing, requestTime, r.getTime())
 	}
-	return nil
+	return r.checkReusedVolumes(waitContext)
 }
 
 // addVolumes gives each volume of set one extent, and its share of the rate and of the remaining working set.

@@ -57,3 +57,16 @@ func TestBenchRecordsAHistoryThatPassesTheCheck(t *testing.T) {
 		t.Errorf("%d volumes remain, expected 0", len(volumes))
 	}
 }
+
+func TestBenchDoesNotOverwriteAnotherProgramsVolume(t *testing.T) {
+	requirePrograms(t, "qemu-io")
+	c := startCluster(t, "--nodes-per-region", "1")
+	bench := []string{"bench", "--prefix", "db", "--volumes", "1", "--working-set", "2MiB", "--rate", "200", "--warmup", "0s", "--duration", "1s"}
+	c.createVolume("db-1", "200GiB", "east")
+	c.runOnVolume("db-1", "write -P 0 0 128k", "write -P 7 100G 4k")
+	c.tryCommand(bench...).expectError(t, "volume db-1 holds data that no benchmark wrote")
+	c.runOnVolume("db-1", "read -P 7 100G 4k", "write -z 100G 4k")
+	for range 2 { // The volume is empty, and then has the first run's data.
+		c.runCommand(bench...)
+	}
+}

@@ -1,0 +1,67 @@
+package loadgen
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/epochvol/epochvol/internal/history"
+	"github.com/epochvol/epochvol/internal/nbd"
+)
+
+const (
+	maxStatusBytes = 1 << 31
+	sampleBytes    = 64 << 10
+)
+
+// checkReusedVolumes refuses to overwrite a volume that another program has written.
+func (r *Run) checkReusedVolumes(ctx context.Context) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(bulkConcurrency)
+	for _, v := range r.volumes {
+		if !v.isReused {
+			continue
+		}
+		workers.Go(func() error {
+			content, err := v.readFirstContent(ctx)
+			if err != nil {
+				return fmt.Errorf("inspect the existing volume %s: %w", v.name, err)
+			} else if content == history.ContentCorrupt {
+				return fmt.Errorf("volume %s holds data that no benchmark wrote; delete it or choose another prefix", v.name)
+			}
+			return nil
+		})
+	}
+	return workers.Wait()
+}
+
+// readFirstContent decodes the first sector that is not zero, or returns ContentZero.
+func (v *volume) readFirstContent(ctx context.Context) (history.Content, error) {
+	connection, err := nbd.DialExport(ctx, v.listing.GetUri(), nbd.DialOptions{TLSConfig: v.run.network.GetNBDClientTLSConfig(), UseBlockStatus: true})
+	if err != nil {
+		return 0, err
+	}
+	defer connection.Close()
+	for offset, sizeBytes := uint64(0), connection.GetInfo().SizeBytes; offset < sizeBytes; {
+		status := nbd.Request{Command: nbd.CommandBlockStatus, Offset: offset, Length: uint32(min(sizeBytes-offset, maxStatusBytes))}
+		if err := connection.ExecuteRequest(ctx, &status); err != nil {
+			return 0, err
+		}
+		if status.Extents[0].IsZero {
+			offset += status.Extents[0].LengthBytes
+			continue
+		}
+		data := make([]byte, min(sizeBytes-offset, sampleBytes))
+		if err := connection.ReadData(ctx, data, offset); err != nil {
+			return 0, err
+		}
+		for _, run := range v.payloads.AppendRuns(nil, data, offset) {
+			if run.Content != history.ContentZero {
+				return run.Content, nil
+			}
+		}
+		offset += uint64(len(data))
+	}
+	return history.ContentZero, nil
+}
