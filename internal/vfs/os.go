@@ -80,9 +80,15 @@ func (*OS) SyncDirectory(directory string) error {
 
 // OpenFile implements Filesystem. It uses the page cache only if the filesystem refuses O_DIRECT.
 func (*OS) OpenFile(path string) (File, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_DIRECT, 0o600)
+	// RWF_NOWAIT does not cover the update of the access time, which can wait for the filesystem's journal.
+	flags := os.O_RDWR | os.O_CREATE | unix.O_NOATIME
+	file, err := os.OpenFile(path, flags|unix.O_DIRECT, 0o600)
+	if errors.Is(err, unix.EPERM) { // Only the file's owner may pass O_NOATIME.
+		flags &^= unix.O_NOATIME
+		file, err = os.OpenFile(path, flags|unix.O_DIRECT, 0o600)
+	}
 	if errors.Is(err, unix.EINVAL) {
-		file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+		file, err = os.OpenFile(path, flags, 0o600)
 	}
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -65,5 +66,18 @@ func TestOpenDropsCleanPages(t *testing.T) {
 	defer file.Close()
 	if isFirstPageCached(t, buffered) {
 		t.Error("the page is still cached after OpenFile")
+	}
+}
+
+// An update of the access time can wait for the filesystem's journal, inside the reactor's io_submit.
+func TestReadDoesNotUpdateAccessTime(t *testing.T) {
+	path, filesystem := filepath.Join(t.TempDir(), "segment"), NewOS()
+	file := openFile(t, filesystem, path)
+	requireNoError(t, file.WriteRange(makePage(1), 0), os.Chtimes(path, time.Unix(1, 0), time.Time{}))
+	requests := []Request{{Source: openedFile{file}, Buffer: makePage(0)}}
+	AwaitReads(filesystem, requests)
+	var status unix.Stat_t
+	if requireNoError(t, requests[0].Err, unix.Stat(path, &status)); status.Atim.Sec != 1 {
+		t.Errorf("the access time is %d, expected 1", status.Atim.Sec)
 	}
 }
