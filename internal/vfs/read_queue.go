@@ -164,7 +164,8 @@ func (q *readQueue) submitReads() {
 	}
 	q.mutex.Unlock()
 	for pointers := q.pointers[:count]; len(pointers) > 0; {
-		submittedCount, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(pointers)), uintptr(unsafe.Pointer(&pointers[0])))
+		// RWF_NOWAIT does not cover a full queue of the disk, and a raw call would then stop garbage collection and with it the process.
+		submittedCount, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(pointers)), uintptr(unsafe.Pointer(&pointers[0])))
 		if errno != 0 { // The error is that of the first read.
 			q.releaseSlot(pointers[0].data).repeatBlocking()
 			submittedCount = 1
