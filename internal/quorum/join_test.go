@@ -203,6 +203,10 @@ func TestDecideJoinWithoutALeader(t *testing.T) {
 func TestLearnerDoesNotAdoptTheReplacedID(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t)
+	for _, peer := range c.members {
+		// Until then etcd refuses every learner for another reason.
+		c.waitUntil("the cluster's version is decided", func() bool { return peer.server.Load().ClusterVersion() != nil })
+	}
 	member, members := c.members[0], c.members[0].GetState().Raft.Members
 	c.stopMembers(0)
 	FindMember(members, member.options.Name).Id = 7
