@@ -21,7 +21,7 @@ A restore was detected only from the quorum's record of a store's position, whic
 
 Options:
 - **Compare each group's sequences at recovery.** That existed. It misses unshipped writes, seals and any peer that is absent at that moment.
-- **Recognize a copy locally**, by inode or birth time. A block-level snapshot keeps both. Not built.
+- **Recognize a copy locally**, by inode or birth time. A block-level snapshot keeps both. Built later, for files only; see below.
 - **Every peer message carries the store's durable position** (chosen; about 14 bytes a message). Peers report it, the coordinator stores it for silent nodes too,
   and a starting store keeps its ID only after its peers have reported. The existing handling of a new store ID does the rest.
 - **Peers store what they heard.** Each such write advances their own position, so an idle cluster would never stop writing. Not built.
@@ -34,6 +34,33 @@ Found on the way:
 What remains was measured with a temporary fault that restores a copy at most 1.5 s old, among the usual faults: 57 of 5,000 seeds failed before, and 12 after.
 In 6 of those no running peer had heard of a later state. In the others, the peers that had heard of it restarted or were cut off before the quorum recorded it.
 Only the client knows then, so a `Device` now compares its writes with every new epoch's fork. The random seeds still restore only older copies.
+
+### Local evidence of a copy
+The node that is restored to time 0 after running, cut off, until time 1 has the same disk, peers and quorum as one that crashed at time 0. So no rule
+recognizes every block-level snapshot, short of treating every crash as a loss. Files can be recognized, but a restore and a move are the same `cp`.
+What separates them: a copy of a **closed** store is old only if the original started again, and the quorum records each start before it serves. That case was already exact.
+
+| Option | Verdict |
+|---|---|
+| Any change of inode gives a new store ID | Every move would rename exports, and moving a whole cluster would need `--force` |
+| The inode number alone | A directory that is removed and copied back can get the same numbers |
+| Birth time; the filesystem's UUID | Not every filesystem has the first, and a restore keeps the second |
+| `ctime` against the last commit's time | It would see a copy in place, but `chown` or a clock step would discard every store ID |
+| The identity in the superblock | It covers nothing more, and an operator could not override it |
+| **A marker with its own inode number and generation, while the store is open** | Chosen. A mismatch discards the store ID, as lost data does. |
+
+A stop overwrites the marker instead of removing it, or a second `rsync` without `--delete` would keep the first one's. A filesystem without
+`FS_IOC_GETVERSION` gets no detection, because a false alarm after a power loss of all regions would block every volume. A store without a marker, such as the format fixture's, opens as before.
+
+`TestCopiedOwnerDirectoryLosesNoWriteSilently` has an owner without a mirror, and one write that no other process hears of:
+
+| Copy | Before | Now |
+|---|---|---|
+| While it runs, before the write | **Lost, no report**, same export name | Failover with a report |
+| After SIGKILL | Nothing lost | Nothing lost, but a report and a new export name: the price |
+| After SIGTERM | Nothing lost | The same |
+
+Still unrecognized locally: snapshots, and a copy over the existing files of a crashed node.
 
 ## A restored controller
 The coordinator stopped if a node's revision exceeded the quorum's. Once the restored quorum had committed enough, that test passed, and the next
@@ -63,7 +90,51 @@ the placeholder into a valid block. Sending it at once also lost the last good c
 | etcd applies only entries that are in its own durable log | `etcdserver/raft.go` of 3.7.4, `rawnode.go` | **Wrong**: it applies while it saves. A power loss could make an intact member look restored. Raft's own applied index is used now. No test reaches that window. |
 | After a failed `fdatasync`, a restart reads the disk | Published analyses of Linux's writeback errors | **Wrong** with the page cache, whose pages are then clean. Opening a file drops them. |
 | NBD: ordering, FUA, structured replies, mandatory TLS | `proto.md` | Right. `NO_HOLE` reserves nothing, as documented: every overwrite in a log needs new space. |
-| AIO's structures and partial submissions, edge-triggered epoll, `fallocate`, directory syncs, `CLOCK_BOOTTIME` | Reading the code only | No defect found |
+
+The rest was checked against the source of Linux 6.12 and etcd 3.7.4, and the man pages 6.03. Experiments ran on Linux 7.3.
+
+### Wrong
+
+| Assumption | Source | Effect, and the fix |
+|---|---|---|
+| etcd's database returns what was stored | Experiment; bbolt checksums only its meta pages | One flipped bit in one member changed a record, renamed it or hid it, and nodes delete a group that the leader's records lack. Each value now has a CRC of key and value, and such a member is replaced. etcd's own hash check was not used: its alarm stops the whole quorum. Revision numbers, tombstones and bbolt's structure remain unchecked, as do older values until they are rewritten. |
+| An event of a closed socket is harmless to the next one with its descriptor | epoll(7), on closing | `EPOLLRDHUP` was remembered, so the new reader spun without yielding: 214,630 reads in 200 ms. Events now carry a generation. |
+| `io_submit` with `RWF_NOWAIT` does not wait | `fs/iomap/direct-io.c` does not pass the flag to the block layer | On a stalled loop device with a full queue it waited for the whole stall, 2.0 s. As a raw system call it then blocks Go's garbage collector, and so the process. It is now an ordinary one. |
+| The same, for the access time | `ext4_dio_read_iter` calls `file_accessed` regardless | A read of a written segment could wait for the journal on the reactor's thread. Files are opened with `O_NOATIME`. The gain was not measured. |
+
+The ordinary call costs nothing measurable. Random 4 KiB reads through `StartReads`, four alternate runs on five cores of a machine with a load average of 18, in µs of processor time:
+
+| Depth | Raw | Ordinary |
+|---|---|---|
+| 1 | 32.0, 35.4, 29.5, 35.7 | 31.8, 28.1, 33.2, 29.7 |
+| 64 | 4.4, 4.3, 4.5, 4.5 | 4.9, 4.2, 4.8, 4.3 |
+
+A submission that waits still occupies its worker until the reactor's watchdog replaces it, after 40 to 80 ms.
+
+### Right
+
+| Assumption | Source |
+|---|---|
+| `io_submit` returns the count that it took, or the first request's error; later errors, `EAGAIN` and short reads arrive as events | `fs/aio.c`. Each of them is repeated with `pread`. |
+| `io_getevents` takes no event when it returns `EINTR`; a node counts 256 against `aio-max-nr` | `fs/aio.c` |
+| A buffer stays valid while the kernel has it | It is on the heap, which Go does not move, and its request is referenced until the event. AIO is used only for reads, and the ring is not read from user space. |
+| 4,096 bytes satisfy `O_DIRECT` | `STATX_DIOALIGN` on 4 KiB sectors: 512 for memory, 4,096 for offsets. ext4 with `data=journal` accepts the flag and uses the page cache. |
+| `fdatasync` makes a write to an unwritten extent durable, and flushes the device; a directory's `fsync` covers a new file | `ext4_fsync_journal`, `xfs_file_fsync`, and the experiment below |
+| A sync error reaches the caller whose write failed | It is reported once for each open file, and commits and checkpoints never sync one file concurrently |
+| `flock` ends with the process | No write is asynchronous, so none outlives it |
+| An edge-triggered eventfd or timerfd reports every signal without being read | `eventfd_signal_mask`, `timerfd_triggered` |
+| A short read drains a stream socket | Except at TCP urgent data or passed descriptors (`net/ipv4/tcp.c`, `net/unix/af_unix.c`). No NBD client or node sends either. |
+| A suspension advances `CLOCK_BOOTTIME` and `CLOCK_REALTIME` together | `__timekeeping_inject_sleeptime` |
+| NTP cannot break a lease | `adjtimex` limits the tick to 10%, and frequency and slew to 0.05% each. The lease tolerates 11.1%. |
+| Keepalive ends an idle connection | Only without unacknowledged data (`net/ipv4/tcp_timer.c`). With it, TCP's retransmission limit does. |
+| BBR can be refused | `EPERM` unless it is allowed, or with `CAP_NET_ADMIN` |
+| NBD: a flush covers the answered writes of all connections; a structured read never gets a simple reply; the replies to `STARTTLS` | `proto.md` |
+| etcd: a nested transaction always passes through Raft; only `MaxRequestBytes` limits it; a leader checks its quorum; a watch continues after a snapshot | `IsTxnReadonly`, `v3_server.go`, `bootstrap.go`, `watchableStore.Restore`. Leases are not used. |
+| etcd: the quota of 8 GiB is not reached | If it were, the alarm would persist, and only `quorum rebuild` would clear it. 100 MB of records take 176 MiB. |
+
+The experiment: 1,000 commits to a new store in new directories on a loop device, then a copy of the device without unmounting. On ext4 (default, `data=journal`,
+and `fast_commit` with `data=writeback`), XFS and Btrfs, the copy had all 1,000, the marker's inode number and generation were unchanged, and an unsynced file was gone.
+Each commit sent the device two or three flushes. A disk that ignores flushes was not modelled.
 
 ## Other caveats
 
@@ -73,6 +144,9 @@ the placeholder into a valid block. Sending it at once also lost the last good c
 | Corruption of the last commit looks like a torn write | Detected like a restore, if a peer heard of that commit |
 | The time of a failure; one failure at a time; the exception to promise 7 | Kept: they follow from asynchronous replication and three regions, and none is silent |
 | Clock rates; the least bandwidth | Kept: a lease needs the first, and a breach of the second is counted |
+| `bench` overwrites existing volumes that match its prefix | Fixed: it refuses one whose first sector of data is not a benchmark's |
+| A paused virtual machine whose clock stops can serve a stale read | Kept: the guest has no evidence of the pause, and the alternative is a round trip to another region for each read |
+| No revocation list; plaintext on loopback without certificates | Kept: replacing the authority revokes, and `init` creates certificates |
 | 16 reports for each group | Kept: it bounds the record, and open reports are removed last |
 | `attach` on a TCP port is open to local users | Kept, as the user chooses the address; the runbook names the Unix socket |
 | Compression makes the size of encrypted traffic depend on several tenants' data | Fixed: each write is compressed by itself (compression.md) |

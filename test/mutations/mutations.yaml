@@ -365,6 +365,20 @@
       new: "file.Close()"
 
 # Restored disks and corrupt blocks.
+- name: marker-not-compared
+  rule: A run marker in another file than it was written to shows a copy
+  package: ./internal/node
+  edits:
+    - file: internal/node/run_marker.go
+      old: "return string(content) != expected, err"
+      new: "return expected == \"\", err"
+- name: quorum-record-unverified
+  rule: A record that fails its checksum is not read
+  package: ./internal/quorum
+  edits:
+    - file: internal/quorum/checksum.go
+      old: "if !isValid {"
+      new: "if !isValid && isDelete {"
 - name: position-not-from-peers
   rule: The positions that peers heard count against a starting store
   edits:
