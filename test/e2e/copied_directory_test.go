@@ -19,6 +19,15 @@ func (c *testCluster) copyDataDirectory(name string) (installCopy func()) {
 	}
 }
 
+func (c *testCluster) getRunMarkerPath(name string) string {
+	return filepath.Join(c.directory, "data", name, "store", "run-marker")
+}
+
+// hideCopy makes restored files pass for a block-level snapshot, which only the cluster can recognize.
+func (c *testCluster) hideCopy(name string) {
+	requireSuccess(c.t, os.RemoveAll(c.getRunMarkerPath(name)))
+}
+
 // The owner has no mirror, and acknowledges a write that no other process hears of. Then its files are replaced by a copy.
 func TestCopiedOwnerDirectoryLosesNoWriteSilently(t *testing.T) {
 	requirePrograms(t, "qemu-io")
@@ -33,7 +42,7 @@ func TestCopiedOwnerDirectoryLosesNoWriteSilently(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, "--nodes-per-region", "1", "--capacity", "64MiB", "--region-timeout", "1m")
-			marker, err := os.ReadFile(filepath.Join(c.directory, "data", "east-1", "store", "run-marker"))
+			marker, err := os.ReadFile(c.getRunMarkerPath("east-1"))
 			if requireSuccess(t, err); strings.HasSuffix(string(marker), " 0 0\n") {
 				t.Skip("the filesystem has no inode generations")
 			}
