@@ -18,6 +18,8 @@ import (
 const (
 	administrationTimeout = 15 * time.Second
 	maxGroupCount         = 6
+	// No volume is added to a group that has had maxVolumeID. A late command can still exceed it.
+	maxVolumeID = 4
 )
 
 // callAdmin runs an administration method on the leader, and waits for its result.
@@ -149,7 +151,7 @@ func (s *simulation) addVolumeToGroup(task *eventloop.Task, g *groupModel, _ str
 	if g.record.Name == "" || g.record.LastVolumeId >= maxVolumeID {
 		return nil
 	}
-	// The name makes concurrent attempts conflict, which bounds the volume IDs.
+	// The name makes concurrent attempts conflict.
 	_, err := callAdmin(s, task, (*coordinator.Coordinator).CreateVolumes, &epochvolv1.CreateVolumesRequest{
 		Names: []string{fmt.Sprintf("%s-%d", g.record.Name, g.record.LastVolumeId+1)}, SizeBytes: s.chooseVolumeSize(8),
 		Region: g.record.HomeRegion, Group: g.record.Name, Mode: chooseItem(s, "async", "sync"),

@@ -315,7 +315,16 @@ func (s *simulation) checkResynchronized(g *groupModel, region int) {
 	if slices.Contains(e.sealedStores, standby.Member.StoreId) {
 		expectedEnd = min(expectedEnd, e.getRemoteEnd()) // A restarted owner may have been lost before it shipped its fork.
 	}
-	if replica := n.instance.getReplica(g); replica.Record.GetEpoch() != before.Epoch || uint64(replica.Ranges[0].End) < expectedEnd {
+	isComplete := func(n *node) bool {
+		replica := n.instance.getReplica(g)
+		return replica.Record.GetEpoch() == before.Epoch && uint64(replica.Ranges[0].End) >= expectedEnd
+	}
+	// While the standby is unreachable, a recovery may complete the region's previous standby to promote that.
+	hasCompleteCandidate := slices.ContainsFunc(g.record.Followers, func(follower *wire.Follower) bool {
+		other := s.findNode(follower.Member.Node)
+		return other != n && other.region == region && slices.Contains(e.sealedStores, follower.Member.StoreId) && (other.instance == nil || isComplete(other))
+	})
+	if replica := n.instance.getReplica(g); !isComplete(n) && !hasCompleteCandidate {
 		s.reportFailure("region %s is active, and its standby of %s is in epoch %d with ranges %v", regionNames[region], e, replica.Record.GetEpoch(), replica.Ranges)
 	}
 }

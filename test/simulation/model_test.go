@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -23,8 +24,6 @@ const (
 	sectorBytes      = 512
 	blockSectorCount = store.BlockSizeBytes / sectorBytes
 	maxVolumeBlocks  = 32
-	// maxVolumeID bounds the volumes that are ever added to one group.
-	maxVolumeID = 4
 	// lossWindow is the promise. It is not the engine's constant, which a defect could change.
 	lossWindow = 5 * time.Second
 )
@@ -38,7 +37,7 @@ type logEntry struct {
 	operation  *operation
 	snapshotID uint64
 	// volumes is the state after this entry, by volume ID.
-	volumes [maxVolumeID + 1]*volumeState
+	volumes map[uint32]*volumeState
 }
 
 type groupModel struct {
@@ -220,9 +219,9 @@ func (i *instance) observeAppends() {
 }
 
 func (i *instance) appendEntry(e *epochModel, record *store.Record) {
-	s, entry := i.simulation, &logEntry{epoch: e.number}
+	s, entry := i.simulation, &logEntry{epoch: e.number, volumes: map[uint32]*volumeState{}}
 	if len(e.log) > 0 {
-		entry.volumes = e.log[len(e.log)-1].volumes
+		maps.Copy(entry.volumes, e.log[len(e.log)-1].volumes)
 	}
 	if record.Kind == store.KindMarker {
 		entry.snapshotID = record.Offset
@@ -240,7 +239,7 @@ func (i *instance) appendEntry(e *epochModel, record *store.Record) {
 		for sector := record.Offset / sectorBytes; sector < (record.Offset+record.Length)/sectorBytes; sector++ {
 			state[sector] = uint16(record.Sequence)
 		}
-		entry.volumes[record.Volume] = &state
+		entry.volumes[uint32(record.Volume)] = &state
 		s.writeTrace("%s appends %s sequence %d: %s", i.name, e, record.Sequence, entry.operation)
 	}
 	e.log = append(e.log, entry)
