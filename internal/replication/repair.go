@@ -20,25 +20,30 @@ const (
 )
 
 // readWithRepair runs read outside the loop, and repairs each corrupt block that it reports.
-func (g *group) readWithRepair(task *eventloop.Task, read func() error) error {
-	var err error
+func (g *group) readWithRepair(task *eventloop.Task, read func() error) (mayExist bool, err error) {
 	task.RunBlocking(func() { err = read() })
 	return g.retryAfterRepair(task, read, err)
 }
 
-// retryAfterRepair repeats read for as long as its error is a corrupt block that another replica can replace.
-func (g *group) retryAfterRepair(task *eventloop.Task, read func() error, err error) error {
-	var previous store.CorruptionError
+// retryAfterRepair tries once to repair each corrupt block that err lists, and repeats read until it meets no other.
+// mayExist is true if a replica that may have a copy of one did not answer.
+func (g *group) retryAfterRepair(task *eventloop.Task, read func() error, err error) (mayExist bool, _ error) {
+	isAttempted := map[store.CorruptionError]bool{}
 	for {
-		var corruption *store.CorruptionError
-		if !errors.As(err, &corruption) {
-			return g.engine.checkStoreError(err)
+		corruptions := store.ListCorruptions(err)
+		if corruptions == nil {
+			return false, g.engine.checkStoreError(err)
 		}
-		if corruption.Volume == previous.Volume && corruption.Block == previous.Block && corruption.Sequence == previous.Sequence {
-			return err
+		corruptions = slices.DeleteFunc(slices.Clone(corruptions), func(corruption *store.CorruptionError) bool { return isAttempted[*corruption] })
+		if len(corruptions) == 0 {
+			return mayExist, err
 		}
-		previous = *corruption
-		_ = g.repairBlock(task, corruption) // It has logged the failure.
+		task.RunParallel(len(corruptions), maxRepairTaskCount, func(task *eventloop.Task, index int) {
+			isAttempted[*corruptions[index]] = true
+			if g.repairBlock(task, corruptions[index]) != nil {
+				mayExist = true
+			}
+		})
 		// Even without a repair, a newer version may have replaced the block meanwhile.
 		task.RunBlocking(func() { err = read() })
 	}
@@ -48,28 +53,11 @@ func (g *group) retryAfterRepair(task *eventloop.Task, read func() error, err er
 // stop the group, so read succeeds with a placeholder for it. This replica keeps its own bytes, which may
 // become readable again. While a replica that may have a copy does not answer, it fails for up to repairTimeout.
 func (g *group) readForCopy(task *eventloop.Task, read func() error) error {
-	isAttempted, mayExist := map[store.CorruptionError]bool{}, false
-	for {
-		var err error
-		task.RunBlocking(func() { err = read() })
-		corruptions := store.ListCorruptions(err)
-		if corruptions == nil {
-			return g.engine.checkStoreError(err)
-		}
-		corruptions = slices.DeleteFunc(slices.Clone(corruptions), func(corruption *store.CorruptionError) bool { return isAttempted[*corruption] })
-		if len(corruptions) == 0 {
-			if mayExist && !g.repairWait.noteFailure(g.engine.getTime()) {
-				return err
-			}
-			return nil
-		}
-		task.RunParallel(len(corruptions), maxRepairTaskCount, func(task *eventloop.Task, index int) {
-			isAttempted[*corruptions[index]] = true
-			if g.repairBlock(task, corruptions[index]) != nil {
-				mayExist = true
-			}
-		})
+	mayExist, err := g.readWithRepair(task, read)
+	if store.ListCorruptions(err) == nil || mayExist && !g.repairWait.noteFailure(g.engine.getTime()) {
+		return err
 	}
+	return nil
 }
 
 // repairWait is a series of repairs that failed because a replica did not answer.

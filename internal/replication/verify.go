@@ -113,7 +113,7 @@ func (e *Engine) verifyGroup(task *eventloop.Task, g *group, request *wire.Verif
 // computeDigest runs one step of the digest at pin.
 func (g *group) computeDigest(task *eventloop.Task, pin *temporaryPin, cursor store.Cursor, readsData bool) (digest store.Digest, err error) {
 	pin.expiry = g.engine.getTime() + digestPinLifetime
-	err = g.readWithRepair(task, func() (err error) {
+	_, err = g.readWithRepair(task, func() (err error) {
 		digest, err = g.engine.store.ComputeDigest(g.id, pin.sequence, cursor, readsData)
 		return err
 	})

@@ -433,6 +433,12 @@
     - file: internal/replication/repair.go
       old: "return now-w.startTime >= repairTimeout"
       new: "return true"
+- name: repair-stops-at-first-block
+  rule: A read repairs every corrupt block that it meets
+  edits:
+    - file: internal/replication/repair.go
+      old: "slices.Clone(corruptions), func"
+      new: "slices.Clone(corruptions[:1]), func"
 - name: placeholder-as-edge
   rule: A partial write does not complete a placeholder
   edits:

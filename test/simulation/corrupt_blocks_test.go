@@ -72,6 +72,26 @@ func TestCorruptUnshippedWriteFailsOnlyItsBlock(t *testing.T) {
 	})
 }
 
+func TestReadRepairsTheBlocksAfterAnUnrepairableOne(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		data := c.writeVictim()
+		repairable := c.submitWrite(c.connection, corruptBlock+2)
+		c.task.SleepFor(time.Second)
+		c.writeBlocks(0)
+		c.task.SleepFor(time.Second)
+		c.restartWithCorruptData(c.standby, data)
+		c.restartWithCorruptData(c.owner, data)
+		c.restartWithCorruptData(c.owner, repairable.request.Data)
+		c.waitUntilEpoch(2)
+		c.waitUntilRepaired()
+		c.connectToOwner()
+		err := c.awaitOperation(c.task, c.submitFullRead(c.connection))
+		if corruptions := store.ListCorruptions(err); len(corruptions) != 1 || corruptions[0].Block != corruptBlock {
+			c.reportFailure("the read of the volume returned %v, expected only block %d to be corrupt", err, corruptBlock)
+		}
+	})
+}
+
 // The owner keeps the record in memory for its absent standby, where a partial write looks for the block first.
 func TestPartialWriteDoesNotCompletePlaceholder(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
