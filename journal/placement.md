@@ -82,6 +82,7 @@ The changes were made together, from one profile, so their gains are not separat
 ## A blocked recovery
 A resynchronizing region does not wait for a group whose recovery is blocked. That replaced a list of four causes, two with conditions of
 their own. The flag is cleared when the region changes state, so that a block from before its return does not excuse the verification.
+Seed 3490335 showed that this excused too much; simulation.md has the present rule.
 
 ## Fresh seeds
 Seeds 2000000 to 2159999 found three defects, all in a node's registration. The first two come from a deposed coordinator with a stale cache.

@@ -73,7 +73,35 @@ Seeds 3,000,000 to 3,099,999 had passed at 50941cc. Of these, three failed.
 **Seed 3432155: a write was lost without a report.** The owner's disk was restored to just before the position that the quorum knew. The copy held a
 verification's temporary pin, and releasing it at the start advanced the position, so the next start looked current. Pins are now released after the registration.
 
-Two are open. Their causes are read from the traces, and not confirmed by a repair:
-- **Seed 3476494: the lag exceeded 5 s**, and was logged. The standby's region lost power at the end of a `quorum rebuild`, and the quorum then had an outage. A rebuilt record has
-  owner incarnation 0 until its next epoch, so no follower accepts a new stream, while the owner goes on acknowledging.
-- **Seed 3490335: a region became `active` with an incomplete standby.** The owner's region had been cut off, which blocked the group's recovery, and a region does not wait for a blocked group.
+**Seed 3476494: the lag exceeded 5 s.** The standby's region lost power at the end of a `quorum rebuild`, and the quorum then had an outage. A rebuilt record has
+owner incarnation 0 until its next epoch, so the witness refused the new stream. Followers now accept 0: no process starts to serve from such a record, so its sender
+served before. Keeping the true incarnation in the record was rejected. An owner that had deleted the group would serve an empty epoch 1 again when a stale node's record reappears.
+
+**Seed 3490335: a region became `active` with an incomplete standby.** Since defect 11 a region had ignored every group whose recovery was blocked, for any reason.
+
+| Option | Result |
+|---|---|
+| Ignore only a group whose recovery waits for this region | The region is still `active` before its standby is complete |
+| Let such a recovery promote into the `resyncing` region | Breaks promise 7 after the loss of one node |
+| Fetch first, and then wait for the region, which counts the completed replica | Chosen |
+
+The cost is that a group which waits for the operator keeps its standby's region `resyncing`. Two more deadlocks followed from the choice, and each has a scenario:
+`volume promote` refused an inactive region before it fetched anything, and two regions could each hold the complete witness of the other's group.
+
+The check had excused every group whose owner had had a fault, and so saw this once in 100,000 seeds. It now excuses none. Its first version was wrong twice: a restarted owner can be lost
+before it ships its fork (3 in 40,000 seeds), and the completed replica can be the region's previous standby (seed 3863954).
+
+## Two ways to hide a restored disk
+Both were found by reading. Each lost acknowledged writes without a report in a directed scenario, and no seed had reached either.
+- **The coordinator that issued an identity waited for the peers, and the one that committed it did not.** If the first could not reach them, nobody heard them. The wait now precedes the commit.
+- **Saving an identity advanced the store's position**, as in defect 4 and seed 3432155, so a few uncommitted registrations made a recent backup look current. A node now reports the
+  position before them. Subtracting the surplus of incarnations in the coordinator was rejected: with a stale cache it would take an intact disk for a restored one.
+
+## Seeds from 3,500,000
+| Seed | Effect | Cause and fix |
+|---|---|---|
+| 3595042 | The coordinator panicked | A node was removed and added again during a seal, and had no status. The panic showed only the loop's stack; a task now adds its own |
+| 3900261 | Corrupt blocks with a good copy stayed corrupt | A read or a verification stopped repairing at the first block without a good copy. It now tries each, with the code that copies use |
+| 3759125 | The model panicked | A late command added a fifth volume to a group. The model has no such bound now |
+
+Only 2 of the 300 fixed seeds reached a decreasing fork, so an unrelated change could remove that path and fail the test. A scenario now requires it.
