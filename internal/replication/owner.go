@@ -290,7 +290,7 @@ func (o *owner) acknowledgeRequests(now time.Duration) {
 		if entry.needsConfirmation && sequence > o.confirmed {
 			break
 		}
-		if !o.isWithinLossWindow(sequence, now) {
+		if !o.isWithinLossWindow(sequence, now) || !o.takeSecondCopyPace(sequence, now) {
 			o.lastThrottleTime = now
 			break
 		}

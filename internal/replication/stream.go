@@ -102,9 +102,7 @@ func (o *owner) updateStreams(now time.Duration) {
 	o.isMirrorLeaving = o.mirror != nil && (o.mirror.peer.record.GetIsDraining() || o.group.metadata.Record.VacatedNode == o.mirror.peer.name)
 	standby, witness := o.standby, o.witness
 	if witness != nil {
-		// A former standby keeps receiving the log, so that a failover during the copy has little to fetch.
-		isFormerStandby := witness.isActive && witness.isComplete() && witness.end > 0
-		isNeeded := !standby.isCurrent(now) || standby.hasConfirmation && !standby.isComplete() && (isFormerStandby || !o.areHolesCovered())
+		isNeeded := !standby.isCurrent(now) || standby.hasConfirmation && !standby.isComplete() && (o.hasFormerStandby() || !o.areHolesCovered())
 		if isNeeded {
 			o.witnessNeededTime = now
 		}
@@ -143,6 +141,22 @@ func (o *owner) updateStreams(now time.Duration) {
 			s.enqueueStream()
 		}
 	}
+}
+
+// hasFormerStandby reports whether the witness is the only follower with a whole copy, and receives the log.
+// It continues to, so that a failover before the standby is complete has little to fetch.
+func (o *owner) hasFormerStandby() bool {
+	return o.witness.isComplete() && o.witness.isActive && o.witness.end > 0 && !o.standby.isComplete()
+}
+
+// takeSecondCopyPace reports whether sequence may be acknowledged without leaving a learner or a former standby
+// behind. On a slower link than the standby's it would otherwise get hole after hole, for as long as the load lasts.
+func (o *owner) takeSecondCopyPace(sequence store.Sequence, now time.Duration) bool {
+	s := o.learner
+	if s == nil && o.hasFormerStandby() {
+		s = o.witness
+	}
+	return !s.isReceiving(now) || o.getAgeAfter(s.end, now) < standbyLagLimit || s.takeCatchUpBytes(sequence)
 }
 
 // areHolesCovered reports whether the witness holds what the standby lacks. The live log then needs only the

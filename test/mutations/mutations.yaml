@@ -197,8 +197,8 @@
   rule: An acknowledgement waits for room in the loss window
   edits:
     - file: internal/replication/owner.go
-      old: "if !o.isWithinLossWindow(sequence, now) {"
-      new: "if false {"
+      old: "if !o.isWithinLossWindow(sequence, now) ||"
+      new: "if false ||"
 - name: no-lag-limit
   rule: A group acknowledges nothing at a lag of 3 s
   edits:

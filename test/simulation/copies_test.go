@@ -33,6 +33,10 @@ func (c *scenario) waitUntilWarning(text string) {
 	})
 }
 
+func (c *scenario) moveToWitness() {
+	c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[west]}))
+}
+
 func (c *scenario) findNeighbor(n *node) *node {
 	return c.nodes[slices.IndexFunc(c.nodes, func(other *node) bool { return other != n && other.region == n.region })]
 }
@@ -75,9 +79,7 @@ func TestFailoverDuringCopyFetchesNothing(t *testing.T) {
 	for name, startCopy := range map[string]func(*scenario){
 		"rebalancing": func(c *scenario) { c.fillNode(c.standby, 77) },
 		"drain":       func(c *scenario) { c.drainNode(c.standby) },
-		"move": func(c *scenario) {
-			c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[west]}))
-		},
+		"move":        (*scenario).moveToWitness,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 2, 3*time.Second, func(c *scenario) {
@@ -94,6 +96,36 @@ func TestFailoverDuringCopyFetchesNothing(t *testing.T) {
 				c.cutRegionPower(east, untilEnd)
 				c.waitUntilEpoch(2)
 				c.requireLostWriteCount(1, 0)
+			})
+		})
+	}
+}
+
+// The writer could saturate the standby's link, which is faster. Each hole would be longer than the previous one's backfill.
+func TestSecondCopyOnSlowLinkKeepsUpWithTheLog(t *testing.T) {
+	t.Parallel()
+	for name, startCopy := range map[string]func(*scenario) (secondCopy *node, expectedRangeCount int){
+		"learner": func(c *scenario) (*node, int) {
+			c.drainNode(c.standby)
+			return c.findNeighbor(c.standby), 2
+		},
+		"former standby": func(c *scenario) (*node, int) {
+			c.moveToWitness()
+			return c.standby, 1
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 2, time.Minute, func(c *scenario) {
+				c.blockBackfills()
+				n, expectedRangeCount := startCopy(c)
+				c.task.SleepFor(3 * time.Second)
+				c.network.wanBytesPerSecond, c.network.slowHost, c.maxDiskLatency = 2*slowBytesPerSecond, &n.host, time.Millisecond
+				c.startWriter(c.connection, time.Millisecond, 20*time.Second)
+				c.task.SleepFor(20 * time.Second)
+				replica, acknowledged := n.instance.getReplica(c.group), c.group.getCurrentEpoch().acknowledged
+				if len(replica.Ranges) != expectedRangeCount || getReplicaEnd(replica.ReplicaState) < acknowledged/2 {
+					c.reportFailure("node %s holds %v, expected %d ranges that approach sequence %d", n.name, replica.Ranges, expectedRangeCount, acknowledged)
+				}
 			})
 		})
 	}
@@ -144,9 +176,7 @@ func TestStandbyIsNotRebuiltWhereItDoesNotFit(t *testing.T) {
 			c.standby.cutPower()
 			c.beginOutage(c.standby, untilEnd)
 		},
-		"move": func(c *scenario) {
-			c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[west]}))
-		},
+		"move": (*scenario).moveToWitness,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 2, 10*time.Minute, func(c *scenario) {
@@ -174,7 +204,7 @@ func TestMoveReplacesWitnessThatCannotStoreTheCopy(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		c.growGroup(30)
 		c.fillNodeUntil(c.witness, 74)
-		c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[west]}))
+		c.moveToWitness()
 		if c.waitUntilEpoch(2); c.group.record.Owner.Node != c.findNeighbor(c.witness).name {
 			c.reportFailure("the record is %s, expected the other node of the witness's region as the owner", describeRecord(c.group.record))
 		}

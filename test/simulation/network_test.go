@@ -27,6 +27,9 @@ type networkState struct {
 	isCallLost       func(to *node, request *wire.NodeRequest) bool
 	// wanBytesPerSecond, unless it is 0, is the rate between regions. Unlike a slow link it is no fault, so the loss window applies.
 	wanBytesPerSecond int
+	// slowHost, unless it is nil, receives from other regions at slowBytesPerSecond, on a link of its own.
+	slowHost         *host
+	slowHostIdleTime time.Duration
 }
 
 const (
@@ -63,6 +66,8 @@ func (s *simulation) reserveBandwidth(from, to host, byteCount int) time.Duratio
 	rate, idleTime := time.Duration(fastBytesPerSecond), &s.network.idleTimes[from.region][to.region]
 	if s.network.slowCounts[from.region][to.region] > 0 {
 		rate = slowBytesPerSecond
+	} else if s.network.slowHost != nil && to == *s.network.slowHost && from.region != to.region {
+		rate, idleTime = slowBytesPerSecond, &s.network.slowHostIdleTime
 	} else if s.network.wanBytesPerSecond != 0 && from.region != to.region {
 		rate = time.Duration(s.network.wanBytesPerSecond)
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/store"
@@ -143,7 +142,7 @@ func TestFailoverAvoidsFullStandbyThatLacksWrites(t *testing.T) {
 func TestMoveToFailedRegionIsAbandoned(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
 		c.blockBackfills()
-		c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[west]}))
+		c.moveToWitness()
 		c.waitUntilTrue("the witness is the standby", func() bool { return c.findFollower(wire.Role_ROLE_STANDBY) == c.witness })
 		c.writeBlocks(2)
 		c.cutRegionPower(west, untilEnd)
