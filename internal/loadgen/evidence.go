@@ -201,7 +201,7 @@ func (r *Run) ReadSnapshots(ctx context.Context) error {
 	}
 	response, err := r.client.ListSnapshots(ctx, &epochvolv1.ListSnapshotsRequest{})
 	if err == nil {
-		err = r.pollVolumes(ctx)
+		err = r.pollVolumes(ctx, r.names)
 	}
 	if err != nil {
 		return fmt.Errorf("read snapshots: %w", err)

@@ -53,7 +53,7 @@ type Run struct {
 	connectionCount atomic.Uint32
 	lastDialError   atomic.Pointer[error]
 	errorCount      atomic.Uint64
-	// recoveringCount and silentCount are the volumes in those states at the last pollInterval.
+	// recoveringCount and silentCount, which omits disconnected volumes, are as of the last pollInterval.
 	recoveringCount, silentCount atomic.Int64
 	hasPendingReports            atomic.Bool
 	inspectionCount              atomic.Int64

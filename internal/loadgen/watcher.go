@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// The volumes are listed every pollInterval while any is disconnected or has been silent for
-	// pollingSilence, and otherwise every idlePollInterval.
+	// A disconnected volume is listed every pollInterval, and all are while a connected one has been silent
+	// for pollingSilence. Otherwise they are listed every idlePollInterval.
 	pollInterval     = 100 * time.Millisecond
 	idlePollInterval = 2 * time.Second
 	pollingSilence   = 300 * time.Millisecond
@@ -33,10 +33,10 @@ func (r *Run) watchSessions(ctx context.Context) {
 			if v.session == nil || v.isRecovering {
 				recoveringCount++
 			}
-			if v.isSilent(now, pollingSilence) {
-				silentCount++
-			}
 			if v.session != nil {
+				if v.isSilent(now, pollingSilence) {
+					silentCount++
+				}
 				v.classifyErrorReplies(v.session, now)
 				if v.isSessionObsolete(v.session) {
 					v.signalListing()
@@ -60,26 +60,47 @@ func (v *volume) signalListing() {
 func (r *Run) watchVolumes(ctx context.Context) {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
-	for lastPollTime := r.getTime(); ; {
+	sliceCount := int(idlePollInterval / pollInterval)
+	for lastPollTime, sliceIndex := r.getTime(), 0; ; sliceIndex = (sliceIndex + 1) % sliceCount {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		if r.recoveringCount.Load()+r.silentCount.Load() > 0 || r.getTime()-lastPollTime >= idlePollInterval {
-			if err := r.pollVolumes(ctx); err == nil {
-				lastPollTime = r.getTime()
-			}
+		names := r.names
+		switch {
+		case r.silentCount.Load() > 0:
+		case r.recoveringCount.Load() > 0:
+			names = r.selectNames(sliceIndex, sliceCount)
+		case r.getTime()-lastPollTime < idlePollInterval:
+			continue
+		}
+		if err := r.pollVolumes(ctx, names); err == nil {
+			lastPollTime = r.getTime()
 		}
 	}
 }
 
-func (r *Run) pollVolumes(ctx context.Context) error {
+// selectNames returns the recovering volumes and one slice of the others. The controller makes large listings
+// take turns, so a listing of all volumes would lengthen the pause of each planned move.
+func (r *Run) selectNames(sliceIndex, sliceCount int) (names []string) {
+	for index, name := range r.names {
+		v := r.volumesByName[name]
+		v.mutex.Lock()
+		if v.session == nil || v.isRecovering || index%sliceCount == sliceIndex {
+			names = append(names, name)
+		}
+		v.mutex.Unlock()
+	}
+	return names
+}
+
+func (r *Run) pollVolumes(ctx context.Context, names []string) error {
 	r.pollMutex.Lock()
 	defer r.pollMutex.Unlock()
-	for names := range slices.Chunk(r.names, client.MaxNamesPerRequest) {
+	for chunk := range slices.Chunk(names, client.MaxNamesPerRequest) {
 		requestTime := r.getTime()
-		response, err := r.client.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: names})
+		response, err := r.client.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: chunk})
 		if err != nil {
 			return err
 		}
