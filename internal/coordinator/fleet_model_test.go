@@ -156,6 +156,8 @@ type fleetModel struct {
 	volumes     map[string]*modelVolume
 	pauses      []modelPause
 	commitTime  time.Duration
+	// getCallDelay, if it is not nil, returns how much longer than modelRoundTrip a call takes.
+	getCallDelay func() time.Duration
 }
 
 // newFleetModel starts nodeCount nodes in each of the regions east, west and north.
@@ -219,6 +221,9 @@ func (m *fleetModel) callNode(record *wire.NodeRecord, request *wire.NodeRequest
 		}
 		for range request.GetArchive().GetQueries() {
 			response.Archives = append(response.Archives, &wire.ArchivePage{IsReady: true})
+		}
+		if m.getCallDelay != nil {
+			delay += m.getCallDelay()
 		}
 		m.PostAfter(delay, func() { done(response, nil) })
 	})

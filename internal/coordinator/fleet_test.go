@@ -245,6 +245,7 @@ func (m *fleetModel) measurePauses() (maxShare float64, longest time.Duration) {
 }
 
 // BenchmarkFailback charges the coordinator's CPU time to the model's clock. Fifteen clients poll the status.
+// Nodes delay their replies by 5 ms at the median and 100 ms at the 99th percentile.
 func BenchmarkFailback(b *testing.B) {
 	for b.Loop() {
 		m := newFleetModel(b, 100)
@@ -259,6 +260,10 @@ func BenchmarkFailback(b *testing.B) {
 					_, err = m.coordinator.GetStatus(task, &epochvolv1.GetStatusRequest{})
 				}
 			})
+		}
+		random := rand.New(rand.NewPCG(5, 6))
+		m.getCallDelay = func() time.Duration {
+			return time.Duration(5 * math.Exp(1.3*random.NormFloat64()) * float64(time.Millisecond))
 		}
 		m.chargesCPUTime = true
 		duration := m.failBackRegion("east")

@@ -19,7 +19,7 @@ const (
 	maxPausedGroupCount   = 500
 	// A group that is not served within pauseTimeout no longer holds back the others.
 	pauseTimeout = 3 * time.Second
-	moveInterval = 50 * time.Millisecond
+	moveInterval = 20 * time.Millisecond
 	// maxMoveLag keeps the tail that a move must fetch during its pause short.
 	maxMoveLag = 1500 * time.Millisecond
 )
@@ -34,8 +34,17 @@ type moveQueue struct {
 
 type pausedGroup struct {
 	*group
+	// nodeNames are the old and the new owner, and epoch is the one that the move ends.
 	nodeNames [2]string
+	epoch     uint64
 	deadline  time.Duration
+}
+
+// isAwaitingOwner reports whether a move to n is committed, and n has not reported yet that it serves the group.
+func (q *moveQueue) isAwaitingOwner(n *node, now time.Duration) bool {
+	return slices.ContainsFunc(q.paused, func(paused pausedGroup) bool {
+		return paused.nodeNames[1] == n.record.Name && paused.record.Epoch > paused.epoch && !paused.status.GetIsServing() && now < paused.deadline
+	})
 }
 
 // isMoveAbandoned reports whether the group has a planned move to a region that has failed since.
@@ -78,15 +87,17 @@ func (c *Coordinator) isReadyToMove(g *group, now time.Duration) bool {
 func (c *Coordinator) runMoves(task *eventloop.Task) {
 	q := &c.moves
 	for q.isRunning = true; len(q.waiting) > 0 && c.checkQuorum() == nil; task.SleepFor(moveInterval) {
-		if batch := c.admitMoves(c.getTime()); len(batch) > 0 {
-			c.SpawnTask(func(task *eventloop.Task) { c.recoverGroups(task, batch) })
+		// A batch waits for the slowest of its nodes, so each has the groups of one owner.
+		batches := c.admitMoves(c.getTime())
+		for _, owner := range batches.nodes {
+			c.SpawnTask(func(task *eventloop.Task) { c.recoverGroups(task, batches.items[owner]) })
 		}
 	}
 	q.isRunning = false
 }
 
 // admitMoves takes from the queue as many moves as the limits allow.
-func (c *Coordinator) admitMoves(now time.Duration) (batch []*recovery) {
+func (c *Coordinator) admitMoves(now time.Duration) (batches nodeBatches[*recovery]) {
 	q := &c.moves
 	q.paused = slices.DeleteFunc(q.paused, func(paused pausedGroup) bool {
 		return !paused.isBusy && (paused.status.GetIsServing() || now >= paused.deadline)
@@ -108,10 +119,11 @@ func (c *Coordinator) admitMoves(now time.Duration) (batch []*recovery) {
 		nodeNames := [2]string{g.record.Owner.Node, g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetNode()}
 		// A group that is skipped returns with the next plan.
 		if max(pausedCounts[nodeNames[0]], pausedCounts[nodeNames[1]]) < maxPausedCountPerNode && c.isReadyToMove(g, now) {
-			paused := pausedGroup{g, nodeNames, now + pauseTimeout}
+			paused := pausedGroup{g, nodeNames, g.record.Epoch, now + pauseTimeout}
 			countPause(paused)
-			q.paused, batch = append(q.paused, paused), append(batch, c.newRecovery(g, causeMove))
+			q.paused = append(q.paused, paused)
+			batches.addItem(c.nodes[nodeNames[0]], c.newRecovery(g, causeMove))
 		}
 	}
-	return batch
+	return batches
 }

@@ -134,13 +134,23 @@ func (c *Coordinator) pollNode(task *eventloop.Task, n *node) {
 			task.SleepFor(pollInterval / 2)
 			continue
 		}
-		task.SleepFor(max(0, startTime+max(minPollInterval, pollIntervalPerNode*time.Duration(len(c.nodeList)))-c.getTime()))
-		interval := pollInterval
-		if len(n.eagerPollEnds) > 0 || n.status.GetRevision() == 0 {
-			interval = min(max(eagerPollInterval, c.getMaxStatusAge()/2), pollInterval)
-		}
-		task.WaitUntil(&n.wakeup, max(0, startTime+interval-c.getTime()), func() bool { return n.isRefreshRequested || c.hasChangesFor(n) })
+		c.waitForNextPoll(task, n, startTime)
 	}
+}
+
+// waitForNextPoll makes an exception from the least interval for the new owner of a planned move, whose group
+// is paused until the record arrives. The pace of the moves bounds the number of those calls.
+func (c *Coordinator) waitForNextPoll(task *eventloop.Task, n *node, lastTime time.Duration) {
+	getDelay := func(interval time.Duration) time.Duration { return max(0, lastTime+interval-c.getTime()) }
+	task.SleepFor(getDelay(minPollInterval))
+	if task.WaitUntil(&n.wakeup, getDelay(pollIntervalPerNode*time.Duration(len(c.nodeList))), func() bool { return c.moves.isAwaitingOwner(n, c.getTime()) }) {
+		return
+	}
+	interval := pollInterval
+	if len(n.eagerPollEnds) > 0 || n.status.GetRevision() == 0 {
+		interval = min(max(eagerPollInterval, c.getMaxStatusAge()/2), pollInterval)
+	}
+	task.WaitUntil(&n.wakeup, getDelay(interval), func() bool { return n.isRefreshRequested || c.hasChangesFor(n) })
 }
 
 func (c *Coordinator) createAssignment(n *node) *wire.Assignment {

@@ -475,3 +475,9 @@
     - file: internal/replication/fork.go
       old: "e.callWhenDurable(func()"
       new: "e.scheduler.PostCallback(func()"
+- name: learner-confirms
+  rule: A write that only a learner holds is not confirmed
+  edits:
+    - file: internal/replication/stream.go
+      old: " && s != s.owner.learner"
+      new: ""
