@@ -191,6 +191,17 @@ func TestMirrorsReturnToAPartnerThatWasAway(t *testing.T) {
 	}
 }
 
+// A recovery's candidate has no status if it was removed and added again after its seal.
+func TestOwnerWithoutStatusGetsNoMirror(t *testing.T) {
+	t.Parallel()
+	m := newFleetModel(t, 2)
+	owner := m.coordinator.nodes[formatModelNode("east", 0)]
+	owner.status = nil
+	if n := m.coordinator.newPlacement(m.now).chooseNode(owner, owner.region, wire.Role_ROLE_MIRROR, &wire.GroupRecord{}); n != nil {
+		t.Errorf("the mirror is node %s, expected none, since the owner has reported no contact", n.record.Name)
+	}
+}
+
 func TestBusyNodeGetsFewerNewVolumes(t *testing.T) {
 	t.Parallel()
 	m := newFleetModel(t, 2)

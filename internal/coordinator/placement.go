@@ -101,7 +101,7 @@ func (p *placement) isEligible(n, owner *node, role wire.Role, record *wire.Grou
 	if role != wire.Role_ROLE_MIRROR {
 		return (entry == nil || entry.State == wire.FollowerState_FOLLOWER_STATE_RETIRED) && (!n.status.IsFull || role == wire.Role_ROLE_WITNESS)
 	}
-	return entry == nil && p.now-n.replyTime < mirrorSilenceTimeout && slices.ContainsFunc(owner.status.Contacts, func(contact *wire.PeerContact) bool {
+	return entry == nil && p.now-n.replyTime < mirrorSilenceTimeout && slices.ContainsFunc(owner.status.GetContacts(), func(contact *wire.PeerContact) bool {
 		return contact.Node == n.record.Name && time.Duration(contact.SilenceNanoseconds) < mirrorSilenceTimeout
 	})
 }

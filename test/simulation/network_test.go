@@ -64,11 +64,13 @@ func (s *simulation) chooseLatency(from, to host) time.Duration {
 // reserveBandwidth returns the time until byteCount more bytes have left the region.
 func (s *simulation) reserveBandwidth(from, to host, byteCount int) time.Duration {
 	rate, idleTime := time.Duration(fastBytesPerSecond), &s.network.idleTimes[from.region][to.region]
-	if s.network.slowCounts[from.region][to.region] > 0 {
+	switch {
+	case s.network.slowCounts[from.region][to.region] > 0:
 		rate = slowBytesPerSecond
-	} else if s.network.slowHost != nil && to == *s.network.slowHost && from.region != to.region {
+	case from.region == to.region:
+	case s.network.slowHost != nil && to == *s.network.slowHost:
 		rate, idleTime = slowBytesPerSecond, &s.network.slowHostIdleTime
-	} else if s.network.wanBytesPerSecond != 0 && from.region != to.region {
+	case s.network.wanBytesPerSecond != 0:
 		rate = time.Duration(s.network.wanBytesPerSecond)
 	}
 	*idleTime = max(*idleTime, s.now) + time.Duration(byteCount)*time.Second/rate
