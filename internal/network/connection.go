@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -50,6 +51,23 @@ func LimitUnsentBytes(connection net.Conn, byteCount int) error {
 	return controlSocket(connection, func(descriptor int) error {
 		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
 	})
+}
+
+// LimitRetransmissionTimeout keeps TCP's exponential backoff at or below limit, which is at least 1 s. It fails before Linux 6.15.
+func LimitRetransmissionTimeout(connection net.Conn, limit time.Duration) error {
+	return controlSocket(connection, func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(limit.Milliseconds()))
+	})
+}
+
+// CountUnacknowledgedBytes returns how much of what was written the peer's TCP has not acknowledged, sent or not.
+func CountUnacknowledgedBytes(connection net.Conn) (byteCount int, err error) {
+	err = controlSocket(connection, func(descriptor int) (err error) {
+		value, err := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
+		byteCount = int(value)
+		return err
+	})
+	return byteCount, err
 }
 
 func controlSocket(connection net.Conn, control func(descriptor int) error) (err error) {

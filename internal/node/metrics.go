@@ -105,6 +105,7 @@ func (i *instance) collectNetworkMetrics(s metricSink) {
 	s.addCounter("wan_sent_bytes_total", "Bytes sent to nodes of other regions, after compression.", statistics.CrossRegionSentBytes)
 	s.addCounter("wan_received_bytes_total", "Bytes received from nodes of other regions.", statistics.CrossRegionReceivedBytes)
 	s.addCounter("wan_compression_saved_bytes_total", "Bytes that compression removed from what this node sent.", statistics.CompressionSavedBytes)
+	s.addCounter("wan_resent_bytes_total", "Bytes sent again on another connection because the first was late.", statistics.ResentBytes)
 	s.addCounter("lan_sent_bytes_total", "Bytes sent to nodes of this region.", statistics.SameRegionSentBytes)
 	s.addCounter("lan_received_bytes_total", "Bytes received from nodes of this region.", statistics.SameRegionReceivedBytes)
 	s.addGauge("peer_sessions", "Sessions with other nodes.", float64(statistics.SessionCount))

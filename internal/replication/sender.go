@@ -102,10 +102,11 @@ func (s *sender) isResponsive(now time.Duration) bool {
 	return !s.hasFailed && s.peer.isReachable(now) && s.getSilence(now) < silenceTimeout+2*s.peer.minRoundTrip
 }
 
-// reopenIfStalled closes a session that confirms nothing although its peer grants leases, since TCP's retransmissions
-// can back off for longer than the loss window. The next session gets all of logSessionTimeout for its first confirmation.
+// reopenIfStalled closes a session that confirms nothing although its peer grants leases. The next session gets all of
+// logSessionTimeout for its first confirmation. It sends the backlog again in slow start, so a session
+// with a large one stays open: it has several stripes, and the transport moves chunks off those that stall.
 func (s *sender) reopenIfStalled(now time.Duration) {
-	if !s.hasFailed && s.peer.isReachable(now) && s.getSilence(now) > stalledSessionTimeout+2*s.peer.minRoundTrip {
+	if s.exposedBytes <= maxBurstBytes && !s.hasFailed && s.peer.isReachable(now) && s.getSilence(now) > stalledSessionTimeout+2*s.peer.minRoundTrip {
 		s.peer.engine.closeLink(s.link)
 	}
 }
@@ -199,6 +200,8 @@ func (s *sender) sendBatches(now time.Duration) {
 	s.isUrgent = false
 	windowBytes := s.getWindowBytes()
 	batchBytes := int(min(max(windowBytes/8, minBatchBytes), maxBatchBytes))
+	// A stall shrinks the window, and what was acknowledged before it must not wait for the window to grow again.
+	windowBytes = max(windowBytes, s.exposedBytes)
 	for s.ready.count > 0 && s.sentBytes-s.receivedBytes < windowBytes {
 		b := s.peer.engine.batch.resetBatch()
 		s.appendOverdueEntries(b, batchBytes*overdueBatchPercent/100)

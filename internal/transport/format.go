@@ -15,8 +15,9 @@ import (
 //	chunk: messageNumber(8) messageBytes(4) chunkIndex(2) flags(2) payloadBytes(4) payload
 //
 // Every version keeps magic and version first. Messages are numbered from 0 in each direction. All chunks of
-// a message but the last hold chunkBytes of it, and an empty message has one chunk. On one stripe,
-// (messageNumber, chunkIndex) increases. The messages carry their own checksums.
+// a message but the last hold chunkBytes of it, and an empty message has one chunk. Between regions a
+// chunk may be sent again on another stripe, and the receiver takes the first copy. A chunk's first transmission follows
+// no chunk of a later message on its stripe. The messages carry their own checksums.
 const (
 	magic         = "EVPT"
 	formatVersion = 1

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -18,6 +19,11 @@ const (
 	readBufferBytes = 16 << 10
 )
 
+var (
+	errDuplicateChunk = errors.New("it was already received")
+	errReorderLimit   = errors.New("the reorder buffer is full")
+)
+
 type incomingMessage struct {
 	data                []byte
 	remainingChunkCount int
@@ -28,7 +34,7 @@ type incomingMessage struct {
 // so no goroutine lies between a socket and the handler.
 type receiver struct {
 	handler    Handler
-	chunkBytes int
+	parameters hello
 
 	mutex             sync.Mutex
 	progress          sync.Cond
@@ -39,8 +45,8 @@ type receiver struct {
 	isClosed          bool
 }
 
-func (r *receiver) initializeReceiver(chunkBytes int) {
-	r.chunkBytes = chunkBytes
+func (r *receiver) initializeReceiver(parameters hello) {
+	r.parameters = parameters
 	r.progress.L = &r.mutex
 	r.messages = make(map[uint64]*incomingMessage)
 }
@@ -56,31 +62,41 @@ func (r *receiver) closeReceiver() {
 func (r *receiver) readChunks(stripe io.Reader, fiber *reactor.Fiber, observeHeader func(chunkHeader)) error {
 	reader := bufio.NewReaderSize(stripe, readBufferBytes)
 	encodedHeader := make([]byte, headerBytes)
-	var compressed []byte
+	chunkBytes := r.parameters.getChunkBytes()
+	var payload []byte
 	for {
 		if _, err := io.ReadFull(reader, encodedHeader); err != nil {
 			return err
 		}
-		header, err := decodeHeader(encodedHeader, r.chunkBytes)
+		header, err := decodeHeader(encodedHeader, chunkBytes)
 		if err != nil {
 			return err
 		}
 		observeHeader(header)
-		message, err := r.reserveChunk(header, false)
-		if message == nil && err == nil {
-			message, err = r.waitToReserveChunk(fiber, header)
-		}
-		if err != nil {
-			return err
-		}
-		start, end := header.getRange(r.chunkBytes)
-		if header.flags&chunkFlagCompressed == 0 {
-			_, err = io.ReadFull(reader, message.data[start:end])
-		} else {
-			compressed = slices.Grow(compressed[:0], header.payloadBytes)[:header.payloadBytes]
-			if _, err = io.ReadFull(reader, compressed); err == nil {
-				err = decompressPayload(message.data[start:end:end], compressed)
+		// A stripe can stall inside a chunk, so one that may be sent again is read whole before it is reserved.
+		isBuffered := r.parameters.isCrossRegion
+		if isBuffered {
+			payload = slices.Grow(payload[:0], header.payloadBytes)[:header.payloadBytes]
+			if _, err := io.ReadFull(reader, payload); err != nil {
+				return err
 			}
+		}
+		message, err := r.reserveChunk(header, false)
+		if errors.Is(err, errReorderLimit) {
+			fiber.RunBlocking(func() { message, err = r.reserveChunk(header, true) })
+		}
+		start, end := header.getRange(chunkBytes)
+		switch {
+		case isBuffered && errors.Is(err, errDuplicateChunk):
+			continue
+		case err != nil:
+			return fmt.Errorf("chunk %+v: %w", header, err)
+		case header.flags&chunkFlagCompressed != 0:
+			err = decompressPayload(message.data[start:end:end], payload)
+		case isBuffered:
+			copy(message.data[start:end], payload)
+		default:
+			_, err = io.ReadFull(reader, message.data[start:end])
 		}
 		if err != nil {
 			return err
@@ -91,13 +107,8 @@ func (r *receiver) readChunks(stripe io.Reader, fiber *reactor.Fiber, observeHea
 	}
 }
 
-func (r *receiver) waitToReserveChunk(fiber *reactor.Fiber, header chunkHeader) (message *incomingMessage, err error) {
-	fiber.RunBlocking(func() { message, err = r.reserveChunk(header, true) })
-	return message, err
-}
-
-// reserveChunk returns the chunk's message. If allocating it would exceed maxReorderBytes, it waits or returns nil.
-// The next message never waits. That prevents deadlock, because its chunks precede later ones on every stripe.
+// reserveChunk returns the chunk's message. If allocating it would exceed maxReorderBytes, it waits or returns errReorderLimit.
+// The next message never waits. That prevents deadlock, because the first copies of its chunks precede later messages on their stripes.
 func (r *receiver) reserveChunk(header chunkHeader, shouldWait bool) (*incomingMessage, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -105,7 +116,7 @@ func (r *receiver) reserveChunk(header chunkHeader, shouldWait bool) (*incomingM
 	message := r.messages[header.messageNumber]
 	for !r.isClosed && message == nil && header.messageNumber > r.nextMessageNumber && r.bufferedBytes+requiredBytes > maxReorderBytes {
 		if !shouldWait {
-			return nil, nil
+			return nil, errReorderLimit
 		}
 		r.progress.Wait()
 		message = r.messages[header.messageNumber]
@@ -114,16 +125,19 @@ func (r *receiver) reserveChunk(header chunkHeader, shouldWait bool) (*incomingM
 		return nil, ErrClosed
 	}
 	if header.messageNumber < r.nextMessageNumber {
-		return nil, fmt.Errorf("messageNumber=%d was already delivered", header.messageNumber)
+		return nil, errDuplicateChunk
 	}
 	if message == nil {
-		message = &incomingMessage{data: make([]byte, header.messageBytes), remainingChunkCount: countChunks(header.messageBytes, r.chunkBytes)}
+		message = &incomingMessage{data: make([]byte, header.messageBytes), remainingChunkCount: countChunks(header.messageBytes, r.parameters.getChunkBytes())}
 		r.messages[header.messageNumber] = message
 		r.bufferedBytes += requiredBytes
 	}
 	word, bit := &message.reservedChunks[header.chunkIndex/64], uint64(1)<<(header.chunkIndex%64)
-	if len(message.data) != header.messageBytes || *word&bit != 0 {
-		return nil, fmt.Errorf("chunk %+v is a duplicate, or its message has messageBytes=%d", header, len(message.data))
+	if len(message.data) != header.messageBytes {
+		return nil, fmt.Errorf("its message has messageBytes=%d", len(message.data))
+	}
+	if *word&bit != 0 {
+		return nil, errDuplicateChunk
 	}
 	*word |= bit
 	return message, nil

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/reactor"
@@ -78,15 +79,19 @@ type stripeWriter struct {
 	session    *Session
 	connection net.Conn
 	fiber      *reactor.Fiber
-	index      int  // In session.writers.
 	isIdle     bool // Guarded by session.mutex.
 	compressor compressor
+
+	// transmissions are the chunks that the peer has not acknowledged, if the session can resend them.
+	transmissions []transmission
+	writtenBytes  int64
 
 	// The current batch. The slices are reused.
 	chunks         []outgoingChunk
 	payloads       [][]byte
 	headers        []byte
 	buffers        net.Buffers
+	batchBytes     int
 	shouldCompress bool
 }
 
@@ -98,11 +103,11 @@ func (w *stripeWriter) writeChunks() error {
 			w.fiber.WaitForWakeup()
 			continue
 		}
-		byteCount := w.encodeBatch()
+		w.batchBytes = w.encodeBatch()
 		if err := reactor.WriteBuffers(w.connection, w.buffers); err != nil {
 			return err
 		}
-		session.traffic.sentBytes.Add(uint64(byteCount))
+		session.traffic.sentBytes.Add(uint64(w.batchBytes))
 		clear(w.payloads)
 		clear(w.buffers)
 	}
@@ -115,16 +120,18 @@ func (w *stripeWriter) takeBatch() bool {
 	chunkBytes := session.parameters.getChunkBytes()
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
-	if w.isIdle = session.queue.isEmpty() || w.index >= session.countUsableStripes(); w.isIdle {
-		return false
-	}
+	w.finishTransmissions()
 	w.chunks, w.payloads = w.chunks[:0], w.payloads[:0]
 	byteCount := 0
-	for byteCount < chunkBytes && len(w.chunks) < maxBatchChunkCount && !session.queue.isEmpty() {
-		var header chunkHeader
-		header, w.payloads = session.queue.popChunk(chunkBytes, w.payloads)
-		w.chunks = append(w.chunks, outgoingChunk{header, len(w.payloads)})
-		byteCount += header.payloadBytes
+	isUsable := session.hasChunks() && slices.Contains(session.listUsableStripes(), w)
+	for isUsable && byteCount < chunkBytes && len(w.chunks) < maxBatchChunkCount && w.takeChunk(chunkBytes) {
+		byteCount += w.chunks[len(w.chunks)-1].header.payloadBytes
+	}
+	if w.isIdle = len(w.chunks) == 0; w.isIdle {
+		if session.hasChunks() {
+			session.wakeWriter() // This stripe may have become late since it was woken.
+		}
+		return false
 	}
 	if session.parameters.isCrossRegion {
 		session.measureSendRate(byteCount)
@@ -137,9 +144,29 @@ func (w *stripeWriter) takeBatch() bool {
 		session.openStripes()
 	}
 	w.shouldCompress = session.shouldCompress()
-	if !session.queue.isEmpty() {
+	if session.hasChunks() {
 		session.wakeWriter()
 	}
+	return true
+}
+
+// takeChunk adds a late chunk to the batch, or else the queue's next, and reports whether there was one.
+func (w *stripeWriter) takeChunk(chunkBytes int) bool {
+	session := w.session
+	if chunk := w.popLateChunk(); chunk != nil {
+		w.payloads = append(w.payloads, chunk.payload...)
+		w.chunks = append(w.chunks, outgoingChunk{chunk.header, len(w.payloads)})
+		w.addTransmission(chunk)
+		return true
+	}
+	if session.queue.isEmpty() {
+		return false
+	}
+	header, payloads := session.queue.popChunk(chunkBytes, w.payloads)
+	if session.parameters.canResend() {
+		w.addTransmission(&sentChunk{header: header, payload: slices.Clone(payloads[len(w.payloads):])})
+	}
+	w.payloads, w.chunks = payloads, append(w.chunks, outgoingChunk{header, len(payloads)})
 	return true
 }
 

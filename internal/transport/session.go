@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +34,8 @@ const (
 	rateAverageTime         = 500 * time.Millisecond
 	// maxUnsentBytes keeps chunks out of a stripe that is backed up, where the kernel would queue megabytes.
 	maxUnsentBytes = crossRegionChunkBytes
+	// maxRetransmissionTimeout is the kernel's minimum. Without it, an outage of 2.5 s can stall a stripe for 5 s.
+	maxRetransmissionTimeout = time.Second
 )
 
 // Session is an ordered, bidirectional stream of messages. Its methods never block, on any goroutine.
@@ -60,16 +64,18 @@ type Session struct {
 	sendRateTime time.Time
 	// compressionEndTime is when automatic compression stops unless the link is saturated again.
 	compressionEndTime time.Time
+	resendState
 }
 
 func newSession(transport *Transport, parameters hello, peerAddress string) *Session {
 	session := &Session{transport: transport, parameters: parameters, peerAddress: peerAddress, stripeCount: 1}
 	session.ctx, session.cancel = context.WithCancelCause(transport.ctx)
+	session.acknowledgementTime = initialAcknowledgementTime
 	session.traffic = &transport.sameRegionTraffic
 	if parameters.isCrossRegion {
 		session.traffic = &transport.crossRegionTraffic
 	}
-	session.receiver.initializeReceiver(parameters.getChunkBytes())
+	session.receiver.initializeReceiver(parameters)
 	return session
 }
 
@@ -120,7 +126,7 @@ func (s *Session) runSession(serveFirstStripe func()) {
 	serveFirstStripe()
 	// Goroutines are added under the mutex while ctx is not done, so none is added after this.
 	s.mutex.Lock()
-	s.queue = sendQueue{}
+	s.queue, s.lateChunks = sendQueue{}, nil
 	s.mutex.Unlock()
 	s.goroutines.Wait()
 	s.transport.sessionCount.Add(-1)
@@ -153,10 +159,17 @@ func (s *Session) getStripeLimit() int {
 	return min(minStripeLimit+int(s.sendRate/bytesPerSecondPerStripe), s.parameters.maxStripeCount)
 }
 
-// countUsableStripes returns how many stripes, from the first, may take chunks now. A stripe with little
-// traffic repairs a loss by a timeout instead of in one round trip, and every later message waits for it.
+// listUsableStripes returns the stripes that may take chunks now. They are few, since a stripe with little traffic
+// repairs a loss by a timeout instead of in one round trip. A late stripe is usable only if all are late.
 // It requires the mutex.
-func (s *Session) countUsableStripes() int { return min(s.countRequiredStripes(), s.getStripeLimit()) }
+func (s *Session) listUsableStripes() []*stripeWriter {
+	return s.writers[:min(s.countRequiredStripes(), s.getStripeLimit(), cmp.Or(s.countTimelyStripes(), len(s.writers)))]
+}
+
+// hasChunks reports whether a usable stripe would find a chunk to send. It requires the mutex.
+func (s *Session) hasChunks() bool {
+	return !s.queue.isEmpty() || len(s.lateChunks) > 0 && s.countTimelyStripes() > 0
+}
 
 // measureSendRate requires the mutex.
 func (s *Session) measureSendRate(byteCount int) {
@@ -168,7 +181,7 @@ func (s *Session) measureSendRate(byteCount int) {
 // wakeWriter wakes the first usable idle writer, so that light traffic stays on one stripe and is not reordered.
 // It requires the mutex.
 func (s *Session) wakeWriter() {
-	for _, writer := range s.writers[:min(len(s.writers), s.countUsableStripes())] {
+	for _, writer := range s.listUsableStripes() {
 		if writer.isIdle {
 			writer.isIdle = false
 			writer.fiber.SendWakeup()
@@ -246,7 +259,8 @@ func (s *Session) serveStripe(connection net.Conn) {
 	context.AfterFunc(s.ctx, func() { network.AbortConnection(connection) })
 	_ = connection.SetDeadline(time.Time{})
 	if s.parameters.isCrossRegion {
-		// Both only improve throughput, and a kernel may refuse BBR.
+		// These only improve throughput and latency, and a kernel may lack the first two.
+		_ = network.LimitRetransmissionTimeout(connection, maxRetransmissionTimeout)
 		_ = network.RequestBBR(connection)
 		_ = network.LimitUnsentBytes(connection, maxUnsentBytes)
 	}
@@ -254,7 +268,7 @@ func (s *Session) serveStripe(connection net.Conn) {
 	writer := &stripeWriter{session: s, connection: connection, fiber: writerFiber}
 	s.mutex.Lock()
 	if s.ctx.Err() == nil {
-		writer.index, s.writers = len(s.writers), append(s.writers, writer)
+		s.writers = slices.Insert(s.writers, s.countTimelyStripes(), writer)
 		s.goroutines.Go(func() {
 			writerFiber.RunBody(func() { s.cancel(fmt.Errorf("send to %s: %w", s.peerAddress, writer.writeChunks())) })
 		})

@@ -63,7 +63,7 @@ type Destination struct {
 type Statistics struct {
 	CrossRegionSentBytes, CrossRegionReceivedBytes uint64
 	SameRegionSentBytes, SameRegionReceivedBytes   uint64
-	CompressionSavedBytes                          uint64
+	CompressionSavedBytes, ResentBytes             uint64
 	SessionCount, StripeCount                      int
 }
 
@@ -76,7 +76,7 @@ type Transport struct {
 	cancel  context.CancelCauseFunc
 
 	crossRegionTraffic, sameRegionTraffic trafficCounters
-	compressionSavedBytes                 atomic.Uint64
+	compressionSavedBytes, resentBytes    atomic.Uint64
 	sessionCount, stripeCount             atomic.Int64
 
 	mutex            sync.Mutex
@@ -100,6 +100,7 @@ func (t *Transport) GetStatistics() Statistics {
 		SameRegionSentBytes:      t.sameRegionTraffic.sentBytes.Load(),
 		SameRegionReceivedBytes:  t.sameRegionTraffic.receivedBytes.Load(),
 		CompressionSavedBytes:    t.compressionSavedBytes.Load(),
+		ResentBytes:              t.resentBytes.Load(),
 		SessionCount:             int(t.sessionCount.Load()),
 		StripeCount:              int(t.stripeCount.Load()),
 	}

@@ -220,7 +220,7 @@ func TestReorderingIsBounded(t *testing.T) {
 	const messageBytes, messageCount = sameRegionChunkBytes, 2 * maxReorderBytes / sameRegionChunkBytes
 	payload, deliveredCount := make([]byte, messageBytes), 0
 	r := &receiver{handler: &endpoint{onMessage: func(*Session, []byte) { deliveredCount++ }}}
-	r.initializeReceiver(messageBytes)
+	r.initializeReceiver(hello{})
 	var laterChunks []io.Reader
 	for number := 1; number < messageCount; number++ {
 		header := chunkHeader{messageNumber: uint64(number), messageBytes: messageBytes, payloadBytes: messageBytes}
@@ -249,8 +249,6 @@ var invalidStreams = map[string][]byte{
 	"chunk index":       encodeChunk(chunkHeader{messageBytes: fuzzChunkBytes, chunkIndex: 1}, nil),
 	"payload size":      encodeChunk(chunkHeader{messageBytes: 1}, []byte{1, 2}),
 	"flags":             encodeChunk(chunkHeader{flags: 1 << 7}, nil),
-	"repeated message":  bytes.Repeat(encodeChunk(chunkHeader{}, nil), 2),
-	"repeated chunk":    bytes.Repeat(encodeChunk(chunkHeader{messageBytes: fuzzChunkBytes + 1, chunkIndex: 1}, []byte{1}), 2),
 	"changed size":      append(encodeChunk(chunkHeader{messageBytes: fuzzChunkBytes + 1, chunkIndex: 1}, []byte{1}), encodeChunk(chunkHeader{}, nil)...),
 	"decoded size":      encodeChunk(chunkHeader{messageBytes: 100, flags: chunkFlagCompressed}, []byte{1, 0, 7}),
 }
@@ -258,9 +256,19 @@ var invalidStreams = map[string][]byte{
 func TestInvalidChunkIsAnError(t *testing.T) {
 	for name, stream := range invalidStreams {
 		r := &receiver{handler: newEndpoint()}
-		r.initializeReceiver(fuzzChunkBytes)
+		r.initializeReceiver(hello{isCrossRegion: true})
 		if err := r.readChunks(bytes.NewReader(stream), &reactor.Fiber{}, func(chunkHeader) {}); errors.Is(err, io.EOF) {
 			t.Errorf("%s: the stream was accepted", name)
+		}
+	}
+}
+
+func TestRepeatedChunkInsideRegionIsAnError(t *testing.T) {
+	for _, chunk := range [][]byte{encodeChunk(chunkHeader{}, nil), encodeChunk(chunkHeader{messageBytes: sameRegionChunkBytes + 1, chunkIndex: 1}, []byte{1})} {
+		r := &receiver{handler: newEndpoint()}
+		r.initializeReceiver(hello{})
+		if err := r.readChunks(bytes.NewReader(bytes.Repeat(chunk, 2)), &reactor.Fiber{}, func(chunkHeader) {}); !errors.Is(err, errDuplicateChunk) {
+			t.Errorf("chunk=%x: readChunks returned %v, expected %v", chunk, err, errDuplicateChunk)
 		}
 	}
 }
@@ -273,7 +281,7 @@ func FuzzReadChunks(f *testing.F) {
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		var deliveredCount uint64
 		r := &receiver{handler: &endpoint{onMessage: func(*Session, []byte) { deliveredCount++ }}}
-		r.initializeReceiver(fuzzChunkBytes)
+		r.initializeReceiver(hello{isCrossRegion: true})
 		_ = r.readChunks(bytes.NewReader(stream), &reactor.Fiber{}, func(header chunkHeader) {
 			if r.bufferedBytes+header.messageBytes+messageOverheadBytes > maxReorderBytes {
 				r.closeReceiver() // No other stripe will end the wait.

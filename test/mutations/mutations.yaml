@@ -481,3 +481,15 @@
     - file: internal/replication/stream.go
       old: " && s != s.owner.learner"
       new: ""
+- name: large-backlog-reopened
+  rule: A session with a large backlog stays open through a stall
+  edits:
+    - file: internal/replication/sender.go
+      old: "s.exposedBytes <= maxBurstBytes && "
+      new: ""
+- name: window-holds-exposed-bytes
+  rule: The window never holds back acknowledged writes
+  edits:
+    - file: internal/replication/sender.go
+      old: "max(windowBytes, s.exposedBytes)"
+      new: "max(windowBytes, 0)"

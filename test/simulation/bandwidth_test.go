@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -107,6 +108,40 @@ func TestStalledSessionIsReopenedWithinLossWindow(t *testing.T) {
 		}
 		if c.task.SleepFor(lossWindow / 2); getLag() != 0 {
 			c.reportFailure("the lag is %s, expected 0 after a new session", getLag())
+		}
+	})
+}
+
+// A new session would send the backlog again in slow start, and the window, which the stall shrinks, would hold it back.
+func TestLargeBacklogIsSentOnItsSessionThroughAStall(t *testing.T) {
+	const minBacklogBytes = 2 << 20
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.capacityBytes = 256 << 20
+		for _, n := range []*node{c.standby, c.witness, c.owner} {
+			c.restartNode(n)
+		}
+		c.network.wanBytesPerSecond, c.maxDiskLatency = fastBytesPerSecond, time.Millisecond
+		writing := c.connectToVolumes(1)[0]
+		isStalled, sessions := false, map[*endpoint]bool{}
+		c.blockSessions(func(from *endpoint) bool {
+			isWitnessLog := from.node == c.owner && from.remote.node == c.witness && from.lane == replication.LaneLog
+			if isStalled && isWitnessLog {
+				sessions[from] = true
+			}
+			return from.node == c.standby || from.remote.node == c.standby || isStalled && isWitnessLog
+		})
+		c.startWriter(writing, 3*time.Millisecond, 4*time.Second)
+		c.task.SleepFor(3 * time.Second)
+		isStalled = true
+		c.task.SleepFor(lossWindow / 2)
+		peers := c.owner.instance.engine.GetMetrics().Peers
+		link := peers[slices.IndexFunc(peers, func(peer replication.PeerMetrics) bool { return peer.Name == c.witness.name })]
+		if link.ExposedBytes < minBacklogBytes || link.InFlightBytes < link.ExposedBytes || len(sessions) != 1 {
+			c.reportFailure("link=%+v sessionCount=%d, expected a backlog of at least %d bytes, all in flight on one session", link, len(sessions), minBacklogBytes)
+		}
+		isStalled = false
+		if c.task.SleepFor(lossWindow / 3); c.owner.instance.engine.GetMetrics().MaxLag > time.Second {
+			c.reportFailure("the lag is %s after the stall, expected at most 1s", c.owner.instance.engine.GetMetrics().MaxLag)
 		}
 	})
 }

@@ -1,0 +1,148 @@
+package transport
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/network"
+)
+
+// Messages are delivered in order, so one stripe that waits for a retransmission timeout delays the whole session.
+// Between regions, a chunk that the peer's TCP is late to acknowledge is therefore sent again on another stripe.
+// journal/stalled-stripes.md has the measurements.
+const (
+	acknowledgementPollInterval = 40 * time.Millisecond
+	// A chunk is late after lateDelayFactor times the session's average, so a link that is slow as a whole gets no duplicates.
+	lateDelayFactor            = 2
+	minLateDelay               = 150 * time.Millisecond
+	initialAcknowledgementTime = 150 * time.Millisecond
+	averagedChunkCount         = 32
+)
+
+// sentChunk is shared by all transmissions of a chunk.
+type sentChunk struct {
+	header         chunkHeader
+	payload        [][]byte
+	isAcknowledged bool
+}
+
+// transmission is one copy of a chunk on one stripe.
+type transmission struct {
+	chunk     *sentChunk
+	startTime time.Time
+	// endBytes is the stripe's writtenBytes after this chunk's write, and 0 until that write has returned.
+	endBytes int64
+	isLate   bool
+}
+
+// resendState is guarded by Session.mutex, as are the fields of stripeWriter that this file uses.
+type resendState struct {
+	// lateChunks wait for a stripe that is not late, oldest message first.
+	lateChunks          []*sentChunk
+	acknowledgementTime time.Duration // A moving average.
+	isPolling           bool
+}
+
+// canResend reports whether the session tracks its chunks until they are acknowledged.
+func (h hello) canResend() bool { return h.isCrossRegion && h.maxStripeCount > 1 }
+
+func (w *stripeWriter) isLate() bool { return len(w.transmissions) > 0 && w.transmissions[0].isLate }
+
+// countTimelyStripes returns how many stripes are not late. They come first in writers.
+func (s *Session) countTimelyStripes() int {
+	if index := slices.IndexFunc(s.writers, (*stripeWriter).isLate); index >= 0 {
+		return index
+	}
+	return len(s.writers)
+}
+
+// popLateChunk returns the next chunk that w should send again, or nil.
+func (w *stripeWriter) popLateChunk() *sentChunk {
+	s := w.session
+	if len(s.lateChunks) == 0 || w.isLate() {
+		return nil
+	}
+	chunk := s.lateChunks[0]
+	s.lateChunks = slices.Delete(s.lateChunks, 0, 1)
+	s.transport.resentBytes.Add(uint64(chunk.header.payloadBytes))
+	return chunk
+}
+
+func (w *stripeWriter) addTransmission(chunk *sentChunk) {
+	w.transmissions = append(w.transmissions, transmission{chunk: chunk, startTime: time.Now()})
+	if s := w.session; !s.isPolling {
+		s.isPolling = true
+		time.AfterFunc(acknowledgementPollInterval, s.pollAcknowledgements)
+	}
+}
+
+// finishTransmissions notes that the write of the last batch has returned.
+func (w *stripeWriter) finishTransmissions() {
+	w.writtenBytes += int64(w.batchBytes)
+	w.batchBytes = 0
+	for index := len(w.transmissions) - 1; index >= 0 && w.transmissions[index].endBytes == 0; index-- {
+		w.transmissions[index].endBytes = w.writtenBytes
+	}
+}
+
+// pollAcknowledgements releases the acknowledged chunks, and queues the late ones. It takes the mutex.
+func (s *Session) pollAcknowledgements() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return
+	}
+	now, lateDelay := time.Now(), max(lateDelayFactor*s.acknowledgementTime, minLateDelay)
+	var timely, late []*stripeWriter
+	s.isPolling = false
+	for _, w := range s.writers {
+		w.releaseTransmissions(now, lateDelay)
+		for index := range w.transmissions {
+			if next := &w.transmissions[index]; !next.isLate && now.Sub(next.startTime) >= lateDelay {
+				next.isLate, s.lateChunks = true, append(s.lateChunks, next.chunk)
+			}
+		}
+		if s.isPolling = s.isPolling || len(w.transmissions) > 0; w.isLate() {
+			late = append(late, w)
+		} else {
+			timely = append(timely, w)
+		}
+	}
+	s.writers = slices.Concat(timely, late)
+	s.lateChunks = slices.DeleteFunc(s.lateChunks, func(chunk *sentChunk) bool { return chunk.isAcknowledged })
+	slices.SortStableFunc(s.lateChunks, func(a, b *sentChunk) int { return cmp.Compare(a.header.messageNumber, b.header.messageNumber) })
+	if len(timely) == 0 && len(s.writers) < s.getStripeLimit() {
+		s.openStripes()
+	}
+	if s.hasChunks() {
+		s.wakeWriter()
+	}
+	if s.isPolling {
+		time.AfterFunc(acknowledgementPollInterval, s.pollAcknowledgements)
+	}
+}
+
+// releaseTransmissions removes what the peer's TCP has acknowledged. The kernel also counts TLS framing and
+// a write in progress, so a transmission can stay slightly too long, and never leaves too early.
+func (w *stripeWriter) releaseTransmissions(now time.Time, lateDelay time.Duration) {
+	if len(w.transmissions) == 0 {
+		return
+	}
+	unacknowledgedBytes, err := network.CountUnacknowledgedBytes(w.connection)
+	if err != nil {
+		w.session.cancel(err)
+		return
+	}
+	releasedCount := 0
+	for _, next := range w.transmissions {
+		if next.endBytes == 0 || next.endBytes > w.writtenBytes-int64(unacknowledgedBytes) {
+			break
+		}
+		releasedCount++
+		next.chunk.isAcknowledged = true
+		// One stall releases many chunks at once, so each counts for at most lateDelay.
+		w.session.acknowledgementTime += (min(now.Sub(next.startTime), lateDelay) - w.session.acknowledgementTime) / averagedChunkCount
+	}
+	w.transmissions = slices.Delete(w.transmissions, 0, releasedCount)
+}
