@@ -156,4 +156,4 @@ window again, so two cases are excluded: a stall that the other follower covers,
 
 **That did not end the breaches** (run 39). The lag rose twice, to 5.0 s at 7 s after the fault and to 6.1 s at 26 s, each time by 0.5 to 1 s a second, and then fell at once. Both nodes sent across the 80 ms link.
 A rise slower than time means that the session still confirmed something, so it was slow and not stopped. Neither sockets nor stolen time were sampled, and no slow machine had been replaced.
-The next things to try: sample each stripe during such an episode, send a chunk again on another stripe when its own is in backoff, and reopen on the age of the oldest unconfirmed batch.
+stalled-stripes.md has the reproduction and the repair: the reopening was itself one of the causes.
