@@ -143,7 +143,7 @@ Each generator creates its busiest volumes first, in batches of equal size, and 
 
 ### The fetch decides the last volume (runs 31 and 34)
 In a burst about 100 groups have a stalled standby at any time, so their witnesses are ahead. 96 to 98% of the volumes were promoted by 11.1 s. The others fetched for 2.2 to 3.4 s on a new session over saturated links,
-and their clients needed 2 s more to connect and commit behind their own backlog. Fetching during the 10 s of `region_timeout` would hide that. It was not built, since a fetch relies on the seal to exclude the live stream.
+and their clients needed 2 s more to connect and commit behind their own backlog. Fetching during the 10 s of `region_timeout` would hide that. [recovery-time.md](recovery-time.md) has that change.
 
 ### A stalled session outlasted the window (run 38)
 19 s after the fault, one session to a witness stopped with 8.8 MB exposed, at a rate of 16 MB/s, so the budget had held. Its figures did not change for 5 s, until `logSessionTimeout` closed it.
