@@ -334,8 +334,9 @@ func (o *owner) trimLog(now time.Duration) {
 		}
 	}
 	// A follower that receives the log is not interrupted merely because another has confirmed first.
+	// A second copy slows the writers, so its backlog shrinks however old it is.
 	for _, s := range [...]*stream{o.standby, o.witness, o.learner} {
-		if s != nil && s.isFlowing() && s.position < newStart && o.getAgeAfter(s.position, now) < standbyRetentionTime &&
+		if s != nil && s.isFlowing() && s.position < newStart && (o.getAgeAfter(s.position, now) < standbyRetentionTime || s == o.findSecondCopy(now)) &&
 			o.engine.admission.retainedBytes < o.engine.options.MaxRetainedBytes*3/4 {
 			newStart = s.position
 		}

@@ -149,14 +149,23 @@ func (o *owner) hasFormerStandby() bool {
 	return o.witness.isComplete() && o.witness.isActive && o.witness.end > 0 && !o.standby.isComplete()
 }
 
-// takeSecondCopyPace reports whether sequence may be acknowledged without leaving a learner or a former standby
-// behind. On a slower link than the standby's it would otherwise get hole after hole, for as long as the load lasts.
-func (o *owner) takeSecondCopyPace(sequence store.Sequence, now time.Duration) bool {
+// findSecondCopy returns the learner or the former standby if it receives the log, and otherwise nil.
+func (o *owner) findSecondCopy(now time.Duration) *stream {
 	s := o.learner
 	if s == nil && o.hasFormerStandby() {
 		s = o.witness
 	}
-	return !s.isReceiving(now) || o.getAgeAfter(s.end, now) < standbyLagLimit || s.takeCatchUpBytes(sequence)
+	if !s.isReceiving(now) {
+		return nil
+	}
+	return s
+}
+
+// takeSecondCopyPace reports whether sequence may be acknowledged without leaving a learner or a former standby
+// behind. On a slower link than the standby's it would otherwise get hole after hole, for as long as the load lasts.
+func (o *owner) takeSecondCopyPace(sequence store.Sequence, now time.Duration) bool {
+	s := o.findSecondCopy(now)
+	return s == nil || o.getAgeAfter(s.end, now) < standbyLagLimit || s.takeCatchUpBytes(sequence)
 }
 
 // areHolesCovered reports whether the witness holds what the standby lacks. The live log then needs only the

@@ -487,6 +487,12 @@
     - file: internal/replication/sender.go
       old: "s.exposedBytes <= maxBurstBytes && "
       new: ""
+- name: second-copy-loses-backlog
+  rule: The log is retained for a second copy that slows the writers
+  edits:
+    - file: internal/replication/owner.go
+      old: " || s == o.findSecondCopy(now)"
+      new: ""
 - name: window-holds-exposed-bytes
   rule: The window never holds back acknowledged writes
   edits:
