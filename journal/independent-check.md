@@ -139,7 +139,7 @@ None lost data or gave a wrong answer.
   - With the epoch read after connecting, four shorter repeats of the two schedules raised no alarm.
 
 ## What remains
-- A node that is drained, or away for `node_timeout`, has its standbys rebuilt in its region even if no node there has room. The node that takes them can fill up, and its own volumes then get `ENOSPC`.
+- A node that is drained, or away for `node_timeout`, has its standbys rebuilt in its region even if no node there has room. The node that takes them can fill up, and its own volumes then get `ENOSPC`. ([Fixed since](placement.md#copies-that-do-not-fit).)
   `bench` stops at that error, so several runs with small stores had only the verifier's load from then on.
 - A node wiped during a failback changed the export names of 1 and 7 volumes, in 2 of 22 wipes. That is the documented case of a mirror that is not synchronized yet. No write was lost.
 - This check did not repeat 4,000 promotions at once, and did not drive `attach`, drills, the quorum's rebuild or the roles; their tests are in the first table.

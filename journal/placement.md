@@ -11,7 +11,7 @@ coordinator, in virtual time, against nodes that store nothing and are 60 ms awa
 ## Rebalancing is a drain of one group
 | Option | Decision |
 |---|---|
-| A fourth follower that is built before the standby is retired | Rejected. It keeps the volume `protected` during the copy, but adds a stream to the owner and a case to every rule of fencing, and the full node keeps growing meanwhile. |
+| A fourth follower that is built before the standby is retired | Rejected at first: it seemed to add a case to every rule of fencing. That was wrong; see [the learner](#the-learner). |
 | A rule in the planner, without state | Enough for a follower. An owner needs two moves, and a change of leader between them would leave it in the wrong region. |
 | `vacated_node` in the group's record | Chosen. `isLeaving` replaced each test of `IsDraining`, and nothing else in the procedure changed. |
 
@@ -19,8 +19,7 @@ A node sheds copies at 5 points above the limit that a destination must stay und
 region's mean from 67% up; a fixed one would have found no destination in a region that is 75% full, when it matters most. Owners move
 last and only from 85%, since a move changes the address that a plain NBD client uses.
 
-**Copies do not move for write load.** A failover during a copy first fetches all that was written since the copy began. For a volume of
-200 GiB at 5 MB/s and a `backfill_rate` of 20 MiB that is up to 50 GB, far beyond the two minutes. For the same reason quiet volumes leave a full node first.
+**Copies do not move for write load.** A group's log crosses the WAN twice during its copy, so quiet volumes also leave a full node first.
 
 The directed tests found three defects in what existed:
 - **A failover never ended if the standby was full.** It had most data, so it was the candidate, and its fetch from the witness failed for ever. A full node now ranks last if it must fetch.
@@ -31,6 +30,35 @@ A fourth came from asking what moving mirrors unasked would risk. A drain droppe
 unconfirmed writes, even if the owner had just died. The owner now stops relying on a leaving mirror, and reports when its writes are confirmed.
 
 No stale replica was found that is never freed: each waits for a complete standby, and that was what the full node prevented.
+
+## The learner
+The old standby was retired when its replacement was named, so its copy stopped there. A failover promoted it and first fetched all that was
+written since. For a volume of 200 GiB at 5 MB/s and a `backfill_rate` of 20 MiB that is up to 50 GB, far beyond the two minutes. A move to the
+witness's region had the same defect while it reported `protected`: the former standby went idle as soon as the ranges chained.
+
+| Option | Decision |
+|---|---|
+| Promote the old copy and fetch only the tail | That was the defect. The tail grows for as long as the copy takes. |
+| Keep sending the log to the retired standby | Nothing bounds its lag, and the volume has no complete counted follower. |
+| An uncounted learner beside the standby | Chosen. No lease or confirmation of it counts, so fencing did not change. One record promotes it and begins the old standby's removal. |
+
+`TestFailoverDuringCopyFetchesNothing` blocks every transfer between replicas. Before, none of its three failovers ended within two minutes.
+
+- The first version did not slow the writers for a learner. With a link of half the standby's rate and a saturating writer, the learner got a new hole within 20 s, so a drain would not end. It now has the rule of a lagging standby.
+- A learner is promoted before it is complete only if the standby is gone, or full and behind. Doing so whenever the standby had been behind for `node_timeout` was rejected: after a cut link heals, the learner may be seen first.
+
+## Copies that do not fit
+If no node had room, a standby went to the cheapest one without room. In the simulation, a copy of 30% onto a node at 74% took it past the 94% at which its own volumes get `ENOSPC`.
+A move and `rebuild_delay` did not check the witness's node at all. Three more gaps were in the estimate of a node's fill:
+- A plan did not see the choices of the previous plan while those were being committed. They are now reserved.
+- The fill was the higher of the live and the assigned bytes. That hides the copies under way on a node with unassigned data, so the owner now reports what each first copy lacks.
+- A new leader knows no sizes for two seconds, so every copy fitted. A copy now waits for its measurement.
+
+Refusing every standby without room was rejected for a group that has none. With only a witness, it would stall when that region fails. It gets a standby
+for leases and the log, and the node pauses the copy at 91%. That limit also covers volumes that grow during their copy. It does not apply to a
+catch-up, or a region with a nearly full node could not finish resynchronizing. Checked only before each piece, it was overshot by 3 points on a store of 12 MiB.
+
+Not built: while a lost standby waits, its witness stores the log without such a limit, because the loss window needs it. Under sustained writes of new blocks, that node can still fill up.
 
 ## Load
 48 nodes, 3,996 volumes, Zipf write rates (the busiest has 16 times the mean), exponential sizes. The region's nodes return one second apart.
@@ -79,6 +107,31 @@ The changes were made together, from one profile, so their gains are not separat
 - A node that received one record reported all its groups for the next second. It now reports that one.
 - Publishing a node's floors sorted every group that names the node, four times as many as it owns.
 
+### What bounds the pace
+On separate machines, 40,000 volumes moved at 75 a second. The paused share allows 120 mean volumes at once, so each held its share for 1.6 s.
+In general, the duration is the moved share of the writes, times the length of a move, divided by 0.3%. The pace grows with the number of volumes, and only a shorter move raises it without costing p99.
+
+The benchmark now delays replies by 5 ms at the median and 100 ms at p99. One run each, concurrently on seven cores of a busy machine:
+
+| | Duration | Median pause | Loop busy | Most writes paused |
+|---|---|---|---|---|
+| Before, with 62,500 volumes listed a second, as by the generators | 299 s | 0.59 s | 81% | 0.24% |
+| Without those listings | 248 s | 0.49 s | 34% | 0.24% |
+| And the new owner is called without the least poll interval (150 ms on 300 nodes) | 200 s | 0.46 s | 39% | 0.27% |
+| And one batch for each old owner, admitted every 20 ms instead of 50 | 167 s | 0.38 s | 43% | 0.25% |
+
+- `bench` listed all its volumes ten times a second while any was moving. Large listings take turns, so one round of 40,000 takes 0.64 s, which a generator adds to the pause that it sees. It now lists the recovering ones, as the Go client does.
+- The model's move has 0.3 s of round trips: seal, fetch, commit, delivery and the fork's confirmation. The rest is 0.08 s.
+- The model explains 0.9 s of the fleet's 1.6 s. The remainder was not measured, and the fleet was not run again.
+- A higher share was rejected. At 0.3%, a tenant's p99 becomes the former p99.3.
+
+On real processes, `region evacuate` moved 1,334 of 4,000 volumes under `bench --workload commit --rate 4000 --skew 0.5`, with nine nodes on seven cores of a busy machine. Three runs each, alternately:
+
+| | Duration, s | Median pause, s | Longest pause, s | Median commit p99 before the moves, ms | During them |
+|---|---|---|---|---|---|
+| Before | 46.5, 37.6, 35.8 | 0.54, 0.34, 0.32 | 1.15, 0.73, 0.73 | 26, 22, 17 | 44, 29, 29 |
+| After | 34.4, 33.8, 34.6 | 0.34, 0.26, 0.27 | 0.68, 0.59, 0.63 | 22, 17, 20 | 36, 33, 38 |
+
 ## A blocked recovery
 A resynchronizing region does not wait for a group whose recovery is blocked. That replaced a list of four causes, two with conditions of
 their own. The flag is cleared when the region changes state, so that a block from before its return does not excuse the verification.
@@ -89,3 +142,5 @@ Seeds 2000000 to 2159999 found three defects, all in a node's registration. The 
 - **Seed 2000750:** it kept the store ID of a restored disk, although the quorum had a later position, and a write was lost without a report. A registration is now conditional on the node's floors too.
 - **Seed 2050159:** it gave an intact disk a new store ID, because it had not seen that disk's registration. A store with another ID and a higher incarnation than the record's now keeps its ID.
 - **Seed 2130136:** a node was removed and added again between its registration and its first records. What that process had found at its start then looked like a restored disk. The removal now records the process.
+
+Seed 5020479 of the rebalancing script made the coordinator panic: it chose a mirror for a new owner of which it had no status.
