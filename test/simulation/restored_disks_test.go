@@ -318,21 +318,23 @@ func TestIdentityFromEarlierCoordinatorWaitsForPeers(t *testing.T) {
 	})
 }
 
-// The backup is two writes old, and each start saves an identity before the peers have reported.
+// The backup is two writes old, and three coordinators in turn issue an identity and stop before the peers have reported.
 func TestUncommittedRegistrationsDoNotHideRestore(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		c.blockRemoteLog()
 		c.restoreBackup(c.owner, c.writeAfterBackup(c.owner))
 		c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to != c.owner }
-		c.resumeQuorum()
 		for incarnation := uint64(2); incarnation <= 4; incarnation++ {
+			c.resumeQuorum()
 			c.waitUntilTrue("the owner has saved an identity", func() bool {
 				return c.owner.instance != nil && c.owner.instance.getIdentity().Incarnation >= incarnation
 			})
+			c.stopQuorum()
 			c.task.SleepFor(5 * c.maxDiskLatency)
 			c.restartNode(c.owner)
 		}
 		c.network.isCallLost = nil
+		c.resumeQuorum()
 		c.waitUntilEpoch(2)
 		c.requireLostWriteCount(1, 2)
 	})
