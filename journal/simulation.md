@@ -104,4 +104,5 @@ Both were found by reading. Each lost acknowledged writes without a report in a 
 | 3900261 | Corrupt blocks with a good copy stayed corrupt | A read or a verification stopped repairing at the first block without a good copy. It now tries each, with the code that copies use |
 | 3759125 | The model panicked | A late command added a fifth volume to a group. The model has no such bound now |
 
-Only 2 of the 300 fixed seeds reached a decreasing fork, so an unrelated change could remove that path and fail the test. A scenario now requires it.
+Only 2 of the 300 fixed seeds reached a decreasing fork, so an unrelated change could remove that path and fail the test. A scenario now requires it,
+and so does any run of 5,000 seeds. The same holds for the repair of a block, which 23 of 2,000 seeds reach.

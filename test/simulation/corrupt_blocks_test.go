@@ -89,6 +89,7 @@ func TestReadRepairsTheBlocksAfterAnUnrepairableOne(t *testing.T) {
 		if corruptions := store.ListCorruptions(err); len(corruptions) != 1 || corruptions[0].Block != corruptBlock {
 			c.reportFailure("the read of the volume returned %v, expected only block %d to be corrupt", err, corruptBlock)
 		}
+		c.requirePath("log: repaired a corrupt block")
 	})
 }
 

@@ -33,7 +33,6 @@ var (
 )
 
 // requiredPaths are what the fixed seeds must reach, so that a change cannot make the simulation vacuous.
-// A path that under 1% of the seeds reach is required of a scenario instead, with requirePath.
 var requiredPaths = []string{
 	"failover: region_loss", "failover: node_loss", "failover: disk_loss", "failover: promote", "repeated failover", "switchover",
 	"recovery to the same owner", "lossless failover through a mirror", "volumes writable during a region loss", "seal with an unexpired lease",
@@ -44,8 +43,14 @@ var requiredPaths = []string{
 	"ambiguous transaction committed", "stale coordinator committed", "transaction conflict", "leader change",
 	"power loss inside a disk operation", "store failure", "disk restored", "new store ID", "write refused for lack of space",
 	"garbage collection relocated data", "durability probe", "synchronous reply", "snapshot read", "drill read", "group deleted", "node removed",
-	"quorum rebuilt", "log: repaired a corrupt block",
+	"quorum rebuilt",
 }
+
+// About 1% of the seeds reach each of rarePaths, so the fixed seeds could miss one by chance.
+// A scenario requires each with requirePath, and so does a run of at least minLongSeedCount seeds.
+var rarePaths = []string{"fork decreased", "log: repaired a corrupt block"}
+
+const minLongSeedCount = 5000
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(-1) // The live heap is tiny, so that the default would collect after every few runs.
@@ -191,8 +196,14 @@ func TestSeeds(t *testing.T) {
 		_, _ = fmt.Fprintf(&table, "\n%8d %s", seedCountsByPath[path], path)
 	}
 	t.Logf("%d seeds passed in %s of virtual time. Seeds that reached each path:%s", runCount, virtualTime.Round(time.Second), &table)
-	for _, path := range requiredPaths {
-		if seedCountsByPath[path] == 0 && *firstSeed == 1 && *seedCount >= fixedSeedCount {
+	var expectedPaths []string
+	if *seedCount >= minLongSeedCount {
+		expectedPaths = slices.Concat(requiredPaths, rarePaths)
+	} else if *firstSeed == 1 && *seedCount >= fixedSeedCount {
+		expectedPaths = requiredPaths
+	}
+	for _, path := range expectedPaths {
+		if seedCountsByPath[path] == 0 {
 			t.Errorf("no seed reached the path %q", path)
 		}
 	}
