@@ -255,10 +255,12 @@ var invalidStreams = map[string][]byte{
 
 func TestInvalidChunkIsAnError(t *testing.T) {
 	for name, stream := range invalidStreams {
-		r := &receiver{handler: newEndpoint()}
-		r.initializeReceiver(hello{isCrossRegion: true})
-		if err := r.readChunks(bytes.NewReader(stream), &reactor.Fiber{}, func(chunkHeader) {}); errors.Is(err, io.EOF) {
-			t.Errorf("%s: the stream was accepted", name)
+		for _, isCrossRegion := range []bool{false, true} {
+			r := &receiver{handler: newEndpoint()}
+			r.initializeReceiver(hello{isCrossRegion: isCrossRegion})
+			if err := r.readChunks(bytes.NewReader(stream), &reactor.Fiber{}, func(chunkHeader) {}); errors.Is(err, io.EOF) {
+				t.Errorf("%s: the stream was accepted with isCrossRegion=%t", name, isCrossRegion)
+			}
 		}
 	}
 }
@@ -274,14 +276,17 @@ func TestRepeatedChunkInsideRegionIsAnError(t *testing.T) {
 }
 
 func FuzzReadChunks(f *testing.F) {
-	for _, stream := range invalidStreams {
-		f.Add(stream)
+	for _, isCrossRegion := range []bool{false, true} {
+		for _, stream := range invalidStreams {
+			f.Add(stream, isCrossRegion)
+		}
+		f.Add(bytes.Repeat(encodeChunk(chunkHeader{}, nil), 2), isCrossRegion)
+		f.Add(append(encodeChunk(chunkHeader{messageNumber: 1, messageBytes: 1}, []byte{2}), encodeChunk(chunkHeader{messageBytes: 1}, []byte{1})...), isCrossRegion)
 	}
-	f.Add(append(encodeChunk(chunkHeader{messageNumber: 1, messageBytes: 1}, []byte{2}), encodeChunk(chunkHeader{messageBytes: 1}, []byte{1})...))
-	f.Fuzz(func(t *testing.T, stream []byte) {
+	f.Fuzz(func(t *testing.T, stream []byte, isCrossRegion bool) {
 		var deliveredCount uint64
 		r := &receiver{handler: &endpoint{onMessage: func(*Session, []byte) { deliveredCount++ }}}
-		r.initializeReceiver(hello{isCrossRegion: true})
+		r.initializeReceiver(hello{isCrossRegion: isCrossRegion})
 		_ = r.readChunks(bytes.NewReader(stream), &reactor.Fiber{}, func(header chunkHeader) {
 			if r.bufferedBytes+header.messageBytes+messageOverheadBytes > maxReorderBytes {
 				r.closeReceiver() // No other stripe will end the wait.
