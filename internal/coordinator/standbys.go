@@ -22,7 +22,16 @@ func (c *Coordinator) planReplacement(g *group, status *wire.GroupStatus, edit *
 	isNeeded := isGone(n) || isLeaving(edit.record, n)
 	switch {
 	case learner == nil && n != nil && isNeeded:
-		if destination = c.chooseCopyNode(g, n.region, p); destination == nil {
+		owner := c.nodes[g.record.Owner.Node]
+		canBeWitness := func(other *node) bool {
+			return other.region != owner.region && other.region != n.region && !other.region.isFailed() && !other.record.IsDraining && !isGone(other)
+		}
+		destination = c.chooseCopyNode(g, n.region, p)
+		if destination == nil && isGone(n) && !status.IsServing && !slices.ContainsFunc(c.nodeList, canBeWitness) {
+			// Only a new standby can grant the owner a lease. Its node pauses the copy that does not fit.
+			destination = p.chooseNode(owner, n.region, wire.Role_ROLE_STANDBY, g.record)
+		}
+		if destination == nil {
 			return
 		}
 		edit.addFollower(destination, wire.Role_ROLE_STANDBY)

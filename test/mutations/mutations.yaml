@@ -481,6 +481,12 @@
     - file: internal/replication/stream.go
       old: " && s != s.owner.learner"
       new: ""
+- name: no-standby-without-room
+  rule: A group without a witness gets a new standby even if its copy does not fit
+  edits:
+    - file: internal/coordinator/standbys.go
+      old: "destination == nil && isGone(n) &&"
+      new: "false &&"
 - name: large-backlog-reopened
   rule: A session with a large backlog stays open through a stall
   edits:

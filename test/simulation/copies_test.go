@@ -200,6 +200,22 @@ func TestStandbyIsNotRebuiltWhereItDoesNotFit(t *testing.T) {
 	}
 }
 
+// Only a new standby can grant the owner a lease, so it is named although its copy does not fit.
+func TestStandbyWithoutRoomIsNamedIfNoWitnessRemains(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.growGroup(25)
+		neighbor := c.findNeighbor(c.standby)
+		c.fillNodeUntil(neighbor, 74)
+		c.cutRegionPower(west, untilEnd)
+		c.waitUntilRegionState(west, wire.RegionState_REGION_STATE_FAILED)
+		c.standby.cutPower()
+		c.beginOutage(c.standby, untilEnd)
+		c.task.SleepFor(c.timeouts.NodeTimeout + 30*time.Second)
+		c.writeBlocks(2)
+		c.requireWritableNode(neighbor)
+	})
+}
+
 func TestMoveReplacesWitnessThatCannotStoreTheCopy(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		c.growGroup(30)
