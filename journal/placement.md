@@ -144,3 +144,4 @@ Seeds 2000000 to 2159999 found three defects, all in a node's registration. The 
 - **Seed 2130136:** a node was removed and added again between its registration and its first records. What that process had found at its start then looked like a restored disk. The removal now records the process.
 
 Seed 5020479 of the rebalancing script made the coordinator panic: it chose a mirror for a new owner of which it had no status.
+Seed 5105818 was a defect of the test. Two fillers for 76 and 86% filled the standby's store completely, the witness lost power, and the check of the loss window took the standby for healthy.

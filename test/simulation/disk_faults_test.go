@@ -143,6 +143,11 @@ func (s *simulation) addFiller(n *node, duration time.Duration, percent uint64, 
 	appendFiller()
 }
 
+// isFullOfFiller reports a fault. A fast filler can cause it unasked, since the live bytes lag behind its appends.
+func (n *node) isFullOfFiller() bool {
+	return n.fullDiskCount > 0 && n.instance != nil && n.instance.store.GetSpaceState() == store.SpaceFull
+}
+
 func (n *node) releaseFiller() {
 	if i := n.instance; i != nil && i.engine.IsReady() && n.fullDiskCount == 0 && slices.Contains(i.store.ListGroups(), fillerGroup) {
 		i.store.DeleteReplica(fillerGroup)
