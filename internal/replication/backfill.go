@@ -23,6 +23,8 @@ type backfillState struct {
 	pendingBytes int
 	isInserting  bool
 	insertDone   eventloop.Signal
+	// isFirstCopyPaused means that getFirstCopySpaceBytes last returned 0.
+	isFirstCopyPaused bool
 }
 
 type groupBackfill struct {

@@ -11,10 +11,15 @@ import (
 // firstCopyPausePercent is below ownerFullPercent, so that a first copy never takes the space for the node's own writes.
 const firstCopyPausePercent = 91
 
-// getFirstCopySpaceBytes returns how much the node's first copies may still add.
+// getFirstCopySpaceBytes returns how much the node's first copies may still add. A pause lasts until a whole piece
+// fits, because a scan's cursor advances only past a whole reply, and the copy would repeat the one that it cannot insert.
 func (e *Engine) getFirstCopySpaceBytes() int {
-	usage := e.store.GetUsage()
-	return max(0, int(usage.UsableBytes/100*firstCopyPausePercent)-int(usage.LiveBytes+usage.UnappliedBytes))
+	usage, b := e.store.GetUsage(), &e.backfill
+	spaceBytes := int(usage.UsableBytes/100*firstCopyPausePercent) - int(usage.LiveBytes+usage.UnappliedBytes)
+	if b.isFirstCopyPaused = spaceBytes <= 0 || b.isFirstCopyPaused && spaceBytes < backfillCommitBytes; b.isFirstCopyPaused {
+		return 0
+	}
+	return spaceBytes
 }
 
 // getMaxPieceBytes returns how much the group's backfill may insert next, which is 0 while it is paused. The

@@ -487,6 +487,12 @@
     - file: internal/coordinator/standbys.go
       old: "destination == nil && isGone(n) &&"
       new: "false &&"
+- name: first-copy-resumes-at-once
+  rule: A paused first copy resumes only when a whole reply fits
+  edits:
+    - file: internal/replication/space.go
+      old: " || b.isFirstCopyPaused && spaceBytes < backfillCommitBytes"
+      new: ""
 - name: large-backlog-reopened
   rule: A session with a large backlog stays open through a stall
   edits:

@@ -227,19 +227,41 @@ func TestMoveReplacesWitnessThatCannotStoreTheCopy(t *testing.T) {
 	})
 }
 
-// The coordinator has assigned the copy while it fitted.
+// pauseFirstCopy fills the standby's node after the coordinator has assigned it a copy that fitted.
+func (c *scenario) pauseFirstCopy() {
+	c.growGroup(30)
+	c.blockBackfills()
+	c.faults.maxDiskLossCount = 1
+	c.loseDisk(c.standby, vfs.NewMemory(), 0)
+	c.task.SleepFor(10 * time.Second)
+	c.fillNodeUntil(c.standby, 75)
+	c.blockSessions(nil)
+	c.task.SleepFor(time.Minute)
+}
+
 func TestFirstCopyLeavesSpaceForWrites(t *testing.T) {
 	runScenario(t, 1, 10*time.Minute, func(c *scenario) {
-		c.growGroup(30)
-		c.blockBackfills()
-		c.faults.maxDiskLossCount = 1
-		c.loseDisk(c.standby, vfs.NewMemory(), 0)
-		c.task.SleepFor(10 * time.Second)
-		c.fillNodeUntil(c.standby, 75)
-		c.blockSessions(nil)
-		c.task.SleepFor(time.Minute)
+		c.pauseFirstCopy()
 		c.requireWritableNode(c.standby)
 		c.waitUntilWarning("needs its remaining space for writes")
 		c.writeBlocks(2)
+	})
+}
+
+// The freed space is less than one reply of a scan, so the copy would request and insert the same blocks again and again.
+func TestPausedFirstCopyStaysPausedWhileNoReplyFits(t *testing.T) {
+	runScenario(t, 1, 10*time.Minute, func(c *scenario) {
+		c.pauseFirstCopy()
+		i := c.standby.instance
+		end := getReplicaEnd(i.store.GetReplica(fillerGroup))
+		i.store.AppendRecord(fillerGroup, &store.Record{Sequence: store.Sequence(end + 1), Kind: store.KindZero, Volume: 1, Length: 8 * store.BlockSizeBytes})
+		i.store.SetHorizon(fillerGroup, store.Sequence(end+1))
+		i.RunBlocking(func() { _, _ = i.store.CommitMutations() }, func() {})
+		c.task.SleepFor(10 * time.Second)
+		expectedBytes := i.engine.GetMetrics().BackfilledBytes
+		if c.task.SleepFor(10 * time.Second); i.engine.GetMetrics().BackfilledBytes != expectedBytes {
+			c.reportFailure("the backfilled bytes grew from %d to %d, expected a paused copy", expectedBytes, i.engine.GetMetrics().BackfilledBytes)
+		}
+		c.waitUntilWarning("needs its remaining space for writes")
 	})
 }
