@@ -106,3 +106,5 @@ Both were found by reading. Each lost acknowledged writes without a report in a 
 
 Only 2 of the 300 fixed seeds reached a decreasing fork, so an unrelated change could remove that path and fail the test. A scenario now requires it,
 and so does any run of 5,000 seeds. The same holds for the repair of a block, which 23 of 2,000 seeds reach.
+
+After the last of these fixes, seeds 4,400,000 to 4,639,999 pass at a0fea6e, and seeds 4,700,000 to 4,799,999 at 1182158.
