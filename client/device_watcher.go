@@ -127,7 +127,7 @@ func (w *volumeWatcher) refreshDevices(ctx context.Context, devices []*Device) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	volumes, err := w.client.listExistingVolumes(ctx, slices.Collect(maps.Keys(volumesByName)))
+	volumes, err := w.client.ListExistingVolumes(ctx, slices.Collect(maps.Keys(volumesByName)))
 	if err != nil {
 		// Each device continues with its last known owner, and is due again after its interval.
 		return

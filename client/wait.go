@@ -42,7 +42,7 @@ func (c *Client) WaitUntilServing(ctx context.Context, names []string, reportPro
 // the volumes in the order of names, omitting any that has been deleted. A failover may
 // supersede a move, so the caller should check each volume's region.
 func (c *Client) WaitUntilMoved(ctx context.Context, names []string, reportProgress ProgressFunc) ([]*epochvolv1.Volume, error) {
-	return c.waitForVolumes(ctx, names, reportProgress, c.listExistingVolumes, func(volume *epochvolv1.Volume) bool {
+	return c.waitForVolumes(ctx, names, reportProgress, c.ListExistingVolumes, func(volume *epochvolv1.Volume) bool {
 		return volume.GetTargetRegion() == "" && volume.GetIsServing()
 	})
 }
@@ -112,8 +112,8 @@ func (c *Client) listNamedVolumes(ctx context.Context, names []string) ([]*epoch
 	return volumes, nil
 }
 
-// listExistingVolumes is listNamedVolumes that omits unknown names.
-func (c *Client) listExistingVolumes(ctx context.Context, names []string) ([]*epochvolv1.Volume, error) {
+// ListExistingVolumes returns those of the named volumes that exist. It lists the whole cluster only if one does not.
+func (c *Client) ListExistingVolumes(ctx context.Context, names []string) ([]*epochvolv1.Volume, error) {
 	volumes, err := c.listNamedVolumes(ctx, names)
 	if connect.CodeOf(err) != connect.CodeNotFound {
 		return volumes, err

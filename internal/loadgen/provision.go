@@ -15,12 +15,18 @@ const deletionTimeout = 30 * time.Second
 
 // provisionVolumes creates the missing volumes, waits until all are served, and declares them in the history.
 func (r *Run) provisionVolumes(ctx context.Context) error {
-	response, err := r.client.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{})
+	var names []string
+	for _, set := range r.options.Sets {
+		for index := range set.Count {
+			names = append(names, set.getVolumeName(index))
+		}
+	}
+	listings, err := r.client.ListExistingVolumes(ctx, names)
 	if err != nil {
 		return err
 	}
 	existing := map[string]*epochvolv1.Volume{}
-	for _, listing := range response.GetVolumes() {
+	for _, listing := range listings {
 		existing[listing.GetName()] = listing
 	}
 	for index := range r.options.Sets {
@@ -37,7 +43,7 @@ func (r *Run) provisionVolumes(ctx context.Context) error {
 	waitContext, cancel := context.WithTimeout(ctx, r.options.StopTimeout)
 	defer cancel()
 	requestTime := r.getTime()
-	listings, err := r.client.WaitUntilServing(waitContext, r.names, nil)
+	listings, err = r.client.WaitUntilServing(waitContext, r.names, nil)
 	if err != nil {
 		return err
 	}
@@ -54,6 +60,10 @@ func (r *Run) provisionVolumes(ctx context.Context) error {
 	return r.checkReusedVolumes(waitContext)
 }
 
+func (s *VolumeSet) getVolumeName(index int) string {
+	return fmt.Sprintf("%s-%d", s.Prefix, s.FirstIndex+index)
+}
+
 // addVolumes gives each volume of set one extent, and its share of the rate and of the remaining working set.
 func (r *Run) addVolumes(set *VolumeSet, existing map[string]*epochvolv1.Volume) error {
 	actionRate := set.Rate / computeBlocksPerAction(set)
@@ -61,7 +71,7 @@ func (r *Run) addVolumes(set *VolumeSet, existing map[string]*epochvolv1.Volume)
 	var cumulativeShare float64
 	var assignedExtentCount uint64
 	for index, share := range set.computeShares() {
-		name := fmt.Sprintf("%s-%d", set.Prefix, set.FirstIndex+index)
+		name := set.getVolumeName(index)
 		listing := existing[name]
 		if listing != nil && (listing.GetSizeBytes() < set.SizeBytes || listing.GetMode() != set.Mode) {
 			return fmt.Errorf("volume %s exists with size=%d mode=%s, expected size=%d mode=%s; delete it or choose another prefix",
@@ -91,7 +101,7 @@ func (r *Run) createVolumes(ctx context.Context, set *VolumeSet) error {
 	}
 	namesByRegion := make([][]string, len(regions))
 	for index := range set.Count {
-		if name := fmt.Sprintf("%s-%d", set.Prefix, set.FirstIndex+index); !r.volumesByName[name].isReused {
+		if name := set.getVolumeName(index); !r.volumesByName[name].isReused {
 			regionIndex := (set.FirstIndex - 1 + index) % len(regions)
 			namesByRegion[regionIndex] = append(namesByRegion[regionIndex], name)
 		}
