@@ -23,7 +23,7 @@ type backfillState struct {
 	pendingBytes int
 	isInserting  bool
 	insertDone   eventloop.Signal
-	// isFirstCopyPaused means that getFirstCopySpaceBytes last returned 0.
+	// isFirstCopyPaused means that updateFirstCopySpace last returned 0.
 	isFirstCopyPaused bool
 }
 

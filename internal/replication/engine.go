@@ -4,7 +4,10 @@
 //
 // A write passes through export.go (validation, checksums), admission.go (its sequence), commit.go
 // (the owner's disk), stream.go and sender.go (the wire), receiver.go (the follower's disk),
-// budget.go (the loss window) and owner.go (the acknowledgement).
+// budget.go (the loss window) and owner.go (the acknowledgement). routing.go selects the followers that receive it.
+//
+// A failover passes through prefetch.go (before the detection), seal.go, fetch.go, group.go (the new record)
+// and fork_confirmation.go.
 package replication
 
 import (

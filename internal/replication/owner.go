@@ -144,7 +144,7 @@ func (g *group) stopOwner() {
 func (o *owner) applyRecord() {
 	record := o.group.metadata.Record
 	previous := o.listStreams()
-	findStream := func(follower *wire.Follower) *stream {
+	findOrCreateStream := func(follower *wire.Follower) *stream {
 		if follower == nil {
 			return nil
 		}
@@ -162,8 +162,8 @@ func (o *owner) applyRecord() {
 	if o.standby.hasCopy() {
 		o.lastCopy = o.standby
 	}
-	o.standby, o.witness = findStream(record.FindCountedFollower(wire.Role_ROLE_STANDBY)), findStream(record.FindCountedFollower(wire.Role_ROLE_WITNESS))
-	o.mirror, o.learner = findStream(record.FindCountedFollower(wire.Role_ROLE_MIRROR)), findStream(record.FindLearner())
+	o.standby, o.witness = findOrCreateStream(record.FindCountedFollower(wire.Role_ROLE_STANDBY)), findOrCreateStream(record.FindCountedFollower(wire.Role_ROLE_WITNESS))
+	o.mirror, o.learner = findOrCreateStream(record.FindCountedFollower(wire.Role_ROLE_MIRROR)), findOrCreateStream(record.FindLearner())
 	for _, s := range previous {
 		s.closeStream()
 	}
@@ -185,8 +185,14 @@ func (o *owner) startSnapshots() {
 	}
 }
 
+// getStreamSlots has a nil element for each follower that the record lacks. Unlike listStreams, it does not allocate.
+func (o *owner) getStreamSlots() [4]*stream {
+	return [...]*stream{o.standby, o.witness, o.mirror, o.learner}
+}
+
 func (o *owner) listStreams() []*stream {
-	return slices.DeleteFunc([]*stream{o.standby, o.witness, o.mirror, o.learner}, func(s *stream) bool { return s == nil })
+	slots := o.getStreamSlots()
+	return slices.DeleteFunc(slots[:], func(s *stream) bool { return s == nil })
 }
 
 func (o *owner) getEntry(sequence store.Sequence) *logEntry {
@@ -290,7 +296,7 @@ func (o *owner) acknowledgeRequests(now time.Duration) {
 		if entry.needsConfirmation && sequence > o.confirmed {
 			break
 		}
-		if !o.isWithinLossWindow(sequence, now) || !o.takeSecondCopyPace(sequence, now) {
+		if !o.isWithinLossWindow(sequence, now) || !o.takeSecondCopyBytes(sequence, now) {
 			o.lastThrottleTime = now
 			break
 		}
@@ -350,7 +356,7 @@ func (o *owner) trimLog(now time.Duration) {
 		o.log.popFront()
 	}
 	o.logStartBytes = newStartBytes
-	for _, s := range [...]*stream{o.standby, o.witness, o.mirror, o.learner} {
+	for _, s := range o.getStreamSlots() {
 		if s != nil && s.isFlowing() && s.position < o.logStart {
 			s.restartStream()
 		}

@@ -22,7 +22,7 @@ type peer struct {
 	// storePosition is the highest that the peer has sent for storeID. It exposes a later restore of the peer's disk.
 	storeID, storePosition uint64
 
-	successorState
+	prefetchState
 	leaseState
 	grantState
 	sender sender
@@ -93,7 +93,7 @@ func (p *peer) runTick(now time.Duration) {
 	if p.record == nil {
 		return
 	}
-	if !p.isPartner && p.streamCount == 0 && now >= p.keepSessionsTime {
+	if !p.isPartner && p.streamCount == 0 && now >= p.keepSessionsDeadline {
 		p.engine.closeLink(p.leaseLink)
 		p.engine.closeLink(p.sender.link)
 		p.heartbeatStartTime = 0

@@ -23,14 +23,14 @@ const (
 	maxPrefetchBytes = maxSourceBytes
 )
 
-// successorState is what a standby keeps for the witness of groups whose owner it suspects.
-type successorState struct {
-	// Until keepSessionsTime, the lease session and the log session stay open without a stream.
-	keepSessionsTime time.Duration
-	isPrefetching    bool
+// prefetchState is what a standby keeps for the witness of groups whose owner it suspects.
+type prefetchState struct {
+	// Until keepSessionsDeadline, the lease session and the log session stay open without a stream.
+	keepSessionsDeadline time.Duration
+	isPrefetching        bool
 }
 
-// isSuspected accepts a nil peer.
+// isSuspected reports whether p, which may be nil, has been silent for suspicionTimeout.
 func (p *peer) isSuspected(now time.Duration) bool {
 	return p != nil && p.getSilence(now) > suspicionTimeout
 }
@@ -76,7 +76,7 @@ func (e *Engine) prepareFailovers(now time.Duration) {
 
 // keepSessionsOpen takes the handshakes and the first lease out of the time between a promotion and the first reply.
 func (p *peer) keepSessionsOpen(now time.Duration) {
-	p.keepSessionsTime = now + suspicionTimeout
+	p.keepSessionsDeadline = now + suspicionTimeout
 	if p.sender.link == nil && p.isReachable(now) {
 		p.sender.link = p.openLink(LaneLog)
 	}

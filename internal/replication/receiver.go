@@ -145,7 +145,7 @@ func (l *link) isFromOwner(record *wire.GroupRecord) bool {
 	return record.GetOwner().GetNode() == l.peer.name && (record.OwnerIncarnation == l.incarnation || record.OwnerIncarnation == 0)
 }
 
-// canFollow reports whether the replica, which may be nil, is that counted follower of epoch, and has not sealed it.
+// canFollow reports whether the replica, which may be nil, is the counted follower or learner followerNumber of epoch, and has not sealed it.
 func (g *group) canFollow(epoch, followerNumber uint64) bool {
 	return g != nil && g.getEpoch() == store.Epoch(epoch) && !g.isSealed() && g.membership != nil && g.membership.Number == followerNumber
 }

@@ -20,14 +20,14 @@ const (
 )
 
 // readWithRepair runs read outside the loop, and repairs each corrupt block that it reports.
-func (g *group) readWithRepair(task *eventloop.Task, read func() error) (mayExist bool, err error) {
+func (g *group) readWithRepair(task *eventloop.Task, read func() error) (mayHaveCopy bool, err error) {
 	task.RunBlocking(func() { err = read() })
 	return g.retryAfterRepair(task, read, err)
 }
 
 // retryAfterRepair tries once to repair each corrupt block that err lists, and repeats read until it meets no other.
-// mayExist is true if a replica that may have a copy of one did not answer.
-func (g *group) retryAfterRepair(task *eventloop.Task, read func() error, err error) (mayExist bool, _ error) {
+// mayHaveCopy is true if a replica that may have a copy of one did not answer.
+func (g *group) retryAfterRepair(task *eventloop.Task, read func() error, err error) (mayHaveCopy bool, _ error) {
 	isAttempted := map[store.CorruptionError]bool{}
 	for {
 		corruptions := store.ListCorruptions(err)
@@ -36,12 +36,12 @@ func (g *group) retryAfterRepair(task *eventloop.Task, read func() error, err er
 		}
 		corruptions = slices.DeleteFunc(slices.Clone(corruptions), func(corruption *store.CorruptionError) bool { return isAttempted[*corruption] })
 		if len(corruptions) == 0 {
-			return mayExist, err
+			return mayHaveCopy, err
 		}
 		task.RunParallel(len(corruptions), maxRepairTaskCount, func(task *eventloop.Task, index int) {
 			isAttempted[*corruptions[index]] = true
 			if g.repairBlock(task, corruptions[index]) != nil {
-				mayExist = true
+				mayHaveCopy = true
 			}
 		})
 		// Even without a repair, a newer version may have replaced the block meanwhile.
@@ -53,8 +53,8 @@ func (g *group) retryAfterRepair(task *eventloop.Task, read func() error, err er
 // stop the group, so read succeeds with a placeholder for it. This replica keeps its own bytes, which may
 // become readable again. While a replica that may have a copy does not answer, it fails for up to repairTimeout.
 func (g *group) readForCopy(task *eventloop.Task, read func() error) error {
-	mayExist, err := g.readWithRepair(task, read)
-	if store.ListCorruptions(err) == nil || mayExist && !g.repairWait.noteFailure(g.engine.getTime()) {
+	mayHaveCopy, err := g.readWithRepair(task, read)
+	if store.ListCorruptions(err) == nil || mayHaveCopy && !g.repairWait.noteFailure(g.engine.getTime()) {
 		return err
 	}
 	return nil

@@ -168,7 +168,7 @@ func (s *sender) resetSession() {
 	s.link, s.sentBytes, s.receivedBytes, s.hasFailed = nil, 0, 0, s.peer.streamCount > 0
 	s.unconfirmedBatches = queue[sentBatch]{}
 	for _, o := range s.peer.engine.owners {
-		for _, next := range [...]*stream{o.standby, o.witness, o.mirror, o.learner} {
+		for _, next := range o.getStreamSlots() {
 			if next != nil && next.peer == s.peer && !next.isClosed {
 				next.isSynchronized = false
 				next.restartStream()

@@ -11,9 +11,9 @@ import (
 // firstCopyPausePercent is below ownerFullPercent, so that a first copy never takes the space for the node's own writes.
 const firstCopyPausePercent = 91
 
-// getFirstCopySpaceBytes returns how much the node's first copies may still add. A pause lasts until a whole piece
-// fits, because a scan's cursor advances only past a whole reply, and the copy would repeat the one that it cannot insert.
-func (e *Engine) getFirstCopySpaceBytes() int {
+// updateFirstCopySpace sets isFirstCopyPaused, and returns the bytes that the node's first copies may still add. A pause lasts until
+// backfillCommitBytes fit, because a scan's cursor advances only past a whole reply, so a reply that does not fit would repeat.
+func (e *Engine) updateFirstCopySpace() int {
 	usage, b := e.store.GetUsage(), &e.backfill
 	spaceBytes := int(usage.UsableBytes/100*firstCopyPausePercent) - int(usage.LiveBytes+usage.UnappliedBytes)
 	if b.isFirstCopyPaused = spaceBytes <= 0 || b.isFirstCopyPaused && spaceBytes < backfillCommitBytes; b.isFirstCopyPaused {
@@ -25,7 +25,7 @@ func (e *Engine) getFirstCopySpaceBytes() int {
 // getMaxPieceBytes returns how much the group's backfill may insert next, which is 0 while it is paused. The
 // limit of first copies does not apply to a catch-up, whose writes the live log would have stored too, or to a recovery's fetch.
 func (g *group) getMaxPieceBytes() int {
-	if spaceBytes := g.engine.getFirstCopySpaceBytes(); spaceBytes < backfillCommitBytes && !g.isSealed() && g.getCompleteEnd() == 0 {
+	if spaceBytes := g.engine.updateFirstCopySpace(); spaceBytes < backfillCommitBytes && !g.isSealed() && g.getCompleteEnd() == 0 {
 		return spaceBytes
 	}
 	return backfillCommitBytes

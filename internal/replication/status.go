@@ -23,7 +23,7 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 	status := &wire.NodeStatus{
 		ProcessId: e.options.ProcessID, StoreId: e.identity.StoreId, Incarnation: e.identity.Incarnation, HasIdentity: e.hasIdentity,
 		Revision: e.revision, StorePosition: uint64(e.commit.durablePosition), Found: e.found,
-		IsDiskStalled: e.isDiskStalled(now), IsFull: e.isFull(), IsFirstCopyPaused: e.getFirstCopySpaceBytes() == 0,
+		IsDiskStalled: e.isDiskStalled(now), IsFull: e.isFull(), IsFirstCopyPaused: e.updateFirstCopySpace() == 0,
 		CapacityBytes: usage.UsableBytes, LiveBytes: usage.LiveBytes, LagBreachCount: e.metrics.LagBreachCount,
 		QuorumId: e.identity.QuorumId, QuorumRevision: e.identity.QuorumRevision, QuorumGeneration: e.identity.QuorumGeneration,
 		QuorumTermId: e.identity.QuorumTermId,

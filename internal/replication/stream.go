@@ -7,7 +7,7 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// stream is an owner's state for one counted follower or learner. All three roles use it.
+// stream is an owner's state for one counted follower of any role, or for the learner.
 type stream struct {
 	owner    *owner
 	follower *wire.Follower
@@ -95,84 +95,6 @@ func (s *stream) getCompleteEnd() store.Sequence {
 
 func (s *stream) isComplete() bool {
 	return s != nil && s.hasConfirmation && s.getCompleteEnd() == s.end
-}
-
-// updateStreams decides which followers receive the log.
-func (o *owner) updateStreams(now time.Duration) {
-	o.isMirrorLeaving = o.mirror != nil && (o.mirror.peer.record.GetIsDraining() || o.group.metadata.Record.VacatedNode == o.mirror.peer.name)
-	standby, witness := o.standby, o.witness
-	if witness != nil {
-		isNeeded := !standby.isCurrent(now) || standby.hasConfirmation && !standby.isComplete() && (o.hasFormerStandby() || !o.areHolesCovered())
-		if isNeeded {
-			o.witnessNeededTime = now
-		}
-		switch {
-		case isNeeded && !witness.isActive:
-			if standby != nil {
-				witness.peer.sender.inheritDrainRate(&standby.peer.sender, now)
-			}
-			witness.setActive(true)
-		case isNeeded:
-			if standby != nil && standby.peer.sender.link == nil {
-				// The standby's link sets the pace as soon as it returns, before it has carried anything.
-				standby.peer.sender.inheritDrainRate(&witness.peer.sender, now)
-			}
-		case witness.isActive && standby.hasConfirmation && now-o.witnessNeededTime >= minWitnessTime:
-			witness.setActive(false)
-		case !witness.isActive && witness.end > 0 && standby.getCompleteEnd() >= witness.end && now-witness.releaseTime > streamRetryInterval:
-			witness.releaseTime = now
-			witness.sendCommand(&wire.StreamCommand{ReleaseThrough: uint64(standby.getCompleteEnd())})
-		}
-	}
-	for _, s := range [...]*stream{standby, witness, o.mirror, o.learner} {
-		if s == nil {
-			continue
-		}
-		if s != witness && !s.isActive {
-			s.setActive(true)
-		}
-		s.updateExposedBytes()
-		// An inactive stream carries no data, and a full witness needs it to release its ranges.
-		if s.isStopped && (!s.isActive || s.isMirror() || s.peer.space.GetFreeBytes() > 0) && now-s.stopTime >= streamRetryInterval {
-			s.isStopped = false
-			s.restartStream()
-		}
-		if !s.isStarted || s.isFlowing() && s.sentHorizon < o.getHorizon() && o.engine.tickCount%2 == 0 {
-			s.enqueueStream()
-		}
-	}
-}
-
-// hasFormerStandby reports whether the witness is the only follower with a whole copy, and receives the log.
-// It continues to, so that a failover before the standby is complete has little to fetch.
-func (o *owner) hasFormerStandby() bool {
-	return o.witness.isComplete() && o.witness.isActive && o.witness.end > 0 && !o.standby.isComplete()
-}
-
-// findSecondCopy returns the learner or the former standby if it receives the log, and otherwise nil.
-func (o *owner) findSecondCopy(now time.Duration) *stream {
-	s := o.learner
-	if s == nil && o.hasFormerStandby() {
-		s = o.witness
-	}
-	if !s.isReceiving(now) {
-		return nil
-	}
-	return s
-}
-
-// takeSecondCopyPace reports whether sequence may be acknowledged without leaving a learner or a former standby
-// behind. On a slower link than the standby's it would otherwise get hole after hole, for as long as the load lasts.
-func (o *owner) takeSecondCopyPace(sequence store.Sequence, now time.Duration) bool {
-	s := o.findSecondCopy(now)
-	return s == nil || o.getAgeAfter(s.end, now) < standbyLagLimit || s.takeCatchUpBytes(sequence)
-}
-
-// areHolesCovered reports whether the witness holds what the standby lacks. The live log then needs only the
-// standby, which halves the traffic during a backfill. Each further interruption adds a range, so their number is bounded.
-func (o *owner) areHolesCovered() bool {
-	return len(o.witness.rangeBounds) <= 2*maxIdleWitnessRangeCount &&
-		wire.GetChainEnd(append(o.standby.listRanges(), o.witness.listRanges()...)) >= uint64(o.standby.end)
 }
 
 // listRanges accepts a nil stream.
@@ -317,7 +239,7 @@ func (e *Engine) findStream(p *peer, groupID, epoch, followerNumber uint64) *str
 	if g == nil || g.owner == nil || g.owner.epoch != store.Epoch(epoch) {
 		return nil
 	}
-	for _, s := range [...]*stream{g.owner.standby, g.owner.witness, g.owner.mirror, g.owner.learner} {
+	for _, s := range g.owner.getStreamSlots() {
 		if s != nil && s.peer == p && s.follower.Number == followerNumber {
 			return s
 		}

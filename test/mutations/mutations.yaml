@@ -46,10 +46,10 @@
 - name: witness-drops-early
   rule: The witness drops only what the standby has reported complete and durable
   edits:
-    - file: internal/replication/stream.go
+    - file: internal/replication/routing.go
       old: "standby.getCompleteEnd() >= witness.end && "
       new: ""
-    - file: internal/replication/stream.go
+    - file: internal/replication/routing.go
       old: "ReleaseThrough: uint64(standby.getCompleteEnd())"
       new: "ReleaseThrough: uint64(witness.end)"
 - name: retire-while-counted
@@ -466,13 +466,13 @@
 - name: empty-range-confirms-inherited-log
   rule: Only an owner without unconfirmed records asks for its fork on the lease session
   edits:
-    - file: internal/replication/fork.go
+    - file: internal/replication/fork_confirmation.go
       old: " || o.logStart < o.fork"
       new: ""
 - name: fork-reply-before-durable
   rule: A follower confirms a fork on the lease session only once it is durable
   edits:
-    - file: internal/replication/fork.go
+    - file: internal/replication/fork_confirmation.go
       old: "e.callWhenDurable(func()"
       new: "e.scheduler.PostCallback(func()"
 - name: learner-confirms

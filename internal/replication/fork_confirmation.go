@@ -9,7 +9,7 @@ import (
 )
 
 // A new owner serves once a remote follower has confirmed the fork. The start of a stream asks for that, but on a
-// saturated link it waits for a second behind the log of other groups. So an owner that has no inherited record
+// saturated link it can wait over 1 s behind the log of other groups. So an owner that has no inherited record
 // to send also asks on the lease session, where nothing queues.
 
 // requestForks asks each remote follower that is to receive the log for the forks that are not confirmed.
