@@ -107,7 +107,7 @@ func (c *Coordinator) RemoveNode(task *eventloop.Task, request *epochvolv1.Remov
 			return nil, createError(connect.CodeFailedPrecondition, "node %s is not drained: run `epochvol node drain %s` first", request.Name, request.Name)
 		}
 		for _, g := range n.groups {
-			if c.getDowntime(n, c.getTime()) < c.options.Cluster.Timeouts.NodeTimeout && !n.region.isFailed() &&
+			if !c.isTimedOut(n, c.getTime()) && !n.region.isFailed() &&
 				slices.ContainsFunc(g.record.Reports, func(report *wire.FailoverReport) bool {
 					return isItemizable(report) && report.OldOwner.Node == request.Name
 				}) {

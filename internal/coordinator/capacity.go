@@ -50,8 +50,8 @@ func (p *placement) sumIncomingBytes(n *node) int64 {
 	return sum
 }
 
-// canStore reports whether n stays within maxCopyFill with a copy of the group of record.
-func (p *placement) canStore(n *node, record *wire.GroupRecord) bool {
+// canStoreCopy reports whether n stays within maxCopyFill with a copy of the group of record.
+func (p *placement) canStoreCopy(n *node, record *wire.GroupRecord) bool {
 	assigned := n.roleLoads[roleOwner].addLoad(n.roleLoads[wire.Role_ROLE_STANDBY])
 	size, _ := p.scale.normalizeLoad(assigned)
 	usedBytes := int64(size * p.scale.unitBytes)
@@ -63,13 +63,13 @@ func (p *placement) canStore(n *node, record *wire.GroupRecord) bool {
 		float64(usedBytes+p.sumChosenBytes(n)+p.coordinator.getGroupLoad(record).dataBytes) <= maxCopyFill*n.getCapacity()
 }
 
-// hasRoom reports whether n can take role in the group of record and stay within its region's limit.
-func (p *placement) hasRoom(n *node, role wire.Role, record *wire.GroupRecord) bool {
+// isWithinFillLimit reports whether n can take role in the group of record and stay within its region's limit.
+func (p *placement) isWithinFillLimit(n *node, role wire.Role, record *wire.GroupRecord) bool {
 	switch role {
 	case wire.Role_ROLE_MIRROR:
 		return true // A mirror stores nothing.
 	case wire.Role_ROLE_WITNESS:
 		return !n.status.IsFull && p.getFill(n, 0) <= p.fillLimits[n.region]
 	}
-	return p.getFill(n, p.coordinator.getGroupLoad(record).dataBytes) <= p.fillLimits[n.region] && p.canStore(n, record)
+	return p.getFill(n, p.coordinator.getGroupLoad(record).dataBytes) <= p.fillLimits[n.region] && p.canStoreCopy(n, record)
 }

@@ -5,8 +5,9 @@
 //
 // A failover passes through poll.go (what the nodes observe), regions.go (failure detection), planner.go
 // (which groups), recovery.go (seal, fetch, commit), fork.go (what survives) and epoch.go (the new record).
-// Placement is load.go (what each group and node carries), capacity.go (what fits), placement.go (which node), balance.go (which
-// replicas leave a node), followers.go and standbys.go (their replacement) and moves.go (the pace of planned moves).
+// Placement is load.go (what each group and node carries), capacity.go (what fits), placement.go (which node),
+// balance.go (which replicas leave a node), followers.go and standbys.go (their replacement) and
+// moves.go (the pace of planned moves).
 package coordinator
 
 import (

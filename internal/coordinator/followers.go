@@ -79,6 +79,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, vacated *no
 				edit.dropFollower(follower.Member.Node)
 			}
 		case follower.State == wire.FollowerState_FOLLOWER_STATE_LEARNER:
+			// planReplacement decides on it.
 		case status.IsServing && n == nil && c.nodes[follower.Member.Node].isConnecting(p.now):
 			// The node takes its role again as soon as it is up.
 		case status.IsServing:
@@ -128,9 +129,9 @@ func (c *Coordinator) planRemoval(g *group, status *wire.GroupStatus, follower *
 	isRemoved := n == nil
 	if n != nil && follower.Role == wire.Role_ROLE_WITNESS && (isLeaving(edit.record, n) || !n.isUp(now)) {
 		isUnneeded := status.IsStandbyCurrent && (status.IsStandbyComplete || !status.IsWitnessNeeded)
-		isGone := isLeaving(edit.record, n) || c.getDowntime(n, now) >= c.options.Cluster.Timeouts.NodeTimeout
+		needsReplacement := isLeaving(edit.record, n) || c.isTimedOut(n, now)
 		isRemoved = isUnneeded && (n.region.isFailed() || c.getDowntime(n, now) >= witnessTimeout) ||
-			isGone && p.findNode(c.nodes[g.record.Owner.Node], n.region, follower.Role, edit.record) != nil
+			needsReplacement && p.findNode(c.nodes[g.record.Owner.Node], n.region, follower.Role, edit.record) != nil
 	}
 	if isRemoved {
 		edit.beginRemoval(follower)

@@ -33,7 +33,7 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 		}
 		oldOwner := c.nodes[report.OldOwner.Node]
 		isLost := c.findStore(report.OldOwner) == nil
-		if isLost || c.getDowntime(oldOwner, now) < c.options.Cluster.Timeouts.NodeTimeout {
+		if isLost || !c.isTimedOut(oldOwner, now) {
 			plan.pendingReplicaCounts[c.regions[report.OldOwner.Region]]++
 		}
 		if isIdle && (isLost || oldOwner.isReachable(now)) && len(plan.itemizations.items[oldOwner]) < maxRecoveryBatchSize {

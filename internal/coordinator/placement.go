@@ -126,12 +126,12 @@ func (p *placement) findCopyNode(owner *node, r *region, record *wire.GroupRecor
 	if n := p.findSpareNode(owner, r, wire.Role_ROLE_STANDBY, record); n != nil {
 		return n
 	}
-	return p.findCheapestNode(owner, r, wire.Role_ROLE_STANDBY, record, func(n *node) bool { return p.canStore(n, record) })
+	return p.findCheapestNode(owner, r, wire.Role_ROLE_STANDBY, record, func(n *node) bool { return p.canStoreCopy(n, record) })
 }
 
 // findSpareNode is findNode among the nodes with room.
 func (p *placement) findSpareNode(owner *node, r *region, role wire.Role, record *wire.GroupRecord) *node {
-	return p.findCheapestNode(owner, r, role, record, func(n *node) bool { return p.hasRoom(n, role, record) })
+	return p.findCheapestNode(owner, r, role, record, func(n *node) bool { return p.isWithinFillLimit(n, role, record) })
 }
 
 func listPartners(owner *node, r *region) []int {
@@ -216,7 +216,7 @@ func (p *placement) addMissingFollowers(edit *recordEdit, owner, preferred *node
 				continue
 			}
 			if preferred != nil && preferred.region == r && p.isEligible(preferred, owner, role, edit.record) &&
-				(role == wire.Role_ROLE_WITNESS || p.canStore(preferred, edit.record)) {
+				(role == wire.Role_ROLE_WITNESS || p.canStoreCopy(preferred, edit.record)) {
 				p.countChoice(owner, preferred, role, edit.record)
 				edit.addFollower(preferred, role)
 			} else {

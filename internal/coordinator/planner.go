@@ -133,7 +133,7 @@ func (c *Coordinator) findRecoveryCause(g *group, now time.Duration) recoveryCau
 		return causeRegionLoss
 	case owner == nil:
 		return causeDiskLoss
-	case c.getDowntime(owner, now) >= c.options.Cluster.Timeouts.NodeTimeout:
+	case c.isTimedOut(owner, now):
 		return causeNodeLoss
 	case owner.isReachable(now) && owner.record.Incarnation != record.OwnerIncarnation, c.getStatus(g, now).GetIsSealed():
 		return causeRestart

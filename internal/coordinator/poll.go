@@ -94,6 +94,11 @@ func (c *Coordinator) getDowntime(n *node, now time.Duration) time.Duration {
 	return now - max(n.lastUpTime, c.observationStart, n.region.changeTime)
 }
 
+// isTimedOut reports whether n has been down for node_timeout.
+func (c *Coordinator) isTimedOut(n *node, now time.Duration) bool {
+	return c.getDowntime(n, now) >= c.options.Cluster.Timeouts.NodeTimeout
+}
+
 func (c *Coordinator) hasChangesFor(n *node) bool {
 	return n.status != nil && n.status.ProcessId == n.record.ProcessId && c.cluster != nil && !c.cluster.IsRebuilding &&
 		(len(n.changedGroups) > 0 || n.status.Revision < max(c.directoryRevision, c.snapshotRevision) || n.status.QuorumId != c.cluster.QuorumId)
@@ -138,7 +143,7 @@ func (c *Coordinator) pollNode(task *eventloop.Task, n *node) {
 	}
 }
 
-// waitForNextPoll makes an exception from the least interval for the new owner of a planned move, whose group
+// waitForNextPoll omits pollIntervalPerNode for the new owner of a planned move, whose group
 // is paused until the record arrives. The pace of the moves bounds the number of those calls.
 func (c *Coordinator) waitForNextPoll(task *eventloop.Task, n *node, lastTime time.Duration) {
 	getDelay := func(interval time.Duration) time.Duration { return max(0, lastTime+interval-c.getTime()) }

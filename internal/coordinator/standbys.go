@@ -12,16 +12,16 @@ import (
 // A standby that still works is replaced through a learner, which receives the log and a backfill while the standby stays
 // counted and current. A failover during the copy therefore has no more to fetch than any other.
 
+const spaceAdvice = "Add a node or free space"
+
 // planReplacement moves a standby that is gone, or that the group is leaving, to another node of its region.
 func (c *Coordinator) planReplacement(g *group, status *wire.GroupStatus, edit *recordEdit, p *placement) {
 	standby, learner := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY), edit.record.FindLearner()
 	n, destination := c.findStore(standby.GetMember()), c.findStore(learner.GetMember())
-	isGone := func(n *node) bool {
-		return n == nil || c.getDowntime(n, p.now) >= c.options.Cluster.Timeouts.NodeTimeout
-	}
-	isNeeded := isGone(n) || isLeaving(edit.record, n)
+	isGone := func(n *node) bool { return n == nil || c.isTimedOut(n, p.now) }
+	needsReplacement := isGone(n) || isLeaving(edit.record, n)
 	switch {
-	case learner == nil && n != nil && isNeeded:
+	case learner == nil && n != nil && needsReplacement:
 		owner := c.nodes[g.record.Owner.Node]
 		canBeWitness := func(other *node) bool {
 			return other.region != owner.region && other.region != n.region && !other.region.isFailed() && !other.record.IsDraining && !isGone(other)
@@ -44,7 +44,7 @@ func (c *Coordinator) planReplacement(g *group, status *wire.GroupStatus, edit *
 		if n.isUp(p.now) && n.status.IsFirstCopyPaused && status.MissingBytes > 0 {
 			g.blockedReason = fmt.Sprintf("the copy to node %s waits, because that node needs its remaining space for writes. %s", n.record.Name, spaceAdvice)
 		}
-	case !isNeeded || isGone(destination) || isLeaving(edit.record, destination) || destination.status.GetIsFirstCopyPaused():
+	case !needsReplacement || isGone(destination) || isLeaving(edit.record, destination) || destination.status.GetIsFirstCopyPaused():
 		edit.retireLearner()
 	case status.IsLearnerReady || isGone(n) || n.status.GetIsFull() && !status.IsStandbyCurrent:
 		if standby != nil {
@@ -60,8 +60,6 @@ func (e *recordEdit) retireLearner() {
 		e.editFollower(learner).State = wire.FollowerState_FOLLOWER_STATE_RETIRED
 	}
 }
-
-const spaceAdvice = "Add a node or free space"
 
 // chooseCopyNode returns the node of r that gets a new copy of g, and counts the choice.
 // It returns nil until g is measured, and if no node is available. If the copy fits on none, it also sets g.blockedReason.
@@ -94,7 +92,7 @@ func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *record
 	if !isOverdue && !isReverted && edit.record.TargetRegion != n.region.name {
 		return
 	}
-	if status.IsWitnessComplete || g.load.measuredCount > 0 && p.canStore(n, g.record) {
+	if status.IsWitnessComplete || g.load.measuredCount > 0 && p.canStoreCopy(n, g.record) {
 		p.countChoice(c.nodes[g.record.Owner.Node], n, wire.Role_ROLE_STANDBY, g.record)
 		edit.editFollower(witness).Role = wire.Role_ROLE_STANDBY
 	} else if destination := c.chooseCopyNode(g, n.region, p); destination != nil {
