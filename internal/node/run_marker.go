@@ -23,7 +23,7 @@ const (
 	ioctlGetGeneration = 0x80087601
 )
 
-// runMarker is the path of a file that exposes a file-level copy of a store that was not closed. Such a copy looks like
+// runMarker is the path of a file that identifies a file-level copy of a store that was not closed. Such a copy looks like
 // a crash, but may lack later writes. A copy of a closed store needs no marker, since the quorum records every start.
 type runMarker string
 
@@ -31,9 +31,9 @@ func (d *dataDirectory) getRunMarker() runMarker {
 	return runMarker(filepath.Join(d.getStorePath(), "run-marker"))
 }
 
-// describeRunning returns the content of file while the store is open. On a filesystem without inode generations it is
+// formatRunningMarker returns the content of file while the store is open. On a filesystem without inode generations it is
 // a constant, because such inode numbers need not survive a restart.
-func describeRunning(file *os.File) (string, error) {
+func formatRunningMarker(file *os.File) (string, error) {
 	var status unix.Stat_t
 	generation, err := unix.IoctlGetInt(int(file.Fd()), ioctlGetGeneration)
 	if err == nil {
@@ -44,7 +44,7 @@ func describeRunning(file *os.File) (string, error) {
 	return fmt.Sprintf("%s%d %d\n", runningPrefix, status.Ino, generation), nil
 }
 
-// detectCopy reports whether the marker of an open store is in another file than it was written to.
+// detectCopy reports whether the marker of an open store records another inode or generation than its file has.
 func (m runMarker) detectCopy() (bool, error) {
 	file, err := os.Open(string(m))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -57,7 +57,7 @@ func (m runMarker) detectCopy() (bool, error) {
 	if err != nil || !strings.HasPrefix(string(content), runningPrefix) {
 		return false, err
 	}
-	expected, err := describeRunning(file)
+	expected, err := formatRunningMarker(file)
 	return string(content) != expected, err
 }
 
@@ -67,7 +67,7 @@ func (m runMarker) markRunning() error {
 	if err != nil {
 		return err
 	}
-	content, err := describeRunning(file)
+	content, err := formatRunningMarker(file)
 	if err == nil {
 		_, err = file.WriteString(content)
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // etcd's database has no checksums, and nodes delete a group whose record is missing. A stored value therefore ends
-// with crc32(4, little-endian, IEEE, of the key and the value) and checksumMagic. Earlier data has neither.
+// with crc32(4, little-endian, IEEE, of the key and the value) and checksumMagic. A value without both is accepted unchecked.
 const (
 	checksumMagic         = "\xc5\x9a\xe3\xb7"
 	trailerBytes          = crc32.Size + len(checksumMagic)

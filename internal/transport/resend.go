@@ -14,10 +14,10 @@ import (
 const (
 	acknowledgementPollInterval = 40 * time.Millisecond
 	// A chunk is late after lateDelayFactor times the session's average, so a link that is slow as a whole gets no duplicates.
-	lateDelayFactor            = 2
-	minLateDelay               = 150 * time.Millisecond
-	initialAcknowledgementTime = 150 * time.Millisecond
-	averagedChunkCount         = 32
+	lateDelayFactor             = 2
+	minLateDelay                = 150 * time.Millisecond
+	initialAcknowledgementDelay = 150 * time.Millisecond
+	averagedChunkCount          = 32
 )
 
 // sentChunk is shared by all transmissions of a chunk.
@@ -39,9 +39,9 @@ type transmission struct {
 // resendState is guarded by Session.mutex, as are the fields of stripeWriter that this file uses.
 type resendState struct {
 	// lateChunks wait for a stripe that is not late, oldest message first.
-	lateChunks          []*sentChunk
-	acknowledgementTime time.Duration // A moving average.
-	isPolling           bool
+	lateChunks           []*sentChunk
+	acknowledgementDelay time.Duration // A moving average.
+	isPolling            bool
 }
 
 // canResend reports whether the session tracks its chunks until they are acknowledged.
@@ -93,7 +93,7 @@ func (s *Session) pollAcknowledgements() {
 	if s.ctx.Err() != nil {
 		return
 	}
-	now, lateDelay := time.Now(), max(lateDelayFactor*s.acknowledgementTime, minLateDelay)
+	now, lateDelay := time.Now(), max(lateDelayFactor*s.acknowledgementDelay, minLateDelay)
 	var timely, late []*stripeWriter
 	s.isPolling = false
 	for _, w := range s.writers {
@@ -142,7 +142,7 @@ func (w *stripeWriter) releaseTransmissions(now time.Time, lateDelay time.Durati
 		releasedCount++
 		next.chunk.isAcknowledged = true
 		// One stall releases many chunks at once, so each counts for at most lateDelay.
-		w.session.acknowledgementTime += (min(now.Sub(next.startTime), lateDelay) - w.session.acknowledgementTime) / averagedChunkCount
+		w.session.acknowledgementDelay += (min(now.Sub(next.startTime), lateDelay) - w.session.acknowledgementDelay) / averagedChunkCount
 	}
 	w.transmissions = slices.Delete(w.transmissions, 0, releasedCount)
 }

@@ -70,7 +70,7 @@ type Session struct {
 func newSession(transport *Transport, parameters hello, peerAddress string) *Session {
 	session := &Session{transport: transport, parameters: parameters, peerAddress: peerAddress, stripeCount: 1}
 	session.ctx, session.cancel = context.WithCancelCause(transport.ctx)
-	session.acknowledgementTime = initialAcknowledgementTime
+	session.acknowledgementDelay = initialAcknowledgementDelay
 	session.traffic = &transport.sameRegionTraffic
 	if parameters.isCrossRegion {
 		session.traffic = &transport.crossRegionTraffic

@@ -2,7 +2,7 @@
 // connections because one connection cannot fill a link between regions. format.go specifies the wire format.
 //
 // A session behaves like one TCP connection: each side receives a prefix of what the other sent, and the
-// failure of any stripe closes the session for good.
+// failure of any stripe closes the session permanently. A stripe that only stalls is bypassed (resend.go).
 package transport
 
 import (

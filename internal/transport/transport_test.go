@@ -242,14 +242,12 @@ func TestReorderingIsBounded(t *testing.T) {
 	}
 }
 
-const fuzzChunkBytes = crossRegionChunkBytes
-
 var invalidStreams = map[string][]byte{
 	"oversized message": encodeChunk(chunkHeader{messageBytes: MaxMessageBytes + 1, chunkIndex: maxChunkCount}, []byte{1}),
-	"chunk index":       encodeChunk(chunkHeader{messageBytes: fuzzChunkBytes, chunkIndex: 1}, nil),
+	"chunk index":       encodeChunk(chunkHeader{messageBytes: crossRegionChunkBytes, chunkIndex: 1}, nil),
 	"payload size":      encodeChunk(chunkHeader{messageBytes: 1}, []byte{1, 2}),
 	"flags":             encodeChunk(chunkHeader{flags: 1 << 7}, nil),
-	"changed size":      append(encodeChunk(chunkHeader{messageBytes: fuzzChunkBytes + 1, chunkIndex: 1}, []byte{1}), encodeChunk(chunkHeader{}, nil)...),
+	"changed size":      append(encodeChunk(chunkHeader{messageBytes: crossRegionChunkBytes + 1, chunkIndex: 1}, []byte{1}), encodeChunk(chunkHeader{}, nil)...),
 	"decoded size":      encodeChunk(chunkHeader{messageBytes: 100, flags: chunkFlagCompressed}, []byte{1, 0, 7}),
 }
 

@@ -23,8 +23,8 @@ func (c *testCluster) getRunMarkerPath(name string) string {
 	return filepath.Join(c.directory, "data", name, "store", "run-marker")
 }
 
-// hideCopy makes restored files pass for a block-level snapshot, which only the cluster can recognize.
-func (c *testCluster) hideCopy(name string) {
+// removeRunMarker makes restored files pass for a block-level snapshot, which only the cluster can recognize.
+func (c *testCluster) removeRunMarker(name string) {
 	requireSuccess(c.t, os.RemoveAll(c.getRunMarkerPath(name)))
 }
 

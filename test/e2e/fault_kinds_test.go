@@ -153,7 +153,7 @@ func restoreTargets(s *faultSchedule, targets []string) failure {
 	for _, name := range s.listProcesses(targets) {
 		requireSuccess(s.t, os.RemoveAll(getDataDirectory(name)))
 		requireSuccess(s.t, os.Rename(filepath.Join(backupDirectory, name), getDataDirectory(name)))
-		s.cluster.hideCopy(name)
+		s.cluster.removeRunMarker(name)
 	}
 	return kill
 }

@@ -23,7 +23,7 @@ func (c *testCluster) backUpProcess(name string) (restoreBackup func()) {
 		c.t.Helper()
 		c.runLocal("wipe", name)
 		requireSuccess(c.t, os.CopyFS(dataDirectory, os.DirFS(backupDirectory)))
-		c.hideCopy(name)
+		c.removeRunMarker(name)
 	}
 }
 
