@@ -3,7 +3,6 @@ package simulation
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -18,26 +17,7 @@ import (
 
 // Scenarios in which a group gets a new standby: a failover during the copy, and a copy that does not fit.
 
-func (c *scenario) requireProtection(expected string) {
-	response, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).ListVolumes, &epochvolv1.ListVolumesRequest{})
-	if c.requireSuccess(err); response.Volumes[0].Protection != expected {
-		c.reportFailure("the volume is %s, expected %s", response.Volumes[0].Protection, expected)
-	}
-}
-
-func (c *scenario) waitUntilWarning(text string) {
-	c.waitUntilTrue("the status warns that "+text, func() bool {
-		c.task.SleepFor(time.Second)
-		status, _ := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).GetStatus, &epochvolv1.GetStatusRequest{})
-		return slices.ContainsFunc(status.GetWarnings(), func(warning string) bool { return strings.Contains(warning, text) })
-	})
-}
-
-func (c *scenario) moveToWitness() {
-	c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[west]}))
-}
-
-func (c *scenario) findNeighbor(n *node) *node {
+func (c *scenario) findOtherNodeInRegion(n *node) *node {
 	return c.nodes[slices.IndexFunc(c.nodes, func(other *node) bool { return other != n && other.region == n.region })]
 }
 
@@ -107,7 +87,7 @@ func TestSecondCopyOnSlowLinkKeepsUpWithTheLog(t *testing.T) {
 	for name, startCopy := range map[string]func(*scenario) (secondCopy *node, expectedRangeCount int){
 		"learner": func(c *scenario) (*node, int) {
 			c.drainNode(c.standby)
-			return c.findNeighbor(c.standby), 2
+			return c.findOtherNodeInRegion(c.standby), 2
 		},
 		"former standby": func(c *scenario) (*node, int) {
 			c.moveToWitness()
@@ -181,7 +161,7 @@ func TestStandbyIsNotRebuiltWhereItDoesNotFit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 2, 10*time.Minute, func(c *scenario) {
 				c.growGroup(30)
-				others := []*node{c.findNeighbor(c.standby), c.witness, c.findNeighbor(c.witness)}
+				others := []*node{c.findOtherNodeInRegion(c.standby), c.witness, c.findOtherNodeInRegion(c.witness)}
 				for _, n := range others {
 					c.fillNodeUntil(n, 74)
 				}
@@ -204,7 +184,7 @@ func TestStandbyIsNotRebuiltWhereItDoesNotFit(t *testing.T) {
 func TestStandbyWithoutRoomIsNamedIfNoWitnessRemains(t *testing.T) {
 	runScenario(t, 2, 3*time.Second, func(c *scenario) {
 		c.growGroup(25)
-		neighbor := c.findNeighbor(c.standby)
+		neighbor := c.findOtherNodeInRegion(c.standby)
 		c.fillNodeUntil(neighbor, 74)
 		c.cutRegionPower(west, untilEnd)
 		c.waitUntilRegionState(west, wire.RegionState_REGION_STATE_FAILED)
@@ -221,7 +201,7 @@ func TestMoveReplacesWitnessThatCannotStoreTheCopy(t *testing.T) {
 		c.growGroup(30)
 		c.fillNodeUntil(c.witness, 74)
 		c.moveToWitness()
-		if c.waitUntilEpoch(2); c.group.record.Owner.Node != c.findNeighbor(c.witness).name {
+		if c.waitUntilEpoch(2); c.group.record.Owner.Node != c.findOtherNodeInRegion(c.witness).name {
 			c.reportFailure("the record is %s, expected the other node of the witness's region as the owner", describeRecord(c.group.record))
 		}
 	})

@@ -143,7 +143,7 @@ func (s *simulation) addFiller(n *node, duration time.Duration, percent uint64, 
 	appendFiller()
 }
 
-// isFullOfFiller reports a fault. A fast filler can cause it unasked, since the live bytes lag behind its appends.
+// isFullOfFiller reports whether filler data has filled the store, which counts as a fault. A filler can exceed its percent, since the live bytes lag behind its appends.
 func (n *node) isFullOfFiller() bool {
 	return n.fullDiskCount > 0 && n.instance != nil && n.instance.store.GetSpaceState() == store.SpaceFull
 }

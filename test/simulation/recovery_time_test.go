@@ -10,37 +10,6 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// observeForkReply applies the rules of a confirmation to each fork of reply, which may be nil.
-func (i *instance) observeForkReply(reply *wire.ForkList, isRemote bool) {
-	s := i.simulation
-	for _, fork := range reply.GetForks() {
-		e := s.findEpoch(s.findGroup(fork.GroupId), fork.Epoch)
-		s.countPath("fork confirmed on the lease session")
-		s.writeTrace("%s confirms the fork of %s", i.name, e)
-		replica, isSealed := i.getReplica(e.group), slices.Contains(e.sealedStores, i.getIdentity().StoreId)
-		isBehind := replica.Record.GetEpoch() == e.number && getReplicaEnd(replica.ReplicaState) < e.getFork()
-		// An empty range confirms only what another region already holds.
-		if !isRemote || isSealed || isBehind || e.getRemoteEnd() < e.getFork() {
-			s.reportFailure("node %s confirmed the fork of %s: isRemote=%t isSealed=%t ranges=%v remoteEnd=%d", i.name, e, isRemote, isSealed, replica.Ranges, e.getRemoteEnd())
-		}
-		e.confirmed, e.isForkConfirmed = max(e.confirmed, e.getFork()), true
-		i.checkDurability(e, e.getFork(), "confirmed")
-	}
-}
-
-// observeSourceRequest counts the prefetches, and lets faults interrupt them. request may be nil.
-func (i *instance) observeSourceRequest(request *wire.SourceRequest, source *node) {
-	if request == nil || request.Operation > wire.SourceOperation_SOURCE_OPERATION_RECORDS {
-		return
-	}
-	s := i.simulation
-	if replica := i.getReplica(s.findGroup(request.GroupId)); replica.SealedEpoch < request.Epoch && replica.Record.GetOwner().GetNode() != source.name {
-		s.countPath("prefetch")
-		s.writeTrace("%s prefetches (%d, %d] from %s", i.name, request.After, request.Through, source.name)
-		s.triggerFault()
-	}
-}
-
 func (c *scenario) getRanges(n *node) []store.Range { return n.instance.getReplica(c.group).Ranges }
 
 func (c *scenario) isStandbyOwnerSession(from *endpoint) bool {
