@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -128,8 +129,10 @@ func TestBacklogOfEitherSideOpensStripesAndEnablesCompression(t *testing.T) {
 		for range 1000 {
 			expectMessages(t, receiver, message)
 		}
-		if statistics := senderTransport.GetStatistics(); statistics.StripeCount != 6 || statistics.CompressionSavedBytes == 0 {
-			t.Errorf("isServerSending=%t: %+v, expected 6 stripes and compression", isServerSending, statistics)
+		// A handshake that loses a packet takes 1 s longer, and so can end after the backlog.
+		waitUntil(t, fmt.Sprintf("6 stripes are open with isServerSending=%t", isServerSending), func() bool { return senderTransport.GetStatistics().StripeCount == 6 })
+		if statistics := senderTransport.GetStatistics(); statistics.CompressionSavedBytes == 0 {
+			t.Errorf("isServerSending=%t: %+v, expected compression", isServerSending, statistics)
 		}
 	}
 }
