@@ -131,10 +131,10 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 	slices.Sort(response.AwayVolumes)
 	response.AwayVolumes = response.AwayVolumes[:min(len(response.AwayVolumes), maxAwayVolumeCount)]
 	if firstBlocked != nil {
-		response.Warnings = append(response.Warnings, fmt.Sprintf("%d groups are blocked. For volume %s, %s", blockedGroupCount, firstBlocked.record.Volumes[0].Name, firstBlocked.blockedReason))
+		response.Warnings = append(response.Warnings, fmt.Sprintf("blocked groups: %d. For volume %s, %s", blockedGroupCount, firstBlocked.record.Volumes[0].Name, firstBlocked.blockedReason))
 	}
 	if unmirroredCount > 0 {
-		response.Warnings = append(response.Warnings, fmt.Sprintf("%d volumes have no mirror: the loss of their owner's disk can cost the loss window (5 s)", unmirroredCount))
+		response.Warnings = append(response.Warnings, fmt.Sprintf("volumes without a mirror: %d. The loss of their owner's disk can cost the loss window (5 s)", unmirroredCount))
 	}
 	c.describeNodes(response, blockedReasons, now)
 	return response, blockedGroupCount
