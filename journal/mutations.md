@@ -2,7 +2,8 @@
 
 A test suite that passes proves little until it is seen to fail. `scripts/check-mutations` leaves out one rule at a time, through a build overlay.
 At commit eb536f0 a test failed for each of the first 51 mutations. At a1a94e4 there were 61, and one survived: `start-advances-position`,
-whose scenario passed without the rule. That test now also checks the rule itself. The failures are cut to 170 characters.
+whose scenario passed without the rule. That test now also checks the rule itself. The last 20 rows were run at 178bb68, which has 81 mutations.
+The failures are cut to 170 characters.
 
 - The first run, with random seeds alone, missed 13. Twelve got directed tests.
 - The thirteenth is not in the table: an owner that forgets a grant's seal of an epoch that it has not adopted yet. It still never serves, because no sealed follower confirms its fork
@@ -75,3 +76,23 @@ whose scenario passed without the rule. That test now also checks the rule itsel
 | `term-not-recorded` | A coordinator records its term before its first change | TestRestoredQuorumIsDetectedAfterItsRevisionCatchesUp: seed 0 failed at 10.815s: volume second is not usable: export second is not served |
 | `placeholder-without-wait` | A copy waits for a silent replica that may hold a corrupt block | TestBackfillWaitsForAbsentCopyOfCorruptBlock: seed 0 failed at 29.144s: block is unreadable or fails its checksum: group=9308565792289732873 volume=1 block=2 sequence=3 ( |
 | `placeholder-as-edge` | A partial write does not complete a placeholder | TestPartialWriteDoesNotCompletePlaceholder: seed 0 failed at 4.897s: node east-1 appended a wrong record: sector 17 of volume 1 holds write 0, expected write 3 of sequenc |
+| `rebuilt-record-starts-no-stream` | A follower accepts a stream with a record of a rebuilt quorum | TestOwnerShipsToWitnessBetweenRebuildAndNextEpoch: seed 0 failed at 9.713s: the witness's log ends at sequence 0, expected 3 |
+| `region-ignores-blocked-group` | A region waits for a standby whose group has no owner | TestRegionWaitsForGroupThatNeedsPromotion: seed 0 failed at 84.006s: region north is REGION_STATE_ACTIVE, although its standby is incomplete |
+| `region-waits-for-completed-candidate` | A region does not wait for a replica that a recovery has completed | TestSeeds: seed 44 failed at 135.503s: after 2m0s: region west is REGION_STATE_RESYNCING |
+| `promotion-refused-before-fetch` | The promotion of a group without an owner completes its standby in a resyncing region | TestRegionWaitsForGroupThatNeedsPromotion: seed 0 failed at 204.006s: after 2m0s: failed_precondition: recovery waits for region north, which is resyncing |
+| `witness-awaits-its-region` | A recovery that must wait for a region completes the standby | TestTwoResyncingRegionsDoNotWaitForEachOther: seed 0 failed at 163.890s: timeout until epoch 2 |
+| `marker-not-compared` | A run marker in another file than it was written to shows a copy | TestRunMarkerExposesOnlyCopiesOfOpenStores: restored in place after a stop: detectCopy returned false, <nil>, expected true |
+| `quorum-record-unverified` | A record that fails its checksum is not read | TestCorruptDatabaseIsNotReadAndIsReplaced: the snapshot has [{Change:{Key:/gpochvol/volume-to-keep Value:[111 114 105 103 105 110 97 108 32 118 97 108 117 101 214 169 235 53 197 154 227 183] IsDelete:false} Revisi |
+| `registration-advances-position` | A registration does not advance the position that a node reports | TestUncommittedRegistrationsDoNotHideRestore: seed 0 failed at 8.485s: group1 epoch 1 lost acknowledged sequence 3 at fork 2, and no report says so |
+| `repair-stops-at-first-block` | A read repairs every corrupt block that it meets | TestReadRepairsTheBlocksAfterAnUnrepairableOne: seed 1 failed at 6.971s: the read of the volume returned block is unreadable or fails its checksum: group=8220725838069997790 volume=1 block=2 sequence=3 (corruptBlockCou |
+| `stalled-session-kept` | A stalled log session is reopened within the loss window | TestStalledSessionIsReopenedWithinLossWindow: seed 0 failed at 8.705s: the lag is 3.505693204s, expected 0 after a new session |
+| `prefetch-ignores-horizon` | A fetch refuses a source whose horizon has risen | TestPrefetchRefusesWitnessWhoseHorizonHasRisen: seed 0 failed at 12.115s: the replica on node north-1, with ranges [{0 6}] and horizon 6, is wrong: sector 16 of volume 1 holds write 0, expected write 5 of sequence 5 (a |
+| `prefetch-beside-stream` | The start of a stream ends a prefetch | TestOwnerThatReturnsEndsPrefetch: seed 0 failed at 8.991s: panic: add range (2, 3]: group=9570365173071416135: it must end at or below horizon=2, or be empty and above end=3 |
+| `empty-range-confirms-inherited-log` | Only an owner without unconfirmed records asks for its fork on the lease session | TestRandomFaultsDuringRebalancing: at 10.265s: node north-2 confirmed the fork of group1 epoch 2: isRemote=true isSealed=false ranges=[{0 0} {7 7}] remoteEnd=4 |
+| `fork-reply-before-durable` | A follower confirms a fork on the lease session only once it is durable | TestSeeds: seed 233 failed at 20.338s: node east-1 has confirmed sequence 43 of group2 epoch 4, and a power loss would leave it with [{0 35}] |
+| `learner-confirms` | A write that only a learner holds is not confirmed | TestSeeds: seed 78 failed at 13.069s: the floor of group1 epoch 2 is 8, and only sequence 0 was confirmed |
+| `no-standby-without-room` | A group without a witness gets a new standby even if its copy does not fit | TestStandbyWithoutRoomIsNamedIfNoWitnessRemains: seed 0 failed at 108.712s: write 11 (export first, sectors 16+8, FUA false) got no reply |
+| `first-copy-resumes-at-once` | A paused first copy resumes only when a whole reply fits | TestPausedFirstCopyStaysPausedWhileNoReplyFits: seed 1 failed at 106.916s: the backfilled bytes grew from 5185536 to 6303744, expected a paused copy |
+| `large-backlog-reopened` | A session with a large backlog stays open through a stall | TestLargeBacklogIsSentOnItsSessionThroughAStall: seed 0 failed at 9.454s: link={Name:west-1 InFlightBytes:8569920 ExposedBytes:8536320 DrainBytesPerSecond:1.1653104213073395e+07} sessionCount=2, expected a backlog of at |
+| `second-copy-loses-backlog` | The log is retained for a second copy that slows the writers | TestSecondCopyOnSlowLinkKeepsUpWithTheLog: seed 0 failed at 25.964s: node north-2 holds [{0 107} {156 174}], expected 1 ranges that approach sequence 220 |
+| `window-holds-exposed-bytes` | The window never holds back acknowledged writes | TestLargeBacklogIsSentOnItsSessionThroughAStall: seed 0 failed at 9.454s: link={Name:west-1 InFlightBytes:5811264 ExposedBytes:8601984 DrainBytesPerSecond:1.1730089588110829e+07} sessionCount=1, expected a backlog of at |

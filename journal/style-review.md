@@ -41,3 +41,19 @@ The traces of 40 simulation seeds are identical before and after, apart from the
 | `Record.AppendVersions` repeats the layout | It splits two partial blocks into two versions, which the layout does not |
 | `replication` imports `nbd`, and `coordinator` imports `nbd` and `store` | Only for the request type, the URI and the record kinds |
 | Small `waitUntil` and `requireSuccess` functions in each test package | Their clocks and failure modes differ |
+
+## Third review: f029e76 to 2290e7e
+The README's commands ran unchanged again, and so did two node drains and a configuration with CRLF and a byte order mark. The demo took 29 s with its build.
+
+| Finding | Change |
+|---|---|
+| `stream.go` also selected the followers that receive the log, and two packages had a `fork.go` with different jobs | `routing.go` and `fork_confirmation.go` |
+| The list of an owner's streams and the comparison with `node_timeout` were each written five times | One function each |
+| The simulation's scenario harness and its checks of messages were inside other files | A file each |
+| `node drain` returns while the node's volumes are still on their way back to their region | The manual says so |
+| A transport test counted six stripes when its backlog had arrived, and failed in 6 of 84 runs (3 of 84 at f029e76). A lost handshake packet costs 1 s, so the sixth opened 0.2 s later | It waits for the handshakes |
+
+The traces of 100 simulation seeds are identical before and after the moves and renames.
+
+Left as it is: the coordinator's `getFill` and `canStoreCopy` estimate a node's used bytes in two ways, and only the second counts unmeasured groups and incoming copies beside unassigned data.
+One estimate would change the placement.
