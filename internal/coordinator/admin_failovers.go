@@ -37,7 +37,10 @@ func (c *Coordinator) MoveVolumes(task *eventloop.Task, request *epochvolv1.Move
 				if next.MoveRequestId = request.RequestId; next.VacatedNode == next.Owner.Node {
 					next.VacatedNode = "" // The group would return from the operator's target.
 				}
-				transactions = append(transactions, createGroupPut(next))
+				// A changed record would restart a move that is under way, and an explicit target is idempotent without its ID.
+				if isRepeated := target != "" && target == g.record.TargetRegion && next.VacatedNode == g.record.VacatedNode; !isRepeated {
+					transactions = append(transactions, createGroupPut(next))
+				}
 			}
 			for _, volume := range g.record.Volumes {
 				response.Names = append(response.Names, volume.Name)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/store"
@@ -212,4 +213,20 @@ func TestRandomFaultsDuringRebalancing(t *testing.T) {
 			vacatingCount.Add(int64(s.pathCounts["group vacates a node"]))
 		})
 	}
+}
+
+// Each change of the record would make the move that is under way lose its commit, and start again.
+func TestRepeatedMoveRequestLeavesTheRecordUnchanged(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		requestMove := func() uint64 {
+			c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[north]}))
+			return c.group.record.MoveRequestId
+		}
+		c.blockBackfills()
+		if firstID, secondID := requestMove(), requestMove(); secondID != firstID {
+			c.reportFailure("the second request replaced request %d: %s", firstID, describeRecord(c.group.record))
+		}
+		c.blockSessions(nil)
+		c.waitUntilTrue("the volume is in the target region", func() bool { return c.group.record.Owner.Region == regionNames[north] })
+	})
 }
