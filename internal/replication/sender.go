@@ -170,7 +170,7 @@ func (s *sender) resetSession() {
 	for _, o := range s.peer.engine.owners {
 		for _, next := range o.getStreamSlots() {
 			if next != nil && next.peer == s.peer && !next.isClosed {
-				next.isSynchronized = false
+				next.isSynchronized, next.minReceivedBytes = false, 0
 				next.restartStream()
 			}
 		}

@@ -35,6 +35,8 @@ type stream struct {
 	// commands precede the next record.
 	commands    []*wire.StreamCommand
 	releaseTime time.Duration
+	// A reply with less than minReceivedBytes precedes the last release, so its confirmation is obsolete.
+	minReceivedBytes uint64
 
 	// The follower's last confirmation in this epoch.
 	hasConfirmation bool
@@ -201,6 +203,9 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 		}})
 	}
 	for _, command := range s.commands {
+		if command.ReleaseThrough != 0 {
+			s.forgetRanges()
+		}
 		appendCommand(command)
 	}
 	s.commands = nil
@@ -247,11 +252,17 @@ func (e *Engine) findStream(p *peer, groupID, epoch, followerNumber uint64) *str
 	return nil
 }
 
+// forgetRanges counts the witness as empty from the batch that releases its ranges on.
+// If it became the standby meanwhile, its old ranges would otherwise justify the release of the only other copy.
+func (s *stream) forgetRanges() {
+	s.rangeBounds, s.end, s.minReceivedBytes = append(s.rangeBounds[:0], 0, 0), 0, s.peer.sender.sentBytes+1
+}
+
 // applyConfirmation records what a follower holds.
 func (e *Engine) applyConfirmation(p *peer, confirmation *wire.Confirmation, now time.Duration) {
 	s, bounds := e.findStream(p, confirmation.GroupID, confirmation.Epoch, confirmation.FollowerNumber), confirmation.RangeBounds
 	end := store.Sequence(bounds[len(bounds)-1])
-	if s == nil || end > s.owner.appended {
+	if s == nil || end > s.owner.appended || p.sender.receivedBytes < s.minReceivedBytes {
 		return
 	}
 	o := s.owner

@@ -511,3 +511,9 @@
     - file: internal/replication/sender.go
       old: "max(windowBytes, s.exposedBytes)"
       new: "max(windowBytes, 0)"
+- name: released-ranges-counted
+  rule: A witness counts as empty from the sending of its release on
+  edits:
+    - file: internal/replication/stream.go
+      old: "\t\t\ts.forgetRanges()\n"
+      new: "\t\t\t_ = s\n"
