@@ -68,5 +68,5 @@ One write of 1 MiB through an idle link was 4 s of lag by itself. The first such
 The smaller minimum window also lowers the throughput to a follower whose commits take longer than the window time; the witness takes over from such a standby.
 
 ## Limit
-Writes that are already acknowledged cannot be slowed. If both links fall to less than about a sixth of their rate at once under heavy load, those writes take longer
+Writes that are already acknowledged cannot be slowed. If both links fall to less than about a third of their rate at once under heavy load (fleet.md, run 54; a sixth on the emulated WAN), those writes take longer
 than the window to leave. Any scheme that acknowledges before the confirmation has this limit; the breach is logged and counted.

@@ -157,3 +157,33 @@ window again, so two cases are excluded: a stall that the other follower covers,
 **That did not end the breaches** (run 39). The lag rose twice, to 5.0 s at 7 s after the fault and to 6.1 s at 26 s, each time by 0.5 to 1 s a second, and then fell at once. Both nodes sent across the 80 ms link.
 A rise slower than time means that the session still confirmed something, so it was slow and not stopped. Neither sockets nor stolen time were sampled, and no slow machine had been replaced.
 stalled-stripes.md has the reproduction and the repair: the reopening was itself one of the causes.
+
+## Runs with resent chunks and the prefetch
+stalled-stripes.md and recovery-time.md have the changes. No slow machine was replaced. Every run that counts was checked, without a violation.
+
+| # | Nodes, blocks/s | Event | Result |
+|---|---|---|---|
+| 40 | 48, 300,000 and a burst, at a09f35c | Loss of the leader's region; return; failback | Longest outage 13.6 s. Lag 2.5 s in the surviving regions. |
+| 41, 42 | 48 | Burst; 600,000 for 60 s | 808,000 carried, lag 1.7 s. The second was carried, but its generators started up to 22 s apart, so run 47 repeated it. |
+| 43 | 48, 300,000 | Partition with clock steps | Last volume 11.2 s |
+| 44 | 48, all volumes in one region, 300,000 and a burst | Loss of that region | Last volume 13.1 s. The driver saved the controllers' logs too early. Busy volumes had waited up to 10 s before the fault, so the longest outage was 23 s. |
+| 45 | 300, 40,000 volumes | Loss; return; failback | **Two of 24 generators did not start.** 37,079 volumes had moved back when the run ended. |
+| 46 | 48, 300,000, at 4044d62 | 30 minutes | 301,600 carried; commit 16 / 158 ms, against 11 / 148 on bare TCP; **lag p99 1.36 s** |
+| 47 | The same, 600,000 for 90 s | None | 588,000 carried |
+| 48 | The same, 300,000 and a burst | Loss of a region without the leader | Last volume 12.3 s, lag 2.3 s |
+| 49 | As 44, at cb72c06 | The same | Last volume 13.7 s; longest outage 17.2 s. One machine was lost by its host before this run and the next. |
+| 50 | 294, 40,000 volumes | Loss of the region | Last volume 17.3 s |
+| 51 | 12 and 24 | None, and three times the rate | Only the first of four measurements counts: the driver started the second cluster over the first. |
+| 52, 53 | 6, MTU 1,500, at ac677ae | 0.1% and 1% loss | Lag at most 0.57 s |
+| 54 | The same, one region down, saturated | The link falls to a third, a quarter and a sixth | Lag 2.7, **5.1 and 7.0 s** |
+
+### Generators starved each other (run 45)
+Each generator began by listing all 40,000 volumes, and large listings take turns with the polls of the generators that already run. One timed out, and another was still starting at the fault.
+A generator now lists its own names, and all 24 started in run 50, within 19 s.
+
+### The documented limit was too generous (run 54)
+The guarantees said that the window holds until a saturated link falls to a sixth. That came from the emulated WAN, where the lag at saturation is 0.7 s. On a link that drops it is 1.1 s, so the limit is a third.
+A smaller budget would raise it, and would cost throughput on such a link. That was not tried. The earlier version was not run this way.
+
+### Unexplained
+In run 44 the quorum committed about 200 transactions a second before the fault, against about 60 in a balanced fleet. The number of proposals was the same.

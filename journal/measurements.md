@@ -221,3 +221,20 @@ through fio's rbd engine, 10 s each. Its setup is not in this repository. Its da
 | Seconds to drain; worst lag | 11.6, 14.2, 13.9 | 0.13, 0.13, 0.21 |
 
 `memory` ran once on that machine.
+
+## After resent chunks, learners and the prefetch
+`RUN_SECONDS=6 RATES="10000 75000 sustained" scripts/benchmark mix hot`, alternately on an idle machine.
+
+| | f029e76 | 2290e7e |
+|---|---|---|
+| Closed loop, 60 s, blocks/s | 77,600, 79,400, 76,800 | 86,100, 90,500, 74,400 |
+| Per core | 12,500, 12,300, 12,700 | 12,500, 12,800, 11,700 |
+| Commit p50 / p99 at 10,000, ms | 1.4 / 4.4, 1.2 / 3.3, 1.9 / 11 | 1.5 / 5.5, 1.3 / 3.7, 1.5 / 3.9 |
+| The same at 75,000 | 126 / 2,884, 3.9 / 11, 4.6 / 15 | 4.0 / 21, 3.7 / 13, 4.5 / 17 |
+| One volume: MB/s | 1,002, 971, 1,055 | 956, 963, 911 |
+| Writes/s | 112,600, 108,300, 113,600 | 108,200, 110,500, 101,600 |
+| Random reads/s | 103,400, 114,800, 105,600 | 120,300, 112,500, 102,600 |
+| Sequential reads, MB/s | 418, 459, 429 | 446, 444, 407 |
+
+Only one volume's MB/s moved beyond the spread of the runs: it is 5% lower at the median. The receiver's extra copy is the likely cause.
+The whole script took 9% longer and 21% more CPU time, outside its measurements. `bench` now inspects each volume that it reuses, which is the likely cause. Neither was profiled.

@@ -108,3 +108,10 @@ Only 2 of the 300 fixed seeds reached a decreasing fork, so an unrelated change 
 and so does any run of 5,000 seeds. The same holds for the repair of a block, which 23 of 2,000 seeds reach.
 
 After the last of these fixes, seeds 4,400,000 to 4,639,999 pass at a0fea6e, and seeds 4,700,000 to 4,799,999 at 1182158.
+
+## Seed 8006234, 1 in 60,000, at ac677ae
+**Confirmed writes were left on the owner alone.** A new volume's witness had the whole log, and the owner released it. In the same moment a move made that witness the standby.
+The owner still held its last confirmation, took it for complete, and released the old standby too. A power loss and a restored owner's disk then showed it: recovery waited, since no replica had sequence 5.
+
+The owner now counts a witness as empty from the batch that carries the release, and ignores the confirmations of earlier batches. Forgetting the ranges alone would not do,
+since a confirmation in flight would bring them back. The race itself has no directed test; `TestReleasedWitnessCountsAsEmptyBeforeItAnswers` covers the forgetting, and the seed passes.
