@@ -93,6 +93,8 @@ func (v joinView) decideWithoutLeader() joinDecision {
 	usableCount, precedingCount := 1, 0
 	for _, peer := range v.peers {
 		switch {
+		case peer.Raft.GetLeaderId() != 0 && !IsVoter(peer):
+			// A learner never campaigns, so it names its last leader for as long as no other is elected.
 		case peer.Raft != nil && peer.Raft.RaftClusterId == log.RaftClusterId:
 			if peer.Raft.LeaderId != 0 {
 				return joinDecision{reason: "the other controllers have a leader that does not answer this one"}

@@ -176,7 +176,11 @@ func TestDecideJoinWithoutALeader(t *testing.T) {
 	}
 	observer, foreign := newState(2, 50), newState(2, 50)
 	observer.ObservedIndexes, foreign.Log.RaftClusterId = map[uint64]uint64{1: 51}, 9
-	follower := &wire.MemberState{Raft: &wire.RaftState{RaftClusterId: 1, MemberId: 2, LeaderId: 3}}
+	newFollower := func(isLearner bool) *wire.MemberState {
+		members := []*wire.RaftMember{{Id: 2, Name: "2", IsLearner: isLearner}}
+		return &wire.MemberState{Name: "2", Raft: &wire.RaftState{RaftClusterId: 1, MemberId: 2, LeaderId: 3, Members: members}}
+	}
+	follower, learner := newFollower(false), newFollower(true)
 	for name, test := range map[string]struct {
 		peers    []*wire.MemberState
 		duration time.Duration
@@ -191,6 +195,8 @@ func TestDecideJoinWithoutALeader(t *testing.T) {
 		"observed beyond the log":          {[]*wire.MemberState{observer, newState(3, 50)}, time.Hour, actionWait},
 		"peer of another quorum":           {[]*wire.MemberState{foreign}, time.Hour, actionWait},
 		"peer follows an unreached leader": {[]*wire.MemberState{follower}, time.Hour, actionWait},
+		"learner names a stopped leader":   {[]*wire.MemberState{learner, newState(3, 50)}, 0, actionStart},
+		"learner is no part of a majority": {[]*wire.MemberState{learner}, time.Hour, actionWait},
 	} {
 		view := joinView{controllerCount: 3, local: newState(1, 50), peers: test.peers, majorityDuration: test.duration}
 		if decision := view.decideJoin(); decision.action != test.expected {
