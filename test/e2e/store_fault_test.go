@@ -171,10 +171,18 @@ func TestWitnessCoversAndThenReplacesAFullStandby(t *testing.T) {
 	c := startCluster(t, "--nodes-per-region", "1", "--capacity", "256MiB", "--rebuild-delay", "10s")
 	c.resizeNode("west-1", 32<<20)
 	c.createVolume("db", "1GiB", "east", "--standby", "west", "--mode", "sync")
-	_, err := c.writeChunks("db", chunkCount)
-	requireSuccess(t, err)
-	c.runOnVolume("db", "flush")
+	// The warning ends with the replacement, which on a slow machine precedes the last write.
+	connection, writeResult := c.dialExport(c.getURI("db")), make(chan error, 1)
+	go func() {
+		var err error
+		for index := 0; index < chunkCount && err == nil; index++ {
+			err = connection.WriteData(t.Context(), buildChunk(index), uint64(index)*chunkBytes)
+		}
+		writeResult <- err
+	}()
 	c.waitForWarning("node west-1 is full")
+	requireSuccess(t, <-writeResult)
+	c.runOnVolume("db", "flush")
 
 	c.waitForVolume("db", "a complete standby in north", func(v *volume) bool { return v.GetStandbyRegion() == "north" && hasCompleteStandby(v) })
 	// The full node, now the witness, releases its part of the volume.
