@@ -70,3 +70,17 @@ The smaller minimum window also lowers the throughput to a follower whose commit
 ## Limit
 Writes that are already acknowledged cannot be slowed. If both links fall to less than about a third of their rate at once under heavy load (fleet.md, run 54; a sixth on the emulated WAN), those writes take longer
 than the window to leave. Any scheme that acknowledges before the confirmation has this limit; the breach is logged and counted.
+
+## Open: a standby that returns to slow links
+The independent check at ac677ae saw one breach in a healthy region: 5.08 s, for 8 writes, none lost. The emulated links had 4 MB/s for four pairs of nodes and were overloaded several times, on a busy machine.
+The writes were acknowledged 0.6 s after the standby's region returned. The cause is not established.
+
+In the simulation, with 12 writers on links of 0.5 MB/s, a return raises the worst lag from 0.8 to 1.0 s to 1.7 to 1.8 s (four seeds).
+
+| Experiment, not kept | Worst lag after the return, s |
+|---|---|
+| Wrong guess: the standby sets the pace before its first confirmation. It sets none until then. | 1.8 to 2.2 |
+| The standby's link inherits no rate from the witness's | 1.2 to 1.6 |
+
+So the likely cause is an inherited rate that is several times the standby link's real share, with the full reserve of an idle link. Without inheritance a return stalls writers (first table).
+The next thing to try is to inherit the witness's queue delay with its rate, which removes the reserve only on saturated links.

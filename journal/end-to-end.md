@@ -65,3 +65,7 @@ and the standby catches up only afterwards. At 1 MB/s a light volume stalled for
 
 The default suite takes 340 s on 32 cores. With the test binary under the race detector, 29 of its tests took 29 minutes
 on two cores, summed over four shards. `GOFLAGS=-race` also instruments the servers; six scenarios found no race that way.
+
+## A warning that the test missed
+`TestWitnessCoversAndThenReplacesAFullStandby` failed once, at a load average of 95. Its 48 writes and the flush took 28 s, and by then the full standby had been replaced and the warning was gone.
+They take 3 to 9 s in 46 other runs under a similar load, so why they were slow is not known. The test now waits for the warning while the writes run.

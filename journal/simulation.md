@@ -115,3 +115,4 @@ The owner still held its last confirmation, took it for complete, and released t
 
 The owner now counts a witness as empty from the batch that carries the release, and ignores the confirmations of earlier batches. Forgetting the ranges alone would not do,
 since a confirmation in flight would bring them back. The race itself has no directed test; `TestReleasedWitnessCountsAsEmptyBeforeItAnswers` covers the forgetting, and the seed passes.
+After that fix, at df1f4a2, seeds 8,100,000 to 8,199,999 pass.
