@@ -143,3 +143,50 @@ None lost data or gave a wrong answer.
   `bench` stops at that error, so several runs with small stores had only the verifier's load from then on.
 - A node wiped during a failback changed the export names of 1 and 7 volumes, in 2 of 22 wipes. That is the documented case of a mirror that is not synchronized yet. No write was lost.
 - This check did not repeat 4,000 promotions at once, and did not drive `attach`, drills, the quorum's rebuild or the roles; their tests are in the first table.
+
+# The third check
+
+It followed the prefetch, the fork's confirmation on the lease session, learners, the run marker and resent chunks. The promises are those of the first table.
+
+## Method
+A new NBD client in Go, which imports nothing from the product, drove 24 volumes with 16 requests in flight on each: writes, unaligned writes, zeroes, FUA, flushes and reads.
+It recorded every request and reply, late ones included, and took each write's epoch and sequence from the session option. After each reconnect it read the whole volume, and probed the old connection,
+the old owner and the old name. A separate pass compared every byte, counted the sequences between two connections against the writes that were present, and compared each report's list and data.
+Each of 12 kinds of corruption of a record raised an alarm. Two `bench --history` loads ran beside it, and `epochvol check` passed on every history whose result was read.
+
+On one busy machine, with 0.3% loss, a `node_timeout` of 12 s and most stores on tmpfs, a region was killed, cut or paused after a stall of the standby's link, during a drain or a move to the witness's region,
+with skewed clocks, or just after another became `active`. It also returned after 3.5 to 9.5 s. Nodes crashed, were wiped or were restored from file copies, and controllers were lost. Nine runs overloaded links of 2 to 5 MB/s.
+Two runs with coverage counters showed 118 prefetches and 234 learners.
+
+The separate machines were 6 nodes, 3 controllers and 2 clients, with TLS, round trips of 40, 60 and 80 ms, 0.1 to 1% loss, and about 20,000 blocks/s offered. Their faults were power losses (a node, a region, all nodes),
+partitions with clients attached and clocks stepped by 30 and 45 s, a one-way partition, a stalled link, and a region lost in overload behind 40 Mbit/s for each node. Each region returned and failed back. The first run resent over 200 MB of chunks.
+
+## Results
+The counts add both records. The oldest lost write is counted from the first cut.
+
+| Code | Where | Scenarios | Operations | Reports | Lost writes | Oldest lost write | Longest recovery from a region loss |
+|---|---|---|---|---|---|---|---|
+| cb72c06 | 17 local runs | 218 | 10.8 million | 3,021 | 38,304 | 2.0 s | 14.6 s |
+| ac677ae | 6 local runs | 137 | 5.6 million | 1,881 | 28,506 | 2.1 s | 15.0 s |
+| ac677ae | Separate machines | 8 | 5.4 million | 734 | 7,609 | 1.2 s | 12.0 s |
+| a860407 | 7 local runs | 64 | 3.8 million | 913 | 15,453 | 2.3 s | 12.4 s |
+| a860407 | Separate machines, one of two clients | 7 | 2.2 million | 296 | 1,336 | 2.5 s | 12.2 s |
+| e30eeb7 | 6 local runs | 48 | 2.1 million | 539 | 6,227 | 1.8 s | 12.3 s |
+
+No read was wrong, no flushed write was lost, every lost write was listed, and no fenced owner answered. All 35 file copies got a new store ID, and no crash or power loss did.
+
+## Every alarm
+| Alarm | Cause | Outcome |
+|---|---|---|
+| 493 lost writes were 5 to 11.3 s older than the failure, in four episodes | The region was silent for 6 to 10 s, returned for under a second on overloaded links, and failed again. None was acknowledged more than 1.9 s before the first cut, or after the return. The volumes that were inspected showed `protected` at the second cut | No design avoids it. guarantees.md now counts from the first cut |
+| A failback did not end in 100 s | Each repeated request rewrote the record, so a sealed move lost its compare-and-swap: 117 batches of needless restarts | Fixed in ac677ae; the same load then had none |
+| **The quorum never started** | Both voters restarted while the third controller was a learner. A learner never campaigns, so it named its old leader, and both waited for that | Fixed in 9b03ba8. A directed script hung 3 times of 3 before, and 0 of 3 after |
+| **A lag of 5.08 s** in a healthy region, on one machine | Not established; see [admission](admission.md#open-a-standby-that-returns-to-slow-links) | Open. It was logged, and nothing was lost |
+| **A lag above 5 s for 8 groups** on separate machines, at a860407 | Not established. It came 18 and 32 s after a region's loss, on the remaining link: a constant 2.5 MB/s for each pair, 1% loss, overloaded. The log shows 5.01 to 5.07 s at the crossing; the peak was not sampled. Just before the second time, three handshakes from that owner timed out | Open, in one run of two. It was logged, and nothing was lost, but a second region's loss then would have exceeded the window |
+
+Every other logged lag breach came from a node or region that was cut off or paused.
+
+## Not covered
+- The second client's verdict in the last run on separate machines was not retrieved, and that run does not show that its moves to the witness's region had begun.
+- 9b03ba8 ran on one machine only, and those runs drew no wiped node.
+- 4,000 promotions at once, full stores, corrupt blocks, error replies, snapshots, resizes, drills, `attach`, the quorum's rebuild and the roles. Only `epochvol check` covered consistency groups.
