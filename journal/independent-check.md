@@ -155,7 +155,7 @@ the old owner and the old name. A separate pass compared every byte, counted the
 Each of 12 kinds of corruption of a record raised an alarm. Two `bench --history` loads ran beside it, and `epochvol check` passed on every history whose result was read.
 
 On one busy machine, with 0.3% loss, a `node_timeout` of 12 s and most stores on tmpfs, a region was killed, cut or paused after a stall of the standby's link, during a drain or a move to the witness's region,
-with skewed clocks, or just after another became `active`. It also returned after 3.5 to 9.5 s. Nodes crashed, were wiped or were restored from file copies, and controllers were lost. Nine runs overloaded links of 2 to 5 MB/s.
+with skewed clocks, or just after another became `active`. It also returned after 3.5 to 9.5 s. Nodes crashed, were wiped or were restored from file copies, and controllers were lost. Ten runs overloaded links of 2 to 5 MB/s.
 Two runs with coverage counters showed 118 prefetches and 234 learners.
 
 The separate machines were 6 nodes, 3 controllers and 2 clients, with TLS, round trips of 40, 60 and 80 ms, 0.1 to 1% loss, and about 20,000 blocks/s offered. Their faults were power losses (a node, a region, all nodes),
