@@ -69,3 +69,8 @@ on two cores, summed over four shards. `GOFLAGS=-race` also instruments the serv
 ## A warning that the test missed
 `TestWitnessCoversAndThenReplacesAFullStandby` failed once, at a load average of 95. Its 48 writes and the flush took 28 s, and by then the full standby had been replaced and the warning was gone.
 They take 3 to 9 s in 46 other runs under a similar load, so why they were slow is not known. The test now waits for the warning while the writes run.
+
+## Open: `exposed` after a cut link
+`TestWritesContinueWhenTheLinkToTheStandbyIsCut` failed once, with `-targets` at 7704d66: a volume stayed `exposed` instead of `degraded`, with all its writes confirmed and no lag.
+So, as far as the owner knew, the standby's range and the witness's did not join. Whether they really had a gap is not known; a gap would make a failover wait for the owner.
+Six further runs and three of the whole suite passed it. The newest changes on that path are `forgetRanges` and the fork's confirmation on the lease session.
