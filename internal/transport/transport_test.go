@@ -123,14 +123,16 @@ func TestBacklogOfEitherSideOpensStripesAndEnablesCompression(t *testing.T) {
 		if statistics := senderTransport.GetStatistics(); statistics.StripeCount != 1 || statistics.CompressionSavedBytes != 0 {
 			t.Fatalf("isServerSending=%t: %+v, expected one stripe and no compression without a backlog", isServerSending, statistics)
 		}
-		for range 1000 {
-			sender.SendMessage(message)
-		}
-		for range 1000 {
-			expectMessages(t, receiver, message)
-		}
-		// A handshake that loses a packet takes 1 s longer, and so can end after the backlog.
-		waitUntil(t, fmt.Sprintf("6 stripes are open with isServerSending=%t", isServerSending), func() bool { return senderTransport.GetStatistics().StripeCount == 6 })
+		// Stripes beyond minStripeLimit need a rate that a busy machine may not reach within one backlog.
+		waitUntil(t, fmt.Sprintf("6 stripes are open with isServerSending=%t", isServerSending), func() bool {
+			for range 1000 {
+				sender.SendMessage(message)
+			}
+			for range 1000 {
+				expectMessages(t, receiver, message)
+			}
+			return senderTransport.GetStatistics().StripeCount == 6
+		})
 		if statistics := senderTransport.GetStatistics(); statistics.CompressionSavedBytes == 0 {
 			t.Errorf("isServerSending=%t: %+v, expected compression", isServerSending, statistics)
 		}
