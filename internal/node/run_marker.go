@@ -34,14 +34,23 @@ func (d *dataDirectory) getRunMarker() runMarker {
 // formatRunningMarker returns the content of file while the store is open. On a filesystem without inode generations it is
 // a constant, because such inode numbers need not survive a restart.
 func formatRunningMarker(file *os.File) (string, error) {
-	var status unix.Stat_t
 	generation, err := unix.IoctlGetInt(int(file.Fd()), ioctlGetGeneration)
-	if err == nil {
-		if err := unix.Fstat(int(file.Fd()), &status); err != nil {
-			return "", fmt.Errorf("stat %s: %w", file.Name(), err)
-		}
+	if isIoctlUnsupported(err) {
+		return runningPrefix + "0 0\n", nil
+	} else if err != nil {
+		return "", fmt.Errorf("read the inode generation of %s, which tells a crashed store from a copy: %w", file.Name(), err)
+	}
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+		return "", fmt.Errorf("stat %s: %w", file.Name(), err)
 	}
 	return fmt.Sprintf("%s%d %d\n", runningPrefix, status.Ino, generation), nil
+}
+
+// isIoctlUnsupported accepts ENOTTY, and the ENOSYS and EINVAL that some subsystems return instead (Linux,
+// Documentation/driver-api/ioctl.rst). errors.ErrUnsupported matches ENOSYS and EOPNOTSUPP.
+func isIoctlUnsupported(err error) bool {
+	return errors.Is(err, unix.ENOTTY) || errors.Is(err, unix.EINVAL) || errors.Is(err, errors.ErrUnsupported)
 }
 
 // detectCopy reports whether the marker of an open store records another inode or generation than its file has.

@@ -1,10 +1,13 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestRunMarkerExposesOnlyCopiesOfOpenStores(t *testing.T) {
@@ -35,4 +38,22 @@ func TestRunMarkerExposesOnlyCopiesOfOpenStores(t *testing.T) {
 	requireSuccess(t, os.Remove(path))
 	requireSuccess(t, os.WriteFile(path, running, 0o600)) // ext4 and XFS reuse the inode number.
 	expectCopy("removed and restored", true)
+}
+
+func TestRunningMarkerIsConstantOnlyIfTheIoctlIsUnsupported(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	requireSuccess(t, err)
+	defer reader.Close()
+	defer writer.Close()
+	if content, err := formatRunningMarker(reader); content != "running 0 0\n" || err != nil {
+		t.Errorf("the marker of a pipe is %q (err=%v), expected the constant", content, err)
+	}
+
+	// Every ioctl fails with EBADF on an O_PATH descriptor, while fstat succeeds.
+	file, err := os.OpenFile(t.TempDir(), unix.O_PATH, 0)
+	requireSuccess(t, err)
+	defer file.Close()
+	if content, err := formatRunningMarker(file); !errors.Is(err, unix.EBADF) {
+		t.Errorf("the marker is %q (err=%v), expected %v", content, err, unix.EBADF)
+	}
 }
