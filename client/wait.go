@@ -185,8 +185,31 @@ func findNode(status *epochvolv1.GetStatusResponse, name string) (*epochvolv1.No
 	return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("node %q does not exist", name))
 }
 
-// WaitUntilDrained waits until the node name has no role in any group, or ctx ends.
+// WaitUntilDrained waits until the node name has no role in any group and its volumes have finished moving, or ctx ends.
+// They return from their standby region, so it also waits for the volumes that are moving to the node's region when it is called.
 func (c *Client) WaitUntilDrained(ctx context.Context, name string, reportProgress ProgressFunc) error {
+	node, err := c.GetNode(ctx, name)
+	if err != nil {
+		return err
+	}
+	response, err := c.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{})
+	if err != nil {
+		return err
+	}
+	var movingNames []string
+	for _, volume := range response.GetVolumes() {
+		if volume.GetNode() == name || volume.GetTargetRegion() == node.GetRegion() {
+			movingNames = append(movingNames, volume.GetName())
+		}
+	}
+	if err := c.waitUntilRolesRemoved(ctx, name, reportProgress); err != nil {
+		return err
+	}
+	_, err = c.WaitUntilMoved(ctx, movingNames, reportProgress)
+	return err
+}
+
+func (c *Client) waitUntilRolesRemoved(ctx context.Context, name string, reportProgress ProgressFunc) error {
 	maxRoleCount := 0
 	return pollUntilComplete(ctx, reportProgress, func() (Progress, error) {
 		status, err := c.GetStatus(ctx, &epochvolv1.GetStatusRequest{})

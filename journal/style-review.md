@@ -50,7 +50,7 @@ The README's commands ran unchanged again, and so did two node drains and a conf
 | `stream.go` also selected the followers that receive the log, and two packages had a `fork.go` with different jobs | `routing.go` and `fork_confirmation.go` |
 | The list of an owner's streams and the comparison with `node_timeout` were each written five times | One function each |
 | The simulation's scenario harness and its checks of messages were inside other files | A file each |
-| `node drain` returns while the node's volumes are still on their way back to their region | The manual says so |
+| `node drain` returns while the node's volumes are still on their way back to their region | The manual said so at first. The command now waits for those moves |
 | A transport test counted six stripes when its backlog had arrived, and failed in 6 of 84 runs (3 of 84 at f029e76). A lost handshake packet costs 1 s, so the sixth opened 0.2 s later | It waits for the handshakes |
 
 The traces of 100 simulation seeds are identical before and after the moves and renames.

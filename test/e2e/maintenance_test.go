@@ -97,3 +97,14 @@ func TestNodeIsAddedAndAnotherDrainedAndRemovedUnderLoad(t *testing.T) {
 		c.runOnVolume(name, "read -P 1 0 8M")
 	}
 }
+
+// The node gives up its last role before the last volumes have returned from their standby region.
+func TestDrainReturnsOnceItsVolumesAreServedInTheirRegion(t *testing.T) {
+	c := startCluster(t, "--nodes-per-region", "2")
+	c.runCommand("volume", "create", "db", "--count", "200", "--size", "1GiB", "--region", "east")
+	c.waitUntilRedundant()
+	c.runCommand("node", "drain", "east-1")
+	c.expectVolumes("served by east-2 without a pending move", func(v *volume) bool {
+		return v.GetNode() == "east-2" && v.GetTargetRegion() == "" && v.GetIsServing()
+	})
+}
