@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -28,11 +29,15 @@ func buildChunk(index int) (data []byte) {
 	return data
 }
 
-// writeChunks writes chunks 0 to chunkCount-1, or until the first error, and returns how many were acknowledged.
+// writeChunks is sendChunks on a new connection to the volume name.
 func (c *testCluster) writeChunks(name string, chunkCount int) (writtenCount int, err error) {
-	connection := c.dialExport(c.getURI(name))
+	return sendChunks(c.t.Context(), c.dialExport(c.getURI(name)), chunkCount)
+}
+
+// sendChunks writes chunks 0 to chunkCount-1, or until the first error, and returns how many were acknowledged.
+func sendChunks(ctx context.Context, connection *nbd.Client, chunkCount int) (writtenCount int, err error) {
 	for index := range chunkCount {
-		if err := connection.WriteData(c.t.Context(), buildChunk(index), uint64(index)*chunkBytes); err != nil {
+		if err := connection.WriteData(ctx, buildChunk(index), uint64(index)*chunkBytes); err != nil {
 			return index, err
 		}
 	}
@@ -147,11 +152,7 @@ func TestManyGroupsCannotOverrunFullFollowers(t *testing.T) {
 	var writers sync.WaitGroup
 	for _, connection := range connections {
 		writers.Go(func() {
-			var err error
-			for index := 0; err == nil; index++ {
-				err = connection.WriteData(ctx, buildChunk(index), uint64(index)*chunkBytes)
-			}
-			if !errors.Is(err, nbd.ErrNoSpace) {
+			if _, err := sendChunks(ctx, connection, math.MaxInt); !errors.Is(err, nbd.ErrNoSpace) {
 				t.Errorf("the error is %v, expected %v", err, nbd.ErrNoSpace)
 			}
 		})
@@ -174,10 +175,7 @@ func TestWitnessCoversAndThenReplacesAFullStandby(t *testing.T) {
 	// The warning ends with the replacement, which on a slow machine precedes the last write.
 	connection, writeResult := c.dialExport(c.getURI("db")), make(chan error, 1)
 	go func() {
-		var err error
-		for index := 0; index < chunkCount && err == nil; index++ {
-			err = connection.WriteData(t.Context(), buildChunk(index), uint64(index)*chunkBytes)
-		}
+		_, err := sendChunks(t.Context(), connection, chunkCount)
 		writeResult <- err
 	}()
 	c.waitForWarning("node west-1 is full")
