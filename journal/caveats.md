@@ -97,7 +97,7 @@ The rest was checked against the source of Linux 6.12 and etcd 3.7.4, and the ma
 
 | Assumption | Source | Effect, and the fix |
 |---|---|---|
-| etcd's database returns what was stored | Experiment; bbolt checksums only its meta pages | One flipped bit in one member changed a record, renamed it or hid it, and nodes delete a group that the leader's records lack. Each value now has a CRC of key and value, and such a member is replaced. etcd's own hash check was not used: its alarm stops the whole quorum. Revision numbers, tombstones and bbolt's structure remain unchecked, as do older values until they are rewritten. |
+| etcd's database returns what was stored | Experiment; bbolt checksums only its meta pages | One flipped bit in one member changed a record, renamed it or hid it, and nodes delete a group that the leader's records lack. Each value now has a CRC of key and value, and such a member is replaced. etcd's own hash check was not used: its alarm stops the whole quorum. Revision numbers, tombstones and bbolt's structure remain unchecked, as do older values until they are rewritten. At first any value without a trailer passed, and so did one whose checksum and magic were both overwritten. It must now be older than every valid value, which leaves that gap only for the oldest record. Closing it would refuse the first format. |
 | An event of a closed socket is harmless to the next one with its descriptor | epoll(7), on closing | `EPOLLRDHUP` was remembered, so the new reader spun without yielding: 214,630 reads in 200 ms. Events now carry a generation. |
 | `io_submit` with `RWF_NOWAIT` does not wait | `fs/iomap/direct-io.c` does not pass the flag to the block layer | On a stalled loop device with a full queue it waited for the whole stall, 2.0 s. As a raw system call it then blocks Go's garbage collector, and so the process. It is now an ordinary one. |
 | The same, for the access time | `ext4_dio_read_iter` calls `file_accessed` regardless | A read of a written segment could wait for the journal on the reactor's thread. Files are opened with `O_NOATIME`. The gain was not measured. |

@@ -1,10 +1,12 @@
 package quorum
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math"
 	"slices"
 	"time"
 
@@ -15,7 +17,8 @@ import (
 )
 
 // etcd's database has no checksums, and nodes delete a group whose record is missing. A stored value therefore ends
-// with crc32(4, little-endian, IEEE, of the key and the value) and checksumMagic. A value without both is accepted unchecked.
+// with crc32(4, little-endian, IEEE, of the key and the value) and checksumMagic. The first format had no such trailer.
+// A damaged trailer looks like none, so a value without one is accepted only if it is older than every value that has one.
 const (
 	checksumMagic         = "\xc5\x9a\xe3\xb7"
 	trailerBytes          = crc32.Size + len(checksumMagic)
@@ -33,21 +36,29 @@ func appendChecksum(key string, value []byte) []byte {
 }
 
 func removeChecksum(key string, stored []byte) (value []byte, isValid bool) {
-	length := len(stored) - trailerBytes
-	if length < 0 {
-		return stored, true
-	}
-	if binary.LittleEndian.Uint32(stored[length:]) == computeChecksum(key, stored[:length]) {
+	if length := len(stored) - trailerBytes; length >= 0 && binary.LittleEndian.Uint32(stored[length:]) == computeChecksum(key, stored[:length]) {
 		return stored[:length], true
 	}
-	return stored, string(stored[length+crc32.Size:]) != checksumMagic
+	return stored, false
 }
 
-// decodeEntry marks server as corrupt if entry fails its checksum.
-func (m *Member) decodeEntry(server *runningServer, entry *mvccpb.KeyValue, isDelete bool) (Event, error) {
+// findFirstCheckedRevision returns the lowest revision of an entry with a valid checksum, or math.MaxInt64.
+func findFirstCheckedRevision(entries []*mvccpb.KeyValue) int64 {
+	revision := int64(math.MaxInt64)
+	for _, entry := range entries {
+		if _, isValid := removeChecksum(string(entry.Key), entry.Value); isValid {
+			revision = min(revision, entry.ModRevision)
+		}
+	}
+	return revision
+}
+
+// decodeEntry marks server as corrupt if entry fails its checksum, or has none and is not below firstCheckedRevision.
+func (m *Member) decodeEntry(server *runningServer, entry *mvccpb.KeyValue, isDelete bool, firstCheckedRevision int64) (Event, error) {
 	key := string(entry.Key)
 	value, isValid := removeChecksum(key, entry.Value)
-	if !isValid {
+	isFirstFormat := entry.ModRevision < firstCheckedRevision && !bytes.HasSuffix(entry.Value, []byte(checksumMagic))
+	if !isValid && !isFirstFormat && !isDelete {
 		server.isCorrupt.Store(true)
 		m.logger.Error("a record fails its checksum; this member stops leading, and asks to be replaced", "key", key, "revision", entry.ModRevision)
 		return Event{}, errCorruptDatabase

@@ -2,30 +2,41 @@ package quorum
 
 import (
 	"bytes"
+	"log/slog"
+	"math"
 	"os"
 	"strings"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 )
 
 func TestCorruptDatabaseIsNotReadAndIsReplaced(t *testing.T) {
 	const key = "volume-to-keep"
-	for name, pattern := range map[string]string{"key prefix": schemaPrefix + key, "key": "/" + key, "value": "original value"} {
+	stored := string(appendChecksum(schemaPrefix+key, []byte("original value")))
+	flipBit := func(pattern string) [2]string {
+		return [2]string{pattern, pattern[:1] + string(pattern[1]^2) + pattern[2:]}
+	}
+	for name, replacement := range map[string][2]string{
+		"key prefix": flipBit(schemaPrefix + key), "key": flipBit("/" + key), "value": flipBit("original value"),
+		"trailer": {stored, "original" + strings.Repeat("\x00", len(stored)-len("original"))},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := startTestCluster(t)
 			change := Change{Key: schemaPrefix + key, Value: []byte("original value")}
-			c.waitUntil("the put commits", func() bool {
-				return c.members[0].CommitTransactions(t.Context(), []Transaction{{Changes: []Change{change}}})[0].IsCommitted
-			})
+			older := Change{Key: schemaPrefix + "older"}
+			for _, put := range []Change{older, change} {
+				c.waitUntil("the put commits", func() bool {
+					return c.members[0].CommitTransactions(t.Context(), []Transaction{{Changes: []Change{put}}})[0].IsCommitted
+				})
+			}
 			oldID := c.getMemberID(0)
 			c.stopMembers(0)
 			path := datadir.ToBackendFileName(c.config.Controllers[0].DataDirectory)
 			database, err := os.ReadFile(path)
 			c.checkError(err)
-			flipped := []byte(pattern)
-			flipped[1] ^= 2
-			c.checkError(os.WriteFile(path, bytes.ReplaceAll(database, []byte(pattern), flipped), 0o600))
+			c.checkError(os.WriteFile(path, bytes.ReplaceAll(database, []byte(replacement[0]), []byte(replacement[1])), 0o600))
 			c.startMembers(false, 0)
 			c.waitUntilReady(0)
 			// Only a leader reads the records.
@@ -35,8 +46,8 @@ func TestCorruptDatabaseIsNotReadAndIsReplaced(t *testing.T) {
 			})
 
 			events := c.readSnapshot(0).Events
-			if len(events) != 1 || events[0].Key != change.Key || !bytes.Equal(events[0].Value, change.Value) {
-				t.Errorf("the snapshot has %+v, expected %+v", events, change)
+			if len(events) != 2 || events[0].Key != older.Key || events[1].Key != change.Key || !bytes.Equal(events[1].Value, change.Value) {
+				t.Errorf("the snapshot has %+v, expected %+v and %+v", events, older, change)
 			}
 			if c.getMemberID(0) == oldID {
 				t.Errorf("member %x was not replaced", oldID)
@@ -47,11 +58,14 @@ func TestCorruptDatabaseIsNotReadAndIsReplaced(t *testing.T) {
 
 func TestEveryFlippedBitOfStoredValueIsHarmless(t *testing.T) {
 	key, value := schemaPrefix+"key", strings.Repeat("value", 3)
+	member := &Member{logger: slog.New(slog.DiscardHandler)}
 	for bitIndex := range 8 * len(appendChecksum(key, []byte(value))) {
 		stored := appendChecksum(key, []byte(value))
 		stored[bitIndex/8] ^= 1 << (bitIndex % 8)
-		if actual, isValid := removeChecksum(key, stored); isValid && string(actual) != value {
-			t.Errorf("bitIndex=%d: the value is %q, expected %q or an error", bitIndex, actual, value)
+		// The entry is the oldest, so it could be of the first format.
+		entry := &mvccpb.KeyValue{Key: []byte(key), Value: stored}
+		if event, err := member.decodeEntry(&runningServer{}, entry, false, math.MaxInt64); err == nil && string(event.Value) != value {
+			t.Errorf("bitIndex=%d: the value is %q, expected %q or an error", bitIndex, event.Value, value)
 		}
 	}
 }

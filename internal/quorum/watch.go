@@ -66,7 +66,7 @@ func (m *Member) watchFromSnapshot(ctx context.Context, apply func(Update)) erro
 			return fmt.Errorf("watch: %w", err)
 		}
 		for _, event := range response.Events {
-			decoded, err := m.decodeEntry(server, event.Kv, event.Type == clientv3.EventTypeDelete)
+			decoded, err := m.decodeEntry(server, event.Kv, event.Type == clientv3.EventTypeDelete, snapshot.Revision)
 			if err != nil {
 				return err
 			}
@@ -89,8 +89,9 @@ func (m *Member) readSnapshot(ctx context.Context, server *runningServer) (Updat
 		return Update{}, fmt.Errorf("read snapshot: %w", err)
 	}
 	snapshot := Update{IsSnapshot: true, Revision: response.Header.Revision, Events: make([]Event, len(response.Kvs))}
+	firstCheckedRevision := findFirstCheckedRevision(response.Kvs)
 	for index, entry := range response.Kvs {
-		if snapshot.Events[index], err = m.decodeEntry(server, entry, false); err != nil {
+		if snapshot.Events[index], err = m.decodeEntry(server, entry, false, firstCheckedRevision); err != nil {
 			return Update{}, err
 		}
 	}

@@ -377,8 +377,8 @@
   package: ./internal/quorum
   edits:
     - file: internal/quorum/checksum.go
-      old: "if !isValid {"
-      new: "if !isValid && isDelete {"
+      old: "if !isValid && !isFirstFormat && !isDelete {"
+      new: "if !isValid && !isFirstFormat && isDelete {"
 - name: position-not-from-peers
   rule: The positions that peers heard count against a starting store
   edits:
