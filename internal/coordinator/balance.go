@@ -72,7 +72,7 @@ func (c *Coordinator) selectDepartures(now time.Duration) map[*group]*node {
 		if n.departing.dataBytes >= n.releasingBytes || now-n.releaseTime >= releaseTimeout {
 			n.releasingBytes, n.releaseTime = n.departing.dataBytes, now
 		}
-		if fill := p.getFill(n, 0); p.isAvailable(n) && (n.status.IsFull || fill > p.fillLimits[n.region]+fillHysteresis) {
+		if fill := p.getFill(n, nil); p.isAvailable(n) && (n.status.IsFull || fill > p.fillLimits[n.region]+fillHysteresis) {
 			c.relieveNode(n, n.status.IsFull || fill >= urgentFill, p, selected)
 		}
 	}

@@ -26,9 +26,18 @@ func (p *placement) reserveChoices(factor int64) {
 	}
 }
 
-// getFill returns the part of n's usable bytes that is taken once its copies are complete and addedBytes are stored.
-func (p *placement) getFill(n *node, addedBytes int64) float64 {
-	return float64(max(int64(n.status.GetLiveBytes()), n.getAssignedBytes())+p.sumChosenBytes(n)+addedBytes) / n.getCapacity()
+// getFill returns the part of n's usable bytes that is taken once its copies are complete, with a copy of the group of added unless that is nil.
+func (p *placement) getFill(n *node, added *wire.GroupRecord) float64 {
+	// The live bytes include what no record assigns to n, such as a witness's log.
+	liveBytes := int64(n.status.GetLiveBytes())
+	if added != nil {
+		// The incoming bytes are too high until a standby's first confirmation, so they may delay a copy but move no replica.
+		liveBytes += p.sumIncomingBytes(n)
+		if entry := added.FindFollower(n.record.Name); entry != nil && entry.Role == wire.Role_ROLE_STANDBY {
+			liveBytes = 0 // They may include this former standby's copy.
+		}
+	}
+	return float64(max(liveBytes, n.getAssignedBytes())+p.sumChosenBytes(n)+p.coordinator.getGroupLoad(added).dataBytes) / n.getCapacity()
 }
 
 // sumIncomingBytes returns what the first copies to n have yet to transfer.
@@ -52,15 +61,7 @@ func (p *placement) sumIncomingBytes(n *node) int64 {
 
 // canStoreCopy reports whether n stays within maxCopyFill with a copy of the group of record.
 func (p *placement) canStoreCopy(n *node, record *wire.GroupRecord) bool {
-	assigned := n.roleLoads[roleOwner].addLoad(n.roleLoads[wire.Role_ROLE_STANDBY])
-	size, _ := p.scale.normalizeLoad(assigned)
-	usedBytes := int64(size * p.scale.unitBytes)
-	// The live bytes include what no record assigns to n, such as a witness's log. They may include a former standby's copy.
-	if entry := record.FindFollower(n.record.Name); entry == nil || entry.Role != wire.Role_ROLE_STANDBY {
-		usedBytes = max(usedBytes, int64(n.status.LiveBytes)+p.sumIncomingBytes(n))
-	}
-	return !n.status.IsFull && !n.status.IsFirstCopyPaused &&
-		float64(usedBytes+p.sumChosenBytes(n)+p.coordinator.getGroupLoad(record).dataBytes) <= maxCopyFill*n.getCapacity()
+	return !n.status.IsFull && !n.status.IsFirstCopyPaused && p.getFill(n, record) <= maxCopyFill
 }
 
 // isWithinFillLimit reports whether n can take role in the group of record and stay within its region's limit.
@@ -69,7 +70,7 @@ func (p *placement) isWithinFillLimit(n *node, role wire.Role, record *wire.Grou
 	case wire.Role_ROLE_MIRROR:
 		return true // A mirror stores nothing.
 	case wire.Role_ROLE_WITNESS:
-		return !n.status.IsFull && p.getFill(n, 0) <= p.fillLimits[n.region]
+		return !n.status.IsFull && p.getFill(n, nil) <= p.fillLimits[n.region]
 	}
-	return p.getFill(n, p.coordinator.getGroupLoad(record).dataBytes) <= p.fillLimits[n.region] && p.canStoreCopy(n, record)
+	return p.getFill(n, record) <= p.fillLimits[n.region] && p.canStoreCopy(n, record)
 }

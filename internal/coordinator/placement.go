@@ -41,7 +41,7 @@ func (c *Coordinator) newPlacement(now time.Duration) *placement {
 		var usedBytes, capacityBytes float64
 		for _, n := range r.nodes {
 			if p.isAvailable(n) {
-				usedBytes, capacityBytes = usedBytes+p.getFill(n, 0)*n.getCapacity(), capacityBytes+n.getCapacity()
+				usedBytes, capacityBytes = usedBytes+p.getFill(n, nil)*n.getCapacity(), capacityBytes+n.getCapacity()
 			}
 		}
 		p.fillLimits[r] = max(minFillLimit, usedBytes/max(capacityBytes, 1)+fillLimitMargin)
