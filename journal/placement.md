@@ -58,7 +58,19 @@ Refusing every standby without room was rejected for a group that has none. With
 for leases and the log, and the node pauses the copy at 91%. That limit also covers volumes that grow during their copy. It does not apply to a
 catch-up, or a region with a nearly full node could not finish resynchronizing. Checked only before each piece, it was overshot by 3 points on a store of 12 MiB.
 
-Not built: while a lost standby waits, its witness stores the log without such a limit, because the loss window needs it. Under sustained writes of new blocks, that node can still fill up.
+## A witness that fills its node
+At first a witness had no such limit. Two scenarios wrote 30% of a store to a volume whose witness was on a node at 74%. With the standby's region away, the node reached 94.5%
+before the writer got `ENOSPC`. During a first copy, in which the witness gets the log although the standby confirms it, it reached 100.7%. Its own volumes refuse writes at 94%.
+
+| Option | Result |
+|---|---|
+| Leave it: a follower is full at 97% | The degraded volumes gain 6 points of space and then fail anyway. By then the node's own volumes have failed too, and its standbys are full. |
+| A witness is full at 91% | A node that its own volumes have filled would fail another region's writers in every restart of their standby. The third scenario fails with it. |
+| The witness refuses records at a limit | Not built. It would refuse acknowledged writes that a dead standby never got, which breaks the loss window while there is space. |
+| **Full at 91%, once the witness data is 3% of the node** | Chosen. The node reports the difference, and the owners apply it: they refuse writes if the standby is out, and stop the witness's log if the standby is current. |
+
+The cost is that writers whose standby is away get `ENOSPC` up to 6 points earlier. The limit does not apply to a standby that grants leases and has space but lags or is stalled:
+refusing would turn a slow link into errors. Its witness still grows until the standby is current or replaced.
 
 ## Load
 48 nodes, 3,996 volumes, Zipf write rates (the busiest has 16 times the mean), exponential sizes. The region's nodes return one second apart.

@@ -87,12 +87,13 @@ type Engine struct {
 	// batch is the one that a sender is filling.
 	batch batch
 
-	admission  admissionState
-	spaceQueue spaceQueue
-	commit     commitState
-	reads      readState
-	backfill   backfillState
-	metrics    Metrics
+	admission    admissionState
+	spaceQueue   spaceQueue
+	witnessSpace witnessSpace
+	commit       commitState
+	reads        readState
+	backfill     backfillState
+	metrics      Metrics
 
 	verificationCount uint32
 	nextLoadTime      time.Duration

@@ -14,7 +14,8 @@ func (o *owner) updateStreams(now time.Duration) {
 	o.isMirrorLeaving = o.mirror != nil && (o.mirror.peer.record.GetIsDraining() || o.group.metadata.Record.VacatedNode == o.mirror.peer.name)
 	standby, witness := o.standby, o.witness
 	if witness != nil {
-		isNeeded := !standby.isCurrent(now) || standby.hasConfirmation && !standby.isComplete() && (o.hasFormerStandby() || !o.areHolesCovered())
+		isNeeded := !standby.isCurrent(now) ||
+			standby.hasConfirmation && !standby.isComplete() && !witness.peer.isWitnessFull() && (o.hasFormerStandby() || !o.areHolesCovered())
 		if isNeeded {
 			o.witnessNeededTime = now
 		}

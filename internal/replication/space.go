@@ -89,13 +89,14 @@ func (e *Engine) pollSpace() {
 func (e *Engine) updateSpaceState() {
 	usage := e.store.GetUsage()
 	e.admission.isFull = usage.LiveBytes > usage.UsableBytes/100*ownerFullPercent
+	e.measureWitnessSpace(usage)
 }
 
 func (e *Engine) describeSpace() *wire.FollowerSpace {
 	usage := e.store.GetUsage()
 	space := &wire.FollowerSpace{UnappliedBytes: usage.UnappliedBytes}
 	if limitBytes := usage.UsableBytes / 100 * followerFullPercent; usage.LiveBytes < limitBytes && e.store.GetSpaceState() != store.SpaceFull {
-		space.FreeBytes = limitBytes - usage.LiveBytes
+		space.FreeBytes, space.ReservedBytes = limitBytes-usage.LiveBytes, limitBytes-min(limitBytes, e.getWitnessLimitBytes(usage))
 	}
 	return space
 }
@@ -108,10 +109,10 @@ func (o *owner) findFollowerSpace(w *write, now time.Duration) store.SpaceState 
 		return store.SpaceAvailable
 	}
 	for _, s := range [...]*stream{o.standby, o.witness} {
-		if !s.hasLease(now) || dataBytes > s.peer.space.GetFreeBytes() {
+		if !s.hasLease(now) || dataBytes > s.getFreeBytes(now) {
 			continue
 		}
-		if s.peer.getPendingBytes()+dataBytes <= s.peer.space.FreeBytes {
+		if s.peer.getPendingBytes()+dataBytes <= s.getFreeBytes(now) {
 			return store.SpaceAvailable
 		}
 		state = store.SpaceThrottled

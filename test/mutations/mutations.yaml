@@ -493,6 +493,24 @@
     - file: internal/replication/space.go
       old: " || b.isFirstCopyPaused && spaceBytes < backfillCommitBytes"
       new: ""
+- name: witness-fills-its-node
+  rule: An owner admits no write that would take the witness's node past its limit
+  edits:
+    - file: internal/replication/witness_space.go
+      old: "return s.peer.getWitnessFreeBytes()"
+      new: "return s.peer.space.GetFreeBytes()"
+- name: full-witness-gets-log
+  rule: A witness at its limit gets no log that the standby confirms
+  edits:
+    - file: internal/replication/routing.go
+      old: " && !witness.peer.isWitnessFull()"
+      new: ""
+- name: witness-without-minimum
+  rule: A witness may take a minimum of a node that other data has filled
+  edits:
+    - file: internal/replication/witness_space.go
+      old: "const minWitnessPercent = 3"
+      new: "const minWitnessPercent = 0"
 - name: large-backlog-reopened
   rule: A session with a large backlog stays open through a stall
   edits:

@@ -22,7 +22,10 @@ func (c *scenario) findOtherNodeInRegion(n *node) *node {
 }
 
 // growGroup overwrites the volume and takes a snapshot, until the group fills percent of a node's usable bytes.
-func (c *scenario) growGroup(percent uint64) {
+func (c *scenario) growGroup(percent uint64) { c.requireSuccess(c.tryGrowGroup(percent, 0)) }
+
+// tryGrowGroup is growGroup, but waits interval after each snapshot, and returns the error of a refused write.
+func (c *scenario) tryGrowGroup(percent uint64, interval time.Duration) error {
 	const sizeBytes = maxVolumeBlocks * store.BlockSizeBytes
 	_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).ResizeVolume, &epochvolv1.ResizeVolumeRequest{Name: "first", SizeBytes: sizeBytes})
 	c.requireSuccess(err)
@@ -30,13 +33,17 @@ func (c *scenario) growGroup(percent uint64) {
 	c.connection.closeConnection()
 	c.connectToOwner()
 	for index := range c.owner.instance.store.GetUsage().UsableBytes / 100 * percent / sizeBytes {
-		c.requireSuccess(c.awaitOperation(c.task, c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Length: sizeBytes})))
+		if err := c.awaitOperation(c.task, c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Length: sizeBytes})); err != nil {
+			return err
+		}
 		_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).CreateSnapshot, &epochvolv1.CreateSnapshotRequest{
 			RequestId: index + 1, Target: "first", Name: fmt.Sprint("snapshot-", index),
 		})
 		c.requireSuccess(err)
+		c.task.SleepFor(interval)
 	}
 	c.task.SleepFor(3 * time.Second)
+	return nil
 }
 
 func (c *scenario) fillNodeUntil(n *node, percent uint64) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -59,5 +60,47 @@ func TestReleasedWitnessCountsAsEmptyBeforeItAnswers(t *testing.T) {
 			c.reportFailure("the owner's status is %v, expected one group whose witness holds nothing", groups)
 		}
 		c.blockSessions(nil)
+	})
+}
+
+// The standby's region is away, so the witness is the only follower.
+func TestWitnessLeavesSpaceForTheWritesOfItsNode(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.faults.allowsFullDisk = true
+		c.fillNodeUntil(c.witness, 74)
+		c.cutRegionPower(north, untilEnd)
+		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_FAILED)
+		if c.tryGrowGroup(30, 0) == nil {
+			c.reportFailure("every write was acknowledged, expected a lack of space")
+		}
+		c.requirePath("write refused for lack of space")
+		c.task.SleepFor(lossWindow)
+		c.requireWritableNode(c.witness)
+		c.waitUntilWarning("node " + c.witness.name + " is nearly full")
+	})
+}
+
+// The standby confirms every write, so the witness's limit refuses none. Each write is up to 3% of a store, and the log stops after 1 s.
+func TestWitnessLeavesSpaceDuringFirstCopy(t *testing.T) {
+	runScenario(t, 1, 10*time.Minute, func(c *scenario) {
+		c.fillNodeUntil(c.witness, 74)
+		c.blockBackfills()
+		c.faults.maxDiskLossCount = 1
+		c.loseDisk(c.standby, vfs.NewMemory(), 0)
+		c.task.SleepFor(10 * time.Second)
+		c.requireSuccess(c.tryGrowGroup(30, 2*time.Second))
+		c.requireWritableNode(c.witness)
+	})
+}
+
+// Otherwise the volumes that have filled a node would fail the writers of another region in each outage of their standby.
+func TestWitnessOnNodeFullOfOtherDataCoversAnOutage(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.fillNodeUntil(c.witness, 91)
+		c.cutRegionPower(north, untilEnd)
+		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_FAILED)
+		c.writeBlocks(2, 3, 4)
+		c.task.SleepFor(lossWindow)
+		c.writeBlocks(5)
 	})
 }

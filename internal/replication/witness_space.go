@@ -1,0 +1,69 @@
+package replication
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+)
+
+// A witness's ranges grow for as long as the standby is away. They stop at firstCopyPausePercent, so that the node's own volumes
+// stay writable, unless they are below minWitnessPercent, so that a node full of other data still covers a short outage.
+// The owners apply the limit. A witness stores whatever it is sent, since the loss window depends on that.
+const minWitnessPercent = 3
+
+// witnessSpace is the last measurement of a store's use.
+type witnessSpace struct {
+	// otherBytes is the live bytes of the node's owned groups and standbys. It includes the rest while that cannot affect the limit.
+	otherBytes uint64
+	nextTime   time.Duration
+}
+
+// getWitnessLimitBytes returns the live bytes at which the store takes no more writes as a witness.
+func (e *Engine) getWitnessLimitBytes(usage store.Usage) uint64 {
+	return max(usage.UsableBytes/100*firstCopyPausePercent, e.witnessSpace.otherBytes+usage.UsableBytes/100*minWitnessPercent)
+}
+
+// measureWitnessSpace updates otherBytes. The store's index may block, so it is read in a task.
+func (e *Engine) measureWitnessSpace(usage store.Usage) {
+	w, now := &e.witnessSpace, e.getTime()
+	if now < w.nextTime {
+		return
+	}
+	if usage.LiveBytes <= usage.UsableBytes/100*(firstCopyPausePercent-minWitnessPercent) {
+		w.otherBytes = usage.LiveBytes
+		return
+	}
+	w.nextTime = math.MaxInt64
+	witnesses := slices.DeleteFunc(e.listGroups(), func(g *group) bool { return g.end == 0 || g.isNamedOwner() || g.isStandby() })
+	e.scheduler.SpawnTask(func(task *eventloop.Task) {
+		var witnessBytes, groupBytes uint64
+		var err error
+		task.RunBlocking(func() {
+			for index := 0; index < len(witnesses) && err == nil; index++ {
+				groupBytes, err = e.store.EstimateScanBytes(witnesses[index].id, store.Range{End: math.MaxInt64})
+				witnessBytes += groupBytes
+			}
+		})
+		if w.nextTime = now + loadInterval; e.checkStoreError(err) == nil {
+			w.otherBytes = usage.LiveBytes - min(usage.LiveBytes, witnessBytes)
+		}
+	})
+}
+
+// getFreeBytes returns the space that the follower has reported for new writes of the group.
+func (s *stream) getFreeBytes(now time.Duration) uint64 {
+	if s == s.owner.witness && !s.owner.standby.isCurrent(now) {
+		return s.peer.getWitnessFreeBytes()
+	}
+	return s.peer.space.GetFreeBytes()
+}
+
+func (p *peer) getWitnessFreeBytes() uint64 {
+	return p.space.GetFreeBytes() - min(p.space.GetFreeBytes(), p.space.GetReservedBytes())
+}
+
+// isWitnessFull is false until the peer has reported its space.
+func (p *peer) isWitnessFull() bool { return p.space != nil && p.getWitnessFreeBytes() == 0 }
