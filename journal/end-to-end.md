@@ -70,7 +70,20 @@ on two cores, summed over four shards. `GOFLAGS=-race` also instruments the serv
 `TestWitnessCoversAndThenReplacesAFullStandby` failed once, at a load average of 95. Its 48 writes and the flush took 28 s, and by then the full standby had been replaced and the warning was gone.
 They take 3 to 9 s in 46 other runs under a similar load, so why they were slow is not known. The test now waits for the warning while the writes run.
 
-## Open: `exposed` after a cut link
+## `exposed` after a cut link
 `TestWritesContinueWhenTheLinkToTheStandbyIsCut` failed once, with `-targets` at 7704d66: a volume stayed `exposed` instead of `degraded`, with all its writes confirmed and no lag.
-So, as far as the owner knew, the standby's range and the witness's did not join. Whether they really had a gap is not known; a gap would make a failover wait for the owner.
-Six further runs and three of the whole suite passed it. The newest changes on that path are `forgetRanges` and the fork's confirmation on the lease session.
+The first guess was a gap between the standby's and the witness's ranges, from the witness's release or the fork's confirmation on the lease session. Reading those paths, the store's ranges and the prefetch found none.
+
+The cause was the rebalancing of witnesses. It moves a few in the first seconds of a load, at about the time of the cut, and decides on a report that can be a second old.
+So it replaced a witness as idle that had just begun to confirm. The new witness started at the horizon, and the retired one held the range between.
+The owner counted the ranges of a replaced standby, but not those of a replaced witness. The state was wrong and no write was at risk: recovery seals every follower that the record names.
+
+| Experiment | Result |
+|---|---|
+| 60 runs on real processes, 100 volumes, cut 1 to 3 s after the load starts | Witnesses moved in 28. One run had two `exposed` volumes, both with a moved witness |
+| Scenario: cut the link, drain the witness's node, lose the home region | `exposed` before the fix. Now `degraded`, and no write is lost, in 300 seeds |
+| 2,500 random seeds that fail on `exposed` in epoch 1 without a lost disk | None reaches this case. In one a retired witness is named again, and is `exposed` until its first confirmation arrives; that remains |
+
+The owner now keeps the last ranges of every remote follower that the record still names, unless its store is lost.
+A fresher report would only narrow the race, and a drain replaces a witness with data on purpose, so the rebalancing is unchanged.
+Until the standby returns, such a volume's failover needs the retired witness's node too. A retired witness offers nothing to prefetch, so the recovery itself fetches the log since the cut; that time is not measured.

@@ -35,8 +35,8 @@ type owner struct {
 	standby, witness, mirror *stream
 	// learner is nil unless the standby is being replaced. No lease, confirmation or reply depends on it.
 	learner *stream
-	// lastCopy is the last standby that had a copy when the record changed, or nil. It may be closed.
-	lastCopy *stream
+	// formerStreams are the closed streams of the remote followers that the record still names. Those keep their ranges, as sources for recovery.
+	formerStreams []*stream
 	// While isMirrorLeaving is true, only confirmed writes are acknowledged, so that the record can drop the mirror without risk.
 	isMirrorLeaving   bool
 	witnessNeededTime time.Duration
@@ -159,14 +159,14 @@ func (o *owner) applyRecord() {
 		s.follower, previous = follower, slices.Delete(previous, index, index+1)
 		return s
 	}
-	if o.standby.hasCopy() {
-		o.lastCopy = o.standby
-	}
 	o.standby, o.witness = findOrCreateStream(record.FindCountedFollower(wire.Role_ROLE_STANDBY)), findOrCreateStream(record.FindCountedFollower(wire.Role_ROLE_WITNESS))
 	o.mirror, o.learner = findOrCreateStream(record.FindCountedFollower(wire.Role_ROLE_MIRROR)), findOrCreateStream(record.FindLearner())
 	for _, s := range previous {
 		s.closeStream()
 	}
+	o.formerStreams = slices.DeleteFunc(append(o.formerStreams, previous...), func(s *stream) bool {
+		return s.isMirror() || record.FindFollower(s.peer.name).GetNumber() != s.follower.Number
+	})
 	o.updateUnconfirmedBytes()
 	if o.isLoading {
 		return

@@ -134,9 +134,10 @@ func (o *owner) getProtection(now time.Duration) wire.Protection {
 			reachable = append(reachable, ranges...)
 		}
 	}
-	// A replaced standby keeps its copy, as a source for recovery, for as long as the record names it.
-	if s := o.lastCopy; s != nil && o.group.metadata.Record.FindFollower(s.peer.name).GetNumber() == s.follower.Number {
-		all = append(all, s.listRanges()...)
+	for _, s := range o.formerStreams {
+		if s.peer.record.GetStoreId() == s.follower.Member.StoreId {
+			all = append(all, s.listRanges()...)
+		}
 	}
 	isStandbyUp := o.standby.isResponsive(now)
 	switch confirmed := uint64(o.confirmed); {

@@ -535,3 +535,15 @@
     - file: internal/replication/stream.go
       old: "\t\t\ts.forgetRanges()\n"
       new: "\t\t\t_ = s\n"
+- name: former-follower-not-counted
+  rule: The ranges of a follower that the record still names count for the protection state
+  edits:
+    - file: internal/replication/status.go
+      old: "range o.formerStreams {"
+      new: "range o.formerStreams[:0] {"
+- name: lost-former-follower-counted
+  rule: A lost store does not count for the protection state
+  edits:
+    - file: internal/replication/status.go
+      old: "if s.peer.record.GetStoreId() == s.follower.Member.StoreId {"
+      new: "if s.peer.record != nil {"

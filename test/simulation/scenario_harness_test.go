@@ -172,7 +172,7 @@ func (c *scenario) drainNode(n *node) {
 }
 
 func (c *scenario) moveToWitness() {
-	c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[west]}))
+	c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{c.group.record.Volumes[0].Name}, TargetRegion: regionNames[west]}))
 }
 
 func (c *scenario) requireProtection(expected string) {
