@@ -69,6 +69,8 @@ on two cores, summed over four shards. `GOFLAGS=-race` also instruments the serv
 ## A warning that the test missed
 `TestWitnessCoversAndThenReplacesAFullStandby` failed once, at a load average of 95. Its 48 writes and the flush took 28 s, and by then the full standby had been replaced and the warning was gone.
 They take 3 to 9 s in 46 other runs under a similar load, so why they were slow is not known. The test now waits for the warning while the writes run.
+A stall on the full standby was the suspect, and 76 runs that timed each write found none. In 60 of them 14 busy loops and six clusters shared six cores: the writes took 2.1 to 4.0 s and the flush at most 0.7 s.
+Only about six writes are slower, by one round trip each: near the standby's limit, a write is acknowledged once it is confirmed. A slow disk was not tried.
 
 ## `exposed` after a cut link
 `TestWritesContinueWhenTheLinkToTheStandbyIsCut` failed once, with `-targets` at 7704d66: a volume stayed `exposed` instead of `degraded`, with all its writes confirmed and no lag.

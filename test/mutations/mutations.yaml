@@ -379,6 +379,13 @@
     - file: internal/quorum/checksum.go
       old: "if !isValid && !isFirstFormat && !isDelete {"
       new: "if !isValid && !isFirstFormat && isDelete {"
+- name: quorum-trailer-optional
+  rule: A record without a checksum is read only if it is older than every record with one
+  package: ./internal/quorum
+  edits:
+    - file: internal/quorum/checksum.go
+      old: "entry.ModRevision < firstCheckedRevision && "
+      new: ""
 - name: position-not-from-peers
   rule: The positions that peers heard count against a starting store
   edits:
