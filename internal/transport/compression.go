@@ -13,7 +13,7 @@ import (
 type Compression uint8
 
 const (
-	// CompressionAuto compresses only while a session has a backlog on all the stripes that it may open.
+	// CompressionAuto compresses only while the link is saturated.
 	CompressionAuto Compression = iota
 	// CompressionOff never compresses. Use it if the size of encrypted traffic must not depend on the data.
 	CompressionOff
@@ -43,6 +43,8 @@ func (c *Compression) Set(name string) error {
 const (
 	// compressionDuration is how long automatic compression continues after the backlog that it removed.
 	compressionDuration = time.Second
+	// The owner's window keeps a backlog out of the session, so a saturated link often shows only as this delay in the sockets.
+	saturatedQueueDelay = 150 * time.Millisecond
 	minCompressedBytes  = 2048
 	// minSavedFraction is the inverse of the smallest saving that is worth the receiver's time.
 	minSavedFraction = 8

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 )
@@ -51,6 +52,8 @@ const (
 	statusAccepted replyStatus = iota
 	statusRefused
 )
+
+var errStripeRefused = errors.New("the peer refused the stripe")
 
 type sessionID [16]byte
 
@@ -126,7 +129,7 @@ func readReply(reader io.Reader) error {
 		return err
 	}
 	if replyStatus(status[0]) != statusAccepted {
-		return fmt.Errorf("the peer refused the stripe: status=%d", status[0])
+		return fmt.Errorf("%w: status=%d", errStripeRefused, status[0])
 	}
 	return nil
 }

@@ -17,7 +17,11 @@ const (
 	lateDelayFactor             = 2
 	minLateDelay                = 150 * time.Millisecond
 	initialAcknowledgementDelay = 150 * time.Millisecond
-	averagedChunkCount          = 32
+	// The average must follow a link that slows as a whole within a few chunks, or duplicates take the capacity that is left.
+	averagedChunkCount = 8
+	// When a link suddenly slows, every stripe becomes late, and each duplicate stays in its socket until it is delivered.
+	// So the unacknowledged duplicates are limited to what the session sends in duplicateTime.
+	duplicateTime = 100 * time.Millisecond
 )
 
 // sentChunk is shared by all transmissions of a chunk.
@@ -32,15 +36,18 @@ type transmission struct {
 	chunk     *sentChunk
 	startTime time.Time
 	// endBytes is the stripe's writtenBytes after this chunk's write, and 0 until that write has returned.
-	endBytes int64
-	isLate   bool
+	endBytes            int64
+	isLate, isDuplicate bool
 }
 
 // resendState is guarded by Session.mutex, as are the fields of stripeWriter that this file uses.
 type resendState struct {
 	// lateChunks wait for a stripe that is not late, oldest message first.
-	lateChunks           []*sentChunk
-	acknowledgementDelay time.Duration // A moving average.
+	lateChunks []*sentChunk
+	// acknowledgementDelay is a moving average, and minAcknowledgementDelay the lowest that it has been.
+	acknowledgementDelay, minAcknowledgementDelay time.Duration
+	// duplicateCreditBytes must be positive for a further duplicate. Each poll sets it.
+	duplicateCreditBytes int
 	isPolling            bool
 }
 
@@ -57,20 +64,38 @@ func (s *Session) countTimelyStripes() int {
 	return len(s.writers)
 }
 
+func (s *Session) canResendChunk() bool { return len(s.lateChunks) > 0 && s.duplicateCreditBytes > 0 }
+
+// updateDuplicateCredit always leaves one chunk if every duplicate is late itself, so that no stall is permanent.
+func (s *Session) updateDuplicateCredit() {
+	creditBytes, minCreditBytes := int(s.sendRate*duplicateTime.Seconds()), 1
+	for _, w := range s.writers {
+		for _, next := range w.transmissions {
+			if next.isDuplicate {
+				if creditBytes -= next.chunk.header.payloadBytes; !next.isLate {
+					minCreditBytes = 0
+				}
+			}
+		}
+	}
+	s.duplicateCreditBytes = max(creditBytes, minCreditBytes)
+}
+
 // popLateChunk returns the next chunk that w should send again, or nil.
 func (w *stripeWriter) popLateChunk() *sentChunk {
 	s := w.session
-	if len(s.lateChunks) == 0 || w.isLate() {
+	if !s.canResendChunk() || w.isLate() {
 		return nil
 	}
 	chunk := s.lateChunks[0]
 	s.lateChunks = slices.Delete(s.lateChunks, 0, 1)
+	s.duplicateCreditBytes -= chunk.header.payloadBytes
 	s.transport.resentBytes.Add(uint64(chunk.header.payloadBytes))
 	return chunk
 }
 
-func (w *stripeWriter) addTransmission(chunk *sentChunk) {
-	w.transmissions = append(w.transmissions, transmission{chunk: chunk, startTime: time.Now()})
+func (w *stripeWriter) addTransmission(chunk *sentChunk, isDuplicate bool) {
+	w.transmissions = append(w.transmissions, transmission{chunk: chunk, startTime: time.Now(), isDuplicate: isDuplicate})
 	if s := w.session; !s.isPolling {
 		s.isPolling = true
 		time.AfterFunc(acknowledgementPollInterval, s.pollAcknowledgements)
@@ -110,6 +135,8 @@ func (s *Session) pollAcknowledgements() {
 		}
 	}
 	s.writers = slices.Concat(timely, late)
+	s.minAcknowledgementDelay = min(s.minAcknowledgementDelay, s.acknowledgementDelay)
+	s.updateDuplicateCredit()
 	s.lateChunks = slices.DeleteFunc(s.lateChunks, func(chunk *sentChunk) bool { return chunk.isAcknowledged })
 	slices.SortStableFunc(s.lateChunks, func(a, b *sentChunk) int { return cmp.Compare(a.header.messageNumber, b.header.messageNumber) })
 	if len(timely) == 0 && len(s.writers) < s.getStripeLimit() {

@@ -13,18 +13,18 @@ import (
 	"github.com/epochvol/epochvol/internal/reactor"
 )
 
-// stallFirstStripe puts a proxy before the server. It stops reading the first connection inside its first chunk,
-// until resume is called. Its small receive buffer leaves the rest of that chunk unacknowledged.
-func (f *fixture) stallFirstStripe(t *testing.T) (resume func()) {
+// stallFirstStripe puts a proxy before the server. It stops reading one direction of the first connection inside its
+// first chunk, until resume is called. Its small receive buffer leaves the rest of that chunk unacknowledged.
+func (f *fixture) stallFirstStripe(t *testing.T, isServerSending bool) (resume func()) {
 	t.Helper()
 	const forwardedBytes, receiveBufferBytes = crossRegionChunkBytes / 4, 16 << 10
-	listenConfig := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) (err error) {
+	limitBuffer := func(_, _ string, socket syscall.RawConn) (err error) {
 		controlErr := socket.Control(func(descriptor uintptr) {
 			err = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, receiveBufferBytes)
 		})
 		return errors.Join(controlErr, err)
-	}}
-	listener, err := listenConfig.Listen(t.Context(), "tcp", "127.0.0.1:0")
+	}
+	listener, err := (&net.ListenConfig{Control: limitBuffer}).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	requireSuccess(t, err)
 	serverAddress, resumed := f.destination.Address, make(chan struct{})
 	f.destination.Address, resume = listener.Addr().String(), sync.OnceFunc(func() { close(resumed) })
@@ -34,17 +34,21 @@ func (f *fixture) stallFirstStripe(t *testing.T) (resume func()) {
 	})
 	forward := func(client net.Conn, shouldStall bool) {
 		defer client.Close()
-		server, err := net.Dial("tcp", serverAddress)
+		server, err := (&net.Dialer{Control: limitBuffer}).Dial("tcp", serverAddress)
 		if err != nil {
 			return
 		}
 		defer server.Close()
-		go func() { _, _ = io.Copy(client, server) }()
+		sender, receiver := client, server
+		if isServerSending {
+			sender, receiver = server, client
+		}
+		go func() { _, _ = io.Copy(sender, receiver) }()
 		if shouldStall {
-			_, _ = io.CopyN(server, client, forwardedBytes)
+			_, _ = io.CopyN(receiver, sender, forwardedBytes)
 			<-resumed
 		}
-		_, _ = io.Copy(server, client)
+		_, _ = io.Copy(receiver, sender)
 	}
 	go func() {
 		for isFirst := true; ; isFirst = false {
@@ -62,7 +66,7 @@ func TestStalledStripeDoesNotDelaySession(t *testing.T) {
 	for _, usesTLS := range []bool{false, true} {
 		t.Run(fmt.Sprintf("usesTLS=%t", usesTLS), func(t *testing.T) {
 			f := createFixture(t, fixtureOptions{isCrossRegion: true, usesTLS: usesTLS})
-			resume := f.stallFirstStripe(t)
+			resume := f.stallFirstStripe(t, false)
 			sender, receiver := f.openSession(4), receiveValue(t, f.accepted)
 			// No message follows this one, so only its missing acknowledgement can open the other stripes.
 			message := [][]byte{createBlocks(crossRegionChunkBytes, 100)}
@@ -85,6 +89,65 @@ func TestStalledStripeDoesNotDelaySession(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAddedStripeCarriesThePeersLateChunks(t *testing.T) {
+	f := createFixture(t, fixtureOptions{isCrossRegion: true})
+	f.stallFirstStripe(t, true)
+	opened, accepted := f.openSession(4), receiveValue(t, f.accepted)
+	message := [][]byte{createBlocks(crossRegionChunkBytes, 100)}
+	accepted.SendMessage(message)
+	waitUntil(t, "the peer's chunk is late", func() bool {
+		accepted.mutex.Lock()
+		defer accepted.mutex.Unlock()
+		return len(accepted.lateChunks) > 0 && f.client.GetStatistics().CrossRegionReceivedBytes > 0
+	})
+	opened.AddStripe()
+	expectMessages(t, opened, message)
+	if stripeCount := f.client.GetStatistics().StripeCount; stripeCount != 2 {
+		t.Errorf("stripeCount=%d, expected 2", stripeCount)
+	}
+}
+
+func TestAddedStripeClosesASessionThatThePeerHasLost(t *testing.T) {
+	f := createFixture(t, fixtureOptions{isCrossRegion: true})
+	opened, accepted := f.openSession(4), receiveValue(t, f.accepted)
+	opened.SendMessage([][]byte{{1}})
+	expectMessages(t, accepted, [][]byte{{1}})
+	f.server.mutex.Lock()
+	clear(f.server.acceptedSessions)
+	f.server.mutex.Unlock()
+	opened.AddStripe()
+	if cause := receiveValue(t, opened.causes); !errors.Is(cause, errStripeRefused) {
+		t.Errorf("cause=%v, expected %v", cause, errStripeRefused)
+	}
+}
+
+func TestUnacknowledgedDuplicatesAreLimitedByTheRate(t *testing.T) {
+	const chunkCount = 3
+	s := newSession(NewTransport(Options{}), hello{isCrossRegion: true, maxStripeCount: 4}, "")
+	s.sendRate, s.isPolling = chunkCount*crossRegionChunkBytes/duplicateTime.Seconds(), true
+	for range 10 * chunkCount {
+		s.lateChunks = append(s.lateChunks, &sentChunk{header: chunkHeader{payloadBytes: crossRegionChunkBytes}})
+	}
+	resendChunks := func(expectedCount int) *stripeWriter {
+		t.Helper()
+		w := &stripeWriter{session: s}
+		s.writers = append(s.writers, w)
+		for s.updateDuplicateCredit(); w.takeChunk(crossRegionChunkBytes); {
+			s.updateDuplicateCredit()
+		}
+		if len(w.transmissions) != expectedCount {
+			t.Fatalf("stripe %d took %d duplicates, expected %d", len(s.writers), len(w.transmissions), expectedCount)
+		}
+		return w
+	}
+	first := resendChunks(chunkCount)
+	resendChunks(0)
+	for index := range first.transmissions {
+		first.transmissions[index].isLate = true
+	}
+	resendChunks(1)
 }
 
 func TestOnlyFirstCopyOfChunkIsTaken(t *testing.T) {

@@ -135,7 +135,9 @@ func (w *stripeWriter) takeBatch() bool {
 	}
 	if session.parameters.isCrossRegion {
 		session.measureSendRate(byteCount)
-		session.detectSaturation()
+		if session.isSaturated() {
+			session.compressionEndTime = time.Now().Add(compressionDuration)
+		}
 	}
 	if session.needsMoreStripes() {
 		if session.destination == nil {
@@ -156,7 +158,7 @@ func (w *stripeWriter) takeChunk(chunkBytes int) bool {
 	if chunk := w.popLateChunk(); chunk != nil {
 		w.payloads = append(w.payloads, chunk.payload...)
 		w.chunks = append(w.chunks, outgoingChunk{chunk.header, len(w.payloads)})
-		w.addTransmission(chunk)
+		w.addTransmission(chunk, true)
 		return true
 	}
 	if session.queue.isEmpty() {
@@ -164,7 +166,7 @@ func (w *stripeWriter) takeChunk(chunkBytes int) bool {
 	}
 	header, payloads := session.queue.popChunk(chunkBytes, w.payloads)
 	if session.parameters.canResend() {
-		w.addTransmission(&sentChunk{header: header, payload: slices.Clone(payloads[len(w.payloads):])})
+		w.addTransmission(&sentChunk{header: header, payload: slices.Clone(payloads[len(w.payloads):])}, false)
 	}
 	w.payloads, w.chunks = payloads, append(w.chunks, outgoingChunk{header, len(payloads)})
 	return true
@@ -192,18 +194,11 @@ func (w *stripeWriter) encodeBatch() int {
 	return byteCount
 }
 
-// detectSaturation enables automatic compression if no stripe can take the backlog. It requires the mutex.
-func (s *Session) detectSaturation() {
+// isSaturated reports whether chunks queue in the sockets, or no stripe can take the backlog. It requires the mutex.
+func (s *Session) isSaturated() bool {
 	stripeLimit := s.getStripeLimit()
-	if len(s.writers) < stripeLimit || !s.hasBacklog(stripeLimit) {
-		return
-	}
-	for _, writer := range s.writers[:stripeLimit] {
-		if writer.isIdle {
-			return
-		}
-	}
-	s.compressionEndTime = time.Now().Add(compressionDuration)
+	return s.acknowledgementDelay > s.minAcknowledgementDelay+saturatedQueueDelay ||
+		len(s.writers) >= stripeLimit && s.hasBacklog(stripeLimit) && !slices.ContainsFunc(s.writers[:stripeLimit], func(w *stripeWriter) bool { return w.isIdle })
 }
 
 // shouldCompress requires the mutex.

@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -70,7 +71,7 @@ type Session struct {
 func newSession(transport *Transport, parameters hello, peerAddress string) *Session {
 	session := &Session{transport: transport, parameters: parameters, peerAddress: peerAddress, stripeCount: 1}
 	session.ctx, session.cancel = context.WithCancelCause(transport.ctx)
-	session.acknowledgementDelay = initialAcknowledgementDelay
+	session.acknowledgementDelay, session.minAcknowledgementDelay = initialAcknowledgementDelay, initialAcknowledgementDelay
 	session.traffic = &transport.sameRegionTraffic
 	if parameters.isCrossRegion {
 		session.traffic = &transport.crossRegionTraffic
@@ -114,6 +115,14 @@ func (s *Session) SendMessage(buffers [][]byte) {
 			s.openStripes()
 		}
 	}
+}
+
+// AddStripe opens one more stripe of a session that this node opened, unless it has none yet or all that it may.
+// Only the caller can know that the other side's chunks are late, and that side cannot open one.
+func (s *Session) AddStripe() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.growStripes(s.stripeCount + 1)
 }
 
 // Close ends the session, and discards the messages that are not yet sent.
@@ -168,7 +177,7 @@ func (s *Session) listUsableStripes() []*stripeWriter {
 
 // hasChunks reports whether a usable stripe would find a chunk to send. It requires the mutex.
 func (s *Session) hasChunks() bool {
-	return !s.queue.isEmpty() || len(s.lateChunks) > 0 && s.countTimelyStripes() > 0
+	return !s.queue.isEmpty() || s.canResendChunk() && s.countTimelyStripes() > 0
 }
 
 // measureSendRate requires the mutex.
@@ -193,21 +202,32 @@ func (s *Session) wakeWriter() {
 // openStripes multiplies the stripes of a session that this node opened, unless a handshake is in progress.
 // It requires the mutex.
 func (s *Session) openStripes() {
-	if s.destination == nil || s.stripeCount != len(s.writers) || s.ctx.Err() != nil {
+	if s.stripeCount == len(s.writers) {
+		s.growStripes(s.stripeCount * stripeGrowthFactor)
+	}
+}
+
+// growStripes requires the mutex.
+func (s *Session) growStripes(stripeCount int) {
+	if s.destination == nil || len(s.writers) == 0 || s.ctx.Err() != nil {
 		return
 	}
-	for range min(s.stripeCount*stripeGrowthFactor, s.parameters.maxStripeCount) - s.stripeCount {
+	for range min(stripeCount, s.parameters.maxStripeCount) - s.stripeCount {
 		s.stripeCount++
 		s.goroutines.Go(s.joinStripe)
 	}
 }
 
 // joinStripe leaves the session open if the handshake fails, since this side has sent no chunk on the stripe.
+// A refusal means that the peer no longer has the session.
 func (s *Session) joinStripe() {
 	connection, err := s.dialStripe(true)
 	if err == nil {
 		s.serveStripe(connection)
 		return
+	}
+	if errors.Is(err, errStripeRefused) {
+		s.cancel(err)
 	}
 	select {
 	case <-s.ctx.Done():

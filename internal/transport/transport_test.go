@@ -139,6 +139,29 @@ func TestBacklogOfEitherSideOpensStripesAndEnablesCompression(t *testing.T) {
 	}
 }
 
+func TestOneBacklogAtAHighRateOpensStripesInSeveralSteps(t *testing.T) {
+	for _, isServerSending := range []bool{false, true} {
+		f := createFixture(t, fixtureOptions{isCrossRegion: true, link: slowLink})
+		sender, receiver := f.openSession(6), receiveValue(t, f.accepted)
+		if isServerSending {
+			sender, receiver = receiver, sender
+		}
+		sender.mutex.Lock()
+		sender.sendRate, sender.sendRateTime = 1e18, time.Now() // A busy machine may not reach the rate by itself.
+		sender.mutex.Unlock()
+		message := [][]byte{createBlocks(64<<10, 50)}
+		for range 1000 {
+			sender.SendMessage(message)
+		}
+		for range 1000 {
+			expectMessages(t, receiver, message)
+		}
+		if stripeCount := f.client.GetStatistics().StripeCount; stripeCount != 6 {
+			t.Errorf("isServerSending=%t: stripeCount=%d, expected 6", isServerSending, stripeCount)
+		}
+	}
+}
+
 func TestPathThatIsTheLimitGetsFewStripes(t *testing.T) {
 	f := createFixture(t, fixtureOptions{isCrossRegion: true, link: wan.Link{RoundTrip: 20 * time.Millisecond, Bandwidth: 4 << 20}})
 	sender, receiver := f.openSession(MaxStripeCount), receiveValue(t, f.accepted)
