@@ -17,11 +17,11 @@ func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) b
 	case o.getLag(now) >= maxLag:
 		return false
 	case o.witness == nil || !o.witness.isActive || o.standby.isCurrent(now):
-		return o.standby.hasBudgetFor(sequence)
+		return o.standby.hasBudgetFor(sequence, now)
 	case !o.standby.isReceiving(now):
-		return o.witness.hasBudgetFor(sequence)
+		return o.witness.hasBudgetFor(sequence, now)
 	}
-	return o.standby.hasBudgetFor(sequence) || o.witness.hasBudgetFor(sequence) && o.standby.takeCatchUpBytes(sequence)
+	return o.standby.hasBudgetFor(sequence, now) || o.witness.hasBudgetFor(sequence, now) && o.standby.takeCatchUpBytes(sequence)
 }
 
 // hasBudgetFor reports whether the group may expose its log through sequence on this stream's link.
@@ -30,20 +30,30 @@ func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) b
 // equal amounts, and so to equal rates, and leave room for the others. An equal share of
 // the window is always permitted, so that light groups continue while a budget that has shrunk is exceeded.
 // Those shares can add to a full budget, so the lag is bounded by the budget plus the window.
-func (s *stream) hasBudgetFor(sequence store.Sequence) bool {
+func (s *stream) hasBudgetFor(sequence store.Sequence, now time.Duration) bool {
 	if s == nil || !s.isActive || s.isStopped || sequence > s.owner.confirmed && !s.peer.isWithinSpaceShare() {
 		return false
 	}
 	sender := &s.peer.sender
 	budgetBytes, groupBytes := sender.getBudgetBytes(), s.countExposedBytes(sequence)
 	freeBytes := budgetBytes - min(budgetBytes, sender.exposedBytes-s.exposedBytes+groupBytes)
-	return groupBytes <= max(freeBudgetFactor*freeBytes, sender.getWindowBytes()/uint64(s.peer.streamCount))
+	return groupBytes <= max(freeBudgetFactor*freeBytes, sender.getShareBytes(now))
 }
 
-// getBudgetBytes returns what the link drains in a short time, plus a reserve.
+// getBudgetBytes returns what the link drains in a short time, plus a burst. That hides stalls and bursts on a link
+// with spare capacity. On a saturated one it would gain no throughput and only add to the lag, so it falls to 0.
 func (s *sender) getBudgetBytes() uint64 {
-	reserveBytes := s.drainRate*reserveTime.Seconds() + s.getBurstBytes()
-	return uint64(s.drainRate*(2*s.peer.minRoundTrip+budgetTime).Seconds() + s.getReserveFraction()*reserveBytes)
+	return uint64((1 - s.saturation) * (s.drainRate*(2*s.peer.minRoundTrip+budgetTime).Seconds() + s.getBurstBytes()))
+}
+
+// getShareBytes returns what each group may expose beyond the budget. On a link that is both
+// saturated and unreliable that falls to 0, and every reply waits for its confirmation.
+func (s *sender) getShareBytes(now time.Duration) uint64 {
+	shareBytes := float64(s.getWindowBytes()) / float64(s.peer.streamCount)
+	if now < s.unreliableDeadline {
+		shareBytes *= 1 - s.saturation
+	}
+	return uint64(shareBytes)
 }
 
 // countExposedBytes returns the weight of the log through sequence that the follower has yet to confirm.

@@ -14,7 +14,7 @@ const testWriteBytes = 16 << 10
 func newTestPeer(bytesPerSecond float64) *peer {
 	p := (&Engine{peers: map[string]*peer{}}).getPeer("remote")
 	p.record, p.space, p.minRoundTrip = &wire.NodeRecord{Region: "west"}, &wire.FollowerSpace{FreeBytes: 1 << 60}, 50*time.Millisecond
-	p.sender.drainRate, p.sender.provenBytes = bytesPerSecond, bytesPerSecond
+	p.sender.drainRate, p.sender.provenRate = bytesPerSecond, bytesPerSecond
 	return p
 }
 
@@ -30,7 +30,7 @@ func (s *stream) acknowledgeWrite() bool {
 		o.log.pushBack(logEntry{endBytes: o.getEndBytes(o.appended) + testWriteBytes})
 		o.appended++
 	}
-	if !s.hasBudgetFor(o.appended) {
+	if !s.hasBudgetFor(o.appended, 0) {
 		return false
 	}
 	o.acknowledged++
@@ -76,19 +76,42 @@ func TestOnlyLightGroupsContinueAfterTheRateFalls(t *testing.T) {
 	}
 }
 
-func TestStandingQueueRemovesTheReserveAndOneStallDoesNot(t *testing.T) {
-	const bytesPerSecond = 50e6
+func TestFullWindowRemovesTheBudgetAndOneStallDoesNot(t *testing.T) {
+	const bytesPerSecond, latency = 50e6, 500 * time.Millisecond
 	s := &newTestPeer(bytesPerSecond).sender
-	initialBytes, now := s.getBudgetBytes(), 500*time.Millisecond
-	s.measureDrain(now, bytesPerSecond/2, 500*time.Millisecond)
+	initialBytes, now := s.getBudgetBytes(), latency
+	s.sentBytes = s.getWindowBytes()
+	s.measureDrain(now, bytesPerSecond/2, latency, latency)
 	if budgetBytes := s.getBudgetBytes(); budgetBytes < initialBytes*8/10 || budgetBytes > initialBytes {
 		t.Errorf("budgetBytes=%d after one stall, expected 80%% to 100%% of %d", budgetBytes, initialBytes)
 	}
 	for ; now < 3*time.Second; now += 10 * time.Millisecond {
-		s.measureDrain(now, bytesPerSecond/2, 500*time.Millisecond)
+		s.measureDrain(now, bytesPerSecond/2, latency, latency)
 	}
-	if budgetBytes := s.getBudgetBytes(); budgetBytes > initialBytes*4/10 {
-		t.Errorf("budgetBytes=%d with a standing queue, expected at most 40%% of %d", budgetBytes, initialBytes)
+	if budgetBytes := s.getBudgetBytes(); budgetBytes > initialBytes/100 {
+		t.Errorf("budgetBytes=%d with a full window, expected at most 1%% of %d", budgetBytes, initialBytes)
+	}
+}
+
+func TestLightGroupsWaitOnlyOnALinkThatIsBothSaturatedAndUnreliable(t *testing.T) {
+	for _, saturation := range []float64{0, 1} {
+		for _, deadline := range []time.Duration{0, unreliableTime} {
+			p := newTestPeer(50e6)
+			p.sender.saturation, p.sender.unreliableDeadline = saturation, deadline
+			if isPermitted := newTestStream(p).acknowledgeWrite(); isPermitted != (saturation == 0 || deadline == 0) {
+				t.Errorf("saturation=%g unreliableDeadline=%s: isPermitted=%t", saturation, deadline, isPermitted)
+			}
+		}
+	}
+}
+
+func TestRateOfASaturatedLinkIsInheritedWithoutItsBudget(t *testing.T) {
+	previous, idle, full := &newTestPeer(50e6).sender, &newTestPeer(0).sender, &newTestPeer(1e6).sender
+	previous.saturation, full.saturation, full.link = 1, 1, &link{}
+	idle.inheritDrainRate(previous, 0)
+	full.inheritDrainRate(previous, 0)
+	if idle.drainRate != 50e6 || idle.getBudgetBytes() != 0 || full.drainRate != 1e6 {
+		t.Errorf("the idle link has drainRate=%g budgetBytes=%d, and the full one drainRate=%g, expected 5e7, 0 and 1e6", idle.drainRate, idle.getBudgetBytes(), full.drainRate)
 	}
 }
 
@@ -97,9 +120,9 @@ func TestIdleLinkTakesLargeWriteOnlyAfterProvingItsRate(t *testing.T) {
 		p := newTestPeer(0)
 		s, _ := newTestStream(p), newTestStream(p)
 		now := latency
-		p.sender.measureDrain(now, 512<<10, latency)
+		p.sender.measureDrain(now, 512<<10, latency, latency)
 		for ; now < time.Minute; now += tickInterval {
-			p.sender.measureDrain(now, 0, 0)
+			p.sender.measureDrain(now, 0, 0, 0)
 		}
 		if s.fillBudget(); (s.exposedBytes >= 1<<20) != isExpected {
 			t.Errorf("exposedBytes=%d after 512 KiB took %s, expected at least 1 MiB: %t", s.exposedBytes, latency, isExpected)

@@ -33,19 +33,24 @@ const (
 
 	// drainAverageTime is the time constant of a link's measured rate.
 	drainAverageTime = 500 * time.Millisecond
-	// A link's budget is what it drains in two round trips plus budgetTime. The reserve adds the time until the witness takes over.
-	budgetTime       = 200 * time.Millisecond
-	reserveTime      = 500 * time.Millisecond
+	// A link's budget is what it drains in two round trips plus budgetTime, which covers the time until the witness takes over.
+	budgetTime       = 700 * time.Millisecond
 	freeBudgetFactor = 4
 	// The unconfirmed bytes on the wire are what the link drains in two round trips plus windowSlack, which
 	// exceeds a retransmission timeout: otherwise a lossy path would shrink the window, and so its own rate, to the minimum.
 	windowSlack    = 350 * time.Millisecond
 	minWindowBytes = 128 << 10
-	// An idle link may take a burst of burstFactor times what it has proven to confirm in one window time.
+	// A window counts as full from here, since it is refilled only once in each batchInterval.
+	fullWindowPercent = 75
+	// An idle link may take a burst of what its proven rate drains in one window time, and adds burstWindowFraction of it to the window.
 	// maxBurstBytes lets a write of 1 MiB through at once.
-	burstFactor   = 3
-	minBurstBytes = 256 << 10
-	maxBurstBytes = 1536 << 10
+	burstWindowFraction = 1.0 / 3
+	minBurstBytes       = 256 << 10
+	maxBurstBytes       = 1536 << 10
+	// A link on which a batch has waited unreliableLatency may next exceed the window. For unreliableTime
+	// after that, it exposes nothing while it is saturated.
+	unreliableLatency = 1500 * time.Millisecond
+	unreliableTime    = 30 * time.Second
 	// A mirror's window is shorter, since every reply waits for the queue in it.
 	mirrorWindowTime     = 20 * time.Millisecond
 	minMirrorWindowBytes = 4 << 20
@@ -56,8 +61,8 @@ const (
 	// A peer that confirms nothing for silenceTimeout plus two round trips is silent.
 	silenceTimeout    = 400 * time.Millisecond
 	logSessionTimeout = 5 * time.Second
-	// A session that has stopped for stalledSessionTimeout plus two round trips is reopened if the lag depends on it.
-	stalledSessionTimeout = 1200 * time.Millisecond
+	// A session that has stopped for stalledSessionTimeout plus two round trips gets another stripe.
+	stalledSessionTimeout = 800 * time.Millisecond
 	// A standby that lacks a write acknowledged standbyLagLimit ago is not current, and the witness gets the log.
 	standbyLagLimit = 2 * time.Second
 	// The witness gets it until the standby has been current for minWitnessTime, in which

@@ -27,6 +27,8 @@ const (
 type Session interface {
 	// SendMessage sends the concatenation of buffers, which stay unchanged, as one message.
 	SendMessage(buffers [][]byte)
+	// AddStripe adds a connection to a session that this node opened, so that either side can bypass those that stall.
+	AddStripe()
 	Close()
 }
 

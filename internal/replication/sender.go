@@ -32,16 +32,22 @@ type sender struct {
 	// exposedBytes is what the streams have acknowledged and the peer has not confirmed.
 	exposedBytes uint64
 
-	// drainRate, in bytes per second, and queueDelay are moving averages as of drainTime.
-	// They keep their values while the peer is silent.
-	drainRate             float64
+	// stripeTime is when a stall last added a stripe to the session.
+	stripeTime time.Duration
+
+	// drainRate, in bytes per second, saturation and queueDelay are moving averages as of drainTime.
+	// saturation is the fraction of the time with a full window. They keep their values while the peer is silent.
+	drainRate, saturation float64
 	queueDelay, drainTime time.Duration
-	// provenBytes is the most that the peer has confirmed in one window time, since it last took longer.
-	provenBytes float64
+	// provenRate is the highest sample of the rate since a batch last took longer than the window time.
+	provenRate float64
+	// unreliableDeadline is unreliableTime after a batch last waited unreliableLatency for its confirmation.
+	unreliableDeadline time.Duration
 }
 
 type sentBatch struct {
-	sendTime time.Duration
+	// startTime is progressTime when the batch was sent.
+	sendTime, startTime time.Duration
 	// startBytes is receivedBytes before the batch was sent, and endBytes is sentBytes after it.
 	startBytes, endBytes uint64
 }
@@ -52,42 +58,41 @@ func (s *sender) getWindowBytes() uint64 {
 	if !s.peer.isRemote() {
 		return minMirrorWindowBytes + uint64(s.drainRate*mirrorWindowTime.Seconds())
 	}
-	return minWindowBytes + uint64(s.drainRate*s.getWindowTime().Seconds()+s.getReserveFraction()*s.getBurstBytes()/burstFactor)
+	return minWindowBytes + uint64(s.drainRate*s.getWindowTime().Seconds()+(1-s.saturation)*s.getBurstBytes()*burstWindowFraction)
 }
 
-// getReserveFraction falls from 1 to 0 as a standing queue builds. Reserves serve stalls and bursts:
-// on a saturated link they would gain no throughput, and only add to the lag.
-func (s *sender) getReserveFraction() float64 {
-	return max(0, 1-s.queueDelay.Seconds()/s.getWindowTime().Seconds())
-}
-
-// getBurstBytes returns the part of the reserves that does not depend on the present rate.
+// getBurstBytes returns the part of the budget that does not depend on the present rate.
 func (s *sender) getBurstBytes() float64 {
-	return min(max(burstFactor*s.provenBytes, minBurstBytes), maxBurstBytes)
+	return min(max(s.provenRate*s.getWindowTime().Seconds(), minBurstBytes), maxBurstBytes)
 }
 
-// inheritDrainRate gives a link that takes over another's groups the rate that those had.
+// inheritDrainRate gives a link that takes over another's groups the rate that those had, and their saturation,
+// since nothing suggests that it has more capacity. A link that is congested by itself has measured its own.
 func (s *sender) inheritDrainRate(previous *sender, now time.Duration) {
-	if previous.drainRate > s.drainRate {
-		s.drainRate, s.drainTime = previous.drainRate, now
+	isCongested := s.link != nil && (s.saturation > 0.5 || now < s.unreliableDeadline)
+	if previous.drainRate > s.drainRate && !isCongested {
+		s.drainRate, s.saturation, s.drainTime = previous.drainRate, max(s.saturation, previous.saturation), now
 	}
 }
 
-// measureDrain takes a sample: the peer has confirmed byteCount bytes during the latency of one batch.
-// The time between confirmations would overstate the rate, since a stalled session confirms a whole window at once.
-func (s *sender) measureDrain(now time.Duration, byteCount uint64, latency time.Duration) {
+// measureDrain takes a sample: the peer has confirmed byteCount bytes in duration, which ends with one batch's latency and
+// starts at the confirmation before that batch. A shorter time would overstate the rate, since a stalled session confirms a whole window at once.
+func (s *sender) measureDrain(now time.Duration, byteCount uint64, duration, latency time.Duration) {
 	getWeight := func(interval time.Duration) float64 {
 		return -math.Expm1(-interval.Seconds() / drainAverageTime.Seconds())
 	}
-	interval, rate := now-s.drainTime, float64(byteCount)/max(latency, time.Microsecond).Seconds()
+	isWindowFull := s.sentBytes-s.receivedBytes >= s.getWindowBytes()*fullWindowPercent/100
+	interval, rate := now-s.drainTime, float64(byteCount)/max(duration, time.Microsecond).Seconds()
 	s.drainRate += (rate - s.drainRate) * getWeight(interval)
 	// One stall is not a standing queue, so it counts for one tick.
-	s.queueDelay += time.Duration(float64(max(latency-s.peer.minRoundTrip, 0)-s.queueDelay) * getWeight(min(interval, tickInterval)))
+	queueWeight := getWeight(min(interval, tickInterval))
+	s.queueDelay += time.Duration(float64(max(latency-s.peer.minRoundTrip, 0)-s.queueDelay) * queueWeight)
+	if s.saturation *= 1 - queueWeight; isWindowFull {
+		s.saturation += queueWeight
+	}
 	s.drainTime = now
-	if windowTime := s.getWindowTime(); latency > windowTime {
-		s.provenBytes = rate * windowTime.Seconds()
-	} else {
-		s.provenBytes = max(s.provenBytes, float64(byteCount))
+	if latency > s.getWindowTime() || rate > s.provenRate {
+		s.provenRate = rate
 	}
 }
 
@@ -102,12 +107,14 @@ func (s *sender) isResponsive(now time.Duration) bool {
 	return !s.hasFailed && s.peer.isReachable(now) && s.getSilence(now) < silenceTimeout+2*s.peer.minRoundTrip
 }
 
-// reopenIfStalled closes a session that confirms nothing although its peer grants leases. The next session gets all of
-// logSessionTimeout for its first confirmation. It sends the backlog again in slow start, so a session
-// with a large one stays open: it has several stripes, and the transport moves chunks off those that stall.
-func (s *sender) reopenIfStalled(now time.Duration) {
-	if s.exposedBytes <= maxBurstBytes && !s.hasFailed && s.peer.isReachable(now) && s.getSilence(now) > stalledSessionTimeout+2*s.peer.minRoundTrip {
-		s.peer.engine.closeLink(s.link)
+// addStripeIfStalled helps a session that confirms nothing although its peer grants leases. The peer's transport can
+// send its replies again on another stripe, but cannot open one. Closing the session instead would leave no way
+// out of the region for the length of a handshake, which takes seconds on a link that drops.
+func (s *sender) addStripeIfStalled(now time.Duration) {
+	timeout := stalledSessionTimeout + 2*s.peer.minRoundTrip
+	if s.peer.isReachable(now) && s.getSilence(now) > timeout && now-s.stripeTime > timeout {
+		s.stripeTime = now
+		s.link.session.AddStripe()
 	}
 }
 
@@ -123,8 +130,12 @@ func (s *sender) runTick(now time.Duration) {
 	if s.getSilence(now) > logSessionTimeout || s.peer.getSilence(now) > logSessionTimeout {
 		s.peer.engine.closeLink(s.link)
 	}
+	s.addStripeIfStalled(now)
+	if s.unconfirmedBatches.count > 0 && now-s.unconfirmedBatches.getItem(0).sendTime > unreliableLatency {
+		s.unreliableDeadline = now + unreliableTime
+	}
 	if s.link == nil && now-s.progressTime > standbyRetentionTime || s.link != nil && s.sentBytes == s.receivedBytes {
-		s.measureDrain(now, 0, 0)
+		s.measureDrain(now, 0, 0, 0)
 	}
 	if s.link == nil {
 		for range s.ready.count { // Without a session nothing else removes the streams that have closed.
@@ -201,7 +212,8 @@ func (s *sender) sendBatches(now time.Duration) {
 	windowBytes := s.getWindowBytes()
 	batchBytes := int(min(max(windowBytes/8, minBatchBytes), maxBatchBytes))
 	// A stall shrinks the window, and what was acknowledged before it must not wait for the window to grow again.
-	windowBytes = max(windowBytes, s.exposedBytes)
+	// A saturated link would not carry it any sooner.
+	windowBytes += uint64((1 - s.saturation) * float64(max(windowBytes, s.exposedBytes)-windowBytes))
 	for s.ready.count > 0 && s.sentBytes-s.receivedBytes < windowBytes {
 		b := s.peer.engine.batch.resetBatch()
 		s.appendOverdueEntries(b, batchBytes*overdueBatchPercent/100)
@@ -221,7 +233,7 @@ func (s *sender) sendBatches(now time.Duration) {
 		}
 		s.sentBytes += uint64(b.weight)
 		s.lastSendTime = now
-		s.unconfirmedBatches.pushBack(sentBatch{now, s.receivedBytes, s.sentBytes})
+		s.unconfirmedBatches.pushBack(sentBatch{now, s.progressTime, s.receivedBytes, s.sentBytes})
 		b.sendBatch(s.link, s.sentBytes)
 	}
 }
@@ -230,13 +242,13 @@ func (s *sender) applyReply(reply *wire.LogReply) {
 	e := s.peer.engine
 	now := e.getTime()
 	if reply.ReceivedBytes > s.receivedBytes && reply.ReceivedBytes <= s.sentBytes {
-		confirmed := sentBatch{sendTime: now, startBytes: reply.ReceivedBytes}
+		confirmed := sentBatch{sendTime: now, startTime: now, startBytes: reply.ReceivedBytes}
 		for s.unconfirmedBatches.count > 0 && s.unconfirmedBatches.getItem(0).endBytes <= reply.ReceivedBytes {
 			if confirmed = s.unconfirmedBatches.popFront(); !s.peer.isRemote() {
 				e.metrics.MirrorDurations.addDuration(now - confirmed.sendTime)
 			}
 		}
-		s.measureDrain(now, reply.ReceivedBytes-confirmed.startBytes, now-confirmed.sendTime)
+		s.measureDrain(now, reply.ReceivedBytes-confirmed.startBytes, now-confirmed.startTime, now-confirmed.sendTime)
 		s.receivedBytes, s.progressTime, s.hasFailed = reply.ReceivedBytes, now, false
 	}
 	s.peer.space = reply.Space

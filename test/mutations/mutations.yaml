@@ -453,11 +453,11 @@
       old: "record.Sequence <= o.fork"
       new: "false"
 - name: stalled-session-kept
-  rule: A stalled log session is reopened within the loss window
+  rule: A stalled log session gets another stripe within the loss window
   edits:
-    - file: internal/replication/owner.go
-      old: "s.peer.sender.reopenIfStalled(now)"
-      new: "_ = s"
+    - file: internal/replication/sender.go
+      old: "s.link.session.AddStripe()"
+      new: ""
 - name: prefetch-ignores-horizon
   rule: A fetch refuses a source whose horizon has risen
   edits:
@@ -522,8 +522,14 @@
   rule: A session with a large backlog stays open through a stall
   edits:
     - file: internal/replication/sender.go
-      old: "s.exposedBytes <= maxBurstBytes && "
-      new: ""
+      old: "s.link.session.AddStripe()"
+      new: "s.peer.engine.closeLink(s.link)"
+- name: unreliable-link-exposes
+  rule: A saturated link that has stalled exposes nothing
+  edits:
+    - file: internal/replication/budget.go
+      old: "now < s.unreliableDeadline"
+      new: "now < 0"
 - name: second-copy-loses-backlog
   rule: The log is retained for a second copy that slows the writers
   edits:
@@ -531,7 +537,7 @@
       old: " || s == o.findSecondCopy(now)"
       new: ""
 - name: window-holds-exposed-bytes
-  rule: The window never holds back acknowledged writes
+  rule: The window of a link that is not saturated never holds back acknowledged writes
   edits:
     - file: internal/replication/sender.go
       old: "max(windowBytes, s.exposedBytes)"

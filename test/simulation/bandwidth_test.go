@@ -89,14 +89,14 @@ func (c *scenario) connectToVolumes(volumeCount int) (connections []*connection)
 }
 
 // With the standby out of reach, the witness's session is the only way out of the region.
-func TestStalledSessionIsReopenedWithinLossWindow(t *testing.T) {
+func TestStalledConnectionIsBypassedWithinLossWindow(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		isStalled, earlierSessions := false, map[*endpoint]bool{}
 		c.blockSessions(func(from *endpoint) bool {
 			if !isStalled && from.lane == replication.LaneLog {
 				earlierSessions[from] = true
 			}
-			return from.node == c.standby || from.remote.node == c.standby || isStalled && earlierSessions[from]
+			return from.node == c.standby || from.remote.node == c.standby || isStalled && earlierSessions[from] && !from.hasAddedStripe
 		})
 		c.writeBlocks(2)
 		c.task.SleepFor(2 * time.Second)
@@ -107,7 +107,7 @@ func TestStalledSessionIsReopenedWithinLossWindow(t *testing.T) {
 			c.reportFailure("the lag is %s, and the scenario needs a stalled session", getLag())
 		}
 		if c.task.SleepFor(lossWindow / 2); getLag() != 0 {
-			c.reportFailure("the lag is %s, expected 0 after a new session", getLag())
+			c.reportFailure("the lag is %s, expected 0 after a new connection", getLag())
 		}
 	})
 }
@@ -142,6 +142,37 @@ func TestLargeBacklogIsSentOnItsSessionThroughAStall(t *testing.T) {
 		isStalled = false
 		if c.task.SleepFor(lossWindow / 3); c.owner.instance.engine.GetMetrics().MaxLag > time.Second {
 			c.reportFailure("the lag is %s after the stall, expected at most 1s", c.owner.instance.engine.GetMetrics().MaxLag)
+		}
+	})
+}
+
+// The first stall is shorter than the window, and must end all exposure before the second, which is longer.
+func TestOverloadedLinkThatHasStalledExposesNothing(t *testing.T) {
+	runScenario(t, 1, 2*time.Minute, func(c *scenario) {
+		c.capacityBytes = 64 << 20
+		for _, n := range []*node{c.standby, c.witness, c.owner} {
+			c.restartNode(n)
+		}
+		c.waitUntilRepaired()
+		c.network.wanBytesPerSecond, c.maxDiskLatency = 2*minPairBytesPerSecond, time.Millisecond
+		connections := c.connectToVolumes(4)
+		isStalled := false
+		c.blockSessions(func(from *endpoint) bool {
+			return from.node == c.standby || from.remote.node == c.standby || isStalled && from.lane == replication.LaneLog
+		})
+		for index := range 20 * len(connections) {
+			c.startWriter(connections[index%len(connections)], time.Millisecond, 25*time.Second)
+		}
+		for _, stallTime := range []time.Duration{2 * time.Second, lossWindow + time.Second} {
+			c.task.SleepFor(5 * time.Second)
+			isStalled = true
+			c.task.SleepFor(stallTime)
+			isStalled = false
+		}
+		before := c.owner.instance.engine.GetMetrics()
+		c.task.SleepFor(5 * time.Second)
+		if after := c.owner.instance.engine.GetMetrics(); after.LagBreachCount != 0 || after.WriteCount == before.WriteCount {
+			c.reportFailure("lagBreachCount=%d writeCount=%d after %d, expected no breach and further writes", after.LagBreachCount, after.WriteCount, before.WriteCount)
 		}
 	})
 }

@@ -32,12 +32,14 @@ func (c *scenario) tryGrowGroup(percent uint64, interval time.Duration) error {
 	c.task.SleepFor(time.Second)
 	c.connection.closeConnection()
 	c.connectToOwner()
-	for index := range c.owner.instance.store.GetUsage().UsableBytes / 100 * percent / sizeBytes {
+	snapshotCount := uint64(len(c.group.record.Snapshots))
+	for range c.owner.instance.store.GetUsage().UsableBytes / 100 * percent / sizeBytes {
 		if err := c.awaitOperation(c.task, c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Length: sizeBytes})); err != nil {
 			return err
 		}
+		snapshotCount++
 		_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).CreateSnapshot, &epochvolv1.CreateSnapshotRequest{
-			RequestId: index + 1, Target: "first", Name: fmt.Sprint("snapshot-", index),
+			RequestId: snapshotCount, Target: "first", Name: fmt.Sprint("snapshot-", snapshotCount),
 		})
 		c.requireSuccess(err)
 		c.task.SleepFor(interval)

@@ -86,6 +86,8 @@ type endpoint struct {
 	lane     replication.Lane
 	isOpener bool
 	isClosed bool
+	// hasAddedStripe lets a scenario end a stall of the earlier connections.
+	hasAddedStripe bool
 	// inFlight holds what this end has sent and the other has not received, in order.
 	inFlight     []packet
 	deliverNext  func()
@@ -118,6 +120,8 @@ func (e *endpoint) SendMessage(buffers [][]byte) {
 	e.instance.inspectMessage(e, data)
 	e.sendPacket(data)
 }
+
+func (e *endpoint) AddStripe() { e.hasAddedStripe, e.remote.hasAddedStripe = true, true }
 
 func (e *endpoint) Close() {
 	if !e.instance.isDead {

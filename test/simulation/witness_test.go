@@ -109,12 +109,15 @@ func TestWitnessLeavesSpaceForTheWritesOfItsNode(t *testing.T) {
 		c.fillNodeUntil(c.witness, 74)
 		c.cutRegionPower(north, untilEnd)
 		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_FAILED)
-		if c.tryGrowGroup(30, 0) == nil {
-			c.reportFailure("every write was acknowledged, expected a lack of space")
+		// Without an interval a write can precede the last one's snapshot, and the space of that version is freed after the refusal.
+		for _, interval := range []time.Duration{0, time.Second} {
+			if c.tryGrowGroup(30, interval) == nil {
+				c.reportFailure("every write was acknowledged, expected a lack of space")
+			}
+			c.requirePath("write refused for lack of space")
+			c.task.SleepFor(lossWindow)
+			c.requireWritableNode(c.witness)
 		}
-		c.requirePath("write refused for lack of space")
-		c.task.SleepFor(lossWindow)
-		c.requireWritableNode(c.witness)
 		c.waitUntilWarning("node " + c.witness.name + " is nearly full")
 	})
 }
