@@ -192,7 +192,7 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s is full: its volumes refuse writes until data is trimmed or deleted", n.record.Name))
 		} else if float64(n.status.GetLiveBytes()) > maxCopyFill*n.getCapacity() {
 			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s is nearly full: it takes no new standby, and the volumes whose witness it is "+
-				"may refuse writes while their standby is away", n.record.Name))
+				"may refuse writes while their standby is unreachable", n.record.Name))
 		}
 	}
 	// Each volume has two copies. With one region lost, each of the other two must hold one of every volume.

@@ -38,7 +38,7 @@ func formatRunningMarker(file *os.File) (string, error) {
 	if isIoctlUnsupported(err) {
 		return runningPrefix + "0 0\n", nil
 	} else if err != nil {
-		return "", fmt.Errorf("read the inode generation of %s, which tells a crashed store from a copy: %w", file.Name(), err)
+		return "", fmt.Errorf("read the inode generation of %s, which distinguishes a crashed store from a copy: %w", file.Name(), err)
 	}
 	var status unix.Stat_t
 	if err := unix.Fstat(int(file.Fd()), &status); err != nil {

@@ -28,7 +28,7 @@ func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) b
 //
 // A group may hold freeBudgetFactor times the budget that would remain free. Groups with a higher demand converge to
 // equal amounts, and so to equal rates, and leave room for the others. An equal share of
-// the window is always permitted, so that light groups continue while a budget that has shrunk is exceeded.
+// the window is permitted beyond that, so that light groups continue while a budget that has shrunk is exceeded.
 // Those shares can add to a full budget, so the lag is bounded by the budget plus the window.
 func (s *stream) hasBudgetFor(sequence store.Sequence, now time.Duration) bool {
 	if s == nil || !s.isActive || s.isStopped || sequence > s.owner.confirmed && !s.peer.isWithinSpaceShare() {

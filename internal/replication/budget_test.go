@@ -91,11 +91,17 @@ func TestFullWindowRemovesTheBudgetAndOneStallDoesNot(t *testing.T) {
 	if budgetBytes := s.getBudgetBytes(); budgetBytes > initialBytes/100 {
 		t.Errorf("budgetBytes=%d with a full window, expected at most 1%% of %d", budgetBytes, initialBytes)
 	}
+	for s.sentBytes /= 2; now < 6*time.Second; now += 10 * time.Millisecond {
+		s.measureDrain(now, bytesPerSecond/2, latency, latency)
+	}
+	if budgetBytes := s.getBudgetBytes(); budgetBytes < initialBytes*99/100 {
+		t.Errorf("budgetBytes=%d with half a window, expected at least 99%% of %d", budgetBytes, initialBytes)
+	}
 }
 
 func TestLightGroupsWaitOnlyOnALinkThatIsBothSaturatedAndUnreliable(t *testing.T) {
 	for _, saturation := range []float64{0, 1} {
-		for _, deadline := range []time.Duration{0, unreliableTime} {
+		for _, deadline := range []time.Duration{0, unreliableDuration} {
 			p := newTestPeer(50e6)
 			p.sender.saturation, p.sender.unreliableDeadline = saturation, deadline
 			if isPermitted := newTestStream(p).acknowledgeWrite(); isPermitted != (saturation == 0 || deadline == 0) {

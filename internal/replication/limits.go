@@ -47,10 +47,10 @@ const (
 	burstWindowFraction = 1.0 / 3
 	minBurstBytes       = 256 << 10
 	maxBurstBytes       = 1536 << 10
-	// A link on which a batch has waited unreliableLatency may next exceed the window. For unreliableTime
+	// A link on which a batch has waited unreliableLatency may next exceed the window. For unreliableDuration
 	// after that, it exposes nothing while it is saturated.
-	unreliableLatency = 1500 * time.Millisecond
-	unreliableTime    = 30 * time.Second
+	unreliableLatency  = 1500 * time.Millisecond
+	unreliableDuration = 30 * time.Second
 	// A mirror's window is shorter, since every reply waits for the queue in it.
 	mirrorWindowTime     = 20 * time.Millisecond
 	minMirrorWindowBytes = 4 << 20
@@ -59,10 +59,12 @@ const (
 	overdueBatchPercent = 75
 
 	// A peer that confirms nothing for silenceTimeout plus two round trips is silent.
-	silenceTimeout    = 400 * time.Millisecond
-	logSessionTimeout = 5 * time.Second
-	// A session that has stopped for stalledSessionTimeout plus two round trips gets another stripe.
-	stalledSessionTimeout = 800 * time.Millisecond
+	silenceTimeout = 400 * time.Millisecond
+	// A silent session gets another stripe after each stripeTimeout, and is closed after logSessionTimeout,
+	// or after stalledSessionTimeout if the lag depends on it. The two shorter ones are extended by two round trips.
+	stripeTimeout         = 800 * time.Millisecond
+	stalledSessionTimeout = 2 * time.Second
+	logSessionTimeout     = 5 * time.Second
 	// A standby that lacks a write acknowledged standbyLagLimit ago is not current, and the witness gets the log.
 	standbyLagLimit = 2 * time.Second
 	// The witness gets it until the standby has been current for minWitnessTime, in which

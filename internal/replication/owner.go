@@ -373,6 +373,11 @@ func (o *owner) runTick(now time.Duration) {
 	o.log.releaseMemory()
 	o.waitingWrites.releaseMemory()
 	lag := o.getLag(now)
+	for _, s := range [...]*stream{o.standby, o.witness} {
+		if lag > stalledSessionTimeout && s != nil && s.isActive {
+			s.peer.sender.reopenIfStalled(now)
+		}
+	}
 	if lag > LossWindow && !o.isInBreach {
 		o.engine.metrics.LagBreachCount++
 		o.engine.logger.Error("the lag exceeds the loss window", "group", o.group.id, "volume", o.group.metadata.Record.Volumes[0].Name,

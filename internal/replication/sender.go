@@ -32,8 +32,8 @@ type sender struct {
 	// exposedBytes is what the streams have acknowledged and the peer has not confirmed.
 	exposedBytes uint64
 
-	// stripeTime is when a stall last added a stripe to the session.
-	stripeTime time.Duration
+	// lastStripeTime is when a stall last added a stripe to the session.
+	lastStripeTime time.Duration
 
 	// drainRate, in bytes per second, saturation and queueDelay are moving averages as of drainTime.
 	// saturation is the fraction of the time with a full window. They keep their values while the peer is silent.
@@ -41,7 +41,7 @@ type sender struct {
 	queueDelay, drainTime time.Duration
 	// provenRate is the highest sample of the rate since a batch last took longer than the window time.
 	provenRate float64
-	// unreliableDeadline is unreliableTime after a batch last waited unreliableLatency for its confirmation.
+	// unreliableDeadline is unreliableDuration after a batch last waited unreliableLatency for its confirmation.
 	unreliableDeadline time.Duration
 }
 
@@ -61,6 +61,9 @@ func (s *sender) getWindowBytes() uint64 {
 	return minWindowBytes + uint64(s.drainRate*s.getWindowTime().Seconds()+(1-s.saturation)*s.getBurstBytes()*burstWindowFraction)
 }
 
+// isSaturated reports whether the window is full for most of the time.
+func (s *sender) isSaturated() bool { return s.saturation > 0.5 }
+
 // getBurstBytes returns the part of the budget that does not depend on the present rate.
 func (s *sender) getBurstBytes() float64 {
 	return min(max(s.provenRate*s.getWindowTime().Seconds(), minBurstBytes), maxBurstBytes)
@@ -69,7 +72,7 @@ func (s *sender) getBurstBytes() float64 {
 // inheritDrainRate gives a link that takes over another's groups the rate that those had, and their saturation,
 // since nothing suggests that it has more capacity. A link that is congested by itself has measured its own.
 func (s *sender) inheritDrainRate(previous *sender, now time.Duration) {
-	isCongested := s.link != nil && (s.saturation > 0.5 || now < s.unreliableDeadline)
+	isCongested := s.link != nil && (s.isSaturated() || now < s.unreliableDeadline)
 	if previous.drainRate > s.drainRate && !isCongested {
 		s.drainRate, s.saturation, s.drainTime = previous.drainRate, max(s.saturation, previous.saturation), now
 	}
@@ -107,14 +110,20 @@ func (s *sender) isResponsive(now time.Duration) bool {
 	return !s.hasFailed && s.peer.isReachable(now) && s.getSilence(now) < silenceTimeout+2*s.peer.minRoundTrip
 }
 
-// addStripeIfStalled helps a session that confirms nothing although its peer grants leases. The peer's transport can
-// send its replies again on another stripe, but cannot open one. Closing the session instead would leave no way
-// out of the region for the length of a handshake, which takes seconds on a link that drops.
+// addStripeIfStalled is the first action on a session that confirms nothing although its peer grants leases.
+// The peer's transport can send its replies again on another stripe, but cannot open one.
 func (s *sender) addStripeIfStalled(now time.Duration) {
-	timeout := stalledSessionTimeout + 2*s.peer.minRoundTrip
-	if s.peer.isReachable(now) && s.getSilence(now) > timeout && now-s.stripeTime > timeout {
-		s.stripeTime = now
+	if s.peer.isReachable(now) && min(s.getSilence(now), now-s.lastStripeTime) > stripeTimeout+2*s.peer.minRoundTrip {
+		s.lastStripeTime = now
 		s.link.session.AddStripe()
+	}
+}
+
+// reopenIfStalled is the second action, and only where it is cheap: a handshake takes seconds on a saturated link,
+// and a new session sends the backlog again in slow start. It gets all of logSessionTimeout for its first confirmation.
+func (s *sender) reopenIfStalled(now time.Duration) {
+	if s.exposedBytes <= maxBurstBytes && !s.isSaturated() && !s.hasFailed && s.peer.isReachable(now) && s.getSilence(now) > stalledSessionTimeout+2*s.peer.minRoundTrip {
+		s.peer.engine.closeLink(s.link)
 	}
 }
 
@@ -132,7 +141,7 @@ func (s *sender) runTick(now time.Duration) {
 	}
 	s.addStripeIfStalled(now)
 	if s.unconfirmedBatches.count > 0 && now-s.unconfirmedBatches.getItem(0).sendTime > unreliableLatency {
-		s.unreliableDeadline = now + unreliableTime
+		s.unreliableDeadline = now + unreliableDuration
 	}
 	if s.link == nil && now-s.progressTime > standbyRetentionTime || s.link != nil && s.sentBytes == s.receivedBytes {
 		s.measureDrain(now, 0, 0, 0)

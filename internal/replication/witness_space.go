@@ -9,34 +9,34 @@ import (
 	"github.com/epochvol/epochvol/internal/store"
 )
 
-// A witness's ranges grow for as long as the standby is away. They stop at firstCopyPausePercent, so that the node's own volumes
+// A witness's ranges grow for as long as the standby is unreachable. They stop at firstCopyPausePercent, so that the node's own volumes
 // stay writable, unless they are below minWitnessPercent, so that a node full of other data still covers a short outage.
 // The owners apply the limit. A witness stores whatever it is sent, since the loss window depends on that.
 const minWitnessPercent = 3
 
 // witnessSpace is the last measurement of a store's use.
 type witnessSpace struct {
-	// otherBytes is the live bytes of the node's owned groups and standbys. It includes the rest while that cannot affect the limit.
-	otherBytes uint64
-	nextTime   time.Duration
+	// nonWitnessBytes is the live bytes of the node's owned groups and standbys. It includes the rest while that cannot affect the limit.
+	nonWitnessBytes     uint64
+	nextMeasurementTime time.Duration
 }
 
 // getWitnessLimitBytes returns the live bytes at which the store takes no more writes as a witness.
 func (e *Engine) getWitnessLimitBytes(usage store.Usage) uint64 {
-	return max(usage.UsableBytes/100*firstCopyPausePercent, e.witnessSpace.otherBytes+usage.UsableBytes/100*minWitnessPercent)
+	return max(usage.UsableBytes/100*firstCopyPausePercent, e.witnessSpace.nonWitnessBytes+usage.UsableBytes/100*minWitnessPercent)
 }
 
-// measureWitnessSpace updates otherBytes. The store's index may block, so it is read in a task.
+// measureWitnessSpace updates nonWitnessBytes. The store's index may block, so it is read in a task.
 func (e *Engine) measureWitnessSpace(usage store.Usage) {
 	w, now := &e.witnessSpace, e.getTime()
-	if now < w.nextTime {
+	if now < w.nextMeasurementTime {
 		return
 	}
 	if usage.LiveBytes <= usage.UsableBytes/100*(firstCopyPausePercent-minWitnessPercent) {
-		w.otherBytes = usage.LiveBytes
+		w.nonWitnessBytes = usage.LiveBytes
 		return
 	}
-	w.nextTime = math.MaxInt64
+	w.nextMeasurementTime = math.MaxInt64
 	witnesses := slices.DeleteFunc(e.listGroups(), func(g *group) bool { return g.end == 0 || g.isNamedOwner() || g.isStandby() })
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
 		var witnessBytes, groupBytes uint64
@@ -47,8 +47,8 @@ func (e *Engine) measureWitnessSpace(usage store.Usage) {
 				witnessBytes += groupBytes
 			}
 		})
-		if w.nextTime = now + loadInterval; e.checkStoreError(err) == nil {
-			w.otherBytes = usage.LiveBytes - min(usage.LiveBytes, witnessBytes)
+		if w.nextMeasurementTime = now + loadInterval; e.checkStoreError(err) == nil {
+			w.nonWitnessBytes = usage.LiveBytes - min(usage.LiveBytes, witnessBytes)
 		}
 	})
 }

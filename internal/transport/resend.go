@@ -22,6 +22,7 @@ const (
 	// When a link suddenly slows, every stripe becomes late, and each duplicate stays in its socket until it is delivered.
 	// So the unacknowledged duplicates are limited to what the session sends in duplicateTime.
 	duplicateTime = 100 * time.Millisecond
+	stalledDelay  = 500 * time.Millisecond
 )
 
 // sentChunk is shared by all transmissions of a chunk.
@@ -51,6 +52,15 @@ type resendState struct {
 	isPolling            bool
 }
 
+// getJoinIndex returns the index in writers of a stripe that joins. A session that has received nothing for stalledDelay
+// may have lost all its connections, even the idle ones that are not late, so the new one then comes first.
+func (s *Session) getJoinIndex() int {
+	if time.Since(s.startTime)-time.Duration(s.lastReceiveAge.Load()) >= stalledDelay {
+		return 0
+	}
+	return s.countTimelyStripes()
+}
+
 // canResend reports whether the session tracks its chunks until they are acknowledged.
 func (h hello) canResend() bool { return h.isCrossRegion && h.maxStripeCount > 1 }
 
@@ -68,7 +78,7 @@ func (s *Session) canResendChunk() bool { return len(s.lateChunks) > 0 && s.dupl
 
 // updateDuplicateCredit always leaves one chunk if every duplicate is late itself, so that no stall is permanent.
 func (s *Session) updateDuplicateCredit() {
-	creditBytes, minCreditBytes := int(s.sendRate*duplicateTime.Seconds()), 1
+	creditBytes, minCreditBytes := max(int(s.sendRate*duplicateTime.Seconds()), crossRegionChunkBytes), crossRegionChunkBytes
 	for _, w := range s.writers {
 		for _, next := range w.transmissions {
 			if next.isDuplicate {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/reactor"
 )
@@ -148,6 +149,18 @@ func TestUnacknowledgedDuplicatesAreLimitedByTheRate(t *testing.T) {
 		first.transmissions[index].isLate = true
 	}
 	resendChunks(1)
+}
+
+func TestStripeThatJoinsASilentSessionComesFirst(t *testing.T) {
+	s := newSession(NewTransport(Options{}), hello{isCrossRegion: true, maxStripeCount: 4}, "")
+	s.writers, s.startTime = []*stripeWriter{{}, {}}, time.Now().Add(-time.Hour)
+	if index := s.getJoinIndex(); index != 0 {
+		t.Errorf("index=%d in a silent session, expected 0", index)
+	}
+	s.lastReceiveAge.Store(int64(2 * time.Hour))
+	if index := s.getJoinIndex(); index != 2 {
+		t.Errorf("index=%d in a session that receives, expected 2", index)
+	}
 }
 
 func TestOnlyFirstCopyOfChunkIsTaken(t *testing.T) {

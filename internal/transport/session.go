@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/network"
@@ -52,6 +53,9 @@ type Session struct {
 	receiver    receiver
 
 	peerCertificateName string
+	// lastReceiveAge is the time from startTime to the last chunk's header.
+	startTime      time.Time
+	lastReceiveAge atomic.Int64
 
 	mutex sync.Mutex
 	queue sendQueue
@@ -72,6 +76,7 @@ func newSession(transport *Transport, parameters hello, peerAddress string) *Ses
 	session := &Session{transport: transport, parameters: parameters, peerAddress: peerAddress, stripeCount: 1}
 	session.ctx, session.cancel = context.WithCancelCause(transport.ctx)
 	session.acknowledgementDelay, session.minAcknowledgementDelay = initialAcknowledgementDelay, initialAcknowledgementDelay
+	session.startTime = time.Now()
 	session.traffic = &transport.sameRegionTraffic
 	if parameters.isCrossRegion {
 		session.traffic = &transport.crossRegionTraffic
@@ -288,7 +293,7 @@ func (s *Session) serveStripe(connection net.Conn) {
 	writer := &stripeWriter{session: s, connection: connection, fiber: writerFiber}
 	s.mutex.Lock()
 	if s.ctx.Err() == nil {
-		s.writers = slices.Insert(s.writers, s.countTimelyStripes(), writer)
+		s.writers = slices.Insert(s.writers, s.getJoinIndex(), writer)
 		s.goroutines.Go(func() {
 			writerFiber.RunBody(func() { s.cancel(fmt.Errorf("send to %s: %w", s.peerAddress, writer.writeChunks())) })
 		})
@@ -300,6 +305,7 @@ func (s *Session) serveStripe(connection net.Conn) {
 }
 
 func (s *Session) observeHeader(header chunkHeader) {
+	s.lastReceiveAge.Store(int64(time.Since(s.startTime)))
 	s.traffic.receivedBytes.Add(uint64(headerBytes + header.payloadBytes))
 	if header.flags&chunkFlagBacklog != 0 {
 		s.mutex.Lock()

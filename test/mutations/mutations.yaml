@@ -453,7 +453,13 @@
       old: "record.Sequence <= o.fork"
       new: "false"
 - name: stalled-session-kept
-  rule: A stalled log session gets another stripe within the loss window
+  rule: A stalled log session is reopened within the loss window
+  edits:
+    - file: internal/replication/owner.go
+      old: "s.peer.sender.reopenIfStalled(now)"
+      new: "_ = s"
+- name: no-added-stripe
+  rule: A stalled log session first gets another stripe
   edits:
     - file: internal/replication/sender.go
       old: "s.link.session.AddStripe()"
@@ -522,8 +528,8 @@
   rule: A session with a large backlog stays open through a stall
   edits:
     - file: internal/replication/sender.go
-      old: "s.link.session.AddStripe()"
-      new: "s.peer.engine.closeLink(s.link)"
+      old: "s.exposedBytes <= maxBurstBytes && "
+      new: ""
 - name: unreliable-link-exposes
   rule: A saturated link that has stalled exposes nothing
   edits:

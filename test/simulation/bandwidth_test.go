@@ -89,14 +89,14 @@ func (c *scenario) connectToVolumes(volumeCount int) (connections []*connection)
 }
 
 // With the standby out of reach, the witness's session is the only way out of the region.
-func TestStalledConnectionIsBypassedWithinLossWindow(t *testing.T) {
+func TestStalledSessionIsReopenedWithinLossWindow(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		isStalled, earlierSessions := false, map[*endpoint]bool{}
 		c.blockSessions(func(from *endpoint) bool {
 			if !isStalled && from.lane == replication.LaneLog {
 				earlierSessions[from] = true
 			}
-			return from.node == c.standby || from.remote.node == c.standby || isStalled && earlierSessions[from] && !from.hasAddedStripe
+			return from.node == c.standby || from.remote.node == c.standby || isStalled && earlierSessions[from]
 		})
 		c.writeBlocks(2)
 		c.task.SleepFor(2 * time.Second)
@@ -107,7 +107,28 @@ func TestStalledConnectionIsBypassedWithinLossWindow(t *testing.T) {
 			c.reportFailure("the lag is %s, and the scenario needs a stalled session", getLag())
 		}
 		if c.task.SleepFor(lossWindow / 2); getLag() != 0 {
-			c.reportFailure("the lag is %s, expected 0 after a new connection", getLag())
+			c.reportFailure("the lag is %s, expected 0 after a new session", getLag())
+		}
+	})
+}
+
+func TestStalledSessionFirstGetsAnotherStripe(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		isStalled, sessions := false, map[*endpoint]bool{}
+		c.blockSessions(func(from *endpoint) bool {
+			isWitnessLog := from.node == c.owner && from.remote.node == c.witness && from.lane == replication.LaneLog
+			if isStalled && isWitnessLog {
+				sessions[from] = true
+			}
+			return from.node == c.standby || from.remote.node == c.standby || isStalled && isWitnessLog && !from.hasAddedStripe
+		})
+		c.writeBlocks(2)
+		c.task.SleepFor(2 * time.Second)
+		isStalled = true
+		c.writeBlocks(3)
+		c.task.SleepFor(lossWindow / 2)
+		if lag := c.owner.instance.engine.GetMetrics().MaxLag; lag != 0 || len(sessions) != 1 {
+			c.reportFailure("lag=%s sessionCount=%d, expected no lag on the first session", lag, len(sessions))
 		}
 	})
 }
