@@ -71,7 +71,7 @@ The smaller minimum window also lowers the throughput to a follower whose commit
 Writes that are already acknowledged cannot be slowed. If both links fall to less than about a third of their rate at once under heavy load (fleet.md, run 54; a sixth on the emulated WAN), those writes take longer
 than the window to leave. Any scheme that acknowledges before the confirmation has this limit; the breach is logged and counted.
 
-## Open: a standby that returns to slow links
+## A standby that returns to slow links
 The independent check at ac677ae saw one breach in a healthy region: 5.08 s, for 8 writes, none lost. The emulated links had 4 MB/s for four pairs of nodes and were overloaded several times, on a busy machine.
 The writes were acknowledged 0.6 s after the standby's region returned. The cause is not established.
 
@@ -83,4 +83,4 @@ In the simulation, with 12 writers on links of 0.5 MB/s, a return raises the wor
 | The standby's link inherits no rate from the witness's | 1.2 to 1.6 |
 
 So the likely cause is an inherited rate that is several times the standby link's real share, with the full reserve of an idle link. Without inheritance a return stalls writers (first table).
-The next thing to try is to inherit the witness's queue delay with its rate, which removes the reserve only on saturated links.
+The saturation is now inherited with the rate. [slow-links.md](slow-links.md) has that, and the present budget and burst.

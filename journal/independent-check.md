@@ -181,8 +181,8 @@ No read was wrong, no flushed write was lost, every lost write was listed, and n
 | 493 lost writes were 5 to 11.3 s older than the failure, in four episodes | The region was silent for 6 to 10 s, returned for under a second on overloaded links, and failed again. None was acknowledged more than 1.9 s before the first cut, or after the return. The volumes that were inspected showed `protected` at the second cut | No design avoids it. guarantees.md now counts from the first cut |
 | A failback did not end in 100 s | Each repeated request rewrote the record, so a sealed move lost its compare-and-swap: 117 batches of needless restarts | Fixed in ac677ae; the same load then had none |
 | **The quorum never started** | Both voters restarted while the third controller was a learner. A learner never campaigns, so it named its old leader, and both waited for that | Fixed in 9b03ba8. A directed script hung 3 times of 3 before, and 0 of 3 after |
-| **A lag of 5.08 s** in a healthy region, on one machine | Not established; see [admission](admission.md#open-a-standby-that-returns-to-slow-links) | Open. It was logged, and nothing was lost |
-| **A lag above 5 s for 8 groups** on separate machines, at a860407 | Not established. It came 18 and 32 s after a region's loss, on the remaining link: a constant 2.5 MB/s for each pair, 1% loss, overloaded. The log shows 5.01 to 5.07 s at the crossing; the peak was not sampled. Just before the second time, three handshakes from that owner timed out | Open, in one run of two. It was logged, and nothing was lost, but a second region's loss then would have exceeded the window |
+| **A lag of 5.08 s** in a healthy region, on one machine | Not established; see [admission](admission.md#a-standby-that-returns-to-slow-links) | [Fixed since](slow-links.md). It was logged, and nothing was lost |
+| **A lag above 5 s for 8 groups** on separate machines, at a860407 | Not established. It came 18 and 32 s after a region's loss, on the remaining link: a constant 2.5 MB/s for each pair, 1% loss, overloaded. The log shows 5.01 to 5.07 s at the crossing; the peak was not sampled. Just before the second time, three handshakes from that owner timed out | In one run of two, and [fixed since](slow-links.md). It was logged, and nothing was lost, but a second region's loss then would have exceeded the window |
 
 Every other logged lag breach came from a node or region that was cut off or paused.
 

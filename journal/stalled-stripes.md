@@ -50,8 +50,8 @@ So the defect did not need slow machines, only a full link that drops. The emula
 | Acknowledgements in the transport's own protocol | Not built. They would also pass a proxy, but need a timer on both sides and messages on an idle session. |
 | Pacing each stripe | Not built. TCP still retransmitted 4% on the first link and 23% on the second. |
 
-## Open: the cost after a sudden drop
+## The cost after a sudden drop
 `TestLagStaysInTheWindowWhenSaturatedLinksLoseMostOfTheirBandwidth` cuts both emulated links to a quarter. With the race detector, four runs of each version at once gave a worst lag of
 1.8 to 2.2 s at f029e76, and 2.4 to 2.9 s with these changes. At a load average near 90 it **failed once in three runs, with 5.05 s**.
 The likely cause is that every stripe in use becomes late together, and the idle ones then duplicate the backlog on the same slow link.
-The window's rule was not separated from that. The next thing to try is to resend only from a stripe that has made no progress, and to repeat both tables above with it.
+[slow-links.md](slow-links.md) confirms that on real links, bounds the duplicates, and removes the reopening.
