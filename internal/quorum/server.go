@@ -37,8 +37,9 @@ const (
 // runningServer is one start of an etcd server.
 type runningServer struct {
 	*etcdserver.EtcdServer
-	client      *clientv3.Client
-	peerHandler http.Handler
+	client        *clientv3.Client
+	peerHandler   http.Handler
+	appendStreams appendStreams
 	// authorities is the content of PeerTLS.AuthorityFile at the start.
 	authorities string
 	// isCorrupt means that a record in the database has failed its checksum.
@@ -121,7 +122,7 @@ func (s *runningServer) stopServer() {
 	s.HardStop()
 }
 
-// maintainServer promotes learners, defragments the database and has a corrupt one replaced, until ctx is done,
+// maintainServer resets stalled streams, promotes learners, defragments the database and has a corrupt one replaced, until ctx is done,
 // server stops, or server must restart.
 func (m *Member) maintainServer(ctx context.Context, server *runningServer) {
 	for clock.SleepFor(ctx, maintenanceInterval) && !isClosed(server.StoppingNotify()) {
@@ -132,6 +133,7 @@ func (m *Member) maintainServer(ctx context.Context, server *runningServer) {
 		if server.isCorrupt.Load() {
 			m.requestReplacement(ctx, server)
 		}
+		server.appendStreams.resetStalledStreams(getRaftStatus(server))
 		if server.isLeader() {
 			m.promoteLearners(ctx, server)
 		}
