@@ -79,3 +79,20 @@ investigated; a split vote would explain it.
 A timeout per call cannot select the route, because a fetch legitimately takes minutes, and one dead node looks like a
 cut link. The router instead tracks silence per region and route: after 500 ms in which a route answers none of its
 calls, calls also start on the other one. The constant polling of all nodes makes that signal continuous.
+
+## Copies of the backlog
+The fourth independent check paused the leader's region for 40 s on overloaded links of 4 MB/s, and killed another region 42 s after its return. The quorum then committed nothing for 54 s, with two live voters.
+Three of six such returns left the old leader's applied index unchanged for 20, 87 and 98 s, with 3 to 4 MB in the new leader's socket and a database of 180 KB.
+
+A new leader probes each follower, and in that state Raft sends the backlog again for every heartbeat response (`stepLeader`). A resumed process answers 400 heartbeats at once, and later entries wait behind the copies.
+
+| Option | Result |
+|---|---|
+| Drop repeated messages | etcd has no hook in its transport, and `MaxSizePerMsg` is a constant |
+| Let `active` wait for the applied index | Not built. The stall would remain |
+| **Reset the stream of a follower that lacks entries and keeps its position for 2 s** | Chosen. It discards etcd's queue and the kernel's. One reset for each position lets a slow append finish |
+
+With it, the next region's loss took 10.6 to 11.5 s in all of eight repeats of that schedule.
+
+Three versions of an end-to-end test passed without the fix, and were dropped. The likely reason is that a resumed process's read timeout races with its queued heartbeats.
+The remaining tests cover the decision and the reset, not the stall.

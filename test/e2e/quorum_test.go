@@ -105,39 +105,6 @@ func (c *testCluster) waitForMemberID(oldID string) (memberID string) {
 	return memberID
 }
 
-// The controller answers every heartbeat of its pause at once, and Raft answers each with the whole backlog.
-func TestPausedControllerCatchesUpOnASlowLink(t *testing.T) {
-	const name = "north-controller"
-	c := startCluster(t, "--tls")
-	getAppliedIndexes := func() (ownIndex, maxIndex uint64) {
-		for _, m := range decodeJSON[[]struct {
-			Name         string `json:"name"`
-			AppliedIndex uint64 `json:"applied_index"`
-		}](t, c.runCommand("quorum", "status", "--json")) {
-			if maxIndex = max(maxIndex, m.AppliedIndex); m.Name == name {
-				ownIndex = m.AppliedIndex
-			}
-		}
-		return ownIndex, maxIndex
-	}
-	c.runLocal("pause", name)
-	c.runCommand("volume", "create", "early", "--size", "1GiB", "--region", "east", "--standby", "west", "--count", "500")
-	time.Sleep(2 * stallDuration)
-	for _, region := range []string{"east", "west"} {
-		c.runLocal("link", region, "north", "--bandwidth", "100000")
-	}
-	c.runLocal("resume", name)
-	time.Sleep(stallDuration)
-	c.runCommand("volume", "create", "late", "--size", "1GiB", "--region", "east", "--standby", "west")
-	_, expectedIndex := getAppliedIndexes()
-	waitUntil(t, name+" has applied the last change", func() error {
-		if index, _ := getAppliedIndexes(); index < expectedIndex {
-			return fmt.Errorf("appliedIndex=%d, expected %d", index, expectedIndex)
-		}
-		return nil
-	})
-}
-
 func TestControllerWithAnEmptyOrOldDiskVotesOnlyAfterItHasRejoined(t *testing.T) {
 	const name = replacedController
 	c := startCluster(t)
