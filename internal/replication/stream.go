@@ -204,6 +204,9 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 	}
 	for _, command := range s.commands {
 		if command.ReleaseThrough != 0 {
+			if uint64(s.end) > command.ReleaseThrough {
+				continue // The witness has confirmed more meanwhile. It would refuse, and the group needs its ranges.
+			}
 			s.forgetRanges()
 		}
 		appendCommand(command)
