@@ -53,6 +53,10 @@ and each of those took 0.3 s to turn late: 1.1, 2.3 and 4.6 s for 4, 8 and 16 st
 - A session with a small backlog is again reopened, but only after 2 s, and not on a saturated link.
 - The limit on duplicates is at least 128 KiB. At a low rate it had let one small chunk through in each poll.
 
+## The threshold
+The fourth independent check then saw 5.04 s once, at 0.56 MB/s for each pair on separate machines, 20 s after the load began: a delivery stalled for 3.5 s from a lag of 1.5 s.
+The threshold for an unreliable link is now 1 s, twice the latency of a healthy saturated link. The tables above used 1.5 s. A stall that nothing precedes can still exceed the window.
+
 ## Not kept
 | Option | Result |
 |---|---|

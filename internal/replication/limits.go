@@ -49,7 +49,7 @@ const (
 	maxBurstBytes       = 1536 << 10
 	// A link on which a batch has waited unreliableLatency may next exceed the window. For unreliableDuration
 	// after that, it exposes nothing while it is saturated.
-	unreliableLatency  = 1500 * time.Millisecond
+	unreliableLatency  = time.Second
 	unreliableDuration = 30 * time.Second
 	// A mirror's window is shorter, since every reply waits for the queue in it.
 	mirrorWindowTime     = 20 * time.Millisecond
