@@ -238,3 +238,18 @@ through fio's rbd engine, 10 s each. Its setup is not in this repository. Its da
 
 Only one volume's MB/s moved beyond the spread of the runs: it is 5% lower at the median. The receiver's extra copy is the likely cause.
 The whole script took 9% longer and 21% more CPU time, outside its measurements. `bench` now inspects each volume that it reuses, which is the likely cause. Neither was profiled.
+
+## After the changes for slow links
+`RUN_SECONDS=6 RATES="75000 saturated" scripts/benchmark mix hot`, alternately on an idle machine.
+
+| | 7329314 | b0249fa |
+|---|---|---|
+| Closed loop, 6 s, blocks/s | 118,800, 117,600, 115,300 | 117,900, 123,900, 117,900 |
+| Per core | 12,900, 12,900, 12,200 | 13,900, 12,400, 14,100 |
+| Commit p50 / p99 at 75,000, ms | 4.5 / 13, 4.7 / 11, 4.2 / 12 | 3.9 / 11, 4.2 / 11, 3.9 / 16 |
+| One volume: MB/s | 966, 929, 1,003 | 941, 977, 1,025 |
+| Writes/s | 117,900, 109,200, 110,800 | 109,400, 108,700, 118,800 |
+| Random reads/s | 113,800, 112,900, 113,200 | 108,100, 111,400, 112,700 |
+| Sequential reads, MB/s | 468, 431, 440 | 413, 460, 453 |
+
+The ranges overlap, except for random reads, which are 2% lower at the median and were not changed. At e2688d6, `light` and `stall` had the same lags and stalls (0.05 to 0.07 s) as before; that run's other figures were not kept.
