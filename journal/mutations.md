@@ -3,7 +3,7 @@
 A test suite that passes proves little until it is seen to fail. `scripts/check-mutations` leaves out one rule at a time, through a build overlay.
 At commit eb536f0 a test failed for each of the first 51 mutations. At a1a94e4 there were 61, and one survived: `start-advances-position`,
 whose scenario passed without the rule. That test now also checks the rule itself. The last 20 rows were run at 178bb68, which has 81 mutations.
-The failures are cut to 170 characters.
+At b0249fa a test failed for each of all 90. The failures are cut to 170 characters.
 
 - The first run, with random seeds alone, missed 13. Twelve got directed tests.
 - The thirteenth is not in the table: an owner that forgets a grant's seal of an epoch that it has not adopted yet. It still never serves, because no sealed follower confirms its fork
