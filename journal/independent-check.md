@@ -190,3 +190,18 @@ Every other logged lag breach came from a node or region that was cut off or pau
 - The second client's verdict in the last run on separate machines was not retrieved, and that run does not show that its moves to the witness's region had begun.
 - 9b03ba8 ran on one machine only, and those runs drew no wiped node.
 - 4,000 promotions at once, full stores, corrupt blocks, error replies, snapshots, resizes, drills, `attach`, the quorum's rebuild and the roles. Only `epochvol check` covered consistency groups.
+
+# The fourth check
+
+It used a new client and verifier, on one machine and on separate machines, from 7329314 to 40bd996. **It is incomplete, and it was not clean.** It did not run on b0249fa, and nothing after e2688d6 has a result from separate machines.
+
+| Code | Alarm | Outcome |
+|---|---|---|
+| 7329314 | Lag above 5 s on overloaded links of 0.5 to 1 MB/s for each pair, after a region's loss or return | [Fixed](slow-links.md). At e2688d6, ten local runs and two on machines had no breach, one of them behind 40 Mbit/s |
+| 6710286 | The quorum committed nothing for 54 s | [A fix](quorum.md#copies-of-the-backlog) is in 40bd996; see the last row |
+| e2688d6 | A lag of 5.04 s at 0.56 MB/s for each pair, on machines | [A lower threshold](slow-links.md#the-threshold) is in b0249fa. Its effect is not measured |
+| e2688d6 | Volumes showed `exposed` for 1 to 2.3 s without a fault | Only the status was wrong. Fixed in 347e8ad |
+| 40bd996 | **Nine recovery times were reported as too long, the longest 148 s**, in one of five local runs. The verifier also reported nine lossy failovers without a cause | **Open** |
+
+In that run the leader's region was paused for 40 s on overloaded links of 4 MB/s, and another region was killed 2 s after the first was `active` again. The 22 recoveries were committed after 11 s.
+The leader then answered that no majority confirmed it, until the killed region was started again. Neither the cause, nor whether the stream's reset contributes, is established. The lossy failovers were not traced.

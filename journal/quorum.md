@@ -92,7 +92,7 @@ A new leader probes each follower, and in that state Raft sends the backlog agai
 | Let `active` wait for the applied index | Not built. The stall would remain |
 | **Reset the stream of a follower that lacks entries and keeps its position for 2 s** | Chosen. It discards etcd's queue and the kernel's. One reset for each position lets a slow append finish |
 
-With it, the next region's loss took 10.6 to 11.5 s in all of eight repeats of that schedule.
+With it, the next region's loss took 10.6 to 11.5 s in all of eight repeats of that schedule. The independent check then [still found a stall](independent-check.md#the-fourth-check).
 
 Three versions of an end-to-end test passed without the fix, and were dropped. The likely reason is that a resumed process's read timeout races with its queued heartbeats.
 The remaining tests cover the decision and the reset, not the stall.
