@@ -198,10 +198,13 @@ It used a new client and verifier, on one machine and on separate machines, from
 | Code | Alarm | Outcome |
 |---|---|---|
 | 7329314 | Lag above 5 s on overloaded links of 0.5 to 1 MB/s for each pair, after a region's loss or return | [Fixed](slow-links.md). At e2688d6, ten local runs and two on machines had no breach, one of them behind 40 Mbit/s |
-| 6710286 | The quorum committed nothing for 54 s | [A fix](quorum.md#copies-of-the-backlog) is in 40bd996; see the last row |
+| 6710286 | The quorum committed nothing for 54 s. At e2688d6 that stall caused an outage of 97 s | [A fix](quorum.md#copies-of-the-backlog) is in 40bd996; see the last row |
 | e2688d6 | A lag of 5.04 s at 0.56 MB/s for each pair, on machines | [A lower threshold](slow-links.md#the-threshold) is in b0249fa. Its effect is not measured |
 | e2688d6 | Volumes showed `exposed` for 1 to 2.3 s without a fault | Only the status was wrong. Fixed in 347e8ad |
-| 40bd996 | **Nine recovery times were reported as too long, the longest 148 s**, in one of five local runs. The verifier also reported nine lossy failovers without a cause | **Open** |
+| 40bd996 | **Nine recovery times were reported as too long, the longest 150 s**, in one of five local runs | **Open** |
 
 In that run the leader's region was paused for 40 s on overloaded links of 4 MB/s, and another region was killed 2 s after the first was `active` again. The 22 recoveries were committed after 11 s.
-The leader then answered that no majority confirmed it, until the killed region was started again. Neither the cause, nor whether the stream's reset contributes, is established. The lossy failovers were not traced.
+The leader then answered that no majority confirmed it, since its ReadIndex requests timed out. 3 to 4 MB stayed in a controller's send queue for about 177 s, and the stall ended as they drained.
+The likely cause is a backlog on a Raft connection that the reset does not cover; the socket was not identified. Nine alarms of a lossy failover without a cause were the verifier's: it looked back only 130 s.
+
+In 65 local runs with 47 million operations, and three runs on machines, no read was wrong, no synchronous flush was lost, every lost write was listed, and no fenced owner answered. The oldest lost write was 1.9 s old.
