@@ -31,6 +31,7 @@ type testCluster struct {
 	operator Operator
 	members  [3]*Member
 	stops    [3]func()
+	link     testLink
 }
 
 // newTestCluster starts no member. Each cluster has a loopback address of its own, so that a
@@ -82,8 +83,9 @@ func (c *testCluster) startMembers(bootstrap bool, indexes ...int) {
 		peers := maps.Clone(c.operator)
 		delete(peers, controller.Name)
 		member, err := NewMember(Options{
-			Cluster: c.config, Name: controller.Name, Bootstrap: bootstrap, Listener: c.openListener(controller.QuorumAddress), Peers: peers,
-			Logger: slog.New(slog.NewTextHandler(c.Output(), nil)).With("name", controller.Name), Registerer: prometheus.NewRegistry(),
+			Cluster: c.config, Name: controller.Name, Bootstrap: bootstrap, Peers: peers,
+			Listener: linkListener{c.openListener(controller.QuorumAddress), &c.link},
+			Logger:   slog.New(slog.NewTextHandler(c.Output(), nil)).With("name", controller.Name), Registerer: prometheus.NewRegistry(),
 		})
 		c.checkError(err)
 		_, handler := wireconnect.NewQuorumServiceHandler(member)

@@ -180,7 +180,7 @@ func (m *Member) GetState() *wire.MemberState {
 			MemberId:      uint64(server.MemberID()),
 			LeaderId:      server.Lead(),
 			Term:          server.Term(),
-			AppliedIndex:  getRaftStatus(server).Applied,
+			AppliedIndex:  server.raftNode.Status().Applied,
 			IsCaughtUp:    isClosed(server.ReadyNotify()),
 			DatabaseBytes: uint64(server.Backend().Size()),
 			Members:       listMembers(server.EtcdServer),

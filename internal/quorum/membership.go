@@ -3,7 +3,6 @@ package quorum
 import (
 	"context"
 	"errors"
-	"expvar"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/raft/v3"
 
 	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -178,15 +176,5 @@ func transferLeadership(server *runningServer, candidates []uint64) {
 // getMatchIndex returns the highest index that memberID has acknowledged to this leader. A member
 // that started with a shorter log would panic at the first heartbeat.
 func getMatchIndex(server *runningServer, memberID uint64) uint64 {
-	return getRaftStatus(server).Progress[memberID].Match
-}
-
-// getRaftStatus returns Raft's own view. Its Applied advances only after the log is durable, while etcd's AppliedIndex
-// can run ahead of the log. etcd exposes it only through expvar, and only for the server that the process started last.
-func getRaftStatus(server *runningServer) raft.Status {
-	status := expvar.Get("raft.status").(expvar.Func).Value().(raft.Status)
-	if status.ID != uint64(server.MemberID()) && !isClosed(server.StoppingNotify()) {
-		return raft.Status{BasicStatus: raft.BasicStatus{Applied: server.AppliedIndex()}}
-	}
-	return status
+	return server.raftNode.Status().Progress[memberID].Match
 }

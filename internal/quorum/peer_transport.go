@@ -1,7 +1,6 @@
 package quorum
 
 import (
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -71,10 +70,7 @@ func (m *Member) startPeerTransport() (*peerTransport, error) {
 		result.clientTLS = transport.TLSInfo{InsecureSkipVerify: true}
 	}
 	result.server = &http.Server{
-		Handler: http.HandlerFunc(m.servePeer),
-		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, socketKey{}, getSocket(connection))
-		},
+		Handler:           http.HandlerFunc(m.servePeer),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       5 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(m.logger.Handler(), slog.LevelDebug),
@@ -102,7 +98,6 @@ func (m *Member) servePeer(writer http.ResponseWriter, request *http.Request) {
 	if request.Header.Get("Origin") != "" || request.Header.Get("Sec-Fetch-Mode") != "" {
 		http.Error(writer, "this address serves only etcd peers", http.StatusForbidden)
 	} else if server := m.server.Load(); server != nil {
-		server.appendStreams.addRequest(request)
 		server.peerHandler.ServeHTTP(writer, request)
 	} else {
 		http.Error(writer, ErrNotRunning.Error(), http.StatusServiceUnavailable)
@@ -121,8 +116,6 @@ func (l writeTimeoutListener) Accept() (net.Conn, error) {
 }
 
 type writeTimeoutConnection struct{ net.Conn }
-
-func (c writeTimeoutConnection) NetConn() net.Conn { return c.Conn }
 
 func (c writeTimeoutConnection) Write(data []byte) (int, error) {
 	if err := c.SetWriteDeadline(time.Now().Add(rafthttp.ConnWriteTimeout)); err != nil {

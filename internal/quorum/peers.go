@@ -33,7 +33,7 @@ func (m *Member) pollPeer(ctx context.Context, name string, peer wireconnect.Quo
 			delete(m.peerStates, name)
 		} else {
 			m.peerStates[name] = state
-			// AppliedIndex is in the member's own durable log; see getRaftStatus.
+			// AppliedIndex is in the member's own durable log; see runningServer.raftNode.
 			if raft := state.Raft; raft != nil {
 				m.observedIndexes[raft.MemberId] = max(m.observedIndexes[raft.MemberId], raft.AppliedIndex)
 			}

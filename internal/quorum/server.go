@@ -14,8 +14,10 @@ import (
 	serverconfig "go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/raft/v3"
 
 	"github.com/epochvol/epochvol/internal/clock"
 )
@@ -37,9 +39,10 @@ const (
 // runningServer is one start of an etcd server.
 type runningServer struct {
 	*etcdserver.EtcdServer
-	client        *clientv3.Client
-	peerHandler   http.Handler
-	appendStreams appendStreams
+	client      *clientv3.Client
+	peerHandler http.Handler
+	// raftNode has Raft's own status. Its Applied advances only after the log is durable, while etcd's AppliedIndex can run ahead of the log.
+	raftNode raft.Node
 	// authorities is the content of PeerTLS.AuthorityFile at the start.
 	authorities string
 	// isCorrupt means that a record in the database has failed its checksum.
@@ -107,9 +110,13 @@ func (m *Member) startServer(plan startPlan, peerTransport *peerTransport) (*run
 		server.HardStop()
 		return nil, errors.Join(fmt.Errorf("a peer lists this member as %s, expected %x", server.MemberID(), plan.learnerID), m.directory.removeMember())
 	}
+	raftNode, transport := *getRaftField[raft.Node](server, "Node"), getRaftField[rafthttp.Transporter](server, "transport")
+	filter := &appendFilter{Transport: (*transport).(*rafthttp.Transport), raftNode: raftNode, openRequestCounts: map[string]int{}}
+	*transport = filter
 	server.Start()
 	return &runningServer{
-		EtcdServer: server, client: v3client.New(server), peerHandler: etcdhttp.NewPeerHandler(logger, server), authorities: authorities,
+		EtcdServer: server, client: v3client.New(server), raftNode: raftNode, authorities: authorities,
+		peerHandler: filter.trackStreams(etcdhttp.NewPeerHandler(logger, server)),
 	}, nil
 }
 
@@ -122,7 +129,7 @@ func (s *runningServer) stopServer() {
 	s.HardStop()
 }
 
-// maintainServer resets stalled streams, promotes learners, defragments the database and has a corrupt one replaced, until ctx is done,
+// maintainServer promotes learners, defragments the database and has a corrupt one replaced, until ctx is done,
 // server stops, or server must restart.
 func (m *Member) maintainServer(ctx context.Context, server *runningServer) {
 	for clock.SleepFor(ctx, maintenanceInterval) && !isClosed(server.StoppingNotify()) {
@@ -133,7 +140,6 @@ func (m *Member) maintainServer(ctx context.Context, server *runningServer) {
 		if server.isCorrupt.Load() {
 			m.requestReplacement(ctx, server)
 		}
-		server.appendStreams.resetStalledStreams(getRaftStatus(server))
 		if server.isLeader() {
 			m.promoteLearners(ctx, server)
 		}

@@ -29,9 +29,6 @@ type BatchingConnection struct {
 	batch *[]byte // Not nil during WriteBuffers.
 }
 
-// NetConn returns the connection below, as tls.Conn's method does.
-func (c *BatchingConnection) NetConn() net.Conn { return c.Conn }
-
 // Write implements net.Conn.
 func (c *BatchingConnection) Write(data []byte) (int, error) {
 	c.mutex.Lock()

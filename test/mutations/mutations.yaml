@@ -386,6 +386,20 @@
     - file: internal/quorum/checksum.go
       old: "entry.ModRevision < firstCheckedRevision && "
       new: ""
+- name: probe-carries-entries
+  rule: A probe of a quorum member carries no entries
+  package: ./internal/quorum
+  edits:
+    - file: internal/quorum/append_filter.go
+      old: "tracker.StateProbe"
+      new: "tracker.StateSnapshot"
+- name: entries-beside-heartbeats
+  rule: The quorum's stream of heartbeats carries no entries
+  package: ./internal/quorum
+  edits:
+    - file: internal/quorum/append_filter.go
+      old: " || f.hasOnlyHeartbeatStream(message.GetTo())"
+      new: ""
 - name: position-not-from-peers
   rule: The positions that peers heard count against a starting store
   edits:
