@@ -46,8 +46,11 @@ func removeChecksum(key string, stored []byte) (value []byte, isValid bool) {
 func findFirstCheckedRevision(entries []*mvccpb.KeyValue) int64 {
 	revision := int64(math.MaxInt64)
 	for _, entry := range entries {
+		if entry.ModRevision >= revision {
+			continue
+		}
 		if _, isValid := removeChecksum(string(entry.Key), entry.Value); isValid {
-			revision = min(revision, entry.ModRevision)
+			revision = entry.ModRevision
 		}
 	}
 	return revision

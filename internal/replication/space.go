@@ -109,13 +109,15 @@ func (o *owner) findFollowerSpace(w *write, now time.Duration) store.SpaceState 
 		return store.SpaceAvailable
 	}
 	for _, s := range [...]*stream{o.standby, o.witness} {
-		if !s.hasLease(now) || dataBytes > s.getFreeBytes(now) {
+		if !s.hasLease(now) {
 			continue
 		}
-		if s.peer.getPendingBytes()+dataBytes <= s.getFreeBytes(now) {
+		switch freeBytes := s.getFreeBytes(now); {
+		case s.peer.getPendingBytes()+dataBytes <= freeBytes:
 			return store.SpaceAvailable
+		case dataBytes <= freeBytes:
+			state = store.SpaceThrottled
 		}
-		state = store.SpaceThrottled
 	}
 	return state
 }

@@ -66,23 +66,29 @@ func (e *Engine) startLoadMeasurement(now time.Duration) {
 	}
 	e.nextLoadTime = math.MaxInt64
 	owners := slices.DeleteFunc(slices.Clone(e.owners), func(o *owner) bool { return o.isFenced || o.isLoading })
-	loads := make([]*wire.GroupLoad, len(owners))
+	groups, loads := make([]*group, len(owners)), make([]*wire.GroupLoad, len(owners))
 	for index, o := range owners {
-		loads[index] = &wire.GroupLoad{LogBytes: o.getEndBytes(o.appended), MonotonicNanoseconds: int64(now)}
+		groups[index], loads[index] = o.group, &wire.GroupLoad{LogBytes: o.getEndBytes(o.appended), MonotonicNanoseconds: int64(now)}
 	}
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
-		var err error
-		task.RunBlocking(func() {
-			for index := 0; index < len(owners) && err == nil; index++ {
-				loads[index].DataBytes, err = e.store.EstimateScanBytes(owners[index].group.id, store.Range{End: math.MaxInt64})
-			}
-		})
-		if e.nextLoadTime = now + loadInterval; e.checkStoreError(err) == nil {
+		dataBytes, err := e.estimateDataBytes(task, groups)
+		if e.nextLoadTime = now + loadInterval; err == nil {
 			for index, o := range owners {
-				o.load = loads[index]
+				loads[index].DataBytes, o.load = dataBytes[index], loads[index]
 			}
 		}
 	})
+}
+
+// estimateDataBytes returns the stored bytes of each of groups. It needs a task because the store's index may block.
+func (e *Engine) estimateDataBytes(task *eventloop.Task, groups []*group) (dataBytes []uint64, err error) {
+	dataBytes = make([]uint64, len(groups))
+	task.RunBlocking(func() {
+		for index := 0; index < len(groups) && err == nil; index++ {
+			dataBytes[index], err = e.store.EstimateScanBytes(groups[index].id, store.Range{End: math.MaxInt64})
+		}
+	})
+	return dataBytes, e.checkStoreError(err)
 }
 
 func (g *group) getStatus(now time.Duration) *wire.GroupStatus {

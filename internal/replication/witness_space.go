@@ -26,7 +26,7 @@ func (e *Engine) getWitnessLimitBytes(usage store.Usage) uint64 {
 	return max(usage.UsableBytes/100*firstCopyPausePercent, e.witnessSpace.nonWitnessBytes+usage.UsableBytes/100*minWitnessPercent)
 }
 
-// measureWitnessSpace updates nonWitnessBytes. The store's index may block, so it is read in a task.
+// measureWitnessSpace updates nonWitnessBytes.
 func (e *Engine) measureWitnessSpace(usage store.Usage) {
 	w, now := &e.witnessSpace, e.getTime()
 	if now < w.nextMeasurementTime {
@@ -39,16 +39,12 @@ func (e *Engine) measureWitnessSpace(usage store.Usage) {
 	w.nextMeasurementTime = math.MaxInt64
 	witnesses := slices.DeleteFunc(e.listGroups(), func(g *group) bool { return g.end == 0 || g.isNamedOwner() || g.isStandby() })
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
-		var witnessBytes, groupBytes uint64
-		var err error
-		task.RunBlocking(func() {
-			for index := 0; index < len(witnesses) && err == nil; index++ {
-				groupBytes, err = e.store.EstimateScanBytes(witnesses[index].id, store.Range{End: math.MaxInt64})
-				witnessBytes += groupBytes
+		dataBytes, err := e.estimateDataBytes(task, witnesses)
+		if w.nextMeasurementTime = now + loadInterval; err == nil {
+			w.nonWitnessBytes = usage.LiveBytes
+			for _, groupBytes := range dataBytes {
+				w.nonWitnessBytes -= min(w.nonWitnessBytes, groupBytes)
 			}
-		})
-		if w.nextMeasurementTime = now + loadInterval; e.checkStoreError(err) == nil {
-			w.nonWitnessBytes = usage.LiveBytes - min(usage.LiveBytes, witnessBytes)
 		}
 	})
 }
