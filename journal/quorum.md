@@ -19,7 +19,7 @@ Only the last was built; the others were rejected by reasoning.
 
 With a leader, the answer is exact. The leader commits a barrier while the caller is stopped, so a majority without
 the caller holds everything. It then compares the caller's last log index with Raft's `Match`, which prevents the panic.
-etcd exposes `Match` only through the expvar `raft.status`; that is the one unofficial interface in use.
+etcd has no interface for `Match`. It first came from the expvar `raft.status`, and now from [the Raft node itself](#the-reset-was-wrong).
 
 Without a leader, exact detection is impossible: if A has heard nothing from C since the backup, no message tells the
 two histories apart. Each controller therefore polls and saves the applied index of the others, which covers every
@@ -90,9 +90,29 @@ A new leader probes each follower, and in that state Raft sends the backlog agai
 |---|---|
 | Drop repeated messages | etcd has no hook in its transport, and `MaxSizePerMsg` is a constant |
 | Let `active` wait for the applied index | Not built. The stall would remain |
-| **Reset the stream of a follower that lacks entries and keeps its position for 2 s** | Chosen. It discards etcd's queue and the kernel's. One reset for each position lets a slow append finish |
+| Reset the stream of a follower that lacks entries and keeps its position for 2 s | Chosen first (40bd996). It discards etcd's queue and the kernel's. One reset for each position lets a slow append finish |
 
 With it, the next region's loss took 10.6 to 11.5 s in all of eight repeats of that schedule. The independent check then [still found a stall](independent-check.md#the-fourth-check).
 
 Three versions of an end-to-end test passed without the fix, and were dropped. The likely reason is that a resumed process's read timeout races with its queued heartbeats.
-The remaining tests cover the decision and the reset, not the stall.
+The remaining tests covered the decision and the reset, not the stall.
+
+## The reset was wrong
+Two guesses above were wrong, and etcd's `peer.pick` showed both.
+
+1. **No pause is needed.** Heartbeats have a stream of their own, so they are answered ten times a second while the first copy is still on its way. A backlog that takes T seconds is sent 10 T times, which takes 10 T².
+   That is why the tests with a pause and a fast link passed. At the 20 KB/s that one connection got on the overloaded link, a backlog of 85 KB explains the 177 s.
+2. **While the stream of appends is closed, etcd puts appends on the stream of heartbeats.** The reset, or any reconnection, could move the copies there. Commits then worked on the new stream
+   while ReadIndex waited behind the copies, which is what the check saw.
+
+With a listener that limits each stream to 256 KiB/s and a backlog of 256 KiB, both reproduce in one process, in four runs of four: 11 to 12 copies were sent, and 1 to 2 on the stream of heartbeats within a second.
+
+| Option | Result |
+|---|---|
+| Reset every peer connection whose queue is old | Not built. It also interrupts a backlog that is merely slow, and the copies return |
+| Drop a repeated append, with exponential backoff | Not built. It leaves log T copies, and needs a timer |
+| Decode and filter etcd's streams in the HTTP handler | Not built. The stream of appends has a stateful, unexported encoding |
+| **Remove the entries from probes, and from appends that would join the heartbeats** | Chosen. One copy, in 40 runs of 40. It costs one round trip after an election or a reconnection |
+
+etcd has no hook for outgoing messages, so the filter replaces an unexported field by reflection. A version that changes the field fails every test that starts a member.
+The same access replaces the expvar, which described only the last server that a process had started, so the tests in one process now check `Match` too.
