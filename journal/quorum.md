@@ -116,3 +116,5 @@ With a listener that limits each stream to 256 KiB/s and a backlog of 256 KiB, b
 
 etcd has no hook for outgoing messages, so the filter replaces an unexported field by reflection. A version that changes the field fails every test that starts a member.
 The same access replaces the expvar, which described only the last server that a process had started, so the tests in one process now check `Match` too.
+
+A member that was paused or cut off counted as ready while it still lacked its backlog, so its region became `active` too early. It now also needs what the leader had applied one poll before.

@@ -49,7 +49,7 @@ func newTestCluster(t *testing.T) *testCluster {
 		}
 		name := fmt.Sprintf("controller-%d", index)
 		c.config.Controllers = append(c.config.Controllers, config.Controller{
-			Name: name, APIAddress: addresses[0], QuorumAddress: addresses[1], DataDirectory: filepath.Join(directory, name),
+			Name: name, Region: name, APIAddress: addresses[0], QuorumAddress: addresses[1], DataDirectory: filepath.Join(directory, name),
 		})
 		c.operator[name] = wireconnect.NewQuorumServiceClient(&http.Client{Transport: &http.Transport{}}, "http://"+addresses[0])
 	}

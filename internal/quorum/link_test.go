@@ -1,7 +1,8 @@
 package quorum
 
 import (
-	"bytes"
+	"fmt"
+	"io"
 	"net"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,8 @@ type testLink struct {
 	// Streams are HTTP responses. Without one, etcd sends each message as a request.
 	streamBytes, requestBytes atomic.Int64
 	refusesAppendStreams      atomic.Bool
+	// stalledMemberID selects a member whose stream of appends delivers nothing, unless it is 0.
+	stalledMemberID atomic.Uint64
 }
 
 type linkListener struct {
@@ -23,24 +26,32 @@ type linkListener struct {
 
 func (l linkListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
-	return linkConnection{connection, l.link}, err
+	return &linkConnection{Conn: connection, link: l.link}, err
 }
 
 type linkConnection struct {
 	net.Conn
 	link *testLink
+	// receiverID is 0 unless this is a stream of appends.
+	receiverID atomic.Uint64
 }
 
-func (c linkConnection) Read(buffer []byte) (int, error) {
+func (c *linkConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	c.link.requestBytes.Add(int64(count))
-	if c.link.refusesAppendStreams.Load() && bytes.HasPrefix(buffer[:count], []byte("GET /raft/stream/msgapp/")) {
-		return 0, c.Close()
+	var receiverID uint64
+	if _, scanError := fmt.Sscanf(string(buffer[:count]), "GET /raft/stream/msgapp/%x", &receiverID); scanError == nil {
+		if c.receiverID.Store(receiverID); c.link.refusesAppendStreams.Load() {
+			return 0, io.EOF
+		}
 	}
 	return count, err
 }
 
-func (c linkConnection) Write(data []byte) (int, error) {
+func (c *linkConnection) Write(data []byte) (int, error) {
+	for c.receiverID.Load() != 0 && c.receiverID.Load() == c.link.stalledMemberID.Load() {
+		time.Sleep(statePollInterval)
+	}
 	c.link.streamBytes.Add(int64(len(data)))
 	if rate := c.link.bytesPerSecond.Load(); rate > 0 {
 		time.Sleep(time.Duration(len(data)) * time.Second / time.Duration(rate))

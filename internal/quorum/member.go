@@ -74,6 +74,8 @@ type Member struct {
 	observedIndexes    map[uint64]uint64
 	// peerStates holds each peer's answer to the latest poll. A peer that did not answer is absent.
 	peerStates map[string]*wire.MemberState
+	// laggingPeers is true for a peer that, at its latest poll, lacked what this member had applied after the poll before.
+	laggingPeers map[string]bool
 }
 
 // NewMember opens the data directory. The member takes part in nothing until RunMember.
@@ -90,6 +92,7 @@ func NewMember(options Options) (*Member, error) {
 		requestSlots:  make(chan struct{}, maxRequestsInFlight),
 		waitingReason: "starting",
 		peerStates:    map[string]*wire.MemberState{},
+		laggingPeers:  map[string]bool{},
 	}
 	if m.observedIndexes, err = m.directory.loadObservations(); err != nil {
 		return nil, err
@@ -202,12 +205,12 @@ func (m *Member) GetLeaderName() string {
 // CheckReady returns nil if the member is a voter that has caught up and knows a leader.
 func (m *Member) CheckReady() error { return checkVoting(m.GetState()) }
 
-// IsRegionVoting reports whether every controller of region is ready, as of its latest poll.
+// IsRegionVoting reports whether every controller of region is ready and has no backlog, as of its latest poll.
 func (m *Member) IsRegionVoting(region string) bool {
 	states := append(m.getPeerStates(), m.GetState())
 	for _, controller := range m.options.Cluster.Controllers {
 		isVoting := func(state *wire.MemberState) bool { return state.Name == controller.Name && checkVoting(state) == nil }
-		if controller.Region == region && !slices.ContainsFunc(states, isVoting) {
+		if controller.Region == region && (!slices.ContainsFunc(states, isVoting) || m.isPeerLagging(controller.Name)) {
 			return false
 		}
 	}

@@ -21,7 +21,7 @@ const (
 
 // pollPeer keeps peerStates[name] and observedIndexes current until ctx is done.
 func (m *Member) pollPeer(ctx context.Context, name string, peer wireconnect.QuorumServiceClient) {
-	wasFailing := false
+	wasFailing, expectedIndex := false, uint64(0)
 	for {
 		state, err := m.fetchPeerState(ctx, name, peer)
 		if err != nil && !wasFailing && ctx.Err() == nil {
@@ -38,7 +38,9 @@ func (m *Member) pollPeer(ctx context.Context, name string, peer wireconnect.Quo
 				m.observedIndexes[raft.MemberId] = max(m.observedIndexes[raft.MemberId], raft.AppliedIndex)
 			}
 		}
+		m.laggingPeers[name] = state.GetRaft().GetAppliedIndex() < expectedIndex
 		m.mutex.Unlock()
+		expectedIndex = m.GetState().GetRaft().GetAppliedIndex()
 		interval := peerPollIntervalJoining
 		if m.GetLeaderName() != "" {
 			interval = peerPollIntervalRunning
@@ -75,6 +77,12 @@ func (m *Member) IsPeerReachable(name string) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.peerStates[name] != nil
+}
+
+func (m *Member) isPeerLagging(name string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.laggingPeers[name]
 }
 
 // saveObservations writes observedIndexes whenever it has changed, and once more when ctx is done.

@@ -400,6 +400,13 @@
     - file: internal/quorum/append_filter.go
       old: " || f.hasOnlyHeartbeatStream(message.GetTo())"
       new: ""
+- name: lagging-member-votes
+  rule: A region is not active while its quorum member has a backlog
+  package: ./internal/quorum
+  edits:
+    - file: internal/quorum/member.go
+      old: " || m.isPeerLagging(controller.Name)"
+      new: ""
 - name: position-not-from-peers
   rule: The positions that peers heard count against a starting store
   edits:
