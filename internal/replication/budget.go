@@ -31,29 +31,29 @@ func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) b
 // the window is permitted beyond that, so that light groups continue while a budget that has shrunk is exceeded.
 // Those shares can add to a full budget, so the lag is bounded by the budget plus the window.
 func (s *stream) hasBudgetFor(sequence store.Sequence, now time.Duration) bool {
-	if s == nil || !s.isActive || s.isStopped || sequence > s.owner.confirmed && !s.peer.isWithinSpaceShare() {
+	if s == nil || !s.isActive || s.isStopped || sequence > s.owner.confirmed && !s.canExpose(now) {
 		return false
 	}
 	sender := &s.peer.sender
 	budgetBytes, groupBytes := sender.getBudgetBytes(), s.countExposedBytes(sequence)
 	freeBytes := budgetBytes - min(budgetBytes, sender.exposedBytes-s.exposedBytes+groupBytes)
-	return groupBytes <= max(freeBudgetFactor*freeBytes, sender.getShareBytes(now))
+	return groupBytes <= max(freeBudgetFactor*freeBytes, sender.getWindowBytes()/uint64(s.peer.streamCount))
+}
+
+// canExpose reports whether a reply may precede its confirmation on this stream's link. The standby's overload counts for the
+// witness too: it gets the log only for moments, in which its link cannot measure that the same load would saturate it.
+func (s *stream) canExpose(now time.Duration) bool {
+	return s.peer.isWithinSpaceShare() && !s.isOverloaded(now) && !s.owner.standby.isOverloaded(now)
+}
+
+func (s *stream) isOverloaded(now time.Duration) bool {
+	return s != nil && now < s.peer.sender.overloadDeadline
 }
 
 // getBudgetBytes returns what the link drains in a short time, plus a burst. That hides stalls and bursts on a link
 // with spare capacity. On a saturated one it would gain no throughput and only add to the lag, so it falls to 0.
 func (s *sender) getBudgetBytes() uint64 {
 	return uint64((1 - s.saturation) * (s.drainRate*(2*s.peer.minRoundTrip+budgetTime).Seconds() + s.getBurstBytes()))
-}
-
-// getShareBytes returns what each group may expose beyond the budget. On a link that is both
-// saturated and unreliable that falls to 0, and every reply waits for its confirmation.
-func (s *sender) getShareBytes(now time.Duration) uint64 {
-	shareBytes := float64(s.getWindowBytes()) / float64(s.peer.streamCount)
-	if now < s.unreliableDeadline {
-		shareBytes *= 1 - s.saturation
-	}
-	return uint64(shareBytes)
 }
 
 // countExposedBytes returns the weight of the log through sequence that the follower has yet to confirm.

@@ -47,10 +47,11 @@ const (
 	burstWindowFraction = 1.0 / 3
 	minBurstBytes       = 256 << 10
 	maxBurstBytes       = 1536 << 10
-	// A link on which a batch has waited unreliableLatency may next exceed the window. For unreliableDuration
-	// after that, it exposes nothing while it is saturated.
+	// A link on which a batch has waited unreliableLatency may next exceed the window. If it is saturated within unreliableDuration
+	// of that, it exposes nothing for overloadDuration, which outlasts the gaps between the bursts of throttled writers.
 	unreliableLatency  = time.Second
 	unreliableDuration = 30 * time.Second
+	overloadDuration   = 10 * time.Second
 	// A mirror's window is shorter, since every reply waits for the queue in it.
 	mirrorWindowTime     = 20 * time.Millisecond
 	minMirrorWindowBytes = 4 << 20
@@ -67,8 +68,7 @@ const (
 	logSessionTimeout     = 5 * time.Second
 	// A standby that lacks a write acknowledged standbyLagLimit ago is not current, and the witness gets the log.
 	standbyLagLimit = 2 * time.Second
-	// The witness gets it until the standby has been current for minWitnessTime, in which
-	// the writes that were acknowledged on the witness's budget leave the region.
+	// The witness gets it until the standby has been current for minWitnessTime, and the writes acknowledged by then are confirmed.
 	minWitnessTime = time.Second
 	// A witness with more ranges than this gets the log until the standby is complete.
 	maxIdleWitnessRangeCount = 4

@@ -19,6 +19,10 @@ func (o *owner) updateStreams(now time.Duration) {
 		if isNeeded {
 			o.witnessNeededTime = now
 		}
+		wasNeededRecently := now-o.witnessNeededTime < minWitnessTime
+		if wasNeededRecently {
+			o.witnessBudgetEnd = o.acknowledged
+		}
 		switch {
 		case isNeeded && !witness.isActive:
 			if standby != nil {
@@ -30,7 +34,7 @@ func (o *owner) updateStreams(now time.Duration) {
 				// The standby's link sets the pace as soon as it returns, before it has carried anything.
 				standby.peer.sender.inheritDrainRate(&witness.peer.sender, now)
 			}
-		case witness.isActive && standby.hasConfirmation && now-o.witnessNeededTime >= minWitnessTime:
+		case witness.isActive && standby.hasConfirmation && !wasNeededRecently && o.confirmed >= o.witnessBudgetEnd:
 			witness.setActive(false)
 		case !witness.isActive && witness.end > 0 && standby.getCompleteEnd() >= witness.end && now-witness.releaseTime > streamRetryInterval:
 			witness.releaseTime = now

@@ -43,6 +43,8 @@ type sender struct {
 	provenRate float64
 	// unreliableDeadline is unreliableDuration after a batch last waited unreliableLatency for its confirmation.
 	unreliableDeadline time.Duration
+	// overloadDeadline is overloadDuration after the link was last both unreliable and saturated.
+	overloadDeadline time.Duration
 }
 
 type sentBatch struct {
@@ -142,6 +144,9 @@ func (s *sender) runTick(now time.Duration) {
 	s.addStripeIfStalled(now)
 	if s.unconfirmedBatches.count > 0 && now-s.unconfirmedBatches.getItem(0).sendTime > unreliableLatency {
 		s.unreliableDeadline = now + unreliableDuration
+	}
+	if now < s.unreliableDeadline && s.isSaturated() {
+		s.overloadDeadline = now + overloadDuration
 	}
 	if s.link == nil && now-s.progressTime > standbyRetentionTime || s.link != nil && s.sentBytes == s.receivedBytes {
 		s.measureDrain(now, 0, 0, 0)

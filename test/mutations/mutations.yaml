@@ -555,8 +555,26 @@
   rule: A saturated link that has stalled exposes nothing
   edits:
     - file: internal/replication/budget.go
-      old: "now < s.unreliableDeadline"
-      new: "now < 0"
+      old: "!s.isOverloaded(now) && "
+      new: ""
+- name: overload-ends-with-saturation
+  rule: An overloaded link exposes nothing in the next burst either
+  edits:
+    - file: internal/replication/sender.go
+      old: "now + overloadDuration"
+      new: "now + 2*tickInterval"
+- name: witness-exposes-overload
+  rule: The witness's link exposes nothing of a load that overloads the standby's
+  edits:
+    - file: internal/replication/budget.go
+      old: " && !s.owner.standby.isOverloaded(now)"
+      new: ""
+- name: witness-stops-with-backlog
+  rule: The witness gets the log until the writes on its budget are confirmed
+  edits:
+    - file: internal/replication/routing.go
+      old: " && o.confirmed >= o.witnessBudgetEnd"
+      new: ""
 - name: second-copy-loses-backlog
   rule: The log is retained for a second copy that slows the writers
   edits:

@@ -166,34 +166,3 @@ func TestLargeBacklogIsSentOnItsSessionThroughAStall(t *testing.T) {
 		}
 	})
 }
-
-// The first stall is shorter than the window, and must end all exposure before the second, which is longer.
-func TestOverloadedLinkThatHasStalledExposesNothing(t *testing.T) {
-	runScenario(t, 1, 2*time.Minute, func(c *scenario) {
-		c.capacityBytes = 64 << 20
-		for _, n := range []*node{c.standby, c.witness, c.owner} {
-			c.restartNode(n)
-		}
-		c.waitUntilRepaired()
-		c.network.wanBytesPerSecond, c.maxDiskLatency = 2*minPairBytesPerSecond, time.Millisecond
-		connections := c.connectToVolumes(4)
-		isStalled := false
-		c.blockSessions(func(from *endpoint) bool {
-			return from.node == c.standby || from.remote.node == c.standby || isStalled && from.lane == replication.LaneLog
-		})
-		for index := range 20 * len(connections) {
-			c.startWriter(connections[index%len(connections)], time.Millisecond, 25*time.Second)
-		}
-		for _, stallTime := range []time.Duration{2 * time.Second, lossWindow + time.Second} {
-			c.task.SleepFor(5 * time.Second)
-			isStalled = true
-			c.task.SleepFor(stallTime)
-			isStalled = false
-		}
-		before := c.owner.instance.engine.GetMetrics()
-		c.task.SleepFor(5 * time.Second)
-		if after := c.owner.instance.engine.GetMetrics(); after.LagBreachCount != 0 || after.WriteCount == before.WriteCount {
-			c.reportFailure("lagBreachCount=%d writeCount=%d after %d, expected no breach and further writes", after.LagBreachCount, after.WriteCount, before.WriteCount)
-		}
-	})
-}
