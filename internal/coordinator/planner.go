@@ -24,14 +24,15 @@ type planPass struct {
 }
 
 func (c *Coordinator) runPlanner(task *eventloop.Task) {
-	lastTime, lastError := c.getTime(), ""
+	lastTime, nextLogTime, lastError := c.getTime(), time.Duration(0), ""
 	for {
 		now := c.getTime()
 		if now-lastTime > pauseThreshold {
-			c.observationStart = now
+			// A paused leader lacks its successor's records, and steps down before nextLogTime.
+			c.observationStart, nextLogTime = now, now+updateTimeout
 		}
 		switch err := c.checkQuorum(); {
-		case err != nil && err.Error() != lastError:
+		case err != nil && err.Error() != lastError && now >= nextLogTime:
 			lastError = err.Error()
 			c.logger.Error("the controller makes no changes", "error", err)
 		case err != nil:

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -259,9 +260,12 @@ func (c *Coordinator) publishFloors(n *node, hasGroups bool) {
 	if proto.Equal(floors, n.floors) {
 		return
 	}
-	n.nextFloorTime = now + groupPollInterval*9/10
+	n.nextFloorTime = math.MaxInt64 // A slow quorum would otherwise get floors faster than it commits them.
 	key := quorum.TableFloors.GetKey(n.record.Name)
-	c.SpawnTask(func(task *eventloop.Task) { c.commitTransactions(task, createPut(key, c.keyRevisions[key], floors)) })
+	c.SpawnTask(func(task *eventloop.Task) {
+		c.commitTransactions(task, createPut(key, c.keyRevisions[key], floors))
+		n.nextFloorTime = now + groupPollInterval*9/10
+	})
 }
 
 func (c *Coordinator) getMaxStatusAge() time.Duration {

@@ -60,6 +60,13 @@ func LimitRetransmissionTimeout(connection net.Conn, limit time.Duration) error 
 	})
 }
 
+// SetStallTimeout makes the connection fail once the peer has acknowledged nothing, or kept its window closed, for timeout.
+func SetStallTimeout(connection net.Conn, timeout time.Duration) error {
+	return controlSocket(connection, func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+}
+
 // CountUnacknowledgedBytes returns how much of what was written the peer's TCP has not acknowledged, sent or not.
 func CountUnacknowledgedBytes(connection net.Conn) (byteCount int, err error) {
 	err = controlSocket(connection, func(descriptor int) (err error) {

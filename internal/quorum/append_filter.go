@@ -1,9 +1,12 @@
 package quorum
 
 import (
+	"cmp"
 	"net/http"
 	"path"
+	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -12,57 +15,92 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// appendFilter keeps a follower's backlog from stalling the quorum on a slow link. It removes the entries from two kinds of appends:
-//
-//   - Probes. Until the follower has answered one, Raft sends the backlog again for each heartbeat response.
-//   - Those that etcd would put on the stream of heartbeats, as it does while the stream of appends is closed.
-//
-// Raft itself sends appends without entries, and sends again whatever a follower lacks. journal/quorum.md has the measurements.
+const (
+	// An append takes no further entry beyond appendPartBytes, since an election discards one that has only partly arrived.
+	appendPartBytes = 16 << 10
+	// repeatTimeout outlasts a burst of stale responses. Raft repeats entries for longer only if the follower has discarded them.
+	repeatTimeout = 3 * time.Second
+)
+
+// appendFilter keeps a follower's backlog from stalling the quorum on a slow link, by sending it once, in parts, and never
+// ahead of heartbeats. Raft tolerates lost appends and empty ones. journal/quorum.md has the measurements.
 type appendFilter struct {
 	*rafthttp.Transport
 	raftNode raft.Node
+	// openStreams holds an *openStream by URL path. A stream is the response to a request of its receiver.
+	openStreams sync.Map
+}
 
-	mutex sync.Mutex
-	// openRequestCounts is by URL path. A stream is the response to a request of its receiver.
-	openRequestCounts map[string]int
+// openStream has carried the entries (startIndex, endIndex] in term. Only Send uses its fields.
+type openStream struct {
+	term, startIndex, endIndex uint64
+	firstRepeatTime            time.Time
 }
 
 // Send implements rafthttp.Transporter.
 func (f *appendFilter) Send(messages []*raftpb.Message) {
 	getStatus := sync.OnceValue(f.raftNode.Status)
 	for _, message := range messages {
-		hasEntries := message.GetType() == raftpb.MsgApp && len(message.Entries) > 0
-		if hasEntries && (getStatus().Progress[message.GetTo()].State == tracker.StateProbe || f.hasOnlyHeartbeatStream(message.GetTo())) {
-			message.Entries = nil
+		parts := []*raftpb.Message{message}
+		if message.GetType() == raftpb.MsgApp && len(message.Entries) > 0 {
+			switch appendStream := f.findStream("msgapp", message.GetTo()); {
+			case getStatus().Progress[message.GetTo()].State == tracker.StateProbe:
+				message.Entries = nil // The follower may reject a probe, and each heartbeat response repeats it.
+			case appendStream != nil:
+				parts = slices.DeleteFunc(splitAppend(message), func(part *raftpb.Message) bool { return !appendStream.admitAppend(part, time.Now()) })
+			case f.findStream("message", message.GetTo()) != nil:
+				message.Entries = nil // etcd would use this stream, that of the heartbeats. Without any, each message is a request.
+			}
+		}
+		f.Transport.Send(parts)
+	}
+}
+
+// admitAppend reports whether message is to be sent. Each stale rejection makes Raft repeat every entry that is in flight.
+func (s *openStream) admitAppend(message *raftpb.Message, now time.Time) bool {
+	startIndex, endIndex := message.GetIndex(), message.GetIndex()+uint64(len(message.Entries))
+	if message.GetTerm() == s.term && s.startIndex <= startIndex && startIndex <= s.endIndex {
+		if endIndex > s.endIndex {
+			s.endIndex = endIndex
+			return true
+		}
+		if s.firstRepeatTime = cmp.Or(s.firstRepeatTime, now); now.Sub(s.firstRepeatTime) < repeatTimeout {
+			return false
 		}
 	}
-	f.Transport.Send(messages)
+	*s = openStream{term: message.GetTerm(), startIndex: startIndex, endIndex: endIndex}
+	return true
 }
 
-// hasOnlyHeartbeatStream is false without any stream: etcd then sends each message as a request of its own.
-func (f *appendFilter) hasOnlyHeartbeatStream(memberID uint64) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	isOpen := func(streamType string) bool {
-		return f.openRequestCounts[path.Join(rafthttp.RaftStreamPrefix, streamType, types.ID(memberID).String())] > 0
+// splitAppend divides an append, which holds up to 1 MiB, into consecutive ones.
+func splitAppend(message *raftpb.Message) (parts []*raftpb.Message) {
+	for count, sizeBytes := 1, 0; count < len(message.Entries); count++ {
+		last := message.Entries[count-1]
+		if sizeBytes += len(last.Data); sizeBytes >= appendPartBytes {
+			parts = append(parts, &raftpb.Message{
+				Type: message.Type, From: message.From, To: message.To, Term: message.Term, Commit: message.Commit,
+				Index: message.Index, LogTerm: message.LogTerm, Entries: message.Entries[:count],
+			})
+			message.Index, message.LogTerm, message.Entries = last.Index, last.Term, message.Entries[count:]
+			count, sizeBytes = 0, 0
+		}
 	}
-	return isOpen("message") && !isOpen("msgapp")
+	return append(parts, message)
 }
 
-// trackStreams wraps etcd's peer handler.
+// findStream returns nil unless such a stream is open.
+func (f *appendFilter) findStream(streamType string, memberID uint64) *openStream {
+	value, _ := f.openStreams.Load(path.Join(rafthttp.RaftStreamPrefix, streamType, types.ID(memberID).String()))
+	stream, _ := value.(*openStream)
+	return stream
+}
+
+// trackStreams wraps etcd's peer handler, in which a new stream replaces the one with the same path.
 func (f *appendFilter) trackStreams(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		f.addOpenRequests(request.URL.Path, 1)
-		defer f.addOpenRequests(request.URL.Path, -1)
+		stream := &openStream{}
+		f.openStreams.Store(request.URL.Path, stream)
+		defer f.openStreams.CompareAndDelete(request.URL.Path, stream)
 		handler.ServeHTTP(writer, request)
 	})
-}
-
-func (f *appendFilter) addOpenRequests(urlPath string, count int) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.openRequestCounts[urlPath] += count
-	if f.openRequestCounts[urlPath] == 0 {
-		delete(f.openRequestCounts, urlPath)
-	}
 }

@@ -1,8 +1,11 @@
 package quorum
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 const backlogBytes = 256 << 10
@@ -11,8 +14,7 @@ const backlogBytes = 256 << 10
 func (c *testCluster) createBacklog() (followerIndex int) {
 	followerIndex = (c.findLeader() + 1) % len(c.members)
 	c.stopMembers(followerIndex)
-	transactions := []Transaction{{Changes: []Change{{Key: schemaPrefix + "backlog", Value: make([]byte, backlogBytes)}}}}
-	result := c.members[c.findLeader()].CommitTransactions(c.Context(), transactions)[0]
+	result := c.putZeroes(c.findLeader(), "backlog", backlogBytes)
 	if !result.IsCommitted {
 		c.Fatalf("the backlog was not committed: %+v", result)
 	}
@@ -35,6 +37,62 @@ func TestBacklogCrossesASlowLinkOnce(t *testing.T) {
 	}
 }
 
+// A resumed follower rejects old probes while it accepts new ones.
+func TestStaleRejectionsDoNotRepeatTheBacklog(t *testing.T) {
+	c := startTestCluster(t)
+	leaderIndex := c.findLeader()
+	followerIndex := (leaderIndex + 1) % len(c.members)
+	leader, followerID := c.members[leaderIndex].server.Load(), c.getMemberID(followerIndex)
+	c.putKey(followerIndex, "earlier")
+	c.link.stalledMemberID.Store(followerID)
+	defer c.link.stalledMemberID.Store(0)
+	c.link.streamBytes.Store(0)
+	c.checkError(c.putZeroes(leaderIndex, "backlog", backlogBytes).Err)
+	status := leader.raftNode.Status()
+	matchIndex := status.Progress[followerID].Match
+	for range 10 {
+		for _, index := range []uint64{matchIndex + 1, matchIndex} {
+			c.checkError(leader.Process(t.Context(), &raftpb.Message{
+				Type: raftpb.MsgAppResp.Enum(), From: &followerID, To: &status.ID, Term: status.Term, Index: &index, Reject: new(index > matchIndex), RejectHint: &matchIndex,
+			}))
+		}
+	}
+	c.link.stalledMemberID.Store(0)
+	c.putKey(followerIndex, "later")
+	if sentBytes := c.link.streamBytes.Load(); sentBytes/backlogBytes > 2 {
+		t.Errorf("the members sent %d bytes, expected one copy of the backlog of %d for each follower", sentBytes, backlogBytes)
+	}
+}
+
+func TestEntriesAreRepeatedOnlyAfterTheTimeout(t *testing.T) {
+	var stream openStream
+	now := time.Now()
+	for index, step := range []struct {
+		delay                      time.Duration
+		term, startIndex, endIndex uint64
+		isExpected                 bool
+	}{
+		{0, 1, 10, 12, true},
+		{0, 1, 12, 14, true},
+		{time.Minute, 1, 10, 12, false},
+		{0, 1, 13, 15, true},
+		{repeatTimeout - 1, 1, 10, 15, false},
+		{1, 1, 10, 12, true},
+		{0, 1, 12, 15, true},
+		{0, 1, 12, 15, false},
+		{0, 1, 5, 12, true},
+		{0, 1, 20, 22, true},
+		{0, 1, 12, 20, true},
+		{0, 2, 12, 20, true},
+	} {
+		now = now.Add(step.delay)
+		message := &raftpb.Message{Term: &step.term, Index: &step.startIndex, Entries: make([]*raftpb.Entry, step.endIndex-step.startIndex)}
+		if isAdmitted := stream.admitAppend(message, now); isAdmitted != step.isExpected {
+			t.Errorf("step %d: isAdmitted=%t, expected %t", index, isAdmitted, step.isExpected)
+		}
+	}
+}
+
 func TestBacklogStaysOffTheStreamOfHeartbeats(t *testing.T) {
 	c := startTestCluster(t)
 	followerIndex := c.createBacklog()
@@ -42,9 +100,24 @@ func TestBacklogStaysOffTheStreamOfHeartbeats(t *testing.T) {
 	c.startMembers(false, followerIndex)
 	c.waitUntil("the follower knows the leader", func() bool { return c.members[followerIndex].GetLeaderName() != "" })
 	time.Sleep(10 * heartbeatInterval)
-	if sentBytes := c.link.streamBytes.Load(); sentBytes >= backlogBytes {
-		t.Errorf("%d bytes were streamed without an append stream, expected less than the backlog of %d", sentBytes, backlogBytes)
+	if sentBytes := c.link.streamBytes.Load(); sentBytes >= backlogBytes/4 {
+		t.Errorf("%d bytes were streamed without an append stream, expected no part of the backlog of %d", sentBytes, backlogBytes)
 	}
 	c.link.refusesAppendStreams.Store(false)
 	c.checkKeys(followerIndex, "backlog")
+}
+
+func TestLargeAppendIsSplitIntoConsecutiveParts(t *testing.T) {
+	message := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(uint64(10)), LogTerm: new(uint64(1)), Term: new(uint64(9)), Commit: new(uint64(12))}
+	for index, sizeBytes := range []int{appendPartBytes - 1, 1, 3 * appendPartBytes, 0, appendPartBytes} {
+		message.Entries = append(message.Entries, &raftpb.Entry{Index: new(uint64(11 + index)), Term: new(uint64(2 + index)), Data: make([]byte, sizeBytes)})
+	}
+	type part struct{ index, logTerm, firstIndex, entryCount, term, commit uint64 }
+	var parts []part
+	for _, p := range splitAppend(message) {
+		parts = append(parts, part{p.GetIndex(), p.GetLogTerm(), p.Entries[0].GetIndex(), uint64(len(p.Entries)), p.GetTerm(), p.GetCommit()})
+	}
+	if expected := []part{{10, 1, 11, 2, 9, 12}, {12, 3, 13, 1, 9, 12}, {13, 4, 14, 2, 9, 12}}; !slices.Equal(parts, expected) {
+		t.Errorf("the parts are %+v, expected %+v", parts, expected)
+	}
 }

@@ -8,6 +8,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/epochvol/epochvol/internal/clock"
 )
 
 const (
@@ -15,12 +17,12 @@ const (
 	maxTransactionBytes          = 32 << 20
 	// operationOverheadBytes bounds the encoding of a condition or change, without its key and value.
 	operationOverheadBytes = 32
-	// A request takes no further transaction beyond these limits.
+	// A request takes no further transaction beyond these limits. It is one entry, which must cross a slow link between two elections.
 	maxPackedTransactionCount = 512
-	maxPackedBytes            = 512 << 10
+	maxPackedBytes            = 64 << 10
 
-	// maxRequestsPerCommit keeps a large CommitTransactions from delaying the others by more than a few requests.
-	maxRequestsPerCommit = 16
+	// maxRequestsPerCommit keeps a large CommitTransactions from delaying the others by more than 4 MiB.
+	maxRequestsPerCommit = 64
 	maxRequestsInFlight  = 512
 	// requestTimeout is short because a proposal that is lost in a change of leader gets no answer.
 	requestTimeout = 3 * time.Second
@@ -44,8 +46,9 @@ func (m *Member) CommitTransactions(ctx context.Context, transactions []Transact
 	for _, request := range packTransactions(transactions, outcomes) {
 		group.Go(func() error {
 			if err := m.sendRequest(ctx, request, transactions, outcomes); err != nil {
+				revision := m.waitForBacklog(ctx)
 				for _, index := range request.indexes {
-					outcomes[index].Err = fmt.Errorf("commit %d transactions: %w", len(request.indexes), err)
+					outcomes[index] = Outcome{Revision: revision, Err: fmt.Errorf("commit %d transactions: %w", len(request.indexes), err)}
 				}
 			}
 			return nil
@@ -53,6 +56,22 @@ func (m *Member) CommitTransactions(ctx context.Context, transactions []Transact
 	}
 	_ = group.Wait() // Errors are in outcomes.
 	return outcomes
+}
+
+// waitForBacklog returns the revision after this leader's present log, or 0 once it does not lead or ctx is done.
+// A proposal that timed out is still in that log, and each retry before then would add a copy for the slow link to carry.
+func (m *Member) waitForBacklog(ctx context.Context) int64 {
+	server := m.server.Load()
+	if server == nil {
+		return 0
+	}
+	lastIndex := getMatchIndex(server, uint64(server.MemberID()))
+	for server.isLeader() && clock.SleepFor(ctx, statePollInterval) {
+		if server.AppliedIndex() >= lastIndex {
+			return server.KV().Rev()
+		}
+	}
+	return 0
 }
 
 // packTransactions groups the valid transactions into requests, and sets the outcome of each invalid one.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -26,18 +27,21 @@ type linkListener struct {
 
 func (l linkListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
-	return &linkConnection{Conn: connection, link: l.link}, err
+	if err != nil {
+		return nil, err
+	}
+	return &linkConnection{TCPConn: connection.(*net.TCPConn), link: l.link}, nil
 }
 
 type linkConnection struct {
-	net.Conn
+	*net.TCPConn
 	link *testLink
 	// receiverID is 0 unless this is a stream of appends.
 	receiverID atomic.Uint64
 }
 
 func (c *linkConnection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
+	count, err := c.TCPConn.Read(buffer)
 	c.link.requestBytes.Add(int64(count))
 	var receiverID uint64
 	if _, scanError := fmt.Sscanf(string(buffer[:count]), "GET /raft/stream/msgapp/%x", &receiverID); scanError == nil {
@@ -48,13 +52,19 @@ func (c *linkConnection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (c *linkConnection) Write(data []byte) (int, error) {
+func (c *linkConnection) Write(data []byte) (writtenBytes int, err error) {
 	for c.receiverID.Load() != 0 && c.receiverID.Load() == c.link.stalledMemberID.Load() {
 		time.Sleep(statePollInterval)
 	}
-	c.link.streamBytes.Add(int64(len(data)))
-	if rate := c.link.bytesPerSecond.Load(); rate > 0 {
-		time.Sleep(time.Duration(len(data)) * time.Second / time.Duration(rate))
+	for packet := range slices.Chunk(data, 4096) {
+		if rate := c.link.bytesPerSecond.Load(); rate > 0 {
+			time.Sleep(time.Duration(len(packet)) * time.Second / time.Duration(rate))
+		}
+		count, err := c.TCPConn.Write(packet)
+		c.link.streamBytes.Add(int64(count))
+		if writtenBytes += count; err != nil {
+			return writtenBytes, err
+		}
 	}
-	return c.Conn.Write(data)
+	return writtenBytes, nil
 }

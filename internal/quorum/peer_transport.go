@@ -16,6 +16,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/network"
 )
 
 // emulationCertificateYears is the validity of the self-signed certificate of an emulated cluster.
@@ -50,7 +51,7 @@ func (m *Member) getPeerURL(controller config.Controller) string {
 
 func (m *Member) startPeerTransport() (*peerTransport, error) {
 	result := &peerTransport{}
-	var listener net.Listener = writeTimeoutListener{m.options.Listener}
+	var listener net.Listener = stallTimeoutListener{m.options.Listener}
 	if files := m.options.PeerTLS; files != nil {
 		result.clientTLS = transport.TLSInfo{
 			TrustedCAFile: files.AuthorityFile, CertFile: files.CertificateFile, KeyFile: files.KeyFile,
@@ -72,7 +73,7 @@ func (m *Member) startPeerTransport() (*peerTransport, error) {
 	result.server = &http.Server{
 		Handler:           http.HandlerFunc(m.servePeer),
 		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       5 * time.Minute,
+		IdleTimeout:       5 * time.Minute, // A ReadTimeout would restart a snapshot that takes longer.
 		ErrorLog:          slog.NewLogLogger(m.logger.Handler(), slog.LevelDebug),
 	}
 	go func() { _ = result.server.Serve(listener) }() // Returns when the server is closed.
@@ -104,22 +105,14 @@ func (m *Member) servePeer(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-// writeTimeoutListener makes a Raft stream to a peer that stopped reading fail instead of block.
-type writeTimeoutListener struct{ net.Listener }
+// stallTimeoutListener makes a Raft stream to a peer that stopped reading fail instead of block.
+// A write deadline would also end one that is merely slow, since etcd writes a whole entry at once.
+type stallTimeoutListener struct{ net.Listener }
 
-func (l writeTimeoutListener) Accept() (net.Conn, error) {
+func (l stallTimeoutListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+	if err == nil {
+		_ = network.SetStallTimeout(connection, rafthttp.ConnWriteTimeout) // Fails only on a closed socket.
 	}
-	return writeTimeoutConnection{connection}, nil
-}
-
-type writeTimeoutConnection struct{ net.Conn }
-
-func (c writeTimeoutConnection) Write(data []byte) (int, error) {
-	if err := c.SetWriteDeadline(time.Now().Add(rafthttp.ConnWriteTimeout)); err != nil {
-		return 0, err
-	}
-	return c.Conn.Write(data)
+	return connection, err
 }

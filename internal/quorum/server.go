@@ -111,7 +111,7 @@ func (m *Member) startServer(plan startPlan, peerTransport *peerTransport) (*run
 		return nil, errors.Join(fmt.Errorf("a peer lists this member as %s, expected %x", server.MemberID(), plan.learnerID), m.directory.removeMember())
 	}
 	raftNode, transport := *getRaftField[raft.Node](server, "Node"), getRaftField[rafthttp.Transporter](server, "transport")
-	filter := &appendFilter{Transport: (*transport).(*rafthttp.Transport), raftNode: raftNode, openRequestCounts: map[string]int{}}
+	filter := &appendFilter{Transport: (*transport).(*rafthttp.Transport), raftNode: raftNode}
 	*transport = filter
 	server.Start()
 	return &runningServer{

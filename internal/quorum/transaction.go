@@ -23,7 +23,7 @@ type Transaction struct {
 // Outcome is the result of one Transaction. If Err is not nil the transaction may still commit.
 type Outcome struct {
 	IsCommitted bool
-	// Revision is the quorum's revision after the transaction was evaluated.
+	// Revision is the quorum's revision after the transaction was evaluated. With Err, it is one to wait for before a retry, or 0.
 	Revision int64
 	Err      error
 }

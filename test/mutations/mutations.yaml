@@ -386,20 +386,20 @@
     - file: internal/quorum/checksum.go
       old: "entry.ModRevision < firstCheckedRevision && "
       new: ""
-- name: probe-carries-entries
-  rule: A probe of a quorum member carries no entries
+- name: entries-repeated
+  rule: A stream of the quorum carries each entry once
   package: ./internal/quorum
   edits:
     - file: internal/quorum/append_filter.go
-      old: "tracker.StateProbe"
-      new: "tracker.StateSnapshot"
+      old: "repeatTimeout = 3 * time.Second"
+      new: "repeatTimeout = 3 * time.Nanosecond"
 - name: entries-beside-heartbeats
   rule: The quorum's stream of heartbeats carries no entries
   package: ./internal/quorum
   edits:
     - file: internal/quorum/append_filter.go
-      old: " || f.hasOnlyHeartbeatStream(message.GetTo())"
-      new: ""
+      old: 'case f.findStream("message", message.GetTo()) != nil:'
+      new: "case false:"
 - name: lagging-member-votes
   rule: A region is not active while its quorum member has a backlog
   package: ./internal/quorum
@@ -407,6 +407,19 @@
     - file: internal/quorum/member.go
       old: " || m.isPeerLagging(controller.Name)"
       new: ""
+- name: retry-behind-backlog
+  rule: A proposal that timed out is not retried while it is in the leader's log
+  package: ./internal/quorum
+  edits:
+    - file: internal/quorum/commit.go
+      old: "server.AppliedIndex() >= lastIndex"
+      new: "lastIndex > 0"
+- name: concurrent-floors
+  rule: One floor record of a node is in flight at a time
+  edits:
+    - file: internal/coordinator/poll.go
+      old: "n.nextFloorTime = math.MaxInt64"
+      new: "n.nextFloorTime = min(now+groupPollInterval, math.MaxInt64)"
 - name: position-not-from-peers
   rule: The positions that peers heard count against a starting store
   edits:

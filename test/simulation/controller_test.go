@@ -32,6 +32,9 @@ type quorumState struct {
 	// changes holds the events of revision index+2. An empty quorum has revision 1.
 	changes     [][]quorum.Event
 	outageCount int
+	// commitDelay is added to each commit, and pendingCommitCount counts those that are in flight.
+	commitDelay        time.Duration
+	pendingCommitCount int
 	// lossCount is the number of earlier quorums that were lost for good.
 	lossCount int
 	// regionOutageCounts counts the faults that stop a region's controller.
@@ -167,7 +170,9 @@ func (t *term) deliverUpdate(isSnapshot bool) {
 // commitTransactions implements coordinator.Options.Commit. After an error, a transaction may commit much later.
 func (t *term) commitTransactions(transactions []quorum.Transaction, done func([]quorum.Outcome)) {
 	s := t.simulation
-	s.scheduleEvent(s.chooseDuration(20*time.Millisecond, 80*time.Millisecond), func() {
+	s.quorum.pendingCommitCount++
+	s.scheduleEvent(s.quorum.commitDelay+s.chooseDuration(20*time.Millisecond, 80*time.Millisecond), func() {
+		s.quorum.pendingCommitCount--
 		outcomes, replyDelay := make([]quorum.Outcome, len(transactions)), s.chooseDuration(0, 20*time.Millisecond)
 		for index, transaction := range transactions {
 			if s.hasQuorum(t.host.region) && (!s.faults.isActive || !s.hasChance(s.ambiguousPercent)) {

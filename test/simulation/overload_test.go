@@ -9,6 +9,11 @@ import (
 
 // The first stall is shorter than the window, and must end all exposure before the second, which is longer.
 func TestOverloadedLinkThatHasStalledExposesNothing(t *testing.T) {
+	t.Run("standby just lost", func(t *testing.T) { checkOverloadedWitnessLink(t, 0) })
+	t.Run("standby lost long before", func(t *testing.T) { checkOverloadedWitnessLink(t, 40*time.Second) })
+}
+
+func checkOverloadedWitnessLink(t *testing.T, outageTime time.Duration) {
 	runScenario(t, 1, 2*time.Minute, func(c *scenario) {
 		c.capacityBytes = 64 << 20
 		for _, n := range []*node{c.standby, c.witness, c.owner} {
@@ -21,6 +26,7 @@ func TestOverloadedLinkThatHasStalledExposesNothing(t *testing.T) {
 		c.blockSessions(func(from *endpoint) bool {
 			return from.node == c.standby || from.remote.node == c.standby || isStalled && from.lane == replication.LaneLog
 		})
+		c.task.SleepFor(outageTime)
 		for index := range 20 * len(connections) {
 			c.startWriter(connections[index%len(connections)], time.Millisecond, 25*time.Second)
 		}
@@ -90,5 +96,17 @@ func TestWitnessGetsTheLogUntilTheWritesOnItsBudgetAreConfirmed(t *testing.T) {
 			c.reportFailure("lag=%s witnessActiveCount=%d, expected a lag of at least 1s and an active witness", metrics.MaxLag, metrics.WitnessActiveGroupCount)
 		}
 		clear(stalledNodes)
+	})
+}
+
+func TestSlowQuorumGetsOneFloorOfANodeAtATime(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.quorum.commitDelay = 15 * time.Second
+		c.startWriter(c.connection, 100*time.Millisecond, c.quorum.commitDelay)
+		c.task.SleepFor(c.quorum.commitDelay)
+		if count := c.quorum.pendingCommitCount; count == 0 || count > len(c.nodes) {
+			c.reportFailure("%d commits are in flight, expected 1 to %d", count, len(c.nodes))
+		}
+		c.quorum.commitDelay = 0
 	})
 }
