@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -21,6 +22,9 @@ import (
 
 // emulationCertificateYears is the validity of the self-signed certificate of an emulated cluster.
 const emulationCertificateYears = 10
+
+// bodyStallTimeout is longer than the timeout of a stream, since a snapshot restarts from its first byte.
+const bodyStallTimeout = 15 * time.Second
 
 // PeerTLS names the files with which etcd connects to its peers. etcd reads the certificate
 // and key at each handshake. A change of the authority file restarts the etcd server.
@@ -71,7 +75,7 @@ func (m *Member) startPeerTransport() (*peerTransport, error) {
 		result.clientTLS = transport.TLSInfo{InsecureSkipVerify: true}
 	}
 	result.server = &http.Server{
-		Handler:           http.HandlerFunc(m.servePeer),
+		Handler:           limitBodyStalls(m.servePeer, bodyStallTimeout),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       5 * time.Minute, // A ReadTimeout would restart a snapshot that takes longer.
 		ErrorLog:          slog.NewLogLogger(m.logger.Handler(), slog.LevelDebug),
@@ -115,4 +119,26 @@ func (l stallTimeoutListener) Accept() (net.Conn, error) {
 		_ = network.SetStallTimeout(connection, rafthttp.ConnWriteTimeout) // Fails only on a closed socket.
 	}
 	return connection, err
+}
+
+// limitBodyStalls fails each read of a request's body that waits for timeout. The sender of a snapshot has no timeout.
+func limitBodyStalls(handler http.HandlerFunc, timeout time.Duration) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		limited := *request
+		limited.Body = stallTimeoutBody{request.Body, http.NewResponseController(writer), timeout}
+		handler(writer, &limited)
+	}
+}
+
+type stallTimeoutBody struct {
+	io.ReadCloser
+	controller *http.ResponseController
+	timeout    time.Duration
+}
+
+func (b stallTimeoutBody) Read(buffer []byte) (int, error) {
+	if err := b.controller.SetReadDeadline(time.Now().Add(b.timeout)); err != nil {
+		return 0, err
+	}
+	return b.ReadCloser.Read(buffer)
 }

@@ -2,7 +2,10 @@ package quorum
 
 import (
 	"errors"
+	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"syscall"
 	"testing"
 	"time"
@@ -45,5 +48,29 @@ func TestWriteToAPeerThatReadsNothingFails(t *testing.T) {
 	}
 	if !errors.Is(err, syscall.ETIMEDOUT) {
 		t.Errorf("the write returned %v, expected %v", err, syscall.ETIMEDOUT)
+	}
+}
+
+func TestRequestBodyFailsWhenItStallsButNotWhileItIsSlow(t *testing.T) {
+	const timeout, byteCount = 2 * time.Second, 30
+	c := testCluster{T: t}
+	receivedCounts := make(chan int64, 1)
+	server := httptest.NewServer(limitBodyStalls(func(_ http.ResponseWriter, request *http.Request) {
+		count, _ := io.Copy(io.Discard, request.Body)
+		receivedCounts <- count
+	}, timeout))
+	defer server.Close()
+	connection, err := net.Dial("tcp", server.Listener.Addr().String())
+	c.checkError(err)
+	defer connection.Close()
+	_, err = io.WriteString(connection, "POST / HTTP/1.1\r\nHost: test\r\nContent-Length: 1000\r\n\r\n")
+	for index := 0; index < byteCount && err == nil; index++ {
+		time.Sleep(2 * timeout / byteCount)
+		_, err = connection.Write([]byte{0})
+	}
+	c.checkError(err)
+	c.waitUntil("the read has failed", func() bool { return len(receivedCounts) > 0 })
+	if count := <-receivedCounts; count != byteCount {
+		t.Errorf("received %d bytes, expected %d", count, byteCount)
 	}
 }
