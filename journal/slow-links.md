@@ -57,6 +57,25 @@ and each of those took 0.3 s to turn late: 1.1, 2.3 and 4.6 s for 4, 8 and 16 st
 The fourth independent check then saw 5.04 s once, at 0.56 MB/s for each pair on separate machines, 20 s after the load began: a delivery stalled for 3.5 s from a lag of 1.5 s.
 The threshold for an unreliable link is now 1 s, twice the latency of a healthy saturated link. The tables above used 1.5 s. A stall that nothing precedes can still exceed the window.
 
+## Between the bursts
+The fifth independent check measured the lower threshold, and it had gained nothing. Its worst lag, 4.90 s, was no stall at all:
+
+1. **Throttled writers return in bursts.** The saturation fell between them, and the next burst, 1.4 to 1.6 MB, was acknowledged on a link that then drained 0.25 to 0.8 MB/s.
+2. **The witness's link never measured its saturation**, since it got the log for a second or two at a time. Its budget let the standby's exposure jump from 1.0 to 3.5 MB.
+3. **The witness then stopped by a timer**, and left 2.8 MB to the standby's link of 0.5 MB/s.
+
+Overload is now a state that lasts 10 s, in which nothing is exposed, and the standby's counts for the witness too. The witness stops only when the writes on its budget are confirmed.
+Each rule has a simulated scenario that fails without it. On machines they were measured only together: six one-core nodes, 9 Mbit/s for each node and region, 0.5% loss, no fault, and 46 s of overload on 24 to 1,000 volumes.
+
+| Version | Runs | Worst lag of a run: median / p90 / maximum, s | After its first 15 s: median / maximum |
+|---|---|---|---|
+| A threshold of 1.5 s | 15 | 2.77 / 3.93 / 4.49 | |
+| A threshold of 1 s (72d0b91) | 33 | 2.83 / 3.70 / 4.90 | 2.54 / 4.90 |
+| These changes (9356ffb) | 36 | 2.35 / 3.26 / 3.43 | 0 / 2.50 |
+
+The throughput stayed about the same. What remains is the start of an overload, when 20 to 250 KB wait 3 s behind the first stalls.
+Two ideas for it were not built. Marking all of a node's links when one is overloaded would slow the healthy ones for one bad peer. Ignoring the saturation would make every write wait for another region after any standby's loss.
+
 ## Not kept
 | Option | Result |
 |---|---|

@@ -172,7 +172,7 @@ func describeLoss(report *epochvolv1.Failover) string {
 	if isLossItemized(report) {
 		return fmt.Sprintf("%s (%s), including any other volume of its group", formatQuantity(report.GetLostWriteCount(), "write"), humanize.IBytes(report.GetLostBytes()))
 	}
-	text := fmt.Sprintf("every write after sequence %d", report.GetLastSurvivingSequence())
+	text := fmt.Sprintf("any write after sequence %d", report.GetLastSurvivingSequence())
 	if report.GetLastKnownSequence() > report.GetLastSurvivingSequence() {
 		text += fmt.Sprintf("; sequences up to %d are known to have existed", report.GetLastKnownSequence())
 	}

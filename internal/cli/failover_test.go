@@ -37,7 +37,7 @@ func TestFailoverReports(t *testing.T) {
 	mock.expectJSON("failover list", `[{"volume":"db","old_epoch":1,"new_epoch":2,"old_region":"east","new_region":"west","last_surviving_sequence":0,"state":"complete",`)
 	mock.expectSuccess("failover list", "unknown")
 	mock.expectJSON("failover show db", `"new_epoch":3`, `"lost_writes":[]`)
-	mock.expectSuccess("failover show db", "every write after sequence 41", "when west-1 returns")
+	mock.expectSuccess("failover show db", "any write after sequence 41", "when west-1 returns")
 	mock.expectJSON("failover show db --epoch 2", `"lost_writes":[{"sequence":1,`, `{"sequence":2,`, `"offset":8192,"length":6`)
 	mock.expectSuccess("failover show db --epoch 2", "2 writes", "8192")
 	mock.expectFailure("failover show db --epoch 9", "new epochs 3, 2")

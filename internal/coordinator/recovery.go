@@ -296,7 +296,15 @@ func (c *Coordinator) fetchReplicas(task *eventloop.Task, n *node, recoveries []
 		}
 		request.Groups = append(request.Groups, fetch)
 	}
-	response, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Fetch{Fetch: request}}, fetchTimeout)
+	var response *wire.NodeResponse
+	isAnswered, err := false, fmt.Errorf("node %s did not answer the fetch", n.record.Name)
+	c.SpawnTask(func(task *eventloop.Task) {
+		response, err = c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Fetch{Fetch: request}}, fetchTimeout)
+		isAnswered = true
+		c.stateChanged.NotifyWaiters()
+	})
+	// The groups are sealed, so they must not wait out the call to a lost region.
+	task.WaitUntil(&c.stateChanged, fetchTimeout, func() bool { return isAnswered || n.region.isFailed() && !n.isReachable(c.getTime()) })
 	for index, r := range recoveries {
 		r.err = getResultError(response, err, index)
 	}

@@ -22,7 +22,7 @@ const (
 	repeatTimeout = 3 * time.Second
 )
 
-// appendFilter keeps a follower's backlog from stalling the quorum on a slow link, by sending it once, in parts, and never
+// appendFilter keeps a follower's backlog from stalling the quorum on a slow link. A stream carries it once, in parts, and never
 // ahead of heartbeats. Raft tolerates lost appends and empty ones. journal/quorum.md has the measurements.
 type appendFilter struct {
 	*rafthttp.Transport

@@ -178,12 +178,13 @@ func (m *Member) GetState() *wire.MemberState {
 	m.mutex.Unlock()
 	if server := m.server.Load(); server != nil {
 		state.Log, state.WaitingReason = nil, ""
+		status := server.raftNode.Status()
 		state.Raft = &wire.RaftState{
 			RaftClusterId: uint64(server.Cluster().ID()),
 			MemberId:      uint64(server.MemberID()),
 			LeaderId:      server.Lead(),
-			Term:          server.Term(),
-			AppliedIndex:  server.raftNode.Status().Applied,
+			Term:          status.GetTerm(),
+			AppliedIndex:  status.Applied,
 			IsCaughtUp:    isClosed(server.ReadyNotify()),
 			DatabaseBytes: uint64(server.Backend().Size()),
 			Members:       listMembers(server.EtcdServer),

@@ -32,7 +32,7 @@ func newMetrics(member *Member, registerer prometheus.Registerer) *metrics {
 	}
 	addBooleanGauge("epochvol_quorum_is_leader", "1 if this member is the Raft leader.", (*runningServer).isLeader)
 	addBooleanGauge("epochvol_quorum_has_leader", "1 if this member runs and knows a leader.", func(server *runningServer) bool { return server.Lead() != 0 })
-	addGauge("epochvol_quorum_term", "The Raft term of the last applied entry.", func(server *runningServer) float64 { return float64(server.Term()) })
+	addGauge("epochvol_quorum_term", "The member's Raft term.", func(server *runningServer) float64 { return float64(server.raftNode.Status().GetTerm()) })
 	addGauge("epochvol_quorum_database_bytes", "Size of the database file.", func(server *runningServer) float64 { return float64(server.Backend().Size()) })
 	addGauge("epochvol_quorum_database_used_bytes", "Part of the database file that is not free.",
 		func(server *runningServer) float64 { return float64(server.Backend().SizeInUse()) })

@@ -104,6 +104,7 @@ func TestLightGroupsWaitOnlyOnALinkThatIsBothSaturatedAndUnreliable(t *testing.T
 		for _, deadline := range []time.Duration{0, unreliableDuration} {
 			p := newTestPeer(50e6)
 			p.sender.saturation, p.sender.unreliableDeadline = saturation, deadline
+			p.sender.detectOverload(0)
 			if isPermitted := newTestStream(p).acknowledgeWrite(); isPermitted != (saturation == 0 || deadline == 0) {
 				t.Errorf("saturation=%g unreliableDeadline=%s: isPermitted=%t", saturation, deadline, isPermitted)
 			}

@@ -129,6 +129,15 @@ func (s *sender) reopenIfStalled(now time.Duration) {
 	}
 }
 
+func (s *sender) detectOverload(now time.Duration) {
+	if s.unconfirmedBatches.count > 0 && now-s.unconfirmedBatches.getItem(0).sendTime > unreliableLatency {
+		s.unreliableDeadline = now + unreliableDuration
+	}
+	if now < s.unreliableDeadline && s.isSaturated() {
+		s.overloadDeadline = now + overloadDuration
+	}
+}
+
 func (s *sender) scheduleSend() {
 	if e := s.peer.engine; !s.isScheduled {
 		s.isScheduled = true
@@ -142,12 +151,7 @@ func (s *sender) runTick(now time.Duration) {
 		s.peer.engine.closeLink(s.link)
 	}
 	s.addStripeIfStalled(now)
-	if s.unconfirmedBatches.count > 0 && now-s.unconfirmedBatches.getItem(0).sendTime > unreliableLatency {
-		s.unreliableDeadline = now + unreliableDuration
-	}
-	if now < s.unreliableDeadline && s.isSaturated() {
-		s.overloadDeadline = now + overloadDuration
-	}
+	s.detectOverload(now)
 	if s.link == nil && now-s.progressTime > standbyRetentionTime || s.link != nil && s.sentBytes == s.receivedBytes {
 		s.measureDrain(now, 0, 0, 0)
 	}

@@ -22,7 +22,8 @@ const (
 	// When a link suddenly slows, every stripe becomes late, and each duplicate stays in its socket until it is delivered.
 	// So the unacknowledged duplicates are limited to what the session sends in duplicateTime.
 	duplicateTime = 100 * time.Millisecond
-	stalledDelay  = 500 * time.Millisecond
+	// A stripe that joins a session which has received nothing for stalledDelay is used first.
+	stalledDelay = 500 * time.Millisecond
 )
 
 // sentChunk is shared by all transmissions of a chunk.
@@ -55,7 +56,7 @@ type resendState struct {
 // getJoinIndex returns the index in writers of a stripe that joins. A session that has received nothing for stalledDelay
 // may have lost all its connections, even the idle ones that are not late, so the new one then comes first.
 func (s *Session) getJoinIndex() int {
-	if time.Since(s.startTime)-time.Duration(s.lastReceiveAge.Load()) >= stalledDelay {
+	if time.Since(s.startTime)-time.Duration(s.lastReceiveOffset.Load()) >= stalledDelay {
 		return 0
 	}
 	return s.countTimelyStripes()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -152,14 +153,24 @@ func TestUnacknowledgedDuplicatesAreLimitedByTheRate(t *testing.T) {
 }
 
 func TestStripeThatJoinsASilentSessionComesFirst(t *testing.T) {
-	s := newSession(NewTransport(Options{}), hello{isCrossRegion: true, maxStripeCount: 4}, "")
-	s.writers, s.startTime = []*stripeWriter{{}, {}}, time.Now().Add(-time.Hour)
-	if index := s.getJoinIndex(); index != 0 {
-		t.Errorf("index=%d in a silent session, expected 0", index)
-	}
-	s.lastReceiveAge.Store(int64(2 * time.Hour))
-	if index := s.getJoinIndex(); index != 2 {
-		t.Errorf("index=%d in a session that receives, expected 2", index)
+	for lastReceiveOffset, expectedIndex := range map[time.Duration]int{0: 0, 2 * time.Hour: 2} {
+		s := newSession(NewTransport(Options{}), hello{isCrossRegion: true, maxStripeCount: 4}, "")
+		s.writers, s.startTime = []*stripeWriter{{}, {}}, time.Now().Add(-time.Hour)
+		s.lastReceiveOffset.Store(int64(lastReceiveOffset))
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		connection, err := net.Dial("tcp", listener.Addr().String())
+		// Closing the listener resets the connection, which ends serveStripe.
+		if err = errors.Join(err, listener.Close()); err != nil {
+			t.Fatal(err)
+		}
+		s.serveStripe(connection)
+		s.goroutines.Wait()
+		if index := slices.IndexFunc(s.writers, func(w *stripeWriter) bool { return w.connection != nil }); index != expectedIndex {
+			t.Errorf("lastReceiveOffset=%s: index=%d, expected %d", lastReceiveOffset, index, expectedIndex)
+		}
 	}
 }
 

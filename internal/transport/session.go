@@ -53,9 +53,9 @@ type Session struct {
 	receiver    receiver
 
 	peerCertificateName string
-	// lastReceiveAge is the time from startTime to the last chunk's header.
-	startTime      time.Time
-	lastReceiveAge atomic.Int64
+	// lastReceiveOffset is the time from startTime to the last chunk's header.
+	startTime         time.Time
+	lastReceiveOffset atomic.Int64
 
 	mutex sync.Mutex
 	queue sendQueue
@@ -305,7 +305,7 @@ func (s *Session) serveStripe(connection net.Conn) {
 }
 
 func (s *Session) observeHeader(header chunkHeader) {
-	s.lastReceiveAge.Store(int64(time.Since(s.startTime)))
+	s.lastReceiveOffset.Store(int64(time.Since(s.startTime)))
 	s.traffic.receivedBytes.Add(uint64(headerBytes + header.payloadBytes))
 	if header.flags&chunkFlagBacklog != 0 {
 		s.mutex.Lock()

@@ -420,6 +420,12 @@
     - file: internal/coordinator/poll.go
       old: "n.nextFloorTime = math.MaxInt64"
       new: "n.nextFloorTime = min(now+groupPollInterval, math.MaxInt64)"
+- name: fetch-awaits-lost-region
+  rule: A recovery stops waiting for a fetch in a lost region
+  edits:
+    - file: internal/coordinator/recovery.go
+      old: "isAnswered || n.region.isFailed() && !n.isReachable(c.getTime())"
+      new: "isAnswered"
 - name: position-not-from-peers
   rule: The positions that peers heard count against a starting store
   edits:

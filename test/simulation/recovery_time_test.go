@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -105,5 +106,24 @@ func TestStandbyOpensSessionsToWitnessBeforePromotion(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestMoveEndsWhenItsTargetRegionIsLostDuringTheFetch(t *testing.T) {
+	const regionTimeout = 10 * time.Second
+	runScenario(t, 1, regionTimeout, func(c *scenario) {
+		var isSealed, isFetching bool
+		c.blockSessions(func(from *endpoint) bool { return isSealed && c.isStandbyOwnerSession(from) })
+		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool {
+			isSealed, isFetching = isSealed || request.GetSeal() != nil, isFetching || request.GetFetch() != nil
+			return request.GetFetch() != nil
+		}
+		c.startWriter(c.connection, 10*time.Millisecond, 2*time.Second)
+		c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{
+			Names: []string{c.group.record.Volumes[0].Name}, TargetRegion: regionNames[c.standby.region],
+		}))
+		c.waitUntilTrue("the fetch has begun", func() bool { return isFetching })
+		c.cutRegionPower(c.standby.region, untilEnd)
+		c.requireEpochAfter(regionTimeout+5*time.Second, 2)
 	})
 }
