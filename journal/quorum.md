@@ -125,8 +125,8 @@ A member that was paused or cut off counted as ready while it still lacked its b
 | Stall | Evidence | Change |
 |---|---|---|
 | Copies still passed. The filter reads the follower's state when it sends, not when Raft built the probe, and a stale rejection restarts the replication too | 2 to 7 copies in 13 of 30 rounds. On a local cluster, 2 of 12 resumed leaders, once with 20 s without a commit | Each stream remembers the entries that it has carried, and drops repeats for 3 s |
-| The write deadline of 5 s covered a whole entry, which then restarted | 500 KiB at 300 kbit/s on real TCP: no commit in 80 s | `TCP_USER_TIMEOUT`, which counts only time without progress. A deadline for each 16 KiB also worked (21 s), but needed `TCP_NOTSENT_LOWAT` as well |
-| An election discarded a partly delivered append of 1 MiB | 960 KiB at 64 KiB/s, with a stall of 2.2 s every 10 s: no commit in 100 s | Appends are split at 16 KiB: 18 to 19 s. An entry holds 64 KiB, not 512 |
+| The write deadline of 5 s covered a whole entry, which then restarted | 500 KiB at 300 kbit/s on real TCP: no commit in 80 s | `TCP_USER_TIMEOUT`, which counts only time without an acknowledgement or with a closed window. A reader of 20 KiB/s on loopback still reaches it. A deadline for each 16 KiB also worked (21 s), but needed `TCP_NOTSENT_LOWAT` as well |
+| An election discarded a partly delivered append of 1 MiB | 960 KiB at 64 KiB/s, with a stall of 2.2 s every 10 s: no commit in 100 s | Appends are split at 16 KiB: 18 to 19 s. Transactions are packed into entries of 64 KiB, not 512 |
 | A proposal that timed out stayed in the log, and was proposed again. Floors were proposed every second regardless | 250 KiB at 20 KiB/s: 4 copies, 50 s instead of 12.5 | The error waits until the leader's log is applied, since etcd itself waits at most 7 s. One floor of a node is in flight |
 | The HTTP server's read timeout ended a snapshot after 300 s | One that needed 320 s never finished | A timeout of 15 s for each read. With none, a stalled snapshot was not retried in 90 s |
 

@@ -76,6 +76,9 @@ Each rule has a simulated scenario that fails without it. On machines they were 
 The throughput stayed about the same. What remains is the start of an overload, when 20 to 250 KB wait 3 s behind the first stalls.
 Two ideas for it were not built. Marking all of a node's links when one is overloaded would slow the healthy ones for one bad peer. Ignoring the saturation would make every write wait for another region after any standby's loss.
 
+The cost is latency on a link that one volume fills. After a single stall of 1.2 s there, or the standby's loss, 152 to 167 of a light volume's 175 writes took over 20 ms, with a mean of 57 to 102 ms.
+None of 180 did before (simulated, 10 MB/s). At 30% and 65% of the link's rate nothing changed.
+
 ## Not kept
 | Option | Result |
 |---|---|

@@ -297,14 +297,14 @@ func (c *Coordinator) fetchReplicas(task *eventloop.Task, n *node, recoveries []
 		request.Groups = append(request.Groups, fetch)
 	}
 	var response *wire.NodeResponse
-	isAnswered, err := false, fmt.Errorf("node %s did not answer the fetch", n.record.Name)
+	isAnswered, err := false, fmt.Errorf("node %s became unreachable, or did not answer the fetch within %s", n.record.Name, fetchTimeout)
 	c.SpawnTask(func(task *eventloop.Task) {
 		response, err = c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Fetch{Fetch: request}}, fetchTimeout)
 		isAnswered = true
 		c.stateChanged.NotifyWaiters()
 	})
-	// The groups are sealed, so they must not wait out the call to a lost region.
-	task.WaitUntil(&c.stateChanged, fetchTimeout, func() bool { return isAnswered || n.region.isFailed() && !n.isReachable(c.getTime()) })
+	// The groups are sealed, so they must not wait for the timeout of a call to a lost node.
+	task.WaitUntil(&c.stateChanged, fetchTimeout, func() bool { return isAnswered || !n.isReachable(c.getTime()) })
 	for index, r := range recoveries {
 		r.err = getResultError(response, err, index)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -61,6 +62,20 @@ func TestStaleRejectionsDoNotRepeatTheBacklog(t *testing.T) {
 	c.putKey(followerIndex, "later")
 	if sentBytes := c.link.streamBytes.Load(); sentBytes/backlogBytes > 2 {
 		t.Errorf("the members sent %d bytes, expected one copy of the backlog of %d for each follower", sentBytes, backlogBytes)
+	}
+}
+
+func TestProbeCarriesNoEntries(t *testing.T) {
+	c := startTestCluster(t)
+	followerIndex := (c.findLeader() + 1) % len(c.members)
+	followerID := c.getMemberID(followerIndex)
+	c.stopMembers(followerIndex)
+	leader := c.members[c.findLeader()].server.Load()
+	leader.ReportUnreachable(followerID)
+	message := &raftpb.Message{Type: raftpb.MsgApp.Enum(), To: &followerID, Entries: []*raftpb.Entry{{}}}
+	filter := appendFilter{Transport: &rafthttp.Transport{}, raftNode: leader.raftNode}
+	if filter.Send([]*raftpb.Message{message}); len(message.Entries) != 0 {
+		t.Errorf("the probe has %d entries, expected none", len(message.Entries))
 	}
 }
 

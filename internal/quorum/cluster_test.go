@@ -165,7 +165,9 @@ func (c *testCluster) putKey(index int, key string) {
 }
 
 func (c *testCluster) putZeroes(index int, key string, sizeBytes int) Outcome {
-	return c.members[index].CommitTransactions(c.Context(), []Transaction{{Changes: []Change{{Key: schemaPrefix + key, Value: make([]byte, sizeBytes)}}}})[0]
+	ctx, cancel := context.WithTimeout(c.Context(), testTimeout)
+	defer cancel()
+	return c.members[index].CommitTransactions(ctx, []Transaction{{Changes: []Change{{Key: schemaPrefix + key, Value: make([]byte, sizeBytes)}}}})[0]
 }
 
 func (c *testCluster) readSnapshot(index int) (snapshot Update) {

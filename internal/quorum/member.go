@@ -182,7 +182,7 @@ func (m *Member) GetState() *wire.MemberState {
 		state.Raft = &wire.RaftState{
 			RaftClusterId: uint64(server.Cluster().ID()),
 			MemberId:      uint64(server.MemberID()),
-			LeaderId:      server.Lead(),
+			LeaderId:      status.Lead,
 			Term:          status.GetTerm(),
 			AppliedIndex:  status.Applied,
 			IsCaughtUp:    isClosed(server.ReadyNotify()),

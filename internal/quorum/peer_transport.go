@@ -124,8 +124,12 @@ func (l stallTimeoutListener) Accept() (net.Conn, error) {
 // limitBodyStalls fails each read of a request's body that waits for timeout. The sender of a snapshot has no timeout.
 func limitBodyStalls(handler http.HandlerFunc, timeout time.Duration) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		limited := *request
-		limited.Body = stallTimeoutBody{request.Body, http.NewResponseController(writer), timeout}
+		limited, controller := *request, http.NewResponseController(writer)
+		if request.ContentLength != 0 {
+			// net/http itself reads a body that the handler ignores. This fails only on a closed socket.
+			_ = controller.SetReadDeadline(time.Now().Add(timeout))
+			limited.Body = stallTimeoutBody{request.Body, controller, timeout}
+		}
 		handler(writer, &limited)
 	}
 }

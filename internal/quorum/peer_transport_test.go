@@ -23,8 +23,7 @@ func TestSlowEntryIsSentOnce(t *testing.T) {
 	database := c.members[leaderIndex].server.Load().KV()
 	revision := database.Rev()
 	c.waitUntil("the entry is applied", func() bool {
-		c.putZeroes(leaderIndex, "large", backlogBytes)
-		return database.Rev() > revision
+		return c.putZeroes(leaderIndex, "large", backlogBytes).Revision > revision
 	})
 	c.putKey(leaderIndex, "later")
 	if sentBytes := c.link.streamBytes.Load(); sentBytes/backlogBytes != 1 {

@@ -43,7 +43,7 @@ func (s *stream) hasBudgetFor(sequence store.Sequence, now time.Duration) bool {
 // canExpose reports whether a reply may precede its confirmation on this stream's link. The standby's overload counts for the
 // witness too: it gets the log only for moments, in which its link cannot measure that the same load would saturate it.
 func (s *stream) canExpose(now time.Duration) bool {
-	return s.peer.isWithinSpaceShare() && !s.isOverloaded(now) && !s.owner.standby.isOverloaded(now)
+	return s.peer.isReachable(now) && s.peer.isWithinSpaceShare() && !s.isOverloaded(now) && !s.owner.standby.isOverloaded(now)
 }
 
 func (s *stream) isOverloaded(now time.Duration) bool {

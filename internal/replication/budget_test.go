@@ -99,6 +99,18 @@ func TestFullWindowRemovesTheBudgetAndOneStallDoesNot(t *testing.T) {
 	}
 }
 
+func TestOverloadEndsAfterItsDuration(t *testing.T) {
+	s := newTestStream(newTestPeer(50e6))
+	s.peer.sender.saturation, s.peer.sender.unreliableDeadline = 1, unreliableDuration
+	s.peer.sender.detectOverload(0)
+	s.peer.sender.saturation = 0
+	for _, now := range []time.Duration{overloadDuration - 1, overloadDuration} {
+		if s.peer.sender.detectOverload(now); s.canExpose(now) != (now == overloadDuration) {
+			t.Errorf("canExpose=%t after %s", s.canExpose(now), now)
+		}
+	}
+}
+
 func TestLightGroupsWaitOnlyOnALinkThatIsBothSaturatedAndUnreliable(t *testing.T) {
 	for _, saturation := range []float64{0, 1} {
 		for _, deadline := range []time.Duration{0, unreliableDuration} {

@@ -420,12 +420,18 @@
     - file: internal/coordinator/poll.go
       old: "n.nextFloorTime = math.MaxInt64"
       new: "n.nextFloorTime = min(now+groupPollInterval, math.MaxInt64)"
-- name: fetch-awaits-lost-region
-  rule: A recovery stops waiting for a fetch in a lost region
+- name: fetch-awaits-lost-node
+  rule: A recovery stops waiting for a fetch on a lost node
   edits:
     - file: internal/coordinator/recovery.go
-      old: "isAnswered || n.region.isFailed() && !n.isReachable(c.getTime())"
+      old: "isAnswered || !n.isReachable(c.getTime())"
       new: "isAnswered"
+- name: unreachable-link-exposes
+  rule: The link to an unreachable follower exposes nothing
+  edits:
+    - file: internal/replication/budget.go
+      old: "s.peer.isReachable(now) && "
+      new: ""
 - name: position-not-from-peers
   rule: The positions that peers heard count against a starting store
   edits:

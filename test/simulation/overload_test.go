@@ -110,3 +110,18 @@ func TestSlowQuorumGetsOneFloorOfANodeAtATime(t *testing.T) {
 		c.quorum.commitDelay = 0
 	})
 }
+
+// The standby grants leases but takes no log, as when it is full.
+func TestNothingIsAcknowledgedOnTheBudgetOfAnUnreachableWitness(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.isolateRegion(c.witness.region, 10*time.Second)
+		c.task.SleepFor(2 * time.Second)
+		c.blockRemoteLog()
+		c.writeBlocks(1)
+		c.task.SleepFor(2400 * time.Millisecond) // The standby's budget ends at 2 s, and the lag alone stops the replies at 3 s.
+		write := c.submitWrite(c.connection, 2)
+		if c.task.SleepFor(time.Second); write.isCompleted {
+			c.reportFailure("a write was answered although no follower could receive it")
+		}
+	})
+}

@@ -109,7 +109,19 @@ func TestStandbyOpensSessionsToWitnessBeforePromotion(t *testing.T) {
 	})
 }
 
-func TestMoveEndsWhenItsTargetRegionIsLostDuringTheFetch(t *testing.T) {
+func TestMoveEndsWhenItsTargetIsLostDuringTheFetch(t *testing.T) {
+	t.Run("region", func(t *testing.T) {
+		checkInterruptedMove(t, func(c *scenario) { c.cutRegionPower(c.standby.region, untilEnd) })
+	})
+	t.Run("node", func(t *testing.T) {
+		checkInterruptedMove(t, func(c *scenario) {
+			c.standby.cutPower()
+			c.beginOutage(c.standby, untilEnd)
+		})
+	})
+}
+
+func checkInterruptedMove(t *testing.T, loseTarget func(*scenario)) {
 	const regionTimeout = 10 * time.Second
 	runScenario(t, 1, regionTimeout, func(c *scenario) {
 		var isSealed, isFetching bool
@@ -123,7 +135,7 @@ func TestMoveEndsWhenItsTargetRegionIsLostDuringTheFetch(t *testing.T) {
 			Names: []string{c.group.record.Volumes[0].Name}, TargetRegion: regionNames[c.standby.region],
 		}))
 		c.waitUntilTrue("the fetch has begun", func() bool { return isFetching })
-		c.cutRegionPower(c.standby.region, untilEnd)
+		loseTarget(c)
 		c.requireEpochAfter(regionTimeout+5*time.Second, 2)
 	})
 }
