@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"time"
 )
@@ -45,8 +46,11 @@ type hostTransports struct {
 
 func (h *hostTransports) RoundTrip(request *http.Request) (*http.Response, error) {
 	transport := h.getTransport(request.URL.Host)
-	response, err := transport.RoundTrip(request)
-	if err != nil {
+	hasConnection := false
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnection = true }}
+	response, err := transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+	// CloseIdleConnections would also cancel a handshake that has outlasted its call, and that the next call can use.
+	if err != nil && hasConnection {
 		transport.CloseIdleConnections()
 	}
 	return response, err
