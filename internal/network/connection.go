@@ -2,6 +2,7 @@ package network
 
 import (
 	"crypto/tls"
+	"errors"
 	"net"
 	"syscall"
 	"time"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/epochvol/epochvol/internal/reactor"
 )
+
+// maxRetransmissionTimeout is the kernel's minimum. Without it, an outage of 2.5 s can stall a connection for 5 s.
+const maxRetransmissionTimeout = time.Second
 
 // WithReactor returns a Network whose connections the reactor polls. It suits the data path, not net/http.
 func (n *Network) WithReactor() *Network {
@@ -39,10 +43,13 @@ func GetPeerCertificateName(connection net.Conn) string {
 	return ""
 }
 
-// RequestBBR selects BBR congestion control. It fails if the kernel lacks BBR or does not allow it.
-func RequestBBR(connection net.Conn) error {
-	return controlSocket(connection, func(descriptor int) error {
-		return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+// TuneForPacketLoss selects BBR congestion control and maxRetransmissionTimeout, for a connection between regions.
+// One without them starves beside those that have them. A kernel may refuse BBR, and has the limit only from Linux 6.15 on.
+func TuneForPacketLoss(connection net.Conn) {
+	_ = controlSocket(connection, func(descriptor int) error {
+		return errors.Join(
+			unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"),
+			unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxRetransmissionTimeout.Milliseconds())))
 	})
 }
 
@@ -50,13 +57,6 @@ func RequestBBR(connection net.Conn) error {
 func LimitUnsentBytes(connection net.Conn, byteCount int) error {
 	return controlSocket(connection, func(descriptor int) error {
 		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
-	})
-}
-
-// LimitRetransmissionTimeout keeps TCP's exponential backoff at or below limit, which is at least 1 s. It fails before Linux 6.15.
-func LimitRetransmissionTimeout(connection net.Conn, limit time.Duration) error {
-	return controlSocket(connection, func(descriptor int) error {
-		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(limit.Milliseconds()))
 	})
 }
 

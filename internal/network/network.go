@@ -102,6 +102,9 @@ func (n *Network) DialAddress(ctx context.Context, region, address string) (net.
 	if err != nil {
 		return nil, err
 	}
+	if n.isOtherRegion(region) {
+		TuneForPacketLoss(connection)
+	}
 	if !n.UsesClusterTLS() {
 		return connection, nil
 	}
@@ -113,9 +116,13 @@ func (n *Network) DialAddress(ctx context.Context, region, address string) (net.
 	return client, nil
 }
 
+func (n *Network) isOtherRegion(region string) bool {
+	return n.region != "" && region != "" && region != n.region
+}
+
 func (n *Network) dialTCP(ctx context.Context, region, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAliveConfig: keepAlive}
-	if n.cluster.Emulation == nil || n.region == "" || region == "" || region == n.region {
+	if n.cluster.Emulation == nil || !n.isOtherRegion(region) {
 		return dialer.DialContext(ctx, "tcp", address)
 	}
 	proxyAddress, exists := n.cluster.Emulation.WANProxies[n.region]

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -22,8 +23,8 @@ const (
 	repeatTimeout = 3 * time.Second
 )
 
-// appendFilter keeps a follower's backlog from stalling the quorum on a slow link. A stream carries it once, in parts, and never
-// ahead of heartbeats. Raft tolerates lost appends and empty ones. journal/quorum.md has the measurements.
+// appendFilter keeps a follower's backlog from stalling the quorum on a slow link. A stream carries it once, and in parts.
+// Raft tolerates lost appends and empty ones. journal/quorum.md has the measurements.
 type appendFilter struct {
 	*rafthttp.Transport
 	raftNode raft.Node
@@ -43,17 +44,31 @@ func (f *appendFilter) Send(messages []*raftpb.Message) {
 	for _, message := range messages {
 		parts := []*raftpb.Message{message}
 		if message.GetType() == raftpb.MsgApp && len(message.Entries) > 0 {
-			switch appendStream := f.findStream("msgapp", message.GetTo()); {
-			case getStatus().Progress[message.GetTo()].State == tracker.StateProbe:
-				message.Entries = nil // The follower may reject a probe, and each heartbeat response repeats it.
-			case appendStream != nil:
-				parts = slices.DeleteFunc(splitAppend(message), func(part *raftpb.Message) bool { return !appendStream.admitAppend(part, time.Now()) })
-			case f.findStream("message", message.GetTo()) != nil:
-				message.Entries = nil // etcd would use this stream, that of the heartbeats. Without any, each message is a request.
-			}
+			parts = f.filterAppend(message, getStatus().Progress[message.GetTo()])
 		}
 		f.Transport.Send(parts)
 	}
+}
+
+// filterAppend returns what to send instead of message, which has entries.
+func (f *appendFilter) filterAppend(message *raftpb.Message, follower tracker.Progress) []*raftpb.Message {
+	if follower.State == tracker.StateProbe {
+		message.Entries = nil // The follower may reject a probe, and each heartbeat response repeats it.
+		return []*raftpb.Message{message}
+	}
+	stream := f.findStream("msgapp", message.GetTo())
+	isHeartbeatStream := stream == nil
+	if stream = cmp.Or(stream, f.findStream("message", message.GetTo())); stream == nil {
+		return []*raftpb.Message{message} // etcd then sends concurrent requests, which would reorder the parts.
+	}
+	parts := splitAppend(message)
+	if isHeartbeatStream {
+		// One small part at a time lets commits continue, and delays the heartbeats little.
+		if parts = parts[:1]; parts[0].GetIndex() != follower.Match || proto.Size(parts[0]) > 2*appendPartBytes {
+			return nil
+		}
+	}
+	return slices.DeleteFunc(parts, func(part *raftpb.Message) bool { return !stream.admitAppend(part, time.Now()) })
 }
 
 // admitAppend reports whether message is to be sent. Each stale rejection makes Raft repeat every entry that is in flight.

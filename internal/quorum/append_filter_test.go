@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -120,6 +121,19 @@ func TestBacklogStaysOffTheStreamOfHeartbeats(t *testing.T) {
 	}
 	c.link.refusesAppendStreams.Store(false)
 	c.checkKeys(followerIndex, "backlog")
+}
+
+func TestCommitsContinueWithoutAppendStreams(t *testing.T) {
+	c := newTestCluster(t)
+	c.link.refusesAppendStreams.Store(true)
+	c.startMembers(true, 0, 1, 2)
+	c.waitUntilReady(0, 1, 2)
+	var writers sync.WaitGroup
+	for _, key := range []string{"a", "b", "c", "d"} {
+		writers.Go(func() { c.putKey(0, key) })
+	}
+	writers.Wait()
+	c.checkKeys(1, "a", "b", "c", "d")
 }
 
 func TestLargeAppendIsSplitIntoConsecutiveParts(t *testing.T) {

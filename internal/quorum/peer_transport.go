@@ -116,6 +116,7 @@ type stallTimeoutListener struct{ net.Listener }
 func (l stallTimeoutListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
 	if err == nil {
+		network.TuneForPacketLoss(connection)
 		_ = network.SetStallTimeout(connection, rafthttp.ConnWriteTimeout) // Fails only on a closed socket.
 	}
 	return connection, err

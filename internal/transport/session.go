@@ -36,8 +36,6 @@ const (
 	rateAverageTime         = 500 * time.Millisecond
 	// maxUnsentBytes keeps chunks out of a stripe that is backed up, where the kernel would queue megabytes.
 	maxUnsentBytes = crossRegionChunkBytes
-	// maxRetransmissionTimeout is the kernel's minimum. Without it, an outage of 2.5 s can stall a stripe for 5 s.
-	maxRetransmissionTimeout = time.Second
 )
 
 // Session is an ordered, bidirectional stream of messages. Its methods never block, on any goroutine.
@@ -284,10 +282,8 @@ func (s *Session) serveStripe(connection net.Conn) {
 	context.AfterFunc(s.ctx, func() { network.AbortConnection(connection) })
 	_ = connection.SetDeadline(time.Time{})
 	if s.parameters.isCrossRegion {
-		// These only improve throughput and latency, and a kernel may lack the first two.
-		_ = network.LimitRetransmissionTimeout(connection, maxRetransmissionTimeout)
-		_ = network.RequestBBR(connection)
-		_ = network.LimitUnsentBytes(connection, maxUnsentBytes)
+		network.TuneForPacketLoss(connection)
+		_ = network.LimitUnsentBytes(connection, maxUnsentBytes) // Fails only on a closed socket.
 	}
 	readerFiber, writerFiber := reactor.GetFibers(connection)
 	writer := &stripeWriter{session: s, connection: connection, fiber: writerFiber}

@@ -394,12 +394,12 @@
       old: "repeatTimeout = 3 * time.Second"
       new: "repeatTimeout = 3 * time.Nanosecond"
 - name: entries-beside-heartbeats
-  rule: The quorum's stream of heartbeats carries no entries
+  rule: The quorum's stream of heartbeats carries no backlog
   package: ./internal/quorum
   edits:
     - file: internal/quorum/append_filter.go
-      old: 'case f.findStream("message", message.GetTo()) != nil:'
-      new: "case false:"
+      old: "isHeartbeatStream := stream == nil"
+      new: "isHeartbeatStream := false"
 - name: lagging-member-votes
   rule: A region is not active while its quorum member has a backlog
   package: ./internal/quorum
