@@ -16,7 +16,7 @@ const backlogBytes = 256 << 10
 func (c *testCluster) createBacklog() (followerIndex int) {
 	followerIndex = (c.findLeader() + 1) % len(c.members)
 	c.stopMembers(followerIndex)
-	result := c.putZeroes(c.findLeader(), "backlog", backlogBytes)
+	result := c.putBacklog(c.findLeader(), "backlog")
 	if !result.IsCommitted {
 		c.Fatalf("the backlog was not committed: %+v", result)
 	}
@@ -49,7 +49,7 @@ func TestStaleRejectionsDoNotRepeatTheBacklog(t *testing.T) {
 	c.link.stalledMemberID.Store(followerID)
 	defer c.link.stalledMemberID.Store(0)
 	c.link.streamBytes.Store(0)
-	c.checkError(c.putZeroes(leaderIndex, "backlog", backlogBytes).Err)
+	c.checkError(c.putBacklog(leaderIndex, "backlog").Err)
 	status := leader.raftNode.Status()
 	matchIndex := status.Progress[followerID].Match
 	for range 10 {

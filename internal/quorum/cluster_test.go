@@ -159,15 +159,17 @@ func (c *testCluster) getMemberID(index int) uint64 {
 
 func (c *testCluster) putKey(index int, key string) {
 	c.Helper()
+	ctx, cancel := context.WithTimeout(c.Context(), testTimeout)
+	defer cancel()
 	c.waitUntil("the put of "+key+" commits", func() bool {
-		return c.members[index].CommitTransactions(c.Context(), []Transaction{{Changes: []Change{{Key: schemaPrefix + key, Value: []byte(key)}}}})[0].IsCommitted
+		return c.members[index].CommitTransactions(ctx, []Transaction{{Changes: []Change{{Key: schemaPrefix + key, Value: []byte(key)}}}})[0].IsCommitted
 	})
 }
 
-func (c *testCluster) putZeroes(index int, key string, sizeBytes int) Outcome {
+func (c *testCluster) putBacklog(index int, key string) Outcome {
 	ctx, cancel := context.WithTimeout(c.Context(), testTimeout)
 	defer cancel()
-	return c.members[index].CommitTransactions(ctx, []Transaction{{Changes: []Change{{Key: schemaPrefix + key, Value: make([]byte, sizeBytes)}}}})[0]
+	return c.members[index].CommitTransactions(ctx, []Transaction{{Changes: []Change{{Key: schemaPrefix + key, Value: make([]byte, backlogBytes)}}}})[0]
 }
 
 func (c *testCluster) readSnapshot(index int) (snapshot Update) {

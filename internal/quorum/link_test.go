@@ -18,6 +18,8 @@ type testLink struct {
 	refusesAppendStreams      atomic.Bool
 	// stalledMemberID selects a member whose stream of appends delivers nothing, unless it is 0.
 	stalledMemberID atomic.Uint64
+	// A stream of appends from an earlier generation is half-open: it discards what is written.
+	generation atomic.Int64
 }
 
 type linkListener struct {
@@ -30,7 +32,7 @@ func (l linkListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &linkConnection{TCPConn: connection.(*net.TCPConn), link: l.link}, nil
+	return &linkConnection{TCPConn: connection.(*net.TCPConn), link: l.link, generation: l.link.generation.Load()}, nil
 }
 
 type linkConnection struct {
@@ -38,6 +40,7 @@ type linkConnection struct {
 	link *testLink
 	// receiverID is 0 unless this is a stream of appends.
 	receiverID atomic.Uint64
+	generation int64
 }
 
 func (c *linkConnection) Read(buffer []byte) (int, error) {
@@ -53,6 +56,9 @@ func (c *linkConnection) Read(buffer []byte) (int, error) {
 }
 
 func (c *linkConnection) Write(data []byte) (writtenBytes int, err error) {
+	if c.receiverID.Load() != 0 && c.generation < c.link.generation.Load() {
+		return len(data), nil
+	}
 	for c.receiverID.Load() != 0 && c.receiverID.Load() == c.link.stalledMemberID.Load() {
 		time.Sleep(statePollInterval)
 	}

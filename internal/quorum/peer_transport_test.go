@@ -23,12 +23,22 @@ func TestSlowEntryIsSentOnce(t *testing.T) {
 	database := c.members[leaderIndex].server.Load().KV()
 	revision := database.Rev()
 	c.waitUntil("the entry is applied", func() bool {
-		return c.putZeroes(leaderIndex, "large", backlogBytes).Revision > revision
+		return c.putBacklog(leaderIndex, "large").Revision > revision
 	})
 	c.putKey(leaderIndex, "later")
 	if sentBytes := c.link.streamBytes.Load(); sentBytes/backlogBytes != 1 {
 		t.Errorf("the members sent %d bytes, expected one copy of the entry of %d", sentBytes, backlogBytes)
 	}
+}
+
+func TestHalfOpenStreamsAreReplaced(t *testing.T) {
+	c := startTestCluster(t)
+	c.checkError(c.putBacklog(c.findLeader(), "earlier").Err)
+	for index := range c.members {
+		c.checkKeys(index, "earlier")
+	}
+	c.link.generation.Add(1)
+	c.putKey(c.findLeader(), "later")
 }
 
 func TestWriteToAPeerThatReadsNothingFails(t *testing.T) {

@@ -14,7 +14,6 @@ import (
 	serverconfig "go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/raft/v3"
@@ -110,12 +109,11 @@ func (m *Member) startServer(plan startPlan, peerTransport *peerTransport) (*run
 		server.HardStop()
 		return nil, errors.Join(fmt.Errorf("a peer lists this member as %s, expected %x", server.MemberID(), plan.learnerID), m.directory.removeMember())
 	}
-	raftNode, transport := *getRaftField[raft.Node](server, "Node"), getRaftField[rafthttp.Transporter](server, "transport")
-	filter := &appendFilter{Transport: (*transport).(*rafthttp.Transport), raftNode: raftNode}
-	*transport = filter
+	filter := installAppendFilter(server)
+	enableStreamReadTimeout(server, filter.Transport)
 	server.Start()
 	return &runningServer{
-		EtcdServer: server, client: v3client.New(server), raftNode: raftNode, authorities: authorities,
+		EtcdServer: server, client: v3client.New(server), raftNode: filter.raftNode, authorities: authorities,
 		peerHandler: filter.trackStreams(etcdhttp.NewPeerHandler(logger, server)),
 	}, nil
 }

@@ -43,7 +43,8 @@ func (s *stream) hasBudgetFor(sequence store.Sequence, now time.Duration) bool {
 // canExpose reports whether a reply may precede its confirmation on this stream's link. The standby's overload counts for the
 // witness too: it gets the log only for moments, in which its link cannot measure that the same load would saturate it.
 func (s *stream) canExpose(now time.Duration) bool {
-	return s.peer.isReachable(now) && s.peer.isWithinSpaceShare() && !s.isOverloaded(now) && !s.owner.standby.isOverloaded(now)
+	return s.peer.isReachable(now) && s.peer.isWithinSpaceShare() && !s.peer.sender.hasLongBacklog() &&
+		!s.isOverloaded(now) && !s.owner.standby.isOverloaded(now)
 }
 
 func (s *stream) isOverloaded(now time.Duration) bool {
@@ -54,6 +55,12 @@ func (s *stream) isOverloaded(now time.Duration) bool {
 // with spare capacity. On a saturated one it would gain no throughput and only add to the lag, so it falls to 0.
 func (s *sender) getBudgetBytes() uint64 {
 	return uint64((1 - s.saturation) * (s.drainRate*(2*s.peer.minRoundTrip+budgetTime).Seconds() + s.getBurstBytes()))
+}
+
+// hasLongBacklog reports whether the link holds more than it admitted itself, as after the owner's restart, and needs maxLag for it.
+func (s *sender) hasLongBacklog() bool {
+	backlogBytes := max(s.exposedBytes, s.sentBytes-s.receivedBytes)
+	return backlogBytes > uint64(s.drainRate*maxLag.Seconds()) && backlogBytes > s.getBudgetBytes()+s.getWindowBytes()
 }
 
 // countExposedBytes returns the weight of the log through sequence that the follower has yet to confirm.

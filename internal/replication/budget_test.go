@@ -99,6 +99,20 @@ func TestFullWindowRemovesTheBudgetAndOneStallDoesNot(t *testing.T) {
 	}
 }
 
+// A restarted owner sends all of its unconfirmed log at once.
+func TestLightGroupExposesNothingBehindALongBacklog(t *testing.T) {
+	const bytesPerSecond = 500_000
+	for _, seconds := range []uint64{2, 4} {
+		exposing, sending := newTestPeer(bytesPerSecond), newTestPeer(bytesPerSecond)
+		exposing.sender.exposedBytes, sending.sender.sentBytes = seconds*bytesPerSecond, seconds*bytesPerSecond
+		for _, p := range []*peer{exposing, sending} {
+			if isPermitted := newTestStream(p).acknowledgeWrite(); isPermitted != (seconds == 2) {
+				t.Errorf("exposedBytes=%d sentBytes=%d: isPermitted=%t", p.sender.exposedBytes, p.sender.sentBytes, isPermitted)
+			}
+		}
+	}
+}
+
 func TestOverloadEndsAfterItsDuration(t *testing.T) {
 	s := newTestStream(newTestPeer(50e6))
 	s.peer.sender.saturation, s.peer.sender.unreliableDeadline = 1, unreliableDuration

@@ -432,6 +432,19 @@
     - file: internal/replication/budget.go
       old: "s.peer.isReachable(now) && "
       new: ""
+- name: exposure-behind-backlog
+  rule: A link with a long backlog exposes nothing more
+  edits:
+    - file: internal/replication/budget.go
+      old: " && !s.peer.sender.hasLongBacklog()"
+      new: ""
+- name: no-stream-read-timeout
+  rule: A quorum member replaces a silent stream
+  package: ./internal/quorum
+  edits:
+    - file: internal/quorum/server.go
+      old: "enableStreamReadTimeout(server, filter.Transport)"
+      new: ""
 - name: position-not-from-peers
   rule: The positions that peers heard count against a starting store
   edits:

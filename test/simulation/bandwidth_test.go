@@ -61,10 +61,7 @@ func TestBurstOnSlowestLinkStaysWithinLossWindow(t *testing.T) {
 func TestStandbyIsVerifiedBehindALongQueueOfUnacknowledgedWrites(t *testing.T) {
 	const writerCount = 3 * int(lossWindow/time.Second) * minPairBytesPerSecond / (8 * store.BlockSizeBytes)
 	runScenario(t, 1, 2*time.Minute, func(c *scenario) {
-		c.capacityBytes = 64 << 20
-		for _, n := range []*node{c.standby, c.witness, c.owner} {
-			c.restartNode(n)
-		}
+		c.restartWithCapacity(64 << 20)
 		c.network.wanBytesPerSecond, c.maxDiskLatency = minPairBytesPerSecond, time.Millisecond
 		writing := c.connectToVolumes(1)[0]
 		for range writerCount {
@@ -137,10 +134,7 @@ func TestStalledSessionFirstGetsAnotherStripe(t *testing.T) {
 func TestLargeBacklogIsSentOnItsSessionThroughAStall(t *testing.T) {
 	const minBacklogBytes = 2 << 20
 	runScenario(t, 1, time.Minute, func(c *scenario) {
-		c.capacityBytes = 256 << 20
-		for _, n := range []*node{c.standby, c.witness, c.owner} {
-			c.restartNode(n)
-		}
+		c.restartWithCapacity(256 << 20)
 		c.network.wanBytesPerSecond, c.maxDiskLatency = fastBytesPerSecond, time.Millisecond
 		writing := c.connectToVolumes(1)[0]
 		isStalled, sessions := false, map[*endpoint]bool{}

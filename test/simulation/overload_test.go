@@ -15,10 +15,7 @@ func TestOverloadedLinkThatHasStalledExposesNothing(t *testing.T) {
 
 func checkOverloadedWitnessLink(t *testing.T, outageTime time.Duration) {
 	runScenario(t, 1, 2*time.Minute, func(c *scenario) {
-		c.capacityBytes = 64 << 20
-		for _, n := range []*node{c.standby, c.witness, c.owner} {
-			c.restartNode(n)
-		}
+		c.restartWithCapacity(64 << 20)
 		c.waitUntilRepaired()
 		c.network.wanBytesPerSecond, c.maxDiskLatency = 2*minPairBytesPerSecond, time.Millisecond
 		connections := c.connectToVolumes(4)

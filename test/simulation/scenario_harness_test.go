@@ -142,6 +142,13 @@ func (c *scenario) blockSessions(isBlocked func(from *endpoint) bool) {
 	c.network.isSessionBlocked = isBlocked
 }
 
+func (c *scenario) restartWithCapacity(capacityBytes uint64) {
+	c.capacityBytes = capacityBytes
+	for _, n := range []*node{c.standby, c.witness, c.owner} {
+		c.restartNode(n)
+	}
+}
+
 func (c *scenario) isOwnerSession(from *endpoint) bool {
 	return from.node == c.owner || from.remote.node == c.owner
 }

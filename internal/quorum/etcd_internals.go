@@ -1,0 +1,45 @@
+package quorum
+
+import (
+	"net/http"
+	"reflect"
+	"unsafe"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/raft/v3"
+)
+
+// etcd has no interface for Raft's status, its outgoing messages or its dialer, so this file alone uses unexported fields.
+// With a version of etcd that changes one's name or type it panics, in every test that starts a member.
+
+// getField returns the address of the field of *structure that the nested names select.
+func getField[T any](structure any, names ...string) *T {
+	field := reflect.ValueOf(structure).Elem()
+	for _, name := range names {
+		field = field.FieldByName(name)
+	}
+	return reflect.NewAt(field.Type(), unsafe.Pointer(field.UnsafeAddr())).Interface().(*T)
+}
+
+// installAppendFilter requires that server has not started.
+func installAppendFilter(server *etcdserver.EtcdServer) *appendFilter {
+	transport := getField[rafthttp.Transporter](server, "r", "transport")
+	filter := &appendFilter{Transport: (*transport).(*rafthttp.Transport), raftNode: *getField[raft.Node](server, "r", "Node")}
+	*transport = filter
+	return filter
+}
+
+// enableStreamReadTimeout makes a member replace a stream that is silent for 5 s. etcd puts that timeout in Dial, but also sets
+// DialContext, which takes precedence. The peers are added again because they already use the old dialer.
+func enableStreamReadTimeout(server *etcdserver.EtcdServer, transport *rafthttp.Transport) {
+	transport.RemoveAllPeers()
+	roundTripper := getField[http.RoundTripper](transport, "streamRt")
+	corrected := (*roundTripper).(*http.Transport).Clone()
+	corrected.DialContext, *roundTripper = nil, corrected
+	for _, member := range server.Cluster().Members() {
+		if member.ID != server.MemberID() {
+			transport.AddPeer(member.ID, member.PeerURLs)
+		}
+	}
+}
