@@ -131,3 +131,16 @@ A member that was paused or cut off counted as ready while it still lacked its b
 | The HTTP server's read timeout ended a snapshot after 300 s | One that needed 320 s never finished | A timeout of 15 s for each read. With none, a stalled snapshot was not retried in 90 s |
 
 A repeat that comes over 3 s after an unrelated one still passes: two copies in 8 of 45 rounds. That is at most one more copy every 3 s, and only while stale responses arrive, so it stays.
+
+## Half-open streams
+On separate machines at 9 Mbit/s, a failback under overload then saw no commit for 47 s, with three voters and working heartbeats. That was my doing.
+I guessed that the quorum's connections starved beside the log's BBR, but BBR was already the default there. Samples of the sockets showed the cause:
+
+1. Retransmission backoff reached the new `TCP_USER_TIMEOUT`, which closes a socket without telling its peer.
+2. The follower only reads, and kept its end for 27 to 32 s, until a keepalive. **etcd's read timeout of 5 s is not in force**: `NewTimeoutTransport` puts it in `Dial`, and `DialContext` is set too.
+3. Meanwhile the filter sent that follower no entries. The samples caught this for one follower at a time; that both were affected in the 47 s is inferred.
+
+The read timeout is restored, and a test with half-open streams fails without it. Every connection that is dialed to another region, and each of the quorum's, now has the log's TCP settings.
+Without a stream of appends, one small part at a time goes with the heartbeats. Those two changes were not measured alone.
+
+The same logs had 280 to 350 aborted TLS handshakes in three minutes. A call that timed out closed its host's idle connections, which in net/http also cancels a handshake in progress. It now does so only if it had a connection.

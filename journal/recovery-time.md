@@ -56,3 +56,7 @@ Dropping the confirmation when the floor equals the fork was rejected: it is wha
   and a first write of 20 to 36 KiB waited up to 5 s for its confirmation. That is admission under overload. Exempting first writes would add to the exposed bytes when the link is at its worst.
 - The generator finds a new owner within 0.1 s. A `client.Device` asks every 0.5 s after an outage of 5 s. That was left, since each `attach` process polls by itself.
 - One trial run of the second setting had a lag of 6.5 s, on one surviving node. It passed 5 s about 2.5 s after the kill, as a prefetch could first have started (then after 2 s), and began to rise about when the link fell to 100 KB/s, a fifth of the supported minimum. It was not examined further.
+
+## A move whose target is lost
+The fifth independent check paused a move's target during its fetch. The sealed group then waited 30 s for that call's timeout. A first fix stopped waiting when the region failed, which left the 30 s for a single node.
+The wait now ends when the node is unreachable. A fetch continues on its node, so ending the wait too early costs only another seal.

@@ -79,6 +79,14 @@ Two ideas for it were not built. Marking all of a node's links when one is overl
 The cost is latency on a link that one volume fills. After a single stall of 1.2 s there, or the standby's loss, 152 to 167 of a light volume's 175 writes took over 20 ms, with a mean of 57 to 102 ms.
 None of 180 did before (simulated, 10 MB/s). At 30% and 65% of the link's rate nothing changed.
 
+## Budgets that meant nothing
+| Finding of the same check | Cause | Change |
+|---|---|---|
+| A lag of 16.6 s, until a partition healed | The standby became full 2.7 s after the witness was cut off. The witness's lease, space and budget still counted | An unreachable follower's link exposes nothing. Writes of the first 1.6 s after the cut still can, as in any cut of the last link |
+| About 10 s for new writes after a restart, at 0.5 MB/s | Other groups had inherited 5 MB, which counts as acknowledged and so is sent at once. A light group's share ignored that | Nothing is exposed behind a backlog of 3 s. With 2 s, light groups stopped after a drop to a quarter, which a test forbids |
+
+A simulated scenario for the second passed without the change, and was dropped for a unit test. The likely reason is that the simulation's link is one queue, in which the backlog also delays the leases.
+
 ## Not kept
 | Option | Result |
 |---|---|

@@ -434,6 +434,7 @@
       new: ""
 - name: exposure-behind-backlog
   rule: A link with a long backlog exposes nothing more
+  package: ./internal/replication
   edits:
     - file: internal/replication/budget.go
       old: " && !s.peer.sender.hasLongBacklog()"
