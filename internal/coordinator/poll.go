@@ -92,7 +92,28 @@ func (c *Coordinator) getDowntime(n *node, now time.Duration) time.Duration {
 	if n.region.state == wire.RegionState_REGION_STATE_FAILED {
 		return 0
 	}
-	return now - max(n.lastUpTime, c.observationStart, n.region.changeTime)
+	downtime := now - max(n.lastUpTime, c.observationStart, n.region.changeTime)
+	if n.status == nil && downtime >= replyTimeout {
+		return max(downtime, n.getSilenceInRegion(now)) // Otherwise each new leader would start node_timeout again.
+	}
+	return downtime
+}
+
+// getSilenceInRegion returns how long the other nodes of n's region have been up without hearing it, or 0 if none has heard it.
+func (n *node) getSilenceInRegion(now time.Duration) time.Duration {
+	silence, observationTime := time.Duration(math.MaxInt64), time.Duration(0)
+	for _, observer := range n.region.nodes {
+		if !observer.isUp(now) {
+			continue
+		}
+		for _, contact := range observer.status.Contacts {
+			if contact.Node == n.record.Name {
+				silence = min(silence, time.Duration(contact.SilenceNanoseconds))
+				observationTime = max(observationTime, time.Duration(observer.status.ConnectedNanoseconds))
+			}
+		}
+	}
+	return min(silence, observationTime)
 }
 
 // isTimedOut reports whether n has been down for node_timeout.

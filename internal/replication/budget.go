@@ -35,9 +35,10 @@ func (s *stream) hasBudgetFor(sequence store.Sequence, now time.Duration) bool {
 		return false
 	}
 	sender := &s.peer.sender
-	budgetBytes, groupBytes := sender.getBudgetBytes(), s.countExposedBytes(sequence)
+	windowBytes := sender.getWindowBytes()
+	budgetBytes, groupBytes := max(sender.getBudgetBytes(), windowBytes*minBudgetPercent/100), s.countExposedBytes(sequence)
 	freeBytes := budgetBytes - min(budgetBytes, sender.exposedBytes-s.exposedBytes+groupBytes)
-	return groupBytes <= max(freeBudgetFactor*freeBytes, sender.getWindowBytes()/uint64(s.peer.streamCount))
+	return groupBytes <= max(freeBudgetFactor*freeBytes, windowBytes/uint64(s.peer.streamCount))
 }
 
 // canExpose reports whether a reply may precede its confirmation on this stream's link. The standby's overload counts for the

@@ -36,6 +36,8 @@ const (
 	// A link's budget is what it drains in two round trips plus budgetTime, which covers the time until the witness takes over.
 	budgetTime       = 700 * time.Millisecond
 	freeBudgetFactor = 4
+	// A saturated link keeps minBudgetPercent of its window, for a light group's write that exceeds its share.
+	minBudgetPercent = 25
 	// The unconfirmed bytes on the wire are what the link drains in two round trips plus windowSlack, which
 	// exceeds a retransmission timeout: otherwise a lossy path would shrink the window, and so its own rate, to the minimum.
 	windowSlack    = 350 * time.Millisecond
@@ -52,6 +54,8 @@ const (
 	unreliableLatency  = time.Second
 	unreliableDuration = 30 * time.Second
 	overloadDuration   = 10 * time.Second
+	// That applies only below slowLinkBytesPerSecond. A faster link has enough packets in flight to repair a loss without timeouts.
+	slowLinkBytesPerSecond = 8e6
 	// A mirror's window is shorter, since every reply waits for the queue in it.
 	mirrorWindowTime     = 20 * time.Millisecond
 	minMirrorWindowBytes = 4 << 20

@@ -133,7 +133,7 @@ func (s *sender) detectOverload(now time.Duration) {
 	if s.unconfirmedBatches.count > 0 && now-s.unconfirmedBatches.getItem(0).sendTime > unreliableLatency {
 		s.unreliableDeadline = now + unreliableDuration
 	}
-	if now < s.unreliableDeadline && s.isSaturated() {
+	if now < s.unreliableDeadline && s.isSaturated() && s.drainRate < slowLinkBytesPerSecond {
 		s.overloadDeadline = now + overloadDuration
 	}
 }

@@ -446,6 +446,12 @@
     - file: internal/quorum/server.go
       old: "enableStreamReadTimeout(server, filter.Transport)"
       new: ""
+- name: leader-restarts-node-timeout
+  rule: A node's downtime outlasts a change of leader
+  edits:
+    - file: internal/coordinator/poll.go
+      old: "max(downtime, n.getSilenceInRegion(now))"
+      new: "downtime"
 - name: position-not-from-peers
   rule: The positions that peers heard count against a starting store
   edits:

@@ -139,3 +139,16 @@ func checkInterruptedMove(t *testing.T, loseTarget func(*scenario)) {
 		c.requireEpochAfter(regionTimeout+5*time.Second, 2)
 	})
 }
+
+func TestChangesOfLeaderDoNotRestartNodeTimeout(t *testing.T) {
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		const termTime = 10 * time.Second
+		c.owner.cutPower()
+		c.beginOutage(c.owner, untilEnd)
+		for elapsed := termTime; elapsed < c.timeouts.NodeTimeout; elapsed += termTime {
+			c.requireEpochAfter(termTime, 1)
+			c.electLeader(0)
+		}
+		c.requireEpochAfter(2*termTime, 2)
+	})
+}
