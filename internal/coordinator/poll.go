@@ -94,7 +94,8 @@ func (c *Coordinator) getDowntime(n *node, now time.Duration) time.Duration {
 	}
 	downtime := now - max(n.lastUpTime, c.observationStart, n.region.changeTime)
 	if n.status == nil && downtime >= replyTimeout {
-		return max(downtime, n.getSilenceInRegion(now)) // Otherwise each new leader would start node_timeout again.
+		// Otherwise each new leader would start node_timeout again.
+		return max(downtime, min(n.getSilenceInRegion(now), now-n.remoteContactTime))
 	}
 	return downtime
 }

@@ -63,7 +63,7 @@ func (f *appendFilter) filterAppend(message *raftpb.Message, follower tracker.Pr
 	}
 	parts := splitAppend(message)
 	if isHeartbeatStream {
-		// One small part at a time lets commits continue, and delays the heartbeats little.
+		// One small part at a time delays the heartbeats little. A larger entry waits for the stream of appends.
 		if parts = parts[:1]; parts[0].GetIndex() != follower.Match || proto.Size(parts[0]) > 2*appendPartBytes {
 			return nil
 		}

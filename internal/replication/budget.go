@@ -53,7 +53,7 @@ func (s *stream) isOverloaded(now time.Duration) bool {
 }
 
 // getBudgetBytes returns what the link drains in a short time, plus a burst. That hides stalls and bursts on a link
-// with spare capacity. On a saturated one it would gain no throughput and only add to the lag, so it falls to 0.
+// with spare capacity. On a saturated one it would gain no throughput and only add to the lag, so it falls to 0, before minBudgetPercent.
 func (s *sender) getBudgetBytes() uint64 {
 	return uint64((1 - s.saturation) * (s.drainRate*(2*s.peer.minRoundTrip+budgetTime).Seconds() + s.getBurstBytes()))
 }

@@ -149,3 +149,39 @@ func TestSaturatedLinkTakesALargeWriteOfALightGroup(t *testing.T) {
 		t.Errorf("the light group has %d of %d exposed bytes, expected 512 KiB, over twice its share, within the window", light.exposedBytes, p.sender.exposedBytes)
 	}
 }
+
+func TestRateOfASaturatedLinkIsInheritedWithoutItsBudget(t *testing.T) {
+	previous, idle, full := &newTestPeer(50e6).sender, &newTestPeer(0).sender, &newTestPeer(1e6).sender
+	previous.saturation, full.saturation, full.link = 1, 1, &link{}
+	idle.inheritDrainRate(previous, 0)
+	full.inheritDrainRate(previous, 0)
+	if idle.drainRate != 50e6 || idle.getBudgetBytes() != 0 || full.drainRate != 1e6 {
+		t.Errorf("the idle link has drainRate=%g budgetBytes=%d, and the full one drainRate=%g, expected 5e7, 0 and 1e6", idle.drainRate, idle.getBudgetBytes(), full.drainRate)
+	}
+}
+
+func TestIdleLinkTakesLargeWriteOnlyAfterProvingItsRate(t *testing.T) {
+	for latency, isExpected := range map[time.Duration]bool{100 * time.Millisecond: true, 2 * time.Second: false} {
+		p := newTestPeer(0)
+		s, _ := newTestStream(p), newTestStream(p)
+		now := latency
+		p.sender.measureDrain(now, 512<<10, latency, latency)
+		for ; now < time.Minute; now += tickInterval {
+			p.sender.measureDrain(now, 0, 0, 0)
+		}
+		if s.fillBudget(); (s.exposedBytes >= 1<<20) != isExpected {
+			t.Errorf("exposedBytes=%d after 512 KiB took %s, expected at least 1 MiB: %t", s.exposedBytes, latency, isExpected)
+		}
+	}
+}
+
+func TestHistogramCountsEachDurationFromItsBound(t *testing.T) {
+	var histogram Histogram
+	for _, duration := range []time.Duration{0, time.Millisecond, time.Millisecond + 1, time.Minute} {
+		histogram.addDuration(duration)
+	}
+	counts := histogram.GetCumulativeCounts()
+	if counts[0.0005] != 1 || counts[0.001] != 2 || counts[0.002] != 3 || counts[4.096] != 3 || histogram.Count != 4 {
+		t.Errorf("counts=%v count=%d, expected 1, 2, 3 and 3 of 4 at 0.5, 1, 2 and 4,096 ms", counts, histogram.Count)
+	}
+}

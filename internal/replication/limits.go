@@ -54,7 +54,7 @@ const (
 	unreliableLatency  = time.Second
 	unreliableDuration = 30 * time.Second
 	overloadDuration   = 10 * time.Second
-	// That applies only below slowLinkBytesPerSecond. A faster link has enough packets in flight to repair a loss without timeouts.
+	// That applies only below slowLinkBytesPerSecond. On a faster link it would delay light groups after any bulk load begins.
 	slowLinkBytesPerSecond = 8e6
 	// A mirror's window is shorter, since every reply waits for the queue in it.
 	mirrorWindowTime     = 20 * time.Millisecond

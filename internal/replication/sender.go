@@ -43,7 +43,7 @@ type sender struct {
 	provenRate float64
 	// unreliableDeadline is unreliableDuration after a batch last waited unreliableLatency for its confirmation.
 	unreliableDeadline time.Duration
-	// overloadDeadline is overloadDuration after the link was last both unreliable and saturated.
+	// overloadDeadline is overloadDuration after the link was last slow, unreliable and saturated at once.
 	overloadDeadline time.Duration
 }
 

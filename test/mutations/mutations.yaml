@@ -450,8 +450,14 @@
   rule: A node's downtime outlasts a change of leader
   edits:
     - file: internal/coordinator/poll.go
-      old: "max(downtime, n.getSilenceInRegion(now))"
-      new: "downtime"
+      old: "n.status == nil && downtime >= replyTimeout"
+      new: "false"
+- name: downtime-ignores-other-regions
+  rule: A node that another region has heard was not down then
+  edits:
+    - file: internal/coordinator/poll.go
+      old: ", now-n.remoteContactTime)"
+      new: ")"
 - name: position-not-from-peers
   rule: The positions that peers heard count against a starting store
   edits:

@@ -152,3 +152,18 @@ func TestChangesOfLeaderDoNotRestartNodeTimeout(t *testing.T) {
 		c.requireEpochAfter(2*termTime, 2)
 	})
 }
+
+func TestNewLeaderKeepsANodeThatOtherRegionsHeardRecently(t *testing.T) {
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		c.blockSessions(func(from *endpoint) bool {
+			return from.node.region == c.standby.region && from.remote.node.region == c.standby.region
+		})
+		c.task.SleepFor(c.timeouts.NodeTimeout + 10*time.Second)
+		c.standby.killProcess()
+		c.beginOutage(c.standby, 8*time.Second)
+		c.electLeader(0)
+		if c.task.SleepFor(7 * time.Second); c.findFollower(wire.Role_ROLE_STANDBY) != c.standby {
+			c.reportFailure("the record is %s, expected the standby %s", describeRecord(c.group.record), c.standby.name)
+		}
+	})
+}
