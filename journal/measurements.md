@@ -253,3 +253,22 @@ The whole script took 9% longer and 21% more CPU time, outside its measurements.
 | Sequential reads, MB/s | 468, 431, 440 | 413, 460, 453 |
 
 The ranges overlap, except for random reads, which are 2% lower at the median and were not changed. At e2688d6, `light` and `stall` had the same lags and stalls (0.05 to 0.07 s) as before; that run's other figures were not kept.
+
+## After the overload state
+`RUN_SECONDS=6 RATES="75000 saturated" scripts/benchmark mix hot light`, alternately on an idle machine. slow-links.md has `light`.
+
+| | 72d0b91 | f12ef24 |
+|---|---|---|
+| Closed loop, 6 s, blocks/s | 93,900, 113,600, 121,400 | 90,300, 143,000, 66,100 |
+| Per core | 12,600, 12,500, 13,300 | 12,000, 13,200, 11,500 |
+| Commit p50 / p99 at 75,000, ms | 3.8 / 11, 4.3 / 17, 4.0 / 10 | 4.5 / 14, **268 / 3,162**, 4.1 / 11 |
+| One volume: writes/s | 108,600, 109,300, 108,500 | 107,900, 99,500, 99,800 |
+
+The slow run resembles one of f029e76 above, and the disk's slow phase is its likely cause. That was not verified. `hot` was repeated:
+
+| | 72d0b91 | 10bc477 |
+|---|---|---|
+| MB/s | 1,001, 880, 932 | 962, 947, 986 |
+| Writes/s | 101,800, 100,500, 106,300 | 108,100, 109,400, 110,800 |
+| Random reads/s | 108,100, 89,100, 100,900 | 103,900, 107,800, 113,600 |
+| Sequential reads, MB/s | 428, 374, 448 | 406, 447, 456 |

@@ -141,6 +141,6 @@ I guessed that the quorum's connections starved beside the log's BBR, but BBR wa
 3. Meanwhile the filter sent that follower no entries. The samples caught this for one follower at a time; that both were affected in the 47 s is inferred.
 
 The read timeout is restored, and a test with half-open streams fails without it. Every connection that is dialed to another region, and each of the quorum's, now has the log's TCP settings.
-Without a stream of appends, one small part at a time goes with the heartbeats. Those two changes were not measured alone.
+Without a stream of appends, one part of up to 32 KiB at a time goes with the heartbeats; a larger entry waits for the stream. Those two changes were not measured alone.
 
 The same logs had 280 to 350 aborted TLS handshakes in three minutes. A call that timed out closed its host's idle connections, which in net/http also cancels a handshake in progress. It now does so only if it had a connection.

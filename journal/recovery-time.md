@@ -60,3 +60,8 @@ Dropping the confirmation when the floor equals the fork was rejected: it is wha
 ## A move whose target is lost
 The fifth independent check paused a move's target during its fetch. The sealed group then waited 30 s for that call's timeout. A first fix stopped waiting when the region failed, which left the 30 s for a single node.
 The wait now ends when the node is unreachable. A fetch continues on its node, so ending the wait too early costs only another seal.
+
+## Node timeout across leaders
+With two voters on overloaded links of 40 Mbit/s, the leader changed 28 s into a `node_timeout` of 30 s and began it again. The volumes were out for 75 s, and nothing bounded that.
+A leader that has never heard a node now takes its downtime from the other nodes of its region, for as long as they have been connected.
+A review found that this alone timed out a node whose link inside its region had been down, after a restart of 8 s. The last contact from another region now bounds it too.

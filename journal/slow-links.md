@@ -77,7 +77,22 @@ The throughput stayed about the same. What remains is the start of an overload, 
 Two ideas for it were not built. Marking all of a node's links when one is overloaded would slow the healthy ones for one bad peer. Ignoring the saturation would make every write wait for another region after any standby's loss.
 
 The cost is latency on a link that one volume fills. After a single stall of 1.2 s there, or the standby's loss, 152 to 167 of a light volume's 175 writes took over 20 ms, with a mean of 57 to 102 ms.
-None of 180 did before (simulated, 10 MB/s). At 30% and 65% of the link's rate nothing changed.
+None of 180 did before (simulated, 10 MB/s, before the next section's threshold). At 30% and 65% of the link's rate nothing changed.
+
+## Light volumes on a fast link
+`scripts/benchmark light` then showed that the rules for slow links had broken a target since before 72d0b91. I had not looked at that case's latencies after adding them.
+The start of a bulk load evidently made the link of 100 MB/s count as unreliable. With no budget left, a light volume's large write also exceeded its share.
+
+| Version | Light volumes' commit beside the bulk load: p50, ms | p99, ms |
+|---|---|---|
+| 72d0b91, six runs | 2.1, and 403 to 461 | 1,036 to 2,277 |
+| With the overload state (f12ef24) | 467, 1.7, 459 | 2,261, 514, 2,359 |
+| Overload applies only below 8 MB/s (one run, on a busy machine) | 1.0 | 326 |
+| And a saturated link keeps a budget of half, or a quarter, of its window (the same) | 1.6, or 1.5 | 6.0, or 10.7 |
+| **A quarter (10bc477)**, alternately with 72d0b91 on an idle machine | 2.6, 1.5, 2.1 | 73, 7.0, 31 |
+
+That still misses 20 ms in two runs of three; before the rules for slow links it was 5 to 8. A quarter was preferred because its budget can add to the shares, and so to the lag after a sudden drop.
+In a unit model, the minimum stops helping at about eight heavy groups on a link. The threshold of 8 MB/s was not tuned. It is above the links that needed the rule, and below this one.
 
 ## Budgets that meant nothing
 | Finding of the same check | Cause | Change |
