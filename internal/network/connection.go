@@ -44,7 +44,7 @@ func GetPeerCertificateName(connection net.Conn) string {
 }
 
 // TuneForPacketLoss selects BBR congestion control and maxRetransmissionTimeout, for a connection between regions.
-// One without them starves beside those that have them. A kernel may refuse BBR, and has the limit only from Linux 6.15 on.
+// A kernel may refuse BBR, and has the limit only from Linux 6.15 on.
 func TuneForPacketLoss(connection net.Conn) {
 	_ = controlSocket(connection, func(descriptor int) error {
 		return errors.Join(
