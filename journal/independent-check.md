@@ -201,10 +201,44 @@ It used a new client and verifier, on one machine and on separate machines, from
 | 6710286 | The quorum committed nothing for 54 s. At e2688d6 that stall caused an outage of 97 s | [A fix](quorum.md#copies-of-the-backlog) is in 40bd996; see the last row |
 | e2688d6 | A lag of 5.04 s at 0.56 MB/s for each pair, on machines | [A lower threshold](slow-links.md#the-threshold) is in b0249fa. Its effect is not measured |
 | e2688d6 | Volumes showed `exposed` for 1 to 2.3 s without a fault | Only the status was wrong. Fixed in 347e8ad |
-| 40bd996 | **Nine recovery times were reported as too long, the longest 150 s**, in one of five local runs | **Open** |
+| 40bd996 | **Nine recovery times were reported as too long, the longest 150 s**, in one of five local runs | Open then; [fixed since](quorum.md#the-reset-was-wrong) |
 
 In that run the leader's region was paused for 40 s on overloaded links of 4 MB/s, and another region was killed 2 s after the first was `active` again. The 22 recoveries were committed after 11 s.
 The leader then answered that no majority confirmed it, since its ReadIndex requests timed out. 3 to 4 MB stayed in a controller's send queue for about 177 s, and the stall ended as they drained.
 The likely cause is a backlog on a Raft connection that the reset does not cover; the socket was not identified. Nine alarms of a lossy failover without a cause were the verifier's: it looked back only 130 s.
 
 In 65 local runs with 47 million operations, and three runs on machines, no read was wrong, no synchronous flush was lost, every lost write was listed, and no fenced owner answered. The oldest lost write was 1.9 s old.
+
+# The fifth check
+
+It used another new client and verifier, which import no product code and detect 25 deliberate corruptions of a record. Three reviews of the changes ran beside it.
+
+| Code | Finding | Outcome |
+|---|---|---|
+| 72d0b91 | The quorum's stall, in 2 of 30 schedules: recoveries of 43 and 78 s | [Fixed](quorum.md#the-reset-was-wrong), at the second attempt. None in 108 schedules since 379a99b |
+| 72d0b91 | A lag of 4.90 s without a fault | [Fixed](slow-links.md#between-the-bursts) |
+| 76c2b56 | A move to a lost region paused its group for 30 s | [Fixed](recovery-time.md#a-move-whose-target-is-lost) |
+| 76c2b56 | Writes were acknowledged with a full standby and a cut-off witness | [Reduced](slow-links.md#budgets-that-meant-nothing) to the first 1.6 s of the cut, which is now a stated limit. It recurred in 1 of 18 directed cuts since 379a99b |
+| 99ccd40 | A lag of 10.3 s for new writes after a restart | [Fixed](slow-links.md#budgets-that-meant-nothing): 1.3 s for that seed |
+| 99ccd40 | No commit for 47 s, on machines | [Fixed](quorum.md#half-open-streams): 9.1 s at most |
+| 379a99b | A change of leader restarted `node_timeout` | [Fixed](recovery-time.md#node-timeout-across-leaders) |
+| Several | The reported lag reaches 18.5 s after a restart or an abandoned move | Documented. The owner counts its whole inherited log, and the records showed no acknowledged write at risk. For 42 alarms on machines at 379a99b, part of the records was not kept |
+
+The last product change is 3db2aff.
+
+| | One machine | Separate machines: 9 Mbit/s, 40 Mbit/s, no limit |
+|---|---|---|
+| Code | 3db2aff | Half on 10bc477, which differs by one line, and half on 3db2aff |
+| Operations | 11.6 million in 38 runs, with 1,521 failovers of a group | 3.9 million |
+| Oldest lost write, s | 1.4 | 1.7 |
+| Worst lag without an inherited log, s | 2.9 | 4.6, at 9 Mbit/s |
+| Longest recovery of a region, s | 21.5 | 27.5, 15.6, 14.6 |
+| Of a node, s | 41.5 | 59, 43, 34 |
+
+No read was wrong, no synchronous flush was lost, and no request sent after a fence was answered. Two local runs of 3db2aff did not pass:
+
+- The recorder ended before it had fetched three lists of lost writes, so 62 of 7,419 are not compared with their reports. The same seed passed with a longer timeout in the recorder.
+- Volumes did not become `protected` again on nodes that were 93 to 94% full, where a first copy waits by design.
+
+At 9 Mbit/s under three to five times the load that fits, a 1 MiB write stalled its volume for 61 to 75 s. A stall of 123 s and an outage of 106 s there, at 379a99b, were not traced.
+This check did not cover `attach`, snapshots, resizes, corrupt blocks, restored disks or a rebuild of the quorum. Its local stores were mostly on tmpfs.
