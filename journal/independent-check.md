@@ -240,5 +240,7 @@ No read was wrong, no synchronous flush was lost, and no request sent after a fe
 - The recorder ended before it had fetched three lists of lost writes, so 62 of 7,419 are not compared with their reports. The same seed passed with a longer timeout in the recorder.
 - Volumes did not become `protected` again on nodes that were 93 to 94% full, where a first copy waits by design.
 
-At 9 Mbit/s under three to five times the load that fits, a 1 MiB write stalled its volume for 61 to 75 s. A stall of 123 s and an outage of 106 s there, at 379a99b, were not traced.
+The fourth check's schedule then ran on machines at 3db2aff, once at 9 and once at 40 Mbit/s. Both passed, with recoveries of 23.5 and 16.0 s and a lag of at most 3.9 s.
+
+At 9 Mbit/s under three to five times the load that fits, a 1 MiB write waited 61 to 125 s within one epoch. A stall of 123 s and an outage of 106 s there, at 379a99b, were not traced.
 This check did not cover `attach`, snapshots, resizes, corrupt blocks, restored disks or a rebuild of the quorum. Its local stores were mostly on tmpfs.

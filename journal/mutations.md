@@ -96,3 +96,6 @@ At b0249fa a test failed for each of all 90. The failures are cut to 170 charact
 | `large-backlog-reopened` | A session with a large backlog stays open through a stall | TestLargeBacklogIsSentOnItsSessionThroughAStall: seed 0 failed at 9.454s: link={Name:west-1 InFlightBytes:8569920 ExposedBytes:8536320 DrainBytesPerSecond:1.1653104213073395e+07} sessionCount=2, expected a backlog of at |
 | `second-copy-loses-backlog` | The log is retained for a second copy that slows the writers | TestSecondCopyOnSlowLinkKeepsUpWithTheLog: seed 0 failed at 25.964s: node north-2 holds [{0 107} {156 174}], expected 1 ranges that approach sequence 220 |
 | `window-holds-exposed-bytes` | The window never holds back acknowledged writes | TestLargeBacklogIsSentOnItsSessionThroughAStall: seed 0 failed at 9.454s: link={Name:west-1 InFlightBytes:5811264 ExposedBytes:8601984 DrainBytesPerSecond:1.1730089588110829e+07} sessionCount=1, expected a backlog of at |
+
+At 3db2aff the list has 104 mutations, and a test fails for each. Two of the new ones passed at first:
+`unreliable-link-exposes` needed a standby that was lost long before, and `exposure-behind-backlog` a unit test.
