@@ -26,11 +26,11 @@ groups:
         annotations:
           summary: "The store of {{ $labels.instance }} is over 80% full."
       - alert: EpochvolStoreAlmostFull
-        expr: epochvol_store_live_bytes / epochvol_store_usable_bytes > 0.95
+        expr: epochvol_store_live_bytes / epochvol_store_usable_bytes > 0.9
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The store of {{ $labels.instance }} is over 95% full; add a node, or delete volumes or snapshots."
+          summary: "The store of {{ $labels.instance }} is over 90% full; add a node, or delete volumes or snapshots."
       - alert: EpochvolCorruptBlocks
         expr: increase(epochvol_corrupt_blocks_total[1h]) > 0
         labels: {severity: warning}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -190,7 +191,7 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 		}
 		if n.status.GetIsFull() {
 			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s is full: its volumes refuse writes until data is trimmed or deleted", n.record.Name))
-		} else if float64(n.status.GetLiveBytes()) > maxCopyFill*n.getCapacity() {
+		} else if float64(n.status.GetLiveBytes()) > capacity.CopyStartLimit.GetFraction()*n.getCapacity() {
 			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s is nearly full: it takes no new standby, and the volumes whose witness it is "+
 				"may refuse writes while their standby is unreachable", n.record.Name))
 		}
@@ -203,9 +204,9 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 				capacityBytes += n.record.CapacityBytes
 			}
 		}
-		if maxCopyFill*float64(capacityBytes) < float64(liveBytes/2) {
-			response.Warnings = append(response.Warnings, fmt.Sprintf("region %s could not hold a failover: copies may take %.0f%% of its %s of capacity, and after the loss of another region "+
-				"it needs a copy of all %s of data", r.name, 100*maxCopyFill, humanize.IBytes(capacityBytes), humanize.IBytes(liveBytes/2)))
+		if capacity.CopyStartLimit.GetBytes(capacityBytes) < liveBytes/2 {
+			response.Warnings = append(response.Warnings, fmt.Sprintf("region %s could not hold a failover: copies may take %d%% of its %s of capacity, and after the loss of another region "+
+				"it needs a copy of all %s of data", r.name, capacity.CopyStartLimit, humanize.IBytes(capacityBytes), humanize.IBytes(liveBytes/2)))
 		}
 	}
 }

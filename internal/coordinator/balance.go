@@ -5,20 +5,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // Rebalancing is a drain of single groups: the record names the node that its group vacates, and followers.go
 // and moves.go treat that node as draining. The old copy stays until the new one is complete.
 //
-// A copy moves only for space: from a node above its region's fill limit plus fillHysteresis, to one that stays
+// A copy moves only for space: from a node above its region's fill limit plus a margin, to one that stays
 // within the limit, so no move causes another. Mirrors and idle witnesses need no copy, and also move to even out the load.
 
 const (
 	balanceInterval = time.Second
-	fillHysteresis  = 0.05
-	// From urgentFill on, witnesses leave too, and owners if no standby can. An owner's move changes the volume's address.
-	urgentFill = 0.85
 	// maxDepartureCount bounds the copies that are made at once to relieve one node.
 	maxDepartureCount = 4
 	// maxWitnessDepartureCount bounds the witnesses that leave one node in each balanceInterval. They need no copy.
@@ -72,8 +70,11 @@ func (c *Coordinator) selectDepartures(now time.Duration) map[*group]*node {
 		if n.departing.dataBytes >= n.releasingBytes || now-n.releaseTime >= releaseTimeout {
 			n.releasingBytes, n.releaseTime = n.departing.dataBytes, now
 		}
-		if fill := p.getFill(n, nil); p.isAvailable(n) && (n.status.IsFull || fill > p.fillLimits[n.region]+fillHysteresis) {
-			c.relieveNode(n, n.status.IsFull || fill >= urgentFill, p, selected)
+		fill := p.getFill(n, nil)
+		isOverLimit := fill > p.fillLimits[n.region]+capacity.RebalancingMargin.GetFraction()
+		if p.isAvailable(n) && (n.status.IsFull || isOverLimit) {
+			isUrgent := n.status.IsFull || fill >= capacity.UrgentRebalancing.GetFraction()
+			c.relieveNode(n, isUrgent, p, selected)
 		}
 	}
 	if slices.ContainsFunc(c.regionList, func(r *region) bool { return !r.isActive() }) {
@@ -152,6 +153,7 @@ func (c *Coordinator) relieveNode(n *node, isUrgent bool, p *placement, selected
 		}
 		return sum
 	}
+	urgentFill := capacity.UrgentRebalancing.GetFraction()
 	remainingBytes := max(int64(n.status.LiveBytes)-n.releasingBytes, n.getAssignedBytes())
 	limitBytes := int64(min(p.fillLimits[n.region], urgentFill) * n.getCapacity())
 	isRelieved := func(sum load) bool {

@@ -3,15 +3,8 @@ package coordinator
 import (
 	"cmp"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/wire"
-)
-
-const (
-	// A node has room up to minFillLimit of its usable bytes, or up to fillLimitMargin above its region's mean.
-	minFillLimit    = 0.70
-	fillLimitMargin = 0.03
-	// A copy that no node has room for may fill one up to maxCopyFill. The node itself pauses first copies at 91%, and refuses writes at 94%.
-	maxCopyFill = 0.88
 )
 
 // sumChosenBytes returns the size of the copies that this batch, or one that is being committed, has chosen n for.
@@ -59,9 +52,10 @@ func (p *placement) sumIncomingBytes(n *node) int64 {
 	return sum
 }
 
-// canStoreCopy reports whether n stays within maxCopyFill with a copy of the group of record.
+// canStoreCopy reports whether n stays within capacity.CopyStartLimit with a copy of the group of record.
 func (p *placement) canStoreCopy(n *node, record *wire.GroupRecord) bool {
-	return !n.status.IsFull && !n.status.IsFirstCopyPaused && p.getFill(n, record) <= maxCopyFill
+	return !n.status.IsFull && !n.status.IsFirstCopyPaused &&
+		p.getFill(n, record) <= capacity.CopyStartLimit.GetFraction()
 }
 
 // isWithinFillLimit reports whether n can take role in the group of record and stay within its region's limit.

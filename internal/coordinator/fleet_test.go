@@ -9,6 +9,7 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -138,10 +139,11 @@ func TestOverfullNodeShedsStandbysToFewPeers(t *testing.T) {
 		if count := overfull.departing.groupCount; count > maxDepartureCount {
 			t.Fatalf("%d copies leave at once, expected at most %d", count, maxDepartureCount)
 		}
-		return float64(overfull.status.LiveBytes) <= (minFillLimit+fillHysteresis)*modelCapacityBytes
+		return float64(overfull.status.LiveBytes) <= (capacity.PlacementLimit+capacity.RebalancingMargin).GetFraction()*modelCapacityBytes
 	})
 	m.runFor(2 * releaseTimeout)
 	m.expectNoChange()
+	minFillLimit := capacity.PlacementLimit.GetFraction()
 	if fill := float64(overfull.status.LiveBytes) / modelCapacityBytes; fill < minFillLimit-0.1 {
 		t.Errorf("the node's fill is %.2f, expected about %.2f", fill, minFillLimit)
 	}
@@ -163,6 +165,7 @@ func TestDrainMovesOnlyTheStandbysThatFit(t *testing.T) {
 	drained, other := m.listNodes("west")[0], m.listNodes("west")[1]
 	runModelCommand(m, (*Coordinator).DrainNode, &epochvolv1.DrainNodeRequest{Name: drained.name})
 	m.runFor(time.Minute)
+	maxCopyFill := capacity.CopyStartLimit.GetFraction()
 	if fill := float64(other.liveBytes) / modelCapacityBytes; fill < maxCopyFill-0.02 || fill > maxCopyFill {
 		t.Errorf("the fill of node %s is %.2f, expected just below %.2f", other.name, fill, maxCopyFill)
 	}

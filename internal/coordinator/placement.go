@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func (c *Coordinator) newPlacement(now time.Duration) *placement {
 				usedBytes, capacityBytes = usedBytes+p.getFill(n, nil)*n.getCapacity(), capacityBytes+n.getCapacity()
 			}
 		}
-		p.fillLimits[r] = max(minFillLimit, usedBytes/max(capacityBytes, 1)+fillLimitMargin)
+		p.fillLimits[r] = capacity.GetPlacementLimit(usedBytes / max(capacityBytes, 1))
 	}
 	return p
 }

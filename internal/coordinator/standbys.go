@@ -6,6 +6,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -70,8 +71,8 @@ func (c *Coordinator) chooseCopyNode(g *group, r *region, p *placement) *node {
 	owner := c.nodes[g.record.Owner.Node]
 	n := p.findCopyNode(owner, r, g.record)
 	if n == nil {
-		g.blockedReason = fmt.Sprintf("a new standby waits, because no available node of region %s has room for its %s within %.0f%% of the node's capacity. %s",
-			r.name, humanize.IBytes(uint64(g.load.dataBytes)), 100*maxCopyFill, spaceAdvice)
+		g.blockedReason = fmt.Sprintf("a new standby waits, because no available node of region %s has room for its %s within %d%% of the node's capacity. %s",
+			r.name, humanize.IBytes(uint64(g.load.dataBytes)), capacity.CopyStartLimit, spaceAdvice)
 		return nil
 	}
 	p.countChoice(owner, n, wire.Role_ROLE_STANDBY, g.record)

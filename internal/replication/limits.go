@@ -98,12 +98,8 @@ const (
 	// Beyond maxPendingCommitBytes waiting for the next commit, only groups below lightGroupBytes get sequences.
 	maxPendingCommitBytes = 2 << 20
 	lightGroupBytes       = 64 << 10
-	// Owners refuse data at this percentage of the store's usable bytes, which leaves the rest to followers.
-	ownerFullPercent = 94
-	// A follower reports itself full here. The rest takes what its owners have admitted and not yet delivered.
-	followerFullPercent = 97
-	spaceRetryInterval  = 2 * time.Millisecond
-	spaceTurnBytes      = 512 << 10
+	spaceRetryInterval    = 2 * time.Millisecond
+	spaceTurnBytes        = 512 << 10
 
 	maxConcurrentReadCount = 96
 	maintenanceInterval    = 20 * time.Millisecond

@@ -3,19 +3,17 @@ package replication
 import (
 	"time"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// firstCopyPausePercent is below ownerFullPercent, so that a first copy never takes the space for the node's own writes.
-const firstCopyPausePercent = 91
-
 // updateFirstCopySpace sets isFirstCopyPaused, and returns the bytes that the node's first copies may still add. A pause lasts until
 // backfillCommitBytes fit, because a scan's cursor advances only past a whole reply, so a reply that does not fit would repeat.
 func (e *Engine) updateFirstCopySpace() int {
 	usage, b := e.store.GetUsage(), &e.backfill
-	spaceBytes := int(usage.UsableBytes/100*firstCopyPausePercent) - int(usage.LiveBytes+usage.UnappliedBytes)
+	spaceBytes := int(capacity.CopyLimit.GetBytes(usage.UsableBytes)) - int(usage.LiveBytes+usage.UnappliedBytes)
 	if b.isFirstCopyPaused = spaceBytes <= 0 || b.isFirstCopyPaused && spaceBytes < backfillCommitBytes; b.isFirstCopyPaused {
 		return 0
 	}
@@ -88,14 +86,14 @@ func (e *Engine) pollSpace() {
 
 func (e *Engine) updateSpaceState() {
 	usage := e.store.GetUsage()
-	e.admission.isFull = usage.LiveBytes > usage.UsableBytes/100*ownerFullPercent
+	e.admission.isFull = usage.LiveBytes > capacity.OwnerLimit.GetBytes(usage.UsableBytes)
 	e.measureWitnessSpace(usage)
 }
 
 func (e *Engine) describeSpace() *wire.FollowerSpace {
 	usage := e.store.GetUsage()
 	space := &wire.FollowerSpace{UnappliedBytes: usage.UnappliedBytes}
-	if limitBytes := usage.UsableBytes / 100 * followerFullPercent; usage.LiveBytes < limitBytes && e.store.GetSpaceState() != store.SpaceFull {
+	if limitBytes := capacity.FollowerLimit.GetBytes(usage.UsableBytes); usage.LiveBytes < limitBytes && e.store.GetSpaceState() != store.SpaceFull {
 		space.FreeBytes, space.ReservedBytes = limitBytes-usage.LiveBytes, limitBytes-min(limitBytes, e.getWitnessLimitBytes(usage))
 	}
 	return space

@@ -5,14 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
 )
 
-// A witness's ranges grow for as long as the standby is unreachable. They stop at firstCopyPausePercent, so that the node's own volumes
-// stay writable, unless they are below minWitnessPercent, so that a node full of other data still covers a short outage.
+// A witness's ranges grow for as long as the standby is unreachable. They stop at capacity.CopyLimit, so that the node's own volumes
+// stay writable, unless they are below capacity.WitnessReserve, so that a node full of other data still covers a short outage.
 // The owners apply the limit. A witness stores whatever it is sent, since the loss window depends on that.
-const minWitnessPercent = 3
 
 // witnessSpace is the last measurement of a store's use.
 type witnessSpace struct {
@@ -23,7 +23,7 @@ type witnessSpace struct {
 
 // getWitnessLimitBytes returns the live bytes at which the store takes no more writes as a witness.
 func (e *Engine) getWitnessLimitBytes(usage store.Usage) uint64 {
-	return max(usage.UsableBytes/100*firstCopyPausePercent, e.witnessSpace.nonWitnessBytes+usage.UsableBytes/100*minWitnessPercent)
+	return max(capacity.CopyLimit.GetBytes(usage.UsableBytes), e.witnessSpace.nonWitnessBytes+capacity.WitnessReserve.GetBytes(usage.UsableBytes))
 }
 
 // measureWitnessSpace updates nonWitnessBytes.
@@ -32,7 +32,7 @@ func (e *Engine) measureWitnessSpace(usage store.Usage) {
 	if now < w.nextMeasurementTime {
 		return
 	}
-	if usage.LiveBytes <= usage.UsableBytes/100*(firstCopyPausePercent-minWitnessPercent) {
+	if usage.LiveBytes <= (capacity.CopyLimit - capacity.WitnessReserve).GetBytes(usage.UsableBytes) {
 		w.nonWitnessBytes = usage.LiveBytes
 		return
 	}

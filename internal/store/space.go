@@ -2,6 +2,8 @@ package store
 
 import (
 	"sync/atomic"
+
+	"github.com/epochvol/epochvol/internal/capacity"
 )
 
 const (
@@ -59,7 +61,7 @@ func computeSpaceLimits(options Options) spaceLimits {
 	reservedCount := int64(divideRoundingUp(limits.indexReserveBytes, segmentBytes)) + 1 + relocationSegmentCount
 	overshootCount := int64(divideRoundingUp(min(capacityBytes/32, maxOvershootBytes), segmentBytes)) + 1
 	dataSegmentCount := limits.segmentCount - reservedCount - overshootCount - 5
-	limits.usableBytes = min(capacityBytes/100*85, uint64(dataSegmentCount)*(segmentBytes-limits.minGainBytes))
+	limits.usableBytes = min(capacity.Usable.GetBytes(capacityBytes), uint64(dataSegmentCount)*(segmentBytes-limits.minGainBytes))
 	return limits
 }
 

@@ -593,9 +593,9 @@
 - name: witness-without-minimum
   rule: A witness may take a minimum of a node that other data has filled
   edits:
-    - file: internal/replication/witness_space.go
-      old: "const minWitnessPercent = 3"
-      new: "const minWitnessPercent = 0"
+    - file: internal/capacity/thresholds.go
+      old: "WitnessReserve Percent = 3"
+      new: "WitnessReserve Percent = 0"
 - name: large-backlog-reopened
   rule: A session with a large backlog stays open through a stall
   edits:
