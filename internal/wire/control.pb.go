@@ -152,6 +152,7 @@ type NodeRequest struct {
 	//	*NodeRequest_Archive
 	//	*NodeRequest_Drill
 	//	*NodeRequest_Dump
+	//	*NodeRequest_SealDeletions
 	Kind          isNodeRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -285,6 +286,15 @@ func (x *NodeRequest) GetDump() *DumpRequest {
 	return nil
 }
 
+func (x *NodeRequest) GetSealDeletions() *SealDeletionsRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*NodeRequest_SealDeletions); ok {
+			return x.SealDeletions
+		}
+	}
+	return nil
+}
+
 type isNodeRequest_Kind interface {
 	isNodeRequest_Kind()
 }
@@ -317,6 +327,11 @@ type NodeRequest_Dump struct {
 	Dump *DumpRequest `protobuf:"bytes,11,opt,name=dump,proto3,oneof"`
 }
 
+type NodeRequest_SealDeletions struct {
+	// The response has one SealResult for each record.
+	SealDeletions *SealDeletionsRequest `protobuf:"bytes,12,opt,name=seal_deletions,json=sealDeletions,proto3,oneof"`
+}
+
 func (*NodeRequest_Synchronize) isNodeRequest_Kind() {}
 
 func (*NodeRequest_Seal) isNodeRequest_Kind() {}
@@ -330,6 +345,8 @@ func (*NodeRequest_Archive) isNodeRequest_Kind() {}
 func (*NodeRequest_Drill) isNodeRequest_Kind() {}
 
 func (*NodeRequest_Dump) isNodeRequest_Kind() {}
+
+func (*NodeRequest_SealDeletions) isNodeRequest_Kind() {}
 
 type NodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -442,7 +459,9 @@ type SynchronizeRequest struct {
 	// True if the status must describe every group that the node owns.
 	IncludeGroups bool `protobuf:"varint,3,opt,name=include_groups,json=includeGroups,proto3" json:"include_groups,omitempty"`
 	// The groups that the status must describe if include_groups is false.
-	GroupIds      []uint64 `protobuf:"fixed64,4,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	GroupIds []uint64 `protobuf:"fixed64,4,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	// The answer to an earlier NodeStatus.read_lease_request.
+	ReadLease     *ReadLease `protobuf:"bytes,5,opt,name=read_lease,json=readLease,proto3" json:"read_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +520,13 @@ func (x *SynchronizeRequest) GetIncludeGroups() bool {
 func (x *SynchronizeRequest) GetGroupIds() []uint64 {
 	if x != nil {
 		return x.GroupIds
+	}
+	return nil
+}
+
+func (x *SynchronizeRequest) GetReadLease() *ReadLease {
+	if x != nil {
+		return x.ReadLease
 	}
 	return nil
 }
@@ -704,8 +730,10 @@ type NodeStatus struct {
 	QuorumTermId uint64 `protobuf:"fixed64,21,opt,name=quorum_term_id,json=quorumTermId,proto3" json:"quorum_term_id,omitempty"`
 	// The node keeps its remaining space for writes, and backfills no replica that starts empty.
 	IsFirstCopyPaused bool `protobuf:"varint,22,opt,name=is_first_copy_paused,json=isFirstCopyPaused,proto3" json:"is_first_copy_paused,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Present while a client reads a snapshot or a drill of a group that the node does not serve.
+	ReadLeaseRequest *ReadLease `protobuf:"bytes,23,opt,name=read_lease_request,json=readLeaseRequest,proto3" json:"read_lease_request,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -890,6 +918,13 @@ func (x *NodeStatus) GetIsFirstCopyPaused() bool {
 		return x.IsFirstCopyPaused
 	}
 	return false
+}
+
+func (x *NodeStatus) GetReadLeaseRequest() *ReadLease {
+	if x != nil {
+		return x.ReadLeaseRequest
+	}
+	return nil
 }
 
 type FoundStore struct {
@@ -2422,6 +2457,122 @@ func (x *DumpResult) GetPeers() []*NodeRecord {
 	return nil
 }
 
+// The follower adopts each record, and seals the volumes and snapshots that are being deleted.
+type SealDeletionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*GroupRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealDeletionsRequest) Reset() {
+	*x = SealDeletionsRequest{}
+	mi := &file_control_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealDeletionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealDeletionsRequest) ProtoMessage() {}
+
+func (x *SealDeletionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealDeletionsRequest.ProtoReflect.Descriptor instead.
+func (*SealDeletionsRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *SealDeletionsRequest) GetRecords() []*GroupRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+// Lets a node answer reads of snapshots and drills for one lease duration from request_nanoseconds.
+type ReadLease struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId uint64                 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// On the node's monotonic clock.
+	RequestNanoseconds int64  `protobuf:"varint,2,opt,name=request_nanoseconds,json=requestNanoseconds,proto3" json:"request_nanoseconds,omitempty"`
+	QuorumId           uint64 `protobuf:"fixed64,3,opt,name=quorum_id,json=quorumId,proto3" json:"quorum_id,omitempty"`
+	// Set by the controller: the lease counts only if the node has applied this revision.
+	RequiredRevision int64 `protobuf:"varint,4,opt,name=required_revision,json=requiredRevision,proto3" json:"required_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ReadLease) Reset() {
+	*x = ReadLease{}
+	mi := &file_control_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLease) ProtoMessage() {}
+
+func (x *ReadLease) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLease.ProtoReflect.Descriptor instead.
+func (*ReadLease) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ReadLease) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *ReadLease) GetRequestNanoseconds() int64 {
+	if x != nil {
+		return x.RequestNanoseconds
+	}
+	return 0
+}
+
+func (x *ReadLease) GetQuorumId() uint64 {
+	if x != nil {
+		return x.QuorumId
+	}
+	return 0
+}
+
+func (x *ReadLease) GetRequiredRevision() int64 {
+	if x != nil {
+		return x.RequiredRevision
+	}
+	return 0
+}
+
 var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
@@ -2430,7 +2581,7 @@ const file_control_proto_rawDesc = "" +
 	"\fRelayRequest\x12'\n" +
 	"\x0fcontrol_address\x18\x01 \x01(\tR\x0econtrolAddress\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x124\n" +
-	"\arequest\x18\x03 \x01(\v2\x1a.epochvol.wire.NodeRequestR\arequest\"\x9b\x04\n" +
+	"\arequest\x18\x03 \x01(\v2\x1a.epochvol.wire.NodeRequestR\arequest\"\xe9\x04\n" +
 	"\vNodeRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2444,7 +2595,8 @@ const file_control_proto_rawDesc = "" +
 	"\aarchive\x18\t \x01(\v2\x1d.epochvol.wire.ArchiveRequestH\x00R\aarchive\x123\n" +
 	"\x05drill\x18\n" +
 	" \x01(\v2\x1b.epochvol.wire.DrillRequestH\x00R\x05drill\x120\n" +
-	"\x04dump\x18\v \x01(\v2\x1a.epochvol.wire.DumpRequestH\x00R\x04dumpB\x06\n" +
+	"\x04dump\x18\v \x01(\v2\x1a.epochvol.wire.DumpRequestH\x00R\x04dump\x12L\n" +
+	"\x0eseal_deletions\x18\f \x01(\v2#.epochvol.wire.SealDeletionsRequestH\x00R\rsealDeletionsB\x06\n" +
 	"\x04kind\"\xfe\x02\n" +
 	"\fNodeResponse\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x121\n" +
@@ -2454,14 +2606,16 @@ const file_control_proto_rawDesc = "" +
 	"\barchives\x18\x05 \x03(\v2\x1a.epochvol.wire.ArchivePageR\barchives\x120\n" +
 	"\x05drill\x18\x06 \x01(\v2\x1a.epochvol.wire.DrillResultR\x05drill\x12-\n" +
 	"\x04dump\x18\a \x01(\v2\x19.epochvol.wire.DumpResultR\x04dump\x12%\n" +
-	"\x0estore_position\x18\b \x01(\x04R\rstorePosition\"\xd4\x01\n" +
+	"\x0estore_position\x18\b \x01(\x04R\rstorePosition\"\x8d\x02\n" +
 	"\x12SynchronizeRequest\x12?\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1b.epochvol.wire.RegistrationR\fregistration\x129\n" +
 	"\n" +
 	"assignment\x18\x02 \x01(\v2\x19.epochvol.wire.AssignmentR\n" +
 	"assignment\x12%\n" +
 	"\x0einclude_groups\x18\x03 \x01(\bR\rincludeGroups\x12\x1b\n" +
-	"\tgroup_ids\x18\x04 \x03(\x06R\bgroupIds\"j\n" +
+	"\tgroup_ids\x18\x04 \x03(\x06R\bgroupIds\x127\n" +
+	"\n" +
+	"read_lease\x18\x05 \x01(\v2\x18.epochvol.wire.ReadLeaseR\treadLease\"j\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x19\n" +
@@ -2476,7 +2630,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x1a.epochvol.wire.GroupRecordR\x06groups\x12*\n" +
 	"\x11removed_group_ids\x18\x06 \x03(\x06R\x0fremovedGroupIds\x12/\n" +
 	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\x12\x17\n" +
-	"\aterm_id\x18\b \x01(\x06R\x06termId\"\xf9\x06\n" +
+	"\aterm_id\x18\b \x01(\x06R\x06termId\"\xc1\a\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2503,7 +2657,8 @@ const file_control_proto_rawDesc = "" +
 	"\x11quorum_generation\x18\x13 \x01(\x04R\x10quorumGeneration\x12-\n" +
 	"\x12verification_count\x18\x14 \x01(\rR\x11verificationCount\x12$\n" +
 	"\x0equorum_term_id\x18\x15 \x01(\x06R\fquorumTermId\x12/\n" +
-	"\x14is_first_copy_paused\x18\x16 \x01(\bR\x11isFirstCopyPaused\"e\n" +
+	"\x14is_first_copy_paused\x18\x16 \x01(\bR\x11isFirstCopyPaused\x12F\n" +
+	"\x12read_lease_request\x18\x17 \x01(\v2\x18.epochvol.wire.ReadLeaseR\x10readLeaseRequest\"e\n" +
 	"\n" +
 	"FoundStore\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12 \n" +
@@ -2634,7 +2789,15 @@ const file_control_proto_rawDesc = "" +
 	"DumpResult\x12/\n" +
 	"\x04node\x18\x01 \x01(\v2\x1b.epochvol.wire.NodeMetadataR\x04node\x12:\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1e.epochvol.wire.ReplicaMetadataR\breplicas\x12/\n" +
-	"\x05peers\x18\x03 \x03(\v2\x19.epochvol.wire.NodeRecordR\x05peers*o\n" +
+	"\x05peers\x18\x03 \x03(\v2\x19.epochvol.wire.NodeRecordR\x05peers\"L\n" +
+	"\x14SealDeletionsRequest\x124\n" +
+	"\arecords\x18\x01 \x03(\v2\x1a.epochvol.wire.GroupRecordR\arecords\"\xa5\x01\n" +
+	"\tReadLease\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x06R\tprocessId\x12/\n" +
+	"\x13request_nanoseconds\x18\x02 \x01(\x03R\x12requestNanoseconds\x12\x1b\n" +
+	"\tquorum_id\x18\x03 \x01(\x06R\bquorumId\x12+\n" +
+	"\x11required_revision\x18\x04 \x01(\x03R\x10requiredRevision*o\n" +
 	"\n" +
 	"Protection\x12\x16\n" +
 	"\x12PROTECTION_UNKNOWN\x10\x00\x12\x18\n" +
@@ -2659,42 +2822,44 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_control_proto_goTypes = []any{
-	(Protection)(0),            // 0: epochvol.wire.Protection
-	(*RelayRequest)(nil),       // 1: epochvol.wire.RelayRequest
-	(*NodeRequest)(nil),        // 2: epochvol.wire.NodeRequest
-	(*NodeResponse)(nil),       // 3: epochvol.wire.NodeResponse
-	(*SynchronizeRequest)(nil), // 4: epochvol.wire.SynchronizeRequest
-	(*Registration)(nil),       // 5: epochvol.wire.Registration
-	(*Assignment)(nil),         // 6: epochvol.wire.Assignment
-	(*NodeStatus)(nil),         // 7: epochvol.wire.NodeStatus
-	(*FoundStore)(nil),         // 8: epochvol.wire.FoundStore
-	(*PeerContact)(nil),        // 9: epochvol.wire.PeerContact
-	(*GroupStatus)(nil),        // 10: epochvol.wire.GroupStatus
-	(*GroupLoad)(nil),          // 11: epochvol.wire.GroupLoad
-	(*BackfillProgress)(nil),   // 12: epochvol.wire.BackfillProgress
-	(*SealRequest)(nil),        // 13: epochvol.wire.SealRequest
-	(*SealResult)(nil),         // 14: epochvol.wire.SealResult
-	(*FetchSource)(nil),        // 15: epochvol.wire.FetchSource
-	(*GroupFetch)(nil),         // 16: epochvol.wire.GroupFetch
-	(*FetchRequest)(nil),       // 17: epochvol.wire.FetchRequest
-	(*VerifyRequest)(nil),      // 18: epochvol.wire.VerifyRequest
-	(*GroupResult)(nil),        // 19: epochvol.wire.GroupResult
-	(*ArchiveQuery)(nil),       // 20: epochvol.wire.ArchiveQuery
-	(*ArchiveRequest)(nil),     // 21: epochvol.wire.ArchiveRequest
-	(*LogRecord)(nil),          // 22: epochvol.wire.LogRecord
-	(*ArchivePage)(nil),        // 23: epochvol.wire.ArchivePage
-	(*DrillRequest)(nil),       // 24: epochvol.wire.DrillRequest
-	(*DrillResult)(nil),        // 25: epochvol.wire.DrillResult
-	(*DumpRequest)(nil),        // 26: epochvol.wire.DumpRequest
-	(*DumpResult)(nil),         // 27: epochvol.wire.DumpResult
-	(*GroupRecord)(nil),        // 28: epochvol.wire.GroupRecord
-	(*NodeRecord)(nil),         // 29: epochvol.wire.NodeRecord
-	(*SnapshotPin)(nil),        // 30: epochvol.wire.SnapshotPin
-	(*SequenceRange)(nil),      // 31: epochvol.wire.SequenceRange
-	(*NodeMetadata)(nil),       // 32: epochvol.wire.NodeMetadata
-	(*ReplicaMetadata)(nil),    // 33: epochvol.wire.ReplicaMetadata
+	(Protection)(0),              // 0: epochvol.wire.Protection
+	(*RelayRequest)(nil),         // 1: epochvol.wire.RelayRequest
+	(*NodeRequest)(nil),          // 2: epochvol.wire.NodeRequest
+	(*NodeResponse)(nil),         // 3: epochvol.wire.NodeResponse
+	(*SynchronizeRequest)(nil),   // 4: epochvol.wire.SynchronizeRequest
+	(*Registration)(nil),         // 5: epochvol.wire.Registration
+	(*Assignment)(nil),           // 6: epochvol.wire.Assignment
+	(*NodeStatus)(nil),           // 7: epochvol.wire.NodeStatus
+	(*FoundStore)(nil),           // 8: epochvol.wire.FoundStore
+	(*PeerContact)(nil),          // 9: epochvol.wire.PeerContact
+	(*GroupStatus)(nil),          // 10: epochvol.wire.GroupStatus
+	(*GroupLoad)(nil),            // 11: epochvol.wire.GroupLoad
+	(*BackfillProgress)(nil),     // 12: epochvol.wire.BackfillProgress
+	(*SealRequest)(nil),          // 13: epochvol.wire.SealRequest
+	(*SealResult)(nil),           // 14: epochvol.wire.SealResult
+	(*FetchSource)(nil),          // 15: epochvol.wire.FetchSource
+	(*GroupFetch)(nil),           // 16: epochvol.wire.GroupFetch
+	(*FetchRequest)(nil),         // 17: epochvol.wire.FetchRequest
+	(*VerifyRequest)(nil),        // 18: epochvol.wire.VerifyRequest
+	(*GroupResult)(nil),          // 19: epochvol.wire.GroupResult
+	(*ArchiveQuery)(nil),         // 20: epochvol.wire.ArchiveQuery
+	(*ArchiveRequest)(nil),       // 21: epochvol.wire.ArchiveRequest
+	(*LogRecord)(nil),            // 22: epochvol.wire.LogRecord
+	(*ArchivePage)(nil),          // 23: epochvol.wire.ArchivePage
+	(*DrillRequest)(nil),         // 24: epochvol.wire.DrillRequest
+	(*DrillResult)(nil),          // 25: epochvol.wire.DrillResult
+	(*DumpRequest)(nil),          // 26: epochvol.wire.DumpRequest
+	(*DumpResult)(nil),           // 27: epochvol.wire.DumpResult
+	(*SealDeletionsRequest)(nil), // 28: epochvol.wire.SealDeletionsRequest
+	(*ReadLease)(nil),            // 29: epochvol.wire.ReadLease
+	(*GroupRecord)(nil),          // 30: epochvol.wire.GroupRecord
+	(*NodeRecord)(nil),           // 31: epochvol.wire.NodeRecord
+	(*SnapshotPin)(nil),          // 32: epochvol.wire.SnapshotPin
+	(*SequenceRange)(nil),        // 33: epochvol.wire.SequenceRange
+	(*NodeMetadata)(nil),         // 34: epochvol.wire.NodeMetadata
+	(*ReplicaMetadata)(nil),      // 35: epochvol.wire.ReplicaMetadata
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.RelayRequest.request:type_name -> epochvol.wire.NodeRequest
@@ -2705,43 +2870,47 @@ var file_control_proto_depIdxs = []int32{
 	21, // 5: epochvol.wire.NodeRequest.archive:type_name -> epochvol.wire.ArchiveRequest
 	24, // 6: epochvol.wire.NodeRequest.drill:type_name -> epochvol.wire.DrillRequest
 	26, // 7: epochvol.wire.NodeRequest.dump:type_name -> epochvol.wire.DumpRequest
-	7,  // 8: epochvol.wire.NodeResponse.status:type_name -> epochvol.wire.NodeStatus
-	14, // 9: epochvol.wire.NodeResponse.seals:type_name -> epochvol.wire.SealResult
-	19, // 10: epochvol.wire.NodeResponse.results:type_name -> epochvol.wire.GroupResult
-	23, // 11: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
-	25, // 12: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
-	27, // 13: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
-	5,  // 14: epochvol.wire.SynchronizeRequest.registration:type_name -> epochvol.wire.Registration
-	6,  // 15: epochvol.wire.SynchronizeRequest.assignment:type_name -> epochvol.wire.Assignment
-	28, // 16: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
-	29, // 17: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
-	8,  // 18: epochvol.wire.NodeStatus.found:type_name -> epochvol.wire.FoundStore
-	9,  // 19: epochvol.wire.NodeStatus.contacts:type_name -> epochvol.wire.PeerContact
-	10, // 20: epochvol.wire.NodeStatus.groups:type_name -> epochvol.wire.GroupStatus
-	0,  // 21: epochvol.wire.GroupStatus.protection:type_name -> epochvol.wire.Protection
-	30, // 22: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
-	12, // 23: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
-	11, // 24: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
-	28, // 25: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
-	31, // 26: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
-	31, // 27: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
-	15, // 28: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
-	16, // 29: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
-	20, // 30: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
-	31, // 31: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
-	22, // 32: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
-	32, // 33: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
-	33, // 34: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
-	29, // 35: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
-	2,  // 36: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
-	1,  // 37: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
-	3,  // 38: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
-	3,  // 39: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
-	38, // [38:40] is the sub-list for method output_type
-	36, // [36:38] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	28, // 8: epochvol.wire.NodeRequest.seal_deletions:type_name -> epochvol.wire.SealDeletionsRequest
+	7,  // 9: epochvol.wire.NodeResponse.status:type_name -> epochvol.wire.NodeStatus
+	14, // 10: epochvol.wire.NodeResponse.seals:type_name -> epochvol.wire.SealResult
+	19, // 11: epochvol.wire.NodeResponse.results:type_name -> epochvol.wire.GroupResult
+	23, // 12: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
+	25, // 13: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
+	27, // 14: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
+	5,  // 15: epochvol.wire.SynchronizeRequest.registration:type_name -> epochvol.wire.Registration
+	6,  // 16: epochvol.wire.SynchronizeRequest.assignment:type_name -> epochvol.wire.Assignment
+	29, // 17: epochvol.wire.SynchronizeRequest.read_lease:type_name -> epochvol.wire.ReadLease
+	30, // 18: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
+	31, // 19: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
+	8,  // 20: epochvol.wire.NodeStatus.found:type_name -> epochvol.wire.FoundStore
+	9,  // 21: epochvol.wire.NodeStatus.contacts:type_name -> epochvol.wire.PeerContact
+	10, // 22: epochvol.wire.NodeStatus.groups:type_name -> epochvol.wire.GroupStatus
+	29, // 23: epochvol.wire.NodeStatus.read_lease_request:type_name -> epochvol.wire.ReadLease
+	0,  // 24: epochvol.wire.GroupStatus.protection:type_name -> epochvol.wire.Protection
+	32, // 25: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
+	12, // 26: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
+	11, // 27: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
+	30, // 28: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
+	33, // 29: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
+	33, // 30: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
+	15, // 31: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
+	16, // 32: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
+	20, // 33: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
+	33, // 34: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
+	22, // 35: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
+	34, // 36: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
+	35, // 37: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
+	31, // 38: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
+	30, // 39: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
+	2,  // 40: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
+	1,  // 41: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
+	3,  // 42: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
+	3,  // 43: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
+	42, // [42:44] is the sub-list for method output_type
+	40, // [40:42] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2758,6 +2927,7 @@ func file_control_proto_init() {
 		(*NodeRequest_Archive)(nil),
 		(*NodeRequest_Drill)(nil),
 		(*NodeRequest_Dump)(nil),
+		(*NodeRequest_SealDeletions)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2765,7 +2935,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -453,9 +453,11 @@ func (x *LeaseRequest) GetAppliedSealNumber() uint64 {
 }
 
 type GroupSeal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// As in PendingSeal.
+	Catalog       *ExportCatalog `protobuf:"bytes,3,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +504,13 @@ func (x *GroupSeal) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *GroupSeal) GetCatalog() *ExportCatalog {
+	if x != nil {
+		return x.Catalog
+	}
+	return nil
 }
 
 type LeaseGrant struct {
@@ -1420,10 +1429,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x04lane\x18\x06 \x01(\rR\x04lane\"i\n" +
 	"\fLeaseRequest\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12.\n" +
-	"\x13applied_seal_number\x18\x02 \x01(\x04R\x11appliedSealNumber\"<\n" +
+	"\x13applied_seal_number\x18\x02 \x01(\x04R\x11appliedSealNumber\"t\n" +
 	"\tGroupSeal\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd7\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x126\n" +
+	"\acatalog\x18\x03 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\xd7\x01\n" +
 	"\n" +
 	"LeaseGrant\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12\x19\n" +
@@ -1542,9 +1552,10 @@ var file_peer_proto_goTypes = []any{
 	(*BlockVersion)(nil),     // 14: epochvol.wire.BlockVersion
 	(*SourceReply)(nil),      // 15: epochvol.wire.SourceReply
 	(*FetchRequest)(nil),     // 16: epochvol.wire.FetchRequest
-	(*GroupRecord)(nil),      // 17: epochvol.wire.GroupRecord
-	(*BackfillProgress)(nil), // 18: epochvol.wire.BackfillProgress
-	(*SnapshotPin)(nil),      // 19: epochvol.wire.SnapshotPin
+	(*ExportCatalog)(nil),    // 17: epochvol.wire.ExportCatalog
+	(*GroupRecord)(nil),      // 18: epochvol.wire.GroupRecord
+	(*BackfillProgress)(nil), // 19: epochvol.wire.BackfillProgress
+	(*SnapshotPin)(nil),      // 20: epochvol.wire.SnapshotPin
 }
 var file_peer_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
@@ -1557,23 +1568,24 @@ var file_peer_proto_depIdxs = []int32{
 	16, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
 	7,  // 8: epochvol.wire.PeerMessage.fork_request:type_name -> epochvol.wire.ForkList
 	7,  // 9: epochvol.wire.PeerMessage.fork_reply:type_name -> epochvol.wire.ForkList
-	4,  // 10: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
-	8,  // 11: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
-	6,  // 12: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
-	17, // 13: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
-	9,  // 14: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
-	10, // 15: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
-	18, // 16: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
-	8,  // 17: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
-	0,  // 18: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
-	14, // 19: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
-	11, // 20: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
-	19, // 21: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	17, // 10: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	4,  // 11: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
+	8,  // 12: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
+	6,  // 13: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
+	18, // 14: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
+	9,  // 15: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
+	10, // 16: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
+	19, // 17: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
+	8,  // 18: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
+	0,  // 19: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
+	14, // 20: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
+	11, // 21: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
+	20, // 22: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

@@ -784,8 +784,10 @@ type VolumeRecord struct {
 	SizeBytes     uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	IsSynchronous bool                   `protobuf:"varint,5,opt,name=is_synchronous,json=isSynchronous,proto3" json:"is_synchronous,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Not 0 while the volume is being deleted: the request that began the deletion.
+	DeletionRequestId uint64 `protobuf:"fixed64,6,opt,name=deletion_request_id,json=deletionRequestId,proto3" json:"deletion_request_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *VolumeRecord) Reset() {
@@ -853,6 +855,13 @@ func (x *VolumeRecord) GetIsSynchronous() bool {
 	return false
 }
 
+func (x *VolumeRecord) GetDeletionRequestId() uint64 {
+	if x != nil {
+		return x.DeletionRequestId
+	}
+	return 0
+}
+
 // Epoch `epoch` inherited the sequences through `fork`.
 type EpochEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -915,8 +924,10 @@ type SnapshotRecord struct {
 	CreateUnixNanoseconds int64             `protobuf:"varint,4,opt,name=create_unix_nanoseconds,json=createUnixNanoseconds,proto3" json:"create_unix_nanoseconds,omitempty"`
 	SizeBytesByVolume     map[uint32]uint64 `protobuf:"bytes,5,rep,name=size_bytes_by_volume,json=sizeBytesByVolume,proto3" json:"size_bytes_by_volume,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	RequestId             uint64            `protobuf:"fixed64,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// True from the request to delete the snapshot until no process can serve it.
+	IsDeleting    bool `protobuf:"varint,7,opt,name=is_deleting,json=isDeleting,proto3" json:"is_deleting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotRecord) Reset() {
@@ -989,6 +1000,13 @@ func (x *SnapshotRecord) GetRequestId() uint64 {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *SnapshotRecord) GetIsDeleting() bool {
+	if x != nil {
+		return x.IsDeleting
+	}
+	return false
 }
 
 type FailoverReport struct {
@@ -1512,8 +1530,11 @@ type PendingSeal struct {
 	OwnerNode        string                 `protobuf:"bytes,1,opt,name=owner_node,json=ownerNode,proto3" json:"owner_node,omitempty"`
 	OwnerIncarnation uint64                 `protobuf:"varint,2,opt,name=owner_incarnation,json=ownerIncarnation,proto3" json:"owner_incarnation,omitempty"`
 	Epoch            uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If present, the seal ends only the exports that the catalog omits. A release that does not
+	// know this field seals the whole epoch, which is safe.
+	Catalog       *ExportCatalog `protobuf:"bytes,4,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PendingSeal) Reset() {
@@ -1565,6 +1586,13 @@ func (x *PendingSeal) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *PendingSeal) GetCatalog() *ExportCatalog {
+	if x != nil {
+		return x.Catalog
+	}
+	return nil
 }
 
 // The progress of filling the sequences (start, end].
@@ -1886,6 +1914,121 @@ func (x *NodeMetadata) GetPositionBeforeRegistration() uint64 {
 	return 0
 }
 
+// The volumes and snapshots that may be served, as of one version of a group's record.
+type ExportCatalog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	VolumeIds     []uint32               `protobuf:"varint,2,rep,packed,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
+	SnapshotIds   []uint64               `protobuf:"varint,3,rep,packed,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportCatalog) Reset() {
+	*x = ExportCatalog{}
+	mi := &file_records_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportCatalog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportCatalog) ProtoMessage() {}
+
+func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportCatalog.ProtoReflect.Descriptor instead.
+func (*ExportCatalog) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ExportCatalog) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ExportCatalog) GetVolumeIds() []uint32 {
+	if x != nil {
+		return x.VolumeIds
+	}
+	return nil
+}
+
+func (x *ExportCatalog) GetSnapshotIds() []uint64 {
+	if x != nil {
+		return x.SnapshotIds
+	}
+	return nil
+}
+
+// The final outcome of an administrative request, which every later copy of it receives.
+type RequestRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Connect error code, or 0 for success.
+	ErrorCode     uint32 `protobuf:"varint,1,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage  string `protobuf:"bytes,2,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestRecord) Reset() {
+	*x = RequestRecord{}
+	mi := &file_records_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestRecord) ProtoMessage() {}
+
+func (x *RequestRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
+func (*RequestRecord) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RequestRecord) GetErrorCode() uint32 {
+	if x != nil {
+		return x.ErrorCode
+	}
+	return 0
+}
+
+func (x *RequestRecord) GetErrorMessage() string {
+	if x != nil {
+		return x.ErrorMessage
+	}
+	return ""
+}
+
 var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
@@ -1943,7 +2086,7 @@ const file_records_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\v2\x15.epochvol.wire.MemberR\x06member\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.epochvol.wire.RoleR\x04role\x122\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x1c.epochvol.wire.FollowerStateR\x05state\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\x04R\x06number\"\x98\x01\n" +
+	"\x06number\x18\x04 \x01(\x04R\x06number\"\xc8\x01\n" +
 	"\fVolumeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -1952,11 +2095,12 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12%\n" +
-	"\x0eis_synchronous\x18\x05 \x01(\bR\risSynchronous\"6\n" +
+	"\x0eis_synchronous\x18\x05 \x01(\bR\risSynchronous\x12.\n" +
+	"\x13deletion_request_id\x18\x06 \x01(\x06R\x11deletionRequestId\"6\n" +
 	"\n" +
 	"EpochEntry\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\xd4\x02\n" +
+	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\xf5\x02\n" +
 	"\x0eSnapshotRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -1964,7 +2108,9 @@ const file_records_proto_rawDesc = "" +
 	"\x17create_unix_nanoseconds\x18\x04 \x01(\x03R\x15createUnixNanoseconds\x12e\n" +
 	"\x14size_bytes_by_volume\x18\x05 \x03(\v24.epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntryR\x11sizeBytesByVolume\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x06 \x01(\x06R\trequestId\x1aD\n" +
+	"request_id\x18\x06 \x01(\x06R\trequestId\x12\x1f\n" +
+	"\vis_deleting\x18\a \x01(\bR\n" +
+	"isDeleting\x1aD\n" +
 	"\x16SizeBytesByVolumeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc1\x06\n" +
@@ -2022,12 +2168,13 @@ const file_records_proto_rawDesc = "" +
 	"\vSnapshotPin\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\x04R\n" +
 	"snapshotId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"o\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa7\x01\n" +
 	"\vPendingSeal\x12\x1d\n" +
 	"\n" +
 	"owner_node\x18\x01 \x01(\tR\townerNode\x12+\n" +
 	"\x11owner_incarnation\x18\x02 \x01(\x04R\x10ownerIncarnation\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xe1\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x126\n" +
+	"\acatalog\x18\x04 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\xe1\x01\n" +
 	"\x04Hole\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12#\n" +
@@ -2062,7 +2209,16 @@ const file_records_proto_rawDesc = "" +
 	"\x0equorum_term_id\x18\t \x01(\x06R\fquorumTermId\x123\n" +
 	"\x15registration_position\x18\n" +
 	" \x01(\x04R\x14registrationPosition\x12@\n" +
-	"\x1cposition_before_registration\x18\v \x01(\x04R\x1apositionBeforeRegistration*[\n" +
+	"\x1cposition_before_registration\x18\v \x01(\x04R\x1apositionBeforeRegistration\"k\n" +
+	"\rExportCatalog\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
+	"\n" +
+	"volume_ids\x18\x02 \x03(\rR\tvolumeIds\x12!\n" +
+	"\fsnapshot_ids\x18\x03 \x03(\x04R\vsnapshotIds\"S\n" +
+	"\rRequestRecord\x12\x1d\n" +
+	"\n" +
+	"error_code\x18\x01 \x01(\rR\terrorCode\x12#\n" +
+	"\rerror_message\x18\x02 \x01(\tR\ferrorMessage*[\n" +
 	"\vRegionState\x12\x17\n" +
 	"\x13REGION_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13REGION_STATE_FAILED\x10\x01\x12\x1a\n" +
@@ -2090,7 +2246,7 @@ func file_records_proto_rawDescGZIP() []byte {
 }
 
 var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_records_proto_goTypes = []any{
 	(RegionState)(0),        // 0: epochvol.wire.RegionState
 	(Role)(0),               // 1: epochvol.wire.Role
@@ -2114,8 +2270,10 @@ var file_records_proto_goTypes = []any{
 	(*Hole)(nil),            // 19: epochvol.wire.Hole
 	(*ReplicaMetadata)(nil), // 20: epochvol.wire.ReplicaMetadata
 	(*NodeMetadata)(nil),    // 21: epochvol.wire.NodeMetadata
-	nil,                     // 22: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
-	nil,                     // 23: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	(*ExportCatalog)(nil),   // 22: epochvol.wire.ExportCatalog
+	(*RequestRecord)(nil),   // 23: epochvol.wire.RequestRecord
+	nil,                     // 24: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	nil,                     // 25: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: epochvol.wire.ClusterRecord.terms:type_name -> epochvol.wire.CoordinatorTerm
@@ -2124,7 +2282,7 @@ var file_records_proto_depIdxs = []int32{
 	9,  // 3: epochvol.wire.Follower.member:type_name -> epochvol.wire.Member
 	1,  // 4: epochvol.wire.Follower.role:type_name -> epochvol.wire.Role
 	2,  // 5: epochvol.wire.Follower.state:type_name -> epochvol.wire.FollowerState
-	22, // 6: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	24, // 6: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
 	9,  // 7: epochvol.wire.FailoverReport.old_owner:type_name -> epochvol.wire.Member
 	9,  // 8: epochvol.wire.FailoverReport.new_owner:type_name -> epochvol.wire.Member
 	9,  // 9: epochvol.wire.GroupRecord.owner:type_name -> epochvol.wire.Member
@@ -2133,16 +2291,17 @@ var file_records_proto_depIdxs = []int32{
 	11, // 12: epochvol.wire.GroupRecord.volumes:type_name -> epochvol.wire.VolumeRecord
 	13, // 13: epochvol.wire.GroupRecord.snapshots:type_name -> epochvol.wire.SnapshotRecord
 	14, // 14: epochvol.wire.GroupRecord.reports:type_name -> epochvol.wire.FailoverReport
-	15, // 15: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
-	18, // 16: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
-	17, // 17: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
-	19, // 18: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
-	23, // 19: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	22, // 15: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	15, // 16: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
+	18, // 17: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
+	17, // 18: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
+	19, // 19: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
+	25, // 20: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -2156,7 +2315,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

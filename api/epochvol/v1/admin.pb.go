@@ -739,9 +739,11 @@ func (*DeleteVolumesResponse) Descriptor() ([]byte, []int) {
 }
 
 type ResizeVolumeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	SizeBytes     uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	SizeBytes uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// A random value that the caller keeps across retries of one request.
+	RequestId     uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +788,13 @@ func (x *ResizeVolumeRequest) GetName() string {
 func (x *ResizeVolumeRequest) GetSizeBytes() uint64 {
 	if x != nil {
 		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *ResizeVolumeRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
 	}
 	return 0
 }
@@ -1095,7 +1104,9 @@ type PromoteVolumeRequest struct {
 	// Proceed although a follower is unreachable or confirmed writes are missing.
 	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	// Report what would be lost, and change nothing.
-	IsPreview     bool `protobuf:"varint,4,opt,name=is_preview,json=isPreview,proto3" json:"is_preview,omitempty"`
+	IsPreview bool `protobuf:"varint,4,opt,name=is_preview,json=isPreview,proto3" json:"is_preview,omitempty"`
+	// A random value that the caller keeps across retries of one request.
+	RequestId     uint64 `protobuf:"varint,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1156,6 +1167,13 @@ func (x *PromoteVolumeRequest) GetIsPreview() bool {
 		return x.IsPreview
 	}
 	return false
+}
+
+func (x *PromoteVolumeRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 type PromoteVolumeResponse struct {
@@ -2512,7 +2530,9 @@ type DeleteSnapshotRequest struct {
 	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Snapshot.id, or 0 for any. Another ID is the error `not_found`, so that a delayed
 	// copy of this request cannot delete a later snapshot of the same name.
-	Id            uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
+	// A random value that the caller keeps across retries of one request.
+	RequestId     uint64 `protobuf:"varint,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2564,6 +2584,13 @@ func (x *DeleteSnapshotRequest) GetName() string {
 func (x *DeleteSnapshotRequest) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *DeleteSnapshotRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
 	}
 	return 0
 }
@@ -2777,8 +2804,10 @@ type AddNodeRequest struct {
 	ControlAddress string                 `protobuf:"bytes,3,opt,name=control_address,json=controlAddress,proto3" json:"control_address,omitempty"`
 	PeerAddress    string                 `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	NbdAddress     string                 `protobuf:"bytes,5,opt,name=nbd_address,json=nbdAddress,proto3" json:"nbd_address,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A random value that the caller keeps across retries of one request.
+	RequestId     uint64 `protobuf:"varint,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddNodeRequest) Reset() {
@@ -2846,6 +2875,13 @@ func (x *AddNodeRequest) GetNbdAddress() string {
 	return ""
 }
 
+func (x *AddNodeRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
 type AddNodeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2883,9 +2919,11 @@ func (*AddNodeResponse) Descriptor() ([]byte, []int) {
 }
 
 type DrainNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	IsCancelled   bool                   `protobuf:"varint,2,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	IsCancelled bool                   `protobuf:"varint,2,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
+	// A random value that the caller keeps across retries of one request.
+	RequestId     uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2934,6 +2972,13 @@ func (x *DrainNodeRequest) GetIsCancelled() bool {
 	return false
 }
 
+func (x *DrainNodeRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
 type DrainNodeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2971,8 +3016,10 @@ func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
 }
 
 type RemoveNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A random value that the caller keeps across retries of one request.
+	RequestId     uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3012,6 +3059,13 @@ func (x *RemoveNodeRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemoveNodeRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
 }
 
 type RemoveNodeResponse struct {
@@ -3234,11 +3288,13 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\bIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x17\n" +
-	"\x15DeleteVolumesResponse\"H\n" +
+	"\x15DeleteVolumesResponse\"g\n" +
 	"\x13ResizeVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"\x16\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x04R\trequestId\"\x16\n" +
 	"\x14ResizeVolumeResponse\")\n" +
 	"\x13VerifyVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x82\x02\n" +
@@ -3260,13 +3316,15 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x0ffailback_region\x18\x04 \x01(\tR\x0efailbackRegion\x12'\n" +
 	"\x0fevacuate_region\x18\x05 \x01(\tR\x0eevacuateRegion\"+\n" +
 	"\x13MoveVolumesResponse\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"u\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x94\x01\n" +
 	"\x14PromoteVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12\x1d\n" +
 	"\n" +
-	"is_preview\x18\x04 \x01(\bR\tisPreview\"J\n" +
+	"is_preview\x18\x04 \x01(\bR\tisPreview\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\x04R\trequestId\"J\n" +
 	"\x15PromoteVolumeResponse\x121\n" +
 	"\bfailover\x18\x01 \x01(\v2\x15.epochvol.v1.FailoverR\bfailover\"\x89\a\n" +
 	"\bFailover\x12\x16\n" +
@@ -3390,11 +3448,13 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x14ListSnapshotsRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\"L\n" +
 	"\x15ListSnapshotsResponse\x123\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x15.epochvol.v1.SnapshotR\tsnapshots\"S\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x15.epochvol.v1.SnapshotR\tsnapshots\"r\n" +
 	"\x15DeleteSnapshotRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\x04R\x02id\"\x18\n" +
+	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x04 \x01(\x04R\trequestId\"\x18\n" +
 	"\x16DeleteSnapshotResponse\"\x91\x01\n" +
 	"\x12UpdateDrillRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x19\n" +
@@ -3415,21 +3475,27 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x13\n" +
 	"\x11_lost_write_countB\x0e\n" +
-	"\f_lag_seconds\"\xa9\x01\n" +
+	"\f_lag_seconds\"\xc8\x01\n" +
 	"\x0eAddNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12'\n" +
 	"\x0fcontrol_address\x18\x03 \x01(\tR\x0econtrolAddress\x12!\n" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12\x1f\n" +
 	"\vnbd_address\x18\x05 \x01(\tR\n" +
-	"nbdAddress\"\x11\n" +
-	"\x0fAddNodeResponse\"I\n" +
+	"nbdAddress\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x06 \x01(\x04R\trequestId\"\x11\n" +
+	"\x0fAddNodeResponse\"h\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fis_cancelled\x18\x02 \x01(\bR\visCancelled\"\x13\n" +
-	"\x11DrainNodeResponse\"'\n" +
+	"\fis_cancelled\x18\x02 \x01(\bR\visCancelled\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\x04R\trequestId\"\x13\n" +
+	"\x11DrainNodeResponse\"F\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\"\x14\n" +
 	"\x12RemoveNodeResponse\"K\n" +
 	"\x14RebuildQuorumRequest\x12\x1d\n" +
 	"\n" +
