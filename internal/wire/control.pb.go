@@ -152,6 +152,7 @@ type NodeRequest struct {
 	//	*NodeRequest_Archive
 	//	*NodeRequest_Drill
 	//	*NodeRequest_Dump
+	//	*NodeRequest_CopyArchives
 	//	*NodeRequest_SealDeletions
 	Kind          isNodeRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -286,6 +287,15 @@ func (x *NodeRequest) GetDump() *DumpRequest {
 	return nil
 }
 
+func (x *NodeRequest) GetCopyArchives() *CopyArchivesRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*NodeRequest_CopyArchives); ok {
+			return x.CopyArchives
+		}
+	}
+	return nil
+}
+
 func (x *NodeRequest) GetSealDeletions() *SealDeletionsRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*NodeRequest_SealDeletions); ok {
@@ -327,6 +337,10 @@ type NodeRequest_Dump struct {
 	Dump *DumpRequest `protobuf:"bytes,11,opt,name=dump,proto3,oneof"`
 }
 
+type NodeRequest_CopyArchives struct {
+	CopyArchives *CopyArchivesRequest `protobuf:"bytes,13,opt,name=copy_archives,json=copyArchives,proto3,oneof"`
+}
+
 type NodeRequest_SealDeletions struct {
 	// The response has one SealResult for each record.
 	SealDeletions *SealDeletionsRequest `protobuf:"bytes,12,opt,name=seal_deletions,json=sealDeletions,proto3,oneof"`
@@ -346,6 +360,8 @@ func (*NodeRequest_Drill) isNodeRequest_Kind() {}
 
 func (*NodeRequest_Dump) isNodeRequest_Kind() {}
 
+func (*NodeRequest_CopyArchives) isNodeRequest_Kind() {}
+
 func (*NodeRequest_SealDeletions) isNodeRequest_Kind() {}
 
 type NodeResponse struct {
@@ -354,7 +370,7 @@ type NodeResponse struct {
 	Error  string        `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	Status *NodeStatus   `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	Seals  []*SealResult `protobuf:"bytes,3,rep,name=seals,proto3" json:"seals,omitempty"`
-	// For `fetch` and `verify`, parallel to the request's groups.
+	// For `fetch`, `verify` and `copy_archives`, parallel to the request's groups.
 	Results  []*GroupResult `protobuf:"bytes,4,rep,name=results,proto3" json:"results,omitempty"`
 	Archives []*ArchivePage `protobuf:"bytes,5,rep,name=archives,proto3" json:"archives,omitempty"`
 	Drill    *DrillResult   `protobuf:"bytes,6,opt,name=drill,proto3" json:"drill,omitempty"`
@@ -732,8 +748,12 @@ type NodeStatus struct {
 	IsFirstCopyPaused bool `protobuf:"varint,22,opt,name=is_first_copy_paused,json=isFirstCopyPaused,proto3" json:"is_first_copy_paused,omitempty"`
 	// Present while a client reads a snapshot or a drill of a group that the node does not serve.
 	ReadLeaseRequest *ReadLease `protobuf:"bytes,23,opt,name=read_lease_request,json=readLeaseRequest,proto3" json:"read_lease_request,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The process's monotonic clock.
+	MonotonicNanoseconds int64 `protobuf:"varint,24,opt,name=monotonic_nanoseconds,json=monotonicNanoseconds,proto3" json:"monotonic_nanoseconds,omitempty"`
+	// NodeMetadata.owner_positions.
+	OwnerPositions []*OwnerPosition `protobuf:"bytes,25,rep,name=owner_positions,json=ownerPositions,proto3" json:"owner_positions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -923,6 +943,20 @@ func (x *NodeStatus) GetIsFirstCopyPaused() bool {
 func (x *NodeStatus) GetReadLeaseRequest() *ReadLease {
 	if x != nil {
 		return x.ReadLeaseRequest
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetMonotonicNanoseconds() int64 {
+	if x != nil {
+		return x.MonotonicNanoseconds
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetOwnerPositions() []*OwnerPosition {
+	if x != nil {
+		return x.OwnerPositions
 	}
 	return nil
 }
@@ -1508,8 +1542,10 @@ type SealResult struct {
 	IsMirrorSynchronized bool `protobuf:"varint,6,opt,name=is_mirror_synchronized,json=isMirrorSynchronized,proto3" json:"is_mirror_synchronized,omitempty"`
 	// The records at the end that a recovery fetched after the seal. The owner's disk need not hold them.
 	FetchedRecordCount uint64 `protobuf:"varint,7,opt,name=fetched_record_count,json=fetchedRecordCount,proto3" json:"fetched_record_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Absent for the owner and the mirror.
+	Times         *SealTimes `protobuf:"bytes,8,opt,name=times,proto3" json:"times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SealResult) Reset() {
@@ -1591,6 +1627,101 @@ func (x *SealResult) GetFetchedRecordCount() uint64 {
 	return 0
 }
 
+func (x *SealResult) GetTimes() *SealTimes {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
+// What a follower knows of when the owner acknowledged writes, on the follower's monotonic clock.
+type SealTimes struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ProcessId      uint64                 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	NowNanoseconds int64                  `protobuf:"varint,2,opt,name=now_nanoseconds,json=nowNanoseconds,proto3" json:"now_nanoseconds,omitempty"`
+	// When every lease that was granted without the seal has expired. Absent unless the epoch is sealed.
+	LeaseExpiryNanoseconds *int64 `protobuf:"varint,3,opt,name=lease_expiry_nanoseconds,json=leaseExpiryNanoseconds,proto3,oneof" json:"lease_expiry_nanoseconds,omitempty"`
+	// Every write of the epoch that was acknowledged before this time is confirmed. Absent if unknown.
+	ConfirmedBeforeNanoseconds *int64 `protobuf:"varint,4,opt,name=confirmed_before_nanoseconds,json=confirmedBeforeNanoseconds,proto3,oneof" json:"confirmed_before_nanoseconds,omitempty"`
+	// With confirmed_before_nanoseconds: the two values of the ConfirmationBound that it comes from.
+	GrantNanoseconds     int64 `protobuf:"varint,5,opt,name=grant_nanoseconds,json=grantNanoseconds,proto3" json:"grant_nanoseconds,omitempty"`
+	OwnerUnixNanoseconds int64 `protobuf:"varint,6,opt,name=owner_unix_nanoseconds,json=ownerUnixNanoseconds,proto3" json:"owner_unix_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *SealTimes) Reset() {
+	*x = SealTimes{}
+	mi := &file_control_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealTimes) ProtoMessage() {}
+
+func (x *SealTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealTimes.ProtoReflect.Descriptor instead.
+func (*SealTimes) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SealTimes) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *SealTimes) GetNowNanoseconds() int64 {
+	if x != nil {
+		return x.NowNanoseconds
+	}
+	return 0
+}
+
+func (x *SealTimes) GetLeaseExpiryNanoseconds() int64 {
+	if x != nil && x.LeaseExpiryNanoseconds != nil {
+		return *x.LeaseExpiryNanoseconds
+	}
+	return 0
+}
+
+func (x *SealTimes) GetConfirmedBeforeNanoseconds() int64 {
+	if x != nil && x.ConfirmedBeforeNanoseconds != nil {
+		return *x.ConfirmedBeforeNanoseconds
+	}
+	return 0
+}
+
+func (x *SealTimes) GetGrantNanoseconds() int64 {
+	if x != nil {
+		return x.GrantNanoseconds
+	}
+	return 0
+}
+
+func (x *SealTimes) GetOwnerUnixNanoseconds() int64 {
+	if x != nil {
+		return x.OwnerUnixNanoseconds
+	}
+	return 0
+}
+
 type FetchSource struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1602,7 +1733,7 @@ type FetchSource struct {
 
 func (x *FetchSource) Reset() {
 	*x = FetchSource{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1745,7 @@ func (x *FetchSource) String() string {
 func (*FetchSource) ProtoMessage() {}
 
 func (x *FetchSource) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1758,7 @@ func (x *FetchSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSource.ProtoReflect.Descriptor instead.
 func (*FetchSource) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FetchSource) GetNode() string {
@@ -1663,7 +1794,7 @@ type GroupFetch struct {
 
 func (x *GroupFetch) Reset() {
 	*x = GroupFetch{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1806,7 @@ func (x *GroupFetch) String() string {
 func (*GroupFetch) ProtoMessage() {}
 
 func (x *GroupFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1819,7 @@ func (x *GroupFetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupFetch.ProtoReflect.Descriptor instead.
 func (*GroupFetch) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupFetch) GetGroupId() uint64 {
@@ -1729,7 +1860,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1872,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1885,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchRequest) GetGroups() []*GroupFetch {
@@ -1780,7 +1911,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1923,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1936,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VerifyRequest) GetGroupIds() []uint64 {
@@ -1849,7 +1980,7 @@ type GroupResult struct {
 
 func (x *GroupResult) Reset() {
 	*x = GroupResult{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1992,7 @@ func (x *GroupResult) String() string {
 func (*GroupResult) ProtoMessage() {}
 
 func (x *GroupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +2005,7 @@ func (x *GroupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupResult.ProtoReflect.Descriptor instead.
 func (*GroupResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GroupResult) GetError() string {
@@ -1926,7 +2057,7 @@ type ArchiveQuery struct {
 
 func (x *ArchiveQuery) Reset() {
 	*x = ArchiveQuery{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2069,7 @@ func (x *ArchiveQuery) String() string {
 func (*ArchiveQuery) ProtoMessage() {}
 
 func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2082,7 @@ func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveQuery.ProtoReflect.Descriptor instead.
 func (*ArchiveQuery) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ArchiveQuery) GetGroupId() uint64 {
@@ -1999,7 +2130,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2142,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2155,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ArchiveRequest) GetQueries() []*ArchiveQuery {
@@ -2051,7 +2182,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2194,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2207,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LogRecord) GetSequence() uint64 {
@@ -2149,13 +2280,16 @@ type ArchivePage struct {
 	WriteChecksums []uint32 `protobuf:"fixed32,7,rep,packed,name=write_checksums,json=writeChecksums,proto3" json:"write_checksums,omitempty"`
 	// The writes among the records whose saved data is corrupt. They have no data, and the checksum 0.
 	CorruptSequences []uint64 `protobuf:"varint,8,rep,packed,name=corrupt_sequences,json=corruptSequences,proto3" json:"corrupt_sequences,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The parts of write_count and byte_count, unless the query asks for records.
+	VolumeLosses  []*VolumeLoss `protobuf:"bytes,9,rep,name=volume_losses,json=volumeLosses,proto3" json:"volume_losses,omitempty"`
+	OwnerCut      *OwnerCut     `protobuf:"bytes,10,opt,name=owner_cut,json=ownerCut,proto3" json:"owner_cut,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchivePage) Reset() {
 	*x = ArchivePage{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2301,7 @@ func (x *ArchivePage) String() string {
 func (*ArchivePage) ProtoMessage() {}
 
 func (x *ArchivePage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2314,7 @@ func (x *ArchivePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePage.ProtoReflect.Descriptor instead.
 func (*ArchivePage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ArchivePage) GetIsReady() bool {
@@ -2239,6 +2373,118 @@ func (x *ArchivePage) GetCorruptSequences() []uint64 {
 	return nil
 }
 
+func (x *ArchivePage) GetVolumeLosses() []*VolumeLoss {
+	if x != nil {
+		return x.VolumeLosses
+	}
+	return nil
+}
+
+func (x *ArchivePage) GetOwnerCut() *OwnerCut {
+	if x != nil {
+		return x.OwnerCut
+	}
+	return nil
+}
+
+// The node adopts each record, and stores a durable copy of the lost writes of its report.
+// The work continues after a timeout.
+type CopyArchivesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Copies        []*ArchiveCopy         `protobuf:"bytes,1,rep,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyArchivesRequest) Reset() {
+	*x = CopyArchivesRequest{}
+	mi := &file_control_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyArchivesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyArchivesRequest) ProtoMessage() {}
+
+func (x *CopyArchivesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyArchivesRequest.ProtoReflect.Descriptor instead.
+func (*CopyArchivesRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *CopyArchivesRequest) GetCopies() []*ArchiveCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+type ArchiveCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Record        *GroupRecord           `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	NewEpoch      uint64                 `protobuf:"varint,2,opt,name=new_epoch,json=newEpoch,proto3" json:"new_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveCopy) Reset() {
+	*x = ArchiveCopy{}
+	mi := &file_control_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveCopy) ProtoMessage() {}
+
+func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveCopy.ProtoReflect.Descriptor instead.
+func (*ArchiveCopy) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ArchiveCopy) GetRecord() *GroupRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *ArchiveCopy) GetNewEpoch() uint64 {
+	if x != nil {
+		return x.NewEpoch
+	}
+	return 0
+}
+
 type DrillRequest struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	GroupId             uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -2251,7 +2497,7 @@ type DrillRequest struct {
 
 func (x *DrillRequest) Reset() {
 	*x = DrillRequest{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2509,7 @@ func (x *DrillRequest) String() string {
 func (*DrillRequest) ProtoMessage() {}
 
 func (x *DrillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2522,7 @@ func (x *DrillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrillRequest.ProtoReflect.Descriptor instead.
 func (*DrillRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DrillRequest) GetGroupId() uint64 {
@@ -2317,7 +2563,7 @@ type DrillResult struct {
 
 func (x *DrillResult) Reset() {
 	*x = DrillResult{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2575,7 @@ func (x *DrillResult) String() string {
 func (*DrillResult) ProtoMessage() {}
 
 func (x *DrillResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2588,7 @@ func (x *DrillResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrillResult.ProtoReflect.Descriptor instead.
 func (*DrillResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DrillResult) GetSequence() uint64 {
@@ -2368,7 +2614,7 @@ type DumpRequest struct {
 
 func (x *DumpRequest) Reset() {
 	*x = DumpRequest{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2626,7 @@ func (x *DumpRequest) String() string {
 func (*DumpRequest) ProtoMessage() {}
 
 func (x *DumpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2639,7 @@ func (x *DumpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpRequest.ProtoReflect.Descriptor instead.
 func (*DumpRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 type DumpResult struct {
@@ -2408,7 +2654,7 @@ type DumpResult struct {
 
 func (x *DumpResult) Reset() {
 	*x = DumpResult{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2666,7 @@ func (x *DumpResult) String() string {
 func (*DumpResult) ProtoMessage() {}
 
 func (x *DumpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2679,7 @@ func (x *DumpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpResult.ProtoReflect.Descriptor instead.
 func (*DumpResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DumpResult) GetNode() *NodeMetadata {
@@ -2467,7 +2713,7 @@ type SealDeletionsRequest struct {
 
 func (x *SealDeletionsRequest) Reset() {
 	*x = SealDeletionsRequest{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2725,7 @@ func (x *SealDeletionsRequest) String() string {
 func (*SealDeletionsRequest) ProtoMessage() {}
 
 func (x *SealDeletionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2738,7 @@ func (x *SealDeletionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealDeletionsRequest.ProtoReflect.Descriptor instead.
 func (*SealDeletionsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SealDeletionsRequest) GetRecords() []*GroupRecord {
@@ -2517,7 +2763,7 @@ type ReadLease struct {
 
 func (x *ReadLease) Reset() {
 	*x = ReadLease{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2775,7 @@ func (x *ReadLease) String() string {
 func (*ReadLease) ProtoMessage() {}
 
 func (x *ReadLease) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2788,7 @@ func (x *ReadLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLease.ProtoReflect.Descriptor instead.
 func (*ReadLease) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadLease) GetProcessId() uint64 {
@@ -2581,7 +2827,7 @@ const file_control_proto_rawDesc = "" +
 	"\fRelayRequest\x12'\n" +
 	"\x0fcontrol_address\x18\x01 \x01(\tR\x0econtrolAddress\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x124\n" +
-	"\arequest\x18\x03 \x01(\v2\x1a.epochvol.wire.NodeRequestR\arequest\"\xe9\x04\n" +
+	"\arequest\x18\x03 \x01(\v2\x1a.epochvol.wire.NodeRequestR\arequest\"\xb4\x05\n" +
 	"\vNodeRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2595,7 +2841,8 @@ const file_control_proto_rawDesc = "" +
 	"\aarchive\x18\t \x01(\v2\x1d.epochvol.wire.ArchiveRequestH\x00R\aarchive\x123\n" +
 	"\x05drill\x18\n" +
 	" \x01(\v2\x1b.epochvol.wire.DrillRequestH\x00R\x05drill\x120\n" +
-	"\x04dump\x18\v \x01(\v2\x1a.epochvol.wire.DumpRequestH\x00R\x04dump\x12L\n" +
+	"\x04dump\x18\v \x01(\v2\x1a.epochvol.wire.DumpRequestH\x00R\x04dump\x12I\n" +
+	"\rcopy_archives\x18\r \x01(\v2\".epochvol.wire.CopyArchivesRequestH\x00R\fcopyArchives\x12L\n" +
 	"\x0eseal_deletions\x18\f \x01(\v2#.epochvol.wire.SealDeletionsRequestH\x00R\rsealDeletionsB\x06\n" +
 	"\x04kind\"\xfe\x02\n" +
 	"\fNodeResponse\x12\x14\n" +
@@ -2630,7 +2877,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x1a.epochvol.wire.GroupRecordR\x06groups\x12*\n" +
 	"\x11removed_group_ids\x18\x06 \x03(\x06R\x0fremovedGroupIds\x12/\n" +
 	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\x12\x17\n" +
-	"\aterm_id\x18\b \x01(\x06R\x06termId\"\xc1\a\n" +
+	"\aterm_id\x18\b \x01(\x06R\x06termId\"\xbd\b\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2658,7 +2905,9 @@ const file_control_proto_rawDesc = "" +
 	"\x12verification_count\x18\x14 \x01(\rR\x11verificationCount\x12$\n" +
 	"\x0equorum_term_id\x18\x15 \x01(\x06R\fquorumTermId\x12/\n" +
 	"\x14is_first_copy_paused\x18\x16 \x01(\bR\x11isFirstCopyPaused\x12F\n" +
-	"\x12read_lease_request\x18\x17 \x01(\v2\x18.epochvol.wire.ReadLeaseR\x10readLeaseRequest\"e\n" +
+	"\x12read_lease_request\x18\x17 \x01(\v2\x18.epochvol.wire.ReadLeaseR\x10readLeaseRequest\x123\n" +
+	"\x15monotonic_nanoseconds\x18\x18 \x01(\x03R\x14monotonicNanoseconds\x12E\n" +
+	"\x0fowner_positions\x18\x19 \x03(\v2\x1c.epochvol.wire.OwnerPositionR\x0eownerPositions\"e\n" +
 	"\n" +
 	"FoundStore\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12 \n" +
@@ -2712,7 +2961,7 @@ const file_control_proto_rawDesc = "" +
 	"\vSealRequest\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.epochvol.wire.GroupRecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"is_preview\x18\x02 \x01(\bR\tisPreview\"\xdb\x02\n" +
+	"is_preview\x18\x02 \x01(\bR\tisPreview\"\x8b\x03\n" +
 	"\n" +
 	"SealResult\x12#\n" +
 	"\ris_superseded\x18\x01 \x01(\bR\fisSuperseded\x124\n" +
@@ -2721,7 +2970,18 @@ const file_control_proto_rawDesc = "" +
 	"\x14end_unix_nanoseconds\x18\x04 \x01(\x03R\x12endUnixNanoseconds\x12>\n" +
 	"\x1blease_remaining_nanoseconds\x18\x05 \x01(\x03R\x19leaseRemainingNanoseconds\x124\n" +
 	"\x16is_mirror_synchronized\x18\x06 \x01(\bR\x14isMirrorSynchronized\x120\n" +
-	"\x14fetched_record_count\x18\a \x01(\x04R\x12fetchedRecordCount\"q\n" +
+	"\x14fetched_record_count\x18\a \x01(\x04R\x12fetchedRecordCount\x12.\n" +
+	"\x05times\x18\b \x01(\v2\x18.epochvol.wire.SealTimesR\x05times\"\xfa\x02\n" +
+	"\tSealTimes\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x01 \x01(\x06R\tprocessId\x12'\n" +
+	"\x0fnow_nanoseconds\x18\x02 \x01(\x03R\x0enowNanoseconds\x12=\n" +
+	"\x18lease_expiry_nanoseconds\x18\x03 \x01(\x03H\x00R\x16leaseExpiryNanoseconds\x88\x01\x01\x12E\n" +
+	"\x1cconfirmed_before_nanoseconds\x18\x04 \x01(\x03H\x01R\x1aconfirmedBeforeNanoseconds\x88\x01\x01\x12+\n" +
+	"\x11grant_nanoseconds\x18\x05 \x01(\x03R\x10grantNanoseconds\x124\n" +
+	"\x16owner_unix_nanoseconds\x18\x06 \x01(\x03R\x14ownerUnixNanosecondsB\x1b\n" +
+	"\x19_lease_expiry_nanosecondsB\x1f\n" +
+	"\x1d_confirmed_before_nanoseconds\"q\n" +
 	"\vFetchSource\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x124\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x1c.epochvol.wire.SequenceRangeR\x06ranges\x12\x18\n" +
@@ -2763,7 +3023,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x06 \x01(\x04R\x06length\x12)\n" +
 	"\x10unix_nanoseconds\x18\a \x01(\x10R\x0funixNanoseconds\x12\x12\n" +
-	"\x04data\x18\b \x01(\fR\x04data\"\xbc\x02\n" +
+	"\x04data\x18\b \x01(\fR\x04data\"\xb2\x03\n" +
 	"\vArchivePage\x12\x19\n" +
 	"\bis_ready\x18\x01 \x01(\bR\aisReady\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -2774,7 +3034,15 @@ const file_control_proto_rawDesc = "" +
 	"\arecords\x18\x05 \x03(\v2\x18.epochvol.wire.LogRecordR\arecords\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12'\n" +
 	"\x0fwrite_checksums\x18\a \x03(\aR\x0ewriteChecksums\x12+\n" +
-	"\x11corrupt_sequences\x18\b \x03(\x04R\x10corruptSequences\"\x96\x01\n" +
+	"\x11corrupt_sequences\x18\b \x03(\x04R\x10corruptSequences\x12>\n" +
+	"\rvolume_losses\x18\t \x03(\v2\x19.epochvol.wire.VolumeLossR\fvolumeLosses\x124\n" +
+	"\towner_cut\x18\n" +
+	" \x01(\v2\x17.epochvol.wire.OwnerCutR\bownerCut\"I\n" +
+	"\x13CopyArchivesRequest\x122\n" +
+	"\x06copies\x18\x01 \x03(\v2\x1a.epochvol.wire.ArchiveCopyR\x06copies\"^\n" +
+	"\vArchiveCopy\x122\n" +
+	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12\x1b\n" +
+	"\tnew_epoch\x18\x02 \x01(\x04R\bnewEpoch\"\x96\x01\n" +
 	"\fDrillRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x19\n" +
 	"\bdrill_id\x18\x02 \x01(\x06R\adrillId\x121\n" +
@@ -2822,7 +3090,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_control_proto_goTypes = []any{
 	(Protection)(0),              // 0: epochvol.wire.Protection
 	(*RelayRequest)(nil),         // 1: epochvol.wire.RelayRequest
@@ -2839,78 +3107,91 @@ var file_control_proto_goTypes = []any{
 	(*BackfillProgress)(nil),     // 12: epochvol.wire.BackfillProgress
 	(*SealRequest)(nil),          // 13: epochvol.wire.SealRequest
 	(*SealResult)(nil),           // 14: epochvol.wire.SealResult
-	(*FetchSource)(nil),          // 15: epochvol.wire.FetchSource
-	(*GroupFetch)(nil),           // 16: epochvol.wire.GroupFetch
-	(*FetchRequest)(nil),         // 17: epochvol.wire.FetchRequest
-	(*VerifyRequest)(nil),        // 18: epochvol.wire.VerifyRequest
-	(*GroupResult)(nil),          // 19: epochvol.wire.GroupResult
-	(*ArchiveQuery)(nil),         // 20: epochvol.wire.ArchiveQuery
-	(*ArchiveRequest)(nil),       // 21: epochvol.wire.ArchiveRequest
-	(*LogRecord)(nil),            // 22: epochvol.wire.LogRecord
-	(*ArchivePage)(nil),          // 23: epochvol.wire.ArchivePage
-	(*DrillRequest)(nil),         // 24: epochvol.wire.DrillRequest
-	(*DrillResult)(nil),          // 25: epochvol.wire.DrillResult
-	(*DumpRequest)(nil),          // 26: epochvol.wire.DumpRequest
-	(*DumpResult)(nil),           // 27: epochvol.wire.DumpResult
-	(*SealDeletionsRequest)(nil), // 28: epochvol.wire.SealDeletionsRequest
-	(*ReadLease)(nil),            // 29: epochvol.wire.ReadLease
-	(*GroupRecord)(nil),          // 30: epochvol.wire.GroupRecord
-	(*NodeRecord)(nil),           // 31: epochvol.wire.NodeRecord
-	(*SnapshotPin)(nil),          // 32: epochvol.wire.SnapshotPin
-	(*SequenceRange)(nil),        // 33: epochvol.wire.SequenceRange
-	(*NodeMetadata)(nil),         // 34: epochvol.wire.NodeMetadata
-	(*ReplicaMetadata)(nil),      // 35: epochvol.wire.ReplicaMetadata
+	(*SealTimes)(nil),            // 15: epochvol.wire.SealTimes
+	(*FetchSource)(nil),          // 16: epochvol.wire.FetchSource
+	(*GroupFetch)(nil),           // 17: epochvol.wire.GroupFetch
+	(*FetchRequest)(nil),         // 18: epochvol.wire.FetchRequest
+	(*VerifyRequest)(nil),        // 19: epochvol.wire.VerifyRequest
+	(*GroupResult)(nil),          // 20: epochvol.wire.GroupResult
+	(*ArchiveQuery)(nil),         // 21: epochvol.wire.ArchiveQuery
+	(*ArchiveRequest)(nil),       // 22: epochvol.wire.ArchiveRequest
+	(*LogRecord)(nil),            // 23: epochvol.wire.LogRecord
+	(*ArchivePage)(nil),          // 24: epochvol.wire.ArchivePage
+	(*CopyArchivesRequest)(nil),  // 25: epochvol.wire.CopyArchivesRequest
+	(*ArchiveCopy)(nil),          // 26: epochvol.wire.ArchiveCopy
+	(*DrillRequest)(nil),         // 27: epochvol.wire.DrillRequest
+	(*DrillResult)(nil),          // 28: epochvol.wire.DrillResult
+	(*DumpRequest)(nil),          // 29: epochvol.wire.DumpRequest
+	(*DumpResult)(nil),           // 30: epochvol.wire.DumpResult
+	(*SealDeletionsRequest)(nil), // 31: epochvol.wire.SealDeletionsRequest
+	(*ReadLease)(nil),            // 32: epochvol.wire.ReadLease
+	(*GroupRecord)(nil),          // 33: epochvol.wire.GroupRecord
+	(*NodeRecord)(nil),           // 34: epochvol.wire.NodeRecord
+	(*OwnerPosition)(nil),        // 35: epochvol.wire.OwnerPosition
+	(*SnapshotPin)(nil),          // 36: epochvol.wire.SnapshotPin
+	(*SequenceRange)(nil),        // 37: epochvol.wire.SequenceRange
+	(*VolumeLoss)(nil),           // 38: epochvol.wire.VolumeLoss
+	(*OwnerCut)(nil),             // 39: epochvol.wire.OwnerCut
+	(*NodeMetadata)(nil),         // 40: epochvol.wire.NodeMetadata
+	(*ReplicaMetadata)(nil),      // 41: epochvol.wire.ReplicaMetadata
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.RelayRequest.request:type_name -> epochvol.wire.NodeRequest
 	4,  // 1: epochvol.wire.NodeRequest.synchronize:type_name -> epochvol.wire.SynchronizeRequest
 	13, // 2: epochvol.wire.NodeRequest.seal:type_name -> epochvol.wire.SealRequest
-	17, // 3: epochvol.wire.NodeRequest.fetch:type_name -> epochvol.wire.FetchRequest
-	18, // 4: epochvol.wire.NodeRequest.verify:type_name -> epochvol.wire.VerifyRequest
-	21, // 5: epochvol.wire.NodeRequest.archive:type_name -> epochvol.wire.ArchiveRequest
-	24, // 6: epochvol.wire.NodeRequest.drill:type_name -> epochvol.wire.DrillRequest
-	26, // 7: epochvol.wire.NodeRequest.dump:type_name -> epochvol.wire.DumpRequest
-	28, // 8: epochvol.wire.NodeRequest.seal_deletions:type_name -> epochvol.wire.SealDeletionsRequest
-	7,  // 9: epochvol.wire.NodeResponse.status:type_name -> epochvol.wire.NodeStatus
-	14, // 10: epochvol.wire.NodeResponse.seals:type_name -> epochvol.wire.SealResult
-	19, // 11: epochvol.wire.NodeResponse.results:type_name -> epochvol.wire.GroupResult
-	23, // 12: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
-	25, // 13: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
-	27, // 14: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
-	5,  // 15: epochvol.wire.SynchronizeRequest.registration:type_name -> epochvol.wire.Registration
-	6,  // 16: epochvol.wire.SynchronizeRequest.assignment:type_name -> epochvol.wire.Assignment
-	29, // 17: epochvol.wire.SynchronizeRequest.read_lease:type_name -> epochvol.wire.ReadLease
-	30, // 18: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
-	31, // 19: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
-	8,  // 20: epochvol.wire.NodeStatus.found:type_name -> epochvol.wire.FoundStore
-	9,  // 21: epochvol.wire.NodeStatus.contacts:type_name -> epochvol.wire.PeerContact
-	10, // 22: epochvol.wire.NodeStatus.groups:type_name -> epochvol.wire.GroupStatus
-	29, // 23: epochvol.wire.NodeStatus.read_lease_request:type_name -> epochvol.wire.ReadLease
-	0,  // 24: epochvol.wire.GroupStatus.protection:type_name -> epochvol.wire.Protection
-	32, // 25: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
-	12, // 26: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
-	11, // 27: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
-	30, // 28: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
-	33, // 29: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
-	33, // 30: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
-	15, // 31: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
-	16, // 32: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
-	20, // 33: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
-	33, // 34: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
-	22, // 35: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
-	34, // 36: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
-	35, // 37: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
-	31, // 38: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
-	30, // 39: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
-	2,  // 40: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
-	1,  // 41: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
-	3,  // 42: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
-	3,  // 43: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
-	42, // [42:44] is the sub-list for method output_type
-	40, // [40:42] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	18, // 3: epochvol.wire.NodeRequest.fetch:type_name -> epochvol.wire.FetchRequest
+	19, // 4: epochvol.wire.NodeRequest.verify:type_name -> epochvol.wire.VerifyRequest
+	22, // 5: epochvol.wire.NodeRequest.archive:type_name -> epochvol.wire.ArchiveRequest
+	27, // 6: epochvol.wire.NodeRequest.drill:type_name -> epochvol.wire.DrillRequest
+	29, // 7: epochvol.wire.NodeRequest.dump:type_name -> epochvol.wire.DumpRequest
+	25, // 8: epochvol.wire.NodeRequest.copy_archives:type_name -> epochvol.wire.CopyArchivesRequest
+	31, // 9: epochvol.wire.NodeRequest.seal_deletions:type_name -> epochvol.wire.SealDeletionsRequest
+	7,  // 10: epochvol.wire.NodeResponse.status:type_name -> epochvol.wire.NodeStatus
+	14, // 11: epochvol.wire.NodeResponse.seals:type_name -> epochvol.wire.SealResult
+	20, // 12: epochvol.wire.NodeResponse.results:type_name -> epochvol.wire.GroupResult
+	24, // 13: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
+	28, // 14: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
+	30, // 15: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
+	5,  // 16: epochvol.wire.SynchronizeRequest.registration:type_name -> epochvol.wire.Registration
+	6,  // 17: epochvol.wire.SynchronizeRequest.assignment:type_name -> epochvol.wire.Assignment
+	32, // 18: epochvol.wire.SynchronizeRequest.read_lease:type_name -> epochvol.wire.ReadLease
+	33, // 19: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
+	34, // 20: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
+	8,  // 21: epochvol.wire.NodeStatus.found:type_name -> epochvol.wire.FoundStore
+	9,  // 22: epochvol.wire.NodeStatus.contacts:type_name -> epochvol.wire.PeerContact
+	10, // 23: epochvol.wire.NodeStatus.groups:type_name -> epochvol.wire.GroupStatus
+	32, // 24: epochvol.wire.NodeStatus.read_lease_request:type_name -> epochvol.wire.ReadLease
+	35, // 25: epochvol.wire.NodeStatus.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	0,  // 26: epochvol.wire.GroupStatus.protection:type_name -> epochvol.wire.Protection
+	36, // 27: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
+	12, // 28: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
+	11, // 29: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
+	33, // 30: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
+	37, // 31: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
+	15, // 32: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
+	37, // 33: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
+	16, // 34: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
+	17, // 35: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
+	21, // 36: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
+	37, // 37: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
+	23, // 38: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
+	38, // 39: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
+	39, // 40: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
+	26, // 41: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
+	33, // 42: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
+	40, // 43: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
+	41, // 44: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
+	34, // 45: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
+	33, // 46: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
+	2,  // 47: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
+	1,  // 48: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
+	3,  // 49: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
+	3,  // 50: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
+	49, // [49:51] is the sub-list for method output_type
+	47, // [47:49] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2927,15 +3208,17 @@ func file_control_proto_init() {
 		(*NodeRequest_Archive)(nil),
 		(*NodeRequest_Drill)(nil),
 		(*NodeRequest_Dump)(nil),
+		(*NodeRequest_CopyArchives)(nil),
 		(*NodeRequest_SealDeletions)(nil),
 	}
+	file_control_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -36,6 +36,8 @@ const (
 	SourceOperation_SOURCE_OPERATION_BLOCK SourceOperation = 3
 	// Releases the digest's pin at sequence `through`.
 	SourceOperation_SOURCE_OPERATION_UNPIN SourceOperation = 4
+	// The lost writes after `after` of the report whose new epoch is `through`.
+	SourceOperation_SOURCE_OPERATION_ARCHIVE SourceOperation = 5
 )
 
 // Enum value maps for SourceOperation.
@@ -46,6 +48,7 @@ var (
 		2: "SOURCE_OPERATION_DIGEST",
 		3: "SOURCE_OPERATION_BLOCK",
 		4: "SOURCE_OPERATION_UNPIN",
+		5: "SOURCE_OPERATION_ARCHIVE",
 	}
 	SourceOperation_value = map[string]int32{
 		"SOURCE_OPERATION_SCAN":    0,
@@ -53,6 +56,7 @@ var (
 		"SOURCE_OPERATION_DIGEST":  2,
 		"SOURCE_OPERATION_BLOCK":   3,
 		"SOURCE_OPERATION_UNPIN":   4,
+		"SOURCE_OPERATION_ARCHIVE": 5,
 	}
 )
 
@@ -404,6 +408,8 @@ type LeaseRequest struct {
 	SendNanoseconds int64 `protobuf:"varint,1,opt,name=send_nanoseconds,json=sendNanoseconds,proto3" json:"send_nanoseconds,omitempty"`
 	// The sender has applied every seal up to this number, of the grants of this session.
 	AppliedSealNumber uint64 `protobuf:"varint,2,opt,name=applied_seal_number,json=appliedSealNumber,proto3" json:"applied_seal_number,omitempty"`
+	// Absent until this session has delivered a grant.
+	ConfirmationBound *ConfirmationBound `protobuf:"bytes,3,opt,name=confirmation_bound,json=confirmationBound,proto3" json:"confirmation_bound,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -452,6 +458,95 @@ func (x *LeaseRequest) GetAppliedSealNumber() uint64 {
 	return 0
 }
 
+func (x *LeaseRequest) GetConfirmationBound() *ConfirmationBound {
+	if x != nil {
+		return x.ConfirmationBound
+	}
+	return nil
+}
+
+// States that each write which the sending process acknowledged before it received a grant is confirmed,
+// except for those of the last milliseconds before that receipt.
+type ConfirmationBound struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// LeaseGrant.grant_nanoseconds of that grant.
+	GrantNanoseconds int64 `protobuf:"varint,1,opt,name=grant_nanoseconds,json=grantNanoseconds,proto3" json:"grant_nanoseconds,omitempty"`
+	// The sender's wall clock at the receipt.
+	OwnerUnixNanoseconds int64 `protobuf:"varint,2,opt,name=owner_unix_nanoseconds,json=ownerUnixNanoseconds,proto3" json:"owner_unix_nanoseconds,omitempty"`
+	// The length of the exception for each listed group. The two lists are parallel.
+	GroupIds        []uint64 `protobuf:"fixed64,3,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	LagMilliseconds []uint64 `protobuf:"varint,4,rep,packed,name=lag_milliseconds,json=lagMilliseconds,proto3" json:"lag_milliseconds,omitempty"`
+	// The same for every other group.
+	DefaultLagMilliseconds uint64 `protobuf:"varint,5,opt,name=default_lag_milliseconds,json=defaultLagMilliseconds,proto3" json:"default_lag_milliseconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *ConfirmationBound) Reset() {
+	*x = ConfirmationBound{}
+	mi := &file_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmationBound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmationBound) ProtoMessage() {}
+
+func (x *ConfirmationBound) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmationBound.ProtoReflect.Descriptor instead.
+func (*ConfirmationBound) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ConfirmationBound) GetGrantNanoseconds() int64 {
+	if x != nil {
+		return x.GrantNanoseconds
+	}
+	return 0
+}
+
+func (x *ConfirmationBound) GetOwnerUnixNanoseconds() int64 {
+	if x != nil {
+		return x.OwnerUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *ConfirmationBound) GetGroupIds() []uint64 {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
+}
+
+func (x *ConfirmationBound) GetLagMilliseconds() []uint64 {
+	if x != nil {
+		return x.LagMilliseconds
+	}
+	return nil
+}
+
+func (x *ConfirmationBound) GetDefaultLagMilliseconds() uint64 {
+	if x != nil {
+		return x.DefaultLagMilliseconds
+	}
+	return 0
+}
+
 type GroupSeal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -464,7 +559,7 @@ type GroupSeal struct {
 
 func (x *GroupSeal) Reset() {
 	*x = GroupSeal{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +571,7 @@ func (x *GroupSeal) String() string {
 func (*GroupSeal) ProtoMessage() {}
 
 func (x *GroupSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +584,7 @@ func (x *GroupSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSeal.ProtoReflect.Descriptor instead.
 func (*GroupSeal) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupSeal) GetGroupId() uint64 {
@@ -520,13 +615,15 @@ type LeaseGrant struct {
 	Seals           []*GroupSeal           `protobuf:"bytes,3,rep,name=seals,proto3" json:"seals,omitempty"`
 	SealNumber      uint64                 `protobuf:"varint,4,opt,name=seal_number,json=sealNumber,proto3" json:"seal_number,omitempty"`
 	Space           *FollowerSpace         `protobuf:"bytes,5,opt,name=space,proto3" json:"space,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// On the grantor's monotonic clock.
+	GrantNanoseconds int64 `protobuf:"varint,6,opt,name=grant_nanoseconds,json=grantNanoseconds,proto3" json:"grant_nanoseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +635,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +648,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeaseGrant) GetSendNanoseconds() int64 {
@@ -589,6 +686,13 @@ func (x *LeaseGrant) GetSpace() *FollowerSpace {
 	return nil
 }
 
+func (x *LeaseGrant) GetGrantNanoseconds() int64 {
+	if x != nil {
+		return x.GrantNanoseconds
+	}
+	return 0
+}
+
 // The fork of an epoch, at one follower.
 type GroupFork struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -601,7 +705,7 @@ type GroupFork struct {
 
 func (x *GroupFork) Reset() {
 	*x = GroupFork{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +717,7 @@ func (x *GroupFork) String() string {
 func (*GroupFork) ProtoMessage() {}
 
 func (x *GroupFork) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +730,7 @@ func (x *GroupFork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupFork.ProtoReflect.Descriptor instead.
 func (*GroupFork) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupFork) GetGroupId() uint64 {
@@ -659,7 +763,7 @@ type ForkList struct {
 
 func (x *ForkList) Reset() {
 	*x = ForkList{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +775,7 @@ func (x *ForkList) String() string {
 func (*ForkList) ProtoMessage() {}
 
 func (x *ForkList) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +788,7 @@ func (x *ForkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkList.ProtoReflect.Descriptor instead.
 func (*ForkList) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ForkList) GetForks() []*GroupFork {
@@ -709,7 +813,7 @@ type FollowerSpace struct {
 
 func (x *FollowerSpace) Reset() {
 	*x = FollowerSpace{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +825,7 @@ func (x *FollowerSpace) String() string {
 func (*FollowerSpace) ProtoMessage() {}
 
 func (x *FollowerSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +838,7 @@ func (x *FollowerSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerSpace.ProtoReflect.Descriptor instead.
 func (*FollowerSpace) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FollowerSpace) GetFreeBytes() uint64 {
@@ -775,7 +879,7 @@ type StreamStart struct {
 
 func (x *StreamStart) Reset() {
 	*x = StreamStart{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +891,7 @@ func (x *StreamStart) String() string {
 func (*StreamStart) ProtoMessage() {}
 
 func (x *StreamStart) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +904,7 @@ func (x *StreamStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStart.ProtoReflect.Descriptor instead.
 func (*StreamStart) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamStart) GetRecord() *GroupRecord {
@@ -856,7 +960,7 @@ type StreamCommand struct {
 
 func (x *StreamCommand) Reset() {
 	*x = StreamCommand{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +972,7 @@ func (x *StreamCommand) String() string {
 func (*StreamCommand) ProtoMessage() {}
 
 func (x *StreamCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +985,7 @@ func (x *StreamCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCommand.ProtoReflect.Descriptor instead.
 func (*StreamCommand) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StreamCommand) GetGroupId() uint64 {
@@ -941,7 +1045,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1057,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1070,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogBatch) GetCommands() []*StreamCommand {
@@ -1011,7 +1115,7 @@ type LogReply struct {
 
 func (x *LogReply) Reset() {
 	*x = LogReply{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1127,7 @@ func (x *LogReply) String() string {
 func (*LogReply) ProtoMessage() {}
 
 func (x *LogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1140,7 @@ func (x *LogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReply.ProtoReflect.Descriptor instead.
 func (*LogReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogReply) GetConfirmations() []uint64 {
@@ -1086,7 +1190,7 @@ type SourceRequest struct {
 
 func (x *SourceRequest) Reset() {
 	*x = SourceRequest{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1202,7 @@ func (x *SourceRequest) String() string {
 func (*SourceRequest) ProtoMessage() {}
 
 func (x *SourceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1215,7 @@ func (x *SourceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceRequest.ProtoReflect.Descriptor instead.
 func (*SourceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SourceRequest) GetRequestNumber() uint64 {
@@ -1198,7 +1302,7 @@ type BlockVersion struct {
 
 func (x *BlockVersion) Reset() {
 	*x = BlockVersion{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1314,7 @@ func (x *BlockVersion) String() string {
 func (*BlockVersion) ProtoMessage() {}
 
 func (x *BlockVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1327,7 @@ func (x *BlockVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockVersion.ProtoReflect.Descriptor instead.
 func (*BlockVersion) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BlockVersion) GetVolumeId() uint32 {
@@ -1284,7 +1388,7 @@ type SourceReply struct {
 
 func (x *SourceReply) Reset() {
 	*x = SourceReply{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1400,7 @@ func (x *SourceReply) String() string {
 func (*SourceReply) ProtoMessage() {}
 
 func (x *SourceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1413,7 @@ func (x *SourceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReply.ProtoReflect.Descriptor instead.
 func (*SourceReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SourceReply) GetRequestNumber() uint64 {
@@ -1426,14 +1530,21 @@ const file_peer_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10destination_node\x18\x05 \x01(\tR\x0fdestinationNode\x12\x12\n" +
-	"\x04lane\x18\x06 \x01(\rR\x04lane\"i\n" +
+	"\x04lane\x18\x06 \x01(\rR\x04lane\"\xba\x01\n" +
 	"\fLeaseRequest\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12.\n" +
-	"\x13applied_seal_number\x18\x02 \x01(\x04R\x11appliedSealNumber\"t\n" +
+	"\x13applied_seal_number\x18\x02 \x01(\x04R\x11appliedSealNumber\x12O\n" +
+	"\x12confirmation_bound\x18\x03 \x01(\v2 .epochvol.wire.ConfirmationBoundR\x11confirmationBound\"\xf8\x01\n" +
+	"\x11ConfirmationBound\x12+\n" +
+	"\x11grant_nanoseconds\x18\x01 \x01(\x03R\x10grantNanoseconds\x124\n" +
+	"\x16owner_unix_nanoseconds\x18\x02 \x01(\x03R\x14ownerUnixNanoseconds\x12\x1b\n" +
+	"\tgroup_ids\x18\x03 \x03(\x06R\bgroupIds\x12)\n" +
+	"\x10lag_milliseconds\x18\x04 \x03(\x04R\x0flagMilliseconds\x128\n" +
+	"\x18default_lag_milliseconds\x18\x05 \x01(\x04R\x16defaultLagMilliseconds\"t\n" +
 	"\tGroupSeal\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x126\n" +
-	"\acatalog\x18\x03 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\xd7\x01\n" +
+	"\acatalog\x18\x03 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\x84\x02\n" +
 	"\n" +
 	"LeaseGrant\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12\x19\n" +
@@ -1441,7 +1552,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x05seals\x18\x03 \x03(\v2\x18.epochvol.wire.GroupSealR\x05seals\x12\x1f\n" +
 	"\vseal_number\x18\x04 \x01(\x04R\n" +
 	"sealNumber\x122\n" +
-	"\x05space\x18\x05 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"e\n" +
+	"\x05space\x18\x05 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\x12+\n" +
+	"\x11grant_nanoseconds\x18\x06 \x01(\x03R\x10grantNanoseconds\"e\n" +
 	"\tGroupFork\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -1512,13 +1624,14 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\x04R\x0eestimatedBytes\x12\x16\n" +
 	"\x06digest\x18\v \x01(\x06R\x06digest\x12\x1f\n" +
 	"\vblock_count\x18\f \x01(\x04R\n" +
-	"blockCount*\x9f\x01\n" +
+	"blockCount*\xbd\x01\n" +
 	"\x0fSourceOperation\x12\x19\n" +
 	"\x15SOURCE_OPERATION_SCAN\x10\x00\x12\x1c\n" +
 	"\x18SOURCE_OPERATION_RECORDS\x10\x01\x12\x1b\n" +
 	"\x17SOURCE_OPERATION_DIGEST\x10\x02\x12\x1a\n" +
 	"\x16SOURCE_OPERATION_BLOCK\x10\x03\x12\x1a\n" +
-	"\x16SOURCE_OPERATION_UNPIN\x10\x04B,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
+	"\x16SOURCE_OPERATION_UNPIN\x10\x04\x12\x1c\n" +
+	"\x18SOURCE_OPERATION_ARCHIVE\x10\x05B,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -1533,59 +1646,61 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_peer_proto_goTypes = []any{
-	(SourceOperation)(0),     // 0: epochvol.wire.SourceOperation
-	(*PeerMessage)(nil),      // 1: epochvol.wire.PeerMessage
-	(*Hello)(nil),            // 2: epochvol.wire.Hello
-	(*LeaseRequest)(nil),     // 3: epochvol.wire.LeaseRequest
-	(*GroupSeal)(nil),        // 4: epochvol.wire.GroupSeal
-	(*LeaseGrant)(nil),       // 5: epochvol.wire.LeaseGrant
-	(*GroupFork)(nil),        // 6: epochvol.wire.GroupFork
-	(*ForkList)(nil),         // 7: epochvol.wire.ForkList
-	(*FollowerSpace)(nil),    // 8: epochvol.wire.FollowerSpace
-	(*StreamStart)(nil),      // 9: epochvol.wire.StreamStart
-	(*StreamCommand)(nil),    // 10: epochvol.wire.StreamCommand
-	(*LogBatch)(nil),         // 11: epochvol.wire.LogBatch
-	(*LogReply)(nil),         // 12: epochvol.wire.LogReply
-	(*SourceRequest)(nil),    // 13: epochvol.wire.SourceRequest
-	(*BlockVersion)(nil),     // 14: epochvol.wire.BlockVersion
-	(*SourceReply)(nil),      // 15: epochvol.wire.SourceReply
-	(*FetchRequest)(nil),     // 16: epochvol.wire.FetchRequest
-	(*ExportCatalog)(nil),    // 17: epochvol.wire.ExportCatalog
-	(*GroupRecord)(nil),      // 18: epochvol.wire.GroupRecord
-	(*BackfillProgress)(nil), // 19: epochvol.wire.BackfillProgress
-	(*SnapshotPin)(nil),      // 20: epochvol.wire.SnapshotPin
+	(SourceOperation)(0),      // 0: epochvol.wire.SourceOperation
+	(*PeerMessage)(nil),       // 1: epochvol.wire.PeerMessage
+	(*Hello)(nil),             // 2: epochvol.wire.Hello
+	(*LeaseRequest)(nil),      // 3: epochvol.wire.LeaseRequest
+	(*ConfirmationBound)(nil), // 4: epochvol.wire.ConfirmationBound
+	(*GroupSeal)(nil),         // 5: epochvol.wire.GroupSeal
+	(*LeaseGrant)(nil),        // 6: epochvol.wire.LeaseGrant
+	(*GroupFork)(nil),         // 7: epochvol.wire.GroupFork
+	(*ForkList)(nil),          // 8: epochvol.wire.ForkList
+	(*FollowerSpace)(nil),     // 9: epochvol.wire.FollowerSpace
+	(*StreamStart)(nil),       // 10: epochvol.wire.StreamStart
+	(*StreamCommand)(nil),     // 11: epochvol.wire.StreamCommand
+	(*LogBatch)(nil),          // 12: epochvol.wire.LogBatch
+	(*LogReply)(nil),          // 13: epochvol.wire.LogReply
+	(*SourceRequest)(nil),     // 14: epochvol.wire.SourceRequest
+	(*BlockVersion)(nil),      // 15: epochvol.wire.BlockVersion
+	(*SourceReply)(nil),       // 16: epochvol.wire.SourceReply
+	(*FetchRequest)(nil),      // 17: epochvol.wire.FetchRequest
+	(*ExportCatalog)(nil),     // 18: epochvol.wire.ExportCatalog
+	(*GroupRecord)(nil),       // 19: epochvol.wire.GroupRecord
+	(*BackfillProgress)(nil),  // 20: epochvol.wire.BackfillProgress
+	(*SnapshotPin)(nil),       // 21: epochvol.wire.SnapshotPin
 }
 var file_peer_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
 	3,  // 1: epochvol.wire.PeerMessage.lease_request:type_name -> epochvol.wire.LeaseRequest
-	5,  // 2: epochvol.wire.PeerMessage.lease_grant:type_name -> epochvol.wire.LeaseGrant
-	11, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
-	12, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
-	13, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
-	15, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
-	16, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
-	7,  // 8: epochvol.wire.PeerMessage.fork_request:type_name -> epochvol.wire.ForkList
-	7,  // 9: epochvol.wire.PeerMessage.fork_reply:type_name -> epochvol.wire.ForkList
-	17, // 10: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
-	4,  // 11: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
-	8,  // 12: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
-	6,  // 13: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
-	18, // 14: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
-	9,  // 15: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
-	10, // 16: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
-	19, // 17: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
-	8,  // 18: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
-	0,  // 19: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
-	14, // 20: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
-	11, // 21: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
-	20, // 22: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	6,  // 2: epochvol.wire.PeerMessage.lease_grant:type_name -> epochvol.wire.LeaseGrant
+	12, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
+	13, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
+	14, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
+	16, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
+	17, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
+	8,  // 8: epochvol.wire.PeerMessage.fork_request:type_name -> epochvol.wire.ForkList
+	8,  // 9: epochvol.wire.PeerMessage.fork_reply:type_name -> epochvol.wire.ForkList
+	4,  // 10: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
+	18, // 11: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	5,  // 12: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
+	9,  // 13: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
+	7,  // 14: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
+	19, // 15: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
+	10, // 16: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
+	11, // 17: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
+	20, // 18: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
+	9,  // 19: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
+	0,  // 20: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
+	15, // 21: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
+	12, // 22: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
+	21, // 23: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1607,14 +1722,14 @@ func file_peer_proto_init() {
 		(*PeerMessage_ForkRequest)(nil),
 		(*PeerMessage_ForkReply)(nil),
 	}
-	file_peer_proto_msgTypes[9].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

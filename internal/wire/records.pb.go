@@ -1010,29 +1010,49 @@ func (x *SnapshotRecord) GetIsDeleting() bool {
 }
 
 type FailoverReport struct {
-	state                      protoimpl.MessageState `protogen:"open.v1"`
-	NewEpoch                   uint64                 `protobuf:"varint,1,opt,name=new_epoch,json=newEpoch,proto3" json:"new_epoch,omitempty"`
-	Fork                       uint64                 `protobuf:"varint,2,opt,name=fork,proto3" json:"fork,omitempty"`
-	OldOwner                   *Member                `protobuf:"bytes,3,opt,name=old_owner,json=oldOwner,proto3" json:"old_owner,omitempty"`
-	NewOwner                   *Member                `protobuf:"bytes,4,opt,name=new_owner,json=newOwner,proto3" json:"new_owner,omitempty"`
-	Reason                     string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
-	IsLossPossible             bool                   `protobuf:"varint,6,opt,name=is_loss_possible,json=isLossPossible,proto3" json:"is_loss_possible,omitempty"`
-	IsComplete                 bool                   `protobuf:"varint,7,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	ForkUnixNanoseconds        int64                  `protobuf:"varint,8,opt,name=fork_unix_nanoseconds,json=forkUnixNanoseconds,proto3" json:"fork_unix_nanoseconds,omitempty"`
-	LastContactUnixNanoseconds int64                  `protobuf:"varint,9,opt,name=last_contact_unix_nanoseconds,json=lastContactUnixNanoseconds,proto3" json:"last_contact_unix_nanoseconds,omitempty"`
-	DetectedUnixNanoseconds    int64                  `protobuf:"varint,10,opt,name=detected_unix_nanoseconds,json=detectedUnixNanoseconds,proto3" json:"detected_unix_nanoseconds,omitempty"`
-	SealedUnixNanoseconds      int64                  `protobuf:"varint,11,opt,name=sealed_unix_nanoseconds,json=sealedUnixNanoseconds,proto3" json:"sealed_unix_nanoseconds,omitempty"`
-	FetchedUnixNanoseconds     int64                  `protobuf:"varint,12,opt,name=fetched_unix_nanoseconds,json=fetchedUnixNanoseconds,proto3" json:"fetched_unix_nanoseconds,omitempty"`
-	LostWriteCount             uint64                 `protobuf:"varint,13,opt,name=lost_write_count,json=lostWriteCount,proto3" json:"lost_write_count,omitempty"`
-	LostBytes                  uint64                 `protobuf:"varint,14,opt,name=lost_bytes,json=lostBytes,proto3" json:"lost_bytes,omitempty"`
-	VoidGuarantees             []string               `protobuf:"bytes,15,rep,name=void_guarantees,json=voidGuarantees,proto3" json:"void_guarantees,omitempty"`
-	LastKnownSequence          uint64                 `protobuf:"varint,16,opt,name=last_known_sequence,json=lastKnownSequence,proto3" json:"last_known_sequence,omitempty"`
-	ItemizationNote            string                 `protobuf:"bytes,17,opt,name=itemization_note,json=itemizationNote,proto3" json:"itemization_note,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	NewEpoch       uint64                 `protobuf:"varint,1,opt,name=new_epoch,json=newEpoch,proto3" json:"new_epoch,omitempty"`
+	Fork           uint64                 `protobuf:"varint,2,opt,name=fork,proto3" json:"fork,omitempty"`
+	OldOwner       *Member                `protobuf:"bytes,3,opt,name=old_owner,json=oldOwner,proto3" json:"old_owner,omitempty"`
+	NewOwner       *Member                `protobuf:"bytes,4,opt,name=new_owner,json=newOwner,proto3" json:"new_owner,omitempty"`
+	Reason         string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	IsLossPossible bool                   `protobuf:"varint,6,opt,name=is_loss_possible,json=isLossPossible,proto3" json:"is_loss_possible,omitempty"`
+	// The old owner has listed what it lost. The list lacks writes if there is an itemization_note.
+	IsComplete bool `protobuf:"varint,7,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// On the old owner's wall clock. The other times are on the controller's.
+	ForkUnixNanoseconds        int64    `protobuf:"varint,8,opt,name=fork_unix_nanoseconds,json=forkUnixNanoseconds,proto3" json:"fork_unix_nanoseconds,omitempty"`
+	LastContactUnixNanoseconds int64    `protobuf:"varint,9,opt,name=last_contact_unix_nanoseconds,json=lastContactUnixNanoseconds,proto3" json:"last_contact_unix_nanoseconds,omitempty"`
+	DetectedUnixNanoseconds    int64    `protobuf:"varint,10,opt,name=detected_unix_nanoseconds,json=detectedUnixNanoseconds,proto3" json:"detected_unix_nanoseconds,omitempty"`
+	SealedUnixNanoseconds      int64    `protobuf:"varint,11,opt,name=sealed_unix_nanoseconds,json=sealedUnixNanoseconds,proto3" json:"sealed_unix_nanoseconds,omitempty"`
+	FetchedUnixNanoseconds     int64    `protobuf:"varint,12,opt,name=fetched_unix_nanoseconds,json=fetchedUnixNanoseconds,proto3" json:"fetched_unix_nanoseconds,omitempty"`
+	LostWriteCount             uint64   `protobuf:"varint,13,opt,name=lost_write_count,json=lostWriteCount,proto3" json:"lost_write_count,omitempty"`
+	LostBytes                  uint64   `protobuf:"varint,14,opt,name=lost_bytes,json=lostBytes,proto3" json:"lost_bytes,omitempty"`
+	VoidGuarantees             []string `protobuf:"bytes,15,rep,name=void_guarantees,json=voidGuarantees,proto3" json:"void_guarantees,omitempty"`
+	LastKnownSequence          uint64   `protobuf:"varint,16,opt,name=last_known_sequence,json=lastKnownSequence,proto3" json:"last_known_sequence,omitempty"`
+	ItemizationNote            string   `protobuf:"bytes,17,opt,name=itemization_note,json=itemizationNote,proto3" json:"itemization_note,omitempty"`
 	// The report covers the volumes with an ID up to this one.
-	LastVolumeId  uint32 `protobuf:"varint,18,opt,name=last_volume_id,json=lastVolumeId,proto3" json:"last_volume_id,omitempty"`
-	OldEpoch      uint64 `protobuf:"varint,19,opt,name=old_epoch,json=oldEpoch,proto3" json:"old_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastVolumeId uint32 `protobuf:"varint,18,opt,name=last_volume_id,json=lastVolumeId,proto3" json:"last_volume_id,omitempty"`
+	OldEpoch     uint64 `protobuf:"varint,19,opt,name=old_epoch,json=oldEpoch,proto3" json:"old_epoch,omitempty"`
+	// Every write that was acknowledged before this time survived. 0 if unknown.
+	SurvivedBeforeUnixNanoseconds int64 `protobuf:"varint,20,opt,name=survived_before_unix_nanoseconds,json=survivedBeforeUnixNanoseconds,proto3" json:"survived_before_unix_nanoseconds,omitempty"`
+	// No write of an earlier epoch was acknowledged after this time. 0 if unknown.
+	AcknowledgedUntilUnixNanoseconds int64 `protobuf:"varint,21,opt,name=acknowledged_until_unix_nanoseconds,json=acknowledgedUntilUnixNanoseconds,proto3" json:"acknowledged_until_unix_nanoseconds,omitempty"`
+	// Added to a time of the old owner's wall clock, it gives the controller's. Absent if unknown.
+	ClockCorrectionNanoseconds *int64 `protobuf:"zigzag64,22,opt,name=clock_correction_nanoseconds,json=clockCorrectionNanoseconds,proto3,oneof" json:"clock_correction_nanoseconds,omitempty"`
+	// The synchronous volumes, unless confirmed writes may be lost.
+	FlushPreservingVolumeIds []uint32 `protobuf:"varint,23,rep,packed,name=flush_preserving_volume_ids,json=flushPreservingVolumeIds,proto3" json:"flush_preserving_volume_ids,omitempty"`
+	// The parts of lost_write_count and lost_bytes. Empty if the old owner gave only those totals.
+	VolumeLosses []*VolumeLoss `protobuf:"bytes,24,rep,name=volume_losses,json=volumeLosses,proto3" json:"volume_losses,omitempty"`
+	// The store to which a drain has copied the lost writes. Absent while old_owner keeps them.
+	ArchiveHolder *Member `protobuf:"bytes,25,opt,name=archive_holder,json=archiveHolder,proto3" json:"archive_holder,omitempty"`
+	// An intact store of the old owner reaches min_owner_end, and every position
+	// that old_mirror has stored for old_owner_incarnation.
+	MinOwnerEnd         uint64    `protobuf:"varint,26,opt,name=min_owner_end,json=minOwnerEnd,proto3" json:"min_owner_end,omitempty"`
+	OldMirror           *Member   `protobuf:"bytes,27,opt,name=old_mirror,json=oldMirror,proto3" json:"old_mirror,omitempty"`
+	OldOwnerIncarnation uint64    `protobuf:"varint,28,opt,name=old_owner_incarnation,json=oldOwnerIncarnation,proto3" json:"old_owner_incarnation,omitempty"`
+	OwnerCut            *OwnerCut `protobuf:"bytes,29,opt,name=owner_cut,json=ownerCut,proto3" json:"owner_cut,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FailoverReport) Reset() {
@@ -1198,6 +1218,512 @@ func (x *FailoverReport) GetOldEpoch() uint64 {
 	return 0
 }
 
+func (x *FailoverReport) GetSurvivedBeforeUnixNanoseconds() int64 {
+	if x != nil {
+		return x.SurvivedBeforeUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *FailoverReport) GetAcknowledgedUntilUnixNanoseconds() int64 {
+	if x != nil {
+		return x.AcknowledgedUntilUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *FailoverReport) GetClockCorrectionNanoseconds() int64 {
+	if x != nil && x.ClockCorrectionNanoseconds != nil {
+		return *x.ClockCorrectionNanoseconds
+	}
+	return 0
+}
+
+func (x *FailoverReport) GetFlushPreservingVolumeIds() []uint32 {
+	if x != nil {
+		return x.FlushPreservingVolumeIds
+	}
+	return nil
+}
+
+func (x *FailoverReport) GetVolumeLosses() []*VolumeLoss {
+	if x != nil {
+		return x.VolumeLosses
+	}
+	return nil
+}
+
+func (x *FailoverReport) GetArchiveHolder() *Member {
+	if x != nil {
+		return x.ArchiveHolder
+	}
+	return nil
+}
+
+func (x *FailoverReport) GetMinOwnerEnd() uint64 {
+	if x != nil {
+		return x.MinOwnerEnd
+	}
+	return 0
+}
+
+func (x *FailoverReport) GetOldMirror() *Member {
+	if x != nil {
+		return x.OldMirror
+	}
+	return nil
+}
+
+func (x *FailoverReport) GetOldOwnerIncarnation() uint64 {
+	if x != nil {
+		return x.OldOwnerIncarnation
+	}
+	return 0
+}
+
+func (x *FailoverReport) GetOwnerCut() *OwnerCut {
+	if x != nil {
+		return x.OwnerCut
+	}
+	return nil
+}
+
+type VolumeLoss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId      uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	WriteCount    uint64                 `protobuf:"varint,2,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	ByteCount     uint64                 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VolumeLoss) Reset() {
+	*x = VolumeLoss{}
+	mi := &file_records_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VolumeLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VolumeLoss) ProtoMessage() {}
+
+func (x *VolumeLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VolumeLoss.ProtoReflect.Descriptor instead.
+func (*VolumeLoss) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *VolumeLoss) GetVolumeId() uint32 {
+	if x != nil {
+		return x.VolumeId
+	}
+	return 0
+}
+
+func (x *VolumeLoss) GetWriteCount() uint64 {
+	if x != nil {
+		return x.WriteCount
+	}
+	return 0
+}
+
+func (x *VolumeLoss) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+// The state of an old owner's store when it was cut to the fork of a failover.
+type OwnerCut struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica's last sequence before the cut.
+	End uint64 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`
+	// The position at which the process found the store. Absent if that process served the old epoch.
+	StartPosition *uint64 `protobuf:"varint,2,opt,name=start_position,json=startPosition,proto3,oneof" json:"start_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnerCut) Reset() {
+	*x = OwnerCut{}
+	mi := &file_records_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnerCut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnerCut) ProtoMessage() {}
+
+func (x *OwnerCut) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnerCut.ProtoReflect.Descriptor instead.
+func (*OwnerCut) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *OwnerCut) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *OwnerCut) GetStartPosition() uint64 {
+	if x != nil && x.StartPosition != nil {
+		return *x.StartPosition
+	}
+	return 0
+}
+
+// When a controller first found that an epoch needs a failover, on its wall clock.
+type FailureDetection struct {
+	state                      protoimpl.MessageState `protogen:"open.v1"`
+	DetectedUnixNanoseconds    int64                  `protobuf:"varint,1,opt,name=detected_unix_nanoseconds,json=detectedUnixNanoseconds,proto3" json:"detected_unix_nanoseconds,omitempty"`
+	LastContactUnixNanoseconds int64                  `protobuf:"varint,2,opt,name=last_contact_unix_nanoseconds,json=lastContactUnixNanoseconds,proto3" json:"last_contact_unix_nanoseconds,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
+}
+
+func (x *FailureDetection) Reset() {
+	*x = FailureDetection{}
+	mi := &file_records_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailureDetection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailureDetection) ProtoMessage() {}
+
+func (x *FailureDetection) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailureDetection.ProtoReflect.Descriptor instead.
+func (*FailureDetection) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FailureDetection) GetDetectedUnixNanoseconds() int64 {
+	if x != nil {
+		return x.DetectedUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *FailureDetection) GetLastContactUnixNanoseconds() int64 {
+	if x != nil {
+		return x.LastContactUnixNanoseconds
+	}
+	return 0
+}
+
+// What the clients of one volume have added to one failover report.
+type ClientLossRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Clients       []*ClientLoss          `protobuf:"bytes,1,rep,name=clients,proto3" json:"clients,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientLossRecord) Reset() {
+	*x = ClientLossRecord{}
+	mi := &file_records_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientLossRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientLossRecord) ProtoMessage() {}
+
+func (x *ClientLossRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientLossRecord.ProtoReflect.Descriptor instead.
+func (*ClientLossRecord) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ClientLossRecord) GetClients() []*ClientLoss {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+type ClientLoss struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ClientId     uint64                 `protobuf:"fixed64,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	WriteCount   uint64                 `protobuf:"varint,2,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	LastSequence uint64                 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// An encoded ClientWriteList with the first listed_count of the writes.
+	EncodedWrites []byte `protobuf:"bytes,4,opt,name=encoded_writes,json=encodedWrites,proto3" json:"encoded_writes,omitempty"`
+	ListedCount   uint32 `protobuf:"varint,5,opt,name=listed_count,json=listedCount,proto3" json:"listed_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientLoss) Reset() {
+	*x = ClientLoss{}
+	mi := &file_records_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientLoss) ProtoMessage() {}
+
+func (x *ClientLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientLoss.ProtoReflect.Descriptor instead.
+func (*ClientLoss) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ClientLoss) GetClientId() uint64 {
+	if x != nil {
+		return x.ClientId
+	}
+	return 0
+}
+
+func (x *ClientLoss) GetWriteCount() uint64 {
+	if x != nil {
+		return x.WriteCount
+	}
+	return 0
+}
+
+func (x *ClientLoss) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *ClientLoss) GetEncodedWrites() []byte {
+	if x != nil {
+		return x.EncodedWrites
+	}
+	return nil
+}
+
+func (x *ClientLoss) GetListedCount() uint32 {
+	if x != nil {
+		return x.ListedCount
+	}
+	return 0
+}
+
+// The lists are parallel.
+type ClientWriteList struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Sequences       []uint64               `protobuf:"varint,1,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	Epochs          []uint64               `protobuf:"varint,2,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	Offsets         []uint64               `protobuf:"varint,3,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
+	Lengths         []uint64               `protobuf:"varint,4,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	UnixNanoseconds []int64                `protobuf:"fixed64,5,rep,packed,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ClientWriteList) Reset() {
+	*x = ClientWriteList{}
+	mi := &file_records_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientWriteList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientWriteList) ProtoMessage() {}
+
+func (x *ClientWriteList) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientWriteList.ProtoReflect.Descriptor instead.
+func (*ClientWriteList) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ClientWriteList) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
+func (x *ClientWriteList) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *ClientWriteList) GetOffsets() []uint64 {
+	if x != nil {
+		return x.Offsets
+	}
+	return nil
+}
+
+func (x *ClientWriteList) GetLengths() []uint64 {
+	if x != nil {
+		return x.Lengths
+	}
+	return nil
+}
+
+func (x *ClientWriteList) GetUnixNanoseconds() []int64 {
+	if x != nil {
+		return x.UnixNanoseconds
+	}
+	return nil
+}
+
+// A durable position of an owner's store, as its mirror has received it.
+type OwnerPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	StoreId       uint64                 `protobuf:"fixed64,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Position      uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnerPosition) Reset() {
+	*x = OwnerPosition{}
+	mi := &file_records_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnerPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnerPosition) ProtoMessage() {}
+
+func (x *OwnerPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnerPosition.ProtoReflect.Descriptor instead.
+func (*OwnerPosition) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *OwnerPosition) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *OwnerPosition) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *OwnerPosition) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *OwnerPosition) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // A GroupRecord is immutable once committed; a change replaces the whole value.
 type GroupRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1231,14 +1757,16 @@ type GroupRecord struct {
 	// After a rebuild of the quorum: the next epoch is at least this, above any that an unreachable node may know.
 	MinNextEpoch uint64 `protobuf:"varint,21,opt,name=min_next_epoch,json=minNextEpoch,proto3" json:"min_next_epoch,omitempty"`
 	// The node that this group is leaving to balance its region, or empty. For this group, that node is draining.
-	VacatedNode   string `protobuf:"bytes,22,opt,name=vacated_node,json=vacatedNode,proto3" json:"vacated_node,omitempty"`
+	VacatedNode string `protobuf:"bytes,22,opt,name=vacated_node,json=vacatedNode,proto3" json:"vacated_node,omitempty"`
+	// Set while the failover of this epoch is blocked, so that a later controller reports the same times.
+	Detection     *FailureDetection `protobuf:"bytes,23,opt,name=detection,proto3" json:"detection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1778,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1791,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{12}
+	return file_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GroupRecord) GetId() uint64 {
@@ -1420,6 +1948,13 @@ func (x *GroupRecord) GetVacatedNode() string {
 	return ""
 }
 
+func (x *GroupRecord) GetDetection() *FailureDetection {
+	if x != nil {
+		return x.Detection
+	}
+	return nil
+}
+
 type SequenceRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -1430,7 +1965,7 @@ type SequenceRange struct {
 
 func (x *SequenceRange) Reset() {
 	*x = SequenceRange{}
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1977,7 @@ func (x *SequenceRange) String() string {
 func (*SequenceRange) ProtoMessage() {}
 
 func (x *SequenceRange) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1990,7 @@ func (x *SequenceRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceRange.ProtoReflect.Descriptor instead.
 func (*SequenceRange) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{13}
+	return file_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SequenceRange) GetStart() uint64 {
@@ -1482,7 +2017,7 @@ type SnapshotPin struct {
 
 func (x *SnapshotPin) Reset() {
 	*x = SnapshotPin{}
-	mi := &file_records_proto_msgTypes[14]
+	mi := &file_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +2029,7 @@ func (x *SnapshotPin) String() string {
 func (*SnapshotPin) ProtoMessage() {}
 
 func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[14]
+	mi := &file_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +2042,7 @@ func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPin.ProtoReflect.Descriptor instead.
 func (*SnapshotPin) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{14}
+	return file_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotPin) GetSnapshotId() uint64 {
@@ -1539,7 +2074,7 @@ type PendingSeal struct {
 
 func (x *PendingSeal) Reset() {
 	*x = PendingSeal{}
-	mi := &file_records_proto_msgTypes[15]
+	mi := &file_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +2086,7 @@ func (x *PendingSeal) String() string {
 func (*PendingSeal) ProtoMessage() {}
 
 func (x *PendingSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[15]
+	mi := &file_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +2099,7 @@ func (x *PendingSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSeal.ProtoReflect.Descriptor instead.
 func (*PendingSeal) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{15}
+	return file_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PendingSeal) GetOwnerNode() string {
@@ -1613,7 +2148,7 @@ type Hole struct {
 
 func (x *Hole) Reset() {
 	*x = Hole{}
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +2160,7 @@ func (x *Hole) String() string {
 func (*Hole) ProtoMessage() {}
 
 func (x *Hole) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +2173,7 @@ func (x *Hole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hole.ProtoReflect.Descriptor instead.
 func (*Hole) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{16}
+	return file_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Hole) GetStart() uint64 {
@@ -1702,14 +2237,18 @@ type ReplicaMetadata struct {
 	// The end of the replica when sealed_epoch was sealed.
 	SealedEnd uint64 `protobuf:"varint,6,opt,name=sealed_end,json=sealedEnd,proto3" json:"sealed_end,omitempty"`
 	// By the new epoch of a report: the old owner's horizon, if that was above the fork.
-	CutHorizons   map[uint64]uint64 `protobuf:"bytes,7,rep,name=cut_horizons,json=cutHorizons,proto3" json:"cut_horizons,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	CutHorizons map[uint64]uint64 `protobuf:"bytes,7,rep,name=cut_horizons,json=cutHorizons,proto3" json:"cut_horizons,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By the new epoch of a report whose old owner this node is.
+	OwnerCuts map[uint64]*OwnerCut `protobuf:"bytes,8,rep,name=owner_cuts,json=ownerCuts,proto3" json:"owner_cuts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By the new epoch of a report: whether this node's copy of its lost writes is finished.
+	ArchiveCopies map[uint64]bool `protobuf:"bytes,9,rep,name=archive_copies,json=archiveCopies,proto3" json:"archive_copies,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaMetadata) Reset() {
 	*x = ReplicaMetadata{}
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +2260,7 @@ func (x *ReplicaMetadata) String() string {
 func (*ReplicaMetadata) ProtoMessage() {}
 
 func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +2273,7 @@ func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMetadata.ProtoReflect.Descriptor instead.
 func (*ReplicaMetadata) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{17}
+	return file_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaMetadata) GetRecord() *GroupRecord {
@@ -1786,6 +2325,20 @@ func (x *ReplicaMetadata) GetCutHorizons() map[uint64]uint64 {
 	return nil
 }
 
+func (x *ReplicaMetadata) GetOwnerCuts() map[uint64]*OwnerCut {
+	if x != nil {
+		return x.OwnerCuts
+	}
+	return nil
+}
+
+func (x *ReplicaMetadata) GetArchiveCopies() map[uint64]bool {
+	if x != nil {
+		return x.ArchiveCopies
+	}
+	return nil
+}
+
 // What a node stores about itself.
 type NodeMetadata struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1803,13 +2356,15 @@ type NodeMetadata struct {
 	// Until its store passes registration_position, that of the last saved Registration, the node reports position_before_registration.
 	RegistrationPosition       uint64 `protobuf:"varint,10,opt,name=registration_position,json=registrationPosition,proto3" json:"registration_position,omitempty"`
 	PositionBeforeRegistration uint64 `protobuf:"varint,11,opt,name=position_before_registration,json=positionBeforeRegistration,proto3" json:"position_before_registration,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// Of the owners whose mirror this node has been, oldest first.
+	OwnerPositions []*OwnerPosition `protobuf:"bytes,12,rep,name=owner_positions,json=ownerPositions,proto3" json:"owner_positions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeMetadata) Reset() {
 	*x = NodeMetadata{}
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +2376,7 @@ func (x *NodeMetadata) String() string {
 func (*NodeMetadata) ProtoMessage() {}
 
 func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +2389,7 @@ func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMetadata.ProtoReflect.Descriptor instead.
 func (*NodeMetadata) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{18}
+	return file_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeMetadata) GetFormatVersion() uint32 {
@@ -1914,6 +2469,13 @@ func (x *NodeMetadata) GetPositionBeforeRegistration() uint64 {
 	return 0
 }
 
+func (x *NodeMetadata) GetOwnerPositions() []*OwnerPosition {
+	if x != nil {
+		return x.OwnerPositions
+	}
+	return nil
+}
+
 // The volumes and snapshots that may be served, as of one version of a group's record.
 type ExportCatalog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1926,7 +2488,7 @@ type ExportCatalog struct {
 
 func (x *ExportCatalog) Reset() {
 	*x = ExportCatalog{}
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2500,7 @@ func (x *ExportCatalog) String() string {
 func (*ExportCatalog) ProtoMessage() {}
 
 func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2513,7 @@ func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCatalog.ProtoReflect.Descriptor instead.
 func (*ExportCatalog) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{19}
+	return file_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExportCatalog) GetVersion() uint64 {
@@ -1987,7 +2549,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2561,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2574,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{20}
+	return file_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RequestRecord) GetErrorCode() uint32 {
@@ -2113,7 +2675,7 @@ const file_records_proto_rawDesc = "" +
 	"isDeleting\x1aD\n" +
 	"\x16SizeBytesByVolumeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc1\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc2\v\n" +
 	"\x0eFailoverReport\x12\x1b\n" +
 	"\tnew_epoch\x18\x01 \x01(\x04R\bnewEpoch\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x122\n" +
@@ -2136,7 +2698,54 @@ const file_records_proto_rawDesc = "" +
 	"\x13last_known_sequence\x18\x10 \x01(\x04R\x11lastKnownSequence\x12)\n" +
 	"\x10itemization_note\x18\x11 \x01(\tR\x0fitemizationNote\x12$\n" +
 	"\x0elast_volume_id\x18\x12 \x01(\rR\flastVolumeId\x12\x1b\n" +
-	"\told_epoch\x18\x13 \x01(\x04R\boldEpoch\"\xd7\x06\n" +
+	"\told_epoch\x18\x13 \x01(\x04R\boldEpoch\x12G\n" +
+	" survived_before_unix_nanoseconds\x18\x14 \x01(\x03R\x1dsurvivedBeforeUnixNanoseconds\x12M\n" +
+	"#acknowledged_until_unix_nanoseconds\x18\x15 \x01(\x03R acknowledgedUntilUnixNanoseconds\x12E\n" +
+	"\x1cclock_correction_nanoseconds\x18\x16 \x01(\x12H\x00R\x1aclockCorrectionNanoseconds\x88\x01\x01\x12=\n" +
+	"\x1bflush_preserving_volume_ids\x18\x17 \x03(\rR\x18flushPreservingVolumeIds\x12>\n" +
+	"\rvolume_losses\x18\x18 \x03(\v2\x19.epochvol.wire.VolumeLossR\fvolumeLosses\x12<\n" +
+	"\x0earchive_holder\x18\x19 \x01(\v2\x15.epochvol.wire.MemberR\rarchiveHolder\x12\"\n" +
+	"\rmin_owner_end\x18\x1a \x01(\x04R\vminOwnerEnd\x124\n" +
+	"\n" +
+	"old_mirror\x18\x1b \x01(\v2\x15.epochvol.wire.MemberR\toldMirror\x122\n" +
+	"\x15old_owner_incarnation\x18\x1c \x01(\x04R\x13oldOwnerIncarnation\x124\n" +
+	"\towner_cut\x18\x1d \x01(\v2\x17.epochvol.wire.OwnerCutR\bownerCutB\x1f\n" +
+	"\x1d_clock_correction_nanoseconds\"i\n" +
+	"\n" +
+	"VolumeLoss\x12\x1b\n" +
+	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x1f\n" +
+	"\vwrite_count\x18\x02 \x01(\x04R\n" +
+	"writeCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"[\n" +
+	"\bOwnerCut\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\x04R\x03end\x12*\n" +
+	"\x0estart_position\x18\x02 \x01(\x04H\x00R\rstartPosition\x88\x01\x01B\x11\n" +
+	"\x0f_start_position\"\x91\x01\n" +
+	"\x10FailureDetection\x12:\n" +
+	"\x19detected_unix_nanoseconds\x18\x01 \x01(\x03R\x17detectedUnixNanoseconds\x12A\n" +
+	"\x1dlast_contact_unix_nanoseconds\x18\x02 \x01(\x03R\x1alastContactUnixNanoseconds\"G\n" +
+	"\x10ClientLossRecord\x123\n" +
+	"\aclients\x18\x01 \x03(\v2\x19.epochvol.wire.ClientLossR\aclients\"\xb9\x01\n" +
+	"\n" +
+	"ClientLoss\x12\x1b\n" +
+	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x1f\n" +
+	"\vwrite_count\x18\x02 \x01(\x04R\n" +
+	"writeCount\x12#\n" +
+	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12%\n" +
+	"\x0eencoded_writes\x18\x04 \x01(\fR\rencodedWrites\x12!\n" +
+	"\flisted_count\x18\x05 \x01(\rR\vlistedCount\"\xa6\x01\n" +
+	"\x0fClientWriteList\x12\x1c\n" +
+	"\tsequences\x18\x01 \x03(\x04R\tsequences\x12\x16\n" +
+	"\x06epochs\x18\x02 \x03(\x04R\x06epochs\x12\x18\n" +
+	"\aoffsets\x18\x03 \x03(\x04R\aoffsets\x12\x18\n" +
+	"\alengths\x18\x04 \x03(\x04R\alengths\x12)\n" +
+	"\x10unix_nanoseconds\x18\x05 \x03(\x10R\x0funixNanoseconds\"|\n" +
+	"\rOwnerPosition\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x19\n" +
+	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\x96\a\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -2161,7 +2770,8 @@ const file_records_proto_rawDesc = "" +
 	"\x0fmove_request_id\x18\x13 \x01(\x06R\rmoveRequestId\x12\x1a\n" +
 	"\brevision\x18\x14 \x01(\x03R\brevision\x12$\n" +
 	"\x0emin_next_epoch\x18\x15 \x01(\x04R\fminNextEpoch\x12!\n" +
-	"\fvacated_node\x18\x16 \x01(\tR\vvacatedNode\"7\n" +
+	"\fvacated_node\x18\x16 \x01(\tR\vvacatedNode\x12=\n" +
+	"\tdetection\x18\x17 \x01(\v2\x1f.epochvol.wire.FailureDetectionR\tdetection\"7\n" +
 	"\rSequenceRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"J\n" +
@@ -2183,7 +2793,7 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"is_scanned\x18\x05 \x01(\bR\tisScanned\x12!\n" +
 	"\frequired_end\x18\x06 \x01(\x04R\vrequiredEnd\x12'\n" +
-	"\x0fremaining_bytes\x18\a \x01(\x04R\x0eremainingBytes\"\xb7\x03\n" +
+	"\x0fremaining_bytes\x18\a \x01(\x04R\x0eremainingBytes\"\xf8\x05\n" +
 	"\x0fReplicaMetadata\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12!\n" +
 	"\fsealed_epoch\x18\x02 \x01(\x04R\vsealedEpoch\x12?\n" +
@@ -2192,10 +2802,19 @@ const file_records_proto_rawDesc = "" +
 	"\x05holes\x18\x05 \x03(\v2\x13.epochvol.wire.HoleR\x05holes\x12\x1d\n" +
 	"\n" +
 	"sealed_end\x18\x06 \x01(\x04R\tsealedEnd\x12R\n" +
-	"\fcut_horizons\x18\a \x03(\v2/.epochvol.wire.ReplicaMetadata.CutHorizonsEntryR\vcutHorizons\x1a>\n" +
+	"\fcut_horizons\x18\a \x03(\v2/.epochvol.wire.ReplicaMetadata.CutHorizonsEntryR\vcutHorizons\x12L\n" +
+	"\n" +
+	"owner_cuts\x18\b \x03(\v2-.epochvol.wire.ReplicaMetadata.OwnerCutsEntryR\townerCuts\x12X\n" +
+	"\x0earchive_copies\x18\t \x03(\v21.epochvol.wire.ReplicaMetadata.ArchiveCopiesEntryR\rarchiveCopies\x1a>\n" +
 	"\x10CutHorizonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbe\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aU\n" +
+	"\x0eOwnerCutsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.epochvol.wire.OwnerCutR\x05value:\x028\x01\x1a@\n" +
+	"\x12ArchiveCopiesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"\x85\x04\n" +
 	"\fNodeMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2209,7 +2828,8 @@ const file_records_proto_rawDesc = "" +
 	"\x0equorum_term_id\x18\t \x01(\x06R\fquorumTermId\x123\n" +
 	"\x15registration_position\x18\n" +
 	" \x01(\x04R\x14registrationPosition\x12@\n" +
-	"\x1cposition_before_registration\x18\v \x01(\x04R\x1apositionBeforeRegistration\"k\n" +
+	"\x1cposition_before_registration\x18\v \x01(\x04R\x1apositionBeforeRegistration\x12E\n" +
+	"\x0fowner_positions\x18\f \x03(\v2\x1c.epochvol.wire.OwnerPositionR\x0eownerPositions\"k\n" +
 	"\rExportCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -2246,34 +2866,43 @@ func file_records_proto_rawDescGZIP() []byte {
 }
 
 var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_records_proto_goTypes = []any{
-	(RegionState)(0),        // 0: epochvol.wire.RegionState
-	(Role)(0),               // 1: epochvol.wire.Role
-	(FollowerState)(0),      // 2: epochvol.wire.FollowerState
-	(*ClusterRecord)(nil),   // 3: epochvol.wire.ClusterRecord
-	(*CoordinatorTerm)(nil), // 4: epochvol.wire.CoordinatorTerm
-	(*RegionRecord)(nil),    // 5: epochvol.wire.RegionRecord
-	(*NodeRecord)(nil),      // 6: epochvol.wire.NodeRecord
-	(*FloorRecord)(nil),     // 7: epochvol.wire.FloorRecord
-	(*NameRecord)(nil),      // 8: epochvol.wire.NameRecord
-	(*Member)(nil),          // 9: epochvol.wire.Member
-	(*Follower)(nil),        // 10: epochvol.wire.Follower
-	(*VolumeRecord)(nil),    // 11: epochvol.wire.VolumeRecord
-	(*EpochEntry)(nil),      // 12: epochvol.wire.EpochEntry
-	(*SnapshotRecord)(nil),  // 13: epochvol.wire.SnapshotRecord
-	(*FailoverReport)(nil),  // 14: epochvol.wire.FailoverReport
-	(*GroupRecord)(nil),     // 15: epochvol.wire.GroupRecord
-	(*SequenceRange)(nil),   // 16: epochvol.wire.SequenceRange
-	(*SnapshotPin)(nil),     // 17: epochvol.wire.SnapshotPin
-	(*PendingSeal)(nil),     // 18: epochvol.wire.PendingSeal
-	(*Hole)(nil),            // 19: epochvol.wire.Hole
-	(*ReplicaMetadata)(nil), // 20: epochvol.wire.ReplicaMetadata
-	(*NodeMetadata)(nil),    // 21: epochvol.wire.NodeMetadata
-	(*ExportCatalog)(nil),   // 22: epochvol.wire.ExportCatalog
-	(*RequestRecord)(nil),   // 23: epochvol.wire.RequestRecord
-	nil,                     // 24: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
-	nil,                     // 25: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	(RegionState)(0),         // 0: epochvol.wire.RegionState
+	(Role)(0),                // 1: epochvol.wire.Role
+	(FollowerState)(0),       // 2: epochvol.wire.FollowerState
+	(*ClusterRecord)(nil),    // 3: epochvol.wire.ClusterRecord
+	(*CoordinatorTerm)(nil),  // 4: epochvol.wire.CoordinatorTerm
+	(*RegionRecord)(nil),     // 5: epochvol.wire.RegionRecord
+	(*NodeRecord)(nil),       // 6: epochvol.wire.NodeRecord
+	(*FloorRecord)(nil),      // 7: epochvol.wire.FloorRecord
+	(*NameRecord)(nil),       // 8: epochvol.wire.NameRecord
+	(*Member)(nil),           // 9: epochvol.wire.Member
+	(*Follower)(nil),         // 10: epochvol.wire.Follower
+	(*VolumeRecord)(nil),     // 11: epochvol.wire.VolumeRecord
+	(*EpochEntry)(nil),       // 12: epochvol.wire.EpochEntry
+	(*SnapshotRecord)(nil),   // 13: epochvol.wire.SnapshotRecord
+	(*FailoverReport)(nil),   // 14: epochvol.wire.FailoverReport
+	(*VolumeLoss)(nil),       // 15: epochvol.wire.VolumeLoss
+	(*OwnerCut)(nil),         // 16: epochvol.wire.OwnerCut
+	(*FailureDetection)(nil), // 17: epochvol.wire.FailureDetection
+	(*ClientLossRecord)(nil), // 18: epochvol.wire.ClientLossRecord
+	(*ClientLoss)(nil),       // 19: epochvol.wire.ClientLoss
+	(*ClientWriteList)(nil),  // 20: epochvol.wire.ClientWriteList
+	(*OwnerPosition)(nil),    // 21: epochvol.wire.OwnerPosition
+	(*GroupRecord)(nil),      // 22: epochvol.wire.GroupRecord
+	(*SequenceRange)(nil),    // 23: epochvol.wire.SequenceRange
+	(*SnapshotPin)(nil),      // 24: epochvol.wire.SnapshotPin
+	(*PendingSeal)(nil),      // 25: epochvol.wire.PendingSeal
+	(*Hole)(nil),             // 26: epochvol.wire.Hole
+	(*ReplicaMetadata)(nil),  // 27: epochvol.wire.ReplicaMetadata
+	(*NodeMetadata)(nil),     // 28: epochvol.wire.NodeMetadata
+	(*ExportCatalog)(nil),    // 29: epochvol.wire.ExportCatalog
+	(*RequestRecord)(nil),    // 30: epochvol.wire.RequestRecord
+	nil,                      // 31: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	nil,                      // 32: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	nil,                      // 33: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	nil,                      // 34: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: epochvol.wire.ClusterRecord.terms:type_name -> epochvol.wire.CoordinatorTerm
@@ -2282,26 +2911,36 @@ var file_records_proto_depIdxs = []int32{
 	9,  // 3: epochvol.wire.Follower.member:type_name -> epochvol.wire.Member
 	1,  // 4: epochvol.wire.Follower.role:type_name -> epochvol.wire.Role
 	2,  // 5: epochvol.wire.Follower.state:type_name -> epochvol.wire.FollowerState
-	24, // 6: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	31, // 6: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
 	9,  // 7: epochvol.wire.FailoverReport.old_owner:type_name -> epochvol.wire.Member
 	9,  // 8: epochvol.wire.FailoverReport.new_owner:type_name -> epochvol.wire.Member
-	9,  // 9: epochvol.wire.GroupRecord.owner:type_name -> epochvol.wire.Member
-	10, // 10: epochvol.wire.GroupRecord.followers:type_name -> epochvol.wire.Follower
-	12, // 11: epochvol.wire.GroupRecord.history:type_name -> epochvol.wire.EpochEntry
-	11, // 12: epochvol.wire.GroupRecord.volumes:type_name -> epochvol.wire.VolumeRecord
-	13, // 13: epochvol.wire.GroupRecord.snapshots:type_name -> epochvol.wire.SnapshotRecord
-	14, // 14: epochvol.wire.GroupRecord.reports:type_name -> epochvol.wire.FailoverReport
-	22, // 15: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
-	15, // 16: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
-	18, // 17: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
-	17, // 18: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
-	19, // 19: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
-	25, // 20: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 9: epochvol.wire.FailoverReport.volume_losses:type_name -> epochvol.wire.VolumeLoss
+	9,  // 10: epochvol.wire.FailoverReport.archive_holder:type_name -> epochvol.wire.Member
+	9,  // 11: epochvol.wire.FailoverReport.old_mirror:type_name -> epochvol.wire.Member
+	16, // 12: epochvol.wire.FailoverReport.owner_cut:type_name -> epochvol.wire.OwnerCut
+	19, // 13: epochvol.wire.ClientLossRecord.clients:type_name -> epochvol.wire.ClientLoss
+	9,  // 14: epochvol.wire.GroupRecord.owner:type_name -> epochvol.wire.Member
+	10, // 15: epochvol.wire.GroupRecord.followers:type_name -> epochvol.wire.Follower
+	12, // 16: epochvol.wire.GroupRecord.history:type_name -> epochvol.wire.EpochEntry
+	11, // 17: epochvol.wire.GroupRecord.volumes:type_name -> epochvol.wire.VolumeRecord
+	13, // 18: epochvol.wire.GroupRecord.snapshots:type_name -> epochvol.wire.SnapshotRecord
+	14, // 19: epochvol.wire.GroupRecord.reports:type_name -> epochvol.wire.FailoverReport
+	17, // 20: epochvol.wire.GroupRecord.detection:type_name -> epochvol.wire.FailureDetection
+	29, // 21: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	22, // 22: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
+	25, // 23: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
+	24, // 24: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
+	26, // 25: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
+	32, // 26: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	33, // 27: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	34, // 28: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	21, // 29: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	16, // 30: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -2309,13 +2948,15 @@ func file_records_proto_init() {
 	if File_records_proto != nil {
 		return
 	}
+	file_records_proto_msgTypes[11].OneofWrappers = []any{}
+	file_records_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
