@@ -73,6 +73,11 @@ func (s *stream) countExposedBytes(sequence store.Sequence) uint64 {
 	return s.owner.getEndBytes(sequence) - s.owner.getEndBytes(start)
 }
 
+func (o *owner) updateExposure() {
+	o.standby.updateExposedBytes()
+	o.witness.updateExposedBytes()
+}
+
 // updateExposedBytes charges the acknowledged log to the stream's link.
 func (s *stream) updateExposedBytes() {
 	if s != nil {

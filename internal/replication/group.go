@@ -26,6 +26,8 @@ type group struct {
 
 	// owner is not nil while this process serves the group.
 	owner *owner
+	// replyMark is that of the last owner in this process.
+	replyMark replyMark
 	// membership is the record's entry for this store, if it is a counted follower or a learner.
 	membership *wire.Follower
 	inbound    inboundStream

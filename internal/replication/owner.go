@@ -50,7 +50,7 @@ type owner struct {
 
 	isAcknowledgeScheduled, isAwaitingCommit, isAdmitting bool
 	lastThrottleTime                                      time.Duration
-	isInBreach                                            bool
+	lagState
 	// load is the last measurement for the coordinator, or nil.
 	load *wire.GroupLoad
 }
@@ -78,7 +78,7 @@ func (g *group) startOwner() {
 	o := &owner{
 		engine: e, group: g, epoch: g.getEpoch(), fork: g.end,
 		appended: g.horizon, durable: g.horizon, acknowledged: g.horizon, confirmed: g.horizon, logStart: g.horizon,
-		isLoading: g.horizon < g.end,
+		isLoading: g.horizon < g.end, lagState: g.createLagState(),
 	}
 	g.owner = o
 	e.owners = append(e.owners, o)
@@ -124,6 +124,8 @@ func (g *group) stopOwner() {
 		return
 	}
 	g.owner, o.isFenced = nil, true
+	g.replyMark = o.getReplyMark()
+	o.updateExposure()
 	for _, s := range o.listStreams() {
 		s.closeStream()
 	}
@@ -219,9 +221,6 @@ func (o *owner) getAgeAfter(sequence store.Sequence, now time.Duration) time.Dur
 	return now - o.getEntry(sequence+1).acknowledgeTime
 }
 
-// getLag returns the age of the oldest acknowledged write that no remote follower has confirmed.
-func (o *owner) getLag(now time.Duration) time.Duration { return o.getAgeAfter(o.confirmed, now) }
-
 // getHorizon returns the sequence at or below which overwritten versions may be discarded.
 func (o *owner) getHorizon() store.Sequence { return min(o.confirmed, o.acknowledged) }
 
@@ -303,8 +302,7 @@ func (o *owner) acknowledgeRequests(now time.Duration) {
 			break
 		}
 		o.acknowledged, entry.acknowledgeTime = sequence, now
-		o.standby.updateExposedBytes()
-		o.witness.updateExposedBytes()
+		o.updateExposure()
 		if request := entry.request; request != nil {
 			entry.request = nil
 			request.Epoch, request.Sequence = uint64(o.epoch), uint64(sequence)
@@ -337,14 +335,14 @@ func (o *owner) trimLog(now time.Duration) {
 	o.group.raiseHorizon(newStart)
 	for _, s := range [...]*stream{o.standby, o.learner} {
 		if s != nil && s.end < newStart && s.position >= o.logStart &&
-			o.engine.admission.retainedBytes < o.engine.options.MaxRetainedBytes/2 && o.getAgeAfter(s.end, now) < standbyRetentionTime {
+			o.engine.admission.retainedBytes < o.engine.options.MaxRetainedBytes/2 && o.getAgeAfter(s.end, now) < LossWindow {
 			newStart = s.end // A standby that is briefly behind continues from the log, without a hole.
 		}
 	}
 	// A follower that receives the log is not interrupted merely because another has confirmed first.
 	// A second copy slows the writers, so its backlog shrinks however old it is.
 	for _, s := range [...]*stream{o.standby, o.witness, o.learner} {
-		if s != nil && s.isFlowing() && s.position < newStart && (o.getAgeAfter(s.position, now) < standbyRetentionTime || s == o.findSecondCopy(now)) &&
+		if s != nil && s.isFlowing() && s.position < newStart && (o.getAgeAfter(s.position, now) < LossWindow || s == o.findSecondCopy(now)) &&
 			o.engine.admission.retainedBytes < o.engine.options.MaxRetainedBytes*3/4 {
 			newStart = s.position
 		}
@@ -374,16 +372,5 @@ func (o *owner) runTick(now time.Duration) {
 	o.resumeRequests()
 	o.log.releaseMemory()
 	o.waitingWrites.releaseMemory()
-	lag := o.getLag(now)
-	for _, s := range [...]*stream{o.standby, o.witness} {
-		if lag > stalledSessionTimeout && s != nil && s.isActive {
-			s.peer.sender.reopenIfStalled(now)
-		}
-	}
-	if lag > LossWindow && !o.isInBreach {
-		o.engine.metrics.LagBreachCount++
-		o.engine.logger.Error("the lag exceeds the loss window", "group", o.group.id, "volume", o.group.metadata.Record.Volumes[0].Name,
-			"lag_seconds", lag.Seconds(), "acknowledged", o.acknowledged, "confirmed", o.confirmed)
-	}
-	o.isInBreach = lag > LossWindow
+	o.monitorLag(now)
 }

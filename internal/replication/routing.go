@@ -60,6 +60,18 @@ func (o *owner) updateStreams(now time.Duration) {
 	}
 }
 
+// reopenStalledSessions acts on the sessions on which the group's unconfirmed log depends.
+func (o *owner) reopenStalledSessions(now time.Duration) {
+	if o.getAgeAfter(o.confirmed, now) <= stalledSessionTimeout {
+		return
+	}
+	for _, s := range [...]*stream{o.standby, o.witness} {
+		if s != nil && s.isActive {
+			s.peer.sender.reopenIfStalled(now)
+		}
+	}
+}
+
 // hasFormerStandby reports whether the witness is the only follower with a whole copy, and receives the log.
 // It continues to, so that a failover before the standby is complete has little to fetch.
 func (o *owner) hasFormerStandby() bool {

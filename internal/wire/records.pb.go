@@ -2242,6 +2242,8 @@ type ReplicaMetadata struct {
 	OwnerCuts map[uint64]*OwnerCut `protobuf:"bytes,8,rep,name=owner_cuts,json=ownerCuts,proto3" json:"owner_cuts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By the new epoch of a report: whether this node's copy of its lost writes is finished.
 	ArchiveCopies map[uint64]bool `protobuf:"bytes,9,rep,name=archive_copies,json=archiveCopies,proto3" json:"archive_copies,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Saved by an owner whose writes are slow to be confirmed. It only serves the reported lag.
+	ReplyMark     *ReplyMark `protobuf:"bytes,10,opt,name=reply_mark,json=replyMark,proto3" json:"reply_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2339,6 +2341,74 @@ func (x *ReplicaMetadata) GetArchiveCopies() map[uint64]bool {
 	return nil
 }
 
+func (x *ReplicaMetadata) GetReplyMark() *ReplyMark {
+	if x != nil {
+		return x.ReplyMark
+	}
+	return nil
+}
+
+// The unconfirmed writes of epoch through sequence had been answered for at least age_nanoseconds.
+type ReplyMark struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Epoch          uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequence       uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	AgeNanoseconds int64                  `protobuf:"varint,3,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReplyMark) Reset() {
+	*x = ReplyMark{}
+	mi := &file_records_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplyMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplyMark) ProtoMessage() {}
+
+func (x *ReplyMark) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplyMark.ProtoReflect.Descriptor instead.
+func (*ReplyMark) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ReplyMark) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ReplyMark) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ReplyMark) GetAgeNanoseconds() int64 {
+	if x != nil {
+		return x.AgeNanoseconds
+	}
+	return 0
+}
+
 // What a node stores about itself.
 type NodeMetadata struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2364,7 +2434,7 @@ type NodeMetadata struct {
 
 func (x *NodeMetadata) Reset() {
 	*x = NodeMetadata{}
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2446,7 @@ func (x *NodeMetadata) String() string {
 func (*NodeMetadata) ProtoMessage() {}
 
 func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2459,7 @@ func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMetadata.ProtoReflect.Descriptor instead.
 func (*NodeMetadata) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{25}
+	return file_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeMetadata) GetFormatVersion() uint32 {
@@ -2488,7 +2558,7 @@ type ExportCatalog struct {
 
 func (x *ExportCatalog) Reset() {
 	*x = ExportCatalog{}
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2570,7 @@ func (x *ExportCatalog) String() string {
 func (*ExportCatalog) ProtoMessage() {}
 
 func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2583,7 @@ func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCatalog.ProtoReflect.Descriptor instead.
 func (*ExportCatalog) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{26}
+	return file_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExportCatalog) GetVersion() uint64 {
@@ -2549,7 +2619,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2631,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2644,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{27}
+	return file_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RequestRecord) GetErrorCode() uint32 {
@@ -2793,7 +2863,7 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"is_scanned\x18\x05 \x01(\bR\tisScanned\x12!\n" +
 	"\frequired_end\x18\x06 \x01(\x04R\vrequiredEnd\x12'\n" +
-	"\x0fremaining_bytes\x18\a \x01(\x04R\x0eremainingBytes\"\xf8\x05\n" +
+	"\x0fremaining_bytes\x18\a \x01(\x04R\x0eremainingBytes\"\xb1\x06\n" +
 	"\x0fReplicaMetadata\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12!\n" +
 	"\fsealed_epoch\x18\x02 \x01(\x04R\vsealedEpoch\x12?\n" +
@@ -2805,7 +2875,10 @@ const file_records_proto_rawDesc = "" +
 	"\fcut_horizons\x18\a \x03(\v2/.epochvol.wire.ReplicaMetadata.CutHorizonsEntryR\vcutHorizons\x12L\n" +
 	"\n" +
 	"owner_cuts\x18\b \x03(\v2-.epochvol.wire.ReplicaMetadata.OwnerCutsEntryR\townerCuts\x12X\n" +
-	"\x0earchive_copies\x18\t \x03(\v21.epochvol.wire.ReplicaMetadata.ArchiveCopiesEntryR\rarchiveCopies\x1a>\n" +
+	"\x0earchive_copies\x18\t \x03(\v21.epochvol.wire.ReplicaMetadata.ArchiveCopiesEntryR\rarchiveCopies\x127\n" +
+	"\n" +
+	"reply_mark\x18\n" +
+	" \x01(\v2\x18.epochvol.wire.ReplyMarkR\treplyMark\x1a>\n" +
 	"\x10CutHorizonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aU\n" +
@@ -2814,7 +2887,11 @@ const file_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x17.epochvol.wire.OwnerCutR\x05value:\x028\x01\x1a@\n" +
 	"\x12ArchiveCopiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"\x85\x04\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"f\n" +
+	"\tReplyMark\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
+	"\x0fage_nanoseconds\x18\x03 \x01(\x03R\x0eageNanoseconds\"\x85\x04\n" +
 	"\fNodeMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2866,7 +2943,7 @@ func file_records_proto_rawDescGZIP() []byte {
 }
 
 var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_records_proto_goTypes = []any{
 	(RegionState)(0),         // 0: epochvol.wire.RegionState
 	(Role)(0),                // 1: epochvol.wire.Role
@@ -2896,13 +2973,14 @@ var file_records_proto_goTypes = []any{
 	(*PendingSeal)(nil),      // 25: epochvol.wire.PendingSeal
 	(*Hole)(nil),             // 26: epochvol.wire.Hole
 	(*ReplicaMetadata)(nil),  // 27: epochvol.wire.ReplicaMetadata
-	(*NodeMetadata)(nil),     // 28: epochvol.wire.NodeMetadata
-	(*ExportCatalog)(nil),    // 29: epochvol.wire.ExportCatalog
-	(*RequestRecord)(nil),    // 30: epochvol.wire.RequestRecord
-	nil,                      // 31: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
-	nil,                      // 32: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	nil,                      // 33: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	nil,                      // 34: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	(*ReplyMark)(nil),        // 28: epochvol.wire.ReplyMark
+	(*NodeMetadata)(nil),     // 29: epochvol.wire.NodeMetadata
+	(*ExportCatalog)(nil),    // 30: epochvol.wire.ExportCatalog
+	(*RequestRecord)(nil),    // 31: epochvol.wire.RequestRecord
+	nil,                      // 32: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	nil,                      // 33: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	nil,                      // 34: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	nil,                      // 35: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: epochvol.wire.ClusterRecord.terms:type_name -> epochvol.wire.CoordinatorTerm
@@ -2911,7 +2989,7 @@ var file_records_proto_depIdxs = []int32{
 	9,  // 3: epochvol.wire.Follower.member:type_name -> epochvol.wire.Member
 	1,  // 4: epochvol.wire.Follower.role:type_name -> epochvol.wire.Role
 	2,  // 5: epochvol.wire.Follower.state:type_name -> epochvol.wire.FollowerState
-	31, // 6: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	32, // 6: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
 	9,  // 7: epochvol.wire.FailoverReport.old_owner:type_name -> epochvol.wire.Member
 	9,  // 8: epochvol.wire.FailoverReport.new_owner:type_name -> epochvol.wire.Member
 	15, // 9: epochvol.wire.FailoverReport.volume_losses:type_name -> epochvol.wire.VolumeLoss
@@ -2926,21 +3004,22 @@ var file_records_proto_depIdxs = []int32{
 	13, // 18: epochvol.wire.GroupRecord.snapshots:type_name -> epochvol.wire.SnapshotRecord
 	14, // 19: epochvol.wire.GroupRecord.reports:type_name -> epochvol.wire.FailoverReport
 	17, // 20: epochvol.wire.GroupRecord.detection:type_name -> epochvol.wire.FailureDetection
-	29, // 21: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	30, // 21: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
 	22, // 22: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
 	25, // 23: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
 	24, // 24: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
 	26, // 25: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
-	32, // 26: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	33, // 27: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	34, // 28: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
-	21, // 29: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	16, // 30: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	33, // 26: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	34, // 27: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	35, // 28: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	28, // 29: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
+	21, // 30: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	16, // 31: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -2956,7 +3035,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

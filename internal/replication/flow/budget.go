@@ -1,0 +1,96 @@
+// Package flow decides when a write may be acknowledged before another region has confirmed it, and
+// how much log may be in flight. It has no I/O and no clock: time is a parameter.
+//
+// A link's backlog is what it must deliver before a write that is acknowledged now: the bytes in
+// flight, acknowledged or not, and the acknowledged bytes that are not sent yet. There is one rule:
+//
+//	A write is acknowledged early only if the backlog, with that write, fits in the link's budget.
+//
+// The budget is what the link delivers in BudgetTime, or what is left of the node's MinBudgetBytes
+// if that is more. Bytes that are acknowledged and not confirmed are called exposed.
+package flow
+
+import (
+	"fmt"
+	"time"
+)
+
+// Node holds the sums over the groups and links of one node. The zero value is ready to use.
+type Node struct {
+	exposedBytes        uint64
+	measuredBudgetBytes uint64
+}
+
+// Share is one group's part of a link's load.
+type Share struct {
+	ExposedBytes uint64
+	// UnsentBytes is the part of ExposedBytes that the link has yet to send.
+	UnsentBytes uint64
+}
+
+// Write describes the next write of a group that awaits its acknowledgement.
+type Write struct {
+	// UnsentBytes is what the acknowledgement would add to the link's backlog.
+	UnsentBytes uint64
+	// GroupBytes is the group's other unconfirmed log, acknowledged or not.
+	GroupBytes uint64
+}
+
+// ReplaceExposedBytes changes one group's part of the node's exposed bytes.
+func (n *Node) ReplaceExposedBytes(previousBytes, nextBytes uint64) {
+	replaceTerm(&n.exposedBytes, previousBytes, nextBytes)
+}
+
+// ReplaceShare changes one group's part of the link's load.
+func (l *Link) ReplaceShare(previous, next Share) {
+	replaceTerm(&l.load.ExposedBytes, previous.ExposedBytes, next.ExposedBytes)
+	replaceTerm(&l.load.UnsentBytes, previous.UnsentBytes, next.UnsentBytes)
+}
+
+// GetExposedBytes returns the sum over the link's shares.
+func (l *Link) GetExposedBytes() uint64 { return l.load.ExposedBytes }
+
+// CanAcknowledge reports whether write fits in the budget. Beyond heavyFraction of the measured
+// budget, a group must leave as much free as it has outstanding, so the heaviest groups stop first.
+func (l *Link) CanAcknowledge(write Write, now time.Duration) bool {
+	backlogBytes := l.GetInFlightBytes() + l.load.UnsentBytes + write.UnsentBytes
+	if float64(backlogBytes) <= heavyFraction*float64(l.measuredBudgetBytes) {
+		return true
+	}
+	return backlogBytes+write.GroupBytes <= max(l.measuredBudgetBytes, l.getMinBudgetBytes(now))
+}
+
+// getMinBudgetBytes returns the part of MinBudgetBytes that the node's other links do not use.
+func (l *Link) getMinBudgetBytes(now time.Duration) uint64 {
+	if now < l.suspensionDeadline {
+		return 0
+	}
+	otherExposedBytes := subtractSaturating(l.node.exposedBytes, l.load.ExposedBytes)
+	otherBudgetBytes := l.node.measuredBudgetBytes - l.measuredBudgetBytes
+	usedBytes := subtractSaturating(otherExposedBytes, otherBudgetBytes)
+	return subtractSaturating(MinBudgetBytes, usedBytes)
+}
+
+// DetectStall suspends the minimum budget if a batch had waited StallTimeout at contactTime, when
+// the peer was last heard. The link then lacks the bandwidth on which that budget relies.
+func (l *Link) DetectStall(contactTime time.Duration) {
+	if len(l.batches) > 0 && contactTime-l.batches[0].sendTime > StallTimeout {
+		l.suspensionDeadline = max(l.suspensionDeadline, contactTime+suspensionTime)
+	}
+}
+
+// InheritSuspension applies the suspension of previous to l, which takes over its load.
+func (l *Link) InheritSuspension(previous *Link) {
+	l.suspensionDeadline = max(l.suspensionDeadline, previous.suspensionDeadline)
+}
+
+func replaceTerm(sum *uint64, previous, next uint64) {
+	if previous > *sum {
+		panic(fmt.Sprintf("flow: term=%d exceeds sum=%d", previous, *sum))
+	}
+	*sum = *sum - previous + next
+}
+
+func subtractSaturating(minuend, subtrahend uint64) uint64 {
+	return minuend - min(minuend, subtrahend)
+}

@@ -1,0 +1,36 @@
+package flow
+
+import "time"
+
+// These constants govern the loss window. journal/flow.md explains the values.
+const (
+	// LossWindow is the promised bound of the lag.
+	LossWindow = 5 * time.Second
+	// BudgetTime is how long a link may need for its backlog at its measured rate. At a sixteenth
+	// of that rate it needs 4 s, which leaves 1 s of LossWindow for the witness to take over.
+	BudgetTime = 250 * time.Millisecond
+	// MinBudgetBytes is the budget that needs no measured rate. It takes 3.1 s at the documented
+	// minimum of 0.5 MB/s. The links of a node share it.
+	MinBudgetBytes = 1536 << 10
+	// heavyFraction of the measured budget is open to any group, and the rest only to light ones.
+	heavyFraction = 0.75
+	// averagingTime is the time constant of a link's measurements.
+	averagingTime = 500 * time.Millisecond
+
+	// The window is what a link delivers in one round trip plus QueueTime, plus MinWindowBytes.
+	// That time is below BudgetTime, so a full window leaves budget for light groups.
+	QueueTime      = 110 * time.Millisecond
+	MinWindowBytes = 128 << 10
+	// The window of a link within the region, which has no budget.
+	localWindowTime     = 20 * time.Millisecond
+	minLocalWindowBytes = 4 << 20
+
+	// A follower that confirms nothing for SilenceTimeout plus two round trips is unresponsive.
+	SilenceTimeout = 400 * time.Millisecond
+	// A group with a lag of StallTimeout acknowledges nothing. A link on which a batch waits that
+	// long has no minimum budget for suspensionTime.
+	StallTimeout   = time.Second
+	suspensionTime = 10 * time.Second
+	// A follower that lacks a write acknowledged MaxFollowerLag ago is not current.
+	MaxFollowerLag = 2 * time.Second
+)
