@@ -36,6 +36,9 @@ var (
 	ErrUnknownExport = errors.New("unknown export")     // NBD_REP_ERR_UNKNOWN
 	ErrExportRefused = errors.New("export refused")     // NBD_REP_ERR_POLICY
 	ErrUnavailable   = errors.New("export unavailable") // NBD_REP_ERR_SHUTDOWN
+	// ErrOutcomeUnknown means that the server cannot tell which of the writes that the client
+	// would resend have taken effect.
+	ErrOutcomeUnknown = errors.New("the outcome of the unanswered writes is unknown")
 )
 
 // Extent is one run of a block status reply.
@@ -54,6 +57,9 @@ type Request struct {
 	// Data is the payload of a write or the result of a read. The server allocates a write's
 	// payload and never reuses it, so the export may retain it. The export sets a read's result.
 	Data []byte
+	// WriteNumber identifies a write, trim or write-zeroes among the connections of a session, or is 0.
+	// The client has the reply to every number below OldestUnanswered. Both need the resend option.
+	WriteNumber, OldestUnanswered uint64
 
 	// Extents is the result of CommandBlockStatus. It starts at Offset and may end before the request does.
 	Extents []Extent
@@ -78,6 +84,9 @@ type ClientInfo struct {
 	// SessionID and ConnectionNumber come from the private session option, and are 0 without it.
 	// A connection replaces every connection with the same SessionID and a lower ConnectionNumber.
 	SessionID, ConnectionNumber uint64
+	// MinResentSequence comes from the private resend option. No earlier attempt of a write that
+	// the connection resends has a lower sequence. It is 0 if the connection resends no write.
+	MinResentSequence uint64
 }
 
 // ExportInfo describes an export to a client.

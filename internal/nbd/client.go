@@ -29,10 +29,11 @@ var ErrQueueFull = errors.New("too many pending requests")
 type Client struct {
 	socket net.Conn
 	// stream is socket, or the TLS connection over it.
-	stream         net.Conn
-	info           ExportInfo
-	hasSequences   bool
-	hasBlockStatus bool
+	stream          net.Conn
+	info            ExportInfo
+	hasSequences    bool
+	hasBlockStatus  bool
+	hasWriteNumbers bool
 
 	reader, writer *reactor.Fiber
 	closed         chan struct{}
@@ -53,13 +54,14 @@ type requestSlot struct {
 
 func startClient(socket net.Conn, handshake *clientHandshake) *Client {
 	client := &Client{
-		socket:         socket,
-		stream:         handshake.stream,
-		info:           handshake.info,
-		hasSequences:   handshake.hasSequences,
-		hasBlockStatus: handshake.hasBlockStatus,
-		closed:         make(chan struct{}),
-		unsent:         new(outputBatch),
+		socket:          socket,
+		stream:          handshake.stream,
+		info:            handshake.info,
+		hasSequences:    handshake.hasSequences,
+		hasBlockStatus:  handshake.hasBlockStatus,
+		hasWriteNumbers: handshake.hasWriteNumbers,
+		closed:          make(chan struct{}),
+		unsent:          new(outputBatch),
 	}
 	client.reader, client.writer = reactor.GetFibers(socket)
 	go client.runConnection()
@@ -104,6 +106,7 @@ func (c *Client) enqueueRequest(request *Request) error {
 	}
 	request.Err, request.Epoch, request.Sequence, request.Extents = nil, 0, 0, nil
 	header := requestHeader{command: request.Command, offset: request.Offset, length: request.Length}
+	header.writeNumber, header.oldestUnanswered = request.WriteNumber, request.OldestUnanswered
 	if request.IsFUA {
 		header.flags = flagFUA
 	}
@@ -128,7 +131,7 @@ func (c *Client) enqueueRequest(request *Request) error {
 	if len(c.unsent.headers) == 0 {
 		c.writer.SendWakeup()
 	}
-	c.unsent.headers = appendRequestHeader(c.unsent.headers, header)
+	c.unsent.headers = appendRequestHeader(c.unsent.headers, header, c.hasWriteNumbers)
 	if request.Command == CommandWrite {
 		c.unsent.appendPayload(request.Data)
 	}
@@ -194,7 +197,7 @@ func (c *Client) Close() error {
 	c.mutex.Lock()
 	if c.closeError == nil && len(c.freeSlotIndexes) == len(c.slots) {
 		c.closeError = fmt.Errorf("%w: %w", ErrDisconnected, net.ErrClosed)
-		c.unsent.headers = appendRequestHeader(c.unsent.headers, requestHeader{command: commandDisconnect})
+		c.unsent.headers = appendRequestHeader(c.unsent.headers, requestHeader{command: commandDisconnect}, c.hasWriteNumbers)
 		c.mutex.Unlock()
 		_ = c.socket.SetDeadline(time.Now().Add(disconnectTimeout))
 		c.writer.SendWakeup()

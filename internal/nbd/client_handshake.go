@@ -25,6 +25,10 @@ type DialOptions struct {
 	TLSConfig *tls.Config
 	// SessionID and ConnectionNumber become the server's ClientInfo. SessionID 0 replaces no connection.
 	SessionID, ConnectionNumber uint64
+	// UseWriteNumbers negotiates the resend option, with which the server gets MinResentSequence in its
+	// ClientInfo and each request's WriteNumber. A server that refuses the option gets neither.
+	UseWriteNumbers   bool
+	MinResentSequence uint64
 	// UseBlockStatus negotiates structured replies and base:allocation, which CommandBlockStatus requires.
 	UseBlockStatus bool
 	// DialContext replaces net.Dialer.DialContext.
@@ -32,7 +36,7 @@ type DialOptions struct {
 }
 
 // HandshakeError is the server's refusal of an option. With errors.Is it matches ErrUnknownExport,
-// ErrExportRefused or ErrUnavailable.
+// ErrExportRefused, ErrUnavailable or ErrOutcomeUnknown.
 type HandshakeError struct {
 	// Message is the server's text.
 	Message   string
@@ -52,6 +56,8 @@ func (e *HandshakeError) Unwrap() error {
 		return ErrUnknownExport
 	case replyErrorShutdown:
 		return ErrUnavailable
+	case replyErrorOutcomeUnknown:
+		return ErrOutcomeUnknown
 	default:
 		return ErrExportRefused
 	}
@@ -101,9 +107,10 @@ type clientHandshake struct {
 	uri     URI
 	options DialOptions
 
-	info           ExportInfo
-	hasSequences   bool
-	hasBlockStatus bool
+	info            ExportInfo
+	hasSequences    bool
+	hasBlockStatus  bool
+	hasWriteNumbers bool
 }
 
 func (h *clientHandshake) negotiateExport() error {
@@ -132,6 +139,11 @@ func (h *clientHandshake) negotiateExport() error {
 		return err
 	}
 	h.hasSequences = refusal == nil
+	if h.options.UseWriteNumbers {
+		if err := h.negotiateWriteNumbers(); err != nil {
+			return err
+		}
+	}
 	if h.options.UseBlockStatus {
 		if err := h.negotiateBlockStatus(); err != nil {
 			return err
@@ -156,6 +168,14 @@ func (h *clientHandshake) startTLS() error {
 	// The first write performs the TLS handshake.
 	h.stream = tls.Client(&reactor.BatchingConnection{Conn: h.stream}, tlsConfig)
 	return nil
+}
+
+func (h *clientHandshake) negotiateWriteNumbers() error {
+	data := byteOrder.AppendUint32(nil, resendOptionVersion)
+	data = byteOrder.AppendUint64(data, h.options.MinResentSequence)
+	_, refusal, err := h.exchangeOption(optionResend, data)
+	h.hasWriteNumbers = refusal == nil
+	return err
 }
 
 func (h *clientHandshake) negotiateBlockStatus() error {

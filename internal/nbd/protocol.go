@@ -1,5 +1,5 @@
 // Package nbd implements the Network Block Device protocol: a server over a Backend, and a
-// pipelined client. docs/nbd.md lists the features, the limits and the private session option.
+// pipelined client. docs/nbd.md lists the features, the limits and the private options.
 //
 // Every integer on the wire is big-endian.
 package nbd
@@ -32,8 +32,12 @@ const (
 	chunkHeaderBytes       = 20 // magic(4) flags(2) type(2) cookie(8) length(4)
 	sequenceReplyBytes     = 32 // magic(4) error(4) cookie(8) epoch(8) sequence(8)
 	sessionOptionBytes     = 20 // version(4) sessionID(8) connectionNumber(8)
+	resendOptionBytes      = 12 // version(4) minResentSequence(8)
+	// After optionResend, writeNumber(8) oldestUnanswered(8) end every request header.
+	numberedRequestHeaderBytes = requestHeaderBytes + 16
 
 	sessionOptionVersion = 1
+	resendOptionVersion  = 1
 	maxOptionBytes       = 16 << 10
 	maxStringBytes       = 4096
 	preferredBlockBytes  = 4096
@@ -56,8 +60,9 @@ const (
 	optionStructuredReply uint32 = 8
 	optionListMetaContext uint32 = 9
 	optionSetMetaContext  uint32 = 10
-	// optionSession is private.
+	// optionSession and optionResend are private.
 	optionSession uint32 = 0x45505653 // "EPVS"
+	optionResend  uint32 = 0x4550564e // "EPVN"
 )
 
 const (
@@ -74,6 +79,8 @@ const (
 	replyErrorUnknown            = replyErrorBit | 6
 	replyErrorShutdown           = replyErrorBit | 7
 	replyErrorTooBig             = replyErrorBit | 9
+	// replyErrorOutcomeUnknown is private: it is sent only after optionResend.
+	replyErrorOutcomeUnknown = replyErrorBit | optionResend
 )
 
 const (
@@ -197,18 +204,26 @@ type requestHeader struct {
 	cookie  uint64
 	offset  uint64
 	length  uint32
+	// These are on the wire only after optionResend.
+	writeNumber, oldestUnanswered uint64
 }
 
-func appendRequestHeader(buffer []byte, header requestHeader) []byte {
+func appendRequestHeader(buffer []byte, header requestHeader, hasWriteNumbers bool) []byte {
 	buffer = byteOrder.AppendUint32(buffer, magicRequest)
 	buffer = byteOrder.AppendUint16(buffer, header.flags)
 	buffer = byteOrder.AppendUint16(buffer, uint16(header.command))
 	buffer = byteOrder.AppendUint64(buffer, header.cookie)
 	buffer = byteOrder.AppendUint64(buffer, header.offset)
-	return byteOrder.AppendUint32(buffer, header.length)
+	buffer = byteOrder.AppendUint32(buffer, header.length)
+	if hasWriteNumbers {
+		buffer = byteOrder.AppendUint64(buffer, header.writeNumber)
+		buffer = byteOrder.AppendUint64(buffer, header.oldestUnanswered)
+	}
+	return buffer
 }
 
-func parseRequestHeader(encoded *[requestHeaderBytes]byte) (requestHeader, error) {
+// parseRequestHeader requires zeros after a header without write numbers.
+func parseRequestHeader(encoded *[numberedRequestHeaderBytes]byte) (requestHeader, error) {
 	if magic := byteOrder.Uint32(encoded[:]); magic != magicRequest {
 		return requestHeader{}, fmt.Errorf("%w: request magic=%#x", ErrProtocol, magic)
 	}
@@ -218,6 +233,9 @@ func parseRequestHeader(encoded *[requestHeaderBytes]byte) (requestHeader, error
 		cookie:  byteOrder.Uint64(encoded[8:]),
 		offset:  byteOrder.Uint64(encoded[16:]),
 		length:  byteOrder.Uint32(encoded[24:]),
+
+		writeNumber:      byteOrder.Uint64(encoded[28:]),
+		oldestUnanswered: byteOrder.Uint64(encoded[36:]),
 	}, nil
 }
 

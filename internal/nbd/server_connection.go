@@ -47,6 +47,14 @@ type negotiatedFeatures struct {
 	hasStructuredReplies bool
 	hasBlockStatus       bool
 	hasSequences         bool
+	hasWriteNumbers      bool
+}
+
+func (f negotiatedFeatures) getRequestHeaderBytes() int {
+	if f.hasWriteNumbers {
+		return numberedRequestHeaderBytes
+	}
+	return requestHeaderBytes
 }
 
 // serverRequest is never reused, since the export may still reference it after its completion.

@@ -92,10 +92,13 @@ func (h *serverHandshake) refuseOption(replyType uint32, format string, argument
 
 func (h *serverHandshake) reportBackendError(err error) {
 	replyType := replyErrorShutdown
-	if errors.Is(err, ErrUnknownExport) {
+	switch {
+	case errors.Is(err, ErrUnknownExport):
 		replyType = replyErrorUnknown
-	} else if errors.Is(err, ErrExportRefused) {
+	case errors.Is(err, ErrExportRefused):
 		replyType = replyErrorPolicy
+	case errors.Is(err, ErrOutcomeUnknown):
+		replyType = replyErrorOutcomeUnknown
 	}
 	h.refuseOption(replyType, "%v", err)
 }
@@ -152,6 +155,8 @@ func (h *serverHandshake) handleOption(ctx context.Context, data []byte) error {
 		h.handleMetaContext(data)
 	case option == optionSession:
 		h.handleSession(data)
+	case option == optionResend:
+		h.handleResend(data)
 	default:
 		h.refuseOption(replyErrorUnsupported, "option %d is not supported", option)
 	}
@@ -187,16 +192,31 @@ func (h *serverHandshake) startTLS(ctx context.Context) error {
 	return nil
 }
 
-func (h *serverHandshake) handleSession(data []byte) {
+// answerPrivateOption acknowledges or refuses an option that starts with its version.
+func (h *serverHandshake) answerPrivateOption(name string, data []byte, version uint32, length int) (isAccepted bool) {
 	switch {
-	case len(data) >= 4 && byteOrder.Uint32(data) != sessionOptionVersion:
-		h.refuseOption(replyErrorUnsupported, "session option has version=%d, expected %d", byteOrder.Uint32(data), sessionOptionVersion)
-	case len(data) != sessionOptionBytes:
-		h.refuseOption(replyErrorInvalid, "session option has length=%d, expected %d", len(data), sessionOptionBytes)
+	case len(data) >= 4 && byteOrder.Uint32(data) != version:
+		h.refuseOption(replyErrorUnsupported, "%s option has version=%d, expected %d", name, byteOrder.Uint32(data), version)
+	case len(data) != length:
+		h.refuseOption(replyErrorInvalid, "%s option has length=%d, expected %d", name, len(data), length)
 	default:
+		h.appendOptionReply(replyAck, nil)
+		return true
+	}
+	return false
+}
+
+func (h *serverHandshake) handleSession(data []byte) {
+	if h.answerPrivateOption("session", data, sessionOptionVersion, sessionOptionBytes) {
 		h.client.SessionID, h.client.ConnectionNumber = byteOrder.Uint64(data[4:]), byteOrder.Uint64(data[12:])
 		h.features.hasSequences = true
-		h.appendOptionReply(replyAck, nil)
+	}
+}
+
+func (h *serverHandshake) handleResend(data []byte) {
+	if h.answerPrivateOption("resend", data, resendOptionVersion, resendOptionBytes) {
+		h.client.MinResentSequence = byteOrder.Uint64(data[4:])
+		h.features.hasWriteNumbers = true
 	}
 }
 

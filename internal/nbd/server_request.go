@@ -9,7 +9,7 @@ import (
 type requestDecoder struct {
 	connection *connection
 
-	header      [requestHeaderBytes]byte
+	header      [numberedRequestHeaderBytes]byte
 	headerBytes int
 	// partial is the write whose payload lacks missingBytes. If it has an Err, the payload is discarded.
 	partial      *serverRequest
@@ -50,8 +50,9 @@ func (d *requestDecoder) decodeBytes(input []byte) (err error) {
 			}
 			err = d.advancePayload(byteCount)
 		} else {
-			byteCount = copy(d.header[d.headerBytes:], input)
-			if d.headerBytes += byteCount; d.headerBytes == requestHeaderBytes {
+			header := d.header[:d.connection.features.getRequestHeaderBytes()]
+			byteCount = copy(header[d.headerBytes:], input)
+			if d.headerBytes += byteCount; d.headerBytes == len(header) {
 				d.headerBytes, d.deadline = 0, time.Time{}
 				err = d.startRequest()
 			}
@@ -90,6 +91,9 @@ func (d *requestDecoder) startRequest() error {
 			Offset:  header.offset,
 			Length:  header.length,
 			Err:     refusal,
+
+			WriteNumber:      header.writeNumber,
+			OldestUnanswered: header.oldestUnanswered,
 		},
 		header:     header,
 		usage:      usage,
@@ -162,7 +166,7 @@ func validateRequest(header requestHeader, info ExportInfo, features negotiatedF
 		return ErrInvalid
 	}
 	switch {
-	case header.flags&^allowedFlags != 0:
+	case header.flags&^allowedFlags != 0, header.oldestUnanswered > header.writeNumber:
 		return ErrInvalid
 	case header.command == CommandFlush:
 		if header.offset != 0 || header.length != 0 {

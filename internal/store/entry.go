@@ -3,6 +3,8 @@ package store
 import (
 	"encoding/binary"
 	"sync/atomic"
+
+	"github.com/epochvol/epochvol/internal/receipt"
 )
 
 // blockReference is the address and the checksum of one stored block.
@@ -25,6 +27,7 @@ type entry struct {
 	epoch           Epoch
 	offset, length  uint64
 	unixNanoseconds int64
+	origin          receipt.Origin
 	volume          VolumeID
 	kind            RecordKind
 	// record holds the data until it is committed, and then as a cache.
@@ -38,7 +41,7 @@ type entry struct {
 func newEntry(record *Record) *entry {
 	e := &entry{
 		sequence: record.Sequence, epoch: record.Epoch, offset: record.Offset, length: record.Length,
-		unixNanoseconds: record.UnixNanoseconds, volume: record.Volume, kind: record.Kind,
+		unixNanoseconds: record.UnixNanoseconds, volume: record.Volume, kind: record.Kind, origin: record.Origin,
 	}
 	e.record.Store(record)
 	return e
@@ -48,7 +51,7 @@ func newEntry(record *Record) *entry {
 func (e *entry) getHeader() Record {
 	return Record{
 		Sequence: e.sequence, Epoch: e.epoch, Kind: e.kind, Volume: e.volume,
-		Offset: e.offset, Length: e.length, UnixNanoseconds: e.unixNanoseconds,
+		Offset: e.offset, Length: e.length, UnixNanoseconds: e.unixNanoseconds, Origin: e.origin,
 	}
 }
 
@@ -110,13 +113,25 @@ func (e *entry) isAddressable() bool {
 		e.getLayout().countDataBlocks() <= maxRecordBytes/BlockSizeBytes
 }
 
-const minEncodedEntryBytes = 7
+const (
+	minEncodedEntryBytes = 7
+	// flagHasOrigin is added to an encoded kind.
+	flagHasOrigin = 1 << 6
+)
 
-// appendEntry encodes the integers kind, sequence, epoch, volume, offset, length and time, then
-// for each block of data its checksum(4) and, if hasLocations, the integer location.
+// appendEntry encodes the integers kind, sequence, epoch, volume, offset, length and time. With
+// flagHasOrigin, the integers session ID, number and number minus oldest unanswered follow. Then comes,
+// for each block of data, its checksum(4) and, if hasLocations, the integer location.
 func appendEntry(buffer []byte, e *entry, hasLocations bool) []byte {
-	buffer = appendIntegers(buffer, uint64(e.kind), uint64(e.sequence), uint64(e.epoch), uint64(e.volume),
+	kind := uint64(e.kind)
+	if e.origin.SessionID != 0 {
+		kind |= flagHasOrigin
+	}
+	buffer = appendIntegers(buffer, kind, uint64(e.sequence), uint64(e.epoch), uint64(e.volume),
 		e.offset, e.length, uint64(e.unixNanoseconds))
+	if origin := e.origin; origin.SessionID != 0 {
+		buffer = appendIntegers(buffer, origin.SessionID, origin.Number, origin.Number-origin.OldestUnanswered)
+	}
 	for _, block := range e.blocks {
 		buffer = byteOrder.AppendUint32(buffer, block.checksum)
 		if hasLocations {
@@ -130,6 +145,11 @@ func (d *decoder) readEntry(hasLocations bool) *entry {
 	e := &entry{
 		kind: RecordKind(d.readInteger()), sequence: Sequence(d.readInteger()), epoch: Epoch(d.readInteger()),
 		volume: VolumeID(d.readInteger()), offset: d.readInteger(), length: d.readInteger(), unixNanoseconds: int64(d.readInteger()),
+	}
+	if e.kind&flagHasOrigin != 0 {
+		e.kind &^= flagHasOrigin
+		e.origin = receipt.Origin{SessionID: d.readInteger(), Number: d.readInteger()}
+		e.origin.OldestUnanswered = e.origin.Number - d.readInteger()
 	}
 	blockCount := e.getLayout().countDataBlocks()
 	if d.requireCondition(e.isAddressable() && blockCount <= uint64(len(d.data)/4), "record"); d.err != nil {

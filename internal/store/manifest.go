@@ -1,7 +1,7 @@
 package store
 
 // manifest is the applied state without the index pages. It is encoded as integers in the order
-// of the fields, with the length before each list.
+// of the fields, with the length before each list. The receipts of the replicas follow.
 type manifest struct {
 	position Position
 	// frameNumber and commitNumber are those of the first frame to replay.
@@ -38,7 +38,7 @@ func (m *manifest) encodeManifest() []byte {
 	for _, r := range m.replicas {
 		buffer = appendReplica(buffer, r)
 	}
-	return buffer
+	return appendManifestReceipts(buffer, m.replicas)
 }
 
 func decodeManifest(data []byte) (*manifest, error) {
@@ -54,6 +54,7 @@ func decodeManifest(data []byte) (*manifest, error) {
 	for count := d.readCount(1); count > 0 && d.err == nil; count-- {
 		m.replicas = append(m.replicas, d.readReplica())
 	}
+	d.readManifestReceipts(m.replicas)
 	d.requireCondition(len(d.data) == 0, "manifest length")
 	return m, d.err
 }

@@ -3,6 +3,8 @@ package store
 import (
 	"fmt"
 	"slices"
+
+	"github.com/epochvol/epochvol/internal/receipt"
 )
 
 // Mutations never block and do no I/O. Readers see them at once. A crash keeps a prefix of them
@@ -22,6 +24,7 @@ const (
 	mutationDeleteReplica
 	mutationSetMetadata
 	mutationRepairBlock
+	mutationMergeReceipts
 )
 
 // mutationOverheadBytes is what a mutation or a record counts for in a size limit, besides its data.
@@ -43,6 +46,7 @@ type mutationDetails struct {
 	entries  []*entry
 	pins     []Sequence
 	metadata []byte
+	receipts *receipt.Table
 }
 
 // AppendRecord adds record, whose Sequence must follow the replica's end, to the tail.
@@ -219,6 +223,8 @@ func appendMutation(buffer []byte, m *mutation) []byte {
 		return appendIntegerList(buffer, m.details.pins)
 	case mutationSetMetadata:
 		return appendByteString(buffer, m.details.metadata)
+	case mutationMergeReceipts:
+		return appendIntegerList(buffer, m.details.receipts.EncodeTable())
 	default:
 		return appendIntegers(buffer, uint64(m.sequence), m.argument)
 	}
@@ -240,6 +246,8 @@ func decodeMutations(payload []byte, locations []location) ([]mutation, error) {
 			m.details = &mutationDetails{pins: readIntegerList[Sequence](d)}
 		case mutationSetMetadata:
 			m.details = &mutationDetails{metadata: d.readByteString()}
+		case mutationMergeReceipts:
+			m.details = &mutationDetails{receipts: new(d.readReceipts())}
 		default:
 			d.requireCondition(m.kind >= mutationAppend && m.kind <= mutationRepairBlock, "mutation kind")
 			m.sequence, m.argument = Sequence(d.readInteger()), d.readInteger()

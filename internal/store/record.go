@@ -1,6 +1,10 @@
 package store
 
-import "hash/crc32"
+import (
+	"hash/crc32"
+
+	"github.com/epochvol/epochvol/internal/receipt"
+)
 
 // BlockSizeBytes is the unit of storage, of checksums and of the index.
 const BlockSizeBytes = 4096
@@ -41,6 +45,8 @@ type Record struct {
 	Offset, Length uint64
 	// UnixNanoseconds is the owner's wall-clock time. It is reported and decides nothing.
 	UnixNanoseconds int64
+	// Origin identifies the write if its client may resend it.
+	Origin receipt.Origin
 	// Data holds whole blocks, and Checksums the CRC-32C of each.
 	Data      []byte
 	Checksums []uint32

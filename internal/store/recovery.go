@@ -57,6 +57,7 @@ func (s *Store) recoverState() error {
 		current := *r
 		current.setRanges(r.ranges)
 		current.tail, current.trees, current.retentionPins = slices.Clone(r.tail), nil, nil
+		current.receipts = r.receipts.CopyRange(0, uint64(maxSequence))
 		s.replicas[group] = &current
 	}
 	applied.superblock.nonce = max(s.options.Filesystem.GenerateNonce(), 1)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"github.com/epochvol/epochvol/internal/receipt"
 )
 
 // replica is one group's current or applied state. Elements of tail, pins, deletedVolumes and
@@ -23,6 +25,7 @@ type replica struct {
 	deletedVolumes []VolumeID
 	archives       []*archive
 	metadata       []byte
+	receipts       receipt.Table
 
 	// The following fields belong to the current state.
 
@@ -136,6 +139,9 @@ func (r *replica) applyMutation(m *mutation) (effect mutationEffect) {
 		}
 		r.tail = append(r.tail, m.entry)
 		r.ranges[len(r.ranges)-1].End++
+		r.receipts.AddWrite(m.entry.origin, uint64(m.entry.epoch), uint64(m.entry.sequence))
+	case mutationMergeReceipts:
+		r.receipts.MergeTable(m.details.receipts)
 	case mutationSetHorizon:
 		if horizon := min(m.sequence, r.getEnd()); horizon > r.horizon {
 			effect.foldedEntries = r.tail[len(r.tail)-int(r.getEnd()-r.horizon):][:horizon-r.horizon]
@@ -150,6 +156,7 @@ func (r *replica) applyMutation(m *mutation) (effect mutationEffect) {
 		r.pins = m.details.pins
 	case mutationCut:
 		effect.droppedEntries, effect.isTailReset = r.cutReplica(m.sequence)
+		r.receipts = r.receipts.CopyRange(0, uint64(r.getEnd()))
 		if m.argument != 0 && len(effect.droppedEntries) > 0 {
 			effect.droppedEntries = r.archiveEntries(Epoch(m.argument), effect.droppedEntries)
 		}

@@ -15,7 +15,10 @@ import (
 // An update writes and syncs one slot, then the other, before it takes effect. A torn write or
 // a corrupt slot therefore leaves a copy whose segments have not been reused.
 const (
-	formatVersion       = 1
+	// Version 2 adds the origins of records, and receipts. All data of version 1 is valid in it, so
+	// OpenStore upgrades a directory by rewriting its superblock.
+	formatVersion       = 2
+	minFormatVersion    = 1
 	superblockFileName  = "superblock"
 	superblockMagic     = "epochvol"
 	superblockFileBytes = 2 * BlockSizeBytes
@@ -46,8 +49,9 @@ func decodeSuperblock(file *[superblockFileBytes]byte) (newest superblock, err e
 		if byteOrder.Uint32(slot) != ComputeChecksum(slot[4:]) || string(slot[4:12]) != superblockMagic {
 			continue
 		}
-		if version := byteOrder.Uint32(slot[12:]); version != formatVersion {
-			return superblock{}, fmt.Errorf("%w: the directory has formatVersion=%d, and this program supports %d", ErrUnsupportedFormat, version, formatVersion)
+		if version := byteOrder.Uint32(slot[12:]); version < minFormatVersion || version > formatVersion {
+			return superblock{}, fmt.Errorf("%w: the directory has formatVersion=%d, and this program supports %d to %d",
+				ErrUnsupportedFormat, version, minFormatVersion, formatVersion)
 		}
 		if generation := byteOrder.Uint64(slot[16:]); generation > newest.generation {
 			newest = superblock{generation, byteOrder.Uint64(slot[24:]), byteOrder.Uint64(slot[32:]), Position(byteOrder.Uint64(slot[40:])), decodePageReference(slot[48:])}

@@ -1,0 +1,66 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/receipt"
+)
+
+// A replica's receipts outlive the records that they were derived from, and are no part of the index.
+// AppendRecord adds one, CutReplica removes those above the new end, and the manifest stores them.
+
+// ListReceipts returns the result of receipt.Table.ListReceipts for the replica.
+func (s *Store) ListReceipts(group GroupID, sessionID uint64, minSequence Sequence) ([]receipt.Receipt, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getReceipts(group).ListReceipts(sessionID, uint64(minSequence))
+}
+
+// CopyReceipts returns the replica's receipts for the sequences in r.
+func (s *Store) CopyReceipts(group GroupID, r Range) *receipt.Table {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return new(s.getReceipts(group).CopyRange(uint64(r.Start), uint64(r.End)))
+}
+
+// getReceipts requires s.mutex.
+func (s *Store) getReceipts(group GroupID) *receipt.Table {
+	if r := s.replicas[group]; r != nil {
+		return &r.receipts
+	}
+	return &receipt.Table{}
+}
+
+// MergeReceipts adds the receipts of writes that the replica gets as versions. The store keeps
+// the pointer, and the caller must not modify the table. An empty table is not a mutation.
+func (s *Store) MergeReceipts(group GroupID, receipts *receipt.Table) {
+	if !receipts.IsEmpty() {
+		details := &mutationDetails{receipts: receipts}
+		s.addMutation(mutation{kind: mutationMergeReceipts, group: group, details: details})
+	}
+}
+
+func (d *decoder) readReceipts() receipt.Table {
+	receipts, err := receipt.DecodeTable(readIntegerList[uint64](d))
+	d.requireCondition(err == nil, "receipts")
+	return receipts
+}
+
+// appendManifestReceipts encodes one list of integers for each replica, or nothing if all are
+// empty. The latter is also how a manifest of format version 1 ends.
+func appendManifestReceipts(buffer []byte, replicas []*replica) []byte {
+	if slices.ContainsFunc(replicas, func(r *replica) bool { return !r.receipts.IsEmpty() }) {
+		for _, r := range replicas {
+			buffer = appendIntegerList(buffer, r.receipts.EncodeTable())
+		}
+	}
+	return buffer
+}
+
+func (d *decoder) readManifestReceipts(replicas []*replica) {
+	if len(d.data) > 0 {
+		for _, r := range replicas {
+			r.receipts = d.readReceipts()
+		}
+	}
+}
