@@ -30,7 +30,6 @@ const maxResponseBytes = 1 << 30
 // Client is a connection to one cluster. It is safe for concurrent use.
 type Client struct {
 	network     *network.Network
-	httpClient  *http.Client
 	controllers []controllerEndpoint
 	// preferredIndex is the index in controllers of the one that answered last.
 	preferredIndex atomic.Int32
@@ -39,9 +38,10 @@ type Client struct {
 }
 
 type controllerEndpoint struct {
-	name    string
-	address string
-	service epochvolv1connect.AdminServiceClient
+	name       string
+	address    string
+	httpClient *http.Client
+	service    epochvolv1connect.AdminServiceClient
 }
 
 // Option changes a default of OpenClient and NewClient.
@@ -90,12 +90,14 @@ func NewClient(cluster *config.Cluster, options ...Option) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
-	c := &Client{network: clusterNetwork, httpClient: clusterNetwork.NewHTTPClient(""), retryTimeout: selected.retryTimeout, usesReactor: selected.usesReactor}
+	c := &Client{network: clusterNetwork, retryTimeout: selected.retryTimeout, usesReactor: selected.usesReactor}
 	for _, controller := range cluster.Controllers {
+		httpClient := clusterNetwork.NewHTTPClient(security.GetControllerIdentity(controller.Name), "")
 		c.controllers = append(c.controllers, controllerEndpoint{
-			name:    controller.Name,
-			address: controller.APIAddress,
-			service: epochvolv1connect.NewAdminServiceClient(c.httpClient, clusterNetwork.GetURL(controller.APIAddress),
+			name:       controller.Name,
+			address:    controller.APIAddress,
+			httpClient: httpClient,
+			service: epochvolv1connect.NewAdminServiceClient(httpClient, clusterNetwork.GetURL(controller.APIAddress),
 				connect.WithReadMaxBytes(maxResponseBytes)),
 		})
 	}
@@ -104,5 +106,7 @@ func NewClient(cluster *config.Cluster, options ...Option) (*Client, error) {
 
 // Close releases the idle connections to the controllers.
 func (c *Client) Close() {
-	c.httpClient.CloseIdleConnections()
+	for _, controller := range c.controllers {
+		controller.httpClient.CloseIdleConnections()
+	}
 }

@@ -72,9 +72,9 @@ type Device struct {
 	done chan struct{}
 
 	mutex sync.Mutex
-	// uri and epoch are the newest that the cluster has reported.
-	uri   string
-	epoch uint64
+	// uri, ownerName and epoch are the newest that the cluster has reported.
+	uri, ownerName string
+	epoch          uint64
 	// sizeBytes is the size that the newest connection serves.
 	sizeBytes uint64
 	// connection is nil between connections.
@@ -136,6 +136,7 @@ func newDevice(c *Client, volume *epochvolv1.Volume) *Device {
 		connected:     make(chan struct{}),
 		done:          make(chan struct{}),
 		uri:           volume.GetUri(),
+		ownerName:     volume.GetNode(),
 		epoch:         volume.GetEpoch(),
 		cancelAttempt: func() {},
 		outageTime:    time.Now(),

@@ -33,7 +33,7 @@ func (d *Device) followOwner() {
 		ctx, cancel := context.WithCancel(context.Background())
 		d.mutex.Lock()
 		d.cancelAttempt = cancel
-		uri, failure := d.uri, d.failure
+		uri, ownerName, failure := d.uri, d.ownerName, d.failure
 		d.mutex.Unlock()
 		if failure != nil {
 			cancel()
@@ -42,7 +42,7 @@ func (d *Device) followOwner() {
 		}
 
 		startTime := time.Now()
-		connection, err := d.dialOwner(ctx, uri, connectionNumber)
+		connection, err := d.dialOwner(ctx, uri, ownerName, connectionNumber)
 		if err == nil {
 			d.useConnection(ctx, connection)
 			// An owner that accepts connections only to end them is not redialed without a delay.
@@ -60,11 +60,11 @@ func (d *Device) followOwner() {
 	}
 }
 
-func (d *Device) dialOwner(ctx context.Context, uri string, connectionNumber uint64) (*nbd.Client, error) {
+func (d *Device) dialOwner(ctx context.Context, uri, ownerName string, connectionNumber uint64) (*nbd.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	connection, err := nbd.DialExport(ctx, uri, nbd.DialOptions{
-		TLSConfig:        d.client.network.GetNBDClientTLSConfig(),
+		TLSConfig:        d.client.network.GetNBDClientTLSConfig(ownerName),
 		SessionID:        d.sessionID,
 		ConnectionNumber: connectionNumber,
 		UseBlockStatus:   true,
@@ -182,6 +182,7 @@ func (d *Device) applyVolume(volume *epochvolv1.Volume) {
 		hasGrown := d.connection != nil && volume.GetIsServing() && volume.GetSizeBytes() > d.sizeBytes
 		if hasMoved || hasGrown {
 			d.uri, d.epoch, d.outageTime = volume.GetUri(), volume.GetEpoch(), time.Now()
+			d.ownerName = volume.GetNode()
 			d.cancelAttempt()
 		}
 	}

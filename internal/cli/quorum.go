@@ -47,7 +47,8 @@ func (a *application) openQuorumOperator() (*config.Cluster, quorum.Operator, er
 	}
 	operator := quorum.Operator{}
 	for _, controller := range cluster.Controllers {
-		operator[controller.Name] = wireconnect.NewQuorumServiceClient(clusterNetwork.NewHTTPClient(""), clusterNetwork.GetURL(controller.APIAddress))
+		httpClient := clusterNetwork.NewHTTPClient(security.GetControllerIdentity(controller.Name), "")
+		operator[controller.Name] = wireconnect.NewQuorumServiceClient(httpClient, clusterNetwork.GetURL(controller.APIAddress))
 	}
 	return cluster, operator, nil
 }

@@ -109,9 +109,9 @@ func RunController(ctx context.Context, options Options) error {
 	for _, peer := range c.Cluster.Controllers {
 		if peer.Name != c.Name {
 			// A failed call discards its client's idle connections, so the two services share none.
-			url := c.network.GetURL(peer.APIAddress)
-			memberOptions.Peers[peer.Name] = wireconnect.NewQuorumServiceClient(c.network.NewHTTPClient(peer.Region), url, newClientOptions())
-			c.adminClients[peer.Name] = epochvolv1connect.NewAdminServiceClient(c.network.NewHTTPClient(peer.Region), url,
+			url, identity := c.network.GetURL(peer.APIAddress), security.GetControllerIdentity(peer.Name)
+			memberOptions.Peers[peer.Name] = wireconnect.NewQuorumServiceClient(c.network.NewHTTPClient(identity, peer.Region), url, newClientOptions())
+			c.adminClients[peer.Name] = epochvolv1connect.NewAdminServiceClient(c.network.NewHTTPClient(identity, peer.Region), url,
 				connect.WithReadMaxBytes(maxMessageBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(markForwarded)))
 		}
 	}

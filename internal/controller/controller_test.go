@@ -24,7 +24,7 @@ func TestCutOffLeaderStopsAnswering(t *testing.T) {
 		t.Fatalf("expected only the active controller to export %s", regionMetric)
 	}
 	listAbsentVolume := func(index int) error {
-		_, err := epochvolv1connect.NewAdminServiceClient(c.httpClient, c.getURL(index)).ListVolumes(t.Context(), &epochvolv1.ListVolumesRequest{Names: []string{"absent"}})
+		_, err := epochvolv1connect.NewAdminServiceClient(c.httpClients[index], c.getURL(index)).ListVolumes(t.Context(), &epochvolv1.ListVolumesRequest{Names: []string{"absent"}})
 		return err
 	}
 	// Only the leader's own wait for the nodes of a new quorum is excused. The forwarded call gets one attempt.

@@ -62,14 +62,15 @@ func (n *countingNode) Call(context.Context, *wire.NodeRequest) (*wire.NodeRespo
 // testCluster is three controller processes and three counting nodes behind an emulated WAN. Indexes select a region.
 type testCluster struct {
 	*testing.T
-	config     *config.Cluster
-	configPath string
-	wan        *wan.Server
-	links      []wan.Link
-	network    *network.Network
-	httpClient *http.Client
-	processes  [3]*exec.Cmd
-	nodes      [3]countingNode
+	config        *config.Cluster
+	configPath    string
+	wan           *wan.Server
+	links         []wan.Link
+	network       *network.Network
+	httpClients   [3]*http.Client
+	processes     [3]*exec.Cmd
+	nodes         [3]countingNode
+	nodeListeners [3]net.Listener
 }
 
 func startTestCluster(t *testing.T, usesTLS bool) *testCluster {
@@ -120,13 +121,16 @@ func startTestCluster(t *testing.T, usesTLS bool) *testCluster {
 		checkError(t, err)
 		listener, err := nodeNetwork.OpenListener(node.ControlAddress, "", security.RoleController)
 		checkError(t, err)
+		c.nodeListeners[index] = listener
 		_, handler := wireconnect.NewNodeServiceHandler(&c.nodes[index])
 		go func() { _ = nodeNetwork.ServeHTTP(t.Context(), listener, handler) }()
 	}
 	c.network, err = network.NewNetwork(c.config, security.Identity{Role: security.RoleAdministrator, Name: security.DefaultAdministratorName}, "")
 	checkError(t, err)
-	c.httpClient = c.network.NewHTTPClient("")
-	c.httpClient.Timeout = 5 * time.Second
+	for index, controller := range c.config.Controllers {
+		c.httpClients[index] = c.network.NewHTTPClient(security.GetControllerIdentity(controller.Name), "")
+		c.httpClients[index].Timeout = 5 * time.Second
+	}
 	t.Cleanup(func() {
 		for index, process := range c.processes {
 			if process != nil {
@@ -184,7 +188,7 @@ func (c *testCluster) getURL(index int) string {
 
 // fetchText returns the body of a successful GET, or "".
 func (c *testCluster) fetchText(index int, path string) string {
-	response, err := c.httpClient.Get(c.getURL(index) + path)
+	response, err := c.httpClients[index].Get(c.getURL(index) + path)
 	if err != nil {
 		return ""
 	}
@@ -197,11 +201,11 @@ func (c *testCluster) fetchText(index int, path string) string {
 }
 
 func (c *testCluster) getStatus(index int) (*epochvolv1.GetStatusResponse, error) {
-	return epochvolv1connect.NewAdminServiceClient(c.httpClient, c.getURL(index)).GetStatus(c.Context(), &epochvolv1.GetStatusRequest{})
+	return epochvolv1connect.NewAdminServiceClient(c.httpClients[index], c.getURL(index)).GetStatus(c.Context(), &epochvolv1.GetStatusRequest{})
 }
 
 func (c *testCluster) getMemberID(index int) uint64 {
-	state, err := wireconnect.NewQuorumServiceClient(c.httpClient, c.getURL(index)).GetMemberState(c.Context(), &wire.GetMemberStateRequest{})
+	state, err := wireconnect.NewQuorumServiceClient(c.httpClients[index], c.getURL(index)).GetMemberState(c.Context(), &wire.GetMemberStateRequest{})
 	checkError(c.T, err)
 	return state.Raft.GetMemberId()
 }

@@ -34,8 +34,8 @@ const (
 type nodeTransport interface {
 	callDirect(ctx context.Context, call *wire.RelayRequest) (*wire.NodeResponse, error)
 	callRelay(ctx context.Context, relayName string, call *wire.RelayRequest) (*wire.NodeResponse, error)
-	// probeDirect returns nil if the node at address sends any HTTP response.
-	probeDirect(ctx context.Context, region, address string) error
+	// probeDirect returns nil if the node of call sends any HTTP response.
+	probeDirect(ctx context.Context, call *wire.RelayRequest) error
 }
 
 // regionRoutes is what a router knows about the routes to one region.
@@ -169,7 +169,7 @@ func (r *router) selectRoute(ctx context.Context, routes *regionRoutes, call *wi
 		go func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), directProbeTimeout)
 			defer cancel()
-			if r.transport.probeDirect(ctx, call.Region, call.ControlAddress) == nil {
+			if r.transport.probeDirect(ctx, call) == nil {
 				r.recordAnswer(routes, call.Region, routeDirect)
 			}
 		}()

@@ -51,8 +51,8 @@ func (f *fakeTransport) callRelay(ctx context.Context, relayName string, call *w
 	return f.waitForAnswer(ctx, &f.isRelayCut, relayLatency, call.ControlAddress)
 }
 
-func (f *fakeTransport) probeDirect(ctx context.Context, _, address string) error {
-	_, err := f.waitForAnswer(ctx, &f.isDirectCut, directLatency, address)
+func (f *fakeTransport) probeDirect(ctx context.Context, call *wire.RelayRequest) error {
+	_, err := f.waitForAnswer(ctx, &f.isDirectCut, directLatency, call.ControlAddress)
 	return err
 }
 

@@ -90,8 +90,9 @@ func TestTenantSeesOnlyItsOwnVolumes(t *testing.T) {
 	ctx := t.Context()
 	go func() { _ = server.ServeHTTP(ctx, listener, mux) }()
 	url := server.GetURL(listener.Addr().String())
-	tenant := epochvolv1connect.NewAdminServiceClient(openNetwork(security.RoleTenant, "alpha").NewHTTPClient(""), url)
-	administrator := epochvolv1connect.NewAdminServiceClient(openNetwork(security.RoleAdministrator, security.DefaultAdministratorName).NewHTTPClient(""), url)
+	serverIdentity := security.GetControllerIdentity("east")
+	tenant := epochvolv1connect.NewAdminServiceClient(openNetwork(security.RoleTenant, "alpha").NewHTTPClient(serverIdentity, ""), url)
+	administrator := epochvolv1connect.NewAdminServiceClient(openNetwork(security.RoleAdministrator, security.DefaultAdministratorName).NewHTTPClient(serverIdentity, ""), url)
 
 	for client, expectedCount := range map[epochvolv1connect.AdminServiceClient]int{tenant: 1, administrator: 2} {
 		response, err := client.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{})

@@ -151,12 +151,13 @@ func (v *volume) inspectFailover(ctx context.Context, outdated *epochvolv1.Volum
 // probeOutdatedExport records nothing if the current owner does not answer.
 func (v *volume) probeOutdatedExport(ctx context.Context, outdated *epochvolv1.Volume) {
 	outdatedURI, outdatedError := nbd.ParseURI(outdated.GetUri())
-	uri, err := nbd.ParseURI(v.getListing().GetUri())
+	listing := v.getListing()
+	uri, err := nbd.ParseURI(listing.GetUri())
 	if outdatedError != nil || err != nil {
 		return
 	}
 	uri.ExportName = outdatedURI.ExportName
-	nbdClient, err := nbd.DialExport(ctx, uri.String(), nbd.DialOptions{TLSConfig: v.run.network.GetNBDClientTLSConfig()})
+	nbdClient, err := nbd.DialExport(ctx, uri.String(), nbd.DialOptions{TLSConfig: v.run.network.GetNBDClientTLSConfig(listing.GetNode())})
 	if err == nil {
 		_ = nbdClient.Close()
 	}

@@ -38,7 +38,7 @@ func (r *Run) checkReusedVolumes(ctx context.Context) error {
 
 // readFirstContent decodes the first sector that is not zero, or returns ContentZero.
 func (v *volume) readFirstContent(ctx context.Context) (history.Content, error) {
-	connection, err := nbd.DialExport(ctx, v.listing.GetUri(), nbd.DialOptions{TLSConfig: v.run.network.GetNBDClientTLSConfig(), UseBlockStatus: true})
+	connection, err := nbd.DialExport(ctx, v.listing.GetUri(), nbd.DialOptions{TLSConfig: v.run.network.GetNBDClientTLSConfig(v.listing.GetNode()), UseBlockStatus: true})
 	if err != nil {
 		return 0, err
 	}

@@ -258,7 +258,9 @@ func (r *Run) Close() error {
 		err = errors.Join(err, r.deleteVolumes())
 	}
 	r.client.Close()
-	r.scraper.httpClient.CloseIdleConnections()
+	for _, target := range r.scraper.targets {
+		target.httpClient.CloseIdleConnections()
+	}
 	return err
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/security"
 )
 
 const (
@@ -45,8 +46,7 @@ type serverCounters [len(counterMetricNames)]float64
 
 // scraper reads the metrics of every node and controller. A process that does not answer contributes nothing.
 type scraper struct {
-	httpClient *http.Client
-	targets    []*scrapeTarget
+	targets []*scrapeTarget
 
 	mutex sync.Mutex
 	// worstLagSeconds is the highest lag scraped since takeWorstLag, or nil.
@@ -55,8 +55,9 @@ type scraper struct {
 }
 
 type scrapeTarget struct {
-	url    string
-	isNode bool
+	httpClient *http.Client
+	url        string
+	isNode     bool
 	// mutex orders the target's scrapes.
 	mutex sync.Mutex
 	// previous is nil before the first successful scrape.
@@ -66,12 +67,19 @@ type scrapeTarget struct {
 }
 
 func newScraper(cluster *config.Cluster, clusterNetwork *network.Network) *scraper {
-	s := &scraper{httpClient: clusterNetwork.NewHTTPClient("")}
+	s := &scraper{}
+	addTarget := func(server security.Identity, address string) {
+		s.targets = append(s.targets, &scrapeTarget{
+			httpClient: clusterNetwork.NewHTTPClient(server, ""),
+			url:        clusterNetwork.GetURL(address) + "/metrics",
+			isNode:     server.Role == security.RoleNode,
+		})
+	}
 	for _, node := range cluster.Nodes {
-		s.targets = append(s.targets, &scrapeTarget{url: clusterNetwork.GetURL(node.ControlAddress) + "/metrics", isNode: true})
+		addTarget(security.GetNodeIdentity(node.Name), node.ControlAddress)
 	}
 	for _, controller := range cluster.Controllers {
-		s.targets = append(s.targets, &scrapeTarget{url: clusterNetwork.GetURL(controller.APIAddress) + "/metrics"})
+		addTarget(security.GetControllerIdentity(controller.Name), controller.APIAddress)
 	}
 	return s
 }
@@ -115,7 +123,7 @@ func (s *scraper) scrapeTarget(ctx context.Context, target *scrapeTarget) (total
 	defer cancel()
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
-	values, err := s.fetchMetrics(ctx, target.url)
+	values, err := target.fetchMetrics(ctx)
 	if err != nil {
 		return target.totals, false
 	}
@@ -143,20 +151,20 @@ func (s *scraper) scrapeTarget(ctx context.Context, target *scrapeTarget) (total
 }
 
 // fetchMetrics returns the sum over the labels of each counter, and the maximum of each gauge.
-func (s *scraper) fetchMetrics(ctx context.Context, url string) (map[string]float64, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+func (t *scrapeTarget) fetchMetrics(ctx context.Context) (map[string]float64, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, t.url, nil)
 	if err != nil {
 		return nil, err
 	}
 	// Compression would add to the server CPU that is being measured.
 	request.Header.Set("Accept-Encoding", "identity")
-	response, err := s.httpClient.Do(request)
+	response, err := t.httpClient.Do(request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("get %s: status %s", url, response.Status)
+		return nil, fmt.Errorf("get %s: status %s", t.url, response.Status)
 	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(io.LimitReader(response.Body, maxMetricsBytes))

@@ -132,7 +132,7 @@ func (v *volume) dialSession(ctx context.Context, sessionID, dialCount uint64) (
 
 // dialConnection opens uri, which is the listed volume or its snapshot, and records the connection.
 func (r *Run) dialConnection(ctx context.Context, listing *epochvolv1.Volume, uri, snapshotName string, options nbd.DialOptions) (*connection, error) {
-	options.TLSConfig = r.network.GetNBDClientTLSConfig()
+	options.TLSConfig = r.network.GetNBDClientTLSConfig(listing.GetNode())
 	dialTime := r.getTime()
 	options.UsesReactor = true
 	nbdClient, err := nbd.DialExport(ctx, uri, options)

@@ -86,7 +86,7 @@ func checkNodeReady(ctx context.Context, clientNetwork *network.Network, node *e
 		return err
 	}
 	request.Close = true
-	response, err := clientNetwork.NewHTTPClient(node.GetRegion()).Do(request)
+	response, err := clientNetwork.NewHTTPClient(security.GetNodeIdentity(node.GetName()), node.GetRegion()).Do(request)
 	if err != nil {
 		return err
 	}

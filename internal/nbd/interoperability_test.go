@@ -129,7 +129,7 @@ func (f tlsFixture) issueCredentials(t *testing.T, identity security.Identity, h
 }
 
 func (f tlsFixture) issueTenantOptions(t *testing.T, name string) nbd.DialOptions {
-	return nbd.DialOptions{TLSConfig: f.issueCredentials(t, security.Identity{Role: security.RoleTenant, Name: name}).NewClientConfig(security.RoleNode)}
+	return nbd.DialOptions{TLSConfig: f.issueCredentials(t, security.Identity{Role: security.RoleTenant, Name: name}).NewClientConfig(security.GetNodeIdentity("east-1"))}
 }
 
 func TestTLSIsForcedAndIdentifiesClients(t *testing.T) {

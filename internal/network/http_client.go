@@ -7,6 +7,8 @@ import (
 	"net/http/httptrace"
 	"sync"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/security"
 )
 
 const maxIdleConnectionsPerHost = 32
@@ -19,17 +21,17 @@ func (n *Network) GetURL(address string) string {
 	return "http://" + address
 }
 
-// NewHTTPClient returns a client for the nodes and controllers of region. It ignores proxy environment
+// NewHTTPClient returns a client that connects only to server, in region. It ignores proxy environment
 // variables and follows no redirect. Each call's context supplies its timeout.
 //
 // It uses HTTP/1.1, in which a call that times out closes its connection. With HTTP/2, later calls
 // would share a connection that a partition has left in retransmission backoff.
-func (n *Network) NewHTTPClient(region string) *http.Client {
+func (n *Network) NewHTTPClient(server security.Identity, region string) *http.Client {
 	return &http.Client{
 		Transport: &hostTransports{
 			transports: make(map[string]*http.Transport),
 			dial: func(ctx context.Context, _, address string) (net.Conn, error) {
-				return n.DialAddress(ctx, region, address)
+				return n.DialAddress(ctx, server, region, address)
 			},
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -41,7 +43,7 @@ func (n *Network) NewHTTPClient(region string) *http.Client {
 type hostTransports struct {
 	dial       func(ctx context.Context, network, address string) (net.Conn, error)
 	mutex      sync.Mutex
-	transports map[string]*http.Transport // Bounded by the processes of the cluster.
+	transports map[string]*http.Transport // Bounded by the addresses that the server has had.
 }
 
 func (h *hostTransports) RoundTrip(request *http.Request) (*http.Response, error) {

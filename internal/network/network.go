@@ -82,17 +82,18 @@ func (n *Network) GetQuorumTLSFiles() (security.Files, bool) {
 	return security.GetFiles(n.cluster.Security.CertificateDirectory, n.identity), n.UsesClusterTLS()
 }
 
-// GetNBDClientTLSConfig returns the configuration for NBD_OPT_STARTTLS, or nil for plaintext.
-func (n *Network) GetNBDClientTLSConfig() *tls.Config {
+// GetNBDClientTLSConfig returns the configuration for NBD_OPT_STARTTLS with nodeName, or nil for plaintext.
+func (n *Network) GetNBDClientTLSConfig(nodeName string) *tls.Config {
 	if !n.UsesNBDTLS() {
 		return nil
 	}
-	return n.credentials.NewClientConfig(security.RoleNode)
+	return n.credentials.NewClientConfig(security.GetNodeIdentity(nodeName))
 }
 
-// DialAddress connects to the node or controller at address in region: through the WAN proxy if the WAN is
-// emulated and region is not this process's, and then with TLS if configured.
-func (n *Network) DialAddress(ctx context.Context, region, address string) (net.Conn, error) {
+// DialAddress connects to server at address in region: through the WAN proxy if the WAN is
+// emulated and region is not this process's, and then with TLS if configured. It refuses any other
+// certificate than that of server.
+func (n *Network) DialAddress(ctx context.Context, server security.Identity, region, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	connection, err := n.dialTCP(ctx, region, address)
@@ -108,7 +109,7 @@ func (n *Network) DialAddress(ctx context.Context, region, address string) (net.
 	if !n.UsesClusterTLS() {
 		return connection, nil
 	}
-	client := tls.Client(&reactor.BatchingConnection{Conn: connection}, n.credentials.NewClientConfig(security.RoleNode, security.RoleController))
+	client := tls.Client(&reactor.BatchingConnection{Conn: connection}, n.credentials.NewClientConfig(server))
 	if err := client.HandshakeContext(ctx); err != nil {
 		AbortConnection(connection)
 		return nil, &net.OpError{Op: "dial", Net: "tls", Err: fmt.Errorf("handshake with %s: %w", address, err)}

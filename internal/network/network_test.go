@@ -22,6 +22,8 @@ import (
 	"github.com/epochvol/epochvol/internal/security"
 )
 
+var testNode = security.GetNodeIdentity("test")
+
 func requireSuccess(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -106,7 +108,7 @@ func TestHTTPIdentityAndRoles(t *testing.T) {
 		security.RoleAdministrator: "administrator:test is refused",
 		security.RoleTenant:        "",
 	} {
-		body, err := fetchBody(t.Context(), networks[role].NewHTTPClient("east"), url)
+		body, err := fetchBody(t.Context(), networks[role].NewHTTPClient(testNode, "east"), url)
 		if !strings.HasPrefix(body, expectedPrefix) || (err != nil) != (expectedPrefix == "") {
 			t.Errorf("role %s: body=%q err=%v, expected prefix %q", role, body, err, expectedPrefix)
 		}
@@ -168,7 +170,7 @@ func TestTimeoutDiscardsIdleConnections(t *testing.T) {
 			<-request.Context().Done()
 		}
 	}))
-	client := network.NewHTTPClient("")
+	client := network.NewHTTPClient(testNode, "")
 	callWithTimeout := func(timeout time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
@@ -205,16 +207,16 @@ func TestDialUsesProxyBetweenRegionsOnly(t *testing.T) {
 	defer proxy.Close()
 	proxyAddress := proxy.Listener.Addr().String()
 	network := &Network{region: "east", cluster: &config.Cluster{Emulation: &config.Emulation{WANProxies: map[string]string{"east": proxyAddress}}}}
-	connection, err := network.DialAddress(t.Context(), "west", "127.0.0.1:1")
+	connection, err := network.DialAddress(t.Context(), testNode, "west", "127.0.0.1:1")
 	requireSuccess(t, err)
 	defer connection.Close()
 	if content, err := io.ReadAll(connection); string(content) != "tunnel" {
 		t.Errorf("content=%q err=%v, expected the first bytes of the tunnel", content, err)
 	}
-	if _, err := network.DialAddress(t.Context(), "west", proxyAddress); err == nil || !strings.Contains(err.Error(), "502") {
+	if _, err := network.DialAddress(t.Context(), testNode, "west", proxyAddress); err == nil || !strings.Contains(err.Error(), "502") {
 		t.Errorf("error is %v, expected the proxy's refusal", err)
 	}
-	connection, err = network.DialAddress(t.Context(), "east", proxyAddress)
+	connection, err = network.DialAddress(t.Context(), testNode, "east", proxyAddress)
 	requireSuccess(t, err)
 	AbortConnection(connection)
 }
@@ -236,7 +238,7 @@ func TestWriteBuffersUnderTLS(t *testing.T) {
 		}
 		result <- err
 	}()
-	connection, err := network.DialAddress(t.Context(), "east", listener.Addr().String())
+	connection, err := network.DialAddress(t.Context(), testNode, "east", listener.Addr().String())
 	requireSuccess(t, err)
 	defer connection.Close()
 	if actual, err := io.ReadAll(connection); !bytes.Equal(actual, expected) {

@@ -117,7 +117,7 @@ func (c testCluster) createNetwork(identity security.Identity) *network.Network 
 }
 
 func (c testCluster) checkResponse(identity security.Identity, node config.Node, path string, expectedStatus int, expectedText string) error {
-	client := c.createNetwork(identity).NewHTTPClient("")
+	client := c.createNetwork(identity).NewHTTPClient(security.GetNodeIdentity(node.Name), "")
 	defer client.CloseIdleConnections()
 	response, err := client.Get("https://" + node.ControlAddress + path)
 	if err != nil {
@@ -132,7 +132,7 @@ func (c testCluster) checkResponse(identity security.Identity, node config.Node,
 }
 
 func (c testCluster) synchronizeNode(identity security.Identity, node config.Node, request *wire.SynchronizeRequest) (*wire.NodeStatus, error) {
-	client := c.createNetwork(identity).NewHTTPClient("")
+	client := c.createNetwork(identity).NewHTTPClient(security.GetNodeIdentity(node.Name), "")
 	defer client.CloseIdleConnections()
 	response, err := wireconnect.NewNodeServiceClient(client, "https://"+node.ControlAddress).Call(c.t.Context(), &wire.NodeRequest{
 		FormatVersion: wire.FormatVersion, ClusterId: c.ClusterID, NodeName: node.Name, Kind: &wire.NodeRequest_Synchronize{Synchronize: request},
@@ -156,10 +156,18 @@ func (c testCluster) registerNode(node config.Node, storeID uint64) *wire.NodeRe
 // startVolume starts both nodes, and returns the URI of a synchronous volume of tenantIdentity on east-1.
 func (c testCluster) startVolume() string {
 	c.t.Helper()
+	for _, node := range c.Nodes {
+		c.startNode(node)
+	}
+	return c.assignVolume()
+}
+
+// assignVolume is startVolume for nodes that are running.
+func (c testCluster) assignVolume() string {
+	c.t.Helper()
 	assignment := &wire.Assignment{QuorumId: 1, Revision: 1}
 	var members []*wire.Member
 	for index, node := range c.Nodes {
-		c.startNode(node)
 		record := c.registerNode(node, uint64(index+1))
 		assignment.Nodes = append(assignment.Nodes, record)
 		members = append(members, &wire.Member{Node: node.Name, Region: node.Region, StoreId: record.StoreId})
@@ -182,7 +190,7 @@ func TestVolumeIsReplicatedAndRestrictedToItsTenant(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	dial := func(identity security.Identity) (*nbd.Client, error) {
-		return nbd.DialExport(ctx, uri, nbd.DialOptions{TLSConfig: cluster.createNetwork(identity).GetNBDClientTLSConfig()})
+		return nbd.DialExport(ctx, uri, nbd.DialOptions{TLSConfig: cluster.createNetwork(identity).GetNBDClientTLSConfig("east-1")})
 	}
 	expected, actual := make([]byte, 1<<20), make([]byte, 1<<20)
 	_, _ = rand.Read(expected)

@@ -42,7 +42,10 @@ func (i *instance) newPeerSession(peerAddress string) *peerSession {
 
 // OpenSession implements replication.Network.
 func (i *instance) OpenSession(peer *wire.NodeRecord, lane replication.Lane) replication.Session {
-	destination := transport.Destination{Region: peer.GetRegion(), Address: peer.GetPeerAddress(), MaxStripeCount: maxStripeCounts[lane].crossRegion}
+	destination := transport.Destination{
+		Server: security.GetNodeIdentity(peer.GetName()), Region: peer.GetRegion(),
+		Address: peer.GetPeerAddress(), MaxStripeCount: maxStripeCounts[lane].crossRegion,
+	}
 	if destination.Region == i.settings.Region {
 		destination.MaxStripeCount = maxStripeCounts[lane].sameRegion
 	}
@@ -81,7 +84,7 @@ func (s *peerSession) HandleMessage(data []byte) error {
 // checkClaimedNode keeps the certificate of one node, such as a removed one, from acting as another node.
 func (s *peerSession) checkClaimedNode(message *replication.Message) error {
 	name, isHello := message.GetClaimedNode()
-	if claimed := (security.Identity{Role: security.RoleNode, Name: name}); isHello && s.certificateName != "" && s.certificateName != claimed.String() {
+	if claimed := security.GetNodeIdentity(name); isHello && s.certificateName != "" && s.certificateName != claimed.String() {
 		return fmt.Errorf("the peer claims to be %s, but its certificate names %s", claimed, s.certificateName)
 	}
 	return nil

@@ -27,7 +27,9 @@ func (c testCluster) requestLease(identity security.Identity) bool {
 	peerTransport := transport.NewTransport(transport.Options{Dial: c.createNetwork(identity).DialAddress, Region: "west", Logger: slog.Default()})
 	defer peerTransport.Close()
 	detector := make(replyDetector, 2)
-	session := peerTransport.OpenSession(transport.Destination{Region: "east", Address: c.Nodes[0].PeerAddress, MaxStripeCount: 1}, detector)
+	session := peerTransport.OpenSession(transport.Destination{
+		Server: security.GetNodeIdentity("east-1"), Region: "east", Address: c.Nodes[0].PeerAddress, MaxStripeCount: 1,
+	}, detector)
 	for _, message := range []*wire.PeerMessage{
 		{Kind: &wire.PeerMessage_Hello{Hello: &wire.Hello{
 			FormatVersion: wire.FormatVersion, ClusterId: c.ClusterID, Node: "west-1", Incarnation: 2, DestinationNode: "east-1",

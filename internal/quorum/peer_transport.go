@@ -26,6 +26,8 @@ const emulationCertificateYears = 10
 // bodyStallTimeout is longer than the timeout of a stream, since a snapshot restarts from its first byte.
 const bodyStallTimeout = 15 * time.Second
 
+const peerIdleTimeout = 5 * time.Minute
+
 // PeerTLS names the files with which etcd connects to its peers. etcd reads the certificate
 // and key at each handshake. A change of the authority file restarts the etcd server.
 type PeerTLS struct {
@@ -60,6 +62,8 @@ func (m *Member) startPeerTransport() (*peerTransport, error) {
 		result.clientTLS = transport.TLSInfo{
 			TrustedCAFile: files.AuthorityFile, CertFile: files.CertificateFile, KeyFile: files.KeyFile,
 			ServerName: files.ServerName, MinVersion: tls.VersionTLS13, Logger: zap.NewNop(),
+			// A starting server asks any controller for the membership. Then requirePeerNames applies.
+			AllowedCNs: m.listControllerIdentities(),
 		}
 	} else if m.options.Cluster.Emulation != nil {
 		// This TLS authenticates nothing. It only makes net/http tunnel through the WAN proxy.
@@ -77,7 +81,7 @@ func (m *Member) startPeerTransport() (*peerTransport, error) {
 	result.server = &http.Server{
 		Handler:           limitBodyStalls(m.servePeer, bodyStallTimeout),
 		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       5 * time.Minute, // A ReadTimeout would restart a snapshot that takes longer.
+		IdleTimeout:       peerIdleTimeout, // A ReadTimeout would restart a snapshot that takes longer.
 		ErrorLog:          slog.NewLogLogger(m.logger.Handler(), slog.LevelDebug),
 	}
 	go func() { _ = result.server.Serve(listener) }() // Returns when the server is closed.

@@ -110,7 +110,7 @@ func (m *Member) startServer(plan startPlan, peerTransport *peerTransport) (*run
 		return nil, errors.Join(fmt.Errorf("a peer lists this member as %s, expected %x", server.MemberID(), plan.learnerID), m.directory.removeMember())
 	}
 	filter := installAppendFilter(server)
-	enableStreamReadTimeout(server, filter.Transport)
+	m.replaceDialers(server, filter.Transport)
 	server.Start()
 	return &runningServer{
 		EtcdServer: server, client: v3client.New(server), raftNode: filter.raftNode, authorities: authorities,

@@ -110,15 +110,15 @@ func (c *Credentials) NewServerConfig(minVersion uint16, clientRoles ...Role) *t
 	}
 }
 
-// NewClientConfig returns a TLS 1.3 configuration that accepts only a server of this cluster with one of serverRoles.
-func (c *Credentials) NewClientConfig(serverRoles ...Role) *tls.Config {
+// NewClientConfig returns a TLS 1.3 configuration that accepts only this cluster's certificate of server.
+func (c *Credentials) NewClientConfig(server Identity) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		DynamicRecordSizingDisabled: true,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &c.getKeyMaterial().certificate, nil
 		},
-		// The default verification cannot reload RootCAs, and checks a host name instead of a role.
+		// The default verification cannot reload RootCAs, and checks a host name instead of an identity.
 		InsecureSkipVerify: true, // VerifyConnection verifies the chain.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if len(state.PeerCertificates) == 0 {
@@ -129,9 +129,17 @@ func (c *Credentials) NewClientConfig(serverRoles ...Role) *tls.Config {
 			if _, err := certificate.Verify(options); err != nil {
 				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 			}
-			return checkRole(certificate, serverRoles)
+			return CheckIdentity(certificate, server)
 		},
 	}
+}
+
+// CheckIdentity returns an error unless certificate, which the caller has verified, names expected.
+func CheckIdentity(certificate *x509.Certificate, expected Identity) error {
+	if actual := certificate.Subject.CommonName; actual != expected.String() {
+		return fmt.Errorf("the certificate of %s is refused: expected %s", actual, expected)
+	}
+	return nil
 }
 
 func checkRole(certificate *x509.Certificate, roles []Role) error {

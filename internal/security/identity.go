@@ -54,6 +54,12 @@ type Identity struct {
 	Name string
 }
 
+// GetNodeIdentity returns the identity of the node with the given name.
+func GetNodeIdentity(name string) Identity { return Identity{RoleNode, name} }
+
+// GetControllerIdentity returns the identity of the controller with the given name.
+func GetControllerIdentity(name string) Identity { return Identity{RoleController, name} }
+
 // String returns ROLE:NAME.
 func (i Identity) String() string { return string(i.Role) + ":" + i.Name }
 

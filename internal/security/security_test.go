@@ -68,7 +68,7 @@ func TestHandshakeChecksClusterAndRoles(t *testing.T) {
 	nodeServer := node.NewServerConfig(tls.VersionTLS13, RoleNode, RoleController)
 	// The foreign node accepts this cluster, so that only this cluster's check can refuse.
 	foreignNode.current.roots, foreignNode.loadTime = node.current.roots, time.Now().Add(time.Hour)
-	anonymousClient, tls12Client := node.NewClientConfig(RoleNode), controller.NewClientConfig(RoleNode)
+	anonymousClient, tls12Client := node.NewClientConfig(testNode), controller.NewClientConfig(testNode)
 	anonymousClient.GetClientCertificate = nil
 	tls12Client.MinVersion, tls12Client.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
 
@@ -76,15 +76,16 @@ func TestHandshakeChecksClusterAndRoles(t *testing.T) {
 		server, client *tls.Config
 		expectedError  string
 	}{
-		"controller to node":      {nodeServer, controller.NewClientConfig(RoleNode), ""},
-		"tenant to open listener": {node.NewServerConfig(tls.VersionTLS13), tenant.NewClientConfig(RoleNode), ""},
+		"controller to node":      {nodeServer, controller.NewClientConfig(testNode), ""},
+		"tenant to open listener": {node.NewServerConfig(tls.VersionTLS13), tenant.NewClientConfig(testNode), ""},
 		"TLS 1.2 where allowed":   {node.NewServerConfig(tls.VersionTLS12), tls12Client, ""},
 		"TLS 1.2 elsewhere":       {nodeServer, tls12Client, "version"},
-		"tenant as node":          {nodeServer, tenant.NewClientConfig(RoleNode), "tenant:acme is refused"},
-		"tenant as server":        {tenant.NewServerConfig(tls.VersionTLS13), node.NewClientConfig(RoleNode, RoleTenant), "key usage"},
-		"unexpected server role":  {controller.NewServerConfig(tls.VersionTLS13), tenant.NewClientConfig(RoleNode), "is refused"},
-		"foreign client":          {nodeServer, foreignNode.NewClientConfig(RoleNode), "unknown authority"},
-		"foreign server":          {foreignNode.NewServerConfig(tls.VersionTLS13), node.NewClientConfig(RoleNode), "unknown authority"},
+		"tenant as node":          {nodeServer, tenant.NewClientConfig(testNode), "tenant:acme is refused"},
+		"tenant as server":        {tenant.NewServerConfig(tls.VersionTLS13), node.NewClientConfig(testTenant), "key usage"},
+		"unexpected server role":  {controller.NewServerConfig(tls.VersionTLS13), tenant.NewClientConfig(testNode), "is refused"},
+		"unexpected server name":  {nodeServer, controller.NewClientConfig(GetNodeIdentity("other")), "expected node:other"},
+		"foreign client":          {nodeServer, foreignNode.NewClientConfig(testNode), "unknown authority"},
+		"foreign server":          {foreignNode.NewServerConfig(tls.VersionTLS13), node.NewClientConfig(testNode), "unknown authority"},
 		"no client certificate":   {nodeServer, anonymousClient, "certificate"},
 	} {
 		err := performHandshake(t, test.server, test.client)
@@ -98,7 +99,7 @@ func TestAuthorityRotatesWithoutRestart(t *testing.T) {
 	authority := createTestAuthority(t)
 	node, tenant := issueCredentials(t, authority, testNode), issueCredentials(t, authority, testTenant)
 	oldCertificate := tenant.current.certificate
-	serverConfig, clientConfig := node.NewServerConfig(tls.VersionTLS13), tenant.NewClientConfig(RoleNode)
+	serverConfig, clientConfig := node.NewServerConfig(tls.VersionTLS13), tenant.NewClientConfig(testNode)
 	for index, step := range []func() error{
 		func() error { return authority.AddKey("test") },
 		func() error { return authority.IssueCertificate(testNode, nil, time.Hour) },

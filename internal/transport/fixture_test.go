@@ -90,7 +90,7 @@ func createFixture(tb testing.TB, options fixtureOptions) *fixture {
 	nodeNetwork = nodeNetwork.WithReactor()
 	listener, err := nodeNetwork.OpenListener("127.0.0.1:0", "", security.RoleNode)
 	requireSuccess(tb, err)
-	f := &fixture{destination: Destination{Region: "east", Address: listener.Addr().String()}, accepted: make(chan *endpoint, 16)}
+	f := &fixture{destination: Destination{Server: identity, Region: "east", Address: listener.Addr().String()}, accepted: make(chan *endpoint, 16)}
 	if options.isCrossRegion {
 		f.destination.Region = "west"
 	}

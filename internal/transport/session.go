@@ -257,7 +257,7 @@ func (s *Session) reserveAcceptedStripe() error {
 }
 
 func (s *Session) dialStripe(isJoin bool) (net.Conn, error) {
-	connection, err := s.transport.options.Dial(s.ctx, s.destination.Region, s.destination.Address)
+	connection, err := s.transport.options.Dial(s.ctx, s.destination.Server, s.destination.Region, s.destination.Address)
 	if err != nil {
 		return nil, err
 	}

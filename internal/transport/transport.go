@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/security"
 )
 
 const (
@@ -43,7 +44,7 @@ type Handler interface {
 // Options configures a Transport.
 type Options struct {
 	// Dial is network.Network.Dial.
-	Dial func(ctx context.Context, region, address string) (net.Conn, error)
+	Dial func(ctx context.Context, server security.Identity, region, address string) (net.Conn, error)
 	// Accept returns the handler of a session that a peer opened. It must not block.
 	Accept      func(*Session) Handler
 	Region      string
@@ -53,6 +54,8 @@ type Options struct {
 
 // Destination describes a session to open.
 type Destination struct {
+	// Server is the node whose certificate every stripe requires.
+	Server          security.Identity
 	Region, Address string
 	// MaxStripeCount is between 1 and the constant MaxStripeCount. A session starts with one stripe,
 	// and opens more only while one of its sides has a backlog.

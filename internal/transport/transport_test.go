@@ -16,6 +16,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/network"
 	"github.com/epochvol/epochvol/internal/reactor"
+	"github.com/epochvol/epochvol/internal/security"
 	"github.com/epochvol/epochvol/internal/wan"
 )
 
@@ -180,8 +181,8 @@ func TestPathThatIsTheLimitGetsFewStripes(t *testing.T) {
 func TestFailedStripeClosesBothSidesAfterAPrefix(t *testing.T) {
 	f := createFixture(t, fixtureOptions{isCrossRegion: true, link: slowLink})
 	dial, connections := f.client.options.Dial, make(chan net.Conn, 4)
-	f.client.options.Dial = func(ctx context.Context, region, address string) (net.Conn, error) {
-		connection, err := dial(ctx, region, address)
+	f.client.options.Dial = func(ctx context.Context, server security.Identity, region, address string) (net.Conn, error) {
+		connection, err := dial(ctx, server, region, address)
 		connections <- connection
 		return connection, err
 	}
@@ -200,11 +201,11 @@ func TestFailedDialClosesOnlyANewSession(t *testing.T) {
 	f := createFixture(t, fixtureOptions{isCrossRegion: true, link: slowLink})
 	dial, errRefused := f.client.options.Dial, errors.New("refused")
 	var dialCount atomic.Int32
-	f.client.options.Dial = func(ctx context.Context, region, address string) (net.Conn, error) {
+	f.client.options.Dial = func(ctx context.Context, server security.Identity, region, address string) (net.Conn, error) {
 		if dialCount.Add(1) > 1 {
 			return nil, errRefused
 		}
-		return dial(ctx, region, address)
+		return dial(ctx, server, region, address)
 	}
 	messages := sendRandomMessages(f.openSession(4).Session, 4)
 	expectMessages(t, receiveValue(t, f.accepted), messages)

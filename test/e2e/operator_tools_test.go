@@ -113,7 +113,11 @@ func (c *testCluster) fetchPath(processName, path string) (statusCode int, body 
 		return 0, "", err
 	}
 	request.Close = true
-	httpClient := clientNetwork.NewHTTPClient("")
+	server := security.GetNodeIdentity(processName)
+	if _, err := c.config.FindController(processName); err == nil {
+		server.Role = security.RoleController
+	}
+	httpClient := clientNetwork.NewHTTPClient(server, "")
 	httpClient.Timeout = defaultTimeout
 	response, err := httpClient.Do(request)
 	if err != nil {

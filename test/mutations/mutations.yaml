@@ -443,8 +443,22 @@
   rule: A quorum member replaces a silent stream
   package: ./internal/quorum
   edits:
-    - file: internal/quorum/server.go
-      old: "enableStreamReadTimeout(server, filter.Transport)"
+    - file: internal/quorum/etcd_internals.go
+      old: "corrected.DialContext, *roundTripper = nil, corrected"
+      new: "*roundTripper = corrected"
+- name: server-name-unchecked
+  rule: A dialer accepts only the certificate of the process that it expects
+  package: ./internal/node
+  edits:
+    - file: internal/security/credentials.go
+      old: "CheckIdentity(certificate, server)"
+      new: "checkRole(certificate, []Role{server.Role})"
+- name: etcd-peer-name-unchecked
+  rule: etcd accepts only the certificate of the controller that it expects
+  package: ./internal/controller
+  edits:
+    - file: internal/quorum/peer_identity.go
+      old: "transport.RegisterProtocol(\"https\", named)"
       new: ""
 - name: leader-restarts-node-timeout
   rule: A node's downtime outlasts a change of leader
