@@ -29,7 +29,7 @@ func createError(code connect.Code, format string, arguments ...any) error {
 // checkReady returns an error unless the cache describes a usable cluster.
 func (c *Coordinator) checkReady() error {
 	if err := c.checkQuorum(); err != nil {
-		return connect.NewError(connect.CodeFailedPrecondition, err)
+		return convertQuorumError(err)
 	}
 	if c.cluster == nil {
 		return createError(connect.CodeUnavailable, "the quorum is being initialized")

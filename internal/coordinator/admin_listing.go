@@ -74,7 +74,7 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 		WitnessNode:  record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetNode(),
 		MirrorNode:   record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember().GetNode(),
 		TargetRegion: record.TargetRegion, BlockedReason: g.blockedReason, Protection: protectionNames[c.getProtection(g, status)],
-		IsServing: status.GetIsServing() && status.Version == record.Version, IsThrottled: status.GetIsThrottled(),
+		IsServing: status.GetIsServing() && status.Version >= g.volumesVersion, IsThrottled: status.GetIsThrottled(),
 		LastSequence: max(status.GetAcknowledged(), g.floor), ConfirmedSequence: g.floor,
 		BackfilledBytes: status.GetBackfill().GetTotalTransferredBytes(), Backfill: addBackfill(nil, status.GetBackfill()),
 	}

@@ -93,6 +93,8 @@ type group struct {
 	isDeleted bool
 	// floor is the highest `confirmed` that is known of the record's epoch.
 	floor uint64
+	// volumesVersion is the earliest version of the record that is known to have its present volumes and sizes.
+	volumesVersion uint64
 	// status is the owner's last report, of any version of the record.
 	status     *wire.GroupStatus
 	statusTime time.Duration
@@ -330,6 +332,9 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 	if record.Epoch != g.record.GetEpoch() {
 		g.floor, g.status, g.lastMeasurement, g.standbyFailTime, g.mirrorFailTime = 0, nil, nil, 0, 0
 		g.blockedReason, g.completedCandidate = "", nil
+	}
+	if !slices.EqualFunc(record.Volumes, g.record.GetVolumes(), func(a, b *wire.VolumeRecord) bool { return proto.Equal(a, b) }) {
+		g.volumesVersion = record.Version
 	}
 	record.Revision = event.Revision
 	g.record, g.floor = record, max(g.floor, record.Floor)

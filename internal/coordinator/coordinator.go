@@ -57,6 +57,8 @@ type Coordinator struct {
 
 	// termID identifies this coordinator in the cluster's record.
 	termID uint64
+	// lostRevision is a revision that a node has applied and the quorum is proven to lack, or 0.
+	lostRevision int64
 	// observationStart is since when this process has been watching the nodes without interruption.
 	observationStart time.Duration
 	// stateChanged is notified after each update of the cache and each status of a node.
@@ -123,13 +125,7 @@ func (c *Coordinator) checkRecords() error {
 	case c.cluster.ClusterId != c.options.Cluster.ClusterID:
 		return fmt.Errorf("the quorum belongs to cluster %q, not to cluster %q", c.cluster.ClusterId, c.options.Cluster.ClusterID)
 	}
-	for _, n := range c.nodeList {
-		if c.holdsLostRecords(n.status) {
-			return fmt.Errorf("node %s has records of revision %d that the quorum, at revision %d, lacks: if a controller was restored from a backup, "+
-				"bootstrap an empty quorum and run `epochvol quorum rebuild`", n.record.Name, n.status.QuorumRevision, c.revision)
-		}
-	}
-	return nil
+	return c.checkNodeRevisions()
 }
 
 // callNode sends request to the node's present store. A refusal is an error, but may come with a response.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -24,18 +25,20 @@ type planPass struct {
 }
 
 func (c *Coordinator) runPlanner(task *eventloop.Task) {
-	lastTime, nextLogTime, lastError := c.getTime(), time.Duration(0), ""
+	lastTime, lastError := c.getTime(), ""
 	for {
 		now := c.getTime()
 		if now-lastTime > pauseThreshold {
-			// A paused leader lacks its successor's records, and steps down before nextLogTime.
-			c.observationStart, nextLogTime = now, now+updateTimeout
+			c.observationStart = now
 		}
 		switch err := c.checkQuorum(); {
-		case err != nil && err.Error() != lastError && now >= nextLogTime:
+		case err != nil && err.Error() != lastError:
 			lastError = err.Error()
 			c.logger.Error("the controller makes no changes", "error", err)
 		case err != nil:
+			if errors.Is(err, errCacheOutdated) {
+				c.probeQuorumRevision(task)
+			}
 			c.observationStart = c.getTime() // No node counts as up meanwhile, which is not its downtime.
 		case c.cluster == nil:
 			c.initializeQuorum(task)

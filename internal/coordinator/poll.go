@@ -39,6 +39,8 @@ const (
 // pollState is the conversation with one node. Each call delivers the records that changed, and returns the node's status.
 type pollState struct {
 	isPolling bool
+	// wasPolled is true once the first call has been answered or has failed.
+	wasPolled bool
 	wakeup    eventloop.Signal
 	// groups are those whose record names the node, and ownedGroups those whose record names it as the owner.
 	groups, ownedGroups map[uint64]*group
@@ -152,6 +154,10 @@ func (c *Coordinator) pollNode(task *eventloop.Task, n *node) {
 			if n.lastError = response.Error; err != nil {
 				c.logger.Warn("a node refused its records", "error", err)
 			}
+		}
+		if !n.wasPolled {
+			n.wasPolled = true
+			c.stateChanged.NotifyWaiters()
 		}
 		if response.GetStatus() != nil {
 			c.applyStatus(n, response.Status, request.IncludeGroups, startTime)
@@ -297,6 +303,10 @@ func (c *Coordinator) getMaxStatusAge() time.Duration {
 // refreshStatuses waits briefly for reports of the owners' groups that were requested at most getMaxStatusAge before this call.
 // candidates may repeat a node, and contain nil.
 func (c *Coordinator) refreshStatuses(task *eventloop.Task, candidates []*node) {
+	// A new coordinator has no report yet, which a listing would show as an outage.
+	for _, n := range candidates {
+		task.WaitUntil(&c.stateChanged, pollTimeout, func() bool { return n == nil || n.wasPolled })
+	}
 	now := c.getTime()
 	oldestTime := now - c.getMaxStatusAge()
 	var owners []*node

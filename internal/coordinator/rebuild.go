@@ -67,7 +67,7 @@ func (c *Coordinator) isUnlistedSurvivor(n *node) bool {
 // conditional on that mark, so that an interrupted rebuild can be repeated and its late transactions have no effect.
 func (c *Coordinator) RebuildQuorum(task *eventloop.Task, request *epochvolv1.RebuildQuorumRequest) (*epochvolv1.RebuildQuorumResponse, error) {
 	if err := c.checkRecords(); err != nil {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+		return nil, convertQuorumError(err)
 	}
 	switch {
 	case c.cluster == nil || c.isRebuildRunning:
@@ -86,7 +86,7 @@ func (c *Coordinator) RebuildQuorum(task *eventloop.Task, request *epochvolv1.Re
 	}
 	plan := newRebuildPlan(c.nodeList, dumps)
 	if obstacles := c.listRebuildObstacles(plan, dumps); len(obstacles) > 0 && !request.Force {
-		return nil, createError(connect.CodeFailedPrecondition, "%s. `epochvol quorum rebuild --force` continues, and can lose volumes and acknowledged writes", strings.Join(obstacles, "; "))
+		return nil, createError(connect.CodeFailedPrecondition, "%s", strings.Join(obstacles, "; "))
 	}
 	if len(c.groups) > 0 && !c.cluster.IsRebuilding {
 		return nil, createError(connect.CodeFailedPrecondition, "a volume was created during the rebuild: bootstrap an empty quorum again")
@@ -144,10 +144,12 @@ func (c *Coordinator) listRebuildObstacles(plan *rebuildPlan, dumps []nodeDump) 
 	}
 	// If every node answers, an empty store hides nothing that waiting could recover.
 	if len(incompleteRegions) > 1 && len(dumps) < len(c.nodeList) {
-		obstacles = append(obstacles, "the rebuild needs the records of every node of two regions, and "+strings.Join(missing, ", "))
+		obstacles = append(obstacles, "the rebuild needs the records of every node of two regions, and "+strings.Join(missing, ", ")+
+			": start the nodes that do not answer, and repeat the command")
 	}
 	if unknown := plan.listUnknownNodes(); len(unknown) > 0 {
-		obstacles = append(obstacles, "the records name node "+strings.Join(unknown, ", ")+", which the configuration lacked when the quorum was bootstrapped")
+		obstacles = append(obstacles, "the records name node "+strings.Join(unknown, ", ")+", which the configuration lacked when the quorum was bootstrapped"+
+			": add it, and bootstrap an empty quorum again")
 	}
 	return obstacles
 }

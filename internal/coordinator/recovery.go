@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
@@ -40,6 +39,7 @@ type recovery struct {
 	cause  recoveryCause
 	// isForced accepts void guarantees. isPreview seals and commits nothing.
 	isForced, isPreview bool
+	hasSentSeals        bool
 
 	replicas  []*sealedReplica
 	choice    forkChoice
@@ -148,9 +148,9 @@ func (c *Coordinator) checkReachability(r *recovery) error {
 	switch {
 	case r.isForced:
 	case len(unreachable) > 0 && (!isOwnerReachable || !hasRemote && c.hasRemoteStore(r.record)):
-		return createForceError([]string{describeUnsealed(unreachable)})
+		return c.createForceError(r, []string{describeUnsealed(unreachable)})
 	case r.cause == causeNodeLoss && !isOwnerReachable && !c.findStore(r.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember()).isReachable(now):
-		return createNodeWaitError(r.record)
+		return c.createNodeWaitError(r)
 	case r.cause == causePromote && c.findRecoveryCause(r.group, now) == causeNone:
 		return c.checkTargetRegion(r, r.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetRegion())
 	}
@@ -160,15 +160,6 @@ func (c *Coordinator) checkReachability(r *recovery) error {
 // hasRemoteStore reports whether the store of any remote follower still exists.
 func (c *Coordinator) hasRemoteStore(record *wire.GroupRecord) bool {
 	return slices.ContainsFunc(record.Followers, func(follower *wire.Follower) bool { return isRemote(follower) && c.findStore(follower.Member) != nil })
-}
-
-func createForceError(guarantees []string) error {
-	return &blockedError{"recovery waits, because otherwise " + strings.Join(guarantees, "; ") + ". `epochvol volume promote --force` accepts that"}
-}
-
-func createNodeWaitError(record *wire.GroupRecord) error {
-	return &blockedError{fmt.Sprintf("recovery waits for node %s, since no synchronized mirror holds its last writes. "+
-		"`epochvol volume promote` accepts their loss", record.Owner.Node)}
 }
 
 // checkTargetRegion keeps volumes out of a region that has not resynchronized, unless a second region has failed.
@@ -193,6 +184,9 @@ func (c *Coordinator) sealReplicas(task *eventloop.Task, recoveries []*recovery)
 				}
 				r.err = c.chooseCandidate(r)
 			}
+			if r.err == nil && r.cause != causePromote {
+				r.group.withdrawPromotionAdvice()
+			}
 			if r.err != nil || r.isPreview || r.choice.leaseRemaining == 0 {
 				r.report.SealedUnixNanoseconds = c.getUnixNanoseconds()
 				return true
@@ -209,7 +203,7 @@ func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {
 	now := c.getTime()
 	var batches nodeBatches[*recovery]
 	for _, r := range recoveries {
-		r.replicas = nil
+		r.replicas, r.hasSentSeals = nil, true
 		for _, name := range r.record.ListNodes() {
 			if n := c.nodes[name]; n.isReachable(now) && (name == r.record.Owner.Node || r.record.FindFollower(name) != nil) {
 				batches.addItem(n, r)
@@ -240,12 +234,12 @@ func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {
 func (c *Coordinator) chooseCandidate(r *recovery) error {
 	record, choice := r.record, &r.choice
 	if guarantees := choice.listVoidGuarantees(); len(guarantees) > 0 && !r.isForced {
-		return createForceError(guarantees)
+		return c.createForceError(r, guarantees)
 	}
 	standby := findReplica(r.replicas, record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember())
 	switch {
 	case r.cause == causeNodeLoss && !choice.isLossless:
-		return createNodeWaitError(record)
+		return c.createNodeWaitError(r)
 	case r.cause == causeMove && standby != nil && choice.intactOwner != nil:
 		r.candidate = standby
 		return nil

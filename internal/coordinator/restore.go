@@ -87,15 +87,6 @@ func (c *cache) findTermID(revision int64) uint64 {
 	return 0
 }
 
-// holdsLostRecords reports whether the node has applied a revision of this quorum that the cache does not descend from.
-func (c *cache) holdsLostRecords(status *wire.NodeStatus) bool {
-	if status.GetQuorumId() != c.cluster.QuorumId {
-		return false
-	}
-	termID := c.findTermID(status.QuorumRevision)
-	return status.QuorumRevision > c.revision || termID != 0 && status.QuorumTermId != 0 && status.QuorumTermId != termID
-}
-
 // commitTerm records this coordinator's term before its first change, so that no revision is reused within a term.
 // Concurrent calls commit the same value, and all but one conflict.
 func (c *Coordinator) commitTerm(task *eventloop.Task) error {

@@ -55,9 +55,8 @@ func (c *Coordinator) commitTransactions(task *eventloop.Task, transactions ...q
 	return c.commitUnchecked(task, transactions...)
 }
 
-// commitUnchecked is commitTransactions without checkQuorum, for the rebuild.
-func (c *Coordinator) commitUnchecked(task *eventloop.Task, transactions ...quorum.Transaction) []error {
-	var outcomes []quorum.Outcome
+// proposeTransactions returns the quorum's outcomes, and does not wait for the cache.
+func (c *Coordinator) proposeTransactions(task *eventloop.Task, transactions ...quorum.Transaction) (outcomes []quorum.Outcome) {
 	if len(transactions) > 0 {
 		task.AwaitCallback(func(wake func()) {
 			c.options.Commit(transactions, func(result []quorum.Outcome) {
@@ -66,6 +65,12 @@ func (c *Coordinator) commitUnchecked(task *eventloop.Task, transactions ...quor
 			})
 		})
 	}
+	return outcomes
+}
+
+// commitUnchecked is commitTransactions without checkQuorum, for the rebuild.
+func (c *Coordinator) commitUnchecked(task *eventloop.Task, transactions ...quorum.Transaction) []error {
+	outcomes := c.proposeTransactions(task, transactions...)
 	errs := make([]error, len(outcomes))
 	var revision int64
 	for index, outcome := range outcomes {

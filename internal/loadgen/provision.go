@@ -74,7 +74,7 @@ func (r *Run) addVolumes(set *VolumeSet, existing map[string]*epochvolv1.Volume)
 		name := set.getVolumeName(index)
 		listing := existing[name]
 		if listing != nil && (listing.GetSizeBytes() < set.SizeBytes || listing.GetMode() != set.Mode) {
-			return fmt.Errorf("volume %s exists with size=%d mode=%s, expected size=%d mode=%s; delete it or choose another prefix",
+			return fmt.Errorf("volume %s exists with size=%d mode=%s, expected size=%d mode=%s; choose another prefix",
 				name, listing.GetSizeBytes(), listing.GetMode(), set.SizeBytes, set.Mode)
 		}
 		cumulativeShare += share

@@ -46,7 +46,8 @@ func (d dataDirectory) loadObservations() (map[uint64]uint64, error) {
 	}
 	file := &wire.ObservationFile{ObservedIndexes: map[uint64]uint64{}}
 	if len(content) < crc32.Size || binary.LittleEndian.Uint32(content) != crc32.ChecksumIEEE(content[crc32.Size:]) {
-		return nil, fmt.Errorf("read %s: checksum mismatch; move the directory away, and the controller rejoins the quorum", path)
+		return nil, fmt.Errorf("read %s: checksum mismatch; once `epochvol quorum status` shows that the other controllers "+
+			"have a leader, move the directory away, and this controller rejoins them", path)
 	}
 	if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(content[crc32.Size:], file); err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/epochvol/epochvol/client"
@@ -133,7 +134,9 @@ func TestForcedPromotionShowsTheLossAndAsksFirst(t *testing.T) {
 	if writer.waitForEnd() == nil {
 		t.Error("the writer had no error, expected a closed connection")
 	}
-	c.waitForVolume("db", "a blocked recovery", func(v *volume) bool { return v.GetBlockedReason() != "" && v.GetProtection() == "unknown" })
+	c.waitForVolume("db", "the advice to force the promotion", func(v *volume) bool {
+		return strings.Contains(v.GetBlockedReason(), "--force") && v.GetProtection() == "unknown"
+	})
 
 	c.tryCommand("volume", "promote", "db").expectError(t, "--force")
 	unconfirmed := c.tryCommand("volume", "promote", "db", "--force")
