@@ -15,7 +15,7 @@ func startClusterWithFailovers(t *testing.T, lostWrites ...*epochvolv1.LostWrite
 	t.Helper()
 	mock := startMockAdminCluster(t)
 	answerCall[epochvolv1.ListFailoversRequest](mock, &epochvolv1.ListFailoversResponse{Failovers: []*epochvolv1.Failover{
-		{Volume: "db", OldEpoch: 1, NewEpoch: 2, OldRegion: "east", NewRegion: "west", State: "complete", IsLossPossible: true, LostWriteCount: uint64(len(lostWrites))},
+		{Volume: "db", OldEpoch: 1, NewEpoch: 2, OldRegion: "east", NewRegion: "west", State: "complete", IsLossPossible: true, LostWriteCount: new(uint64(len(lostWrites)))},
 		{Volume: "db", OldEpoch: 2, NewEpoch: 3, OldNode: "west-1", State: "open", IsLossPossible: true, LastSurvivingSequence: 41},
 	}})
 	handleCall(mock, func(request *epochvolv1.ListLostWritesRequest) (*epochvolv1.ListLostWritesResponse, error) {

@@ -145,7 +145,7 @@ func describeFailover(volume *wire.VolumeRecord, report *wire.FailoverReport) *e
 		Reason: report.Reason, IsLossPossible: report.IsLossPossible, LastSurvivingWriteTime: convertTime(report.ForkUnixNanoseconds),
 		LastContactTime: convertTime(report.LastContactUnixNanoseconds), DetectedTime: convertTime(report.DetectedUnixNanoseconds),
 		SealedTime: convertTime(report.SealedUnixNanoseconds), FetchedTime: convertTime(report.FetchedUnixNanoseconds),
-		LostWriteCount: report.LostWriteCount, LostBytes: report.LostBytes, VoidGuarantees: report.VoidGuarantees,
+		LostWriteCount: new(report.LostWriteCount), LostBytes: new(report.LostBytes), VoidGuarantees: report.VoidGuarantees,
 		LastKnownSequence: report.LastKnownSequence, ItemizationNote: report.ItemizationNote,
 	}
 }

@@ -127,7 +127,7 @@ func (c *mockCluster) failOver(forkError uint64) {
 		epoch, fork := v.standby.GetPosition()
 		v.report = &epochvolv1.Failover{
 			Volume: v.listing.GetName(), OldEpoch: epoch - 1, NewEpoch: epoch, OldRegion: v.listing.GetRegion(), NewRegion: "west",
-			LastSurvivingSequence: fork + forkError, State: "complete", IsLossPossible: true, LostWriteCount: uint64(len(v.unshipped)),
+			LastSurvivingSequence: fork + forkError, State: "complete", IsLossPossible: true, LostWriteCount: new(uint64(len(v.unshipped))),
 		}
 		v.disk, v.listing.Forks = v.standby, []*epochvolv1.Fork{{Epoch: epoch, Sequence: fork}}
 		v.listing.Generation++

@@ -96,7 +96,7 @@ func (s *mockService) ListFailovers(context.Context, *epochvolv1.ListFailoversRe
 			LastContactTime: getMockTime(0), DetectedTime: getMockTime(10200), SealedTime: getMockTime(10450), LastSurvivingWriteTime: getMockTime(-60),
 		}
 		if index%2 == 0 {
-			failovers[index].State, failovers[index].LostWriteCount, failovers[index].LostBytes = "complete", lostWriteCount, lostWriteCount*4096
+			failovers[index].State, failovers[index].LostWriteCount, failovers[index].LostBytes = "complete", new(uint64(lostWriteCount)), new(uint64(lostWriteCount*4096))
 		}
 	}
 	return &epochvolv1.ListFailoversResponse{Failovers: failovers}, s.checkAvailable()

@@ -108,7 +108,7 @@ func checkFixture(t *testing.T, path string) {
 		"read -P 1 0 512", "read -P 2 512 1k", "read -P 1 1536 64000", "read -P 0 64k 64k", "read -P 1 128k 128k", "read -P 0 256k 768k")
 	c.verifyVolumes()
 
-	if report := c.getFailover("away"); report.State != "complete" || report.LastSurvivingSequence != 1 || report.LostWriteCount != 0 {
+	if report := c.getFailover("away"); report.State != "complete" || report.LastSurvivingSequence != 1 || report.LostWriteCount == nil || *report.LostWriteCount != 0 {
 		t.Errorf("the report of away is %v, expected a complete one at sequence 1 without lost writes", report)
 	}
 	exportDirectory := filepath.Join(t.TempDir(), "lost")

@@ -1229,7 +1229,7 @@ type Failover struct {
 	NewRegion string                 `protobuf:"bytes,5,opt,name=new_region,json=newRegion,proto3" json:"new_region,omitempty"`
 	// Every write with a higher sequence, in any epoch before new_epoch, is lost.
 	LastSurvivingSequence uint64 `protobuf:"varint,6,opt,name=last_surviving_sequence,json=lastSurvivingSequence,proto3" json:"last_surviving_sequence,omitempty"`
-	// "open" until the lost writes are itemized, then "complete".
+	// "complete" if ListLostWrites gives every lost write, and otherwise "open".
 	State   string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
 	OldNode string `protobuf:"bytes,8,opt,name=old_node,json=oldNode,proto3" json:"old_node,omitempty"`
 	NewNode string `protobuf:"bytes,9,opt,name=new_node,json=newNode,proto3" json:"new_node,omitempty"`
@@ -1237,24 +1237,36 @@ type Failover struct {
 	Reason string `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	// False if no acknowledged write can be missing; the generation is then unchanged.
 	IsLossPossible bool `protobuf:"varint,11,opt,name=is_loss_possible,json=isLossPossible,proto3" json:"is_loss_possible,omitempty"`
-	// The old owner's wall-clock time of the write at last_surviving_sequence.
+	// An estimate for the write at last_surviving_sequence, on the active controller's wall clock. Absent if unknown.
 	LastSurvivingWriteTime *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=last_surviving_write_time,json=lastSurvivingWriteTime,proto3" json:"last_surviving_write_time,omitempty"`
-	// The steps, on the active controller's wall clock.
+	// The steps, on the active controller's wall clock. detected_time is the first detection.
 	LastContactTime *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=last_contact_time,json=lastContactTime,proto3" json:"last_contact_time,omitempty"`
 	DetectedTime    *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=detected_time,json=detectedTime,proto3" json:"detected_time,omitempty"`
 	SealedTime      *timestamppb.Timestamp `protobuf:"bytes,15,opt,name=sealed_time,json=sealedTime,proto3" json:"sealed_time,omitempty"`
 	FetchedTime     *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=fetched_time,json=fetchedTime,proto3" json:"fetched_time,omitempty"`
-	// For the whole group, once state is "complete".
-	LostWriteCount uint64 `protobuf:"varint,17,opt,name=lost_write_count,json=lostWriteCount,proto3" json:"lost_write_count,omitempty"`
-	LostBytes      uint64 `protobuf:"varint,18,opt,name=lost_bytes,json=lostBytes,proto3" json:"lost_bytes,omitempty"`
+	// For this volume. Absent while they are unknown.
+	LostWriteCount *uint64 `protobuf:"varint,17,opt,name=lost_write_count,json=lostWriteCount,proto3,oneof" json:"lost_write_count,omitempty"`
+	LostBytes      *uint64 `protobuf:"varint,18,opt,name=lost_bytes,json=lostBytes,proto3,oneof" json:"lost_bytes,omitempty"`
 	// The guarantees that a forced promotion has voided.
 	VoidGuarantees []string `protobuf:"bytes,19,rep,name=void_guarantees,json=voidGuarantees,proto3" json:"void_guarantees,omitempty"`
 	// The highest sequence known to have existed before the failover.
 	LastKnownSequence uint64 `protobuf:"varint,20,opt,name=last_known_sequence,json=lastKnownSequence,proto3" json:"last_known_sequence,omitempty"`
 	// Why some or all lost writes cannot be itemized, or empty.
 	ItemizationNote string `protobuf:"bytes,21,opt,name=itemization_note,json=itemizationNote,proto3" json:"itemization_note,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If loss is possible: every write that was acknowledged before survived_before_time survived, and none was
+	// acknowledged after acknowledged_until_time. Both are on the active controller's wall clock, and absent if unknown.
+	SurvivedBeforeTime    *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=survived_before_time,json=survivedBeforeTime,proto3" json:"survived_before_time,omitempty"`
+	AcknowledgedUntilTime *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=acknowledged_until_time,json=acknowledgedUntilTime,proto3" json:"acknowledged_until_time,omitempty"`
+	// No write that an acknowledged flush or FUA covered is lost. False means that this is not guaranteed.
+	AreFlushedWritesPreserved bool `protobuf:"varint,24,opt,name=are_flushed_writes_preserved,json=areFlushedWritesPreserved,proto3" json:"are_flushed_writes_preserved,omitempty"`
+	// While lost_write_count is absent: how many writes of this volume are known to be lost. Absent if none is.
+	MinLostWriteCount *uint64 `protobuf:"varint,25,opt,name=min_lost_write_count,json=minLostWriteCount,proto3,oneof" json:"min_lost_write_count,omitempty"`
+	// The clients that have added their lists to an open report.
+	ReportingClientCount uint32 `protobuf:"varint,26,opt,name=reporting_client_count,json=reportingClientCount,proto3" json:"reporting_client_count,omitempty"`
+	// The old owner has saved lost writes of this volume or its group, with their data.
+	HasSavedWrites bool `protobuf:"varint,27,opt,name=has_saved_writes,json=hasSavedWrites,proto3" json:"has_saved_writes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Failover) Reset() {
@@ -1400,15 +1412,15 @@ func (x *Failover) GetFetchedTime() *timestamppb.Timestamp {
 }
 
 func (x *Failover) GetLostWriteCount() uint64 {
-	if x != nil {
-		return x.LostWriteCount
+	if x != nil && x.LostWriteCount != nil {
+		return *x.LostWriteCount
 	}
 	return 0
 }
 
 func (x *Failover) GetLostBytes() uint64 {
-	if x != nil {
-		return x.LostBytes
+	if x != nil && x.LostBytes != nil {
+		return *x.LostBytes
 	}
 	return 0
 }
@@ -1432,6 +1444,48 @@ func (x *Failover) GetItemizationNote() string {
 		return x.ItemizationNote
 	}
 	return ""
+}
+
+func (x *Failover) GetSurvivedBeforeTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SurvivedBeforeTime
+	}
+	return nil
+}
+
+func (x *Failover) GetAcknowledgedUntilTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.AcknowledgedUntilTime
+	}
+	return nil
+}
+
+func (x *Failover) GetAreFlushedWritesPreserved() bool {
+	if x != nil {
+		return x.AreFlushedWritesPreserved
+	}
+	return false
+}
+
+func (x *Failover) GetMinLostWriteCount() uint64 {
+	if x != nil && x.MinLostWriteCount != nil {
+		return *x.MinLostWriteCount
+	}
+	return 0
+}
+
+func (x *Failover) GetReportingClientCount() uint32 {
+	if x != nil {
+		return x.ReportingClientCount
+	}
+	return 0
+}
+
+func (x *Failover) GetHasSavedWrites() bool {
+	if x != nil {
+		return x.HasSavedWrites
+	}
+	return false
 }
 
 type ListFailoversRequest struct {
@@ -1530,12 +1584,19 @@ type LostWrite struct {
 	Volume   string                 `protobuf:"bytes,3,opt,name=volume,proto3" json:"volume,omitempty"`
 	Offset   uint64                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length   uint64                 `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
-	Time     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=time,proto3" json:"time,omitempty"`
+	// From the old owner: converted to the active controller's wall clock, or absent if that is impossible.
+	// From a client: on that client's clock.
+	Time *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=time,proto3" json:"time,omitempty"`
 	// CRC-32C of the written bytes; 0 unless the kind is "write".
 	Checksum uint32 `protobuf:"varint,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	// "write"; "zero" for a trim or write-zeroes; "corrupt" for a write whose saved data is unreadable.
-	Kind          string `protobuf:"bytes,8,opt,name=kind,proto3" json:"kind,omitempty"`
-	Data          []byte `protobuf:"bytes,9,opt,name=data,proto3" json:"data,omitempty"`
+	// "write"; "zero" for a trim or write-zeroes; "corrupt" for a write whose saved data is unreadable;
+	// "unknown" if only a client has listed it.
+	Kind string `protobuf:"bytes,8,opt,name=kind,proto3" json:"kind,omitempty"`
+	Data []byte `protobuf:"bytes,9,opt,name=data,proto3" json:"data,omitempty"`
+	// "old_owner" or "client".
+	Source string `protobuf:"bytes,10,opt,name=source,proto3" json:"source,omitempty"`
+	// The uncorrected time on the old owner's wall clock.
+	OldOwnerTime  *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=old_owner_time,json=oldOwnerTime,proto3" json:"old_owner_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1633,7 +1694,21 @@ func (x *LostWrite) GetData() []byte {
 	return nil
 }
 
-// Lists one page of the volume's writes in a complete report.
+func (x *LostWrite) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *LostWrite) GetOldOwnerTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.OldOwnerTime
+	}
+	return nil
+}
+
+// Lists one page of the volume's writes in a report. include_data omits those that only a client has listed.
 type ListLostWritesRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1756,6 +1831,147 @@ func (x *ListLostWritesResponse) GetNextAfterSequence() uint64 {
 	return 0
 }
 
+type AddLostWritesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Volume.id.
+	VolumeId string `protobuf:"bytes,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	NewEpoch uint64 `protobuf:"varint,3,opt,name=new_epoch,json=newEpoch,proto3" json:"new_epoch,omitempty"`
+	// A random value that identifies the client. Its first list for a report is final.
+	ClientId uint64 `protobuf:"varint,4,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	// The first 8,192 at most, in ascending sequence order, with sequence, epoch, offset, length and time.
+	LostWrites []*LostWrite `protobuf:"bytes,5,rep,name=lost_writes,json=lostWrites,proto3" json:"lost_writes,omitempty"`
+	// The number and the highest sequence of the client's lost writes, including those beyond the list.
+	LostWriteCount uint64 `protobuf:"varint,6,opt,name=lost_write_count,json=lostWriteCount,proto3" json:"lost_write_count,omitempty"`
+	LastSequence   uint64 `protobuf:"varint,7,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AddLostWritesRequest) Reset() {
+	*x = AddLostWritesRequest{}
+	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddLostWritesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddLostWritesRequest) ProtoMessage() {}
+
+func (x *AddLostWritesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddLostWritesRequest.ProtoReflect.Descriptor instead.
+func (*AddLostWritesRequest) Descriptor() ([]byte, []int) {
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *AddLostWritesRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AddLostWritesRequest) GetVolumeId() string {
+	if x != nil {
+		return x.VolumeId
+	}
+	return ""
+}
+
+func (x *AddLostWritesRequest) GetNewEpoch() uint64 {
+	if x != nil {
+		return x.NewEpoch
+	}
+	return 0
+}
+
+func (x *AddLostWritesRequest) GetClientId() uint64 {
+	if x != nil {
+		return x.ClientId
+	}
+	return 0
+}
+
+func (x *AddLostWritesRequest) GetLostWrites() []*LostWrite {
+	if x != nil {
+		return x.LostWrites
+	}
+	return nil
+}
+
+func (x *AddLostWritesRequest) GetLostWriteCount() uint64 {
+	if x != nil {
+		return x.LostWriteCount
+	}
+	return 0
+}
+
+func (x *AddLostWritesRequest) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+type AddLostWritesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False while the list waits for its turn in the quorum. The caller repeats the call until it is true.
+	IsStored      bool `protobuf:"varint,1,opt,name=is_stored,json=isStored,proto3" json:"is_stored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddLostWritesResponse) Reset() {
+	*x = AddLostWritesResponse{}
+	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddLostWritesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddLostWritesResponse) ProtoMessage() {}
+
+func (x *AddLostWritesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddLostWritesResponse.ProtoReflect.Descriptor instead.
+func (*AddLostWritesResponse) Descriptor() ([]byte, []int) {
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *AddLostWritesResponse) GetIsStored() bool {
+	if x != nil {
+		return x.IsStored
+	}
+	return false
+}
+
 type Region struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1772,7 +1988,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +2000,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +2013,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Region) GetName() string {
@@ -1852,13 +2068,15 @@ type Node struct {
 	ControlAddress string `protobuf:"bytes,12,opt,name=control_address,json=controlAddress,proto3" json:"control_address,omitempty"`
 	// For a draining node: why one of its groups cannot leave it now.
 	BlockedReason string `protobuf:"bytes,13,opt,name=blocked_reason,json=blockedReason,proto3" json:"blocked_reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For a draining node that is not timed out: the lists of lost writes that have yet to leave it.
+	LostWriteListCount uint32 `protobuf:"varint,14,opt,name=lost_write_list_count,json=lostWriteListCount,proto3" json:"lost_write_list_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2088,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2101,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Node) GetName() string {
@@ -1977,6 +2195,13 @@ func (x *Node) GetBlockedReason() string {
 	return ""
 }
 
+func (x *Node) GetLostWriteListCount() uint32 {
+	if x != nil {
+		return x.LostWriteListCount
+	}
+	return 0
+}
+
 // What the nodes of one region observe of another region.
 type Link struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1990,7 +2215,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2227,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2240,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Link) GetFromRegion() string {
@@ -2054,7 +2279,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2291,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2304,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type GetStatusResponse struct {
@@ -2107,7 +2332,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2344,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2357,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetStatusResponse) GetActiveController() string {
@@ -2246,7 +2471,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2483,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2496,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Snapshot) GetName() string {
@@ -2350,7 +2575,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2587,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2600,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CreateSnapshotRequest) GetRequestId() uint64 {
@@ -2407,7 +2632,7 @@ type CreateSnapshotResponse struct {
 
 func (x *CreateSnapshotResponse) Reset() {
 	*x = CreateSnapshotResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2644,7 @@ func (x *CreateSnapshotResponse) String() string {
 func (*CreateSnapshotResponse) ProtoMessage() {}
 
 func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2657,7 @@ func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 type ListSnapshotsRequest struct {
@@ -2445,7 +2670,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2682,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2695,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListSnapshotsRequest) GetTarget() string {
@@ -2489,7 +2714,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2726,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2739,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -2539,7 +2764,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2776,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2789,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DeleteSnapshotRequest) GetTarget() string {
@@ -2603,7 +2828,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2840,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2853,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type UpdateDrillRequest struct {
@@ -2647,7 +2872,7 @@ type UpdateDrillRequest struct {
 
 func (x *UpdateDrillRequest) Reset() {
 	*x = UpdateDrillRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2884,7 @@ func (x *UpdateDrillRequest) String() string {
 func (*UpdateDrillRequest) ProtoMessage() {}
 
 func (x *UpdateDrillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2897,7 @@ func (x *UpdateDrillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDrillRequest.ProtoReflect.Descriptor instead.
 func (*UpdateDrillRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UpdateDrillRequest) GetTarget() string {
@@ -2720,7 +2945,7 @@ type UpdateDrillResponse struct {
 
 func (x *UpdateDrillResponse) Reset() {
 	*x = UpdateDrillResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2957,7 @@ func (x *UpdateDrillResponse) String() string {
 func (*UpdateDrillResponse) ProtoMessage() {}
 
 func (x *UpdateDrillResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2970,7 @@ func (x *UpdateDrillResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDrillResponse.ProtoReflect.Descriptor instead.
 func (*UpdateDrillResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *UpdateDrillResponse) GetUris() map[string]string {
@@ -2812,7 +3037,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3049,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3062,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AddNodeRequest) GetName() string {
@@ -2890,7 +3115,7 @@ type AddNodeResponse struct {
 
 func (x *AddNodeResponse) Reset() {
 	*x = AddNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +3127,7 @@ func (x *AddNodeResponse) String() string {
 func (*AddNodeResponse) ProtoMessage() {}
 
 func (x *AddNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3140,7 @@ func (x *AddNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeResponse.ProtoReflect.Descriptor instead.
 func (*AddNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 type DrainNodeRequest struct {
@@ -2930,7 +3155,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3167,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3180,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -2987,7 +3212,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3224,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,21 +3237,23 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 type RemoveNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// A random value that the caller keeps across retries of one request.
-	RequestId     uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Remove the node although it is down and has the only copy of a list of lost writes.
+	AbandonLostWrites bool `protobuf:"varint,3,opt,name=abandon_lost_writes,json=abandonLostWrites,proto3" json:"abandon_lost_writes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3265,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3278,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -3068,6 +3295,13 @@ func (x *RemoveNodeRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *RemoveNodeRequest) GetAbandonLostWrites() bool {
+	if x != nil {
+		return x.AbandonLostWrites
+	}
+	return false
+}
+
 type RemoveNodeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3076,7 +3310,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3322,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3335,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type RebuildQuorumRequest struct {
@@ -3116,7 +3350,7 @@ type RebuildQuorumRequest struct {
 
 func (x *RebuildQuorumRequest) Reset() {
 	*x = RebuildQuorumRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3362,7 @@ func (x *RebuildQuorumRequest) String() string {
 func (*RebuildQuorumRequest) ProtoMessage() {}
 
 func (x *RebuildQuorumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3375,7 @@ func (x *RebuildQuorumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildQuorumRequest.ProtoReflect.Descriptor instead.
 func (*RebuildQuorumRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RebuildQuorumRequest) GetRequestId() uint64 {
@@ -3169,7 +3403,7 @@ type RebuildQuorumResponse struct {
 
 func (x *RebuildQuorumResponse) Reset() {
 	*x = RebuildQuorumResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3415,7 @@ func (x *RebuildQuorumResponse) String() string {
 func (*RebuildQuorumResponse) ProtoMessage() {}
 
 func (x *RebuildQuorumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3428,7 @@ func (x *RebuildQuorumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildQuorumResponse.ProtoReflect.Descriptor instead.
 func (*RebuildQuorumResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RebuildQuorumResponse) GetVolumeCount() uint32 {
@@ -3326,7 +3560,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\x04R\trequestId\"J\n" +
 	"\x15PromoteVolumeResponse\x121\n" +
-	"\bfailover\x18\x01 \x01(\v2\x15.epochvol.v1.FailoverR\bfailover\"\x89\a\n" +
+	"\bfailover\x18\x01 \x01(\v2\x15.epochvol.v1.FailoverR\bfailover\"\xc9\n" +
+	"\n" +
 	"\bFailover\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x1b\n" +
 	"\told_epoch\x18\x02 \x01(\x04R\boldEpoch\x12\x1b\n" +
@@ -3347,17 +3582,26 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\rdetected_time\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\fdetectedTime\x12;\n" +
 	"\vsealed_time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"sealedTime\x12=\n" +
-	"\ffetched_time\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\vfetchedTime\x12(\n" +
-	"\x10lost_write_count\x18\x11 \x01(\x04R\x0elostWriteCount\x12\x1d\n" +
+	"\ffetched_time\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\vfetchedTime\x12-\n" +
+	"\x10lost_write_count\x18\x11 \x01(\x04H\x00R\x0elostWriteCount\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"lost_bytes\x18\x12 \x01(\x04R\tlostBytes\x12'\n" +
+	"lost_bytes\x18\x12 \x01(\x04H\x01R\tlostBytes\x88\x01\x01\x12'\n" +
 	"\x0fvoid_guarantees\x18\x13 \x03(\tR\x0evoidGuarantees\x12.\n" +
 	"\x13last_known_sequence\x18\x14 \x01(\x04R\x11lastKnownSequence\x12)\n" +
-	"\x10itemization_note\x18\x15 \x01(\tR\x0fitemizationNote\"*\n" +
+	"\x10itemization_note\x18\x15 \x01(\tR\x0fitemizationNote\x12L\n" +
+	"\x14survived_before_time\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\x12survivedBeforeTime\x12R\n" +
+	"\x17acknowledged_until_time\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\x15acknowledgedUntilTime\x12?\n" +
+	"\x1care_flushed_writes_preserved\x18\x18 \x01(\bR\x19areFlushedWritesPreserved\x124\n" +
+	"\x14min_lost_write_count\x18\x19 \x01(\x04H\x02R\x11minLostWriteCount\x88\x01\x01\x124\n" +
+	"\x16reporting_client_count\x18\x1a \x01(\rR\x14reportingClientCount\x12(\n" +
+	"\x10has_saved_writes\x18\x1b \x01(\bR\x0ehasSavedWritesB\x13\n" +
+	"\x11_lost_write_countB\r\n" +
+	"\v_lost_bytesB\x17\n" +
+	"\x15_min_lost_write_count\"*\n" +
 	"\x14ListFailoversRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"L\n" +
 	"\x15ListFailoversResponse\x123\n" +
-	"\tfailovers\x18\x01 \x03(\v2\x15.epochvol.v1.FailoverR\tfailovers\"\xf9\x01\n" +
+	"\tfailovers\x18\x01 \x03(\v2\x15.epochvol.v1.FailoverR\tfailovers\"\xd3\x02\n" +
 	"\tLostWrite\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -3367,7 +3611,10 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x04time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1a\n" +
 	"\bchecksum\x18\a \x01(\rR\bchecksum\x12\x12\n" +
 	"\x04kind\x18\b \x01(\tR\x04kind\x12\x12\n" +
-	"\x04data\x18\t \x01(\fR\x04data\"\x92\x01\n" +
+	"\x04data\x18\t \x01(\fR\x04data\x12\x16\n" +
+	"\x06source\x18\n" +
+	" \x01(\tR\x06source\x12@\n" +
+	"\x0eold_owner_time\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\foldOwnerTime\"\x92\x01\n" +
 	"\x15ListLostWritesRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tnew_epoch\x18\x02 \x01(\x04R\bnewEpoch\x12%\n" +
@@ -3376,13 +3623,24 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x16ListLostWritesResponse\x127\n" +
 	"\vlost_writes\x18\x01 \x03(\v2\x16.epochvol.v1.LostWriteR\n" +
 	"lostWrites\x12.\n" +
-	"\x13next_after_sequence\x18\x02 \x01(\x04R\x11nextAfterSequence\"\xc0\x01\n" +
+	"\x13next_after_sequence\x18\x02 \x01(\x04R\x11nextAfterSequence\"\x89\x02\n" +
+	"\x14AddLostWritesRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tvolume_id\x18\x02 \x01(\tR\bvolumeId\x12\x1b\n" +
+	"\tnew_epoch\x18\x03 \x01(\x04R\bnewEpoch\x12\x1b\n" +
+	"\tclient_id\x18\x04 \x01(\x04R\bclientId\x127\n" +
+	"\vlost_writes\x18\x05 \x03(\v2\x16.epochvol.v1.LostWriteR\n" +
+	"lostWrites\x12(\n" +
+	"\x10lost_write_count\x18\x06 \x01(\x04R\x0elostWriteCount\x12#\n" +
+	"\rlast_sequence\x18\a \x01(\x04R\flastSequence\"4\n" +
+	"\x15AddLostWritesResponse\x12\x1b\n" +
+	"\tis_stored\x18\x01 \x01(\bR\bisStored\"\xc0\x01\n" +
 	"\x06Region\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12,\n" +
 	"\x12owned_volume_count\x18\x03 \x01(\rR\x10ownedVolumeCount\x12*\n" +
 	"\x11away_volume_count\x18\x04 \x01(\rR\x0fawayVolumeCount\x122\n" +
-	"\x15pending_replica_count\x18\x05 \x01(\rR\x13pendingReplicaCount\"\xaf\x03\n" +
+	"\x15pending_replica_count\x18\x05 \x01(\rR\x13pendingReplicaCount\"\xe2\x03\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
@@ -3400,7 +3658,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\vnbd_address\x18\v \x01(\tR\n" +
 	"nbdAddress\x12'\n" +
 	"\x0fcontrol_address\x18\f \x01(\tR\x0econtrolAddress\x12%\n" +
-	"\x0eblocked_reason\x18\r \x01(\tR\rblockedReason\"\xa3\x01\n" +
+	"\x0eblocked_reason\x18\r \x01(\tR\rblockedReason\x121\n" +
+	"\x15lost_write_list_count\x18\x0e \x01(\rR\x12lostWriteListCount\"\xa3\x01\n" +
 	"\x04Link\x12\x1f\n" +
 	"\vfrom_region\x18\x01 \x01(\tR\n" +
 	"fromRegion\x12\x1b\n" +
@@ -3491,11 +3750,12 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\fis_cancelled\x18\x02 \x01(\bR\visCancelled\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x04R\trequestId\"\x13\n" +
-	"\x11DrainNodeResponse\"F\n" +
+	"\x11DrainNodeResponse\"v\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\x04R\trequestId\"\x14\n" +
+	"request_id\x18\x02 \x01(\x04R\trequestId\x12.\n" +
+	"\x13abandon_lost_writes\x18\x03 \x01(\bR\x11abandonLostWrites\"\x14\n" +
 	"\x12RemoveNodeResponse\"K\n" +
 	"\x14RebuildQuorumRequest\x12\x1d\n" +
 	"\n" +
@@ -3537,7 +3797,7 @@ func file_epochvol_v1_admin_proto_rawDescGZIP() []byte {
 	return file_epochvol_v1_admin_proto_rawDescData
 }
 
-var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*Volume)(nil),                 // 0: epochvol.v1.Volume
 	(*Fork)(nil),                   // 1: epochvol.v1.Fork
@@ -3562,97 +3822,103 @@ var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*LostWrite)(nil),              // 20: epochvol.v1.LostWrite
 	(*ListLostWritesRequest)(nil),  // 21: epochvol.v1.ListLostWritesRequest
 	(*ListLostWritesResponse)(nil), // 22: epochvol.v1.ListLostWritesResponse
-	(*Region)(nil),                 // 23: epochvol.v1.Region
-	(*Node)(nil),                   // 24: epochvol.v1.Node
-	(*Link)(nil),                   // 25: epochvol.v1.Link
-	(*GetStatusRequest)(nil),       // 26: epochvol.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 27: epochvol.v1.GetStatusResponse
-	(*Snapshot)(nil),               // 28: epochvol.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),  // 29: epochvol.v1.CreateSnapshotRequest
-	(*CreateSnapshotResponse)(nil), // 30: epochvol.v1.CreateSnapshotResponse
-	(*ListSnapshotsRequest)(nil),   // 31: epochvol.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),  // 32: epochvol.v1.ListSnapshotsResponse
-	(*DeleteSnapshotRequest)(nil),  // 33: epochvol.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil), // 34: epochvol.v1.DeleteSnapshotResponse
-	(*UpdateDrillRequest)(nil),     // 35: epochvol.v1.UpdateDrillRequest
-	(*UpdateDrillResponse)(nil),    // 36: epochvol.v1.UpdateDrillResponse
-	(*AddNodeRequest)(nil),         // 37: epochvol.v1.AddNodeRequest
-	(*AddNodeResponse)(nil),        // 38: epochvol.v1.AddNodeResponse
-	(*DrainNodeRequest)(nil),       // 39: epochvol.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),      // 40: epochvol.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),      // 41: epochvol.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),     // 42: epochvol.v1.RemoveNodeResponse
-	(*RebuildQuorumRequest)(nil),   // 43: epochvol.v1.RebuildQuorumRequest
-	(*RebuildQuorumResponse)(nil),  // 44: epochvol.v1.RebuildQuorumResponse
-	nil,                            // 45: epochvol.v1.DeleteVolumesRequest.IdsEntry
-	nil,                            // 46: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	nil,                            // 47: epochvol.v1.UpdateDrillResponse.UrisEntry
-	(*timestamppb.Timestamp)(nil),  // 48: google.protobuf.Timestamp
+	(*AddLostWritesRequest)(nil),   // 23: epochvol.v1.AddLostWritesRequest
+	(*AddLostWritesResponse)(nil),  // 24: epochvol.v1.AddLostWritesResponse
+	(*Region)(nil),                 // 25: epochvol.v1.Region
+	(*Node)(nil),                   // 26: epochvol.v1.Node
+	(*Link)(nil),                   // 27: epochvol.v1.Link
+	(*GetStatusRequest)(nil),       // 28: epochvol.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 29: epochvol.v1.GetStatusResponse
+	(*Snapshot)(nil),               // 30: epochvol.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),  // 31: epochvol.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil), // 32: epochvol.v1.CreateSnapshotResponse
+	(*ListSnapshotsRequest)(nil),   // 33: epochvol.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),  // 34: epochvol.v1.ListSnapshotsResponse
+	(*DeleteSnapshotRequest)(nil),  // 35: epochvol.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil), // 36: epochvol.v1.DeleteSnapshotResponse
+	(*UpdateDrillRequest)(nil),     // 37: epochvol.v1.UpdateDrillRequest
+	(*UpdateDrillResponse)(nil),    // 38: epochvol.v1.UpdateDrillResponse
+	(*AddNodeRequest)(nil),         // 39: epochvol.v1.AddNodeRequest
+	(*AddNodeResponse)(nil),        // 40: epochvol.v1.AddNodeResponse
+	(*DrainNodeRequest)(nil),       // 41: epochvol.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),      // 42: epochvol.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),      // 43: epochvol.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),     // 44: epochvol.v1.RemoveNodeResponse
+	(*RebuildQuorumRequest)(nil),   // 45: epochvol.v1.RebuildQuorumRequest
+	(*RebuildQuorumResponse)(nil),  // 46: epochvol.v1.RebuildQuorumResponse
+	nil,                            // 47: epochvol.v1.DeleteVolumesRequest.IdsEntry
+	nil,                            // 48: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	nil,                            // 49: epochvol.v1.UpdateDrillResponse.UrisEntry
+	(*timestamppb.Timestamp)(nil),  // 50: google.protobuf.Timestamp
 }
 var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: epochvol.v1.Volume.backfill:type_name -> epochvol.v1.Backfill
 	1,  // 1: epochvol.v1.Volume.forks:type_name -> epochvol.v1.Fork
 	0,  // 2: epochvol.v1.ListVolumesResponse.volumes:type_name -> epochvol.v1.Volume
-	45, // 3: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
+	47, // 3: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
 	17, // 4: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
-	48, // 5: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	48, // 6: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
-	48, // 7: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
-	48, // 8: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
-	48, // 9: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
-	17, // 10: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
-	48, // 11: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
-	20, // 12: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
-	23, // 13: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
-	24, // 14: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
-	25, // 15: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
-	46, // 16: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	2,  // 17: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
-	48, // 18: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	28, // 19: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
-	47, // 20: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
-	48, // 21: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	3,  // 22: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
-	5,  // 23: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
-	7,  // 24: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
-	9,  // 25: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
-	11, // 26: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
-	13, // 27: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
-	15, // 28: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
-	18, // 29: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
-	21, // 30: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
-	26, // 31: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
-	29, // 32: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
-	31, // 33: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
-	33, // 34: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
-	35, // 35: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
-	37, // 36: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
-	39, // 37: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
-	41, // 38: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
-	43, // 39: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
-	4,  // 40: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
-	6,  // 41: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
-	8,  // 42: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
-	10, // 43: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
-	12, // 44: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
-	14, // 45: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
-	16, // 46: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
-	19, // 47: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
-	22, // 48: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
-	27, // 49: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
-	30, // 50: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
-	32, // 51: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
-	34, // 52: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
-	36, // 53: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
-	38, // 54: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
-	40, // 55: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
-	42, // 56: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
-	44, // 57: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
-	40, // [40:58] is the sub-list for method output_type
-	22, // [22:40] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	50, // 5: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	50, // 6: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
+	50, // 7: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
+	50, // 8: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
+	50, // 9: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
+	50, // 10: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
+	50, // 11: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
+	17, // 12: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
+	50, // 13: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
+	50, // 14: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
+	20, // 15: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
+	20, // 16: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
+	25, // 17: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
+	26, // 18: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
+	27, // 19: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
+	48, // 20: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	2,  // 21: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
+	50, // 22: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	30, // 23: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
+	49, // 24: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
+	50, // 25: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	3,  // 26: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
+	5,  // 27: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
+	7,  // 28: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
+	9,  // 29: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
+	11, // 30: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
+	13, // 31: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
+	15, // 32: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
+	18, // 33: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
+	21, // 34: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
+	28, // 35: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
+	31, // 36: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
+	33, // 37: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
+	35, // 38: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
+	37, // 39: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
+	39, // 40: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
+	41, // 41: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
+	43, // 42: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
+	45, // 43: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
+	4,  // 44: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
+	6,  // 45: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
+	8,  // 46: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
+	10, // 47: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
+	12, // 48: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
+	14, // 49: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
+	16, // 50: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
+	19, // 51: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
+	22, // 52: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
+	29, // 53: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
+	32, // 54: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
+	34, // 55: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
+	36, // 56: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
+	38, // 57: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
+	40, // 58: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
+	42, // 59: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
+	44, // 60: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
+	46, // 61: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
+	44, // [44:62] is the sub-list for method output_type
+	26, // [26:44] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_epochvol_v1_admin_proto_init() }
@@ -3662,15 +3928,16 @@ func file_epochvol_v1_admin_proto_init() {
 	}
 	file_epochvol_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[2].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[25].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[36].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[27].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_epochvol_v1_admin_proto_rawDesc), len(file_epochvol_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   48,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
