@@ -1138,9 +1138,11 @@ type GroupStatus struct {
 	// The learner is complete and receives the live log.
 	IsLearnerReady bool `protobuf:"varint,23,opt,name=is_learner_ready,json=isLearnerReady,proto3" json:"is_learner_ready,omitempty"`
 	// What a first copy has yet to transfer.
-	MissingBytes  uint64 `protobuf:"varint,24,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MissingBytes uint64 `protobuf:"varint,24,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
+	// The estimated time for the standby to fetch what only the witness holds.
+	FetchNanoseconds int64 `protobuf:"varint,25,opt,name=fetch_nanoseconds,json=fetchNanoseconds,proto3" json:"fetch_nanoseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
@@ -1337,6 +1339,13 @@ func (x *GroupStatus) GetIsLearnerReady() bool {
 func (x *GroupStatus) GetMissingBytes() uint64 {
 	if x != nil {
 		return x.MissingBytes
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetFetchNanoseconds() int64 {
+	if x != nil {
+		return x.FetchNanoseconds
 	}
 	return 0
 }
@@ -1850,7 +1859,8 @@ func (x *GroupFetch) GetSources() []*FetchSource {
 	return nil
 }
 
-// The node makes each replica complete and durable through its fork. The work continues after a timeout.
+// The node makes each replica complete and durable through its fork. It may answer once some are
+// finished. The work on the others continues, also after a timeout.
 type FetchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Groups        []*GroupFetch          `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
@@ -1974,6 +1984,8 @@ type GroupResult struct {
 	OwnerDigest   uint64                 `protobuf:"fixed64,3,opt,name=owner_digest,json=ownerDigest,proto3" json:"owner_digest,omitempty"`
 	StandbyDigest uint64                 `protobuf:"fixed64,4,opt,name=standby_digest,json=standbyDigest,proto3" json:"standby_digest,omitempty"`
 	BlockCount    uint64                 `protobuf:"varint,5,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	// The fetch continues, and a later request gives its result. `error` is set too.
+	IsPending     bool `protobuf:"varint,6,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2041,6 +2053,13 @@ func (x *GroupResult) GetBlockCount() uint64 {
 		return x.BlockCount
 	}
 	return 0
+}
+
+func (x *GroupResult) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
 }
 
 type ArchiveQuery struct {
@@ -2918,7 +2937,7 @@ const file_control_proto_rawDesc = "" +
 	"\x13silence_nanoseconds\x18\x02 \x01(\x03R\x12silenceNanoseconds\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x03 \x01(\x03R\x14roundTripNanoseconds\x12\x19\n" +
 	"\bstore_id\x18\x04 \x01(\x06R\astoreId\x12%\n" +
-	"\x0estore_position\x18\x05 \x01(\x04R\rstorePosition\"\xfb\a\n" +
+	"\x0estore_position\x18\x05 \x01(\x04R\rstorePosition\"\xa8\b\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2947,7 +2966,8 @@ const file_control_proto_rawDesc = "" +
 	"\x12is_mirror_released\x18\x15 \x01(\bR\x10isMirrorReleased\x12%\n" +
 	"\x0elearner_number\x18\x16 \x01(\x04R\rlearnerNumber\x12(\n" +
 	"\x10is_learner_ready\x18\x17 \x01(\bR\x0eisLearnerReady\x12#\n" +
-	"\rmissing_bytes\x18\x18 \x01(\x04R\fmissingBytes\"|\n" +
+	"\rmissing_bytes\x18\x18 \x01(\x04R\fmissingBytes\x12+\n" +
+	"\x11fetch_nanoseconds\x18\x19 \x01(\x03R\x10fetchNanoseconds\"|\n" +
 	"\tGroupLoad\x12\x1d\n" +
 	"\n" +
 	"data_bytes\x18\x01 \x01(\x04R\tdataBytes\x12\x1b\n" +
@@ -2999,14 +3019,16 @@ const file_control_proto_rawDesc = "" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12\x1d\n" +
 	"\n" +
 	"reads_data\x18\x03 \x01(\bR\treadsData\x12,\n" +
-	"\x12resets_on_mismatch\x18\x04 \x01(\bR\x10resetsOnMismatch\"\xaa\x01\n" +
+	"\x12resets_on_mismatch\x18\x04 \x01(\bR\x10resetsOnMismatch\"\xc9\x01\n" +
 	"\vGroupResult\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
 	"\fowner_digest\x18\x03 \x01(\x06R\vownerDigest\x12%\n" +
 	"\x0estandby_digest\x18\x04 \x01(\x06R\rstandbyDigest\x12\x1f\n" +
 	"\vblock_count\x18\x05 \x01(\x04R\n" +
-	"blockCount\"\xb9\x01\n" +
+	"blockCount\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x06 \x01(\bR\tisPending\"\xb9\x01\n" +
 	"\fArchiveQuery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1b\n" +
 	"\tnew_epoch\x18\x02 \x01(\x04R\bnewEpoch\x12%\n" +

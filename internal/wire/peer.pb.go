@@ -101,6 +101,8 @@ type PeerMessage struct {
 	//	*PeerMessage_Offer
 	//	*PeerMessage_ForkRequest
 	//	*PeerMessage_ForkReply
+	//	*PeerMessage_RelayReport
+	//	*PeerMessage_RelayStatus
 	Kind isPeerMessage_Kind `protobuf_oneof:"kind"`
 	// The sender's store and its durable position. The receiver reports them to the controller.
 	StoreId       uint64 `protobuf:"fixed64,8,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -236,6 +238,24 @@ func (x *PeerMessage) GetForkReply() *ForkList {
 	return nil
 }
 
+func (x *PeerMessage) GetRelayReport() *RelayReport {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_RelayReport); ok {
+			return x.RelayReport
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetRelayStatus() *RelayStatus {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_RelayStatus); ok {
+			return x.RelayStatus
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetStoreId() uint64 {
 	if x != nil {
 		return x.StoreId
@@ -283,7 +303,7 @@ type PeerMessage_SourceReply struct {
 }
 
 type PeerMessage_Offer struct {
-	// From a witness to a standby: what it holds of the groups whose owners it does not hear. Each has one source and no fork.
+	// From a witness to a standby: what the standby may fetch. Each group has one source and no fork.
 	Offer *FetchRequest `protobuf:"bytes,10,opt,name=offer,proto3,oneof"`
 }
 
@@ -294,6 +314,14 @@ type PeerMessage_ForkRequest struct {
 
 type PeerMessage_ForkReply struct {
 	ForkReply *ForkList `protobuf:"bytes,12,opt,name=fork_reply,json=forkReply,proto3,oneof"`
+}
+
+type PeerMessage_RelayReport struct {
+	RelayReport *RelayReport `protobuf:"bytes,13,opt,name=relay_report,json=relayReport,proto3,oneof"`
+}
+
+type PeerMessage_RelayStatus struct {
+	RelayStatus *RelayStatus `protobuf:"bytes,14,opt,name=relay_status,json=relayStatus,proto3,oneof"`
 }
 
 func (*PeerMessage_Hello) isPeerMessage_Kind() {}
@@ -315,6 +343,10 @@ func (*PeerMessage_Offer) isPeerMessage_Kind() {}
 func (*PeerMessage_ForkRequest) isPeerMessage_Kind() {}
 
 func (*PeerMessage_ForkReply) isPeerMessage_Kind() {}
+
+func (*PeerMessage_RelayReport) isPeerMessage_Kind() {}
+
+func (*PeerMessage_RelayStatus) isPeerMessage_Kind() {}
 
 type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1500,12 +1532,303 @@ func (x *SourceReply) GetBlockCount() uint64 {
 	return 0
 }
 
+// A standby's answer to an offer.
+type RelayReport struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Groups []*RelayProgress       `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The rate at which the standby fetches from the witness, or 0 if it has no measurement.
+	BytesPerSecond uint64 `protobuf:"varint,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RelayReport) Reset() {
+	*x = RelayReport{}
+	mi := &file_peer_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayReport) ProtoMessage() {}
+
+func (x *RelayReport) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
+func (*RelayReport) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RelayReport) GetGroups() []*RelayProgress {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *RelayReport) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+type RelayProgress struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The version of the record in which the sender is the standby.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The standby holds (0, complete_end] durably.
+	CompleteEnd uint64 `protobuf:"varint,3,opt,name=complete_end,json=completeEnd,proto3" json:"complete_end,omitempty"`
+	// What the standby has received of the offer, and need not fetch again.
+	ReceivedBytes uint64 `protobuf:"varint,4,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	// The standby depends on the witness's ranges, and is able to fetch them.
+	IsRelayed     bool `protobuf:"varint,5,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayProgress) Reset() {
+	*x = RelayProgress{}
+	mi := &file_peer_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayProgress) ProtoMessage() {}
+
+func (x *RelayProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayProgress.ProtoReflect.Descriptor instead.
+func (*RelayProgress) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RelayProgress) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *RelayProgress) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RelayProgress) GetCompleteEnd() uint64 {
+	if x != nil {
+		return x.CompleteEnd
+	}
+	return 0
+}
+
+func (x *RelayProgress) GetReceivedBytes() uint64 {
+	if x != nil {
+		return x.ReceivedBytes
+	}
+	return 0
+}
+
+func (x *RelayProgress) GetIsRelayed() bool {
+	if x != nil {
+		return x.IsRelayed
+	}
+	return false
+}
+
+// From a witness to an owner, on the log session: what the witness holds for one standby node.
+type RelayStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Groups []*RelayedGroup        `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The backlog of all owners' groups, and the rate at which the standby fetches it.
+	BacklogBytes   uint64 `protobuf:"varint,2,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	BytesPerSecond uint64 `protobuf:"varint,3,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	// The number of owner nodes that share that rate.
+	OwnerCount    uint32 `protobuf:"varint,4,opt,name=owner_count,json=ownerCount,proto3" json:"owner_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayStatus) Reset() {
+	*x = RelayStatus{}
+	mi := &file_peer_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayStatus) ProtoMessage() {}
+
+func (x *RelayStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayStatus.ProtoReflect.Descriptor instead.
+func (*RelayStatus) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RelayStatus) GetGroups() []*RelayedGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *RelayStatus) GetBacklogBytes() uint64 {
+	if x != nil {
+		return x.BacklogBytes
+	}
+	return 0
+}
+
+func (x *RelayStatus) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *RelayStatus) GetOwnerCount() uint32 {
+	if x != nil {
+		return x.OwnerCount
+	}
+	return 0
+}
+
+type RelayedGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	StandbyNumber uint64                 `protobuf:"varint,3,opt,name=standby_number,json=standbyNumber,proto3" json:"standby_number,omitempty"`
+	// From the standby's last RelayProgress. is_relayed is false while the standby is unreachable.
+	StandbyCompleteEnd uint64 `protobuf:"varint,4,opt,name=standby_complete_end,json=standbyCompleteEnd,proto3" json:"standby_complete_end,omitempty"`
+	IsRelayed          bool   `protobuf:"varint,5,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
+	// The estimated duration of the group's fetch, if its owner were lost now.
+	FetchNanoseconds int64 `protobuf:"varint,6,opt,name=fetch_nanoseconds,json=fetchNanoseconds,proto3" json:"fetch_nanoseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RelayedGroup) Reset() {
+	*x = RelayedGroup{}
+	mi := &file_peer_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedGroup) ProtoMessage() {}
+
+func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedGroup.ProtoReflect.Descriptor instead.
+func (*RelayedGroup) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RelayedGroup) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *RelayedGroup) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RelayedGroup) GetStandbyNumber() uint64 {
+	if x != nil {
+		return x.StandbyNumber
+	}
+	return 0
+}
+
+func (x *RelayedGroup) GetStandbyCompleteEnd() uint64 {
+	if x != nil {
+		return x.StandbyCompleteEnd
+	}
+	return 0
+}
+
+func (x *RelayedGroup) GetIsRelayed() bool {
+	if x != nil {
+		return x.IsRelayed
+	}
+	return false
+}
+
+func (x *RelayedGroup) GetFetchNanoseconds() int64 {
+	if x != nil {
+		return x.FetchNanoseconds
+	}
+	return 0
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\repochvol.wire\x1a\rcontrol.proto\x1a\rrecords.proto\"\xac\x05\n" +
+	"peer.proto\x12\repochvol.wire\x1a\rcontrol.proto\x1a\rrecords.proto\"\xae\x06\n" +
 	"\vPeerMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.epochvol.wire.HelloH\x00R\x05hello\x12B\n" +
 	"\rlease_request\x18\x02 \x01(\v2\x1b.epochvol.wire.LeaseRequestH\x00R\fleaseRequest\x12<\n" +
@@ -1519,7 +1842,9 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\v2\x1b.epochvol.wire.FetchRequestH\x00R\x05offer\x12<\n" +
 	"\ffork_request\x18\v \x01(\v2\x17.epochvol.wire.ForkListH\x00R\vforkRequest\x128\n" +
 	"\n" +
-	"fork_reply\x18\f \x01(\v2\x17.epochvol.wire.ForkListH\x00R\tforkReply\x12\x19\n" +
+	"fork_reply\x18\f \x01(\v2\x17.epochvol.wire.ForkListH\x00R\tforkReply\x12?\n" +
+	"\frelay_report\x18\r \x01(\v2\x1a.epochvol.wire.RelayReportH\x00R\vrelayReport\x12?\n" +
+	"\frelay_status\x18\x0e \x01(\v2\x1a.epochvol.wire.RelayStatusH\x00R\vrelayStatus\x12\x19\n" +
 	"\bstore_id\x18\b \x01(\x06R\astoreId\x12%\n" +
 	"\x0estore_position\x18\t \x01(\x04R\rstorePositionB\x06\n" +
 	"\x04kind\"\xc2\x01\n" +
@@ -1624,7 +1949,31 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\x04R\x0eestimatedBytes\x12\x16\n" +
 	"\x06digest\x18\v \x01(\x06R\x06digest\x12\x1f\n" +
 	"\vblock_count\x18\f \x01(\x04R\n" +
-	"blockCount*\xbd\x01\n" +
+	"blockCount\"m\n" +
+	"\vRelayReport\x124\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1c.epochvol.wire.RelayProgressR\x06groups\x12(\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xad\x01\n" +
+	"\rRelayProgress\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
+	"\fcomplete_end\x18\x03 \x01(\x04R\vcompleteEnd\x12%\n" +
+	"\x0ereceived_bytes\x18\x04 \x01(\x04R\rreceivedBytes\x12\x1d\n" +
+	"\n" +
+	"is_relayed\x18\x05 \x01(\bR\tisRelayed\"\xb2\x01\n" +
+	"\vRelayStatus\x123\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1b.epochvol.wire.RelayedGroupR\x06groups\x12#\n" +
+	"\rbacklog_bytes\x18\x02 \x01(\x04R\fbacklogBytes\x12(\n" +
+	"\x10bytes_per_second\x18\x03 \x01(\x04R\x0ebytesPerSecond\x12\x1f\n" +
+	"\vowner_count\x18\x04 \x01(\rR\n" +
+	"ownerCount\"\xe4\x01\n" +
+	"\fRelayedGroup\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
+	"\x0estandby_number\x18\x03 \x01(\x04R\rstandbyNumber\x120\n" +
+	"\x14standby_complete_end\x18\x04 \x01(\x04R\x12standbyCompleteEnd\x12\x1d\n" +
+	"\n" +
+	"is_relayed\x18\x05 \x01(\bR\tisRelayed\x12+\n" +
+	"\x11fetch_nanoseconds\x18\x06 \x01(\x03R\x10fetchNanoseconds*\xbd\x01\n" +
 	"\x0fSourceOperation\x12\x19\n" +
 	"\x15SOURCE_OPERATION_SCAN\x10\x00\x12\x1c\n" +
 	"\x18SOURCE_OPERATION_RECORDS\x10\x01\x12\x1b\n" +
@@ -1646,7 +1995,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_peer_proto_goTypes = []any{
 	(SourceOperation)(0),      // 0: epochvol.wire.SourceOperation
 	(*PeerMessage)(nil),       // 1: epochvol.wire.PeerMessage
@@ -1665,11 +2014,15 @@ var file_peer_proto_goTypes = []any{
 	(*SourceRequest)(nil),     // 14: epochvol.wire.SourceRequest
 	(*BlockVersion)(nil),      // 15: epochvol.wire.BlockVersion
 	(*SourceReply)(nil),       // 16: epochvol.wire.SourceReply
-	(*FetchRequest)(nil),      // 17: epochvol.wire.FetchRequest
-	(*ExportCatalog)(nil),     // 18: epochvol.wire.ExportCatalog
-	(*GroupRecord)(nil),       // 19: epochvol.wire.GroupRecord
-	(*BackfillProgress)(nil),  // 20: epochvol.wire.BackfillProgress
-	(*SnapshotPin)(nil),       // 21: epochvol.wire.SnapshotPin
+	(*RelayReport)(nil),       // 17: epochvol.wire.RelayReport
+	(*RelayProgress)(nil),     // 18: epochvol.wire.RelayProgress
+	(*RelayStatus)(nil),       // 19: epochvol.wire.RelayStatus
+	(*RelayedGroup)(nil),      // 20: epochvol.wire.RelayedGroup
+	(*FetchRequest)(nil),      // 21: epochvol.wire.FetchRequest
+	(*ExportCatalog)(nil),     // 22: epochvol.wire.ExportCatalog
+	(*GroupRecord)(nil),       // 23: epochvol.wire.GroupRecord
+	(*BackfillProgress)(nil),  // 24: epochvol.wire.BackfillProgress
+	(*SnapshotPin)(nil),       // 25: epochvol.wire.SnapshotPin
 }
 var file_peer_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
@@ -1679,28 +2032,32 @@ var file_peer_proto_depIdxs = []int32{
 	13, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
 	14, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
 	16, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
-	17, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
+	21, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
 	8,  // 8: epochvol.wire.PeerMessage.fork_request:type_name -> epochvol.wire.ForkList
 	8,  // 9: epochvol.wire.PeerMessage.fork_reply:type_name -> epochvol.wire.ForkList
-	4,  // 10: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
-	18, // 11: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
-	5,  // 12: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
-	9,  // 13: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
-	7,  // 14: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
-	19, // 15: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
-	10, // 16: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
-	11, // 17: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
-	20, // 18: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
-	9,  // 19: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
-	0,  // 20: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
-	15, // 21: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
-	12, // 22: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
-	21, // 23: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
+	19, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
+	4,  // 12: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
+	22, // 13: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	5,  // 14: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
+	9,  // 15: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
+	7,  // 16: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
+	23, // 17: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
+	10, // 18: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
+	11, // 19: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
+	24, // 20: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
+	9,  // 21: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
+	0,  // 22: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
+	15, // 23: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
+	12, // 24: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
+	25, // 25: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	18, // 26: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
+	20, // 27: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1721,6 +2078,8 @@ func file_peer_proto_init() {
 		(*PeerMessage_Offer)(nil),
 		(*PeerMessage_ForkRequest)(nil),
 		(*PeerMessage_ForkReply)(nil),
+		(*PeerMessage_RelayReport)(nil),
+		(*PeerMessage_RelayStatus)(nil),
 	}
 	file_peer_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
@@ -1729,7 +2088,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -68,9 +68,12 @@ type Volume struct {
 	// with (epoch, sequence) is lost if any entry has a higher epoch and a lower sequence.
 	Forks []*Fork `protobuf:"bytes,27,rep,name=forks,proto3" json:"forks,omitempty"`
 	// Changes when a name is deleted and created again.
-	Id            string `protobuf:"bytes,28,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Id string `protobuf:"bytes,28,opt,name=id,proto3" json:"id,omitempty"`
+	// The time until the volume would be promoted if its region were lost now: `region_timeout`, plus
+	// the standby's fetch of what only the witness holds. Absent if protection is "exposed" or "unknown".
+	EstimatedRecoverySeconds *float64 `protobuf:"fixed64,29,opt,name=estimated_recovery_seconds,json=estimatedRecoverySeconds,proto3,oneof" json:"estimated_recovery_seconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -297,6 +300,13 @@ func (x *Volume) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *Volume) GetEstimatedRecoverySeconds() float64 {
+	if x != nil && x.EstimatedRecoverySeconds != nil {
+		return *x.EstimatedRecoverySeconds
+	}
+	return 0
 }
 
 type Fork struct {
@@ -3449,7 +3459,7 @@ var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
 
 const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa5\a\n" +
+	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x87\b\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uri\x18\x02 \x01(\tR\x03uri\x12\x16\n" +
@@ -3488,8 +3498,10 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\bbackfill\x18\x19 \x01(\v2\x15.epochvol.v1.BackfillR\bbackfill\x12)\n" +
 	"\x10backfilled_bytes\x18\x1a \x01(\x04R\x0fbackfilledBytes\x12'\n" +
 	"\x05forks\x18\x1b \x03(\v2\x11.epochvol.v1.ForkR\x05forks\x12\x0e\n" +
-	"\x02id\x18\x1c \x01(\tR\x02idB\x0e\n" +
-	"\f_lag_seconds\"8\n" +
+	"\x02id\x18\x1c \x01(\tR\x02id\x12A\n" +
+	"\x1aestimated_recovery_seconds\x18\x1d \x01(\x01H\x01R\x18estimatedRecoverySeconds\x88\x01\x01B\x0e\n" +
+	"\f_lag_secondsB\x1d\n" +
+	"\x1b_estimated_recovery_seconds\"8\n" +
 	"\x04Fork\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xd0\x01\n" +
