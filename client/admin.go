@@ -30,11 +30,7 @@ func GenerateID() uint64 {
 // CreateVolumes records the volumes; WaitUntilServing waits until they are served.
 // A zero request.RequestId is replaced, in a copy of request, with a random value.
 func (c *Client) CreateVolumes(ctx context.Context, request *epochvolv1.CreateVolumesRequest) (*epochvolv1.CreateVolumesResponse, error) {
-	if request.GetRequestId() == 0 {
-		request = proto.CloneOf(request)
-		request.RequestId = GenerateID()
-	}
-	return callHedged(ctx, c, adminService.CreateVolumes, request)
+	return callHedged(ctx, c, adminService.CreateVolumes, assignRequestID(request))
 }
 
 // ListVolumes returns the named volumes, or every volume if request.Names is empty.
@@ -45,10 +41,7 @@ func (c *Client) ListVolumes(ctx context.Context, request *epochvolv1.ListVolume
 // DeleteVolumes deletes the named volumes and their data. Without request.Ids, it looks up the present ones first.
 // A zero request.RequestId is replaced, in a copy of request, with a random value.
 func (c *Client) DeleteVolumes(ctx context.Context, request *epochvolv1.DeleteVolumesRequest) (*epochvolv1.DeleteVolumesResponse, error) {
-	request = proto.CloneOf(request)
-	if request.GetRequestId() == 0 {
-		request.RequestId = GenerateID()
-	}
+	request = assignRequestID(request)
 	if request.GetIds() == nil && len(request.GetNames()) > 0 {
 		listing, err := c.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: request.GetNames()})
 		if err != nil {
@@ -63,8 +56,9 @@ func (c *Client) DeleteVolumes(ctx context.Context, request *epochvolv1.DeleteVo
 }
 
 // ResizeVolume records a larger size; WaitUntilServing waits until it is served.
+// A zero request.RequestId is replaced, in a copy of request, with a random value.
 func (c *Client) ResizeVolume(ctx context.Context, request *epochvolv1.ResizeVolumeRequest) (*epochvolv1.ResizeVolumeResponse, error) {
-	return callHedged(ctx, c, adminService.ResizeVolume, request)
+	return callHedged(ctx, c, adminService.ResizeVolume, assignRequestID(request))
 }
 
 // VerifyVolume compares the digests of the owner's and the standby's copy at one sequence.
@@ -75,15 +69,15 @@ func (c *Client) VerifyVolume(ctx context.Context, request *epochvolv1.VerifyVol
 // MoveVolumes starts lossless changes of owner; WaitUntilMoved waits until they finish.
 // A zero request.RequestId is replaced, in a copy of request, with a random value.
 func (c *Client) MoveVolumes(ctx context.Context, request *epochvolv1.MoveVolumesRequest) (*epochvolv1.MoveVolumesResponse, error) {
-	if request.GetRequestId() == 0 {
-		request = proto.CloneOf(request)
-		request.RequestId = GenerateID()
-	}
-	return callHedged(ctx, c, adminService.MoveVolumes, request)
+	return callHedged(ctx, c, adminService.MoveVolumes, assignRequestID(request))
 }
 
 // PromoteVolume fails a volume over to its standby, or previews the result.
+// A zero request.RequestId is replaced, in a copy of request, with a random value.
 func (c *Client) PromoteVolume(ctx context.Context, request *epochvolv1.PromoteVolumeRequest) (*epochvolv1.PromoteVolumeResponse, error) {
+	if !request.GetIsPreview() {
+		request = assignRequestID(request)
+	}
 	return callMonitored(ctx, c, adminService.PromoteVolume, request)
 }
 
@@ -105,11 +99,7 @@ func (c *Client) GetStatus(ctx context.Context, request *epochvolv1.GetStatusReq
 // CreateSnapshot records a snapshot; WaitUntilSnapshotReady waits until it is replicated.
 // A zero request.RequestId is replaced, in a copy of request, with a random value.
 func (c *Client) CreateSnapshot(ctx context.Context, request *epochvolv1.CreateSnapshotRequest) (*epochvolv1.CreateSnapshotResponse, error) {
-	if request.GetRequestId() == 0 {
-		request = proto.CloneOf(request)
-		request.RequestId = GenerateID()
-	}
-	return callHedged(ctx, c, adminService.CreateSnapshot, request)
+	return callHedged(ctx, c, adminService.CreateSnapshot, assignRequestID(request))
 }
 
 // ListSnapshots returns the snapshots of a volume or group, or of every volume.
@@ -118,6 +108,7 @@ func (c *Client) ListSnapshots(ctx context.Context, request *epochvolv1.ListSnap
 }
 
 // DeleteSnapshot deletes a snapshot of a volume or group. Without request.Id, it looks up the present one first.
+// A zero request.RequestId is replaced, in a copy of request, with a random value.
 func (c *Client) DeleteSnapshot(ctx context.Context, request *epochvolv1.DeleteSnapshotRequest) (*epochvolv1.DeleteSnapshotResponse, error) {
 	if request.GetId() == 0 {
 		snapshots, err := c.GetSnapshot(ctx, request.GetTarget(), request.GetName())
@@ -127,7 +118,7 @@ func (c *Client) DeleteSnapshot(ctx context.Context, request *epochvolv1.DeleteS
 		request = proto.CloneOf(request)
 		request.Id = snapshots[0].GetId()
 	}
-	return callHedged(ctx, c, adminService.DeleteSnapshot, request)
+	return callHedged(ctx, c, adminService.DeleteSnapshot, assignRequestID(request))
 }
 
 // UpdateDrill opens, renews or closes a read-only copy at the standby.
@@ -136,28 +127,27 @@ func (c *Client) UpdateDrill(ctx context.Context, request *epochvolv1.UpdateDril
 }
 
 // AddNode adds a storage node to the quorum's list of nodes.
+// A zero request.RequestId is replaced, in a copy of request, with a random value.
 func (c *Client) AddNode(ctx context.Context, request *epochvolv1.AddNodeRequest) (*epochvolv1.AddNodeResponse, error) {
-	return callHedged(ctx, c, adminService.AddNode, request)
+	return callHedged(ctx, c, adminService.AddNode, assignRequestID(request))
 }
 
 // DrainNode starts or cancels moving every role off a node.
+// A zero request.RequestId is replaced, in a copy of request, with a random value.
 func (c *Client) DrainNode(ctx context.Context, request *epochvolv1.DrainNodeRequest) (*epochvolv1.DrainNodeResponse, error) {
-	return callHedged(ctx, c, adminService.DrainNode, request)
+	return callHedged(ctx, c, adminService.DrainNode, assignRequestID(request))
 }
 
 // RemoveNode removes a drained node from the quorum's list of nodes.
+// A zero request.RequestId is replaced, in a copy of request, with a random value.
 func (c *Client) RemoveNode(ctx context.Context, request *epochvolv1.RemoveNodeRequest) (*epochvolv1.RemoveNodeResponse, error) {
-	return callHedged(ctx, c, adminService.RemoveNode, request)
+	return callHedged(ctx, c, adminService.RemoveNode, assignRequestID(request))
 }
 
 // RebuildQuorum refills a newly bootstrapped quorum from the records that the nodes have stored.
 // A zero request.RequestId is replaced, in a copy of request, with a random value.
 func (c *Client) RebuildQuorum(ctx context.Context, request *epochvolv1.RebuildQuorumRequest) (*epochvolv1.RebuildQuorumResponse, error) {
-	if request.GetRequestId() == 0 {
-		request = proto.CloneOf(request)
-		request.RequestId = GenerateID()
-	}
-	return callMonitored(ctx, c, adminService.RebuildQuorum, request)
+	return callMonitored(ctx, c, adminService.RebuildQuorum, assignRequestID(request))
 }
 
 // GetVolume returns one volume. An unknown name is an error with connect.CodeNotFound.

@@ -241,6 +241,12 @@ func TestForcedPromotionPreviewsAndAsks(t *testing.T) {
 	mock.expectJSON("volume promote db --force --yes", `"new_epoch":4`)
 	mock.expectSuccess("volume promote db", "epoch 4")
 	requests := getRequests[*epochvolv1.PromoteVolumeRequest](mock)
+	for _, request := range requests[1:] {
+		if request.GetRequestId() == 0 {
+			t.Errorf("request=%v, expected a request_id", request)
+		}
+		request.RequestId = 0
+	}
 	if len(requests) != 3 || !proto.Equal(requests[1], &epochvolv1.PromoteVolumeRequest{Name: "db", Epoch: 3, Force: true}) ||
 		!proto.Equal(requests[2], &epochvolv1.PromoteVolumeRequest{Name: "db", Epoch: 3}) {
 		t.Fatalf("requests=%v, expected a preview, a forced and a plain promotion of epoch 3", requests)

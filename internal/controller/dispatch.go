@@ -28,7 +28,7 @@ func dispatchCall[Request, Response any](ctx context.Context, c *controller, req
 		var err error
 		if !t.awaitOnLoop(ctx, func(finish func()) {
 			t.coordinator.SpawnTask(func(task *eventloop.Task) {
-				response, err = localMethod(t.coordinator, task, request)
+				response, err = coordinator.ExecuteCommand(t.coordinator, task, localMethod, request)
 				finish()
 			})
 		}) {

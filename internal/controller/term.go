@@ -99,6 +99,11 @@ func (c *controller) newCoordinatorOptions(ctx context.Context, loop eventloop.L
 		Loop: loop, Logger: c.Logger, Cluster: c.Cluster, ControllerName: c.Name, NBDScheme: nbdScheme,
 		Random:         rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		IsRegionVoting: c.member.IsRegionVoting,
+		ReadRevision: func(done func(int64, error)) {
+			var revision int64
+			var err error
+			loop.RunBlocking(func() { revision, err = c.member.ReadRevision(ctx) }, func() { done(revision, err) })
+		},
 		Commit: func(transactions []quorum.Transaction, done func([]quorum.Outcome)) {
 			var outcomes []quorum.Outcome
 			loop.RunBlocking(func() { outcomes = c.member.CommitTransactions(ctx, transactions) }, func() { done(outcomes) })

@@ -16,8 +16,9 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// The administration methods, in the files admin_*.go, implement epochvolv1.AdminService. Each runs inside
-// SpawnTask and is safe to retry. This file holds what they share.
+// The administration methods, in the files admin_*.go, implement epochvolv1.AdminService. Each runs through
+// ExecuteCommand, and one that changes the quorum uses applyRequest to be safe to retry.
+// This file holds what they share.
 
 // maxConflictCount bounds the attempts of a change whose record keeps changing.
 const maxConflictCount = 8

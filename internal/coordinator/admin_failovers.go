@@ -20,14 +20,12 @@ func (c *Coordinator) MoveVolumes(task *eventloop.Task, request *epochvolv1.Move
 	if request.RequestId == 0 {
 		request.RequestId = c.generateID()
 	}
-	response := &epochvolv1.MoveVolumesResponse{}
-	return response, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+	err := c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		groups, target, err := c.selectMovedGroups(request)
 		if err != nil {
 			return nil, err
 		}
 		var transactions []quorum.Transaction
-		response.Names = nil
 		for _, g := range groups {
 			if g.record.MoveRequestId != request.RequestId {
 				next := proto.CloneOf(g.record)
@@ -42,12 +40,20 @@ func (c *Coordinator) MoveVolumes(task *eventloop.Task, request *epochvolv1.Move
 					transactions = append(transactions, createGroupPut(next))
 				}
 			}
-			for _, volume := range g.record.Volumes {
-				response.Names = append(response.Names, volume.Name)
-			}
 		}
 		return transactions, nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	response := &epochvolv1.MoveVolumesResponse{}
+	groups, _, _ := c.selectMovedGroups(request) // A later deletion or failure does not change the outcome.
+	for _, g := range groups {
+		for _, volume := range g.record.Volumes {
+			response.Names = append(response.Names, volume.Name)
+		}
+	}
+	return response, nil
 }
 
 // selectMovedGroups returns the groups that request moves, and their target, which is empty for the standby's region.
@@ -103,6 +109,33 @@ func (c *Coordinator) chooseTargetRegion(record *wire.GroupRecord, target string
 
 // PromoteVolume implements AdminService.
 func (c *Coordinator) PromoteVolume(task *eventloop.Task, request *epochvolv1.PromoteVolumeRequest) (*epochvolv1.PromoteVolumeResponse, error) {
+	var response *epochvolv1.PromoteVolumeResponse
+	err := c.executeOnce(task, request, func() (err error) {
+		response, err = c.promoteGroup(task, request)
+		return err
+	})
+	if err != nil || response != nil {
+		return response, err
+	}
+	// Another copy of the request has promoted the volume.
+	g, volume, err := c.findVolume(request.Name)
+	if err != nil {
+		return nil, err
+	}
+	return describePromotion(g, volume, request.Epoch)
+}
+
+// describePromotion returns the report of the failover that ended epoch.
+func describePromotion(g *group, volume *wire.VolumeRecord, epoch uint64) (*epochvolv1.PromoteVolumeResponse, error) {
+	for _, report := range g.record.Reports {
+		if report.OldEpoch == epoch {
+			return &epochvolv1.PromoteVolumeResponse{Failover: describeFailover(volume, report)}, nil
+		}
+	}
+	return nil, createError(connect.CodeFailedPrecondition, "volume %s is in epoch %d, not in epoch %d: nothing was promoted", volume.Name, g.record.Epoch, epoch)
+}
+
+func (c *Coordinator) promoteGroup(task *eventloop.Task, request *epochvolv1.PromoteVolumeRequest) (*epochvolv1.PromoteVolumeResponse, error) {
 	g, volume, err := c.findVolume(request.Name)
 	if err != nil {
 		return nil, err
@@ -111,12 +144,7 @@ func (c *Coordinator) PromoteVolume(task *eventloop.Task, request *epochvolv1.Pr
 		return nil, createError(connect.CodeUnavailable, "volume %s is being changed", volume.Name)
 	}
 	if request.Epoch != g.record.Epoch {
-		for _, report := range g.record.Reports {
-			if report.OldEpoch == request.Epoch {
-				return &epochvolv1.PromoteVolumeResponse{Failover: describeFailover(volume, report)}, nil
-			}
-		}
-		return nil, createError(connect.CodeFailedPrecondition, "volume %s is in epoch %d, not in epoch %d: nothing was promoted", volume.Name, g.record.Epoch, request.Epoch)
+		return describePromotion(g, volume, request.Epoch)
 	}
 	if c.getTime()-c.observationStart < replyTimeout && slices.ContainsFunc(c.nodeList, func(n *node) bool { return n.status == nil }) {
 		return nil, createError(connect.CodeUnavailable, "the controller has not heard from every node yet")

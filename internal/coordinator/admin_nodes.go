@@ -27,7 +27,7 @@ func (c *Coordinator) AddNode(task *eventloop.Task, request *epochvolv1.AddNodeR
 	if _, err := c.findRegion(request.Region); err != nil {
 		return nil, err
 	}
-	return &epochvolv1.AddNodeResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+	return &epochvolv1.AddNodeResponse{}, c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		removed := c.names[quorum.TableRemovedNodes.GetKey(request.Name)].record
 		next := &wire.NodeRecord{Name: request.Name, Region: request.Region, Incarnation: removed.GetLastGeneration(), StoreId: removed.GetRemovedStore().GetStoreId()}
 		var revision int64
@@ -77,7 +77,7 @@ func requireOtherNode(n *node) (quorum.Transaction, error) {
 
 // DrainNode implements AdminService.
 func (c *Coordinator) DrainNode(task *eventloop.Task, request *epochvolv1.DrainNodeRequest) (*epochvolv1.DrainNodeResponse, error) {
-	return &epochvolv1.DrainNodeResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+	return &epochvolv1.DrainNodeResponse{}, c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		n, err := c.findNode(request.Name)
 		var guard quorum.Transaction
 		if err == nil && !request.IsCancelled {
@@ -94,7 +94,7 @@ func (c *Coordinator) DrainNode(task *eventloop.Task, request *epochvolv1.DrainN
 
 // RemoveNode implements AdminService. It removes only a node that is drained.
 func (c *Coordinator) RemoveNode(task *eventloop.Task, request *epochvolv1.RemoveNodeRequest) (*epochvolv1.RemoveNodeResponse, error) {
-	return &epochvolv1.RemoveNodeResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+	return &epochvolv1.RemoveNodeResponse{}, c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		n, err := c.findNode(request.Name)
 		var guard quorum.Transaction
 		if err == nil {

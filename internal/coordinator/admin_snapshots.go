@@ -31,7 +31,7 @@ func (c *Coordinator) CreateSnapshot(task *eventloop.Task, request *epochvolv1.C
 	if request.RequestId == 0 {
 		request.RequestId = c.generateID()
 	}
-	return &epochvolv1.CreateSnapshotResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+	return &epochvolv1.CreateSnapshotResponse{}, c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		g, err := c.findTarget(request.Target)
 		if err != nil {
 			return nil, err
@@ -92,7 +92,7 @@ func (c *Coordinator) ListSnapshots(_ *eventloop.Task, request *epochvolv1.ListS
 
 // DeleteSnapshot implements AdminService.
 func (c *Coordinator) DeleteSnapshot(task *eventloop.Task, request *epochvolv1.DeleteSnapshotRequest) (*epochvolv1.DeleteSnapshotResponse, error) {
-	return &epochvolv1.DeleteSnapshotResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+	return &epochvolv1.DeleteSnapshotResponse{}, c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		g, err := c.findTarget(request.Target)
 		if err != nil {
 			return nil, err

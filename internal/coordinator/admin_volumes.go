@@ -77,7 +77,7 @@ func (c *Coordinator) CreateVolumes(task *eventloop.Task, request *epochvolv1.Cr
 	if request.RequestId == 0 {
 		request.RequestId = c.generateID()
 	}
-	return &epochvolv1.CreateVolumesResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+	return &epochvolv1.CreateVolumesResponse{}, c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		var names []string
 		for _, name := range request.Names {
 			switch entry := c.names[quorum.TableVolumeNames.GetKey(name)].record; {
@@ -195,7 +195,7 @@ func (c *Coordinator) DeleteVolumes(task *eventloop.Task, request *epochvolv1.De
 	if request.RequestId == 0 {
 		request.RequestId = c.generateID()
 	}
-	return &epochvolv1.DeleteVolumesResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+	return &epochvolv1.DeleteVolumesResponse{}, c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		var records []*wire.GroupRecord
 		var transactions []quorum.Transaction
 		indexes := map[*group]int{}
@@ -240,7 +240,7 @@ func (c *Coordinator) ResizeVolume(task *eventloop.Task, request *epochvolv1.Res
 	if err := validateSize(request.SizeBytes); err != nil {
 		return nil, err
 	}
-	return &epochvolv1.ResizeVolumeResponse{}, c.applyChanges(task, func() ([]quorum.Transaction, error) {
+	return &epochvolv1.ResizeVolumeResponse{}, c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		g, volume, err := c.findVolume(request.Name)
 		switch {
 		case err != nil || request.SizeBytes == volume.SizeBytes:

@@ -34,6 +34,8 @@ type cache struct {
 	groupList       []*group // Sorted by ID; nil after a group is added or deleted.
 	// names holds the entries of the tables of NameRecords, by key.
 	names map[string]nameEntry
+	// requests holds the outcomes of the last administrative requests.
+	requests requestTable
 	// keyRevisions holds every key that the other fields do not give the revision of.
 	keyRevisions map[string]int64
 	// pairCounts holds how many groups each pair of nodes shares.
@@ -120,6 +122,7 @@ func newCache(regionNames []string) cache {
 	c := cache{
 		regions: map[string]*region{}, nodes: map[string]*node{}, groups: map[uint64]*group{},
 		names: map[string]nameEntry{}, keyRevisions: map[string]int64{}, pairCounts: map[nodePair]int{},
+		requests: requestTable{},
 	}
 	for _, name := range regionNames {
 		c.regions[name] = &region{name: name, standbyLoads: map[string]load{}}
@@ -204,6 +207,8 @@ func (c *Coordinator) applyEvent(event quorum.Event) error {
 	switch table {
 	case quorum.TableGroups:
 		return c.applyGroup(name, event)
+	case quorum.TableRequests:
+		return c.requests.applyEvent(event)
 	case quorum.TableVolumeNames, quorum.TableGroupNames, quorum.TableRemovedNodes:
 		entry := nameEntry{record: &wire.NameRecord{}, revision: event.Revision}
 		if c.names[event.Key] = entry; event.IsDelete {

@@ -44,6 +44,9 @@ type Options struct {
 	// IsRegionVoting reports whether the region's controllers vote in the quorum. Nil means that they always do.
 	IsRegionVoting func(region string) bool
 
+	// ReadRevision returns a revision that includes every transaction committed before the call.
+	ReadRevision func(done func(revision int64, err error))
+
 	Commit   func(transactions []quorum.Transaction, done func([]quorum.Outcome))
 	CallNode func(node *wire.NodeRecord, request *wire.NodeRequest, timeout time.Duration, done func(*wire.NodeResponse, error))
 }

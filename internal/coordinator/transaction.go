@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -79,10 +78,8 @@ func (c *Coordinator) commitUnchecked(task *eventloop.Task, transactions ...quor
 			errs[index] = errConflict
 		}
 	}
-	if !task.WaitUntil(&c.stateChanged, updateTimeout, func() bool { return c.revision >= revision }) {
-		for index := range errs {
-			errs[index] = fmt.Errorf("revision %d of the quorum did not arrive within %s", revision, updateTimeout)
-		}
+	if err := c.awaitRevision(task, revision); err != nil {
+		return slices.Repeat([]error{err}, len(errs))
 	}
 	return errs
 }

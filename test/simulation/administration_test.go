@@ -25,8 +25,15 @@ const (
 // callAdmin runs an administration method on the leader, and waits for its result.
 func callAdmin[Request, Response proto.Message](s *simulation, task *eventloop.Task,
 	method func(*coordinator.Coordinator, *eventloop.Task, Request) (Response, error), request Request,
+) (Response, error) {
+	return callTerm(s.quorum.leader, task, method, request)
+}
+
+// callTerm runs an administration method on the coordinator of t, and waits for its result.
+func callTerm[Request, Response proto.Message](
+	t *term, task *eventloop.Task, method adminMethod[Request, Response], request Request,
 ) (response Response, err error) {
-	t, isWaiting := s.quorum.leader, true
+	s, isWaiting := t.simulation, true
 	err = errTimeout
 	task.AwaitCallback(func(wake func()) {
 		var checkDeadline func()
@@ -41,7 +48,7 @@ func callAdmin[Request, Response proto.Message](s *simulation, task *eventloop.T
 		checkDeadline()
 		t.PostCallback(func() {
 			t.coordinator.SpawnTask(func(task *eventloop.Task) {
-				if result, resultErr := method(t.coordinator, task, request); isWaiting {
+				if result, resultErr := coordinator.ExecuteCommand(t.coordinator, task, method, request); isWaiting {
 					response, err = result, resultErr
 				}
 				wake()
@@ -61,10 +68,8 @@ var administrationActions = []administrationAction{
 		return s.createRandomVolumes(task)
 	},
 	(*simulation).addVolumeToGroup,
-	func(s *simulation, task *eventloop.Task, _ *groupModel, volume string) error {
-		_, err := callAdmin(s, task, (*coordinator.Coordinator).DeleteVolumes, &epochvolv1.DeleteVolumesRequest{Names: []string{volume}})
-		return err
-	},
+	(*simulation).deleteAndReuseName,
+	(*simulation).checkListing,
 	func(s *simulation, task *eventloop.Task, _ *groupModel, volume string) error {
 		_, err := callAdmin(s, task, (*coordinator.Coordinator).ResizeVolume, &epochvolv1.ResizeVolumeRequest{Name: volume, SizeBytes: s.chooseVolumeSize(maxVolumeBlocks)})
 		return err
@@ -72,9 +77,10 @@ var administrationActions = []administrationAction{
 	(*simulation).createSnapshot,
 	(*simulation).createSnapshot,
 	func(s *simulation, task *eventloop.Task, g *groupModel, volume string) error {
-		request := &epochvolv1.DeleteSnapshotRequest{Target: volume, Name: chooseItem(s, g.record.Snapshots...).GetName()}
-		_, err := callAdmin(s, task, (*coordinator.Coordinator).DeleteSnapshot, request)
-		return err
+		request := &epochvolv1.DeleteSnapshotRequest{
+			RequestId: s.random.Uint64(), Target: volume, Name: chooseItem(s, g.record.Snapshots...).GetName(),
+		}
+		return callWithCopies(s, task, (*coordinator.Coordinator).DeleteSnapshot, request)
 	},
 	(*simulation).runDrill,
 	(*simulation).reinstallNode,
@@ -163,8 +169,9 @@ func (s *simulation) createSnapshot(task *eventloop.Task, g *groupModel, volume 
 	if len(g.record.Snapshots) >= 3 {
 		return nil
 	}
-	_, err := callAdmin(s, task, (*coordinator.Coordinator).CreateSnapshot, &epochvolv1.CreateSnapshotRequest{Target: volume, Name: fmt.Sprintf("s%x", s.random.Uint32())})
-	return err
+	return callWithCopies(s, task, (*coordinator.Coordinator).CreateSnapshot, &epochvolv1.CreateSnapshotRequest{
+		RequestId: s.random.Uint64(), Target: volume, Name: fmt.Sprintf("s%x", s.random.Uint32()),
+	})
 }
 
 func (s *simulation) runDrill(task *eventloop.Task, g *groupModel, volume string) error {

@@ -44,6 +44,8 @@ type quorumState struct {
 	terms     []*term
 	leader    *term
 	termCount int
+	// returnedRequestIDs are the requests whose final outcome a client has received.
+	returnedRequestIDs []uint64
 
 	nodes   map[string]*wire.NodeRecord
 	floors  map[string]*wire.FloorRecord
@@ -124,6 +126,7 @@ func (s *simulation) electLeader(staleTime time.Duration) {
 	t.coordinator = coordinator.NewCoordinator(coordinator.Options{
 		Loop: t, Logger: slog.New(logHandler{t.process}), Cluster: s.cluster, ControllerName: t.name, NBDScheme: "nbd",
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Commit: t.commitTransactions, CallNode: t.callNode,
+		ReadRevision: t.readRevision,
 	})
 	q.leader, q.terms = t, append(slices.DeleteFunc(q.terms, func(other *term) bool { return other.isDead }), t)
 	t.deliverUpdate(true)
@@ -165,6 +168,16 @@ func (t *term) deliverUpdate(isSnapshot bool) {
 	}
 	t.revision = update.Revision
 	t.PostCallback(func() { t.coordinator.ApplyUpdate(update) })
+}
+
+// readRevision implements coordinator.Options.ReadRevision.
+func (t *term) readRevision(done func(int64, error)) {
+	s := t.simulation
+	revision, err := s.quorum.getRevision(), error(nil)
+	if !s.hasQuorum(t.host.region) {
+		revision, err = 0, errTimeout
+	}
+	t.PostAfter(s.chooseDuration(20*time.Millisecond, 80*time.Millisecond), func() { done(revision, err) })
 }
 
 // commitTransactions implements coordinator.Options.Commit. After an error, a transaction may commit much later.

@@ -34,6 +34,8 @@ func (s *simulation) observeChange(t *term, event quorum.Event) {
 	case quorum.TableGroups:
 		id, _ := strconv.ParseUint(name, 16, 64)
 		s.observeGroup(t, id, event)
+	case quorum.TableVolumeNames:
+		s.observeName(name, decodeValue(s, event, &wire.NameRecord{}))
 	case quorum.TableRegions:
 		s.observeRegion(slices.Index(regionNames, name), decodeValue(s, event, &wire.RegionRecord{}).State, event.Revision)
 	case quorum.TableNodes:
@@ -91,6 +93,7 @@ func (s *simulation) observeGroup(t *term, id uint64, event quorum.Event) {
 	s.checkFollowers(g, previous)
 	s.checkDroppedFollowers(g, previous)
 	s.checkSnapshots(g)
+	s.checkRequestsPending(g, previous)
 	for _, report := range record.Reports {
 		if before := previous.FindReport(report.NewEpoch); before != nil && !proto.Equal(before, report) {
 			s.checkCompletedReport(s.findEpoch(g, report.OldEpoch), report)

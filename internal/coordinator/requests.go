@@ -1,0 +1,133 @@
+package coordinator
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A client sends a request to several controllers, and a copy can arrive long after the call has
+// returned. The quorum therefore stores each request's outcome, which every later copy receives.
+
+const (
+	// The outcomes of the last retainedRequestCount requests are kept.
+	retainedRequestCount = 32768
+	// Older ones are deleted once there are requestEvictionCount of them.
+	requestEvictionCount = 512
+)
+
+// identifiedRequest is a request that changes the cluster. With ID 0, its outcome is not recorded.
+type identifiedRequest interface {
+	proto.Message
+	GetRequestId() uint64
+}
+
+type requestOutcome struct {
+	record   *wire.RequestRecord
+	revision int64
+}
+
+// requestTable is the cache of quorum.TableRequests, by key.
+type requestTable map[string]requestOutcome
+
+func (t requestTable) applyEvent(event quorum.Event) error {
+	if event.IsDelete {
+		delete(t, event.Key)
+		return nil
+	}
+	outcome := requestOutcome{record: &wire.RequestRecord{}, revision: event.Revision}
+	t[event.Key] = outcome
+	return proto.Unmarshal(event.Value, outcome.record)
+}
+
+func (t requestTable) hasOutcome(key string) bool { return t[key].record != nil }
+
+// planEvictions returns the transactions that delete the oldest outcomes, or none if none is due.
+func (t requestTable) planEvictions() (transactions []quorum.Transaction) {
+	if len(t) < retainedRequestCount+requestEvictionCount {
+		return nil
+	}
+	keys := slices.SortedFunc(maps.Keys(t), func(a, b string) int {
+		return cmp.Or(cmp.Compare(t[a].revision, t[b].revision), cmp.Compare(a, b))
+	})
+	for _, key := range keys[:len(keys)-retainedRequestCount] {
+		transactions = append(transactions, createDelete(key, t[key].revision))
+	}
+	return transactions
+}
+
+// getRequestKey covers the whole request, so that another command with the same ID is no copy of it.
+func getRequestKey(request identifiedRequest) string {
+	typeName := []byte(proto.MessageName(request))
+	digest := sha256.Sum256(wire.MarshalAppend(typeName, request))
+	return quorum.TableRequests.GetKey(fmt.Sprintf("%x", digest[:16]))
+}
+
+// executeOnce returns the recorded outcome of request. If there is none, it calls execute and records
+// the result, unless that is `unavailable`. A refusal is recorded too, or a copy could succeed later.
+func (c *Coordinator) executeOnce(task *eventloop.Task, request identifiedRequest, execute func() error) error {
+	if request.GetRequestId() == 0 {
+		return execute()
+	}
+	key, outcome := getRequestKey(request), &wire.RequestRecord{}
+	if !c.requests.hasOutcome(key) {
+		if err := execute(); err != nil {
+			refusal, isRefusal := errors.AsType[*connect.Error](err)
+			if !isRefusal || refusal.Code() == connect.CodeUnavailable {
+				return err
+			}
+			outcome.ErrorCode, outcome.ErrorMessage = uint32(refusal.Code()), refusal.Message()
+		}
+	}
+	err := c.applyChanges(task, func() ([]quorum.Transaction, error) {
+		transactions := c.requests.planEvictions()
+		if !c.requests.hasOutcome(key) {
+			transactions = append(transactions, createPut(key, 0, outcome))
+		}
+		return transactions, nil
+	})
+	if err != nil {
+		return err
+	}
+	// A concurrent copy may have recorded its outcome first.
+	if recorded := c.requests[key].record; recorded.GetErrorCode() != 0 {
+		return connect.NewError(connect.Code(recorded.ErrorCode), errors.New(recorded.ErrorMessage))
+	}
+	return nil
+}
+
+// applyRequest is applyChanges for a request that takes effect at most once. None of its
+// transactions can commit after its outcome, not even one that has timed out.
+func (c *Coordinator) applyRequest(
+	task *eventloop.Task, request identifiedRequest, plan func() ([]quorum.Transaction, error),
+) error {
+	if request.GetRequestId() == 0 {
+		return c.applyChanges(task, plan)
+	}
+	key := getRequestKey(request)
+	planUnfinished := func() ([]quorum.Transaction, error) {
+		if c.requests.hasOutcome(key) {
+			return nil, nil
+		}
+		transactions, err := plan()
+		guard := quorum.Transaction{Conditions: []quorum.Condition{{Key: key}}}
+		if len(transactions) == 1 {
+			guard = createPut(key, 0, &wire.RequestRecord{}) // The change and its outcome are atomic.
+		}
+		for index := range transactions {
+			transactions[index] = joinTransactions(transactions[index], guard)
+		}
+		return transactions, err
+	}
+	return c.executeOnce(task, request, func() error { return c.applyChanges(task, planUnfinished) })
+}
