@@ -4,13 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
-// dataDirectory is a node's locked data directory. It holds the store, and at most one corrupt earlier store.
+// dataDirectory is a node's locked data directory. It holds the store, and the saved stores.
 // The lock is separate from the store's own, because it must also be held while the store is replaced.
 type dataDirectory struct {
 	io.Closer
@@ -29,19 +28,3 @@ func lockDataDirectory(path string) (*dataDirectory, error) {
 }
 
 func (d *dataDirectory) getStorePath() string { return filepath.Join(d.path, "store") }
-
-func (d *dataDirectory) getCorruptStorePath() string { return d.getStorePath() + ".corrupt" }
-
-func (d *dataDirectory) moveStoreAside() error {
-	err := os.RemoveAll(d.getCorruptStorePath())
-	if err == nil {
-		err = os.Rename(d.getStorePath(), d.getCorruptStorePath())
-	}
-	if err == nil {
-		err = vfs.NewOS().SyncDirectory(d.path)
-	}
-	if err != nil {
-		return fmt.Errorf("move the corrupt store aside: %w", err)
-	}
-	return nil
-}

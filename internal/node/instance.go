@@ -17,7 +17,6 @@ import (
 	"github.com/epochvol/epochvol/internal/security"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/transport"
-	"github.com/epochvol/epochvol/internal/vfs"
 )
 
 // shutdownTimeout bounds the engine's own shutdown, which only a stalled disk prolongs.
@@ -67,10 +66,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if i.store, err = store.OpenStore(store.Options{
-		Filesystem: vfs.NewOS(), Directory: p.directory.getStorePath(), CapacityBytes: uint64(settings.Capacity),
-		MaxCacheBytes: scaleToMemoryLimit(store.DefaultMaxCacheBytes),
-	}); err != nil {
+	if i.store, err = p.openStore(); err != nil {
 		return err
 	}
 	defer func() {

@@ -91,6 +91,7 @@ func (i *instance) collectStoreMetrics(s metricSink) {
 	s.addCounter("store_commits_total", "Group commits.", usage.CommitCount)
 	s.addCounter("store_checkpoints_total", "Checkpoints of the index.", usage.CheckpointCount)
 	s.addCounter("store_replacements_total", "Corrupt stores that this process replaced with an empty one.", uint64(i.replacementCount))
+	s.addGauge("saved_stores", "Replaced corrupt stores that were on the disk when the store was opened.", float64(i.savedStoreCount))
 	s.addGauge("store_space_state", "0 if the store accepts writes, 1 while it delays them, and 2 while it is full.", float64(i.store.GetSpaceState()))
 	s.addGauge("store_capacity_bytes", "The limit of epochvol_store_disk_bytes.", float64(usage.CapacityBytes))
 	s.addGauge("store_usable_bytes", "The limit of epochvol_store_live_bytes.", float64(usage.UsableBytes))

@@ -4,7 +4,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"time"
 
@@ -15,9 +14,6 @@ import (
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/transport"
 )
-
-// minReplacementInterval ends the process, instead of a loop, on a disk that also corrupts an empty store.
-const minReplacementInterval = time.Minute
 
 // Options configures RunNode.
 type Options struct {
@@ -36,6 +32,10 @@ type process struct {
 	directory *dataDirectory
 	// replacementCount counts the corrupt stores that this process has moved aside.
 	replacementCount int
+	// savedStoreCount is the number of saved stores when the store was opened.
+	savedStoreCount int
+	// The last replacement, and the last reopening after a temporary read failure.
+	replacementTime, reopenTime time.Time
 }
 
 // RunNode serves the node until ctx is done, and then returns nil after a graceful shutdown.
@@ -57,22 +57,15 @@ func RunNode(ctx context.Context, options Options) error {
 	}
 	defer p.directory.Close()
 
-	var replacementTime time.Time
 	for {
 		err := p.runInstance(ctx)
-		if !errors.Is(err, store.ErrCorrupt) {
+		cause, isReadError := errors.AsType[*store.ReadError](err)
+		if !isReadError {
 			return err
 		}
-		if time.Since(replacementTime) < minReplacementInterval {
-			return fmt.Errorf("the store that replaced a corrupt one is corrupt too; check the disk of %s: %w", p.settings.DataDirectory, err)
+		if err := p.resolveReadError(ctx, cause); err != nil {
+			return err
 		}
-		if moveErr := p.directory.moveStoreAside(); moveErr != nil {
-			return errors.Join(err, moveErr)
-		}
-		p.Logger.Error("the store is corrupt and was moved aside; the node continues with an empty one and is rebuilt from other replicas",
-			"corrupt_store", p.directory.getCorruptStorePath(), "error", err)
-		replacementTime = time.Now()
-		p.replacementCount++
 	}
 }
 

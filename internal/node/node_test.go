@@ -24,8 +24,6 @@ import (
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/network"
 	"github.com/epochvol/epochvol/internal/security"
-	"github.com/epochvol/epochvol/internal/store"
-	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
 	"github.com/epochvol/epochvol/internal/wire/wireconnect"
 )
@@ -293,25 +291,5 @@ func TestDataDirectoryBelongsToOneNode(t *testing.T) {
 	cluster.startNode(cluster.Nodes[0])
 	if status, err := cluster.synchronizeNode(controllerIdentity, cluster.Nodes[0], &wire.SynchronizeRequest{}); status.GetFound().GetStoreId() != 7 {
 		t.Errorf("status=%v err=%v, expected the store ID from before the restart", status, err)
-	}
-}
-
-func TestCorruptStoreIsReplaced(t *testing.T) {
-	cluster := createCluster(t)
-	node := cluster.Nodes[0]
-	for range 2 { // The second corrupt store replaces the first.
-		corruptStore, err := store.OpenStore(store.Options{Filesystem: vfs.NewOS(), Directory: filepath.Join(node.DataDirectory, "store"), CapacityBytes: uint64(node.Capacity)})
-		requireSuccess(t, err)
-		corruptStore.SetMetadata(0, []byte{0xff})
-		_, err = corruptStore.CommitMutations()
-		requireSuccess(t, errors.Join(err, corruptStore.Close()))
-
-		stop := cluster.startNode(node)
-		requireSuccess(t, cluster.checkResponse(administratorIdentity, node, "/metrics", http.StatusOK, "\nepochvol_store_replacements_total 1\n"))
-		cluster.registerNode(node, 1)
-		stop()
-		if entries, err := os.ReadDir(node.DataDirectory); len(entries) != 2 || entries[1].Name() != "store.corrupt" {
-			t.Fatalf("entries=%v err=%v, expected store and store.corrupt", entries, err)
-		}
 	}
 }

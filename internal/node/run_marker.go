@@ -54,7 +54,15 @@ func isIoctlUnsupported(err error) bool {
 }
 
 // detectCopy reports whether the marker of an open store records another inode or generation than its file has.
+// A copy loses its store ID, so a second read must confirm it.
 func (m runMarker) detectCopy() (bool, error) {
+	if isMismatch, err := m.readMismatch(); !isMismatch || err != nil {
+		return false, err
+	}
+	return m.readMismatch()
+}
+
+func (m runMarker) readMismatch() (bool, error) {
 	file, err := os.Open(string(m))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
@@ -62,6 +70,8 @@ func (m runMarker) detectCopy() (bool, error) {
 		return false, err
 	}
 	defer file.Close()
+	// The page cache would repeat a faulty read. This is only advice, so its failure is ignored.
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 	content, err := io.ReadAll(file)
 	if err != nil || !strings.HasPrefix(string(content), runningPrefix) {
 		return false, err

@@ -9,9 +9,9 @@ import (
 func (s *Store) addLiveBytes(address location, deltaBytes int64) {
 	target, err := s.pool.findSegment(address)
 	if err != nil || int64(target.liveBytes)+deltaBytes < 0 {
-		// The callers go on, but the failed store writes no checkpoint.
-		_ = s.failStore(fmt.Errorf("%w: live bytes at location=%#x cannot change by %d", ErrCorrupt, address, deltaBytes))
-		return
+		// Until the process ends, the failure keeps other goroutines from writing a checkpoint.
+		panic(s.failStore(fmt.Errorf("%w: live bytes at location=%#x cannot change by %d",
+			ErrInconsistent, address, deltaBytes)))
 	}
 	s.applied.emptyCount -= int64(convertToInteger(target.isEmpty()))
 	target.liveBytes += uint64(deltaBytes)

@@ -132,7 +132,7 @@ func (s *Store) applyLoggedMutation(m *mutation) error {
 		s.indexMutex.Unlock()
 	}
 	if err := r.checkMutation(m); err != nil {
-		return fmt.Errorf("%w: replay log: %w", ErrCorrupt, err)
+		return fmt.Errorf("%w: replay log: %w", ErrInconsistent, err)
 	}
 	// Insertions into the index commute, so they are batched until a mutation needs their result.
 	isBatched := m.kind == mutationAppend || m.kind == mutationSetHorizon || m.kind == mutationInsertVersions || m.kind == mutationSetMetadata

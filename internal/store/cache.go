@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 )
@@ -111,6 +112,9 @@ func (s *Store) loadNode(n *node, isForWriting bool) (*nodeContent, error) {
 		content, err = decodeNodeBody(header.level, body)
 		return err
 	})
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnreadable) || errors.Is(err, ErrInconsistent) {
+		return nil, s.failStore(err) // No replica can repair an index page.
+	}
 	if err == nil && (isForWriting || !s.isCacheOverfull()) && !s.cache.attachContent(n, content) && isForWriting {
 		content = n.content.Load() // A reader attached its own copy first.
 	}

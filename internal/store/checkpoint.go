@@ -111,7 +111,7 @@ func (s *Store) readManifestPages(lastPage pageReference) (pages []pageReference
 		pages = append(pages, page)
 		err := s.readPages([]pageReference{page}, func(_ int, header pageHeader, body []byte) error {
 			if header.level != manifestLevel || len(body) < pageReferenceBytes || uint64(len(pages)) > maxPageCount {
-				return fmt.Errorf("%w: page at location=%#x is not a manifest chunk", ErrCorrupt, page.location)
+				return fmt.Errorf("%w: page at location=%#x is not a manifest chunk", ErrInconsistent, page.location)
 			}
 			page, chunks = decodePageReference(body), append(chunks, slices.Clone(body[pageReferenceBytes:]))
 			return nil
@@ -172,7 +172,7 @@ func (s *Store) loadCheckpoint() error {
 func (s *Store) restoreSegment(listed manifestSegment) error {
 	if listed.lengthBytes > s.options.SegmentBytes || listed.lengthBytes%BlockSizeBytes != 0 ||
 		uint64(listed.summary.length) > s.options.SegmentBytes-s.limits.frameAreaBytes {
-		return fmt.Errorf("%w: segment %d has lengthBytes=%d summaryBytes=%d", ErrCorrupt, listed.number, listed.lengthBytes, listed.summary.length)
+		return fmt.Errorf("%w: segment %d has lengthBytes=%d summaryBytes=%d", ErrInconsistent, listed.number, listed.lengthBytes, listed.summary.length)
 	}
 	restored, err := s.pool.claimSegment(listed.number, listed.role == rolePages)
 	if err != nil {

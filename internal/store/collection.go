@@ -20,6 +20,10 @@ type collectionState struct {
 	victim *segment
 	// candidates is the blocks of a victim with frames that are not yet examined.
 	candidates, candidateBuffer []storedBlock
+	// misreadBlocks are those of the last step whose copies failed their checksums.
+	misreadBlocks []blockRead
+	// unreadableSegments are the victims that stay allocated for an unreadable block.
+	unreadableSegments []*segment
 	// pageOffset is where the examination of a victim with pages continues.
 	pageOffset uint64
 	// writer appends to the cold segments, apart from the log, whose blocks are mostly short-lived.
@@ -107,6 +111,7 @@ func (s *Store) collectGarbage() (hasMoreWork bool, err error) {
 // setVictim needs maintenanceMutex. victim can be nil.
 func (s *Store) setVictim(victim *segment) {
 	s.collection.victim, s.collection.candidates, s.collection.pageOffset = victim, nil, 0
+	s.collection.misreadBlocks = nil
 	s.applied.victim, s.applied.collectedBytes = victim, 0
 }
 
@@ -151,13 +156,13 @@ func (s *Store) collectPages() error {
 	windowStart := c.pageOffset - c.pageOffset%BlockSizeBytes
 	windowEnd := min(windowStart+uint64(min(s.getMaintenanceRequestBytes(), minStepBytes)), c.victim.lengthBytes)
 	window := vfs.AllocateBuffer(int(min(windowEnd+maxPageBytes, c.victim.lengthBytes) - windowStart))
-	readErr := c.victim.ReadRange(window, int64(windowStart))
+	readErr := c.victim.readValidRange(window, windowStart, acceptAnyData)
 	return s.runMaintenance(func() error {
 		if c.victim.isReleased.Load() {
 			return nil
 		}
 		if readErr != nil {
-			return classifyReadError(readErr)
+			return readErr
 		}
 		for c.pageOffset < windowEnd {
 			// An invalid page is padding or is corrupt. If it is live, reading it reports that.

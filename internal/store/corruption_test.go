@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"syscall"
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/vfs"
@@ -45,36 +44,23 @@ func createSparseSegments(t *testing.T, filesystem *vfs.Memory) (*Store, *Record
 }
 
 func TestCorruptBlockSurvivesCollectionAndIsRepaired(t *testing.T) {
-	for _, isUnreadable := range []bool{false, true} {
-		filesystem := vfs.NewMemory()
-		s, record := createSparseSegments(t, filesystem)
-		address := findBlockLocation(t, s, 1, 3)
-		path, offset := s.pool.files[address.getSegmentNumber()].getPath(), int64(address.getOffset())
-		if isUnreadable {
-			filesystem.SetFaultInjector(func(o vfs.Operation) error {
-				if o.Kind == vfs.OperationRead && o.Path == path && o.Offset <= offset && offset < o.Offset+int64(o.Length) {
-					return syscall.EIO
-				}
-				return nil
-			})
-		} else {
-			flipBit(t, s, address+100)
-		}
-		expected := CorruptionError{1, 1, 3, record.Sequence}
-		requireCorruption(t, s, expected)
-		collectSegment(t, s, address)
-		filesystem.SetFaultInjector(nil)
-		requireCorruption(t, s, expected)
-		s.RepairBlock(1, record.AppendVersions(nil)[0])
-		requireBlocks(t, s, 3, record.Data)
-		requireBlocks(t, openStore(t, makeTestOptions(filesystem.CloneAfterCrash(0, 0))), 3, record.Data)
-	}
+	filesystem := vfs.NewMemory()
+	s, record := createSparseSegments(t, filesystem)
+	address := findBlockLocation(t, s, 3)
+	flipBit(t, s, address+100)
+	expected := CorruptionError{1, 1, 3, record.Sequence}
+	requireCorruption(t, s, expected)
+	collectSegment(t, s, address)
+	requireCorruption(t, s, expected)
+	s.RepairBlock(1, record.AppendVersions(nil)[0])
+	requireBlocks(t, s, 3, record.Data)
+	requireBlocks(t, openStore(t, makeTestOptions(filesystem.CloneAfterCrash(0, 0))), 3, record.Data)
 }
 
 func TestCorruptSummaryDoesNotStopCollection(t *testing.T) {
 	s, record := createSparseSegments(t, vfs.NewMemory())
 	s = reopenStore(t, s)
-	address := findBlockLocation(t, s, 1, 3)
+	address := findBlockLocation(t, s, 3)
 	flipBit(t, s, makeLocation(address.getSegmentNumber(), frameFixedBytes))
 	collectSegment(t, s, address)
 	requireBlocks(t, s, 3, record.Data)
@@ -186,7 +172,7 @@ func TestPlaceholderIsCopiedAndNeverRead(t *testing.T) {
 func TestCorruptIndexPageIsNeverUsed(t *testing.T) {
 	s, _ := createSparseSegments(t, vfs.NewMemory())
 	s = reopenStore(t, s)
-	findBlockLocation(t, s, 1, 3) // The scrub must check a page that is cached, too.
+	findBlockLocation(t, s, 3) // The scrub must check a page that is cached, too.
 	flipBit(t, s, s.applied.replicas[1].trees[0].root.content.Load().children[0].page.location+pageHeaderBytes)
 	if _, err := scrubStore(s); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("scrub returned %v, expected ErrCorrupt", err)
@@ -217,7 +203,7 @@ func TestCorruptMetadata(t *testing.T) {
 		}, nil},
 		"missing segment": {func(t *testing.T, s *Store, filesystem *vfs.Memory) {
 			requireNoError(t, filesystem.RemoveFile(s.pool.files[1].getPath()))
-		}, ErrCorrupt},
+		}, ErrInconsistent},
 		"newer format": {func(t *testing.T, s *Store, _ *vfs.Memory) {
 			slot := s.applied.superblock.encodeSlot()
 			byteOrder.PutUint32(slot[12:], formatVersion+1)

@@ -45,7 +45,7 @@ type decoder struct {
 // requireCondition records that the field with the given name is invalid unless isValid.
 func (d *decoder) requireCondition(isValid bool, field string) {
 	if !isValid && d.err == nil {
-		d.data, d.err = nil, fmt.Errorf("%w: invalid %s", ErrCorrupt, field)
+		d.data, d.err = nil, fmt.Errorf("%w: invalid %s", ErrInconsistent, field)
 	}
 }
 

@@ -3,12 +3,17 @@ package store
 import (
 	"errors"
 	"fmt"
-	"syscall"
 )
 
 var (
-	// ErrCorrupt reports that the index or the metadata is unusable. The store must be discarded.
+	// ErrCorrupt reports that repeated reads of the index or the metadata returned the same bytes, and
+	// that these fail their checksum. It always comes in a *ReadError.
 	ErrCorrupt = errors.New("store is corrupt")
+	// ErrUnreadable reports that repeated reads failed or disagreed. The data may be intact.
+	ErrUnreadable = errors.New("disk is unreadable")
+	// ErrInconsistent reports that data with valid checksums violates an invariant or names a missing
+	// file. The cause is a bug or a change to the directory, and not the disk.
+	ErrInconsistent = errors.New("store is inconsistent")
 	// ErrFailed reports that a write, a sync or an index update failed. The store refuses all
 	// blocking calls until it is opened again.
 	ErrFailed = errors.New("store has failed")
@@ -22,7 +27,7 @@ var (
 	ErrNoSpace = errors.New("store capacity is exhausted")
 )
 
-// CorruptionError reports one block that is unreadable or does not match its checksum.
+// CorruptionError reports one block that is unreadable or does not match its checksum in repeated reads.
 // It does not wrap ErrCorrupt: the store stays usable, and RepairBlock replaces the block.
 type CorruptionError struct {
 	Group    GroupID
@@ -46,13 +51,4 @@ func (l corruptionList) Unwrap() error { return l[0] }
 func ListCorruptions(err error) []*CorruptionError {
 	list, _ := errors.AsType[corruptionList](err)
 	return list
-}
-
-// classifyReadError adds ErrCorrupt to a media error in reading the index or the metadata.
-// Other errors, such as EMFILE, say nothing about the contents of the store.
-func classifyReadError(err error) error {
-	if errors.Is(err, syscall.EIO) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	return err
 }

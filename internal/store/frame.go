@@ -239,12 +239,12 @@ func (r *frameReader) readBytes(file *segmentFile, offset, length uint64) ([]byt
 		r.file, r.bufferOffset = nil, offset
 		r.buffer = extendBuffer(r.buffer[:0], int(min(max(length, r.readAheadBytes), r.frameAreaBytes-offset)))
 		err := file.ReadRange(r.buffer, int64(offset))
-		if err != nil && uint64(len(r.buffer)) > length { // An unreadable data block must not hide a header.
+		if err != nil { // An unreadable data block must not hide a header.
 			r.buffer = r.buffer[:length]
-			err = file.ReadRange(r.buffer, int64(offset))
+			err = file.readValidRange(r.buffer, offset, acceptAnyData)
 		}
 		if err != nil {
-			return nil, classifyReadError(fmt.Errorf("read frame: segment=%d offset=%d: %w", file.number, offset, err))
+			return nil, fmt.Errorf("read frame: %w", err)
 		}
 		r.file = file
 	}

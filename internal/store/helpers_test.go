@@ -215,11 +215,11 @@ func checkCache(t testing.TB, s *Store) {
 	}
 }
 
-// findBlockLocation returns where the newest version of a block of volume 1 is in the index.
-func findBlockLocation(t testing.TB, s *Store, group GroupID, block uint64) location {
+// findBlockLocation returns where the newest version of a block of volume 1 of group 1 is in the index.
+func findBlockLocation(t testing.TB, s *Store, block uint64) location {
 	t.Helper()
 	window := blockWindow{volume: 1, blocks: blockRange{block, block + 1}, sources: make([]blockSource, 1)}
-	requireNoError(t, s.mergeIndex(&window, s.applied.replicas[group].findTree(1), math.MaxUint64))
+	requireNoError(t, s.mergeIndex(&window, s.applied.replicas[1].findTree(1), math.MaxUint64))
 	return window.sources[0].location
 }
 

@@ -37,7 +37,7 @@ func (s *Store) newLogReader() (*logReader, error) {
 	}
 	for _, file := range r.laterFiles {
 		r.readAheadBytes = 0
-		if first, err := r.readFrame(file, 0, r.nonce); err == nil && first.frameNumber >= r.frameNumber {
+		if first, err := r.readConfirmedFrame(file, 0, r.nonce); err == nil && first.frameNumber >= r.frameNumber {
 			r.firstFrameNumbers[file] = first.frameNumber
 		} else if err != nil && !errors.Is(err, errInvalidFrame) {
 			return nil, err
@@ -66,7 +66,7 @@ func (r *logReader) readCommit() (commit recoveredCommit, err error) {
 			r.currentFile, r.offset = r.laterFiles[index], 0
 			r.laterFiles = slices.Delete(r.laterFiles, index, index+1)
 		}
-		header, err := r.readFrame(r.currentFile, r.offset, r.nonce)
+		header, err := r.readConfirmedFrame(r.currentFile, r.offset, r.nonce)
 		if err != nil {
 			return commit, err
 		}

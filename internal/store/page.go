@@ -96,7 +96,7 @@ func decodeNodeBody(level uint32, body []byte) (*nodeContent, error) {
 			nodes[index].nodeSummary = nodeSummary{Sequence(byteOrder.Uint64(data[24:])), byteOrder.Uint64(data[32:]), byteOrder.Uint64(data[40:])}
 		}
 	default:
-		return nil, fmt.Errorf("%w: index page has level=%d and bodyBytes=%d", ErrCorrupt, level, len(body))
+		return nil, fmt.Errorf("%w: index page has level=%d and bodyBytes=%d", ErrInconsistent, level, len(body))
 	}
 	return content, nil
 }
@@ -137,7 +137,11 @@ func (s *Store) readPages(references []pageReference, visit func(index int, head
 		s.options.Filesystem.ReadBatch(requests)
 		for requestIndex, pageCount := range pageCounts {
 			for endIndex := index + pageCount; index < endIndex; index++ {
-				header, body, err := extractPage(&requests[requestIndex], references[index])
+				request := &requests[requestIndex]
+				header, body, isValid := extractPage(request.Buffer, uint64(request.Offset), references[index])
+				if request.Err != nil || !isValid {
+					header, body, err = s.rereadPage(references[index])
+				}
 				if err == nil {
 					err = visit(index, header, body)
 				}
@@ -171,16 +175,11 @@ func (s *Store) planPageReads(references []pageReference, scratch []byte) (reque
 	return requests, pageCounts, nil
 }
 
-func extractPage(request *vfs.Request, reference pageReference) (pageHeader, []byte, error) {
-	if request.Err != nil {
-		return pageHeader{}, nil, classifyReadError(fmt.Errorf("read page: location=%#x: %w", reference.location, request.Err))
-	}
-	data := request.Buffer[reference.location.getOffset()-uint64(request.Offset):]
+// extractPage finds a page in buffer, which was read at offset of its segment.
+func extractPage(buffer []byte, offset uint64, reference pageReference) (pageHeader, []byte, bool) {
+	data := buffer[reference.location.getOffset()-offset:]
 	header, body, isValid := decodePage(data)
-	if !isValid || byteOrder.Uint32(data) != reference.checksum {
-		return pageHeader{}, nil, fmt.Errorf("%w: page at location=%#x fails its checksum", ErrCorrupt, reference.location)
-	}
-	return header, body, nil
+	return header, body, isValid && byteOrder.Uint32(data) == reference.checksum
 }
 
 // pageWriter appends pages to index segments. It belongs to the applied state.

@@ -3,9 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
-	"syscall"
 
 	"github.com/epochvol/epochvol/internal/vfs"
 )
@@ -60,36 +58,37 @@ func (s *Store) resolveSegments(reads []blockRead) (err error) {
 	for index := 0; index < len(reads) && err == nil; index++ {
 		reads[index].segment, err = s.pool.findSegment(reads[index].location)
 	}
-	return err
+	if err != nil {
+		return s.failStore(err)
+	}
+	return nil
 }
 
 // readVerifiedBlocks is executePlan, and returns the blocks that are unreadable or fail their checksum.
 // It leaves a placeholder in the buffer for each.
 func (s *Store) readVerifiedBlocks(plan *readPlan) (corruptions []*CorruptionError, err error) {
-	reads, buffer := plan.reads, plan.buffer
 	if err := s.executePlan(plan); err != nil {
 		return nil, err
 	}
-	for index := range reads {
-		if read := &reads[index]; read.isUnreadable || ComputeChecksum(getBlockData(buffer, read.bufferIndex)) != read.checksum {
-			corruptions = append(corruptions, &CorruptionError{read.group, read.volume, read.block, read.sequence})
-			read.wasPlaceholder = IsPlaceholder(getBlockData(buffer, read.bufferIndex), read.checksum)
-			fillPlaceholder(getBlockData(buffer, read.bufferIndex), read.checksum)
-		}
+	invalid, err := rereadInvalidBlocks(plan)
+	for _, read := range invalid {
+		corruptions = append(corruptions, &CorruptionError{read.group, read.volume, read.block, read.sequence})
+		data := getBlockData(plan.buffer, read.bufferIndex)
+		read.wasPlaceholder = IsPlaceholder(data, read.checksum)
+		fillPlaceholder(data, read.checksum)
 	}
-	return corruptions, nil
+	return corruptions, err
 }
 
-// performReads performs reads, a part of the plan's. The buffer gets zeros for the blocks that give EIO.
+// performReads performs reads, a part of the plan's. It sets isUnreadable of those whose request fails.
 func (s *Store) performReads(plan *readPlan, reads []blockRead) error {
-	var err error
-	for remaining := reads; len(remaining) > 0 && err == nil; {
-		remaining, err = s.performBatch(plan, remaining)
+	for remaining := reads; len(remaining) > 0; {
+		remaining = s.performBatch(plan, remaining)
 	}
 	if slices.ContainsFunc(reads, func(read blockRead) bool { return read.segment.isReleased.Load() }) {
 		return errSegmentReleased
 	}
-	return err
+	return nil
 }
 
 func sortReads(reads []blockRead) {
@@ -149,7 +148,7 @@ func findSpan(reads []blockRead) readSpan {
 }
 
 // performBatch performs in parallel as many of the reads as one scratch buffer allows, and returns the rest.
-func (s *Store) performBatch(plan *readPlan, reads []blockRead) ([]blockRead, error) {
+func (s *Store) performBatch(plan *readPlan, reads []blockRead) []blockRead {
 	buffer := plan.buffer
 	var spans []readSpan
 	var requests []vfs.Request
@@ -179,30 +178,20 @@ func (s *Store) performBatch(plan *readPlan, reads []blockRead) ([]blockRead, er
 		s.options.Filesystem.ReadBatch(requests)
 	}
 	for index, span := range spans {
-		if err := span.completeSpan(&requests[index], buffer); err != nil {
-			return nil, err
-		}
+		span.completeSpan(&requests[index], buffer)
 	}
-	return reads, nil
+	return reads
 }
 
-// completeSpan copies the blocks to buffer. If the request failed, it finds out which blocks are unreadable.
-func (p readSpan) completeSpan(request *vfs.Request, buffer []byte) error {
+// completeSpan copies the blocks to buffer, unless the request failed.
+func (p readSpan) completeSpan(request *vfs.Request, buffer []byte) {
 	for index := range p.reads {
 		read := &p.reads[index]
-		destination, err := getBlockData(buffer, read.bufferIndex), request.Err
-		if err == nil && !p.isDirect {
-			copy(destination, request.Buffer[read.location-p.reads[0].location:])
-		} else if err != nil && len(p.reads) > 1 {
-			err = read.segment.ReadRange(destination, int64(read.location.getOffset()))
-		}
-		if read.isUnreadable = errors.Is(err, syscall.EIO); read.isUnreadable {
-			clear(destination)
-		} else if err != nil {
-			return fmt.Errorf("read block: group=%d volume=%d block=%d: %w", read.group, read.volume, read.block, err)
+		read.isUnreadable = request.Err != nil
+		if !read.isUnreadable && !p.isDirect {
+			copy(getBlockData(buffer, read.bufferIndex), request.Buffer[read.location-p.reads[0].location:])
 		}
 	}
-	return nil
 }
 
 // readPlan collects the blocks that a lookup needs from disk.

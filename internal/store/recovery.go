@@ -93,13 +93,10 @@ func (s *Store) openFiles() error {
 		return err
 	}
 	stored, err := s.readSuperblock()
-	switch {
-	case err != nil:
-		return fmt.Errorf("read superblock: %w", err)
-	case stored.generation == 0 && len(numbers) > 0:
-		return fmt.Errorf("%w: the directory has %d segments and no valid superblock", ErrCorrupt, len(numbers))
-	case stored.generation == 0:
+	if errors.Is(err, ErrCorrupt) && len(numbers) == 0 { // The store is new.
 		stored.segmentBytes = s.options.SegmentBytes
+	} else if err != nil {
+		return fmt.Errorf("read superblock: %w", err)
 	}
 	s.applied.superblock, s.options.SegmentBytes = stored, stored.segmentBytes
 	if err := s.options.validateSizes(); err != nil {
@@ -173,7 +170,7 @@ func (s *Store) verifyCommitData(mutations []mutation) (isComplete bool, err err
 	corruptions, err := s.readVerifiedBlocks(&readPlan{reads: reads, buffer: vfs.AllocateBuffer(len(reads) * BlockSizeBytes)})
 	if err == nil && slices.ContainsFunc(reads, func(read blockRead) bool { return read.isUnreadable }) {
 		// A torn write is readable, so this commit cannot be dropped as one.
-		err = fmt.Errorf("%w: a block of the last commit is unreadable", ErrCorrupt)
+		err = fmt.Errorf("verify the blocks of the last commit: %w", ErrUnreadable)
 	}
 	// A placeholder was written as such, and is no sign of a torn write.
 	return len(corruptions) == len(slices.DeleteFunc(reads, func(read blockRead) bool { return !read.wasPlaceholder })), err

@@ -3,9 +3,14 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 )
+
+// maxUnreadableSegmentCount bounds the space that unreadable blocks keep allocated. Above it, the
+// store fails.
+const maxUnreadableSegmentCount = 4
 
 // listCandidates reads the victim's summary, or else the summaries of its frames.
 func (s *Store) listCandidates() (err error) {
@@ -15,7 +20,7 @@ func (s *Store) listCandidates() (err error) {
 	reader := frameReader{frameAreaBytes: s.limits.frameAreaBytes}
 	for offset := uint64(0); !hasSummary && offset < c.victim.lengthBytes && err == nil; {
 		var header frame
-		if header, err = reader.readFrame(c.victim.segmentFile, offset, 0); err == nil {
+		if header, err = reader.readConfirmedFrame(c.victim.segmentFile, offset, 0); err == nil {
 			c.candidates, err = header.appendStoredBlocks(c.candidates, makeLocation(c.victim.number, offset))
 			offset += header.getSizeBytes()
 		}
@@ -24,7 +29,7 @@ func (s *Store) listCandidates() (err error) {
 	switch {
 	case c.victim.isReleased.Load():
 		return nil
-	case errors.Is(err, errInvalidFrame) || errors.Is(err, ErrCorrupt):
+	case errors.Is(err, errInvalidFrame) || errors.Is(err, ErrUnreadable) || errors.Is(err, ErrInconsistent):
 		return s.runMaintenance(s.listCandidatesFromIndex)
 	}
 	return err
@@ -68,16 +73,13 @@ func (s *Store) listCandidatesFromIndex() error {
 // logged: until the next checkpoint, recovery uses the victim, which that checkpoint releases.
 func (s *Store) relocateCandidates(stepBytes, requestBytes int) error {
 	c := &s.collection
-	maxCount := stepBytes/BlockSizeBytes - 1 // With its header, a step of 1 MiB fills one frame.
-	for c.reads = c.reads[:0]; len(c.candidates) > 0 && len(c.reads) < maxCount*3/4; {
-		if err := s.runMaintenance(func() error { return s.examineCandidates(min(maxCount-len(c.reads), foldChunkBlockCount)) }); err != nil {
-			return err
-		}
+	isSecondCopy := len(c.misreadBlocks) > 0
+	if isSecondCopy {
+		c.reads, c.misreadBlocks = append(c.reads[:0], c.misreadBlocks...), nil
+	} else if err := s.selectLiveBlocks(stepBytes); err != nil {
+		return err
 	}
-	// A corrupt block is copied as it is, and an unreadable one as zeros. Its checksum stays in the
-	// index, so it is still reported, and can still be repaired.
-	c.buffer = extendBuffer(c.buffer[:0], assignSparseBuffer(c.reads)*BlockSizeBytes)
-	if err := s.executePlan(&readPlan{reads: c.reads, buffer: c.buffer, queueBytes: requestBytes, isSparse: true}); errors.Is(err, errSegmentReleased) {
+	if err := s.readLiveBlocks(requestBytes, isSecondCopy); errors.Is(err, errSegmentReleased) {
 		return nil
 	} else if err != nil {
 		return err
@@ -100,13 +102,66 @@ func (s *Store) relocateCandidates(stepBytes, requestBytes int) error {
 				return err
 			}
 		}
-		if len(c.candidates) == 0 {
-			s.finishVictim()
-		} else {
+		if len(c.candidates) > 0 {
 			s.applied.collectedBytes = c.candidates[0].location.getOffset()
+		} else if len(c.misreadBlocks) == 0 {
+			s.finishVictim()
 		}
 		return nil
 	})
+}
+
+// selectLiveBlocks sets collection.reads to at most stepBytes of the victim's next live blocks.
+func (s *Store) selectLiveBlocks(stepBytes int) error {
+	c := &s.collection
+	maxCount := stepBytes/BlockSizeBytes - 1 // With its header, a step of 1 MiB fills one frame.
+	for c.reads = c.reads[:0]; len(c.candidates) > 0 && len(c.reads) < maxCount*3/4; {
+		count := min(maxCount-len(c.reads), foldChunkBlockCount)
+		if err := s.runMaintenance(func() error { return s.examineCandidates(count) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readLiveBlocks performs collection.reads. The expected checksums are known only for a second
+// copy, so a first one records the actual checksums for installCopies.
+//
+// The second copy of a corrupt block keeps its bytes, so it is still reported and can be repaired.
+// An unreadable block may be intact. It stays in the victim until it is repaired or overwritten.
+func (s *Store) readLiveBlocks(requestBytes int, isSecondCopy bool) error {
+	c := &s.collection
+	c.buffer = extendBuffer(c.buffer[:0], assignSparseBuffer(c.reads)*BlockSizeBytes)
+	plan := &readPlan{reads: c.reads, buffer: c.buffer, queueBytes: requestBytes, isSparse: true}
+	if err := s.executePlan(plan); err != nil {
+		return err
+	}
+	if !isSecondCopy {
+		for index := range c.reads {
+			c.reads[index].checksum = ComputeChecksum(getBlockData(c.buffer, c.reads[index].bufferIndex))
+		}
+		return nil
+	}
+	if _, err := rereadInvalidBlocks(plan); err != nil {
+		return err
+	}
+	c.reads = slices.DeleteFunc(c.reads, func(read blockRead) bool { return read.isUnreadable })
+	if len(c.reads) < len(plan.reads) {
+		return c.retainVictim()
+	}
+	return nil
+}
+
+// retainVictim records that the victim has an unreadable block.
+func (c *collectionState) retainVictim() error {
+	c.unreadableSegments = slices.DeleteFunc(c.unreadableSegments, func(listed *segment) bool {
+		return listed == c.victim || listed.isReleased.Load()
+	})
+	c.unreadableSegments = append(c.unreadableSegments, c.victim)
+	if count := len(c.unreadableSegments); count > maxUnreadableSegmentCount {
+		return fmt.Errorf("%w: segmentCount=%d segments have unreadable blocks", ErrUnreadable, count)
+	}
+	return nil
 }
 
 // writeCopies appends the blocks of collection.reads to the cold segments, and sets collection.copies.
@@ -181,7 +236,8 @@ func (s *Store) isBlockLive(candidate storedBlock) (bool, error) {
 	return isLive, err
 }
 
-// installCopies takes at most foldChunkBlockCount blocks.
+// installCopies takes at most foldChunkBlockCount blocks. An original with another checksum than
+// the index is not replaced, but added to collection.misreadBlocks with that of the index.
 func (s *Store) installCopies(originals []blockRead, copies []blockReference) error {
 	var blocks [foldChunkBlockCount]storedBlock
 	for index := range originals {
@@ -190,8 +246,18 @@ func (s *Store) installCopies(originals []blockRead, copies []blockReference) er
 	err := s.prefetchStoredBlocks(blocks[:len(originals)])
 	s.indexMutex.Lock()
 	for index := 0; index < len(originals) && err == nil; index++ {
-		isOriginal := func(stored blockReference) bool { return stored.location == originals[index].location }
-		err = s.relocateBlock(originals[index].blockIdentity, copies[index].location, isOriginal)
+		original, copiedChecksum := originals[index], originals[index].checksum
+		isReplaceable := func(stored blockReference) bool {
+			if stored.location != original.location {
+				return false
+			}
+			original.checksum = stored.checksum
+			return stored.checksum == copiedChecksum
+		}
+		err = s.relocateBlock(original.blockIdentity, copies[index].location, isReplaceable)
+		if original.checksum != copiedChecksum {
+			s.collection.misreadBlocks = append(s.collection.misreadBlocks, original)
+		}
 	}
 	s.indexMutex.Unlock()
 	if err != nil {

@@ -83,13 +83,13 @@ func (s *Store) planScrubStep(step *scrubStep) error {
 	return s.resolveSegments(step.reads)
 }
 
-// scrubCheckpoint replaces a corrupt manifest or superblock slot from the state in memory.
+// scrubCheckpoint replaces a corrupt or unreadable manifest or superblock slot from the state in memory.
 func (s *Store) scrubCheckpoint() error {
 	stored, err := s.readSuperblock()
 	if err == nil {
 		_, _, err = s.readManifestPages(s.applied.superblock.manifest)
 	}
-	if errors.Is(err, ErrCorrupt) || err == nil && stored != s.applied.superblock {
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnreadable) || err == nil && stored != s.applied.superblock {
 		return s.writeCheckpoint()
 	}
 	return err

@@ -61,7 +61,7 @@ func (p *segmentPool) initializePool(options Options, maxFileCount int64, number
 // claimSegment returns the segment of an existing file during recovery, allocating it if necessary.
 func (p *segmentPool) claimSegment(number uint64, holdsPages bool) (*segment, error) {
 	if number >= uint64(len(p.files)) || p.files[number] == nil {
-		return nil, fmt.Errorf("%w: the file of segment %d is missing", ErrCorrupt, number)
+		return nil, fmt.Errorf("%w: the file of segment %d is missing", ErrInconsistent, number)
 	}
 	if p.segments[number].CompareAndSwap(nil, &segment{segmentFile: p.files[number], holdsPages: holdsPages}) {
 		p.freeCount.Add(-1)
@@ -109,7 +109,7 @@ func (p *segmentPool) findSegment(address location) (*segment, error) {
 			return found, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: location=%#x is in no allocated segment", ErrCorrupt, address)
+	return nil, fmt.Errorf("%w: location=%#x is in no allocated segment", ErrInconsistent, address)
 }
 
 // iterateSegments yields the allocated segments in the order of their numbers.

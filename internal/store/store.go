@@ -77,7 +77,8 @@ type counters struct {
 }
 
 // OpenStore opens the store in options.Directory, or creates it. It returns an error that wraps
-// vfs.ErrLocked, ErrUnsupportedFormat or ErrCorrupt if the directory cannot be used.
+// vfs.ErrLocked, ErrUnsupportedFormat, ErrCorrupt, ErrUnreadable or ErrInconsistent if the
+// directory cannot be used.
 func OpenStore(options Options) (*Store, error) {
 	s := &Store{options: options.applyDefaults(), replicas: map[GroupID]*replica{}}
 	s.applied.replicas = map[GroupID]*replica{}

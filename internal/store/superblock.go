@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/epochvol/epochvol/internal/vfs"
 )
@@ -60,14 +62,20 @@ func decodeSuperblock(file *[superblockFileBytes]byte) (newest superblock, err e
 	return newest, nil
 }
 
+func hasValidSlot(file []byte) bool {
+	newest, err := decodeSuperblock((*[superblockFileBytes]byte)(file))
+	return newest.generation != 0 || errors.Is(err, ErrUnsupportedFormat)
+}
+
 // readSuperblock also completes an interrupted update, before any segment is reused on its account.
 func (s *Store) readSuperblock() (superblock, error) {
 	file := vfs.AllocateBuffer(superblockFileBytes)
-	if err := s.superblockFile.ReadRange(file, 0); err != nil {
-		return superblock{}, classifyReadError(err)
+	slots := checkedRange{filepath.Join(s.options.Directory, superblockFileName), 0, hasValidSlot}
+	if err := slots.readInto(file, s.superblockFile); err != nil {
+		return superblock{}, err
 	}
 	newest, err := decodeSuperblock((*[superblockFileBytes]byte)(file))
-	if err != nil || newest.generation == 0 {
+	if err != nil {
 		return newest, err
 	}
 	err = s.superblockFile.SyncData()
