@@ -79,6 +79,9 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 		BackfilledBytes: status.GetBackfill().GetTotalTransferredBytes(), Backfill: addBackfill(nil, status.GetBackfill()),
 	}
 	described.IsMirrorSynchronized = described.MirrorNode != "" && status.GetIsMirrorSynchronized()
+	if volume.IsDeleting() {
+		described.IsServing, described.BlockedReason = false, describeDeletion(g)
+	}
 	if volume.IsSynchronous {
 		described.Mode = modeSync
 	}

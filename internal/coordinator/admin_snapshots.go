@@ -39,6 +39,8 @@ func (c *Coordinator) CreateSnapshot(task *eventloop.Task, request *epochvolv1.C
 		switch existing := g.record.FindSnapshot(request.Name); {
 		case existing.GetRequestId() == request.RequestId:
 			return nil, nil
+		case existing.GetIsDeleting():
+			return nil, g.checkSnapshotNotDeleting(request.Name)
 		case existing != nil:
 			return nil, createError(connect.CodeAlreadyExists, "%s already has a snapshot %q", request.Target, request.Name)
 		case len(g.record.Snapshots) >= maxSnapshotCount:
@@ -81,7 +83,7 @@ func (c *Coordinator) ListSnapshots(_ *eventloop.Task, request *epochvolv1.ListS
 				response.Snapshots = append(response.Snapshots, &epochvolv1.Snapshot{
 					Name: snapshot.Name, Volume: volume.Name, Group: record.Name, Sequence: snapshot.Sequence, SizeBytes: sizeBytes,
 					CreateTime: convertTime(snapshot.CreateUnixNanoseconds), Uri: c.formatURI(record.Owner.Node, volume.GetSnapshotExportName(snapshot.Name)),
-					IsReady: snapshot.Sequence != 0, Id: snapshot.RequestId,
+					IsReady: snapshot.Sequence != 0 && !snapshot.IsDeleting, Id: snapshot.RequestId,
 				})
 			}
 		}
@@ -90,9 +92,9 @@ func (c *Coordinator) ListSnapshots(_ *eventloop.Task, request *epochvolv1.ListS
 	return response, err
 }
 
-// DeleteSnapshot implements AdminService.
+// DeleteSnapshot implements AdminService. It marks the snapshot, and waits until it is fenced and removed.
 func (c *Coordinator) DeleteSnapshot(task *eventloop.Task, request *epochvolv1.DeleteSnapshotRequest) (*epochvolv1.DeleteSnapshotResponse, error) {
-	return &epochvolv1.DeleteSnapshotResponse{}, c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
+	err := c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		g, err := c.findTarget(request.Target)
 		if err != nil {
 			return nil, err
@@ -101,9 +103,19 @@ func (c *Coordinator) DeleteSnapshot(task *eventloop.Task, request *epochvolv1.D
 			return nil, createError(connect.CodeNotFound, "%s has no snapshot %q", request.Target, request.Name)
 		}
 		next := proto.CloneOf(g.record)
-		next.Snapshots = slices.DeleteFunc(next.Snapshots, func(snapshot *wire.SnapshotRecord) bool { return snapshot.Name == request.Name })
+		next.FindSnapshot(request.Name).IsDeleting = true
 		return []quorum.Transaction{createGroupPut(next)}, nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	// If the target volume has been deleted since, the snapshot may remain in any group.
+	groups := c.listGroups()
+	if g, err := c.findTarget(request.Target); err == nil {
+		groups = []*group{g}
+	}
+	check := func(g *group) error { return g.checkSnapshotNotDeleting(request.Name) }
+	return &epochvolv1.DeleteSnapshotResponse{}, awaitDeletions(c, task, groups, check)
 }
 
 // UpdateDrill implements AdminService. Neither the quorum nor the owner holds any state of a drill.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -84,7 +85,8 @@ func (c *Coordinator) CreateVolumes(task *eventloop.Task, request *epochvolv1.Cr
 			case entry.GetGroupId() == 0:
 				names = append(names, name)
 			case entry.RequestId != request.RequestId:
-				return nil, createError(connect.CodeAlreadyExists, "volume %q already exists", name)
+				refusal := createError(connect.CodeAlreadyExists, "volume %q already exists", name)
+				return nil, cmp.Or(c.checkVolumeNotDeleting(name), refusal)
 			}
 		}
 		if len(c.groups)+len(names) > maxGroupCount {
@@ -187,7 +189,7 @@ func createPlacementError(regions []*region, p *placement) error {
 	return createError(connect.CodeUnavailable, "no node is up in an active region among %s", strings.Join(names, ", "))
 }
 
-// DeleteVolumes implements AdminService.
+// DeleteVolumes implements AdminService. It marks the volumes, and waits until they are fenced and removed.
 func (c *Coordinator) DeleteVolumes(task *eventloop.Task, request *epochvolv1.DeleteVolumesRequest) (*epochvolv1.DeleteVolumesResponse, error) {
 	if err := validateVolumeNames(request.Names); err != nil {
 		return nil, err
@@ -195,9 +197,8 @@ func (c *Coordinator) DeleteVolumes(task *eventloop.Task, request *epochvolv1.De
 	if request.RequestId == 0 {
 		request.RequestId = c.generateID()
 	}
-	return &epochvolv1.DeleteVolumesResponse{}, c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
+	err := c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		var records []*wire.GroupRecord
-		var transactions []quorum.Transaction
 		indexes := map[*group]int{}
 		for _, name := range request.Names {
 			key := quorum.TableVolumeNames.GetKey(name)
@@ -208,30 +209,26 @@ func (c *Coordinator) DeleteVolumes(task *eventloop.Task, request *epochvolv1.De
 			if err != nil {
 				return nil, err
 			}
-			if id := request.Ids[name]; id != "" && id != formatVolumeID(g.record, volume) {
+			if id := request.Ids[name]; id != "" && id != formatVolumeID(g.record, volume) || volume.IsDeleting() {
 				continue
 			}
 			index, isListed := indexes[g]
 			if !isListed {
 				index, indexes[g] = len(records), len(records)
-				records, transactions = append(records, proto.CloneOf(g.record)), append(transactions, quorum.Transaction{})
+				records = append(records, proto.CloneOf(g.record))
 			}
-			records[index].Volumes = slices.DeleteFunc(records[index].Volumes, func(other *wire.VolumeRecord) bool { return other.Id == volume.Id })
-			tombstone := &wire.NameRecord{LastGeneration: volume.Generation, RequestId: request.RequestId}
-			transactions[index] = joinTransactions(transactions[index], createPut(key, c.names[key].revision, tombstone))
+			records[index].FindVolume(name).DeletionRequestId = request.RequestId
 		}
-		for index, next := range records {
-			if len(next.Volumes) > 0 {
-				transactions[index] = joinTransactions(transactions[index], createGroupPut(next))
-				continue
-			}
-			transactions[index] = joinTransactions(transactions[index], createDelete(quorum.GetGroupKey(next.Id), next.Revision))
-			if key := quorum.TableGroupNames.GetKey(next.Name); next.Name != "" {
-				transactions[index] = joinTransactions(transactions[index], createDelete(key, c.names[key].revision))
-			}
+		var transactions []quorum.Transaction
+		for _, next := range records {
+			transactions = append(transactions, createGroupPut(next))
 		}
 		return transactions, nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return &epochvolv1.DeleteVolumesResponse{}, awaitDeletions(c, task, request.Names, c.checkVolumeNotDeleting)
 }
 
 // ResizeVolume implements AdminService. The owner accepts a write beyond the old size only after it has read

@@ -21,6 +21,7 @@ type cache struct {
 	revision int64
 	// snapshotRevision is since when the cache has seen every change.
 	snapshotRevision  int64
+	snapshotTime      time.Duration
 	directoryRevision int64
 	decodeError       error
 
@@ -38,6 +39,8 @@ type cache struct {
 	requests requestTable
 	// keyRevisions holds every key that the other fields do not give the revision of.
 	keyRevisions map[string]int64
+	// queuedDeletions are the marked groups for which no task runs yet.
+	queuedDeletions []*deletion
 	// pairCounts holds how many groups each pair of nodes shares.
 	pairCounts map[nodePair]int
 	totalLoad  load
@@ -101,6 +104,7 @@ type group struct {
 	status     *wire.GroupStatus
 	statusTime time.Duration
 	loadMeter
+	deletion deletionState
 
 	// isBusy excludes the planner while a task changes the group.
 	isBusy        bool
@@ -145,7 +149,7 @@ func (c *Coordinator) ApplyUpdate(update quorum.Update) {
 	events := update.Events
 	if update.IsSnapshot {
 		events = c.orderSnapshot(update)
-		c.snapshotRevision = update.Revision
+		c.snapshotRevision, c.snapshotTime = update.Revision, c.getTime()
 	}
 	c.revision = update.Revision
 	for _, event := range events {
@@ -161,6 +165,7 @@ func (c *Coordinator) ApplyUpdate(update quorum.Update) {
 			n.wakeup.NotifyWaiters()
 		}
 	}
+	c.startDeletions()
 	if !c.isPlanning {
 		c.isPlanning = true
 		c.SpawnTask(c.runPlanner)
@@ -344,6 +349,7 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 	record.Revision = event.Revision
 	g.record, g.floor = record, max(g.floor, record.Floor)
 	c.indexGroup(g, 1)
+	c.queueDeletion(g)
 	return nil
 }
 

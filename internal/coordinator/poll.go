@@ -62,6 +62,8 @@ type pollState struct {
 	storePosition uint64
 	// processTime is when status.ProcessId first answered.
 	processTime time.Duration
+	// readLease is the grant that the next poll delivers, or nil.
+	readLease *wire.ReadLease
 }
 
 func newPollState(now time.Duration) pollState {
@@ -131,6 +133,7 @@ func (c *Coordinator) hasChangesFor(n *node) bool {
 
 func (c *Coordinator) createPollRequest(n *node, now time.Duration) *wire.SynchronizeRequest {
 	request := &wire.SynchronizeRequest{Registration: c.createRegistration(n), Assignment: c.createAssignment(n)}
+	request.ReadLease, n.readLease = n.readLease, nil
 	maps.DeleteFunc(n.eagerPollEnds, func(_ uint64, end time.Duration) bool { return now >= end })
 	for _, record := range request.Assignment.GetGroups() {
 		if record.Owner.Node == n.record.Name {
@@ -223,6 +226,7 @@ func (c *Coordinator) applyStatus(n *node, status *wire.NodeStatus, hasGroups bo
 	}
 	n.noteStorePosition(n.record.StoreId, status.StorePosition)
 	maps.DeleteFunc(n.changedGroups, func(_ uint64, revision int64) bool { return revision <= status.Revision })
+	c.grantReadLease(n, status.ReadLeaseRequest)
 	if n.isUp(now) {
 		n.lastUpTime = now
 	}

@@ -23,6 +23,8 @@ func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeR
 		e.synchronizeNode(kind.Synchronize, reply)
 	case *wire.NodeRequest_Seal:
 		e.sealGroups(kind.Seal, reply)
+	case *wire.NodeRequest_SealDeletions:
+		e.sealDeletions(kind.SealDeletions, reply)
 	case *wire.NodeRequest_Fetch:
 		e.scheduler.SpawnTask(func(task *eventloop.Task) { reply(e.fetchGroups(task, kind.Fetch)) })
 	case *wire.NodeRequest_Verify:
@@ -89,7 +91,9 @@ func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, reply func(*w
 			response.Error = describeError(err)
 		}
 	}
+	e.applyReadLease(request.ReadLease)
 	response.Status = e.getStatus(request)
+	response.Status.ReadLeaseRequest = e.createReadLeaseRequest(e.getTime())
 	reply(response)
 }
 

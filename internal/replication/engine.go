@@ -72,6 +72,9 @@ type Engine struct {
 	owners []*owner
 	// sealedOwnerEpochs holds the seals that lease grants delivered, also for unknown groups and epochs.
 	sealedOwnerEpochs map[store.GroupID]store.Epoch
+	// sealedCatalogs holds the newest catalog of each group that a lease grant has carried.
+	sealedCatalogs map[store.GroupID]*wire.ExportCatalog
+	readLease      readLeaseState
 	// stateChanged is notified after records change and at each tick.
 	stateChanged eventloop.Signal
 
@@ -111,6 +114,7 @@ func NewEngine(options Options) (*Engine, error) {
 		startTime: now, lastTickTime: now,
 		groups: map[store.GroupID]*group{}, groupsByVolume: map[string]*group{},
 		sealedOwnerEpochs: map[store.GroupID]store.Epoch{},
+		sealedCatalogs:    map[store.GroupID]*wire.ExportCatalog{},
 		peers:             map[string]*peer{}, sessions: map[Session]*link{},
 	}
 	if err := e.loadIdentity(); err != nil {

@@ -33,6 +33,8 @@ type Export struct {
 	// owner serves a live volume. It is nil for a read-only export of pinnedSequence.
 	owner          *owner
 	pinnedSequence store.Sequence
+	// snapshotID is 0 unless the export is a snapshot.
+	snapshotID uint64
 	// isSourceHeld reports whether the replica still holds what the export serves.
 	isSourceHeld func() bool
 	isClosed     bool
@@ -49,11 +51,13 @@ func (e *Engine) ListExports(client Client) []string {
 		if o.isFenced || !client.canAccess(o.group) {
 			continue
 		}
-		record := o.group.metadata.Record
+		record, catalog := o.group.metadata.Record, o.group.getCatalog()
 		for _, volume := range record.Volumes {
-			names = append(names, volume.GetExportName())
+			if catalog.HasExport(volume.Id, 0) {
+				names = append(names, volume.GetExportName())
+			}
 			for _, snapshot := range record.Snapshots {
-				if snapshot.Sequence != 0 && snapshot.SizeBytesByVolume[volume.Id] != 0 {
+				if snapshot.Sequence != 0 && snapshot.SizeBytesByVolume[volume.Id] != 0 && catalog.HasExport(volume.Id, snapshot.Id) {
 					names = append(names, volume.GetSnapshotExportName(snapshot.Name))
 				}
 			}
@@ -112,6 +116,9 @@ func (e *Engine) createExport(name string, client Client, disconnect func()) (*E
 	}
 	if err != nil {
 		return nil, err
+	}
+	if x.isDeleted() {
+		return nil, fmt.Errorf("%w: %q has been deleted", nbd.ErrUnknownExport, name)
 	}
 	for _, other := range slices.Clone(g.exports) {
 		if client.SessionID == 0 || other.client.SessionID != client.SessionID || other.volume != x.volume {
@@ -176,6 +183,7 @@ func (x *Export) bindPin(name, suffix string, volume *wire.VolumeRecord) error {
 	if err := g.checkServing(name); err != nil {
 		return err
 	}
+	x.snapshotID = snapshot.Id
 	x.pinnedSequence, x.info.SizeBytes = sequence, snapshot.SizeBytesByVolume[volume.Id]
 	x.isSourceHeld = func() bool {
 		return g.findSnapshotPin(snapshot.Id) == x.pinnedSequence && g.getCompleteEnd() >= x.pinnedSequence && !g.engine.isStopped
@@ -186,7 +194,7 @@ func (x *Export) bindPin(name, suffix string, volume *wire.VolumeRecord) error {
 // closeInvalidExports disconnects the clients of a fenced epoch, a deleted volume or a released pin.
 func (g *group) closeInvalidExports() {
 	for _, x := range slices.Clone(g.exports) {
-		if g.metadata.Record == nil || g.isVolumeDeleted(x.volume) || !x.isSourceHeld() {
+		if x.isDeleted() || !x.isSourceHeld() {
 			x.closeExport()
 			x.disconnect()
 		}

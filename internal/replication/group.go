@@ -23,6 +23,8 @@ type group struct {
 	changeCount uint64
 	// leaseExpiry is when every lease that this node granted without the seal has expired.
 	leaseExpiry time.Duration
+	// sealedVersion is that of the last record whose deletions this process has sealed.
+	sealedVersion uint64
 
 	// owner is not nil while this process serves the group.
 	owner *owner
@@ -278,6 +280,7 @@ func (e *Engine) removeGroup(g *group) {
 	g.changeCount++
 	g.closeInvalidExports()
 	delete(e.sealedOwnerEpochs, g.id)
+	delete(e.sealedCatalogs, g.id)
 	if len(g.metadata.PendingSeals) == 0 {
 		e.store.DeleteReplica(g.id)
 		delete(e.groups, g.id)

@@ -113,7 +113,9 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 		Space: e.describeSpace(),
 	}
 	for _, pending := range p.seals {
-		grant.Seals = append(grant.Seals, &wire.GroupSeal{GroupId: uint64(pending.group.id), Epoch: pending.seal.Epoch})
+		grant.Seals = append(grant.Seals, &wire.GroupSeal{
+			GroupId: uint64(pending.group.id), Epoch: pending.seal.Epoch, Catalog: pending.seal.Catalog,
+		})
 	}
 	p.lastGrantTime = now
 	l.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_LeaseGrant{LeaseGrant: grant}}, nil)
@@ -124,6 +126,10 @@ func (p *peer) applyGrant(grant *wire.LeaseGrant) {
 	e := p.engine
 	now, sendTime := e.getTime(), time.Duration(grant.SendNanoseconds)
 	for _, seal := range grant.Seals {
+		if seal.Catalog != nil {
+			e.applyCatalogSeal(store.GroupID(seal.GroupId), seal.Catalog)
+			continue
+		}
 		e.applySeal(store.GroupID(seal.GroupId), store.Epoch(seal.Epoch))
 	}
 	hadLease := p.leaseExpiry > now && p.leaseStoreID == grant.StoreId

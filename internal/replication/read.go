@@ -93,8 +93,10 @@ func (x *Export) finishRead(request *nbd.Request, err error) {
 	switch {
 	case x.isClosed: // The replica may have been cut or deleted during the read.
 		request.CompleteRequest(nbd.ErrDisconnected)
-	case err != nil || x.owner == nil:
+	case err != nil:
 		request.CompleteRequest(err)
+	case x.owner == nil:
+		x.replyUnderReadLease(request)
 	default:
 		x.owner.replyWhenServing(request, 0)
 	}

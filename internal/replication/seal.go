@@ -31,6 +31,10 @@ func (e *Engine) sealGroups(request *wire.SealRequest, reply func(*wire.NodeResp
 		}
 		results[index] = g.describeReplica(now)
 	}
+	e.replyWithSeals(results, reply)
+}
+
+func (e *Engine) replyWithSeals(results []*wire.SealResult, reply func(*wire.NodeResponse)) {
 	e.callWhenDurable(func() { reply(&wire.NodeResponse{Seals: results, StorePosition: uint64(e.commit.durablePosition)}) })
 }
 
@@ -47,11 +51,7 @@ func (g *group) sealEpoch() {
 	g.closeInvalidExports()
 	// A mirror tells the owner too, or a recovery that sealed nothing else would leave the group without one.
 	if record.Owner.Node != e.options.NodeName {
-		p := e.getPeer(record.Owner.Node)
-		seal := &wire.PendingSeal{OwnerNode: p.name, OwnerIncarnation: record.OwnerIncarnation, Epoch: record.Epoch}
-		g.metadata.PendingSeals = append(g.metadata.PendingSeals, seal)
-		g.leaseExpiry = p.getLastGrantTime(record.OwnerIncarnation) + leaseWait
-		p.addSeal(g, seal)
+		g.addPendingSeal(nil)
 	}
 	g.saveMetadata()
 }
@@ -72,6 +72,16 @@ func (g *group) describeReplica(now time.Duration) *wire.SealResult {
 		result.FetchedRecordCount = uint64(g.end - min(g.end, max(store.Sequence(g.metadata.SealedEnd), g.horizon)))
 	}
 	return result
+}
+
+// addPendingSeal adds a seal to every later grant to the owner. Without a catalog, it ends the epoch.
+func (g *group) addPendingSeal(catalog *wire.ExportCatalog) {
+	e, record := g.engine, g.metadata.Record
+	p := e.getPeer(record.Owner.Node)
+	seal := &wire.PendingSeal{OwnerNode: p.name, OwnerIncarnation: record.OwnerIncarnation, Epoch: record.Epoch, Catalog: catalog}
+	g.metadata.PendingSeals = append(g.metadata.PendingSeals, seal)
+	g.leaseExpiry = p.getLastGrantTime(record.OwnerIncarnation) + leaseWait
+	p.addSeal(g, seal)
 }
 
 func (p *peer) addSeal(g *group, seal *wire.PendingSeal) {

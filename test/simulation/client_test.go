@@ -41,6 +41,10 @@ type connection struct {
 	pinnedSequence uint64
 	pendingCount   int
 	isClosed       bool
+	// snapshotID is 0 unless the export is a snapshot.
+	snapshotID uint64
+	// isDisconnected is true once the node has ended the connection. The NBD server drops later replies.
+	isDisconnected bool
 }
 
 // operation is one NBD request.
@@ -144,7 +148,7 @@ func (s *simulation) openExport(n *node, g *groupModel, volume *wire.VolumeRecor
 	}
 	s.clients.connections = append(s.clients.connections, c)
 	i.PostCallback(func() {
-		i.engine.OpenExport(name, replication.Client{}, func() { c.isClosed = true }, func(export *replication.Export, err error) {
+		i.engine.OpenExport(name, replication.Client{}, func() { c.isClosed, c.isDisconnected = true, true }, func(export *replication.Export, err error) {
 			if errors.Is(err, nbd.ErrExportRefused) {
 				s.countPath("outdated export name refused")
 			}
@@ -184,7 +188,7 @@ func (s *simulation) openSnapshot(n *node, g *groupModel, volume *wire.VolumeRec
 		if index < 0 {
 			s.reportFailure("node %s serves snapshot %d, which has no marker in %s", n.name, snapshot.Id, c.epoch)
 		}
-		c.isPinned, c.pinnedSequence = true, uint64(index+1)
+		c.isPinned, c.pinnedSequence, c.snapshotID = true, uint64(index+1), snapshot.Id
 		s.countPath("snapshot read")
 		s.submitFullRead(c)
 	})
@@ -277,6 +281,7 @@ func (i *instance) completeOperation(o *operation) {
 	case !c.isPinned:
 		i.checkReply(o)
 	}
+	s.checkNotDeleted(o)
 	switch {
 	case o.isWrite():
 		i.checkAcknowledgement(o)

@@ -98,6 +98,10 @@ func (i *instance) inspectCall(t *term, request *wire.NodeRequest, response *wir
 	if request.GetSynchronize() == nil || response.Error != "" {
 		s.writeTrace("%s answers %s: %s: %s", i.name, t.name, lazyText(func() string { return s.describeRequest(request) }), lazyText(func() string { return describeMessage(response) }))
 	}
+	if request.GetSealDeletions() != nil {
+		i.simulation.countPath("deletion sealed on a follower")
+		return
+	}
 	for index, result := range response.Seals {
 		if record := request.GetSeal().Records[index]; !result.IsSuperseded && !request.GetSeal().IsPreview {
 			e := s.findEpoch(s.findGroup(record.Id), record.Epoch)

@@ -1,0 +1,265 @@
+package coordinator
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A command only marks a volume or a snapshot in its group's record. Every coordinator that sees the
+// mark then fences each process that may still serve it, and last removes it and frees its name.
+
+const (
+	// An owner that has not applied the mark after ownerAcknowledgeTimeout is fenced by its followers.
+	ownerAcknowledgeTimeout = 2 * pollInterval
+	// After deletionTimeout a command returns `unavailable`, and the deletion continues.
+	deletionTimeout = 10 * time.Second
+)
+
+// deletionState is the progress of the deletions of one group.
+type deletionState struct {
+	isRunning bool
+	// lastError is why the last attempt failed, or nil.
+	lastError error
+}
+
+// deletion is one attempt to finish the deletions that record marks.
+type deletion struct {
+	group  *group
+	record *wire.GroupRecord
+	// err ends the attempt.
+	err error
+}
+
+// queueDeletion makes the next startDeletions include g, if its record has a mark.
+func (c *Coordinator) queueDeletion(g *group) {
+	if !g.isDeleted && !g.deletion.isRunning && g.record.HasDeletions() {
+		g.deletion.isRunning = true
+		c.queuedDeletions = append(c.queuedDeletions, &deletion{group: g, record: g.record})
+	}
+}
+
+// startDeletions runs the queued deletions as one batch, and queues again what remains.
+func (c *Coordinator) startDeletions() {
+	deletions := c.queuedDeletions
+	if len(deletions) == 0 {
+		return
+	}
+	c.queuedDeletions = nil
+	c.SpawnTask(func(task *eventloop.Task) {
+		readLeaseExpiry := c.getTime() + wire.ReadLeaseWait
+		laggingNodes := c.findLaggingNodes(deletions)
+		c.fenceOwners(task, deletions)
+		c.fenceReaders(task, laggingNodes, readLeaseExpiry)
+		c.commitDeletions(task, deletions)
+		if slices.ContainsFunc(deletions, func(d *deletion) bool { return d.err != nil }) {
+			task.SleepFor(retryInterval)
+		}
+		for _, d := range deletions {
+			d.group.deletion = deletionState{lastError: d.err}
+			c.queueDeletion(d.group)
+		}
+		c.startDeletions()
+	})
+}
+
+// hasApplied reports whether the registered process of n has every record through revision. n may be nil.
+func (c *Coordinator) hasApplied(n *node, revision int64) bool {
+	return n != nil && n.status.GetProcessId() == n.record.ProcessId &&
+		n.status.GetQuorumId() == c.cluster.GetQuorumId() && n.status.GetRevision() >= revision
+}
+
+// findLaggingNodes returns each node that may hold an outdated record of one of the groups,
+// with the revision that it must apply. That includes a node which the record no longer names.
+func (c *Coordinator) findLaggingNodes(deletions []*deletion) map[*node]int64 {
+	// The cache does not show which nodes a record dropped before its snapshot.
+	isSnapshotRecent := c.getTime()-c.snapshotTime < wire.ReadLeaseWait
+	revisions := map[*node]int64{}
+	for _, n := range c.nodeList {
+		if isSnapshotRecent {
+			revisions[n] = c.snapshotRevision
+		}
+		for _, d := range deletions {
+			if revision, isChanged := n.changedGroups[d.record.Id]; isChanged {
+				revisions[n] = max(revisions[n], revision)
+			}
+		}
+	}
+	return revisions
+}
+
+// fenceReaders waits until each node has applied its revision, or its read lease has expired.
+func (c *Coordinator) fenceReaders(task *eventloop.Task, revisions map[*node]int64, expiry time.Duration) {
+	isFenced := func() bool {
+		maps.DeleteFunc(revisions, c.hasApplied)
+		return len(revisions) == 0 || c.getTime() >= expiry
+	}
+	for !isFenced() {
+		task.WaitUntil(&c.stateChanged, max(expiry-c.getTime(), minPollInterval), isFenced)
+	}
+}
+
+// fenceOwners waits until the owner of each record's epoch has applied the record, or has no lease
+// that lacks its seal. A later epoch begins with the marks. It sets the error of every other deletion.
+func (c *Coordinator) fenceOwners(task *eventloop.Task, deletions []*deletion) {
+	pending := slices.Clone(deletions)
+	isAcknowledged := func(d *deletion) bool {
+		return c.hasApplied(c.findStore(d.record.Owner), d.record.Revision)
+	}
+	task.WaitUntil(&c.stateChanged, ownerAcknowledgeTimeout, func() bool {
+		pending = dropWhile(pending, isAcknowledged)
+		return len(pending) == 0
+	})
+	pending = slices.DeleteFunc(pending, isAcknowledged)
+	for len(pending) > 0 {
+		leaseRemaining := c.sealDeletions(task, pending)
+		if leaseRemaining == 0 {
+			return
+		}
+		// The followers are asked again, since only their own clocks decide.
+		task.SleepFor(min(leaseRemaining, retryInterval))
+		pending = slices.DeleteFunc(pending, func(d *deletion) bool { return d.err != nil || isAcknowledged(d) })
+	}
+}
+
+// sealDeletions calls every remote follower, and returns the longest time until a lease expires.
+// It sets the error of each deletion that a follower has not sealed.
+func (c *Coordinator) sealDeletions(task *eventloop.Task, deletions []*deletion) (leaseRemaining time.Duration) {
+	var batches nodeBatches[*deletion]
+	for _, d := range deletions {
+		for _, follower := range d.record.Followers {
+			switch n := c.nodes[follower.Member.Node]; {
+			case !isRemote(follower):
+			case n.isReachable(c.getTime()):
+				batches.addItem(n, d)
+			default:
+				d.err = fmt.Errorf("owner %s and its follower %s are both unreachable, so the owner may still serve it",
+					d.record.Owner.Node, follower.Member.Node)
+			}
+		}
+	}
+	batches.runBatches(task, func(task *eventloop.Task, n *node, items []*deletion) {
+		results, err := c.callSealDeletions(task, n, items)
+		for index, d := range items {
+			switch {
+			case err != nil:
+				d.err = err
+			case results[index].IsSuperseded:
+				d.err = errConflict
+			default:
+				leaseRemaining = max(leaseRemaining, time.Duration(results[index].LeaseRemainingNanoseconds))
+			}
+		}
+	})
+	return leaseRemaining
+}
+
+func (c *Coordinator) callSealDeletions(task *eventloop.Task, n *node, deletions []*deletion) ([]*wire.SealResult, error) {
+	if err := c.checkQuorum(); err != nil {
+		return nil, err
+	}
+	storeID, seals := n.record.StoreId, &wire.SealDeletionsRequest{}
+	for _, d := range deletions {
+		seals.Records = append(seals.Records, d.record)
+	}
+	request := &wire.NodeRequest{Kind: &wire.NodeRequest_SealDeletions{SealDeletions: seals}}
+	response, err := c.callNode(task, n, request, sealTimeout+recordTimeout*time.Duration(len(deletions)))
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Seals) != len(deletions) {
+		return nil, fmt.Errorf("node %s returned %d seals, expected %d", n.record.Name, len(response.Seals), len(deletions))
+	}
+	n.noteStorePosition(storeID, response.StorePosition)
+	return response.Seals, nil
+}
+
+func (c *Coordinator) commitDeletions(task *eventloop.Task, deletions []*deletion) {
+	var committing []*deletion
+	var transactions []quorum.Transaction
+	for _, d := range deletions {
+		if d.err == nil && !d.group.isDeleted {
+			committing = append(committing, d)
+			transactions = append(transactions, c.planDeletion(d))
+		}
+	}
+	for index, err := range c.commitTransactions(task, transactions...) {
+		committing[index].err = err
+	}
+}
+
+// planDeletion returns the transaction that removes what d has fenced from the group's present record.
+func (c *Coordinator) planDeletion(d *deletion) (transaction quorum.Transaction) {
+	next := proto.CloneOf(d.group.record)
+	isFenced := func(volume *wire.VolumeRecord) bool { return d.record.FindVolumeByID(volume.Id).IsDeleting() }
+	for _, volume := range next.Volumes {
+		if key := quorum.TableVolumeNames.GetKey(volume.Name); isFenced(volume) {
+			tombstone := &wire.NameRecord{LastGeneration: volume.Generation, RequestId: volume.DeletionRequestId}
+			transaction = joinTransactions(transaction, createPut(key, c.names[key].revision, tombstone))
+		}
+	}
+	next.Volumes = slices.DeleteFunc(next.Volumes, isFenced)
+	next.Snapshots = slices.DeleteFunc(next.Snapshots, func(snapshot *wire.SnapshotRecord) bool {
+		return d.record.FindSnapshotByID(snapshot.Id).GetIsDeleting()
+	})
+	if len(next.Volumes) > 0 {
+		return joinTransactions(transaction, createGroupPut(next))
+	}
+	if key := quorum.TableGroupNames.GetKey(next.Name); next.Name != "" {
+		transaction = joinTransactions(transaction, createDelete(key, c.names[key].revision))
+	}
+	return joinTransactions(transaction, createDelete(quorum.GetGroupKey(next.Id), next.Revision))
+}
+
+// describeDeletion returns the state of a marked volume or snapshot of g, for an operator.
+func describeDeletion(g *group) string {
+	if err := g.deletion.lastError; err != nil {
+		return "its deletion waits: " + err.Error()
+	}
+	return "its deletion is in progress"
+}
+
+// checkVolumeNotDeleting returns `unavailable` while a volume called name is being deleted.
+func (c *Coordinator) checkVolumeNotDeleting(name string) error {
+	g := c.findByName(quorum.TableVolumeNames, name)
+	if g == nil || !g.record.FindVolume(name).IsDeleting() {
+		return nil
+	}
+	return createError(connect.CodeUnavailable, "volume %s still exists, and %s", name, describeDeletion(g))
+}
+
+// checkSnapshotNotDeleting returns `unavailable` while the snapshot called name is being deleted.
+func (g *group) checkSnapshotNotDeleting(name string) error {
+	if g.isDeleted || !g.record.FindSnapshot(name).GetIsDeleting() {
+		return nil
+	}
+	return createError(connect.CodeUnavailable, "snapshot %s still exists, and %s", name, describeDeletion(g))
+}
+
+// awaitDeletions waits for at most deletionTimeout until check returns nil for each of items.
+func awaitDeletions[T any](c *Coordinator, task *eventloop.Task, items []T, check func(item T) error) error {
+	if task.WaitUntil(&c.stateChanged, deletionTimeout, func() bool {
+		items = dropWhile(items, func(item T) bool { return check(item) == nil })
+		return len(items) == 0
+	}) {
+		return nil
+	}
+	return check(items[0])
+}
+
+// dropWhile returns items from the first that is not done. A wait that evaluates it after each node's
+// status thus costs time in proportion to the items, and not to their product with the statuses.
+func dropWhile[T any](items []T, isDone func(T) bool) []T {
+	for len(items) > 0 && isDone(items[0]) {
+		items = items[1:]
+	}
+	return items
+}

@@ -1,0 +1,237 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// requireNoAnswer fails the run if the node answers a read on the connection.
+func (c *scenario) requireNoAnswer(deleted *connection) {
+	if deleted.isUsable() && c.awaitOperation(c.task, c.submitFullRead(deleted)) == nil {
+		c.reportFailure("node %s answered a read of %s after its deletion",
+			deleted.instance.name, deleted.name)
+	}
+}
+
+// requireAnswer fails the run unless the node accepts the connection and answers a read on it.
+func (c *scenario) requireAnswer(opened *connection) *connection {
+	c.requireSuccess(c.awaitConnection(c.task, opened))
+	c.requireSuccess(c.awaitOperation(c.task, c.submitFullRead(opened)))
+	return opened
+}
+
+// createPair replaces the scenario's group with one that has the volumes "data" and "log",
+// and returns a connection to each.
+func (c *scenario) createPair() (data, log *connection) {
+	request := newCreateRequest(0, "data", "log")
+	request.Group = "pair"
+	requireCommand(c, (*coordinator.Coordinator).CreateVolumes, request)
+	c.waitUntilRepaired()
+	c.group = c.groups[1]
+	data = c.requireAnswer(c.openVolume(c.owner, c.group, c.group.record.Volumes[0]))
+	log = c.requireAnswer(c.openVolume(c.owner, c.group, c.group.record.Volumes[1]))
+	return data, log
+}
+
+func (c *scenario) connectToNewSnapshot() *connection {
+	requireCommand(c, (*coordinator.Coordinator).CreateSnapshot,
+		&epochvolv1.CreateSnapshotRequest{Target: "first", Name: "nightly"})
+	c.waitUntilRepaired()
+	record := c.group.record
+	return c.requireAnswer(c.openSnapshot(c.owner, c.group, record.Volumes[0], record.Snapshots[0]))
+}
+
+func (c *scenario) connectToNewDrill() *connection {
+	const drillID = 1
+	requireCommand(c, (*coordinator.Coordinator).UpdateDrill,
+		&epochvolv1.UpdateDrillRequest{Target: "first", DrillId: drillID, LifetimeSeconds: 3600})
+	c.openDrill(c.standby, c.group, c.group.record.Volumes[0], drillID)
+	return c.requireAnswer(c.clients.connections[len(c.clients.connections)-1])
+}
+
+func TestDeletionFencesOwnerThatHearsNoController(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		c.loseOwnerCalls()
+		c.deleteVolume("first")
+		c.requireSuccess(c.createVolume("first"))
+		successor := c.groups[1]
+		c.waitUntil(c.task, recoveryTimeout, func() error { return c.checkWritable(c.task, successor) })
+		c.requireNoAnswer(c.connection)
+		reopened := c.openVolume(c.owner, c.group, c.group.record.Volumes[0])
+		if c.awaitConnection(c.task, reopened) == nil {
+			c.reportFailure("the old owner accepted a connection to the deleted volume")
+		}
+	})
+}
+
+// The owner hears its followers until just before they are sealed, so its lease outlasts the seals.
+func TestDeletionWaitsForLeaseOfOwner(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.loseOwnerCalls()
+		c.startReads()
+		sealTime := c.now + 5*time.Second
+		c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool {
+			if request.GetSynchronize() != nil {
+				return to == c.owner
+			}
+			if c.now >= sealTime {
+				c.blockSessions(c.isOwnerSession)
+			}
+			return c.now < sealTime
+		}
+		c.deleteVolume("first")
+		c.requireNoAnswer(c.connection)
+	})
+}
+
+func TestDeletionOfOneVolumeSparesItsGroup(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		data, log := c.createPair()
+		c.loseOwnerCalls()
+		c.deleteVolume("log")
+		c.requireNoAnswer(log)
+		c.requireSuccess(c.awaitOperation(c.task, c.submitWrite(c.requireAnswer(data), 0)))
+	})
+}
+
+func TestSealOfDeletionSurvivesRestartOfFollowers(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		data, log := c.createPair()
+		c.loseOwnerCalls()
+		c.blockSessions(c.isOwnerSession)
+		c.deleteVolume("log")
+		c.deleteVolume("first")
+		c.restartNode(c.standby)
+		c.restartNode(c.witness)
+		c.task.SleepFor(5 * time.Second)
+		c.blockSessions(nil)
+		c.requireAnswer(data)
+		c.requireNoAnswer(log)
+		c.requireNoAnswer(c.connection)
+	})
+}
+
+func TestDeletionOfSnapshotFencesItsReaders(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		reader := c.connectToNewSnapshot()
+		c.loseOwnerCalls()
+		c.deleteSnapshot("first", "nightly")
+		c.requireNoAnswer(reader)
+		c.writeBlocks(2)
+	})
+}
+
+func TestDeletionOfSnapshotFencesFormerOwner(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		reader := c.connectToNewSnapshot()
+		c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}}))
+		c.waitUntilRepaired()
+		c.requireAnswer(reader)
+		c.isolateRegion(east, untilEnd)
+		c.deleteSnapshot("first", "nightly")
+		c.requireNoAnswer(reader)
+	})
+}
+
+func TestDeletionFencesDrill(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		reader := c.connectToNewDrill()
+		c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to == c.standby }
+		c.deleteVolume("first")
+		c.requireNoAnswer(reader)
+	})
+}
+
+// The standby hears only a coordinator that has lost the quorum, and does not know of the deletion.
+func TestStaleCoordinatorGrantsNoReadLease(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		for c.quorum.leader.host.region != north {
+			c.electLeader(0)
+		}
+		c.waitUntilRepaired()
+		reader := c.connectToNewDrill()
+		c.isolateRegion(north, untilEnd)
+		c.electLeader(30 * time.Second)
+		c.deleteVolume("first")
+		c.requireNoAnswer(reader)
+	})
+}
+
+func TestOwnerServesSnapshotWithoutQuorum(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		reader := c.connectToNewSnapshot()
+		c.incrementFor(&c.quorum.outageCount, untilEnd)
+		c.task.SleepFor(10 * time.Second)
+		c.requireAnswer(reader)
+	})
+}
+
+// No mirror exists, so the group cannot recover either.
+func TestDeletionSucceedsWithDeadOwner(t *testing.T) {
+	runScenario(t, 1, untilEnd, func(c *scenario) {
+		c.owner.killProcess()
+		c.beginOutage(c.owner, untilEnd)
+		c.deleteVolume("first")
+	})
+}
+
+func TestDeletionSucceedsWithFailedRegion(t *testing.T) {
+	for region, name := range regionNames {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 1, 5*time.Second, func(c *scenario) {
+				data, log := c.createPair()
+				c.isolateRegion(region, untilEnd)
+				c.deleteVolume("log")
+				c.requireNoAnswer(log)
+				c.waitUntilTrue("the region has failed", func() bool {
+					return c.quorum.regions[region].state == wire.RegionState_REGION_STATE_FAILED
+				})
+				c.deleteVolume("data")
+				c.requireNoAnswer(data)
+			})
+		})
+	}
+}
+
+// The witness still grants leases to the owner, and the controller reaches neither.
+func TestBlockedDeletionFinishesUnderAnotherCoordinator(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to != c.standby }
+		c.startReads()
+		c.tasks.SpawnTask(func(task *eventloop.Task) {
+			request := &epochvolv1.DeleteVolumesRequest{Names: []string{"first"}}
+			_, err := callAdmin(c.simulation, task, (*coordinator.Coordinator).DeleteVolumes, request)
+			if err == nil {
+				c.reportFailure("the deletion returned while the owner had a lease")
+			}
+		})
+		c.task.SleepFor(administrationTimeout)
+		c.electLeader(0)
+		c.network.isCallLost = nil
+		c.waitUntilTrue("the group is deleted", func() bool { return c.group.isDeleted })
+	})
+}
+
+// checkNotDeleted runs for every successful reply, in every seed. The quorum removes a volume or a
+// snapshot before its deletion returns and before its name can be reused, and no reply may follow that.
+func (s *simulation) checkNotDeleted(o *operation) {
+	c := o.connection
+	isDeleted := c.group.isVolumeDeleted(c.volume) ||
+		c.snapshotID != 0 && c.group.record.FindSnapshotByID(c.snapshotID) == nil
+	isVoid := slices.ContainsFunc(c.group.epochs, func(e *epochModel) bool {
+		return e.isVoid() && (e == c.epoch || c.isPinned && e.number > c.epoch.number)
+	})
+	switch {
+	case !isDeleted || c.isDisconnected:
+	case s.faults.hasInvalidClock || isVoid:
+		s.countPath("reply after the deletion, within a documented limit")
+	default:
+		s.reportFailure("node %s answered %s after its deletion", c.instance.name, o)
+	}
+}
