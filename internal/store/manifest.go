@@ -1,7 +1,8 @@
 package store
 
 // manifest is the applied state without the index pages. It is encoded as integers in the order
-// of the fields, with the length before each list. The receipts of the replicas follow.
+// of the fields, with the length before each list. The receipts of the replicas follow, and then
+// their reclamation state.
 type manifest struct {
 	position Position
 	// frameNumber and commitNumber are those of the first frame to replay.
@@ -38,7 +39,7 @@ func (m *manifest) encodeManifest() []byte {
 	for _, r := range m.replicas {
 		buffer = appendReplica(buffer, r)
 	}
-	return appendManifestReceipts(buffer, m.replicas)
+	return appendManifestReclamation(appendManifestReceipts(buffer, m.replicas), m.replicas)
 }
 
 func decodeManifest(data []byte) (*manifest, error) {
@@ -55,6 +56,7 @@ func decodeManifest(data []byte) (*manifest, error) {
 		m.replicas = append(m.replicas, d.readReplica())
 	}
 	d.readManifestReceipts(m.replicas)
+	d.readManifestReclamation(m.replicas)
 	d.requireCondition(len(d.data) == 0, "manifest length")
 	return m, d.err
 }

@@ -25,6 +25,8 @@ const (
 	mutationSetMetadata
 	mutationRepairBlock
 	mutationMergeReceipts
+	mutationUnpinRanges
+	mutationDropPrefix
 )
 
 // mutationOverheadBytes is what a mutation or a record counts for in a size limit, besides its data.
@@ -249,7 +251,7 @@ func decodeMutations(payload []byte, locations []location) ([]mutation, error) {
 		case mutationMergeReceipts:
 			m.details = &mutationDetails{receipts: new(d.readReceipts())}
 		default:
-			d.requireCondition(m.kind >= mutationAppend && m.kind <= mutationRepairBlock, "mutation kind")
+			d.requireCondition(m.kind >= mutationAppend && m.kind <= mutationDropPrefix, "mutation kind")
 			m.sequence, m.argument = Sequence(d.readInteger()), d.readInteger()
 		}
 		for e := range m.iterateEntries {

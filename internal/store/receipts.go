@@ -1,8 +1,6 @@
 package store
 
 import (
-	"slices"
-
 	"github.com/epochvol/epochvol/internal/receipt"
 )
 
@@ -46,13 +44,10 @@ func (d *decoder) readReceipts() receipt.Table {
 	return receipts
 }
 
-// appendManifestReceipts encodes one list of integers for each replica, or nothing if all are
-// empty. The latter is also how a manifest of format version 1 ends.
+// appendManifestReceipts adds each replica's table. A manifest of format version 1 has none.
 func appendManifestReceipts(buffer []byte, replicas []*replica) []byte {
-	if slices.ContainsFunc(replicas, func(r *replica) bool { return !r.receipts.IsEmpty() }) {
-		for _, r := range replicas {
-			buffer = appendIntegerList(buffer, r.receipts.EncodeTable())
-		}
+	for _, r := range replicas {
+		buffer = appendIntegerList(buffer, r.receipts.EncodeTable())
 	}
 	return buffer
 }

@@ -26,6 +26,7 @@ type replica struct {
 	archives       []*archive
 	metadata       []byte
 	receipts       receipt.Table
+	reclamation
 
 	// The following fields belong to the current state.
 
@@ -113,6 +114,10 @@ func (r *replica) checkMutation(m *mutation) error {
 			return fmt.Errorf("add range (%d, %d]: group=%d: it must end at or below horizon=%d, or be empty and above end=%d",
 				start, m.sequence, r.group, r.horizon, r.getEnd())
 		}
+	case mutationDropPrefix:
+		if m.sequence > r.horizon {
+			return fmt.Errorf("drop prefix: group=%d end=%d exceeds horizon=%d", r.group, m.sequence, r.horizon)
+		}
 	case mutationInsertVersions:
 		for _, e := range m.details.entries {
 			if e.sequence == 0 || e.sequence > r.horizon {
@@ -174,6 +179,7 @@ func (r *replica) applyMutation(m *mutation) (effect mutationEffect) {
 	case mutationSetMetadata:
 		r.metadata = m.details.metadata
 	}
+	r.applyReclamation(m)
 	return effect
 }
 
@@ -225,7 +231,7 @@ func (r *replica) cutReplica(sequence Sequence) (removed []*entry, isBelowHorizo
 	}
 	end := Sequence(0)
 	for _, pin := range r.computeRetentionPins() {
-		if pin <= sequence && r.isCovered(pin) {
+		if pin <= sequence && r.isCovered(pin) && r.unpinnedThrough == 0 {
 			end = pin
 		}
 	}
@@ -257,10 +263,7 @@ func (r *replica) archiveEntries(epoch Epoch, entries []*entry) (duplicates []*e
 }
 
 func (r *replica) computeRetentionPins() []Sequence {
-	pins := slices.Clone(r.pins)
-	for _, covered := range r.ranges[:len(r.ranges)-1] {
-		pins = append(pins, covered.End)
-	}
+	pins := r.appendImplicitPins(slices.Clone(r.pins))
 	slices.Sort(pins)
 	return slices.Compact(pins)
 }

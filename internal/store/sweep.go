@@ -12,6 +12,11 @@ func (s *Store) queueTree(t *tree) {
 	}
 }
 
+func (s *Store) startSweep(t *tree) {
+	t.needsSweep, t.sweepBlock = true, 0
+	s.queueTree(t)
+}
+
 // deleteTrees detaches r.trees[startIndex:endIndex]. The caller holds indexMutex for writing.
 func (s *Store) deleteTrees(r *replica, startIndex, endIndex int) {
 	for _, t := range r.trees[startIndex:endIndex] {
@@ -21,8 +26,10 @@ func (s *Store) deleteTrees(r *replica, startIndex, endIndex int) {
 	r.trees = slices.Delete(r.trees, startIndex, endIndex)
 }
 
-// updateRetentionPins schedules a sweep if a pin was removed. The caller holds indexMutex for writing.
+// updateRetentionPins schedules a sweep if a pin or a prefix was removed.
+// The caller holds indexMutex for writing.
 func (s *Store) updateRetentionPins(r *replica) {
+	s.startDropSweep(r)
 	oldPins := r.retentionPins
 	r.retentionPins = r.computeRetentionPins()
 	if !slices.ContainsFunc(oldPins, func(pin Sequence) bool { return findNextPin(r.retentionPins, pin) != pin }) {
@@ -30,8 +37,7 @@ func (s *Store) updateRetentionPins(r *replica) {
 	}
 	for _, t := range r.trees {
 		if t.root.shadowedCount > 0 {
-			t.needsSweep, t.sweepBlock = true, 0
-			s.queueTree(t)
+			s.startSweep(t)
 		}
 	}
 }
@@ -143,17 +149,23 @@ func (s *Store) insertPendingZeroRun(t *tree) error {
 	return nil
 }
 
-// pruneLeaves is one step of discarding the versions above end and those that no pin retains.
+// pruneLeaves is one step of discarding the versions above end, the dropped ones, and those that no pin retains.
 func (s *Store) pruneLeaves(t *tree, startBlock uint64, end Sequence, includesNode func(*node, blockRange) bool) (uint64, error) {
-	pins := s.applied.replicas[t.group].retentionPins
+	r := s.applied.replicas[t.group]
 	return s.editLeaves(t, blockRange{startBlock, maxBlockCount}, includesNode, func(block uint64) (uint64, error) {
-		return s.editLeaf(t, block, func(leaf *nodeContent, _ uint64) { s.applied.editor.pruneLeaf(leaf, end, pins) })
+		return s.editLeaf(t, block, func(leaf *nodeContent, _ uint64) {
+			s.applied.editor.dropVersions(leaf, r.droppedThrough)
+			s.applied.editor.pruneLeaf(leaf, end, r.retentionPins)
+		})
 	})
 }
 
 func (s *Store) sweepTree(t *tree) (err error) {
-	t.sweepBlock, err = s.pruneLeaves(t, t.sweepBlock, maxSequence, func(n *node, _ blockRange) bool { return n.shadowedCount > 0 })
+	r := s.applied.replicas[t.group]
+	includesNode := func(n *node, _ blockRange) bool { return n.shadowedCount > 0 || r.droppedThrough > 0 }
+	t.sweepBlock, err = s.pruneLeaves(t, t.sweepBlock, maxSequence, includesNode)
 	t.needsSweep = t.sweepBlock < maxBlockCount
+	r.finishDropSweep()
 	return err
 }
 

@@ -1141,8 +1141,12 @@ type GroupStatus struct {
 	MissingBytes uint64 `protobuf:"varint,24,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
 	// The estimated time for the standby to fetch what only the witness holds.
 	FetchNanoseconds int64 `protobuf:"varint,25,opt,name=fetch_nanoseconds,json=fetchNanoseconds,proto3" json:"fetch_nanoseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From the standby's last confirmation.
+	OptionalCopy *OptionalCopy `protobuf:"bytes,26,opt,name=optional_copy,json=optionalCopy,proto3" json:"optional_copy,omitempty"`
+	// The standby has an old copy, and no space to catch up.
+	IsStandbyOutOfSpace bool `protobuf:"varint,27,opt,name=is_standby_out_of_space,json=isStandbyOutOfSpace,proto3" json:"is_standby_out_of_space,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
@@ -1350,6 +1354,20 @@ func (x *GroupStatus) GetFetchNanoseconds() int64 {
 	return 0
 }
 
+func (x *GroupStatus) GetOptionalCopy() *OptionalCopy {
+	if x != nil {
+		return x.OptionalCopy
+	}
+	return nil
+}
+
+func (x *GroupStatus) GetIsStandbyOutOfSpace() bool {
+	if x != nil {
+		return x.IsStandbyOutOfSpace
+	}
+	return false
+}
+
 // One measurement of a group. Two of one epoch give its write rate.
 type GroupLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1422,8 +1440,11 @@ type BackfillProgress struct {
 	TransferredBytes    uint64 `protobuf:"varint,2,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	EstimatedTotalBytes uint64 `protobuf:"varint,3,opt,name=estimated_total_bytes,json=estimatedTotalBytes,proto3" json:"estimated_total_bytes,omitempty"`
 	ElapsedNanoseconds  int64  `protobuf:"varint,4,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The follower's node has no space for the rest of the holes.
+	IsOutOfSpace  bool          `protobuf:"varint,5,opt,name=is_out_of_space,json=isOutOfSpace,proto3" json:"is_out_of_space,omitempty"`
+	OptionalCopy  *OptionalCopy `protobuf:"bytes,6,opt,name=optional_copy,json=optionalCopy,proto3" json:"optional_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackfillProgress) Reset() {
@@ -1482,6 +1503,20 @@ func (x *BackfillProgress) GetElapsedNanoseconds() int64 {
 		return x.ElapsedNanoseconds
 	}
 	return 0
+}
+
+func (x *BackfillProgress) GetIsOutOfSpace() bool {
+	if x != nil {
+		return x.IsOutOfSpace
+	}
+	return false
+}
+
+func (x *BackfillProgress) GetOptionalCopy() *OptionalCopy {
+	if x != nil {
+		return x.OptionalCopy
+	}
+	return nil
 }
 
 // The node adopts each record and seals its epoch.
@@ -1552,9 +1587,11 @@ type SealResult struct {
 	// The records at the end that a recovery fetched after the seal. The owner's disk need not hold them.
 	FetchedRecordCount uint64 `protobuf:"varint,7,opt,name=fetched_record_count,json=fetchedRecordCount,proto3" json:"fetched_record_count,omitempty"`
 	// Absent for the owner and the mirror.
-	Times         *SealTimes `protobuf:"bytes,8,opt,name=times,proto3" json:"times,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Times *SealTimes `protobuf:"bytes,8,opt,name=times,proto3" json:"times,omitempty"`
+	// Every range but the last is unpinned: it is valid only in a chain that reaches the horizon.
+	HasUnpinnedRanges bool `protobuf:"varint,9,opt,name=has_unpinned_ranges,json=hasUnpinnedRanges,proto3" json:"has_unpinned_ranges,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SealResult) Reset() {
@@ -1641,6 +1678,13 @@ func (x *SealResult) GetTimes() *SealTimes {
 		return x.Times
 	}
 	return nil
+}
+
+func (x *SealResult) GetHasUnpinnedRanges() bool {
+	if x != nil {
+		return x.HasUnpinnedRanges
+	}
+	return false
 }
 
 // What a follower knows of when the owner acknowledged writes, on the follower's monotonic clock.
@@ -1732,12 +1776,13 @@ func (x *SealTimes) GetOwnerUnixNanoseconds() int64 {
 }
 
 type FetchSource struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Ranges        []*SequenceRange       `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	Horizon       uint64                 `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Node              string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Ranges            []*SequenceRange       `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Horizon           uint64                 `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	HasUnpinnedRanges bool                   `protobuf:"varint,4,opt,name=has_unpinned_ranges,json=hasUnpinnedRanges,proto3" json:"has_unpinned_ranges,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FetchSource) Reset() {
@@ -1789,6 +1834,13 @@ func (x *FetchSource) GetHorizon() uint64 {
 		return x.Horizon
 	}
 	return 0
+}
+
+func (x *FetchSource) GetHasUnpinnedRanges() bool {
+	if x != nil {
+		return x.HasUnpinnedRanges
+	}
+	return false
 }
 
 type GroupFetch struct {
@@ -2937,7 +2989,7 @@ const file_control_proto_rawDesc = "" +
 	"\x13silence_nanoseconds\x18\x02 \x01(\x03R\x12silenceNanoseconds\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x03 \x01(\x03R\x14roundTripNanoseconds\x12\x19\n" +
 	"\bstore_id\x18\x04 \x01(\x06R\astoreId\x12%\n" +
-	"\x0estore_position\x18\x05 \x01(\x04R\rstorePosition\"\xa8\b\n" +
+	"\x0estore_position\x18\x05 \x01(\x04R\rstorePosition\"\xa0\t\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2967,21 +3019,25 @@ const file_control_proto_rawDesc = "" +
 	"\x0elearner_number\x18\x16 \x01(\x04R\rlearnerNumber\x12(\n" +
 	"\x10is_learner_ready\x18\x17 \x01(\bR\x0eisLearnerReady\x12#\n" +
 	"\rmissing_bytes\x18\x18 \x01(\x04R\fmissingBytes\x12+\n" +
-	"\x11fetch_nanoseconds\x18\x19 \x01(\x03R\x10fetchNanoseconds\"|\n" +
+	"\x11fetch_nanoseconds\x18\x19 \x01(\x03R\x10fetchNanoseconds\x12@\n" +
+	"\roptional_copy\x18\x1a \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\x124\n" +
+	"\x17is_standby_out_of_space\x18\x1b \x01(\bR\x13isStandbyOutOfSpace\"|\n" +
 	"\tGroupLoad\x12\x1d\n" +
 	"\n" +
 	"data_bytes\x18\x01 \x01(\x04R\tdataBytes\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x123\n" +
-	"\x15monotonic_nanoseconds\x18\x03 \x01(\x03R\x14monotonicNanoseconds\"\xdc\x01\n" +
+	"\x15monotonic_nanoseconds\x18\x03 \x01(\x03R\x14monotonicNanoseconds\"\xc5\x02\n" +
 	"\x10BackfillProgress\x126\n" +
 	"\x17total_transferred_bytes\x18\x01 \x01(\x04R\x15totalTransferredBytes\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x04R\x10transferredBytes\x122\n" +
 	"\x15estimated_total_bytes\x18\x03 \x01(\x04R\x13estimatedTotalBytes\x12/\n" +
-	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\"b\n" +
+	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\x12%\n" +
+	"\x0fis_out_of_space\x18\x05 \x01(\bR\fisOutOfSpace\x12@\n" +
+	"\roptional_copy\x18\x06 \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\"b\n" +
 	"\vSealRequest\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.epochvol.wire.GroupRecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"is_preview\x18\x02 \x01(\bR\tisPreview\"\x8b\x03\n" +
+	"is_preview\x18\x02 \x01(\bR\tisPreview\"\xbb\x03\n" +
 	"\n" +
 	"SealResult\x12#\n" +
 	"\ris_superseded\x18\x01 \x01(\bR\fisSuperseded\x124\n" +
@@ -2991,7 +3047,8 @@ const file_control_proto_rawDesc = "" +
 	"\x1blease_remaining_nanoseconds\x18\x05 \x01(\x03R\x19leaseRemainingNanoseconds\x124\n" +
 	"\x16is_mirror_synchronized\x18\x06 \x01(\bR\x14isMirrorSynchronized\x120\n" +
 	"\x14fetched_record_count\x18\a \x01(\x04R\x12fetchedRecordCount\x12.\n" +
-	"\x05times\x18\b \x01(\v2\x18.epochvol.wire.SealTimesR\x05times\"\xfa\x02\n" +
+	"\x05times\x18\b \x01(\v2\x18.epochvol.wire.SealTimesR\x05times\x12.\n" +
+	"\x13has_unpinned_ranges\x18\t \x01(\bR\x11hasUnpinnedRanges\"\xfa\x02\n" +
 	"\tSealTimes\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12'\n" +
@@ -3001,11 +3058,12 @@ const file_control_proto_rawDesc = "" +
 	"\x11grant_nanoseconds\x18\x05 \x01(\x03R\x10grantNanoseconds\x124\n" +
 	"\x16owner_unix_nanoseconds\x18\x06 \x01(\x03R\x14ownerUnixNanosecondsB\x1b\n" +
 	"\x19_lease_expiry_nanosecondsB\x1f\n" +
-	"\x1d_confirmed_before_nanoseconds\"q\n" +
+	"\x1d_confirmed_before_nanoseconds\"\xa1\x01\n" +
 	"\vFetchSource\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x124\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x1c.epochvol.wire.SequenceRangeR\x06ranges\x12\x18\n" +
-	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\"\x87\x01\n" +
+	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x12.\n" +
+	"\x13has_unpinned_ranges\x18\x04 \x01(\bR\x11hasUnpinnedRanges\"\x87\x01\n" +
 	"\n" +
 	"GroupFetch\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
@@ -3151,11 +3209,12 @@ var file_control_proto_goTypes = []any{
 	(*NodeRecord)(nil),           // 34: epochvol.wire.NodeRecord
 	(*OwnerPosition)(nil),        // 35: epochvol.wire.OwnerPosition
 	(*SnapshotPin)(nil),          // 36: epochvol.wire.SnapshotPin
-	(*SequenceRange)(nil),        // 37: epochvol.wire.SequenceRange
-	(*VolumeLoss)(nil),           // 38: epochvol.wire.VolumeLoss
-	(*OwnerCut)(nil),             // 39: epochvol.wire.OwnerCut
-	(*NodeMetadata)(nil),         // 40: epochvol.wire.NodeMetadata
-	(*ReplicaMetadata)(nil),      // 41: epochvol.wire.ReplicaMetadata
+	(*OptionalCopy)(nil),         // 37: epochvol.wire.OptionalCopy
+	(*SequenceRange)(nil),        // 38: epochvol.wire.SequenceRange
+	(*VolumeLoss)(nil),           // 39: epochvol.wire.VolumeLoss
+	(*OwnerCut)(nil),             // 40: epochvol.wire.OwnerCut
+	(*NodeMetadata)(nil),         // 41: epochvol.wire.NodeMetadata
+	(*ReplicaMetadata)(nil),      // 42: epochvol.wire.ReplicaMetadata
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.RelayRequest.request:type_name -> epochvol.wire.NodeRequest
@@ -3188,32 +3247,34 @@ var file_control_proto_depIdxs = []int32{
 	36, // 27: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
 	12, // 28: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
 	11, // 29: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
-	33, // 30: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
-	37, // 31: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
-	15, // 32: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
-	37, // 33: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
-	16, // 34: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
-	17, // 35: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
-	21, // 36: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
-	37, // 37: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
-	23, // 38: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
-	38, // 39: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
-	39, // 40: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
-	26, // 41: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
-	33, // 42: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
-	40, // 43: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
-	41, // 44: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
-	34, // 45: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
-	33, // 46: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
-	2,  // 47: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
-	1,  // 48: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
-	3,  // 49: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
-	3,  // 50: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
-	49, // [49:51] is the sub-list for method output_type
-	47, // [47:49] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	37, // 30: epochvol.wire.GroupStatus.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	37, // 31: epochvol.wire.BackfillProgress.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	33, // 32: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
+	38, // 33: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
+	15, // 34: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
+	38, // 35: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
+	16, // 36: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
+	17, // 37: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
+	21, // 38: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
+	38, // 39: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
+	23, // 40: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
+	39, // 41: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
+	40, // 42: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
+	26, // 43: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
+	33, // 44: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
+	41, // 45: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
+	42, // 46: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
+	34, // 47: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
+	33, // 48: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
+	2,  // 49: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
+	1,  // 50: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
+	3,  // 51: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
+	3,  // 52: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
+	51, // [51:53] is the sub-list for method output_type
+	49, // [49:51] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

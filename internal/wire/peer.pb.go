@@ -839,6 +839,8 @@ type FollowerSpace struct {
 	UnappliedBytes uint64 `protobuf:"varint,2,opt,name=unapplied_bytes,json=unappliedBytes,proto3" json:"unapplied_bytes,omitempty"`
 	// The part of free_bytes that is not for the groups whose witness the store is.
 	ReservedBytes uint64 `protobuf:"varint,3,opt,name=reserved_bytes,json=reservedBytes,proto3" json:"reserved_bytes,omitempty"`
+	// The store is dropping optional copies, so a write that does not fit waits.
+	IsEvicting    bool `protobuf:"varint,4,opt,name=is_evicting,json=isEvicting,proto3" json:"is_evicting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,6 +896,13 @@ func (x *FollowerSpace) GetReservedBytes() uint64 {
 	return 0
 }
 
+func (x *FollowerSpace) GetIsEvicting() bool {
+	if x != nil {
+		return x.IsEvicting
+	}
+	return false
+}
+
 // Starts or restarts a group's stream within a session.
 type StreamStart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -905,8 +914,10 @@ type StreamStart struct {
 	// Only ask for the follower's ranges; no records follow.
 	IsProbe        bool   `protobuf:"varint,4,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	FollowerNumber uint64 `protobuf:"varint,5,opt,name=follower_number,json=followerNumber,proto3" json:"follower_number,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// No other follower can take the records through this sequence, so a standby stores them beyond its limit.
+	RequiredThrough uint64 `protobuf:"varint,6,opt,name=required_through,json=requiredThrough,proto3" json:"required_through,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StreamStart) Reset() {
@@ -970,6 +981,13 @@ func (x *StreamStart) GetIsProbe() bool {
 func (x *StreamStart) GetFollowerNumber() uint64 {
 	if x != nil {
 		return x.FollowerNumber
+	}
+	return 0
+}
+
+func (x *StreamStart) GetRequiredThrough() uint64 {
+	if x != nil {
+		return x.RequiredThrough
 	}
 	return 0
 }
@@ -1216,8 +1234,12 @@ type SourceRequest struct {
 	CursorBlock   uint64                 `protobuf:"varint,8,opt,name=cursor_block,json=cursorBlock,proto3" json:"cursor_block,omitempty"`
 	MaxBytes      uint32                 `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	ReadsData     bool                   `protobuf:"varint,10,opt,name=reads_data,json=readsData,proto3" json:"reads_data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A scan returns only zeroed runs.
+	OmitsData bool `protobuf:"varint,11,opt,name=omits_data,json=omitsData,proto3" json:"omits_data,omitempty"`
+	// Without this, a scan of an unpinned range fails.
+	AcceptsUnpinnedRange bool `protobuf:"varint,12,opt,name=accepts_unpinned_range,json=acceptsUnpinnedRange,proto3" json:"accepts_unpinned_range,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SourceRequest) Reset() {
@@ -1320,6 +1342,20 @@ func (x *SourceRequest) GetReadsData() bool {
 	return false
 }
 
+func (x *SourceRequest) GetOmitsData() bool {
+	if x != nil {
+		return x.OmitsData
+	}
+	return false
+}
+
+func (x *SourceRequest) GetAcceptsUnpinnedRange() bool {
+	if x != nil {
+		return x.AcceptsUnpinnedRange
+	}
+	return false
+}
+
 type BlockVersion struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId   uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -1414,8 +1450,10 @@ type SourceReply struct {
 	EstimatedBytes uint64 `protobuf:"varint,10,opt,name=estimated_bytes,json=estimatedBytes,proto3" json:"estimated_bytes,omitempty"`
 	Digest         uint64 `protobuf:"fixed64,11,opt,name=digest,proto3" json:"digest,omitempty"`
 	BlockCount     uint64 `protobuf:"varint,12,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With omits_data: the owner's view of the group.
+	Protection    Protection `protobuf:"varint,13,opt,name=protection,proto3,enum=epochvol.wire.Protection" json:"protection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SourceReply) Reset() {
@@ -1530,6 +1568,13 @@ func (x *SourceReply) GetBlockCount() uint64 {
 		return x.BlockCount
 	}
 	return 0
+}
+
+func (x *SourceReply) GetProtection() Protection {
+	if x != nil {
+		return x.Protection
+	}
+	return Protection_PROTECTION_UNKNOWN
 }
 
 // A standby's answer to an offer.
@@ -1884,18 +1929,21 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0ffollower_number\x18\x03 \x01(\x04R\x0efollowerNumber\":\n" +
 	"\bForkList\x12.\n" +
-	"\x05forks\x18\x01 \x03(\v2\x18.epochvol.wire.GroupForkR\x05forks\"~\n" +
+	"\x05forks\x18\x01 \x03(\v2\x18.epochvol.wire.GroupForkR\x05forks\"\x9f\x01\n" +
 	"\rFollowerSpace\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12'\n" +
 	"\x0funapplied_bytes\x18\x02 \x01(\x04R\x0eunappliedBytes\x12%\n" +
-	"\x0ereserved_bytes\x18\x03 \x01(\x04R\rreservedBytes\"\xbe\x01\n" +
+	"\x0ereserved_bytes\x18\x03 \x01(\x04R\rreservedBytes\x12\x1f\n" +
+	"\vis_evicting\x18\x04 \x01(\bR\n" +
+	"isEvicting\"\xe9\x01\n" +
 	"\vStreamStart\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\towner_end\x18\x03 \x01(\x04R\bownerEnd\x12\x19\n" +
 	"\bis_probe\x18\x04 \x01(\bR\aisProbe\x12'\n" +
-	"\x0ffollower_number\x18\x05 \x01(\x04R\x0efollowerNumber\"\xef\x01\n" +
+	"\x0ffollower_number\x18\x05 \x01(\x04R\x0efollowerNumber\x12)\n" +
+	"\x10required_through\x18\x06 \x01(\x04R\x0frequiredThrough\"\xef\x01\n" +
 	"\rStreamCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -1914,7 +1962,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rconfirmations\x18\x01 \x03(\x04R\rconfirmations\x12=\n" +
 	"\tbackfills\x18\x04 \x03(\v2\x1f.epochvol.wire.BackfillProgressR\tbackfills\x12%\n" +
 	"\x0ereceived_bytes\x18\x02 \x01(\x04R\rreceivedBytes\x122\n" +
-	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"\xd9\x02\n" +
+	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"\xae\x03\n" +
 	"\rSourceRequest\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12<\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1e.epochvol.wire.SourceOperationR\toperation\x12\x19\n" +
@@ -1927,14 +1975,17 @@ const file_peer_proto_rawDesc = "" +
 	"\tmax_bytes\x18\t \x01(\rR\bmaxBytes\x12\x1d\n" +
 	"\n" +
 	"reads_data\x18\n" +
-	" \x01(\bR\treadsData\"\x9c\x01\n" +
+	" \x01(\bR\treadsData\x12\x1d\n" +
+	"\n" +
+	"omits_data\x18\v \x01(\bR\tomitsData\x124\n" +
+	"\x16accepts_unpinned_range\x18\f \x01(\bR\x14acceptsUnpinnedRange\"\x9c\x01\n" +
 	"\fBlockVersion\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\x04R\x05block\x12\x1f\n" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
 	"blockCount\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1c\n" +
-	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"\xc3\x03\n" +
+	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"\xfe\x03\n" +
 	"\vSourceReply\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x127\n" +
@@ -1949,7 +2000,10 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\x04R\x0eestimatedBytes\x12\x16\n" +
 	"\x06digest\x18\v \x01(\x06R\x06digest\x12\x1f\n" +
 	"\vblock_count\x18\f \x01(\x04R\n" +
-	"blockCount\"m\n" +
+	"blockCount\x129\n" +
+	"\n" +
+	"protection\x18\r \x01(\x0e2\x19.epochvol.wire.ProtectionR\n" +
+	"protection\"m\n" +
 	"\vRelayReport\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.epochvol.wire.RelayProgressR\x06groups\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xad\x01\n" +
@@ -2023,6 +2077,7 @@ var file_peer_proto_goTypes = []any{
 	(*GroupRecord)(nil),       // 23: epochvol.wire.GroupRecord
 	(*BackfillProgress)(nil),  // 24: epochvol.wire.BackfillProgress
 	(*SnapshotPin)(nil),       // 25: epochvol.wire.SnapshotPin
+	(Protection)(0),           // 26: epochvol.wire.Protection
 }
 var file_peer_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
@@ -2051,13 +2106,14 @@ var file_peer_proto_depIdxs = []int32{
 	15, // 23: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
 	12, // 24: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
 	25, // 25: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	18, // 26: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
-	20, // 27: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	26, // 26: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
+	18, // 27: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
+	20, // 28: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

@@ -714,7 +714,9 @@ type Follower struct {
 	Role   Role                   `protobuf:"varint,2,opt,name=role,proto3,enum=epochvol.wire.Role" json:"role,omitempty"`
 	State  FollowerState          `protobuf:"varint,3,opt,name=state,proto3,enum=epochvol.wire.FollowerState" json:"state,omitempty"`
 	// Unique within the group: a node that is removed and added again gets a new number.
-	Number        uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	// Set while a standby's copy is optional: the unreachable former standby, which keeps its own copy.
+	ReplacedNode  string `protobuf:"bytes,5,opt,name=replaced_node,json=replacedNode,proto3" json:"replaced_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +777,13 @@ func (x *Follower) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *Follower) GetReplacedNode() string {
+	if x != nil {
+		return x.ReplacedNode
+	}
+	return ""
 }
 
 type VolumeRecord struct {
@@ -2225,6 +2234,60 @@ func (x *Hole) GetRemainingBytes() uint64 {
 	return 0
 }
 
+// The part of a rebuilt standby that its node may drop when writes need the space.
+type OptionalCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sequences (0, end], which the former followers still hold.
+	End           uint64 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`
+	IsEvicted     bool   `protobuf:"varint,2,opt,name=is_evicted,json=isEvicted,proto3" json:"is_evicted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OptionalCopy) Reset() {
+	*x = OptionalCopy{}
+	mi := &file_records_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OptionalCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OptionalCopy) ProtoMessage() {}
+
+func (x *OptionalCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OptionalCopy.ProtoReflect.Descriptor instead.
+func (*OptionalCopy) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *OptionalCopy) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *OptionalCopy) GetIsEvicted() bool {
+	if x != nil {
+		return x.IsEvicted
+	}
+	return false
+}
+
 // What a node stores beside each replica.
 type ReplicaMetadata struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2243,14 +2306,15 @@ type ReplicaMetadata struct {
 	// By the new epoch of a report: whether this node's copy of its lost writes is finished.
 	ArchiveCopies map[uint64]bool `protobuf:"bytes,9,rep,name=archive_copies,json=archiveCopies,proto3" json:"archive_copies,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Saved by an owner whose writes are slow to be confirmed. It only serves the reported lag.
-	ReplyMark     *ReplyMark `protobuf:"bytes,10,opt,name=reply_mark,json=replyMark,proto3" json:"reply_mark,omitempty"`
+	ReplyMark     *ReplyMark    `protobuf:"bytes,10,opt,name=reply_mark,json=replyMark,proto3" json:"reply_mark,omitempty"`
+	OptionalCopy  *OptionalCopy `protobuf:"bytes,11,opt,name=optional_copy,json=optionalCopy,proto3" json:"optional_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaMetadata) Reset() {
 	*x = ReplicaMetadata{}
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2326,7 @@ func (x *ReplicaMetadata) String() string {
 func (*ReplicaMetadata) ProtoMessage() {}
 
 func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2339,7 @@ func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMetadata.ProtoReflect.Descriptor instead.
 func (*ReplicaMetadata) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{24}
+	return file_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaMetadata) GetRecord() *GroupRecord {
@@ -2348,6 +2412,13 @@ func (x *ReplicaMetadata) GetReplyMark() *ReplyMark {
 	return nil
 }
 
+func (x *ReplicaMetadata) GetOptionalCopy() *OptionalCopy {
+	if x != nil {
+		return x.OptionalCopy
+	}
+	return nil
+}
+
 // The unconfirmed writes of epoch through sequence had been answered for at least age_nanoseconds.
 type ReplyMark struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2360,7 +2431,7 @@ type ReplyMark struct {
 
 func (x *ReplyMark) Reset() {
 	*x = ReplyMark{}
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2443,7 @@ func (x *ReplyMark) String() string {
 func (*ReplyMark) ProtoMessage() {}
 
 func (x *ReplyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2456,7 @@ func (x *ReplyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyMark.ProtoReflect.Descriptor instead.
 func (*ReplyMark) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{25}
+	return file_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplyMark) GetEpoch() uint64 {
@@ -2434,7 +2505,7 @@ type NodeMetadata struct {
 
 func (x *NodeMetadata) Reset() {
 	*x = NodeMetadata{}
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2517,7 @@ func (x *NodeMetadata) String() string {
 func (*NodeMetadata) ProtoMessage() {}
 
 func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2530,7 @@ func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMetadata.ProtoReflect.Descriptor instead.
 func (*NodeMetadata) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{26}
+	return file_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeMetadata) GetFormatVersion() uint32 {
@@ -2558,7 +2629,7 @@ type ExportCatalog struct {
 
 func (x *ExportCatalog) Reset() {
 	*x = ExportCatalog{}
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2641,7 @@ func (x *ExportCatalog) String() string {
 func (*ExportCatalog) ProtoMessage() {}
 
 func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2654,7 @@ func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCatalog.ProtoReflect.Descriptor instead.
 func (*ExportCatalog) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{27}
+	return file_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExportCatalog) GetVersion() uint64 {
@@ -2619,7 +2690,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2702,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2715,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{28}
+	return file_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RequestRecord) GetErrorCode() uint32 {
@@ -2713,12 +2784,13 @@ const file_records_proto_rawDesc = "" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x19\n" +
-	"\bstore_id\x18\x03 \x01(\x06R\astoreId\"\xae\x01\n" +
+	"\bstore_id\x18\x03 \x01(\x06R\astoreId\"\xd3\x01\n" +
 	"\bFollower\x12-\n" +
 	"\x06member\x18\x01 \x01(\v2\x15.epochvol.wire.MemberR\x06member\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.epochvol.wire.RoleR\x04role\x122\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x1c.epochvol.wire.FollowerStateR\x05state\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\x04R\x06number\"\xc8\x01\n" +
+	"\x06number\x18\x04 \x01(\x04R\x06number\x12#\n" +
+	"\rreplaced_node\x18\x05 \x01(\tR\freplacedNode\"\xc8\x01\n" +
 	"\fVolumeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -2863,7 +2935,11 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"is_scanned\x18\x05 \x01(\bR\tisScanned\x12!\n" +
 	"\frequired_end\x18\x06 \x01(\x04R\vrequiredEnd\x12'\n" +
-	"\x0fremaining_bytes\x18\a \x01(\x04R\x0eremainingBytes\"\xb1\x06\n" +
+	"\x0fremaining_bytes\x18\a \x01(\x04R\x0eremainingBytes\"?\n" +
+	"\fOptionalCopy\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\x04R\x03end\x12\x1d\n" +
+	"\n" +
+	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\xf3\x06\n" +
 	"\x0fReplicaMetadata\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12!\n" +
 	"\fsealed_epoch\x18\x02 \x01(\x04R\vsealedEpoch\x12?\n" +
@@ -2878,7 +2954,8 @@ const file_records_proto_rawDesc = "" +
 	"\x0earchive_copies\x18\t \x03(\v21.epochvol.wire.ReplicaMetadata.ArchiveCopiesEntryR\rarchiveCopies\x127\n" +
 	"\n" +
 	"reply_mark\x18\n" +
-	" \x01(\v2\x18.epochvol.wire.ReplyMarkR\treplyMark\x1a>\n" +
+	" \x01(\v2\x18.epochvol.wire.ReplyMarkR\treplyMark\x12@\n" +
+	"\roptional_copy\x18\v \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\x1a>\n" +
 	"\x10CutHorizonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aU\n" +
@@ -2943,7 +3020,7 @@ func file_records_proto_rawDescGZIP() []byte {
 }
 
 var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_records_proto_goTypes = []any{
 	(RegionState)(0),         // 0: epochvol.wire.RegionState
 	(Role)(0),                // 1: epochvol.wire.Role
@@ -2972,15 +3049,16 @@ var file_records_proto_goTypes = []any{
 	(*SnapshotPin)(nil),      // 24: epochvol.wire.SnapshotPin
 	(*PendingSeal)(nil),      // 25: epochvol.wire.PendingSeal
 	(*Hole)(nil),             // 26: epochvol.wire.Hole
-	(*ReplicaMetadata)(nil),  // 27: epochvol.wire.ReplicaMetadata
-	(*ReplyMark)(nil),        // 28: epochvol.wire.ReplyMark
-	(*NodeMetadata)(nil),     // 29: epochvol.wire.NodeMetadata
-	(*ExportCatalog)(nil),    // 30: epochvol.wire.ExportCatalog
-	(*RequestRecord)(nil),    // 31: epochvol.wire.RequestRecord
-	nil,                      // 32: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
-	nil,                      // 33: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	nil,                      // 34: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	nil,                      // 35: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	(*OptionalCopy)(nil),     // 27: epochvol.wire.OptionalCopy
+	(*ReplicaMetadata)(nil),  // 28: epochvol.wire.ReplicaMetadata
+	(*ReplyMark)(nil),        // 29: epochvol.wire.ReplyMark
+	(*NodeMetadata)(nil),     // 30: epochvol.wire.NodeMetadata
+	(*ExportCatalog)(nil),    // 31: epochvol.wire.ExportCatalog
+	(*RequestRecord)(nil),    // 32: epochvol.wire.RequestRecord
+	nil,                      // 33: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	nil,                      // 34: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	nil,                      // 35: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	nil,                      // 36: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: epochvol.wire.ClusterRecord.terms:type_name -> epochvol.wire.CoordinatorTerm
@@ -2989,7 +3067,7 @@ var file_records_proto_depIdxs = []int32{
 	9,  // 3: epochvol.wire.Follower.member:type_name -> epochvol.wire.Member
 	1,  // 4: epochvol.wire.Follower.role:type_name -> epochvol.wire.Role
 	2,  // 5: epochvol.wire.Follower.state:type_name -> epochvol.wire.FollowerState
-	32, // 6: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	33, // 6: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
 	9,  // 7: epochvol.wire.FailoverReport.old_owner:type_name -> epochvol.wire.Member
 	9,  // 8: epochvol.wire.FailoverReport.new_owner:type_name -> epochvol.wire.Member
 	15, // 9: epochvol.wire.FailoverReport.volume_losses:type_name -> epochvol.wire.VolumeLoss
@@ -3004,22 +3082,23 @@ var file_records_proto_depIdxs = []int32{
 	13, // 18: epochvol.wire.GroupRecord.snapshots:type_name -> epochvol.wire.SnapshotRecord
 	14, // 19: epochvol.wire.GroupRecord.reports:type_name -> epochvol.wire.FailoverReport
 	17, // 20: epochvol.wire.GroupRecord.detection:type_name -> epochvol.wire.FailureDetection
-	30, // 21: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	31, // 21: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
 	22, // 22: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
 	25, // 23: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
 	24, // 24: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
 	26, // 25: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
-	33, // 26: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	34, // 27: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	35, // 28: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
-	28, // 29: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
-	21, // 30: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	16, // 31: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	34, // 26: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	35, // 27: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	36, // 28: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	29, // 29: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
+	27, // 30: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	21, // 31: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	16, // 32: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -3035,7 +3114,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
