@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/store"
 )
 
@@ -14,6 +15,7 @@ type admissionState struct {
 	// owners take turns, one write each.
 	owners        queue[*owner]
 	retainedBytes uint64
+	flow          flow.Node
 	// isFull means that owners refuse data.
 	isFull            bool
 	isWaitingForSpace bool

@@ -14,6 +14,8 @@ import (
 // lagState is an owner's state for the loss window.
 type lagState struct {
 	startTime time.Duration
+	// exposedBytes is the group's part of the node's acknowledged and unconfirmed bytes.
+	exposedBytes uint64
 	// inheritedMark covers the writes through the fork that are known to have been answered.
 	inheritedMark replyMark
 	markSaveTime  time.Duration

@@ -41,8 +41,8 @@ func (e *Engine) GetMetrics() Metrics {
 	now, metrics := e.getTime(), e.metrics
 	metrics.ReplicaCount, metrics.BackfillingGroupCount, metrics.RetainedLogBytes = len(e.groups), len(e.backfill.groups), e.admission.retainedBytes
 	for _, p := range e.peerList {
-		if s := &p.sender; s.link != nil {
-			metrics.Peers = append(metrics.Peers, PeerMetrics{p.name, s.sentBytes - s.receivedBytes, s.exposedBytes, s.drainRate})
+		if l := p.sender.flow; p.sender.link != nil {
+			metrics.Peers = append(metrics.Peers, PeerMetrics{p.name, l.GetInFlightBytes(), l.GetExposedBytes(), l.GetBytesPerSecond()})
 		}
 	}
 	for _, o := range e.owners {

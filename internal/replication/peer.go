@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -48,7 +49,7 @@ func (e *Engine) getPeer(name string) *peer {
 	p := e.peers[name]
 	if p == nil {
 		p = &peer{engine: e, name: name, grantState: grantState{lastGrantTime: e.startTime, earlierGrantTime: e.startTime}}
-		p.sender.peer = p
+		p.sender = sender{peer: p, flow: flow.NewLink(&e.admission.flow)}
 		e.peers[name] = p
 		e.peerList = append(e.peerList, p)
 	}

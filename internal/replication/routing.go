@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -14,33 +15,27 @@ func (o *owner) updateStreams(now time.Duration) {
 	o.isMirrorLeaving = o.mirror != nil && (o.mirror.peer.record.GetIsDraining() || o.group.metadata.Record.VacatedNode == o.mirror.peer.name)
 	standby, witness := o.standby, o.witness
 	if witness != nil {
-		isNeeded := !standby.isCurrent(now) ||
+		isNeeded := !standby.isCurrent(now) || o.getLag(now) >= flow.StallTimeout ||
 			standby.hasConfirmation && !standby.isComplete() && !witness.peer.isWitnessFull() && (o.hasFormerStandby() || !o.areHolesCovered())
 		if isNeeded {
 			o.witnessNeededTime = now
 		}
-		wasNeededRecently := now-o.witnessNeededTime < minWitnessTime
+		wasNeededRecently := now-o.witnessNeededTime < flow.StallTimeout
 		if wasNeededRecently {
 			o.witnessBudgetEnd = o.acknowledged
 		}
 		switch {
 		case isNeeded && !witness.isActive:
-			if standby != nil {
-				witness.peer.sender.inheritDrainRate(&standby.peer.sender, now)
-			}
 			witness.setActive(true)
 		case isNeeded:
-			if standby != nil && standby.peer.sender.link == nil {
-				// The standby's link sets the pace as soon as it returns, before it has carried anything.
-				standby.peer.sender.inheritDrainRate(&witness.peer.sender, now)
-			}
 		case witness.isActive && standby.hasConfirmation && !wasNeededRecently && o.confirmed >= o.witnessBudgetEnd:
 			witness.setActive(false)
-		case !witness.isActive && witness.end > 0 && standby.getCompleteEnd() >= witness.end && now-witness.releaseTime > streamRetryInterval:
+		case !witness.isActive && witness.end > 0 && standby.getCompleteEnd() >= witness.end && now-witness.releaseTime > flow.StallTimeout:
 			witness.releaseTime = now
 			witness.sendCommand(&wire.StreamCommand{ReleaseThrough: uint64(standby.getCompleteEnd())})
 		}
 	}
+	o.updateExposure()
 	for _, s := range o.getStreamSlots() {
 		if s == nil {
 			continue
@@ -48,9 +43,8 @@ func (o *owner) updateStreams(now time.Duration) {
 		if s != witness && !s.isActive {
 			s.setActive(true)
 		}
-		s.updateExposedBytes()
 		// An inactive stream carries no data, and a full witness needs it to release its ranges.
-		if s.isStopped && (!s.isActive || s.isMirror() || s.peer.space.GetFreeBytes() > 0) && now-s.stopTime >= streamRetryInterval {
+		if s.isStopped && (!s.isActive || s.isMirror() || s.peer.space.GetFreeBytes() > 0) && now-s.stopTime >= flow.StallTimeout {
 			s.isStopped = false
 			s.restartStream()
 		}
@@ -62,7 +56,7 @@ func (o *owner) updateStreams(now time.Duration) {
 
 // reopenStalledSessions acts on the sessions on which the group's unconfirmed log depends.
 func (o *owner) reopenStalledSessions(now time.Duration) {
-	if o.getAgeAfter(o.confirmed, now) <= stalledSessionTimeout {
+	if o.getAgeAfter(o.confirmed, now) <= flow.MaxFollowerLag {
 		return
 	}
 	for _, s := range [...]*stream{o.standby, o.witness} {
@@ -94,7 +88,7 @@ func (o *owner) findSecondCopy(now time.Duration) *stream {
 // behind. On a slower link than the standby's it would otherwise get a new hole after each backfill, for as long as the load lasts.
 func (o *owner) takeSecondCopyBytes(sequence store.Sequence, now time.Duration) bool {
 	s := o.findSecondCopy(now)
-	return s == nil || o.getAgeAfter(s.end, now) < standbyLagLimit || s.takeCatchUpBytes(sequence)
+	return s == nil || o.getAgeAfter(s.end, now) < flow.MaxFollowerLag || s.takeCatchUpBytes(sequence)
 }
 
 // areHolesCovered reports whether the witness holds what the standby lacks. The live log then needs only the

@@ -2,10 +2,10 @@ package replication
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -22,119 +22,38 @@ type sender struct {
 	isUrgent, isScheduled, isTimerSet bool
 	lastSendTime                      time.Duration
 
-	// The weight that the session has sent, and that the peer has made durable.
-	sentBytes, receivedBytes uint64
-	unconfirmedBatches       queue[sentBatch]
-	// progressTime is when receivedBytes last grew, or when sentBytes last left it behind.
-	progressTime time.Duration
+	flow *flow.Link
 	// hasFailed means that the last session ended and the present one has not answered yet.
 	hasFailed bool
-	// exposedBytes is what the streams have acknowledged and the peer has not confirmed.
-	exposedBytes uint64
-
 	// lastStripeTime is when a stall last added a stripe to the session.
 	lastStripeTime time.Duration
-
-	// drainRate, in bytes per second, saturation and queueDelay are moving averages as of drainTime.
-	// saturation is the fraction of the time with a full window. They keep their values while the peer is silent.
-	drainRate, saturation float64
-	queueDelay, drainTime time.Duration
-	// provenRate is the highest sample of the rate since a batch last took longer than the window time.
-	provenRate float64
-	// unreliableDeadline is unreliableDuration after a batch last waited unreliableLatency for its confirmation.
-	unreliableDeadline time.Duration
-	// overloadDeadline is overloadDuration after the link was last slow, unreliable and saturated at once.
-	overloadDeadline time.Duration
 }
 
-type sentBatch struct {
-	// startTime is progressTime when the batch was sent.
-	sendTime, startTime time.Duration
-	// startBytes is receivedBytes before the batch was sent, and endBytes is sentBytes after it.
-	startBytes, endBytes uint64
-}
-
-func (s *sender) getWindowTime() time.Duration { return 2*s.peer.minRoundTrip + windowSlack }
-
-func (s *sender) getWindowBytes() uint64 {
-	if !s.peer.isRemote() {
-		return minMirrorWindowBytes + uint64(s.drainRate*mirrorWindowTime.Seconds())
-	}
-	return minWindowBytes + uint64(s.drainRate*s.getWindowTime().Seconds()+(1-s.saturation)*s.getBurstBytes()*burstWindowFraction)
-}
-
-// isSaturated reports whether the window is full for most of the time.
-func (s *sender) isSaturated() bool { return s.saturation > 0.5 }
-
-// getBurstBytes returns the part of the budget that does not depend on the present rate.
-func (s *sender) getBurstBytes() float64 {
-	return min(max(s.provenRate*s.getWindowTime().Seconds(), minBurstBytes), maxBurstBytes)
-}
-
-// inheritDrainRate gives a link that takes over another's groups the rate that those had, and their saturation,
-// since nothing suggests that it has more capacity. A link that is congested by itself has measured its own.
-func (s *sender) inheritDrainRate(previous *sender, now time.Duration) {
-	isCongested := s.link != nil && (s.isSaturated() || now < s.unreliableDeadline)
-	if previous.drainRate > s.drainRate && !isCongested {
-		s.drainRate, s.saturation, s.drainTime = previous.drainRate, max(s.saturation, previous.saturation), now
-	}
-}
-
-// measureDrain takes a sample: the peer has confirmed byteCount bytes in duration, which ends with one batch's latency and
-// starts at the confirmation before that batch. A shorter time would overstate the rate, since a stalled session confirms a whole window at once.
-func (s *sender) measureDrain(now time.Duration, byteCount uint64, duration, latency time.Duration) {
-	getWeight := func(interval time.Duration) float64 {
-		return -math.Expm1(-interval.Seconds() / drainAverageTime.Seconds())
-	}
-	isWindowFull := s.sentBytes-s.receivedBytes >= s.getWindowBytes()*fullWindowPercent/100
-	interval, rate := now-s.drainTime, float64(byteCount)/max(duration, time.Microsecond).Seconds()
-	s.drainRate += (rate - s.drainRate) * getWeight(interval)
-	// One stall is not a standing queue, so it counts for one tick.
-	queueWeight := getWeight(min(interval, tickInterval))
-	s.queueDelay += time.Duration(float64(max(latency-s.peer.minRoundTrip, 0)-s.queueDelay) * queueWeight)
-	if s.saturation *= 1 - queueWeight; isWindowFull {
-		s.saturation += queueWeight
-	}
-	s.drainTime = now
-	if latency > s.getWindowTime() || rate > s.provenRate {
-		s.provenRate = rate
-	}
-}
-
-func (s *sender) getSilence(now time.Duration) time.Duration {
-	if s.sentBytes == s.receivedBytes {
-		return 0
-	}
-	return now - s.progressTime
+func (s *sender) getPath() flow.Path {
+	return flow.Path{RoundTrip: s.peer.minRoundTrip, IsLocal: !s.peer.isRemote()}
 }
 
 func (s *sender) isResponsive(now time.Duration) bool {
-	return !s.hasFailed && s.peer.isReachable(now) && s.getSilence(now) < silenceTimeout+2*s.peer.minRoundTrip
+	return !s.hasFailed && s.peer.isReachable(now) &&
+		s.flow.GetSilence(now) < flow.SilenceTimeout+2*s.peer.minRoundTrip
 }
 
 // addStripeIfStalled is the first action on a session that confirms nothing although its peer grants leases.
 // The peer's transport can send its replies again on another stripe, but cannot open one.
 func (s *sender) addStripeIfStalled(now time.Duration) {
-	if s.peer.isReachable(now) && min(s.getSilence(now), now-s.lastStripeTime) > stripeTimeout+2*s.peer.minRoundTrip {
+	if s.peer.isReachable(now) && min(s.flow.GetSilence(now), now-s.lastStripeTime) > flow.StallTimeout {
 		s.lastStripeTime = now
 		s.link.session.AddStripe()
 	}
 }
 
 // reopenIfStalled is the second action, and only where it is cheap: a handshake takes seconds on a saturated link,
-// and a new session sends the backlog again in slow start. It gets all of logSessionTimeout for its first confirmation.
+// and a new session sends the backlog again in slow start. It gets all of LossWindow for its first confirmation.
 func (s *sender) reopenIfStalled(now time.Duration) {
-	if s.exposedBytes <= maxBurstBytes && !s.isSaturated() && !s.hasFailed && s.peer.isReachable(now) && s.getSilence(now) > stalledSessionTimeout+2*s.peer.minRoundTrip {
+	isCheap := s.flow.GetExposedBytes() <= flow.MinBudgetBytes && s.flow.GetQueueDelay() < flow.QueueTime
+	isStalled := s.flow.GetSilence(now) > flow.MaxFollowerLag+2*s.peer.minRoundTrip
+	if isCheap && isStalled && !s.hasFailed && s.peer.isReachable(now) {
 		s.peer.engine.closeLink(s.link)
-	}
-}
-
-func (s *sender) detectOverload(now time.Duration) {
-	if s.unconfirmedBatches.count > 0 && now-s.unconfirmedBatches.getItem(0).sendTime > unreliableLatency {
-		s.unreliableDeadline = now + unreliableDuration
-	}
-	if now < s.unreliableDeadline && s.isSaturated() && s.drainRate < slowLinkBytesPerSecond {
-		s.overloadDeadline = now + overloadDuration
 	}
 }
 
@@ -147,14 +66,12 @@ func (s *sender) scheduleSend() {
 }
 
 func (s *sender) runTick(now time.Duration) {
-	if s.getSilence(now) > logSessionTimeout || s.peer.getSilence(now) > logSessionTimeout {
+	if s.flow.GetSilence(now) > LossWindow || s.peer.getSilence(now) > LossWindow {
 		s.peer.engine.closeLink(s.link)
 	}
 	s.addStripeIfStalled(now)
-	s.detectOverload(now)
-	if s.link == nil && now-s.progressTime > standbyRetentionTime || s.link != nil && s.sentBytes == s.receivedBytes {
-		s.measureDrain(now, 0, 0, 0)
-	}
+	s.flow.DetectStall(s.peer.lastContactTime)
+	s.flow.RecordIdleTime(s.getPath(), now)
 	if s.link == nil {
 		for range s.ready.count { // Without a session nothing else removes the streams that have closed.
 			if next := s.ready.popFront(); !next.isClosed {
@@ -171,10 +88,10 @@ func (s *sender) runTick(now time.Duration) {
 // collectOverdueStreams finds the streams for which turns are too slow. One stream can hold most
 // of the budget, which is sized for the whole link, while its turns give it only a share of the link.
 func (s *sender) collectOverdueStreams(now time.Duration) {
-	getAge := func(next *stream) time.Duration { return next.owner.getAgeAfter(next.position, now) }
+	getAge := func(next *stream) time.Duration { return next.owner.getLag(now) }
 	s.overdue = nil
 	for index := range s.ready.count {
-		if next := *s.ready.getItem(index); next.isActive && next != next.owner.learner && getAge(next) >= overdueAge {
+		if next := *s.ready.getItem(index); next.share.UnsentBytes > 0 && getAge(next) >= flow.BudgetTime {
 			s.overdue = append(s.overdue, next)
 		}
 	}
@@ -194,8 +111,8 @@ func (s *sender) appendOverdueEntries(b *batch, limitBytes int) {
 
 // resetSession restarts every stream, since the peer may lack anything that it has not confirmed.
 func (s *sender) resetSession() {
-	s.link, s.sentBytes, s.receivedBytes, s.hasFailed = nil, 0, 0, s.peer.streamCount > 0
-	s.unconfirmedBatches = queue[sentBatch]{}
+	s.link, s.hasFailed = nil, s.peer.streamCount > 0
+	s.flow.ResetSession()
 	for _, o := range s.peer.engine.owners {
 		for _, next := range o.getStreamSlots() {
 			if next != nil && next.peer == s.peer && !next.isClosed {
@@ -216,7 +133,8 @@ func (s *sender) sendBatches(now time.Duration) {
 		}
 		s.link = s.peer.openLink(LaneLog)
 	}
-	if delay := s.lastSendTime + batchInterval - now; delay > 0 && s.peer.isRemote() && !s.isUrgent && s.exposedBytes < s.sentBytes-s.receivedBytes+maxBatchBytes/2 {
+	if delay := s.lastSendTime + batchInterval - now; delay > 0 && s.peer.isRemote() && !s.isUrgent &&
+		s.flow.GetExposedBytes() < s.flow.GetInFlightBytes()+maxBatchBytes/2 {
 		if !s.isTimerSet {
 			s.isTimerSet = true
 			s.peer.engine.scheduler.PostAfter(delay, func() {
@@ -227,16 +145,14 @@ func (s *sender) sendBatches(now time.Duration) {
 		return
 	}
 	s.isUrgent = false
-	windowBytes := s.getWindowBytes()
+	windowBytes := s.flow.GetWindowBytes(s.getPath())
 	batchBytes := int(min(max(windowBytes/8, minBatchBytes), maxBatchBytes))
-	// A stall shrinks the window, and what was acknowledged before it must not wait for the window to grow again.
-	// A saturated link would not carry it any sooner.
-	windowBytes += uint64((1 - s.saturation) * float64(max(windowBytes, s.exposedBytes)-windowBytes))
-	for s.ready.count > 0 && s.sentBytes-s.receivedBytes < windowBytes {
+	// Overdue writes do not wait for a window that a stall has shrunk, or that has yet to grow.
+	for s.ready.count > 0 && s.flow.GetInFlightBytes() < max(windowBytes, s.flow.GetExposedBytes()) {
 		b := s.peer.engine.batch.resetBatch()
-		s.appendOverdueEntries(b, batchBytes*overdueBatchPercent/100)
+		s.appendOverdueEntries(b, batchBytes)
 		sharedBytes := batchBytes - b.weight
-		for s.ready.count > 0 && b.weight < batchBytes {
+		for s.ready.count > 0 && b.weight < batchBytes && s.flow.GetInFlightBytes() < windowBytes {
 			quantumBytes := max(sharedBytes/s.ready.count, minQuantumBytes)
 			next := s.ready.popFront()
 			if next.isReady = next.appendEntries(b, quantumBytes); next.isReady {
@@ -246,28 +162,20 @@ func (s *sender) sendBatches(now time.Duration) {
 		if b.weight == 0 {
 			return
 		}
-		if s.sentBytes == s.receivedBytes {
-			s.progressTime = now
-		}
-		s.sentBytes += uint64(b.weight)
 		s.lastSendTime = now
-		s.unconfirmedBatches.pushBack(sentBatch{now, s.progressTime, s.receivedBytes, s.sentBytes})
-		b.sendBatch(s.link, s.sentBytes)
+		s.flow.RecordBatch(uint64(b.weight), now)
+		b.sendBatch(s.link, s.flow.GetSentBytes())
 	}
 }
 
 func (s *sender) applyReply(reply *wire.LogReply) {
 	e := s.peer.engine
 	now := e.getTime()
-	if reply.ReceivedBytes > s.receivedBytes && reply.ReceivedBytes <= s.sentBytes {
-		confirmed := sentBatch{sendTime: now, startTime: now, startBytes: reply.ReceivedBytes}
-		for s.unconfirmedBatches.count > 0 && s.unconfirmedBatches.getItem(0).endBytes <= reply.ReceivedBytes {
-			if confirmed = s.unconfirmedBatches.popFront(); !s.peer.isRemote() {
-				e.metrics.MirrorDurations.addDuration(now - confirmed.sendTime)
-			}
+	if latency, isValid := s.flow.RecordConfirmation(reply.ReceivedBytes, s.getPath(), now); isValid {
+		s.hasFailed = false
+		if !s.peer.isRemote() {
+			e.metrics.MirrorDurations.addDuration(latency)
 		}
-		s.measureDrain(now, reply.ReceivedBytes-confirmed.startBytes, now-confirmed.startTime, now-confirmed.sendTime)
-		s.receivedBytes, s.progressTime, s.hasFailed = reply.ReceivedBytes, now, false
 	}
 	s.peer.space = reply.Space
 	if err := reply.VisitConfirmations(func(confirmation wire.Confirmation) { e.applyConfirmation(s.peer, &confirmation, now) }); err != nil {

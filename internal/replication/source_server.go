@@ -77,9 +77,9 @@ func (g *group) scanVersions(task *eventloop.Task, p *peer, span store.Range, cu
 	if !isHeld || span.Start >= span.End || span.End > g.horizon {
 		return fmt.Errorf("the sequences (%d, %d] are not in the index: ranges=%v horizon=%d", span.Start, span.End, g.getRanges(), g.horizon)
 	}
-	if g.owner != nil && p.sender.queueDelay > backfillQueueDelay {
+	if g.owner != nil && p.sender.flow.GetQueueDelay() > backfillQueueDelay {
 		maxBytes = min(maxBytes, minSourceBytes)
-		now, rate := e.getTime(), max(p.sender.drainRate*backfillShare, minSourceBytes)
+		now, rate := e.getTime(), max(p.sender.flow.GetBytesPerSecond()*backfillShare, minSourceBytes)
 		delay := min(max(p.source.backfillTime-now, 0), sourceTimeout/2)
 		p.source.backfillTime = now + delay + time.Duration(float64(maxBytes)/rate*float64(time.Second))
 		task.SleepFor(delay)

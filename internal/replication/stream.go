@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -24,10 +25,8 @@ type stream struct {
 	position      store.Sequence
 	fragmentBytes int
 	sentHorizon   store.Sequence
-	// startPosition is the position of the last start.
-	startPosition store.Sequence
-	// exposedBytes is the stream's part of sender.exposedBytes.
-	exposedBytes uint64
+	// share is the stream's part of its link's load.
+	share flow.Share
 	// catchUpBytes grows with what is sent, and shrinks with what is acknowledged on the witness's pace.
 	catchUpBytes int
 	// unconfirmedBytes is the stream's part of peer.unconfirmedBytes.
@@ -57,7 +56,7 @@ func newStream(o *owner, follower *wire.Follower) *stream {
 
 func (s *stream) closeStream() {
 	s.isClosed, s.isActive = true, false
-	s.updateExposedBytes()
+	s.updateShare()
 	s.setUnconfirmedBytes(0)
 	s.peer.streamCount--
 }
@@ -84,7 +83,7 @@ func (s *stream) isResponsive(now time.Duration) bool {
 
 // isCurrent reports whether the follower keeps up with the live log.
 func (s *stream) isCurrent(now time.Duration) bool {
-	return s.isResponsive(now) && s.position >= s.owner.logStart && s.owner.getAgeAfter(s.end, now) < standbyLagLimit
+	return s.isResponsive(now) && s.position >= s.owner.logStart && s.owner.getAgeAfter(s.end, now) < flow.MaxFollowerLag
 }
 
 // getCompleteEnd returns the end of the follower's range that starts at 0.
@@ -127,8 +126,7 @@ func (s *stream) restartStream() {
 	default:
 		s.position = o.getHorizon()
 	}
-	s.startPosition = s.position
-	s.updateExposedBytes()
+	s.updateShare()
 	s.enqueueStream()
 }
 
@@ -194,7 +192,7 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 	}
 	if !s.isStarted {
 		if s.position < o.logStart {
-			s.position, s.startPosition = horizon, horizon
+			s.position = horizon
 		}
 		s.isStarted, s.sentHorizon = true, 0
 		appendCommand(&wire.StreamCommand{Start: &wire.StreamStart{
@@ -235,9 +233,10 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 		}
 		// The follower applies a horizon only up to its end.
 		s.sentHorizon = min(horizon, s.position)
-		s.catchUpBytes = min(s.catchUpBytes+(len(data)+entryOverheadBytes)/2, maxCatchUpBytes)
+		s.catchUpBytes = min(s.catchUpBytes+(len(data)+entryOverheadBytes)/2, flow.MinWindowBytes)
 		appendFragment(fragment, data)
 	}
+	s.updateShare()
 	return s.position < limit
 }
 
@@ -258,14 +257,14 @@ func (e *Engine) findStream(p *peer, groupID, epoch, followerNumber uint64) *str
 // forgetRanges counts the witness as empty from the batch that releases its ranges on.
 // If it became the standby meanwhile, its old ranges would otherwise justify the release of the only other copy.
 func (s *stream) forgetRanges() {
-	s.rangeBounds, s.end, s.minReceivedBytes = append(s.rangeBounds[:0], 0, 0), 0, s.peer.sender.sentBytes+1
+	s.rangeBounds, s.end, s.minReceivedBytes = append(s.rangeBounds[:0], 0, 0), 0, s.peer.sender.flow.GetSentBytes()+1
 }
 
 // applyConfirmation records what a follower holds.
 func (e *Engine) applyConfirmation(p *peer, confirmation *wire.Confirmation, now time.Duration) {
 	s, bounds := e.findStream(p, confirmation.GroupID, confirmation.Epoch, confirmation.FollowerNumber), confirmation.RangeBounds
 	end := store.Sequence(bounds[len(bounds)-1])
-	if s == nil || end > s.owner.appended || p.sender.receivedBytes < s.minReceivedBytes {
+	if s == nil || end > s.owner.appended || p.sender.flow.GetConfirmedBytes() < s.minReceivedBytes {
 		return
 	}
 	o := s.owner
@@ -278,7 +277,7 @@ func (e *Engine) applyConfirmation(p *peer, confirmation *wire.Confirmation, now
 	if s.canConfirm() {
 		o.confirmed = max(o.confirmed, end)
 		o.updateUnconfirmedBytes()
-		s.updateExposedBytes()
+		o.updateExposure()
 		if !o.isForkConfirmed && end >= o.fork {
 			o.markForkConfirmed()
 		}

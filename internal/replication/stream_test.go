@@ -10,7 +10,7 @@ import (
 func TestQueuedReleaseIsDroppedOnceTheWitnessHasConfirmedMore(t *testing.T) {
 	const releaseThrough = 5
 	for end, expectedEnd := range map[store.Sequence]store.Sequence{releaseThrough: 0, releaseThrough + 1: releaseThrough + 1} {
-		s := newTestStream(newTestPeer(0))
+		s := newTestStream(newTestPeer())
 		s.owner.group = &group{}
 		s.isActive, s.isStarted, s.end, s.rangeBounds = false, true, end, []uint64{0, uint64(end)}
 		s.commands = []*wire.StreamCommand{{ReleaseThrough: releaseThrough}}

@@ -33,7 +33,7 @@ func (e *Engine) verifyGroup(task *eventloop.Task, g *group, request *wire.Verif
 	isBehind := func(now time.Duration) bool {
 		return g != nil && g.owner != nil && g.owner.standby.isResponsive(now) && !g.owner.standby.isCurrent(now)
 	}
-	for deadline := e.getTime() + standbyRetentionTime; isBehind(e.getTime()) && e.getTime() < deadline; {
+	for deadline := e.getTime() + LossWindow; isBehind(e.getTime()) && e.getTime() < deadline; {
 		task.SleepFor(tickInterval)
 	}
 	if g == nil || g.owner == nil || g.owner.isLoading {

@@ -34,6 +34,9 @@ type Write struct {
 	UnsentBytes uint64
 	// GroupBytes is the group's other unconfirmed log, acknowledged or not.
 	GroupBytes uint64
+	// IsStandbySuspended is IsSuspended of the link to the group's standby. It also counts on the
+	// witness's link, which has not carried the group's load yet.
+	IsStandbySuspended bool
 }
 
 // ReplaceExposedBytes changes one group's part of the node's exposed bytes.
@@ -57,14 +60,15 @@ func (l *Link) CanAcknowledge(write Write, now time.Duration) bool {
 	if float64(backlogBytes) <= heavyFraction*float64(l.measuredBudgetBytes) {
 		return true
 	}
-	return backlogBytes+write.GroupBytes <= max(l.measuredBudgetBytes, l.getMinBudgetBytes(now))
+	budgetBytes := l.measuredBudgetBytes
+	if !l.IsSuspended(now) && !write.IsStandbySuspended {
+		budgetBytes = max(budgetBytes, l.getMinBudgetBytes())
+	}
+	return backlogBytes+write.GroupBytes <= budgetBytes
 }
 
 // getMinBudgetBytes returns the part of MinBudgetBytes that the node's other links do not use.
-func (l *Link) getMinBudgetBytes(now time.Duration) uint64 {
-	if now < l.suspensionDeadline {
-		return 0
-	}
+func (l *Link) getMinBudgetBytes() uint64 {
 	otherExposedBytes := subtractSaturating(l.node.exposedBytes, l.load.ExposedBytes)
 	otherBudgetBytes := l.node.measuredBudgetBytes - l.measuredBudgetBytes
 	usedBytes := subtractSaturating(otherExposedBytes, otherBudgetBytes)
@@ -79,10 +83,8 @@ func (l *Link) DetectStall(contactTime time.Duration) {
 	}
 }
 
-// InheritSuspension applies the suspension of previous to l, which takes over its load.
-func (l *Link) InheritSuspension(previous *Link) {
-	l.suspensionDeadline = max(l.suspensionDeadline, previous.suspensionDeadline)
-}
+// IsSuspended reports whether a recent stall denies the link its minimum budget.
+func (l *Link) IsSuspended(now time.Duration) bool { return now < l.suspensionDeadline }
 
 func replaceTerm(sum *uint64, previous, next uint64) {
 	if previous > *sum {
