@@ -145,7 +145,7 @@ func TestLargeBacklogIsSentOnItsSessionThroughAStall(t *testing.T) {
 			}
 			return from.node == c.standby || from.remote.node == c.standby || isStalled && isWitnessLog
 		})
-		c.startWriter(writing, 3*time.Millisecond, 4*time.Second)
+		c.startWriter(writing, 2*time.Millisecond, 4*time.Second)
 		c.task.SleepFor(3 * time.Second)
 		isStalled = true
 		c.task.SleepFor(lossWindow / 2)
