@@ -3,7 +3,6 @@ package coordinator
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -11,7 +10,6 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/quorum"
-	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -122,14 +120,14 @@ func (c *Coordinator) PromoteVolume(task *eventloop.Task, request *epochvolv1.Pr
 	if err != nil {
 		return nil, err
 	}
-	return describePromotion(g, volume, request.Epoch)
+	return c.describePromotion(g, volume, request.Epoch)
 }
 
 // describePromotion returns the report of the failover that ended epoch.
-func describePromotion(g *group, volume *wire.VolumeRecord, epoch uint64) (*epochvolv1.PromoteVolumeResponse, error) {
+func (c *Coordinator) describePromotion(g *group, volume *wire.VolumeRecord, epoch uint64) (*epochvolv1.PromoteVolumeResponse, error) {
 	for _, report := range g.record.Reports {
 		if report.OldEpoch == epoch {
-			return &epochvolv1.PromoteVolumeResponse{Failover: describeFailover(volume, report)}, nil
+			return &epochvolv1.PromoteVolumeResponse{Failover: c.describeFailover(g, volume, report)}, nil
 		}
 	}
 	return nil, createError(connect.CodeFailedPrecondition, "volume %s is in epoch %d, not in epoch %d: nothing was promoted", volume.Name, g.record.Epoch, epoch)
@@ -144,7 +142,7 @@ func (c *Coordinator) promoteGroup(task *eventloop.Task, request *epochvolv1.Pro
 		return nil, createError(connect.CodeUnavailable, "volume %s is being changed", volume.Name)
 	}
 	if request.Epoch != g.record.Epoch {
-		return describePromotion(g, volume, request.Epoch)
+		return c.describePromotion(g, volume, request.Epoch)
 	}
 	if c.getTime()-c.observationStart < replyTimeout && slices.ContainsFunc(c.nodeList, func(n *node) bool { return n.status == nil }) {
 		return nil, createError(connect.CodeUnavailable, "the controller has not heard from every node yet")
@@ -159,96 +157,5 @@ func (c *Coordinator) promoteGroup(task *eventloop.Task, request *epochvolv1.Pro
 	case r.err != nil:
 		return nil, connect.NewError(connect.CodeUnavailable, r.err)
 	}
-	return &epochvolv1.PromoteVolumeResponse{Failover: describeFailover(volume, r.report)}, nil
-}
-
-func describeFailover(volume *wire.VolumeRecord, report *wire.FailoverReport) *epochvolv1.Failover {
-	state := "open"
-	if report.IsComplete {
-		state = "complete"
-	}
-	return &epochvolv1.Failover{
-		Volume: volume.Name, OldEpoch: report.OldEpoch, NewEpoch: report.NewEpoch, LastSurvivingSequence: report.Fork, State: state,
-		OldRegion: report.OldOwner.Region, NewRegion: report.NewOwner.Region, OldNode: report.OldOwner.Node, NewNode: report.NewOwner.Node,
-		Reason: report.Reason, IsLossPossible: report.IsLossPossible, LastSurvivingWriteTime: convertTime(report.ForkUnixNanoseconds),
-		LastContactTime: convertTime(report.LastContactUnixNanoseconds), DetectedTime: convertTime(report.DetectedUnixNanoseconds),
-		SealedTime: convertTime(report.SealedUnixNanoseconds), FetchedTime: convertTime(report.FetchedUnixNanoseconds),
-		LostWriteCount: new(report.LostWriteCount), LostBytes: new(report.LostBytes), VoidGuarantees: report.VoidGuarantees,
-		LastKnownSequence: report.LastKnownSequence, ItemizationNote: report.ItemizationNote,
-	}
-}
-
-// ListFailovers implements AdminService.
-func (c *Coordinator) ListFailovers(_ *eventloop.Task, request *epochvolv1.ListFailoversRequest) (*epochvolv1.ListFailoversResponse, error) {
-	var names []string
-	if request.Name != "" {
-		names = []string{request.Name}
-	}
-	volumes, err := c.selectVolumes(names)
-	response := &epochvolv1.ListFailoversResponse{}
-	for _, selected := range volumes {
-		for _, report := range selected.group.record.Reports {
-			if selected.volume.Id <= report.LastVolumeId {
-				response.Failovers = append(response.Failovers, describeFailover(selected.volume, report))
-			}
-		}
-	}
-	slices.SortStableFunc(response.Failovers, func(a, b *epochvolv1.Failover) int { return strings.Compare(a.Volume, b.Volume) })
-	return response, err
-}
-
-// ListLostWrites implements AdminService. The writes stay on the old owner, which must be reachable.
-func (c *Coordinator) ListLostWrites(task *eventloop.Task, request *epochvolv1.ListLostWritesRequest) (*epochvolv1.ListLostWritesResponse, error) {
-	g, volume, err := c.findVolume(request.Name)
-	if err != nil {
-		return nil, err
-	}
-	response, report := &epochvolv1.ListLostWritesResponse{}, g.record.FindReport(request.NewEpoch)
-	if report == nil {
-		return nil, createError(connect.CodeNotFound, "volume %s has no failover to epoch %d", volume.Name, request.NewEpoch)
-	}
-	if report.LostWriteCount == 0 {
-		return response, nil
-	}
-	n := c.findStore(report.OldOwner)
-	// A report can be complete before its region has changed from failed to resyncing.
-	if n == nil || n.region.isFailed() && !n.isReachable(c.getTime()) {
-		return nil, createError(connect.CodeFailedPrecondition, "the %d lost writes were saved on node %s, whose store is lost or whose region has failed", report.LostWriteCount, report.OldOwner.Node)
-	}
-	query := &wire.ArchiveQuery{
-		GroupId: g.record.Id, NewEpoch: report.NewEpoch, AfterSequence: max(request.AfterSequence, report.Fork),
-		IncludeRecords: true, IncludeData: request.IncludeData,
-	}
-	reply, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Archive{Archive: &wire.ArchiveRequest{Queries: []*wire.ArchiveQuery{query}}}}, fetchTimeout)
-	if err != nil {
-		return nil, connect.NewError(connect.CodeUnavailable, err)
-	}
-	for _, page := range reply.Archives {
-		if page.Error != "" || page.Range == nil || len(page.WriteChecksums) != len(page.Records) {
-			return nil, createError(connect.CodeDataLoss, "node %s cannot read the lost writes of volume %s: %s", n.record.Name, volume.Name, page.Error)
-		}
-		for index, record := range page.Records {
-			if record.VolumeId == volume.Id && store.RecordKind(record.Kind) != store.KindMarker {
-				response.LostWrites = append(response.LostWrites, describeLostWrite(volume.Name, page, index))
-			}
-			if response.NextAfterSequence = record.Sequence; record.Sequence == page.Range.End {
-				response.NextAfterSequence = 0
-			}
-		}
-	}
-	return response, nil
-}
-
-func describeLostWrite(volumeName string, page *wire.ArchivePage, index int) *epochvolv1.LostWrite {
-	record := page.Records[index]
-	lost := &epochvolv1.LostWrite{
-		Sequence: record.Sequence, Epoch: record.Epoch, Volume: volumeName, Offset: record.Offset, Length: record.Length,
-		Time: convertTime(record.UnixNanoseconds), Kind: "zero",
-	}
-	if slices.Contains(page.CorruptSequences, record.Sequence) {
-		lost.Kind = "corrupt"
-	} else if store.RecordKind(record.Kind) == store.KindWrite {
-		lost.Kind, lost.Checksum, lost.Data = "write", page.WriteChecksums[index], record.Data
-	}
-	return lost
+	return &epochvolv1.PromoteVolumeResponse{Failover: c.describeFailover(g, volume, r.report)}, nil
 }

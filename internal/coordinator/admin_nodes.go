@@ -106,13 +106,8 @@ func (c *Coordinator) RemoveNode(task *eventloop.Task, request *epochvolv1.Remov
 		if !n.record.IsDraining && n.isUp(c.getTime()) || n.roleCounts != [roleCount]int{} {
 			return nil, createError(connect.CodeFailedPrecondition, "node %s is not drained: run `epochvol node drain %s` first", request.Name, request.Name)
 		}
-		for _, g := range n.groups {
-			if !c.isTimedOut(n, c.getTime()) && !n.region.isFailed() &&
-				slices.ContainsFunc(g.record.Reports, func(report *wire.FailoverReport) bool {
-					return isItemizable(report) && report.OldOwner.Node == request.Name
-				}) {
-				return nil, createError(connect.CodeUnavailable, "node %s has not listed the writes that it lost in a failover yet", request.Name)
-			}
+		if err := c.checkLostWritesMoved(n, request.AbandonLostWrites); err != nil {
+			return nil, err
 		}
 		floorsKey, removedKey := quorum.TableFloors.GetKey(request.Name), quorum.TableRemovedNodes.GetKey(request.Name)
 		guard = joinTransactions(guard, createPut(removedKey, c.names[removedKey].revision, &wire.NameRecord{

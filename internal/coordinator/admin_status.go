@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -178,8 +179,10 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 		case n.status == nil && now-c.observationStart < replyTimeout:
 			state = "unknown"
 		}
+		listCount, archiveReason := c.describeArchiveMoves(n)
 		response.Nodes = append(response.Nodes, &epochvolv1.Node{
-			Name: n.record.Name, Region: n.record.Region, State: state, Incarnation: n.record.Incarnation, BlockedReason: blockedReasons[n.record.Name],
+			Name: n.record.Name, Region: n.record.Region, State: state, Incarnation: n.record.Incarnation,
+			BlockedReason: cmp.Or(blockedReasons[n.record.Name], archiveReason), LostWriteListCount: listCount,
 			CapacityBytes: n.record.CapacityBytes, LiveBytes: n.status.GetLiveBytes(), NbdAddress: n.record.NbdAddress, ControlAddress: n.record.ControlAddress,
 			OwnerCount: uint32(n.roleCounts[roleOwner]), StandbyCount: uint32(n.roleCounts[wire.Role_ROLE_STANDBY]),
 			WitnessCount: uint32(n.roleCounts[wire.Role_ROLE_WITNESS]), MirrorCount: uint32(n.roleCounts[wire.Role_ROLE_MIRROR]),

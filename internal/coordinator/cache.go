@@ -42,8 +42,9 @@ type cache struct {
 	// queuedDeletions are the marked groups for which no task runs yet.
 	queuedDeletions []*deletion
 	// pairCounts holds how many groups each pair of nodes shares.
-	pairCounts map[nodePair]int
-	totalLoad  load
+	pairCounts   map[nodePair]int
+	totalLoad    load
+	clientLosses clientLossTable
 	// summary is nil after any change but that of a floor, or that of a group while moves wait: they change groups all the time.
 	summary *clusterSummary
 }
@@ -120,6 +121,12 @@ type group struct {
 	// isInspecting is true while the standby is verified or lost writes are counted.
 	isInspecting     bool
 	inspectRetryTime time.Duration
+	// archiveMoveError is the result of the last copy of the group's lost writes.
+	archiveMoveError error
+	// membershipUnixNanoseconds is when this coordinator first saw the record's epoch and followers.
+	membershipUnixNanoseconds int64
+	// detection is not nil while the epoch needs a failover.
+	detection *wire.FailureDetection
 }
 
 func newCache(regionNames []string) cache {
@@ -169,6 +176,7 @@ func (c *Coordinator) ApplyUpdate(update quorum.Update) {
 	if !c.isPlanning {
 		c.isPlanning = true
 		c.SpawnTask(c.runPlanner)
+		c.SpawnTask(c.runUploads)
 	}
 	c.stateChanged.NotifyWaiters()
 }
@@ -238,6 +246,8 @@ func (c *Coordinator) applyEvent(event quorum.Event) error {
 		return c.applyNode(name, event)
 	case quorum.TableFloors:
 		return c.applyFloors(name, event)
+	case quorum.TableClientLosses:
+		return c.clientLosses.applyEvent(name, event)
 	}
 	return nil
 }
@@ -345,6 +355,10 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 	}
 	if !slices.EqualFunc(record.Volumes, g.record.GetVolumes(), func(a, b *wire.VolumeRecord) bool { return proto.Equal(a, b) }) {
 		g.volumesVersion = record.Version
+		g.detection = nil
+	}
+	if !hasSameMembers(g.record, record) {
+		g.membershipUnixNanoseconds = c.getUnixNanoseconds()
 	}
 	record.Revision = event.Revision
 	g.record, g.floor = record, max(g.floor, record.Floor)

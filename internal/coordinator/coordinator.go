@@ -71,6 +71,7 @@ type Coordinator struct {
 	pass             *planPass
 	moves            moveQueue
 	balance          balanceState
+	uploads          uploadQueue
 	recoveryCount    uint64
 }
 

@@ -19,6 +19,7 @@ func (r *recovery) createNextRecord(owner *node, p *placement) *wire.GroupRecord
 	next, choice := edit.editRecord(), &r.choice
 	next.Epoch, next.MinNextEpoch = max(next.Epoch+1, next.MinNextEpoch), 0
 	next.Owner, next.OwnerIncarnation = owner.getMember(), owner.record.Incarnation
+	next.Detection = nil
 	next.History = append(next.History, &wire.EpochEntry{Epoch: next.Epoch, Fork: choice.fork})
 	next.Snapshots = slices.DeleteFunc(next.Snapshots, func(snapshot *wire.SnapshotRecord) bool { return snapshot.Sequence > choice.fork })
 
@@ -48,11 +49,17 @@ func (r *recovery) createNextRecord(owner *node, p *placement) *wire.GroupRecord
 	report := r.report
 	report.NewEpoch, report.Fork, report.NewOwner, report.LastVolumeId = next.Epoch, choice.fork, next.Owner, next.LastVolumeId
 	report.IsLossPossible, report.IsComplete, report.VoidGuarantees = !choice.isLossless, choice.isLossless, choice.listVoidGuarantees()
-	report.ForkUnixNanoseconds, report.LastKnownSequence = choice.forkUnixNanoseconds, max(choice.lastKnownSequence, choice.fork)
+	report.MinOwnerEnd, report.LastKnownSequence = choice.lastKnownSequence, max(choice.lastKnownSequence, choice.fork)
+	report.OldOwnerIncarnation = r.record.OwnerIncarnation
+	report.OldMirror = r.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember()
+	if choice.fork > r.record.GetFork() { // An inherited write may have the time of another owner's clock.
+		report.ForkUnixNanoseconds = choice.forkUnixNanoseconds
+	}
 	if choice.isOwnerRestored && !choice.isLossless {
 		report.ItemizationNote = describeLostStore(report)
 	}
 	if report.Reason != string(causeRestart) && report.Reason != string(causeMove) {
+		p.coordinator.addLossBounds(r)
 		next.Reports = append(next.Reports, report)
 	}
 	r.pruneHistory(next)

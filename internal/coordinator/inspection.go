@@ -4,10 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/epochvol/epochvol/internal/eventloop"
-	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -21,22 +18,18 @@ const (
 
 // inspectionPlan holds the groups to ask each node about, and counts what each region still waits for.
 type inspectionPlan struct {
-	verifications, itemizations nodeBatches[*group]
-	pendingReplicaCounts        map[*region]int
+	verifications, itemizations, archiveMoves nodeBatches[*group]
+	pendingReplicaCounts                      map[*region]int
 }
 
 func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.Duration) {
 	isIdle := !g.isInspecting && !g.isBusy && now >= g.inspectRetryTime
 	for _, report := range g.record.Reports {
-		if !isItemizable(report) {
-			continue
-		}
-		oldOwner := c.nodes[report.OldOwner.Node]
-		isLost := c.findStore(report.OldOwner) == nil
-		if isLost || !c.isTimedOut(oldOwner, now) {
+		isDue, isPending := c.planItemization(g, report, now)
+		if isPending {
 			plan.pendingReplicaCounts[c.regions[report.OldOwner.Region]]++
 		}
-		if isIdle && (isLost || oldOwner.isReachable(now)) && len(plan.itemizations.items[oldOwner]) < maxRecoveryBatchSize {
+		if oldOwner := c.nodes[report.OldOwner.Node]; isIdle && isDue && len(plan.itemizations.items[oldOwner]) < maxRecoveryBatchSize {
 			plan.itemizations.addItem(oldOwner, g)
 			isIdle = false
 		}
@@ -50,6 +43,10 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 		}
 	}
 	if standby == nil || c.regions[standby.Member.Region].isActive() || g.verifiedFollower == standby.Number {
+		// This comes last, so that a copy that keeps failing does not keep a region resyncing.
+		if n := c.chooseArchiveDestination(g, now); isIdle && n != nil && len(plan.archiveMoves.items[n]) < maxInspectionBatchSize {
+			plan.archiveMoves.addItem(n, g)
+		}
 		return
 	}
 	target := c.regions[standby.Member.Region]
@@ -82,6 +79,7 @@ func (c *Coordinator) startInspections(plan *inspectionPlan) {
 	}
 	start(&plan.verifications, c.verifyStandbys)
 	start(&plan.itemizations, c.completeReports)
+	start(&plan.archiveMoves, c.moveArchives)
 }
 
 // callVerify runs request on the owner, and gives up early if that process stops answering or has no verification running.
@@ -124,58 +122,5 @@ func (c *Coordinator) verifyStandbys(task *eventloop.Task, owner *node, groups [
 		if result := response.Results[index]; result.OwnerDigest == result.StandbyDigest {
 			g.verifiedFollower = standbys[index].Number
 		}
-	}
-}
-
-// completeReports completes, for each group, the open reports whose old owner is n. n is nil if that node was removed.
-func (c *Coordinator) completeReports(task *eventloop.Task, n *node, groups []*group) {
-	request := &wire.ArchiveRequest{}
-	var records []*wire.GroupRecord
-	var queriedReports []*wire.FailoverReport
-	for _, g := range groups {
-		next := proto.CloneOf(g.record)
-		records = append(records, next)
-		for _, report := range next.Reports {
-			switch store := c.findStore(report.OldOwner); {
-			case !isItemizable(report):
-			case store == nil:
-				report.ItemizationNote = describeLostStore(report)
-			case store == n:
-				queriedReports, request.Queries = append(queriedReports, report), append(request.Queries, &wire.ArchiveQuery{GroupId: next.Id, NewEpoch: report.NewEpoch})
-			}
-		}
-	}
-	if len(queriedReports) > 0 {
-		response, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Archive{Archive: request}}, pollTimeout+recordTimeout*time.Duration(len(queriedReports)))
-		for index, report := range queriedReports {
-			if err == nil && index < len(response.Archives) && response.Archives[index].IsReady {
-				applyArchive(report, response.Archives[index])
-			}
-		}
-	}
-	var transactions []quorum.Transaction
-	for index, next := range records {
-		// A conflict would make a recovery start again, so a group that is busy waits for the next plan.
-		if g := groups[index]; !g.isBusy && g.record.Revision == next.Revision && !proto.Equal(g.record, next) {
-			transactions = append(transactions, createGroupPut(next))
-		}
-	}
-	c.commitTransactions(task, transactions...)
-}
-
-func describeLostStore(report *wire.FailoverReport) string {
-	return fmt.Sprintf("the store of node %s was lost, so only the clients know the writes after sequence %d", report.OldOwner.Node, report.Fork)
-}
-
-func applyArchive(report *wire.FailoverReport, archive *wire.ArchivePage) {
-	report.IsComplete, report.LostWriteCount, report.LostBytes = true, archive.WriteCount, archive.ByteCount
-	itemizedStart := archive.Range.GetStart()
-	if archive.Range == nil {
-		itemizedStart = report.LastKnownSequence
-	}
-	report.LastKnownSequence = max(report.LastKnownSequence, archive.Range.GetEnd())
-	if itemizedStart > report.Fork || len(report.VoidGuarantees) > 0 && archive.Range == nil {
-		report.ItemizationNote = fmt.Sprintf("the failover may have lost confirmed writes after sequence %d, which node %s no longer had as single writes; "+
-			"every write from there to the first one listed is lost too", report.Fork, report.OldOwner.Node)
 	}
 }

@@ -86,7 +86,12 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 		if g.isBusy || now < g.retryTime {
 			continue
 		}
-		if cause := c.findRecoveryCause(g, now); cause != causeNone {
+		cause := c.findRecoveryCause(g, now)
+		if next := c.planDetection(g, cause, now); next != nil {
+			changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
+			continue
+		}
+		if cause != causeNone {
 			if cause != causeRestart || !c.hasStartingFollower(g, now) {
 				recoveries = append(recoveries, c.newRecovery(g, cause))
 			}

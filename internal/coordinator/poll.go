@@ -62,6 +62,7 @@ type pollState struct {
 	storePosition uint64
 	// processTime is when status.ProcessId first answered.
 	processTime time.Duration
+	clock       nodeClock
 	// readLease is the grant that the next poll delivers, or nil.
 	readLease *wire.ReadLease
 }
@@ -149,7 +150,7 @@ func (c *Coordinator) createPollRequest(n *node, now time.Duration) *wire.Synchr
 
 func (c *Coordinator) pollNode(task *eventloop.Task, n *node) {
 	for !n.isRemoved {
-		startTime := c.getTime()
+		startTime, startUnixNanoseconds := c.getTime(), c.getUnixNanoseconds()
 		request := c.createPollRequest(n, startTime)
 		timeout := pollTimeout + recordTimeout*time.Duration(len(request.Assignment.GetGroups()))
 		response, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Synchronize{Synchronize: request}}, timeout)
@@ -163,6 +164,8 @@ func (c *Coordinator) pollNode(task *eventloop.Task, n *node) {
 			c.stateChanged.NotifyWaiters()
 		}
 		if response.GetStatus() != nil {
+			sample := clockSample{response.Status.MonotonicNanoseconds, startUnixNanoseconds, c.getUnixNanoseconds()}
+			n.clock.addSample(response.Status.ProcessId, sample)
 			c.applyStatus(n, response.Status, request.IncludeGroups, startTime)
 			c.registerNode(task, n)
 		}

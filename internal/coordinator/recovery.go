@@ -55,9 +55,10 @@ type blockedError struct{ reason string }
 func (e *blockedError) Error() string { return e.reason }
 
 func (c *Coordinator) newRecovery(g *group, cause recoveryCause) *recovery {
-	report := &wire.FailoverReport{OldEpoch: g.record.Epoch, OldOwner: g.record.Owner, Reason: string(cause), DetectedUnixNanoseconds: c.getUnixNanoseconds()}
-	if owner := c.nodes[g.record.Owner.Node]; owner != nil && owner.remoteContactTime > 0 {
-		report.LastContactUnixNanoseconds = report.DetectedUnixNanoseconds - int64(c.getTime()-owner.remoteContactTime)
+	detection := c.getDetection(g)
+	report := &wire.FailoverReport{
+		OldEpoch: g.record.Epoch, OldOwner: g.record.Owner, Reason: string(cause),
+		DetectedUnixNanoseconds: detection.DetectedUnixNanoseconds, LastContactUnixNanoseconds: detection.LastContactUnixNanoseconds,
 	}
 	return &recovery{group: g, record: g.record, floor: g.floor, cause: cause, report: report}
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
@@ -15,46 +16,97 @@ const (
 	archiveDataPageBytes = 512 << 10
 )
 
-// readArchives reads the lost writes that this node saved as an old owner.
+// recordOwnerCut notes the replica's state before it is cut to the fork of report. The caller saves the metadata.
+func (g *group) recordOwnerCut(report *wire.FailoverReport) {
+	cut := &wire.OwnerCut{End: uint64(g.end)}
+	if e := g.engine; e.identity.Incarnation > report.OldOwnerIncarnation {
+		cut.StartPosition = new(e.found.Position)
+	}
+	if g.metadata.OwnerCuts == nil {
+		g.metadata.OwnerCuts = map[uint64]*wire.OwnerCut{}
+	}
+	g.metadata.OwnerCuts[report.NewEpoch] = cut
+}
+
+// deleteArchive frees all that the node keeps for report. The caller saves the metadata.
+func (g *group) deleteArchive(report *wire.FailoverReport) {
+	g.deleteArchiveCopy(report.NewEpoch)
+	if e := g.engine; report.OldOwner.Node == e.options.NodeName {
+		e.store.DeleteArchive(g.id, store.Epoch(report.NewEpoch))
+		delete(g.metadata.CutHorizons, report.NewEpoch)
+		delete(g.metadata.OwnerCuts, report.NewEpoch)
+	}
+}
+
+// readArchives reads the lost writes that this node saved as an old owner, or has copied.
 func (e *Engine) readArchives(task *eventloop.Task, request *wire.ArchiveRequest) *wire.NodeResponse {
 	response := &wire.NodeResponse{}
 	for _, query := range request.Queries {
-		page, epoch := &wire.ArchivePage{}, store.Epoch(query.NewEpoch)
+		page := &wire.ArchivePage{}
+		if g := e.groups[store.GroupID(query.GroupId)]; g != nil && g.getEpoch() >= store.Epoch(query.NewEpoch) {
+			page = g.describeArchive(query.NewEpoch)
+			if query.IncludeRecords {
+				g.addLostWrites(task, page, query)
+			} else {
+				g.addVolumeLosses(page, query.NewEpoch)
+			}
+		}
 		response.Archives = append(response.Archives, page)
-		g := e.groups[store.GroupID(query.GroupId)]
-		if page.IsReady = g != nil && g.getEpoch() >= epoch; !page.IsReady {
-			continue
-		}
-		archives := e.store.GetReplica(g.id).Archives
-		index := slices.IndexFunc(archives, func(archive store.ArchiveState) bool { return archive.Epoch == epoch })
-		if index < 0 {
-			if horizon := g.metadata.CutHorizons[query.NewEpoch]; horizon != 0 {
-				page.Range = &wire.SequenceRange{Start: horizon, End: horizon}
-			}
-			continue
-		}
-		page.WriteCount, page.ByteCount, page.Range = archives[index].WriteCount, archives[index].ByteCount, encodeRange(archives[index].Range)
-		if !query.IncludeRecords {
-			continue
-		}
-		pageBytes := archivePageBytes
-		if query.IncludeData {
-			pageBytes = archiveDataPageBytes
-		}
-		var err error
-		task.RunBlocking(func() {
-			var records []*store.Record
-			records, err = e.store.ReadArchive(g.id, epoch, store.Sequence(query.AfterSequence), pageBytes)
-			for _, record := range records {
-				appendLostWrite(page, record, query.IncludeData)
-			}
-		})
-		if e.checkStoreError(err) != nil && store.ListCorruptions(err) == nil {
-			page.Error = describeError(err)
-		}
 	}
 	e.awaitDurable(task)
 	return response
+}
+
+func (g *group) describeArchive(newEpoch uint64) *wire.ArchivePage {
+	page := &wire.ArchivePage{IsReady: true}
+	if horizon := g.metadata.CutHorizons[newEpoch]; horizon != 0 {
+		page.Range = &wire.SequenceRange{Start: horizon, End: horizon}
+	}
+	for _, archive := range g.engine.store.GetReplica(g.findArchiveReplica(newEpoch)).Archives {
+		if archive.Epoch == store.Epoch(newEpoch) {
+			page.WriteCount, page.ByteCount, page.Range = archive.WriteCount, archive.ByteCount, encodeRange(archive.Range)
+		}
+	}
+	if cut := g.metadata.OwnerCuts[newEpoch]; cut != nil {
+		// After a crash between the cut and the saving of the metadata, cut.End is that of the cut replica.
+		page.OwnerCut = &wire.OwnerCut{End: max(cut.End, page.Range.GetEnd()), StartPosition: cut.StartPosition}
+	}
+	return page
+}
+
+func (g *group) addVolumeLosses(page *wire.ArchivePage, newEpoch uint64) {
+	totals := g.engine.store.CountArchivedWrites(g.findArchiveReplica(newEpoch), store.Epoch(newEpoch))
+	for _, volume := range slices.Sorted(maps.Keys(totals)) {
+		page.VolumeLosses = append(page.VolumeLosses, &wire.VolumeLoss{
+			VolumeId: uint32(volume), WriteCount: totals[volume].WriteCount, ByteCount: totals[volume].ByteCount,
+		})
+	}
+}
+
+func (g *group) addLostWrites(task *eventloop.Task, page *wire.ArchivePage, query *wire.ArchiveQuery) {
+	pageBytes := archivePageBytes
+	if query.IncludeData {
+		pageBytes = archiveDataPageBytes
+	}
+	records, err := g.readArchive(task, query.NewEpoch, store.Sequence(query.AfterSequence), pageBytes)
+	if err != nil {
+		page.Error = describeError(err)
+	}
+	task.RunBlocking(func() {
+		for _, record := range records {
+			appendLostWrite(page, record, query.IncludeData)
+		}
+	})
+}
+
+// readArchive returns the lost writes after a sequence, with placeholders for corrupt blocks.
+func (g *group) readArchive(task *eventloop.Task, newEpoch uint64, after store.Sequence, maxBytes int) (records []*store.Record, err error) {
+	e, id := g.engine, g.findArchiveReplica(newEpoch)
+	task.RunBlocking(func() { records, err = e.store.ReadArchive(id, store.Epoch(newEpoch), after, maxBytes) })
+	if store.ListCorruptions(err) != nil {
+		return records, nil
+	}
+	return records, e.checkStoreError(err)
 }
 
 // appendLostWrite adds record to page. Its data are the bytes that the client wrote, not whole blocks.

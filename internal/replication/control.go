@@ -35,6 +35,8 @@ func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeR
 		})
 	case *wire.NodeRequest_Archive:
 		e.scheduler.SpawnTask(func(task *eventloop.Task) { reply(e.readArchives(task, kind.Archive)) })
+	case *wire.NodeRequest_CopyArchives:
+		e.scheduler.SpawnTask(func(task *eventloop.Task) { reply(e.copyArchives(task, kind.CopyArchives)) })
 	case *wire.NodeRequest_Drill:
 		if result, err := e.updateDrill(kind.Drill); err != nil {
 			reply(&wire.NodeResponse{Error: describeError(err)})

@@ -70,6 +70,8 @@ type Engine struct {
 	groupsByVolume map[string]*group
 	// owners lists the groups that this process serves; a tick removes the fenced ones.
 	owners []*owner
+	// fencedWrites holds what fenced owners left unconfirmed, until their groups adopt the next epoch.
+	fencedWrites []unconfirmedWrite
 	// sealedOwnerEpochs holds the seals that lease grants delivered, also for unknown groups and epochs.
 	sealedOwnerEpochs map[store.GroupID]store.Epoch
 	// sealedCatalogs holds the newest catalog of each group that a lease grant has carried.

@@ -32,10 +32,17 @@ func runFetches(task *eventloop.Task, groupCount, totalBytes int, fetchGroup fun
 // fetchGroups completes each candidate replica through its fork, from sealed replicas. It only adds
 // data, since another recovery may commit a different fork.
 func (e *Engine) fetchGroups(task *eventloop.Task, request *wire.FetchRequest) *wire.NodeResponse {
-	results := make([]*wire.GroupResult, len(request.Groups))
+	return e.runGroupFetches(task, len(request.Groups), func(task *eventloop.Task, index int, budget *fetchBudget) error {
+		return e.fetchSealedGroup(task, request.Groups[index], budget)
+	})
+}
+
+// runGroupFetches returns the result of fetchGroup for each index below groupCount, once all are durable.
+func (e *Engine) runGroupFetches(task *eventloop.Task, groupCount int, fetchGroup func(*eventloop.Task, int, *fetchBudget) error) *wire.NodeResponse {
+	results := make([]*wire.GroupResult, groupCount)
 	runFetches(task, len(results), maxFetchBytes, func(task *eventloop.Task, index int, budget *fetchBudget) {
 		results[index] = &wire.GroupResult{}
-		if err := e.fetchSealedGroup(task, request.Groups[index], budget); err != nil {
+		if err := fetchGroup(task, index, budget); err != nil {
 			results[index].Error = describeError(err)
 		}
 	})

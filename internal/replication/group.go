@@ -38,6 +38,8 @@ type group struct {
 	isFetching bool
 	repairWait repairWait
 
+	isCopyingArchive bool
+
 	temporaryPins []*temporaryPin
 	exports       []*Export
 }
@@ -136,9 +138,7 @@ func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
 		g.stopOwner()
 		g.inbound = inboundStream{}
 		g.changeCount++
-		if previous != nil {
-			g.cutToHistory(store.Epoch(previous.Epoch), record)
-		}
+		g.cutToHistory(store.Epoch(previous.GetEpoch()), record)
 	}
 	g.metadata.Record = record
 	g.applyCatalog(previous)
@@ -162,6 +162,7 @@ func (g *group) cutToHistory(adoptedEpoch store.Epoch, record *wire.GroupRecord)
 		var archive store.Epoch
 		if report := record.FindReport(entry.Epoch); report.GetIsLossPossible() && report.OldOwner.Node == g.engine.options.NodeName {
 			archive = store.Epoch(entry.Epoch)
+			g.recordOwnerCut(report)
 		}
 		g.cutAfter(store.Sequence(entry.Fork), archive)
 	}
@@ -207,9 +208,8 @@ func (g *group) applyCatalog(previous *wire.GroupRecord) {
 		}
 	}
 	for _, report := range previous.GetReports() {
-		if report.OldOwner.Node == e.options.NodeName && record.FindReport(report.NewEpoch) == nil {
-			e.store.DeleteArchive(g.id, store.Epoch(report.NewEpoch))
-			delete(g.metadata.CutHorizons, report.NewEpoch)
+		if record.FindReport(report.NewEpoch) == nil {
+			g.deleteArchive(report)
 		}
 	}
 	g.applySnapshots()
@@ -275,6 +275,9 @@ func (g *group) applyRole() {
 func (e *Engine) removeGroup(g *group) {
 	g.stopOwner()
 	g.unregisterVolumes(g.metadata.Record)
+	for _, report := range g.metadata.Record.GetReports() {
+		g.deleteArchiveCopy(report.NewEpoch)
+	}
 	g.metadata = &wire.ReplicaMetadata{SealedEpoch: g.metadata.SealedEpoch, PendingSeals: g.metadata.PendingSeals}
 	g.membership, g.mirror, g.inbound, g.temporaryPins, g.end, g.horizon = nil, nil, inboundStream{}, nil, 0, 0
 	g.changeCount++

@@ -19,6 +19,8 @@ type leaseState struct {
 	leaseExpiry  time.Duration
 	// space is the peer's last report, from a grant or a confirmation.
 	space *wire.FollowerSpace
+	// receipt is zero until leaseLink has delivered a grant, since the peer's next process has another clock.
+	receipt grantReceipt
 
 	heartbeatStartTime      time.Duration
 	hasContact              bool
@@ -34,6 +36,9 @@ type grantState struct {
 	// since its previous process may have granted until then.
 	lastGrantTime, earlierGrantTime time.Duration
 	seals                           []pendingSeal
+	// bounds are those of the peer's last two incarnations, newest first.
+	bounds         [2]receivedBound
+	mirrorActivity mirrorActivity
 }
 
 func (p *peer) raiseIncarnation(incarnation uint64) {
@@ -90,9 +95,11 @@ func (p *peer) requestLease(now time.Duration) {
 	}
 	if p.leaseLink == nil {
 		p.leaseLink, p.leaseProgressTime, p.appliedSealNumber = p.openLink(LaneLease), now, 0
+		p.receipt = grantReceipt{}
 	}
 	p.leaseLink.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_LeaseRequest{LeaseRequest: &wire.LeaseRequest{
 		SendNanoseconds: int64(now), AppliedSealNumber: p.appliedSealNumber,
+		ConfirmationBound: e.createConfirmationBound(p.receipt, now),
 	}}}, nil)
 }
 
@@ -104,13 +111,14 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 		return
 	}
 	p.noteContact(now)
+	p.keepConfirmationBound(l.incarnation, request.ConfirmationBound)
 	if e.isDiskStalled(now) {
 		return
 	}
 	p.forgetSeals(request.AppliedSealNumber)
 	grant := &wire.LeaseGrant{
 		SendNanoseconds: request.SendNanoseconds, StoreId: e.identity.StoreId, SealNumber: e.sealNumber,
-		Space: e.describeSpace(),
+		Space: e.describeSpace(), GrantNanoseconds: int64(now),
 	}
 	for _, pending := range p.seals {
 		grant.Seals = append(grant.Seals, &wire.GroupSeal{
@@ -136,6 +144,9 @@ func (p *peer) applyGrant(grant *wire.LeaseGrant) {
 	p.appliedSealNumber, p.leaseStoreID, p.space = grant.SealNumber, grant.StoreId, grant.Space
 	p.leaseExpiry, p.leaseProgressTime = min(sendTime, now)+LeaseDuration, now
 	p.noteContact(now)
+	if p.isRemote() {
+		p.receipt = grantReceipt{grant.GrantNanoseconds, now, e.scheduler.GetWallTime().UnixNano()}
+	}
 
 	p.roundTrip = max(now-sendTime, time.Microsecond)
 	if p.minRoundTrip == 0 || p.roundTrip < p.minRoundTrip {

@@ -123,6 +123,7 @@ func (g *group) stopOwner() {
 	if o == nil {
 		return
 	}
+	g.engine.fencedWrites = o.appendUnconfirmedWrite(g.engine.fencedWrites, g.engine.getTime())
 	g.owner, o.isFenced = nil, true
 	g.replyMark = o.getReplyMark()
 	o.updateExposure()

@@ -174,6 +174,7 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 	switch kind := message.header.Kind.(type) {
 	case *wire.PeerMessage_LeaseRequest:
 		p.grantLease(l, kind.LeaseRequest)
+		p.saveOwnerPosition(l.incarnation, message.header)
 	case *wire.PeerMessage_LeaseGrant:
 		p.applyGrant(kind.LeaseGrant)
 	case *wire.PeerMessage_ForkRequest:

@@ -66,7 +66,7 @@ func (g *group) describeReplica(now time.Duration) *wire.SealResult {
 	replica := g.engine.store.GetReplica(g.id)
 	result := &wire.SealResult{
 		Ranges: encodeRanges(replica.Ranges), Horizon: uint64(replica.Horizon), EndUnixNanoseconds: replica.EndUnixNanoseconds,
-		LeaseRemainingNanoseconds: int64(max(0, g.leaseExpiry-now)),
+		LeaseRemainingNanoseconds: int64(max(0, g.leaseExpiry-now)), Times: g.describeSealTimes(now),
 	}
 	if g.isSealed() {
 		result.FetchedRecordCount = uint64(g.end - min(g.end, max(store.Sequence(g.metadata.SealedEnd), g.horizon)))

@@ -53,6 +53,8 @@ func (e *Engine) readSource(task *eventloop.Task, p *peer, request *wire.SourceR
 		err = g.scanVersions(task, p, span, cursor, maxBytes, result)
 	case wire.SourceOperation_SOURCE_OPERATION_RECORDS:
 		result.records, err = g.readRecords(task, span, maxBytes)
+	case wire.SourceOperation_SOURCE_OPERATION_ARCHIVE:
+		result.records, err = g.readArchive(task, request.Through, span.Start, maxBytes)
 	case wire.SourceOperation_SOURCE_OPERATION_DIGEST:
 		err = g.serveDigest(task, span.End, cursor, request.ReadsData, result)
 	case wire.SourceOperation_SOURCE_OPERATION_UNPIN:

@@ -26,7 +26,7 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 		IsDiskStalled: e.isDiskStalled(now), IsFull: e.isFull(), IsFirstCopyPaused: e.updateFirstCopySpace() == 0,
 		CapacityBytes: usage.UsableBytes, LiveBytes: usage.LiveBytes, LagBreachCount: e.metrics.LagBreachCount,
 		QuorumId: e.identity.QuorumId, QuorumRevision: e.identity.QuorumRevision, QuorumGeneration: e.identity.QuorumGeneration,
-		QuorumTermId: e.identity.QuorumTermId,
+		QuorumTermId: e.identity.QuorumTermId, MonotonicNanoseconds: int64(now), OwnerPositions: e.identity.OwnerPositions,
 	}
 	if !e.IsReady() {
 		return status

@@ -69,15 +69,15 @@ func (r *GroupRecord) FindReport(newEpoch uint64) *FailoverReport {
 // GetFork returns the last sequence that the record's epoch inherited.
 func (r *GroupRecord) GetFork() uint64 { return r.History[len(r.History)-1].Fork }
 
-// ListNodes returns each node that the record names: the owner, the followers, and the old owners that keep lost writes.
+// ListNodes returns each node that the record names: the owner, the followers, and the nodes that keep lost writes.
 func (r *GroupRecord) ListNodes() []string {
 	nodes := []string{r.Owner.Node}
 	for _, follower := range r.Followers {
 		nodes = append(nodes, follower.Member.Node)
 	}
 	for _, report := range r.Reports {
-		if report.IsLossPossible && !slices.Contains(nodes, report.OldOwner.Node) {
-			nodes = append(nodes, report.OldOwner.Node)
+		if holder := report.FindArchiveHolder().Node; report.IsLossPossible && !slices.Contains(nodes, holder) {
+			nodes = append(nodes, holder)
 		}
 	}
 	return nodes

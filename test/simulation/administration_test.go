@@ -197,6 +197,13 @@ func (s *simulation) reinstallNode(task *eventloop.Task, _ *groupModel, _ string
 	}
 	s.countPath("node removed")
 	task.SleepFor(s.chooseDuration(0, 2*time.Second))
+	s.addRemovedNode(task, n)
+	n.killProcess()
+	s.beginOutage(n, 0)
+	return nil
+}
+
+func (s *simulation) addRemovedNode(task *eventloop.Task, n *node) {
 	settings := s.cluster.Nodes[n.index]
 	s.waitUntil(task, recoveryTimeout, func() error {
 		_, err := callAdmin(s, task, (*coordinator.Coordinator).AddNode, &epochvolv1.AddNodeRequest{
@@ -204,9 +211,6 @@ func (s *simulation) reinstallNode(task *eventloop.Task, _ *groupModel, _ string
 		})
 		return err
 	})
-	n.killProcess()
-	s.beginOutage(n, 0)
-	return nil
 }
 
 func (s *simulation) verifyVolume(task *eventloop.Task, volume string) error {

@@ -62,6 +62,8 @@ type epochModel struct {
 
 	// acknowledged is the highest sequence that a client was told of, or the fork.
 	acknowledged uint64
+	// lastAcknowledgeTime must not exceed acknowledgedUntil, the bound of a report, unless that is 0.
+	lastAcknowledgeTime, acknowledgedUntil time.Duration
 	// promised is the highest sequence that must survive the loss of the region.
 	promised uint64
 	// floor is the highest that the quorum has recorded.
@@ -276,6 +278,8 @@ func (i *instance) checkAcknowledgement(o *operation) {
 		return
 	}
 	e.acknowledged, o.isAcknowledged, o.acknowledgeTime = o.sequence, true, s.now
+	e.lastAcknowledgeTime = s.now
+	s.checkLastAcknowledgement(e)
 	record := i.getReplica(e.group).Record
 	if record.FindCountedFollower(wire.Role_ROLE_MIRROR) != nil && o.sequence > max(e.confirmed, e.mirrored) {
 		s.reportFailure("sequence %d of %s was acknowledged before the mirror or a remote follower held it", o.sequence, e)

@@ -264,13 +264,8 @@ func (c *scenario) reinstallWithDisk(n *node, disk *vfs.Memory) {
 		_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).RemoveNode, &epochvolv1.RemoveNodeRequest{Name: n.name})
 		return err
 	})
-	c.faults.maxDiskLossCount = 1
-	c.loseDisk(n, disk, 0)
-	settings := c.cluster.Nodes[n.index]
-	_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).AddNode, &epochvolv1.AddNodeRequest{
-		Name: n.name, Region: settings.Region, ControlAddress: settings.ControlAddress, PeerAddress: settings.PeerAddress, NbdAddress: settings.NBDAddress,
-	})
-	c.requireSuccess(err)
+	c.restoreBackup(n, disk)
+	c.addRemovedNode(c.task, n)
 }
 
 // The other nodes refuse any incarnation below the highest that they have seen of a name.

@@ -44,6 +44,7 @@ var requiredPaths = []string{
 	"power loss inside a disk operation", "store failure", "disk restored", "new store ID", "write refused for lack of space",
 	"garbage collection relocated data", "durability probe", "synchronous reply", "snapshot read", "drill read", "group deleted", "node removed",
 	"quorum rebuilt",
+	"lost write compared with the report's lower bound", "acknowledgements compared with the report's upper bound",
 }
 
 // About 1% of the seeds reach each of rarePaths, so the fixed seeds could miss one by chance.

@@ -1,0 +1,4 @@
+package epochvolv1
+
+// MaxClientWriteCount is the number of writes that the clients of one volume can list in one report.
+const MaxClientWriteCount = 8192

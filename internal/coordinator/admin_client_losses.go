@@ -1,0 +1,173 @@
+package coordinator
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// Every client of a lost region uploads its list at the same moment. A call only queues the list,
+// and one task commits the queue at a bounded rate.
+const (
+	// maxReportingClientCount clients of one volume can add to one report.
+	maxReportingClientCount = 16
+	// Beyond maxClientLossBytes in the quorum and the queue, only a client's count is kept.
+	maxClientLossBytes = 64 << 20
+	// One commit of about maxUploadBatchBytes is in flight, and the next follows after uploadInterval.
+	maxUploadBatchBytes = 128 << 10
+	uploadInterval      = 100 * time.Millisecond
+	// After each clientLossSweepInterval, up to maxSweepCount lists that no report needs are deleted.
+	clientLossSweepInterval = 2 * time.Second
+	maxSweepCount           = 512
+)
+
+// uploadQueue holds at most one list for each volume and report.
+type uploadQueue struct {
+	keys      []clientLossKey
+	losses    map[clientLossKey]*wire.ClientLoss
+	sizeBytes int
+	wakeup    eventloop.Signal
+}
+
+// AddLostWrites implements AdminService.
+func (c *Coordinator) AddLostWrites(_ *eventloop.Task, request *epochvolv1.AddLostWritesRequest) (*epochvolv1.AddLostWritesResponse, error) {
+	g, volume, report, err := c.findReport(request.Name, request.NewEpoch)
+	if err != nil {
+		return nil, err
+	}
+	if request.VolumeId != formatVolumeID(g.record, volume) {
+		return nil, createError(connect.CodeNotFound, "volume %s does not have volume_id %q", volume.Name, request.VolumeId)
+	}
+	if err := validateClientLoss(request, volume, report); err != nil {
+		return nil, err
+	}
+	key := clientLossKey{g.record.Id, report.NewEpoch, volume.Id}
+	isListedByOwner := c.isReportComplete(g, report) && request.LastSequence <= report.LastKnownSequence
+	switch {
+	case isListedByOwner || c.clientLosses.hasClient(key, request.ClientId):
+		return &epochvolv1.AddLostWritesResponse{IsStored: true}, nil
+	case len(c.clientLosses.entries[key].clients) >= maxReportingClientCount:
+		return nil, createError(connect.CodeResourceExhausted,
+			"the report of volume %s already has the lists of %d clients", volume.Name, maxReportingClientCount)
+	case c.uploads.losses[key] == nil:
+		c.enqueueUpload(key, request)
+	}
+	return &epochvolv1.AddLostWritesResponse{}, nil
+}
+
+func validateClientLoss(request *epochvolv1.AddLostWritesRequest, volume *wire.VolumeRecord, report *wire.FailoverReport) error {
+	maxWriteCount := min(request.LastSequence-min(request.LastSequence, report.Fork), math.MaxUint32)
+	switch listedCount := uint64(len(request.LostWrites)); {
+	case !report.IsLossPossible:
+		return createError(connect.CodeFailedPrecondition,
+			"the failover of volume %s to epoch %d reports no loss", volume.Name, report.NewEpoch)
+	case listedCount > min(request.LostWriteCount, epochvolv1.MaxClientWriteCount):
+		return createError(connect.CodeInvalidArgument, "lost_writes has %d entries, expected at most lost_write_count=%d and at most %d",
+			listedCount, request.LostWriteCount, epochvolv1.MaxClientWriteCount)
+	case request.LostWriteCount > maxWriteCount:
+		return createError(connect.CodeInvalidArgument, "lost_write_count=%d, expected at most %d for last_sequence=%d",
+			request.LostWriteCount, maxWriteCount, request.LastSequence)
+	}
+	previous := report.Fork
+	for index, write := range request.LostWrites {
+		switch {
+		case write.Sequence <= previous || write.Sequence > request.LastSequence:
+			return createError(connect.CodeInvalidArgument, "lost_writes[%d] has sequence=%d, expected one in (%d, %d]",
+				index, write.Sequence, previous, request.LastSequence)
+		case write.Epoch >= report.NewEpoch:
+			return createError(connect.CodeInvalidArgument, "lost_writes[%d] has epoch=%d, expected one below %d",
+				index, write.Epoch, report.NewEpoch)
+		case write.Offset > volume.SizeBytes || write.Length > volume.SizeBytes-write.Offset:
+			return createError(connect.CodeInvalidArgument, "lost_writes[%d] has offset=%d length=%d, beyond size_bytes=%d",
+				index, write.Offset, write.Length, volume.SizeBytes)
+		}
+		previous = write.Sequence
+	}
+	return nil
+}
+
+func (c *Coordinator) enqueueUpload(key clientLossKey, request *epochvolv1.AddLostWritesRequest) {
+	q, maxListedCount := &c.uploads, epochvolv1.MaxClientWriteCount
+	for _, other := range c.clientLosses.entries[key].clients {
+		maxListedCount -= int(other.ListedCount)
+	}
+	loss := encodeClientLoss(request, max(maxListedCount, 0))
+	if c.clientLosses.sizeBytes+q.sizeBytes+len(loss.EncodedWrites) > maxClientLossBytes {
+		loss = encodeClientLoss(request, 0)
+	}
+	if q.losses == nil {
+		q.losses = map[clientLossKey]*wire.ClientLoss{}
+	}
+	q.keys, q.losses[key] = append(q.keys, key), loss
+	q.sizeBytes += len(loss.EncodedWrites)
+	q.wakeup.NotifyWaiters()
+}
+
+// runUploads is the only writer of quorum.TableClientLosses.
+func (c *Coordinator) runUploads(task *eventloop.Task) {
+	for {
+		if task.WaitUntil(&c.uploads.wakeup, clientLossSweepInterval, func() bool { return len(c.uploads.keys) > 0 }) {
+			c.commitUploads(task)
+			task.SleepFor(uploadInterval)
+		} else {
+			c.deleteUnneededLosses(task)
+		}
+	}
+}
+
+// commitUploads drops a list whose transaction fails, since its client repeats the call.
+func (c *Coordinator) commitUploads(task *eventloop.Task) {
+	q, batchBytes := &c.uploads, 0
+	var transactions []quorum.Transaction
+	for _, key := range q.keys {
+		loss, quorumKey := q.losses[key], key.formatKey()
+		// An earlier transaction with an unknown outcome may have stored this client's list meanwhile.
+		clients := slices.DeleteFunc(slices.Clone(c.clientLosses.entries[key].clients), func(other *wire.ClientLoss) bool {
+			return other.ClientId == loss.ClientId
+		})
+		transaction := createPut(quorumKey, c.keyRevisions[quorumKey], &wire.ClientLossRecord{Clients: append(clients, loss)})
+		transactions = append(transactions, transaction)
+		batchBytes += 2*len(quorumKey) + len(transaction.Changes[0].Value)
+		if batchBytes >= maxUploadBatchBytes {
+			break
+		}
+	}
+	c.commitTransactions(task, transactions...)
+	for _, key := range q.keys[:len(transactions)] {
+		q.sizeBytes -= len(q.losses[key].EncodedWrites)
+		delete(q.losses, key)
+	}
+	q.keys = q.keys[len(transactions):]
+}
+
+// deleteUnneededLosses deletes the lists of deleted volumes, and of reports that are complete or no longer kept.
+func (c *Coordinator) deleteUnneededLosses(task *eventloop.Task) {
+	var quorumKeys []string
+	for key := range c.clientLosses.entries {
+		if !c.isClientLossNeeded(key) {
+			quorumKeys = append(quorumKeys, key.formatKey())
+		}
+	}
+	slices.Sort(quorumKeys)
+	var transactions []quorum.Transaction
+	for _, quorumKey := range quorumKeys[:min(len(quorumKeys), maxSweepCount)] {
+		transactions = append(transactions, createDelete(quorumKey, c.keyRevisions[quorumKey]))
+	}
+	c.commitTransactions(task, transactions...)
+}
+
+func (c *Coordinator) isClientLossNeeded(key clientLossKey) bool {
+	g := c.groups[key.groupID]
+	if g == nil || g.record.FindVolumeByID(key.volumeID) == nil {
+		return false
+	}
+	report := g.record.FindReport(key.newEpoch)
+	return report != nil && !c.isReportComplete(g, report)
+}

@@ -1,0 +1,188 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// isReportComplete reports whether the old owner's list holds every lost write.
+func (c *Coordinator) isReportComplete(g *group, report *wire.FailoverReport) bool {
+	return report.IsComplete && c.findItemizationNote(g, report) == ""
+}
+
+func (c *Coordinator) describeFailover(g *group, volume *wire.VolumeRecord, report *wire.FailoverReport) *epochvolv1.Failover {
+	failover := &epochvolv1.Failover{
+		Volume: volume.Name, OldEpoch: report.OldEpoch, NewEpoch: report.NewEpoch, State: "open",
+		OldRegion: report.OldOwner.Region, NewRegion: report.NewOwner.Region,
+		OldNode: report.OldOwner.Node, NewNode: report.NewOwner.Node,
+		Reason: report.Reason, IsLossPossible: report.IsLossPossible, VoidGuarantees: report.VoidGuarantees,
+		LastSurvivingSequence: report.Fork, LastKnownSequence: report.LastKnownSequence,
+		ItemizationNote: c.findItemizationNote(g, report), HasSavedWrites: report.LostWriteCount > 0,
+
+		AreFlushedWritesPreserved: !report.IsLossPossible || slices.Contains(report.FlushPreservingVolumeIds, volume.Id),
+		LastSurvivingWriteTime:    convertTime(correctOwnerTime(report, report.ForkUnixNanoseconds)),
+		SurvivedBeforeTime:        convertTime(report.SurvivedBeforeUnixNanoseconds),
+		AcknowledgedUntilTime:     convertTime(report.AcknowledgedUntilUnixNanoseconds),
+		LastContactTime:           convertTime(report.LastContactUnixNanoseconds),
+		DetectedTime:              convertTime(report.DetectedUnixNanoseconds),
+		SealedTime:                convertTime(report.SealedUnixNanoseconds),
+		FetchedTime:               convertTime(report.FetchedUnixNanoseconds),
+	}
+	loss := findVolumeLoss(report, volume.Id)
+	if c.isReportComplete(g, report) {
+		failover.State = "complete"
+		if loss != nil {
+			failover.LostWriteCount, failover.LostBytes = new(loss.WriteCount), new(loss.ByteCount)
+		}
+		return failover
+	}
+	var clientWriteCount uint64
+	for _, client := range c.clientLosses.entries[clientLossKey{g.record.Id, report.NewEpoch, volume.Id}].clients {
+		clientWriteCount += client.WriteCount
+		failover.ReportingClientCount++
+		failover.LastKnownSequence = max(failover.LastKnownSequence, client.LastSequence)
+	}
+	if minCount := max(clientWriteCount, loss.GetWriteCount()); minCount > 0 {
+		failover.MinLostWriteCount = &minCount
+	}
+	return failover
+}
+
+// findVolumeLoss returns what the old owner has listed of one volume, or nil if it gave only the total of several.
+func findVolumeLoss(report *wire.FailoverReport, volumeID uint32) *wire.VolumeLoss {
+	switch index := slices.IndexFunc(report.VolumeLosses, func(loss *wire.VolumeLoss) bool { return loss.VolumeId == volumeID }); {
+	case index >= 0:
+		return report.VolumeLosses[index]
+	case len(report.VolumeLosses) > 0 || report.LostWriteCount == 0:
+		return &wire.VolumeLoss{}
+	case report.LastVolumeId == 1:
+		return &wire.VolumeLoss{WriteCount: report.LostWriteCount, ByteCount: report.LostBytes}
+	}
+	return nil
+}
+
+// ListFailovers implements AdminService.
+func (c *Coordinator) ListFailovers(_ *eventloop.Task, request *epochvolv1.ListFailoversRequest) (*epochvolv1.ListFailoversResponse, error) {
+	var names []string
+	if request.Name != "" {
+		names = []string{request.Name}
+	}
+	volumes, err := c.selectVolumes(names)
+	response := &epochvolv1.ListFailoversResponse{}
+	for _, selected := range volumes {
+		for _, report := range selected.group.record.Reports {
+			if selected.volume.Id <= report.LastVolumeId {
+				response.Failovers = append(response.Failovers, c.describeFailover(selected.group, selected.volume, report))
+			}
+		}
+	}
+	slices.SortStableFunc(response.Failovers, func(a, b *epochvolv1.Failover) int { return strings.Compare(a.Volume, b.Volume) })
+	return response, err
+}
+
+func (c *Coordinator) findReport(volumeName string, newEpoch uint64) (*group, *wire.VolumeRecord, *wire.FailoverReport, error) {
+	g, volume, err := c.findVolume(volumeName)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	report := g.record.FindReport(newEpoch)
+	if report == nil {
+		return nil, nil, nil, createError(connect.CodeNotFound, "volume %s has no failover to epoch %d", volume.Name, newEpoch)
+	}
+	return g, volume, report, nil
+}
+
+// ListLostWrites implements AdminService. It merges the old owner's list with those of the clients.
+func (c *Coordinator) ListLostWrites(task *eventloop.Task, request *epochvolv1.ListLostWritesRequest) (*epochvolv1.ListLostWritesResponse, error) {
+	g, volume, report, err := c.findReport(request.Name, request.NewEpoch)
+	if err != nil {
+		return nil, err
+	}
+	response := &epochvolv1.ListLostWritesResponse{}
+	if loss := findVolumeLoss(report, volume.Id); loss == nil || loss.WriteCount > 0 {
+		page, err := c.readArchivePage(task, g, report, request)
+		if err != nil {
+			return nil, err
+		}
+		response = describeArchivePage(volume, report, page)
+	}
+	if request.IncludeData || c.isReportComplete(g, report) {
+		return response, nil
+	}
+	clientWrites, err := c.clientLosses.listWrites(clientLossKey{g.record.Id, report.NewEpoch, volume.Id}, volume.Name)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeDataLoss, err)
+	}
+	writes, pageEnd := response.LostWrites, response.NextAfterSequence
+	for _, write := range clientWrites {
+		if write.Sequence > request.AfterSequence && (pageEnd == 0 || write.Sequence <= pageEnd) {
+			writes = append(writes, write)
+		}
+	}
+	// The stable order keeps the old owner's entry of a write that a client has listed too.
+	slices.SortStableFunc(writes, func(a, b *epochvolv1.LostWrite) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	response.LostWrites = slices.CompactFunc(writes, func(a, b *epochvolv1.LostWrite) bool { return a.Sequence == b.Sequence })
+	return response, nil
+}
+
+// readArchivePage requires that the node which keeps the report's lost writes is reachable.
+func (c *Coordinator) readArchivePage(task *eventloop.Task, g *group, report *wire.FailoverReport, request *epochvolv1.ListLostWritesRequest) (*wire.ArchivePage, error) {
+	holder := report.FindArchiveHolder()
+	n := c.findStore(holder)
+	// A report can be complete before its region has changed from failed to resyncing.
+	if n == nil || n.region.isFailed() && !n.isReachable(c.getTime()) {
+		return nil, createError(connect.CodeFailedPrecondition,
+			"the lost writes were saved on node %s, whose store is lost or whose region has failed", holder.Node)
+	}
+	archive := &wire.ArchiveRequest{Queries: []*wire.ArchiveQuery{{
+		GroupId: g.record.Id, NewEpoch: report.NewEpoch, AfterSequence: max(request.AfterSequence, report.Fork),
+		IncludeRecords: true, IncludeData: request.IncludeData,
+	}}}
+	reply, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Archive{Archive: archive}}, fetchTimeout)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	page := cmp.Or(reply.Archives...)
+	if page.GetRange() == nil || page.Error != "" || len(page.WriteChecksums) != len(page.Records) {
+		return nil, createError(connect.CodeDataLoss,
+			"node %s cannot read the lost writes of volume %s: %s", holder.Node, request.Name, page.GetError())
+	}
+	return page, nil
+}
+
+func describeArchivePage(volume *wire.VolumeRecord, report *wire.FailoverReport, page *wire.ArchivePage) *epochvolv1.ListLostWritesResponse {
+	response := &epochvolv1.ListLostWritesResponse{}
+	for index, record := range page.Records {
+		if record.VolumeId == volume.Id && store.RecordKind(record.Kind) != store.KindMarker {
+			response.LostWrites = append(response.LostWrites, describeLostWrite(volume.Name, report, page, index))
+		}
+		response.NextAfterSequence = record.Sequence
+	}
+	if response.NextAfterSequence == page.Range.End {
+		response.NextAfterSequence = 0
+	}
+	return response
+}
+
+func describeLostWrite(volumeName string, report *wire.FailoverReport, page *wire.ArchivePage, index int) *epochvolv1.LostWrite {
+	record := page.Records[index]
+	lost := &epochvolv1.LostWrite{
+		Sequence: record.Sequence, Epoch: record.Epoch, Volume: volumeName, Offset: record.Offset, Length: record.Length,
+		Time: convertTime(correctOwnerTime(report, record.UnixNanoseconds)), OldOwnerTime: convertTime(record.UnixNanoseconds),
+		Kind: "zero", Source: "old_owner",
+	}
+	if slices.Contains(page.CorruptSequences, record.Sequence) {
+		lost.Kind = "corrupt"
+	} else if store.RecordKind(record.Kind) == store.KindWrite {
+		lost.Kind, lost.Checksum, lost.Data = "write", page.WriteChecksums[index], record.Data
+	}
+	return lost
+}

@@ -1,0 +1,108 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// The lists that clients add to reports have a table of their own, so that an upload never conflicts
+// with a recovery, and no node receives them.
+
+const clientLossKeyFormat = "%x/%d/%d"
+
+// clientLossKey identifies one volume in one report.
+type clientLossKey struct {
+	groupID, newEpoch uint64
+	volumeID          uint32
+}
+
+func (k clientLossKey) formatKey() string {
+	return quorum.TableClientLosses.GetKey(fmt.Sprintf(clientLossKeyFormat, k.groupID, k.newEpoch, k.volumeID))
+}
+
+type clientLossEntry struct {
+	clients   []*wire.ClientLoss
+	sizeBytes int
+}
+
+// clientLossTable is the cache of quorum.TableClientLosses.
+type clientLossTable struct {
+	entries   map[clientLossKey]clientLossEntry
+	sizeBytes int
+}
+
+func (t *clientLossTable) applyEvent(name string, event quorum.Event) error {
+	var key clientLossKey
+	if _, err := fmt.Sscanf(name, clientLossKeyFormat, &key.groupID, &key.newEpoch, &key.volumeID); err != nil {
+		return err
+	}
+	record := &wire.ClientLossRecord{}
+	if err := proto.Unmarshal(event.Value, record); err != nil {
+		return err
+	}
+	t.sizeBytes += len(event.Value) - t.entries[key].sizeBytes
+	if event.IsDelete {
+		delete(t.entries, key)
+		return nil
+	}
+	if t.entries == nil {
+		t.entries = map[clientLossKey]clientLossEntry{}
+	}
+	t.entries[key] = clientLossEntry{record.Clients, len(event.Value)}
+	return nil
+}
+
+func (t *clientLossTable) hasClient(key clientLossKey, clientID uint64) bool {
+	return slices.ContainsFunc(t.entries[key].clients, func(loss *wire.ClientLoss) bool { return loss.ClientId == clientID })
+}
+
+// findLastSequence returns the highest lost sequence that a client of any volume of record has reported, or 0.
+func (t *clientLossTable) findLastSequence(record *wire.GroupRecord, report *wire.FailoverReport) (last uint64) {
+	for _, volume := range record.Volumes {
+		for _, loss := range t.entries[clientLossKey{record.Id, report.NewEpoch, volume.Id}].clients {
+			last = max(last, loss.LastSequence)
+		}
+	}
+	return last
+}
+
+// listWrites returns the writes of all clients of one volume, in no particular order.
+func (t *clientLossTable) listWrites(key clientLossKey, volumeName string) ([]*epochvolv1.LostWrite, error) {
+	var writes []*epochvolv1.LostWrite
+	for _, loss := range t.entries[key].clients {
+		list := &wire.ClientWriteList{}
+		if err := proto.Unmarshal(loss.EncodedWrites, list); err != nil {
+			return nil, fmt.Errorf("decode key %q of the quorum: %w", key.formatKey(), err)
+		}
+		for index, sequence := range list.Sequences {
+			writes = append(writes, &epochvolv1.LostWrite{
+				Sequence: sequence, Epoch: list.Epochs[index], Volume: volumeName,
+				Offset: list.Offsets[index], Length: list.Lengths[index],
+				Time: convertTime(list.UnixNanoseconds[index]), Kind: "unknown", Source: "client",
+			})
+		}
+	}
+	return writes, nil
+}
+
+// encodeClientLoss keeps the first maxListedCount writes of request.
+func encodeClientLoss(request *epochvolv1.AddLostWritesRequest, maxListedCount int) *wire.ClientLoss {
+	list := &wire.ClientWriteList{}
+	for _, write := range request.LostWrites[:min(len(request.LostWrites), maxListedCount)] {
+		list.Sequences = append(list.Sequences, write.Sequence)
+		list.Epochs = append(list.Epochs, write.Epoch)
+		list.Offsets = append(list.Offsets, write.Offset)
+		list.Lengths = append(list.Lengths, write.Length)
+		list.UnixNanoseconds = append(list.UnixNanoseconds, write.Time.AsTime().UnixNano())
+	}
+	return &wire.ClientLoss{
+		ClientId: request.ClientId, WriteCount: request.LostWriteCount, LastSequence: request.LastSequence,
+		EncodedWrites: wire.MarshalMessage(list), ListedCount: uint32(len(list.Sequences)),
+	}
+}

@@ -1,0 +1,123 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// An old owner that returns lists the writes that it lost. A restored disk would list too few,
+// so the list is compared with what the remote followers, the mirror and the clients have seen.
+
+// planItemization returns whether the report needs completeReports now, and whether its region waits for it.
+func (c *Coordinator) planItemization(g *group, report *wire.FailoverReport, now time.Duration) (isDue, isPending bool) {
+	if !isItemizable(report) {
+		return c.findItemizationNote(g, report) != report.ItemizationNote, false
+	}
+	oldOwner, oldMirror := c.findStore(report.OldOwner), c.findStore(report.OldMirror)
+	if oldOwner == nil {
+		return true, true
+	}
+	awaitsMirror := oldMirror != nil && !oldMirror.hasReplied(now) && !c.isTimedOut(oldMirror, now)
+	return oldOwner.isReachable(now) && !awaitsMirror, !c.isTimedOut(oldOwner, now)
+}
+
+// findItemizationNote returns why the report lacks lost writes for good, including a cause that is not committed yet.
+func (c *Coordinator) findItemizationNote(g *group, report *wire.FailoverReport) string {
+	if report.ItemizationNote == "" && report.OwnerCut != nil && c.isCutOutdated(g, report) {
+		return fmt.Sprintf("node %s returned with an older state of its disk, which ends at sequence %d: later lost writes are not in its list",
+			report.OldOwner.Node, report.OwnerCut.End)
+	}
+	return report.ItemizationNote
+}
+
+// isCutOutdated reports whether the old owner is known to have had a later state than the one that it itemized.
+func (c *Coordinator) isCutOutdated(g *group, report *wire.FailoverReport) bool {
+	cut := report.OwnerCut
+	if cut.End < max(report.MinOwnerEnd, c.clientLosses.findLastSequence(g.record, report)) {
+		return true
+	}
+	oldMirror := c.nodes[report.OldMirror.GetNode()]
+	if oldMirror == nil || cut.StartPosition == nil {
+		return false
+	}
+	return slices.ContainsFunc(oldMirror.status.GetOwnerPositions(), func(heard *wire.OwnerPosition) bool {
+		isOldOwner := heard.StoreId == report.OldOwner.StoreId && heard.Incarnation == report.OldOwnerIncarnation
+		return isOldOwner && heard.Position > *cut.StartPosition
+	})
+}
+
+// completeReports completes, for each group, the open reports whose old owner is n. n is nil if that node was removed.
+func (c *Coordinator) completeReports(task *eventloop.Task, n *node, groups []*group) {
+	request := &wire.ArchiveRequest{}
+	var records []*wire.GroupRecord
+	var queriedReports []*wire.FailoverReport
+	for _, g := range groups {
+		next := proto.CloneOf(g.record)
+		records = append(records, next)
+		for _, report := range next.Reports {
+			switch store := c.findStore(report.OldOwner); {
+			case !isItemizable(report):
+			case store == nil:
+				report.ItemizationNote = describeLostStore(report)
+			case store == n:
+				queriedReports = append(queriedReports, report)
+				request.Queries = append(request.Queries, &wire.ArchiveQuery{GroupId: next.Id, NewEpoch: report.NewEpoch})
+			}
+		}
+	}
+	if len(queriedReports) > 0 {
+		timeout := pollTimeout + recordTimeout*time.Duration(len(queriedReports))
+		response, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Archive{Archive: request}}, timeout)
+		for index, report := range queriedReports {
+			if err == nil && index < len(response.Archives) && response.Archives[index].IsReady {
+				applyArchive(report, response.Archives[index])
+			}
+		}
+	}
+	for index, next := range records {
+		for _, report := range next.Reports {
+			report.ItemizationNote = c.findItemizationNote(groups[index], report)
+		}
+	}
+	c.commitReports(task, groups, records)
+}
+
+// commitReports commits the changed copies of the groups' records, which are parallel to groups.
+func (c *Coordinator) commitReports(task *eventloop.Task, groups []*group, records []*wire.GroupRecord) {
+	var transactions []quorum.Transaction
+	for index, next := range records {
+		// A conflict would make a recovery start again, so a group that is busy waits for the next plan.
+		if g := groups[index]; !g.isBusy && g.record.Revision == next.Revision && !proto.Equal(g.record, next) {
+			transactions = append(transactions, createGroupPut(next))
+		}
+	}
+	c.commitTransactions(task, transactions...)
+}
+
+func describeLostStore(report *wire.FailoverReport) string {
+	return fmt.Sprintf("the store of node %s was lost, so only the clients know the writes after sequence %d", report.OldOwner.Node, report.Fork)
+}
+
+func applyArchive(report *wire.FailoverReport, archive *wire.ArchivePage) {
+	report.IsComplete, report.LostWriteCount, report.LostBytes = true, archive.WriteCount, archive.ByteCount
+	report.VolumeLosses, report.OwnerCut = archive.VolumeLosses, archive.OwnerCut
+	itemizedStart := archive.Range.GetStart()
+	if archive.Range == nil {
+		itemizedStart = report.LastKnownSequence
+	}
+	report.LastKnownSequence = max(report.LastKnownSequence, archive.Range.GetEnd())
+	isEndUnknown := archive.Range == nil && archive.OwnerCut == nil
+	if itemizedStart > report.Fork || len(report.VoidGuarantees) > 0 && isEndUnknown {
+		report.ItemizationNote = fmt.Sprintf("the failover may have lost confirmed writes after sequence %d, which node %s no longer had as single writes; "+
+			"every write from there to the first one listed is lost too", report.Fork, report.OldOwner.Node)
+		// Both rest on the survival of every confirmed write.
+		report.SurvivedBeforeUnixNanoseconds, report.FlushPreservingVolumeIds = 0, nil
+	}
+}

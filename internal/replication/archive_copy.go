@@ -1,0 +1,116 @@
+package replication
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A drain copies the lost writes that a node keeps to another node. Their sequences belong to another
+// history than that of the destination's replica, so each copy has a store replica of its own.
+
+// getArchiveCopyID returns the store's key of a copy. Group IDs are random, so a collision is as
+// unlikely as one between two groups.
+func (g *group) getArchiveCopyID(newEpoch uint64) store.GroupID {
+	digest := sha256.Sum256(fmt.Appendf(nil, "archive %d %d", uint64(g.id), newEpoch))
+	return store.GroupID(binary.LittleEndian.Uint64(digest[:]))
+}
+
+// findArchiveReplica returns the key of the store replica with the lost writes of a report.
+func (g *group) findArchiveReplica(newEpoch uint64) store.GroupID {
+	if g.metadata.ArchiveCopies[newEpoch] {
+		return g.getArchiveCopyID(newEpoch)
+	}
+	return g.id
+}
+
+// deleteArchiveCopy frees a finished or unfinished copy. The caller saves the metadata.
+func (g *group) deleteArchiveCopy(newEpoch uint64) {
+	if _, exists := g.metadata.ArchiveCopies[newEpoch]; exists {
+		copyID := g.getArchiveCopyID(newEpoch)
+		g.engine.store.DeleteReplica(copyID)
+		delete(g.engine.groups, copyID) // A start loads it as a group without a record.
+		delete(g.metadata.ArchiveCopies, newEpoch)
+	}
+}
+
+func (e *Engine) copyArchives(task *eventloop.Task, request *wire.CopyArchivesRequest) *wire.NodeResponse {
+	return e.runGroupFetches(task, len(request.Copies), func(task *eventloop.Task, index int, budget *fetchBudget) error {
+		return e.copyArchive(task, request.Copies[index], budget)
+	})
+}
+
+func (e *Engine) copyArchive(task *eventloop.Task, request *wire.ArchiveCopy, budget *fetchBudget) error {
+	// With this record adopted, no older assignment can remove the group and its copy.
+	g, newEpoch := e.adoptRecord(request.Record), request.NewEpoch
+	switch {
+	case g == nil || g.metadata.Record.FindReport(newEpoch) == nil:
+		return errReplicaChanged
+	case g.metadata.ArchiveCopies[newEpoch]:
+		return nil
+	case g.isCopyingArchive:
+		return fmt.Errorf("node %s is still copying", e.options.NodeName)
+	}
+	g.isCopyingArchive = true
+	defer func() { g.isCopyingArchive = false }()
+	g.deleteArchiveCopy(newEpoch)
+	g.saveArchiveCopyState(newEpoch, false)
+	source := request.Record.FindReport(newEpoch).FindArchiveHolder().Node
+	if err := g.fetchArchive(task, source, newEpoch, budget); err != nil {
+		return err
+	}
+	g.saveArchiveCopyState(newEpoch, true)
+	return nil
+}
+
+func (g *group) saveArchiveCopyState(newEpoch uint64, isFinished bool) {
+	if g.metadata.ArchiveCopies == nil {
+		g.metadata.ArchiveCopies = map[uint64]bool{}
+	}
+	g.metadata.ArchiveCopies[newEpoch] = isFinished
+	g.saveMetadata()
+}
+
+// fetchArchive appends the source's records to the copy's replica, and then cuts them into its archive.
+func (g *group) fetchArchive(task *eventloop.Task, source string, newEpoch uint64, budget *fetchBudget) error {
+	e, copyID, changeCount := g.engine, g.getArchiveCopyID(newEpoch), g.changeCount
+	var start, end store.Sequence
+	for remainingCount := g.metadata.Record.FindReport(newEpoch).LostWriteCount; remainingCount > 0; {
+		result, err := g.callSource(task, source, &wire.SourceRequest{
+			Operation: wire.SourceOperation_SOURCE_OPERATION_ARCHIVE,
+			After:     uint64(end), Through: newEpoch, MaxBytes: uint32(budget.getRequestBytes()),
+		})
+		if err != nil {
+			return err
+		}
+		e.awaitSpace(task)
+		switch {
+		case g.changeCount != changeCount:
+			return errReplicaChanged
+		case e.isFull():
+			return fmt.Errorf("node %s is full", e.options.NodeName)
+		case len(result.records) == 0:
+			return fmt.Errorf("node %s lacks %d writes after sequence %d", source, remainingCount, end)
+		case end == 0:
+			start = result.records[0].Sequence - 1
+			end = start
+			e.store.AddRange(copyID, store.Range{Start: start, End: start})
+		}
+		for _, record := range result.records {
+			if record.Sequence != end+1 {
+				return fmt.Errorf("node %s sent sequence %d after sequence %d", source, record.Sequence, end)
+			}
+			e.store.AppendRecord(copyID, record)
+			end++
+			if record.Kind != store.KindMarker {
+				remainingCount--
+			}
+		}
+	}
+	e.store.CutReplica(copyID, start, store.Epoch(newEpoch))
+	return nil
+}

@@ -1,0 +1,60 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// checkReportBounds compares the claims that a report makes without the old owner with the model.
+// t is the coordinator that committed the report, on whose wall clock its times are.
+func (s *simulation) checkReportBounds(t *term, old *epochModel) {
+	report := old.report
+	if !report.GetIsLossPossible() {
+		return
+	}
+	getTrueTime := func(unixNanoseconds int64) time.Duration {
+		return s.now - t.GetWallTime().Sub(time.Unix(0, unixNanoseconds))
+	}
+	if report.SurvivedBeforeUnixNanoseconds != 0 && !s.faults.hasInvalidClock && !s.faults.hasHiddenRestore {
+		survivedBefore := getTrueTime(report.SurvivedBeforeUnixNanoseconds)
+		for _, lost := range old.listLostWrites() {
+			s.countPath("lost write compared with the report's lower bound")
+			if lost.acknowledgeTime < survivedBefore {
+				s.reportFailure("%s lost sequence %d, acknowledged at %s, and its report says that all before %s survived",
+					old, lost.sequence, lost.acknowledgeTime, survivedBefore)
+			}
+		}
+	}
+	if report.AcknowledgedUntilUnixNanoseconds != 0 && !s.faults.hasInvalidClock {
+		s.countPath("acknowledgements compared with the report's upper bound")
+		for e := old; e != nil && e.acknowledgedUntil == 0; e = e.previous {
+			e.acknowledgedUntil = getTrueTime(report.AcknowledgedUntilUnixNanoseconds)
+			s.checkLastAcknowledgement(e)
+			if e.previous != nil && e.previous.isVoid() {
+				break // That owner may never have been fenced, as its own report says.
+			}
+		}
+	} else if !old.isVoid() && !s.faults.hasInvalidClock {
+		s.reportFailure("the report of %s has no bound for its last acknowledgement", old)
+	}
+	s.checkFlushClaims(old, old.next.record.Volumes)
+}
+
+// checkLastAcknowledgement runs when the epoch's report is committed, and at each later acknowledgement.
+func (s *simulation) checkLastAcknowledgement(e *epochModel) {
+	if e.acknowledgedUntil != 0 && e.lastAcknowledgeTime > e.acknowledgedUntil && !s.faults.hasInvalidClock {
+		s.reportFailure("%s acknowledged a write at %s, and a report says none after %s", e, e.lastAcknowledgeTime, e.acknowledgedUntil)
+	}
+}
+
+// checkFlushClaims requires the claim for exactly the volumes whose flushes checkNewEpoch has checked.
+func (s *simulation) checkFlushClaims(old *epochModel, volumes []*wire.VolumeRecord) {
+	for _, volume := range volumes {
+		isClaimed := slices.Contains(old.report.FlushPreservingVolumeIds, volume.Id)
+		if expected := volume.IsSynchronous && !old.isVoid(); isClaimed != expected {
+			s.reportFailure("the report of %s claims that volume %s lost no flushed write: %t, expected %t", old, volume.Name, isClaimed, expected)
+		}
+	}
+}
