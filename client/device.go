@@ -15,7 +15,7 @@ import (
 // Request is one asynchronous operation of a Device. The caller sets Command, Offset, Length,
 // OnComplete, and optionally IsFUA. Data is a write's payload, and a read's buffer or nil.
 // The results are Err, Data for a read, Extents for block status, and Epoch and Sequence for a
-// write, trim or write-zeroes.
+// write, trim or write-zeroes. A Device ignores WriteNumber and OldestUnanswered.
 type Request = nbd.Request
 
 // Command is the operation of a Request.
@@ -47,6 +47,9 @@ var (
 	ErrGenerationChanged = errors.New("the volume's generation has changed")
 	// ErrDeviceClosed is the result of every request that is incomplete at Close, or follows it.
 	ErrDeviceClosed = errors.New("the device is closed")
+	// ErrOutcomeUnknown ends a Device whose unanswered writes could take effect twice if it resent them,
+	// because so many other clients have written meanwhile that the owner has discarded their receipts.
+	ErrOutcomeUnknown = nbd.ErrOutcomeUnknown
 	// ErrNoSpace means that a write extends past the end of the volume, or that its store is full.
 	ErrNoSpace = nbd.ErrNoSpace
 	// ErrInvalid means that a request is malformed, or that a read or trim extends past the end.
@@ -58,7 +61,8 @@ var (
 )
 
 // Device performs block I/O on one generation of a volume, wherever its owner is. While no owner
-// answers, requests wait; they are then resent in their original order. It is safe for concurrent use.
+// answers, requests wait; they are then resent in their original order, and each write takes effect
+// once. It is safe for concurrent use.
 type Device struct {
 	client     *Client
 	watcher    *volumeWatcher
@@ -86,6 +90,7 @@ type Device struct {
 	lastDialError error
 	// pending holds each incomplete *deviceRequest, in the order of submission.
 	pending       list.List
+	window        writeWindow
 	lastReplyTime time.Time
 	journal       writeJournal
 	failure       error
@@ -98,6 +103,8 @@ type deviceRequest struct {
 	attempt    Request
 	element    *list.Element
 	submitTime time.Time
+	// minSequence is the lowest sequence that a write can have. It is 0 until the write is first sent.
+	minSequence uint64
 }
 
 // OpenDevice connects to the present generation of the volume name. ctx, or the client's retry
@@ -208,9 +215,8 @@ func (d *Device) enqueueRequest(request *Request) error {
 		return ErrQueueFull
 	}
 	pending.element = d.pending.PushBack(pending)
-	if d.connection != nil {
-		d.connection.SubmitRequest(&pending.attempt)
-	}
+	d.window.addRequest(pending)
+	d.sendRequests()
 	return nil
 }
 
@@ -261,7 +267,9 @@ func (r *deviceRequest) handleReply(attempt *Request) {
 		d.mutex.Unlock()
 		return
 	}
+	d.window.removeRequest(r)
 	d.pending.Remove(r.element)
+	d.sendRequests()
 	d.lastReplyTime = now
 	if attempt.Err == nil && attempt.Command.IsModification() {
 		d.journal.recordWrite(attempt, now)

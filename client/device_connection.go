@@ -49,6 +49,9 @@ func (d *Device) followOwner() {
 			time.Sleep(minReconnectDelay - time.Since(startTime))
 		} else {
 			d.mutex.Lock()
+			if errors.Is(err, ErrOutcomeUnknown) {
+				d.failDevice(err)
+			}
 			if ctx.Err() == nil || d.lastDialError == nil {
 				d.lastDialError = err
 			}
@@ -64,11 +67,13 @@ func (d *Device) dialOwner(ctx context.Context, uri, ownerName string, connectio
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	connection, err := nbd.DialExport(ctx, uri, nbd.DialOptions{
-		TLSConfig:        d.client.network.GetNBDClientTLSConfig(ownerName),
-		SessionID:        d.sessionID,
-		ConnectionNumber: connectionNumber,
-		UseBlockStatus:   true,
-		UsesReactor:      d.client.usesReactor,
+		TLSConfig:         d.client.network.GetNBDClientTLSConfig(ownerName),
+		SessionID:         d.sessionID,
+		ConnectionNumber:  connectionNumber,
+		UseWriteNumbers:   true,
+		MinResentSequence: d.getMinResentSequence(),
+		UseBlockStatus:    true,
+		UsesReactor:       d.client.usesReactor,
 	})
 	if err != nil {
 		return nil, err
@@ -98,9 +103,8 @@ func (d *Device) useConnection(ctx context.Context, connection *nbd.Client) {
 			close(d.connected)
 		}
 		d.connection, d.sizeBytes, d.lastReplyTime = connection, connection.GetInfo().SizeBytes, time.Now()
-		for element := d.pending.Front(); element != nil; element = element.Next() {
-			connection.SubmitRequest(&element.Value.(*deviceRequest).attempt)
-		}
+		d.window.firstUnsent = d.pending.Front()
+		d.sendRequests()
 	}
 	d.mutex.Unlock()
 
@@ -177,6 +181,7 @@ func (d *Device) applyVolume(volume *epochvolv1.Volume) {
 			ErrGenerationChanged, volume.GetEpoch(), d.name))
 	case volume.GetEpoch() >= d.epoch:
 		d.journal.pruneConfirmed(volume.GetConfirmedSequence())
+		d.window.observeSequence(volume.GetConfirmedSequence())
 		hasMoved := volume.GetEpoch() != d.epoch || volume.GetUri() != d.uri
 		// A server fixes a connection's size in the handshake.
 		hasGrown := d.connection != nil && volume.GetIsServing() && volume.GetSizeBytes() > d.sizeBytes

@@ -89,7 +89,8 @@ func (e export) SubmitRequest(request *nbd.Request) {
 	sendReply := request.OnComplete
 	request.OnComplete = func(request *nbd.Request) {
 		// An error reply would claim that the write has no effect, which is unknown.
-		if errors.Is(request.Err, client.ErrGenerationChanged) || errors.Is(request.Err, client.ErrDeviceClosed) {
+		if errors.Is(request.Err, client.ErrGenerationChanged) || errors.Is(request.Err, client.ErrDeviceClosed) ||
+			errors.Is(request.Err, client.ErrOutcomeUnknown) {
 			request.Err = nbd.ErrDisconnected
 		}
 		sendReply(request)

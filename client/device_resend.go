@@ -1,0 +1,94 @@
+package client
+
+import "container/list"
+
+// maxWriteWindowCount bounds the writes from the oldest unanswered one to the newest sent one, and so
+// the receipts that each replica keeps for one device. It is twice what an owner executes at a time.
+const maxWriteWindowCount = 2048
+
+// writeWindow numbers a device's writes, trims and write-zeroes, so that an owner recognizes those
+// that it gets again. Its elements are those of Device.pending, and Device.mutex guards it.
+type writeWindow struct {
+	lastNumber uint64
+	// oldestWrite is the first pending write, or nil.
+	oldestWrite *deviceRequest
+	// firstUnsent is the first request that the present connection has not been given, or nil.
+	firstUnsent *list.Element
+	// knownSequence is in the log, so a write that has not been sent yet gets a higher one.
+	knownSequence uint64
+}
+
+// addRequest is called once request is the last pending one.
+func (w *writeWindow) addRequest(request *deviceRequest) {
+	request.attempt.WriteNumber, request.attempt.OldestUnanswered = 0, 0
+	if w.firstUnsent == nil {
+		w.firstUnsent = request.element
+	}
+	if !request.attempt.Command.IsModification() {
+		return
+	}
+	w.lastNumber++
+	request.attempt.WriteNumber = w.lastNumber
+	if w.oldestWrite == nil {
+		w.oldestWrite = request
+	}
+}
+
+// removeRequest is called for an answered request while it is still in the pending list.
+func (w *writeWindow) removeRequest(request *deviceRequest) {
+	w.observeSequence(request.attempt.Sequence)
+	if request != w.oldestWrite {
+		return
+	}
+	w.oldestWrite = nil
+	for element := request.element.Next(); element != nil; element = element.Next() {
+		if next := element.Value.(*deviceRequest); next.attempt.WriteNumber != 0 {
+			w.oldestWrite = next
+			return
+		}
+	}
+}
+
+func (w *writeWindow) observeSequence(sequence uint64) {
+	w.knownSequence = max(w.knownSequence, sequence)
+}
+
+// takeUnsent returns the next request to send, or nil if there is none or the window is full.
+func (w *writeWindow) takeUnsent() *Request {
+	if w.firstUnsent == nil {
+		return nil
+	}
+	request := w.firstUnsent.Value.(*deviceRequest)
+	if number := request.attempt.WriteNumber; number != 0 {
+		oldestNumber := w.oldestWrite.attempt.WriteNumber
+		if number-oldestNumber >= maxWriteWindowCount {
+			return nil
+		}
+		request.attempt.OldestUnanswered = oldestNumber
+		if request.minSequence == 0 {
+			request.minSequence = w.knownSequence + 1
+		}
+	}
+	w.firstUnsent = w.firstUnsent.Next()
+	return &request.attempt
+}
+
+// sendRequests gives the connection, in order, what the window permits. It requires d.mutex.
+func (d *Device) sendRequests() {
+	if d.connection == nil {
+		return
+	}
+	for attempt := d.window.takeUnsent(); attempt != nil; attempt = d.window.takeUnsent() {
+		d.connection.SubmitRequest(attempt)
+	}
+}
+
+// getMinResentSequence returns nbd.DialOptions.MinResentSequence for the next connection.
+func (d *Device) getMinResentSequence() uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.window.oldestWrite == nil {
+		return 0
+	}
+	return d.window.oldestWrite.minSequence
+}
