@@ -108,11 +108,7 @@ func (a *application) printDrill(drill *epochvolv1.UpdateDrillResponse) error {
 	if err := a.printFields(fields); err != nil {
 		return err
 	}
-	a.printLine("\nTo write to the copy, create a local overlay:")
-	for _, name := range names {
-		a.printLine("  qemu-img create -f qcow2 -F raw -b %s %s", quoteShellArgument(drill.GetUris()[name]), quoteShellArgument(name+"-drill.qcow2"))
-	}
-	return nil
+	return a.printOverlayCommands(drill.GetUris())
 }
 
 func quoteShellArgument(argument string) string {

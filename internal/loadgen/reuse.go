@@ -28,7 +28,7 @@ func (r *Run) checkReusedVolumes(ctx context.Context) error {
 			if err != nil {
 				return fmt.Errorf("inspect the existing volume %s: %w", v.name, err)
 			} else if content == history.ContentCorrupt {
-				return fmt.Errorf("volume %s holds data that no benchmark wrote; delete it or choose another prefix", v.name)
+				return fmt.Errorf("volume %s holds data that no benchmark wrote; choose another prefix", v.name)
 			}
 			return nil
 		})

@@ -514,6 +514,24 @@
     - file: internal/replication/lease.go
       old: "\t\tp.engine.closeLink(p.sender.link)\n"
       new: ""
+- name: rebuild-advised-without-proof
+  rule: A rebuild is advised only if a majority confirms that the quorum lacks a node's revision
+  edits:
+    - file: internal/coordinator/advice.go
+      old: "outcome.Err == nil && outcome.Revision < nodeRevision"
+      new: "outcome.Err == nil"
+- name: promotion-advised-after-timeout
+  rule: A promotion is advised only if every absent replica is known to be lost
+  edits:
+    - file: internal/coordinator/advice.go
+      old: "len(awaited) > 0"
+      new: "false"
+- name: serving-before-resize
+  rule: A resized volume is listed as serving only once its owner has the size
+  edits:
+    - file: internal/coordinator/admin_listing.go
+      old: " && status.Version >= g.volumesVersion"
+      new: ""
 - name: term-not-recorded
   rule: A coordinator records its term before its first change
   edits:

@@ -1,0 +1,1 @@
+epochvol volume create db-1 --size 1GiB --region east
