@@ -203,7 +203,7 @@
   rule: A group acknowledges nothing at a lag of 3 s
   edits:
     - file: internal/replication/budget.go
-      old: "case o.getLag(now) >= maxLag:"
+      old: "case o.getLag(now) >= flow.StallTimeout:"
       new: "case false:"
 
 # The waits for a disk or a follower.
@@ -428,17 +428,43 @@
       new: "isAnswered"
 - name: unreachable-link-exposes
   rule: The link to an unreachable follower exposes nothing
-  edits:
-    - file: internal/replication/budget.go
-      old: "s.peer.isReachable(now) && "
-      new: ""
-- name: exposure-behind-backlog
-  rule: A link with a long backlog exposes nothing more
   package: ./internal/replication
   edits:
     - file: internal/replication/budget.go
-      old: " && !s.peer.sender.hasLongBacklog()"
+      old: "!p.isReachable(now) || "
       new: ""
+- name: exposure-behind-backlog
+  rule: Unacknowledged bytes in flight count against the budget
+  package: ./internal/replication/flow
+  edits:
+    - file: internal/replication/flow/budget.go
+      old: "l.GetInFlightBytes() + l.load.UnsentBytes"
+      new: "l.load.ExposedBytes"
+- name: long-budget
+  rule: The budget survives a fall of the bandwidth to a sixteenth
+  edits:
+    - file: internal/replication/flow/limits.go
+      old: "BudgetTime = "
+      new: "BudgetTime = 2 * "
+- name: minimum-budget-for-each-link
+  rule: The links of a node share the minimum budget
+  package: ./internal/replication/flow
+  edits:
+    - file: internal/replication/flow/budget.go
+      old: "max(budgetBytes, l.getMinBudgetBytes())"
+      new: "max(budgetBytes, MinBudgetBytes)"
+- name: unanswered-write-is-lag
+  rule: An inherited write counts as lag only if it was answered
+  edits:
+    - file: internal/replication/lag.go
+      old: "min(o.inheritedMark.sequence, o.acknowledged)"
+      new: "o.acknowledged"
+- name: restart-hides-breach
+  rule: A restarted owner knows which of its overdue writes were answered
+  edits:
+    - file: internal/replication/lag.go
+      old: "o.saveReplyMark(now)"
+      new: "_ = o"
 - name: no-stream-read-timeout
   rule: A quorum member replaces a silent stream
   package: ./internal/quorum
@@ -632,25 +658,25 @@
   rule: A session with a large backlog stays open through a stall
   edits:
     - file: internal/replication/sender.go
-      old: "s.exposedBytes <= maxBurstBytes && "
+      old: "s.flow.GetExposedBytes() <= flow.MinBudgetBytes && "
       new: ""
 - name: unreliable-link-exposes
-  rule: A saturated link that has stalled exposes nothing
+  rule: A link that has stalled has no minimum budget
   edits:
-    - file: internal/replication/budget.go
-      old: "!s.isOverloaded(now) && "
+    - file: internal/replication/flow/budget.go
+      old: "!l.IsSuspended(now) && "
       new: ""
-- name: overload-ends-with-saturation
-  rule: An overloaded link exposes nothing in the next burst either
+- name: suspension-ends-with-stall
+  rule: A link that has stalled has no minimum budget in the next burst either
   edits:
-    - file: internal/replication/sender.go
-      old: "now + overloadDuration"
-      new: "now + 2*tickInterval"
+    - file: internal/replication/flow/budget.go
+      old: "contactTime+suspensionTime"
+      new: "contactTime+StallTimeout"
 - name: witness-exposes-overload
-  rule: The witness's link exposes nothing of a load that overloads the standby's
+  rule: The witness's link has no minimum budget for a load that stalls the standby's
   edits:
-    - file: internal/replication/budget.go
-      old: " && !s.owner.standby.isOverloaded(now)"
+    - file: internal/replication/flow/budget.go
+      old: " && !write.IsStandbySuspended"
       new: ""
 - name: witness-stops-with-backlog
   rule: The witness gets the log until the writes on its budget are confirmed
@@ -668,7 +694,7 @@
   rule: The window of a link that is not saturated never holds back acknowledged writes
   edits:
     - file: internal/replication/sender.go
-      old: "max(windowBytes, s.exposedBytes)"
+      old: "max(windowBytes, s.flow.GetExposedBytes())"
       new: "max(windowBytes, 0)"
 - name: released-ranges-counted
   rule: A witness counts as empty from the sending of its release on
