@@ -109,6 +109,9 @@ func (c *Coordinator) RemoveNode(task *eventloop.Task, request *epochvolv1.Remov
 		if err := c.checkLostWritesMoved(n, request.AbandonLostWrites); err != nil {
 			return nil, err
 		}
+		if err := c.checkReadersClosed(n); err != nil {
+			return nil, err
+		}
 		floorsKey, removedKey := quorum.TableFloors.GetKey(request.Name), quorum.TableRemovedNodes.GetKey(request.Name)
 		guard = joinTransactions(guard, createPut(removedKey, c.names[removedKey].revision, &wire.NameRecord{
 			LastGeneration: n.record.Incarnation, RemovedStore: &wire.FloorRecord{StoreId: n.record.StoreId, StorePosition: n.getStorePosition(), RemovedProcessId: n.record.ProcessId},

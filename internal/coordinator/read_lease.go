@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
@@ -19,10 +20,27 @@ func (c *Coordinator) grantReadLease(n *node, request *wire.ReadLease) {
 			return
 		}
 		lease := proto.CloneOf(request)
-		lease.RequiredRevision = c.snapshotRevision
-		for _, revision := range n.changedGroups {
-			lease.RequiredRevision = max(lease.RequiredRevision, revision)
-		}
+		lease.RequiredRevision = c.getRequiredRevision(n)
 		n.readLease = lease
 	})
+}
+
+// getRequiredRevision returns the revision from which n has every change of its groups.
+func (c *Coordinator) getRequiredRevision(n *node) int64 {
+	required := c.snapshotRevision
+	for _, revision := range n.changedGroups {
+		required = max(required, revision)
+	}
+	return required
+}
+
+// checkReadersClosed refuses the removal of a drained node that may still serve a snapshot or a drill,
+// since no deletion waits for a removed node.
+func (c *Coordinator) checkReadersClosed(n *node) error {
+	isLeaseExpired := c.getTime()-max(n.replyTime, c.snapshotTime) >= wire.ReadLeaseWait
+	isLeaseUnused := n.status != nil && n.status.ReadLeaseRequest == nil
+	if isLeaseExpired || isLeaseUnused || c.hasApplied(n, c.getRequiredRevision(n)) {
+		return nil
+	}
+	return createError(connect.CodeUnavailable, "node %s may still serve a snapshot or a drill", n.record.Name)
 }

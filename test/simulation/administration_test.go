@@ -69,6 +69,7 @@ var administrationActions = []administrationAction{
 	},
 	(*simulation).addVolumeToGroup,
 	(*simulation).deleteAndReuseName,
+	(*simulation).deleteBehindPartition,
 	(*simulation).checkListing,
 	func(s *simulation, task *eventloop.Task, _ *groupModel, volume string) error {
 		_, err := callAdmin(s, task, (*coordinator.Coordinator).ResizeVolume, &epochvolv1.ResizeVolumeRequest{Name: volume, SizeBytes: s.chooseVolumeSize(maxVolumeBlocks)})

@@ -43,8 +43,6 @@ type connection struct {
 	isClosed       bool
 	// snapshotID is 0 unless the export is a snapshot.
 	snapshotID uint64
-	// isDisconnected is true once the node has ended the connection. The NBD server drops later replies.
-	isDisconnected bool
 }
 
 // operation is one NBD request.
@@ -148,7 +146,7 @@ func (s *simulation) openExport(n *node, g *groupModel, volume *wire.VolumeRecor
 	}
 	s.clients.connections = append(s.clients.connections, c)
 	i.PostCallback(func() {
-		i.engine.OpenExport(name, replication.Client{}, func() { c.isClosed, c.isDisconnected = true, true }, func(export *replication.Export, err error) {
+		i.engine.OpenExport(name, replication.Client{}, func() { c.isClosed = true }, func(export *replication.Export, err error) {
 			if errors.Is(err, nbd.ErrExportRefused) {
 				s.countPath("outdated export name refused")
 			}

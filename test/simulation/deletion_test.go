@@ -163,6 +163,34 @@ func TestStaleCoordinatorGrantsNoReadLease(t *testing.T) {
 	})
 }
 
+// The former standby never learns that the record has dropped it.
+func TestDeletionFencesDrillOnFormerStandby(t *testing.T) {
+	for _, step := range []string{"none", "election", "node removal"} {
+		t.Run(step, func(t *testing.T) {
+			runScenario(t, 2, time.Minute, func(c *scenario) {
+				reader := c.connectToNewDrill()
+				isDropped := func() bool { return c.group.record.FindFollower(c.standby.name) == nil }
+				c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool {
+					return to == c.standby && isDropped()
+				}
+				c.drainNode(c.standby)
+				c.waitUntilTrue("the standby is dropped", isDropped)
+				switch step {
+				case "election":
+					c.electLeader(0)
+				case "node removal":
+					requireCommand(c, (*coordinator.Coordinator).RemoveNode,
+						&epochvolv1.RemoveNodeRequest{Name: c.standby.name})
+				}
+				c.deleteVolume("first")
+				c.requireNoAnswer(reader)
+				c.addRemovedNode(c.task, c.standby)
+				c.restartNode(c.standby)
+			})
+		})
+	}
+}
+
 func TestOwnerServesSnapshotWithoutQuorum(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		reader := c.connectToNewSnapshot()
@@ -228,10 +256,44 @@ func (s *simulation) checkNotDeleted(o *operation) {
 		return e.isVoid() && (e == c.epoch || c.isPinned && e.number > c.epoch.number)
 	})
 	switch {
-	case !isDeleted || c.isDisconnected:
+	case !isDeleted:
+	case c.isClosed: // The NBD server drops a reply that follows the end of its connection.
 	case s.faults.hasInvalidClock || isVoid:
 		s.countPath("reply after the deletion, within a documented limit")
 	default:
 		s.reportFailure("node %s answered %s after its deletion", c.instance.name, o)
 	}
+}
+
+// deleteBehindPartition deletes a volume or a new snapshot under reads,
+// while the owner or the standby hears no controller.
+func (s *simulation) deleteBehindPartition(task *eventloop.Task, g *groupModel, name string) error {
+	if s.createSnapshot(task, g, name) == nil {
+		_ = s.runDrill(task, g, name) // The deletion follows even without a drill.
+	}
+	owner, snapshot := s.findNode(g.record.Owner.Node), chooseItem(s, g.record.Snapshots...)
+	if !s.faults.isActive || s.findVolumeID(name) == "" {
+		return nil
+	}
+	if snapshot != nil {
+		s.openSnapshot(owner, g, g.record.Volumes[0], snapshot)
+	}
+	n := chooseItem(s, owner, s.findNode(chooseItem(s, g.record.ListNodes()...)))
+	s.blockTraffic(s.chooseDuration(0, 10*time.Second), func(from, to host) bool {
+		return to == n.host && from == getControllerHost(from.region)
+	})
+	s.triggerFault()
+	var err error
+	if snapshot != nil && s.hasChance(50) {
+		err = callWithCopies(s, task, (*coordinator.Coordinator).DeleteSnapshot,
+			&epochvolv1.DeleteSnapshotRequest{RequestId: s.random.Uint64(), Target: name, Name: snapshot.Name})
+	} else {
+		err = s.deleteAndReuseName(task, g, name)
+	}
+	for _, c := range s.clients.connections {
+		if c.group == g && c.isUsable() {
+			s.submitFullRead(c)
+		}
+	}
+	return err
 }

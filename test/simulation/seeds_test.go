@@ -43,6 +43,7 @@ var requiredPaths = []string{
 	"ambiguous transaction committed", "stale coordinator committed", "transaction conflict", "leader change",
 	"power loss inside a disk operation", "store failure", "disk restored", "new store ID", "write refused for lack of space",
 	"garbage collection relocated data", "durability probe", "synchronous reply", "snapshot read", "drill read", "group deleted", "node removed",
+	"deletion sealed on a follower", "deleted name reused", "listing checked", "delayed copy of a request answered",
 	"quorum rebuilt",
 	"lost write compared with the report's lower bound", "acknowledgements compared with the report's upper bound",
 }
