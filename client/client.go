@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,8 @@ type Client struct {
 	preferredIndex atomic.Int32
 	retryTimeout   time.Duration
 	usesReactor    bool
+	// The keys of lossUploads are the *lossUpload values in progress.
+	lossUploads sync.Map
 }
 
 type controllerEndpoint struct {
@@ -104,8 +107,10 @@ func NewClient(cluster *config.Cluster, options ...Option) (*Client, error) {
 	return c, nil
 }
 
-// Close releases the idle connections to the controllers.
+// Close waits until the devices that a failover has ended have added their lost writes to its
+// report, and releases the idle connections to the controllers.
 func (c *Client) Close() {
+	c.waitForLossUploads()
 	for _, controller := range c.controllers {
 		controller.httpClient.CloseIdleConnections()
 	}

@@ -172,11 +172,11 @@ func (d *Device) applyVolume(volume *epochvolv1.Volume) {
 	case volume.GetGeneration() < d.generation:
 	case volume.GetGeneration() > d.generation:
 		// This case precedes pruning: the new generation reuses the sequences of the lost writes.
-		d.journal.collectLostWrites(volume.GetForks())
+		d.reportLostWrites(volume.GetForks())
 		d.failDevice(fmt.Errorf("%w: volume %q went from generation %d to %d, in region %s",
 			ErrGenerationChanged, d.name, d.generation, volume.GetGeneration(), volume.GetRegion()))
 	case volume.GetEpoch() > d.epoch && d.journal.hasLostWrite(volume.GetForks()):
-		d.journal.collectLostWrites(volume.GetForks())
+		d.reportLostWrites(volume.GetForks())
 		d.failDevice(fmt.Errorf("%w: epoch %d of volume %q lacks acknowledged writes, although the cluster reports no loss: a disk was restored from a backup",
 			ErrGenerationChanged, volume.GetEpoch(), d.name))
 	case volume.GetEpoch() >= d.epoch:

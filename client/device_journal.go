@@ -59,6 +59,8 @@ type writeJournal struct {
 
 	lostWrites      []LostWrite
 	hasUnlistedLoss bool
+	// upload is nil until lostWrites is final.
+	upload *lossUpload
 }
 
 func (j *writeJournal) recordWrite(request *Request, now time.Time) {

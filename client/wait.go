@@ -221,9 +221,13 @@ func (c *Client) waitUntilRolesRemoved(ctx context.Context, name string, reportP
 			return Progress{}, err
 		}
 		roleCount := int(node.GetOwnerCount() + node.GetStandbyCount() + node.GetWitnessCount() + node.GetMirrorCount())
+		roleCount += int(node.GetLostWriteListCount())
 		maxRoleCount = max(maxRoleCount, roleCount)
 		detail := fmt.Sprintf("%s has %d owner, %d standby, %d witness and %d mirror roles",
 			name, node.GetOwnerCount(), node.GetStandbyCount(), node.GetWitnessCount(), node.GetMirrorCount())
+		if listCount := node.GetLostWriteListCount(); listCount > 0 {
+			detail += fmt.Sprintf(", and the lost writes of %d groups", listCount)
+		}
 		if node.GetBlockedReason() != "" {
 			detail += ", and " + node.GetBlockedReason()
 		}

@@ -29,7 +29,7 @@ func newAttachCommand(app *application) *cobra.Command {
 		Short: "Serve a volume on a local NBD address that follows its owner",
 		Long: "attach prints a local NBD URI and serves the volume there until it is interrupted. A move, a restart or a\n" +
 			"lossless failover only pauses I/O. After a failover that may have lost writes, attach disconnects its\n" +
-			"clients, lists the lost writes that it had acknowledged, and exits with an error.",
+			"clients, lists the lost writes that it had acknowledged, adds them to the failover's report, and exits with an error.",
 		Example: "  epochvol attach db-1 --listen 127.0.0.1:10809\n  epochvol attach db-1 --listen /run/epochvol/db-1.sock",
 		Args:    requireArguments(1),
 	}
@@ -75,7 +75,8 @@ func (a *application) attachVolume(ctx context.Context, name, address string, is
 	err = attach.ServeDevice(ctx, device, listener, slog.New(slog.NewTextHandler(a.stderr, nil)))
 	if errors.Is(err, client.ErrGenerationChanged) {
 		err = fmt.Errorf("%w; discard the caches of its clients (reboot or remount) before attaching it again", err)
-		return errors.Join(err, a.printAttachLossReport(device, isJSON))
+		printError := a.printAttachLossReport(device, isJSON)
+		return errors.Join(err, printError, device.WaitUntilLossReported(ctx))
 	}
 	return err
 }

@@ -2,11 +2,14 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/client"
@@ -41,22 +44,23 @@ func newFailoverListCommand(app *application) *cobra.Command {
 		return app.printTable(
 			[]string{"VOLUME", "OLD EPOCH", "NEW EPOCH", "FROM", "TO", "REASON", "LAST SURVIVING", "STATE", "LOST WRITES", "DETECTED"},
 			formatRows(response.GetFailovers(), func(report *epochvolv1.Failover) []string {
-				lostWriteCount := unknownCell
-				if !report.GetIsLossPossible() || isLossItemized(report) {
-					lostWriteCount = formatInteger(report.GetLostWriteCount())
-				}
 				return []string{
 					report.GetVolume(), formatInteger(report.GetOldEpoch()), formatInteger(report.GetNewEpoch()), report.GetOldRegion(), report.GetNewRegion(),
-					report.GetReason(), formatInteger(report.GetLastSurvivingSequence()), report.GetState(), lostWriteCount, formatTimestamp(report.GetDetectedTime()),
+					report.GetReason(), formatInteger(report.GetLastSurvivingSequence()), report.GetState(), formatLostWriteCount(report), formatTimestamp(report.GetDetectedTime()),
 				}
 			}))
 	})
 	return command
 }
 
-// isLossItemized reports whether the report's lost writes are all of them.
-func isLossItemized(report *epochvolv1.Failover) bool {
-	return report.GetState() == failoverStateComplete && report.GetItemizationNote() == ""
+func formatLostWriteCount(report *epochvolv1.Failover) string {
+	switch {
+	case !report.GetIsLossPossible() || report.LostWriteCount != nil:
+		return formatInteger(report.GetLostWriteCount())
+	case report.MinLostWriteCount != nil:
+		return "at least " + formatInteger(report.GetMinLostWriteCount())
+	}
+	return unknownCell
 }
 
 func addEpochFlag(command *cobra.Command) *uint64 {
@@ -82,9 +86,9 @@ func findFailover(ctx context.Context, admin *client.Client, name string, newEpo
 	return nil, fmt.Errorf("volume %s has no failover report with new epoch %d; its reports have the new epochs %s", name, newEpoch, summarizeNames(epochs, len(epochs)))
 }
 
-// visitLostWrites calls visitWrite for each itemized write of report. An open or lossless report has none.
+// visitLostWrites calls visitWrite for each write that report lists.
 func visitLostWrites(ctx context.Context, admin *client.Client, report *epochvolv1.Failover, includeData bool, visitWrite func(*epochvolv1.LostWrite) error) error {
-	if report.GetState() != failoverStateComplete || report.GetLostWriteCount() == 0 {
+	if !report.GetHasSavedWrites() && report.GetLostWriteCount() == 0 && report.MinLostWriteCount == nil {
 		return nil
 	}
 	for lostWrite, err := range admin.IterateLostWrites(ctx, report.GetVolume(), report.GetNewEpoch(), includeData) {
@@ -114,21 +118,27 @@ func newFailoverShowCommand(app *application) *cobra.Command {
 			lostWrites = append(lostWrites, lostWrite)
 			return nil
 		})
-		if err != nil {
+		switch {
+		case err != nil && *isJSON:
 			return err
-		}
-		if *isJSON {
+		case err != nil:
+			return errors.Join(app.printFailover(report), err) // The summary needs no node.
+		case *isJSON:
 			return app.printJSON(append(convertMessage(report), jsonMember{"lost_writes", convertMessages(lostWrites)}))
 		}
 		if err := app.printFailover(report); err != nil || len(lostWrites) == 0 {
 			return err
 		}
 		app.printLine("")
-		return app.printTable([]string{"SEQUENCE", "EPOCH", "KIND", "OFFSET", "LENGTH", "CRC32C", "TIME"},
+		return app.printTable([]string{"SEQUENCE", "EPOCH", "KIND", "OFFSET", "LENGTH", "CRC32C", "TIME", "SOURCE"},
 			formatRows(lostWrites, func(lostWrite *epochvolv1.LostWrite) []string {
+				checksum := fmt.Sprintf("%08x", lostWrite.GetChecksum())
+				if lostWrite.GetSource() == "client" {
+					checksum = unknownCell
+				}
 				return []string{
 					formatInteger(lostWrite.GetSequence()), formatInteger(lostWrite.GetEpoch()), lostWrite.GetKind(), formatInteger(lostWrite.GetOffset()),
-					formatInteger(lostWrite.GetLength()), fmt.Sprintf("%08x", lostWrite.GetChecksum()), formatTimestamp(lostWrite.GetTime()),
+					formatInteger(lostWrite.GetLength()), checksum, formatTimestamp(lostWrite.GetTime()), lostWrite.GetSource(),
 				}
 			}))
 	})
@@ -137,7 +147,7 @@ func newFailoverShowCommand(app *application) *cobra.Command {
 
 func (a *application) printFailover(report *epochvolv1.Failover) error {
 	state := report.GetState()
-	if state != failoverStateComplete {
+	if state != failoverStateComplete && report.GetItemizationNote() == "" {
 		state += " (the lost writes are itemized when " + report.GetOldNode() + " returns)"
 	}
 	fields := [][2]string{
@@ -149,32 +159,57 @@ func (a *application) printFailover(report *epochvolv1.Failover) error {
 		{"Last surviving sequence", formatInteger(report.GetLastSurvivingSequence())},
 		{"Last surviving write", formatTimestamp(report.GetLastSurvivingWriteTime())},
 		{"Lost", describeLoss(report)},
+	}
+	fields = append(fields, describeLossBounds(report)...)
+	fields = append(fields, [][2]string{
 		{"Note", report.GetItemizationNote()},
 		{"Last contact", formatTimestamp(report.GetLastContactTime())},
 		{"Detected", formatTimestamp(report.GetDetectedTime())},
 		{"Sealed", formatTimestamp(report.GetSealedTime())},
 		{"Fetched", formatTimestamp(report.GetFetchedTime())},
-	}
+	}...)
 	for _, guarantee := range report.GetVoidGuarantees() {
 		fields = append(fields, [2]string{"Void guarantee", guarantee})
 	}
 	return a.printFields(fields)
 }
 
+// describeLossBounds returns the fields with what is known without the old owner.
+func describeLossBounds(report *epochvolv1.Failover) [][2]string {
+	if !report.GetIsLossPossible() {
+		return nil
+	}
+	survived, acknowledged, flushed := unknownCell, unknownCell, "may be lost"
+	if bound := report.GetSurvivedBeforeTime(); bound != nil {
+		survived = "every write acknowledged before " + formatTimestamp(bound)
+	}
+	if bound := report.GetAcknowledgedUntilTime(); bound != nil {
+		// The format truncates, and an upper bound must be rounded up.
+		roundedUp := timestamppb.New(bound.AsTime().Add(time.Millisecond - 1))
+		acknowledged = "no write after " + formatTimestamp(roundedUp)
+	}
+	if report.GetAreFlushedWritesPreserved() || report.LostWriteCount != nil && *report.LostWriteCount == 0 {
+		flushed = "none was lost"
+	}
+	return [][2]string{{"Survived", survived}, {"Old owner acknowledged", acknowledged}, {"Flushed writes", flushed}}
+}
+
 // describeLoss never states a count that the report does not establish.
 func describeLoss(report *epochvolv1.Failover) string {
-	if !report.GetIsLossPossible() {
+	switch {
+	case !report.GetIsLossPossible():
 		return "no acknowledged write"
-	}
-	if isLossItemized(report) && report.GetLostWriteCount() == 0 {
+	case report.GetLostWriteCount() > 0:
+		return fmt.Sprintf("%s (%s)", formatQuantity(report.GetLostWriteCount(), "write"), humanize.IBytes(report.GetLostBytes()))
+	case report.LostWriteCount != nil:
 		return "no write"
 	}
-	if isLossItemized(report) {
-		return fmt.Sprintf("%s (%s), including any other volume of its group", formatQuantity(report.GetLostWriteCount(), "write"), humanize.IBytes(report.GetLostBytes()))
-	}
-	text := fmt.Sprintf("any write after sequence %d", report.GetLastSurvivingSequence())
+	text := fmt.Sprintf("any write after sequence %d; the count is %s", report.GetLastSurvivingSequence(), formatLostWriteCount(report))
 	if report.GetLastKnownSequence() > report.GetLastSurvivingSequence() {
 		text += fmt.Sprintf("; sequences up to %d are known to have existed", report.GetLastKnownSequence())
+	}
+	if clientCount := report.GetReportingClientCount(); clientCount > 0 {
+		text += "; with the list of " + formatQuantity(clientCount, "client")
 	}
 	return text
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,7 +30,7 @@ func newFailoverExportCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use: "export NAME --dir DIRECTORY", Short: "Save the data of a volume's lost writes",
 		Long: "Writes the lost writes' bytes to " + exportDataFileName + ", and the report with each write's position to " + exportManifestFileName + ".\n" +
-			"The report must be complete. The volume is not changed.",
+			"The old owner must have returned. The volume is not changed.",
 		Args: requireNames("volume", 1, 1), ValidArgsFunction: app.completeVolumeNames,
 	}
 	outputDirectory := command.Flags().String("dir", "", "output `directory`, which must be empty or absent (required)")
@@ -40,9 +41,10 @@ func newFailoverExportCommand(app *application) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if report.GetState() != failoverStateComplete {
-			return fmt.Errorf("the report of volume %s with new epoch %d is %s: its lost writes are available once node %s has returned",
-				report.GetVolume(), report.GetNewEpoch(), report.GetState(), report.GetOldNode())
+		if report.GetState() != failoverStateComplete && !report.GetHasSavedWrites() {
+			reason := cmp.Or(report.GetItemizationNote(), "its lost writes are available once node "+report.GetOldNode()+" has returned")
+			return fmt.Errorf("the report of volume %s with new epoch %d is %s: %s",
+				report.GetVolume(), report.GetNewEpoch(), report.GetState(), reason)
 		}
 		if err := app.exportLostWrites(ctx, admin, report, *outputDirectory); err != nil {
 			return fmt.Errorf("export lost writes of volume %s: %w", report.GetVolume(), err)

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 )
 
@@ -44,6 +46,22 @@ func TestFailoverReports(t *testing.T) {
 	answerCall[epochvolv1.ListFailoversRequest](mock, &epochvolv1.ListFailoversResponse{})
 	mock.expectJSON("failover list", "[]")
 	mock.expectFailure("failover show db", "no failover report")
+}
+
+func TestOpenReportShowsWhatIsKnown(t *testing.T) {
+	mock := startClusterWithFailovers(t, &epochvolv1.LostWrite{Sequence: 42, Offset: 8192, Kind: "unknown", Source: "client"})
+	mock.expectJSON("failover show db", `"lost_write_count":null,"lost_bytes":null`, `"survived_before_time":null`, `"min_lost_write_count":null`)
+	mock.expectSuccess("failover show db", "the count is unknown", "may be lost")
+	answerCall[epochvolv1.ListFailoversRequest](mock, &epochvolv1.ListFailoversResponse{Failovers: []*epochvolv1.Failover{{
+		Volume: "db", NewEpoch: 2, State: "open", IsLossPossible: true, AreFlushedWritesPreserved: true,
+		MinLostWriteCount: new(uint64(1)), ReportingClientCount: 1,
+		SurvivedBeforeTime:    &timestamppb.Timestamp{Seconds: 1, Nanos: 100_900_000},
+		AcknowledgedUntilTime: &timestamppb.Timestamp{Seconds: 5, Nanos: 200_100_000},
+	}}})
+	mock.expectSuccess("failover list", "at least 1")
+	mock.expectSuccess("failover show db", "every write acknowledged before", ":01.100", "no write after", ":05.201", "none was lost", "1 client", "8192")
+	mock.expectJSON("failover show db", `"state":"open"`, `"lost_write_count":null`, `"lost_writes":[{"sequence":42,`, `"source":"client"`)
+	mock.expectFailure("failover export db --dir "+t.TempDir(), "is open")
 }
 
 func TestExportWritesDataAndManifest(t *testing.T) {

@@ -102,6 +102,7 @@ func newNodeRemoveCommand(app *application) *cobra.Command {
 		Args: requireNames("node", 1, 1), ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	isPreconfirmed := addYesFlag(command)
+	abandonsLostWrites := command.Flags().Bool("abandon-lost-writes", false, "remove the node although it has the only copy of a report's lost writes")
 	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		name := arguments[0]
 		if _, err := admin.GetNode(ctx, name); err != nil {
@@ -110,8 +111,9 @@ func newNodeRemoveCommand(app *application) *cobra.Command {
 		if err := app.requestConfirmation(ctx, *isPreconfirmed, "Remove node "+name+" from the cluster?"); err != nil {
 			return err
 		}
+		request := &epochvolv1.RemoveNodeRequest{Name: name, AbandonLostWrites: *abandonsLostWrites}
 		// The node existed, so not_found means that an earlier attempt of this call has removed it.
-		if _, err := admin.RemoveNode(ctx, &epochvolv1.RemoveNodeRequest{Name: name}); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+		if _, err := admin.RemoveNode(ctx, request); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 			return fmt.Errorf("remove node %s: %w", name, err)
 		}
 		app.printLine("Removed node %s", name)

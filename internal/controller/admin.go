@@ -55,6 +55,10 @@ func (s adminService) ListLostWrites(ctx context.Context, request *epochvolv1.Li
 	return dispatchCall(ctx, s.controller, request, (*coordinator.Coordinator).ListLostWrites, adminClient.ListLostWrites)
 }
 
+func (s adminService) AddLostWrites(ctx context.Context, request *epochvolv1.AddLostWritesRequest) (*epochvolv1.AddLostWritesResponse, error) {
+	return dispatchCall(ctx, s.controller, request, (*coordinator.Coordinator).AddLostWrites, adminClient.AddLostWrites)
+}
+
 func (s adminService) GetStatus(ctx context.Context, request *epochvolv1.GetStatusRequest) (*epochvolv1.GetStatusResponse, error) {
 	return dispatchCall(ctx, s.controller, request, (*coordinator.Coordinator).GetStatus, adminClient.GetStatus)
 }

@@ -21,6 +21,7 @@ var tenantProcedures = []string{
 	epochvolv1connect.AdminServiceListVolumesProcedure,
 	epochvolv1connect.AdminServiceListFailoversProcedure,
 	epochvolv1connect.AdminServiceListLostWritesProcedure,
+	epochvolv1connect.AdminServiceAddLostWritesProcedure,
 	epochvolv1connect.AdminServiceListSnapshotsProcedure,
 }
 
@@ -127,6 +128,18 @@ func (s tenantService) ListLostWrites(ctx context.Context, request *epochvolv1.L
 		return response.GetLostWrites(), err
 	})
 	return &epochvolv1.ListLostWritesResponse{LostWrites: lostWrites, NextAfterSequence: nextAfterSequence}, err
+}
+
+// AddLostWrites relies on the coordinator to refuse the ID if the name passes to another volume meanwhile.
+func (s tenantService) AddLostWrites(ctx context.Context, request *epochvolv1.AddLostWritesRequest) (*epochvolv1.AddLostWritesResponse, error) {
+	volumes, err := s.listOwnVolumes(ctx, request.Name)
+	if err != nil {
+		return nil, err
+	}
+	if len(volumes) != 1 || volumes[0].Id != request.VolumeId {
+		return nil, newNotFoundError(ctx, request.Name)
+	}
+	return s.full.AddLostWrites(ctx, request)
 }
 
 func (s tenantService) ListSnapshots(ctx context.Context, request *epochvolv1.ListSnapshotsRequest) (*epochvolv1.ListSnapshotsResponse, error) {

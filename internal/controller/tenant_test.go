@@ -50,6 +50,10 @@ func (s *twoTenantService) ListLostWrites(_ context.Context, request *epochvolv1
 	return &epochvolv1.ListLostWritesResponse{LostWrites: []*epochvolv1.LostWrite{{Volume: request.Name}}}, nil
 }
 
+func (*twoTenantService) AddLostWrites(context.Context, *epochvolv1.AddLostWritesRequest) (*epochvolv1.AddLostWritesResponse, error) {
+	return &epochvolv1.AddLostWritesResponse{IsStored: true}, nil
+}
+
 func checkError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -121,6 +125,14 @@ func TestTenantSeesOnlyItsOwnVolumes(t *testing.T) {
 		response, err := tenant.ListLostWrites(ctx, request)
 		if actual := describeItems(response.GetLostWrites(), err); actual != expected {
 			t.Errorf("lost writes for %v are %q, expected %q", request, actual, expected)
+		}
+	}
+	for request, isAllowed := range map[*epochvolv1.AddLostWritesRequest]bool{
+		{Name: "a", VolumeId: "new"}: true, {Name: "a", VolumeId: "other"}: false, {Name: "b"}: false, {}: false,
+	} {
+		response, err := tenant.AddLostWrites(ctx, request)
+		if response.GetIsStored() != isAllowed || !isAllowed && connect.CodeOf(err) != connect.CodeNotFound {
+			t.Errorf("AddLostWrites(%v) returned %v, expected success=%t", request, err, isAllowed)
 		}
 	}
 	if _, err := tenant.DeleteVolumes(ctx, &epochvolv1.DeleteVolumesRequest{Names: []string{"a"}}); connect.CodeOf(err) != connect.CodePermissionDenied {

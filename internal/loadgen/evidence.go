@@ -97,7 +97,7 @@ func (r *Run) collectReports(ctx context.Context) (openCount int, err error) {
 
 // recordLostWrites records all items of a complete report, or none.
 func (r *Run) recordLostWrites(ctx context.Context, failover *epochvolv1.Failover) error {
-	if failover.GetLostWriteCount() == 0 {
+	if failover.LostWriteCount != nil && *failover.LostWriteCount == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, itemizationTimeout)

@@ -94,6 +94,10 @@ func (s *mockService) ListFailovers(context.Context, *epochvolv1.ListFailoversRe
 			Volume: fmt.Sprintf("db-%d", index+1), OldEpoch: 1, NewEpoch: 2, OldRegion: "east", NewRegion: "west", OldNode: "east-1", NewNode: "west-1",
 			Reason: "region_loss", State: "open", IsLossPossible: true, LastSurvivingSequence: lastSurvivingSequence,
 			LastContactTime: getMockTime(0), DetectedTime: getMockTime(10200), SealedTime: getMockTime(10450), LastSurvivingWriteTime: getMockTime(-60),
+			SurvivedBeforeTime: getMockTime(-500), AcknowledgedUntilTime: getMockTime(3750), AreFlushedWritesPreserved: index == 3,
+		}
+		if index == 3 {
+			failovers[index].MinLostWriteCount, failovers[index].ReportingClientCount = new(uint64(lostWriteCount)), 1
 		}
 		if index%2 == 0 {
 			failovers[index].State, failovers[index].LostWriteCount, failovers[index].LostBytes = "complete", new(uint64(lostWriteCount)), new(uint64(lostWriteCount*4096))
@@ -149,6 +153,13 @@ func TestPageInBrowser(t *testing.T) {
 
 	b.clickElement("#failovers tbody tr:nth-child(2) button")
 	b.waitForText("#lost-writes", "Every write after sequence 9,007,199,254,740,993 is lost")
+	b.waitForText("#report-summary", "Lost writesunknownSurvivedevery write acknowledged before 2026-03-02 13:59:59.500 UTC")
+	b.waitForText("#report-summary", "no write after 2026-03-02 14:00:03.751 UTCFlushed writesmay be lost")
+	b.clickElement("#report-close")
+	b.clickElement("#failovers tbody tr:nth-child(4) button")
+	b.waitForText("#report-summary", "Lost writesat least 130")
+	b.waitForText("#report-summary", "Flushed writesnone was lostLists from clients1")
+	b.waitForText("#lost-writes tbody tr", "9,007,199,254,740,994")
 	b.clickElement("#report-close")
 	b.clickElement("#failovers tbody button")
 	b.waitForText(".timeline", "Failure detected+10.2 s")

@@ -98,9 +98,13 @@ func TestReportAndClientsListTheSameLostWrites(t *testing.T) {
 		deviceList.LostWrites = append(deviceList.LostWrites, lostWriteEntry{Sequence: write.Sequence, Offset: write.Offset, Length: write.Length})
 	}
 	missingWrites := map[string][]lostWriteEntry{"attached": attachWriter.listMissingWrites("attached"), "device": deviceWriter.listMissingWrites("device")}
+	requireSuccess(t, device.WaitUntilLossReported(t.Context()))
 	for name, list := range map[string]lostWriteList{"attached": attachList, "device": deviceList} {
 		if !list.IsComplete || !slices.Equal(list.LostWrites, missingWrites[name]) {
 			t.Errorf("the client of %s lists %+v, expected a complete list of %+v", name, list, missingWrites[name])
+		}
+		if report := runJSON[lostWriteList](c, "failover", "show", name); report.State != "open" || !slices.Equal(report.LostWrites, missingWrites[name]) {
+			t.Errorf("the report of %s is %+v, expected an open one with its client's list", name, report)
 		}
 	}
 	c.tryCommand("failover", "export", "attached", "--dir", t.TempDir()).expectError(t, "is open")

@@ -3775,7 +3775,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"V\n" +
 	"\x15RebuildQuorumResponse\x12!\n" +
 	"\fvolume_count\x18\x01 \x01(\rR\vvolumeCount\x12\x1a\n" +
-	"\bwarnings\x18\x02 \x03(\tR\bwarnings2\xfc\v\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings2\xd4\f\n" +
 	"\fAdminService\x12V\n" +
 	"\rCreateVolumes\x12!.epochvol.v1.CreateVolumesRequest\x1a\".epochvol.v1.CreateVolumesResponse\x12P\n" +
 	"\vListVolumes\x12\x1f.epochvol.v1.ListVolumesRequest\x1a .epochvol.v1.ListVolumesResponse\x12V\n" +
@@ -3785,7 +3785,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\vMoveVolumes\x12\x1f.epochvol.v1.MoveVolumesRequest\x1a .epochvol.v1.MoveVolumesResponse\x12V\n" +
 	"\rPromoteVolume\x12!.epochvol.v1.PromoteVolumeRequest\x1a\".epochvol.v1.PromoteVolumeResponse\x12V\n" +
 	"\rListFailovers\x12!.epochvol.v1.ListFailoversRequest\x1a\".epochvol.v1.ListFailoversResponse\x12Y\n" +
-	"\x0eListLostWrites\x12\".epochvol.v1.ListLostWritesRequest\x1a#.epochvol.v1.ListLostWritesResponse\x12J\n" +
+	"\x0eListLostWrites\x12\".epochvol.v1.ListLostWritesRequest\x1a#.epochvol.v1.ListLostWritesResponse\x12V\n" +
+	"\rAddLostWrites\x12!.epochvol.v1.AddLostWritesRequest\x1a\".epochvol.v1.AddLostWritesResponse\x12J\n" +
 	"\tGetStatus\x12\x1d.epochvol.v1.GetStatusRequest\x1a\x1e.epochvol.v1.GetStatusResponse\x12Y\n" +
 	"\x0eCreateSnapshot\x12\".epochvol.v1.CreateSnapshotRequest\x1a#.epochvol.v1.CreateSnapshotResponse\x12V\n" +
 	"\rListSnapshots\x12!.epochvol.v1.ListSnapshotsRequest\x1a\".epochvol.v1.ListSnapshotsResponse\x12Y\n" +
@@ -3899,35 +3900,37 @@ var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	15, // 32: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
 	18, // 33: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
 	21, // 34: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
-	28, // 35: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
-	31, // 36: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
-	33, // 37: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
-	35, // 38: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
-	37, // 39: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
-	39, // 40: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
-	41, // 41: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
-	43, // 42: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
-	45, // 43: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
-	4,  // 44: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
-	6,  // 45: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
-	8,  // 46: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
-	10, // 47: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
-	12, // 48: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
-	14, // 49: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
-	16, // 50: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
-	19, // 51: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
-	22, // 52: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
-	29, // 53: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
-	32, // 54: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
-	34, // 55: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
-	36, // 56: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
-	38, // 57: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
-	40, // 58: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
-	42, // 59: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
-	44, // 60: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
-	46, // 61: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
-	44, // [44:62] is the sub-list for method output_type
-	26, // [26:44] is the sub-list for method input_type
+	23, // 35: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
+	28, // 36: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
+	31, // 37: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
+	33, // 38: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
+	35, // 39: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
+	37, // 40: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
+	39, // 41: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
+	41, // 42: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
+	43, // 43: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
+	45, // 44: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
+	4,  // 45: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
+	6,  // 46: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
+	8,  // 47: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
+	10, // 48: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
+	12, // 49: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
+	14, // 50: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
+	16, // 51: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
+	19, // 52: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
+	22, // 53: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
+	24, // 54: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
+	29, // 55: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
+	32, // 56: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
+	34, // 57: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
+	36, // 58: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
+	38, // 59: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
+	40, // 60: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
+	42, // 61: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
+	44, // 62: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
+	46, // 63: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
+	45, // [45:64] is the sub-list for method output_type
+	26, // [26:45] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
 	26, // [26:26] is the sub-list for extension extendee
 	0,  // [0:26] is the sub-list for field type_name

@@ -64,7 +64,7 @@ const failoverListing = new Listing(getElement("failovers"), {
   subsets: {
     All: () => true,
     Open: (failover) => failover.state === "open",
-    "With lost writes": (failover) => failover.lostWriteCount || failover.itemizationNote,
+    "With lost writes": (failover) => Number(failover.lostWriteCount ?? failover.minLostWriteCount) > 0 || failover.itemizationNote,
     Forced: (failover) => failover.voidGuarantees,
   },
   getSearchText: (failover) => joinFields(failover.volume, failover.oldRegion, failover.newRegion, failover.oldNode, failover.newNode),

@@ -12,9 +12,21 @@ document.getElementById("report-close").onclick = () => dialog.close();
 
 export function describeLoss(failover) {
   if (!failover.isLossPossible) return "none";
-  if (failover.state !== "complete") return `${UNKNOWN} until itemized`;
-  if (failover.itemizationNote) return `at least ${formatCount(failover.lostWriteCount)}`;
-  return `${formatCount(failover.lostWriteCount)} (${formatBytes(failover.lostBytes)})`;
+  if (failover.lostWriteCount !== undefined) return `${formatCount(failover.lostWriteCount)} (${formatBytes(failover.lostBytes)})`;
+  return failover.minLostWriteCount ? `at least ${formatCount(failover.minLostWriteCount)}` : UNKNOWN;
+}
+
+// Returns the facts that are known without the old owner.
+function listLossBounds(failover) {
+  const { survivedBeforeTime, acknowledgedUntilTime, reportingClientCount } = failover;
+  if (!failover.isLossPossible) return [];
+  return [
+    ["Survived", survivedBeforeTime ? `every write acknowledged before ${formatTime(survivedBeforeTime)}` : UNKNOWN],
+    // Date.parse truncates to milliseconds, and an upper bound must be rounded up.
+    ["Old owner acknowledged", acknowledgedUntilTime ? `no write after ${formatTime(Date.parse(acknowledgedUntilTime) + 1)}` : UNKNOWN],
+    ["Flushed writes", failover.areFlushedWritesPreserved || failover.lostWriteCount === "0" ? "none was lost" : "may be lost"],
+    ...(reportingClientCount ? [["Lists from clients", formatCount(reportingClientCount)]] : []),
+  ];
 }
 
 function createTimeline(failover) {
@@ -36,7 +48,8 @@ function renderSummary(failover) {
     ["From", `${failover.oldNode ?? UNKNOWN} in ${failover.oldRegion}, epoch ${failover.oldEpoch}`],
     ["To", `${failover.newNode ?? UNKNOWN} in ${failover.newRegion}, epoch ${failover.newEpoch}`],
     ["Last surviving write", `sequence ${formatCount(failover.lastSurvivingSequence)}, written at ${formatTime(failover.lastSurvivingWriteTime)}`],
-    ["Lost writes in the group", describeLoss(failover)],
+    ["Lost writes", describeLoss(failover)],
+    ...listLossBounds(failover),
   ];
   updateChildren(document.getElementById("report-summary"),
     createElement("dl", {}, ...facts.flatMap(([label, value]) => [createElement("dt", {}, label), createElement("dd", {}, value)])),
@@ -51,16 +64,19 @@ const LOST_WRITE_COLUMNS = [
   { title: "Offset", className: "number", render: (write) => formatCount(write.offset) },
   { title: "Length", className: "number", render: (write) => formatCount(write.length) },
   { title: "Time", render: (write) => formatTime(write.time) },
-  { title: "CRC-32C", render: (write) => (write.checksum ?? 0).toString(16).padStart(8, "0") },
+  { title: "CRC-32C", render: (write) => (write.source === "client" ? UNKNOWN : (write.checksum ?? 0).toString(16).padStart(8, "0")) },
+  { title: "Source", render: (write) => write.source?.replace("_", " ") ?? UNKNOWN },
 ];
 
 // afterSequences holds the start of each page up to the one to show.
 async function showLostWrites(afterSequences) {
   const number = ++requestNumber;
   const show = (...children) => number === requestNumber && lostWritesElement.replaceChildren(...children);
-  const { volume, newEpoch, state, isLossPossible, lastSurvivingSequence } = shownFailover;
+  const { volume, newEpoch, state, isLossPossible, lastSurvivingSequence, minLostWriteCount, hasSavedWrites } = shownFailover;
   if (!isLossPossible) return show("No acknowledged write is missing.");
-  if (state !== "complete") return show(`Every write after sequence ${formatCount(lastSurvivingSequence)} is lost. They are listed once the old owner returns.`);
+  if (state !== "complete" && !minLostWriteCount && !hasSavedWrites) {
+    return show(`Every write after sequence ${formatCount(lastSurvivingSequence)} is lost. Neither the old owner nor a client has listed one.`);
+  }
   show("Loading");
   try {
     let response = { nextAfterSequence: afterSequences.at(-1) };
@@ -87,8 +103,9 @@ export function openReport(failover) {
   if (!dialog.open) dialog.showModal();
 }
 
-// Follows the open report from the state "open" to "complete".
+// Follows the shown report as the clients and the old owner add to it.
 export function refreshReport(failovers) {
   const failover = dialog.open && failovers.find(({ volume, newEpoch }) => volume === shownFailover.volume && newEpoch === shownFailover.newEpoch);
-  if (failover && failover.state !== shownFailover.state) openReport(failover);
+  const hasChanged = (field) => failover[field] !== shownFailover[field];
+  if (failover && ["state", "reportingClientCount", "itemizationNote"].some(hasChanged)) openReport(failover);
 }

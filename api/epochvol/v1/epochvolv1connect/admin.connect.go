@@ -64,6 +64,9 @@ const (
 	// AdminServiceListLostWritesProcedure is the fully-qualified name of the AdminService's
 	// ListLostWrites RPC.
 	AdminServiceListLostWritesProcedure = "/epochvol.v1.AdminService/ListLostWrites"
+	// AdminServiceAddLostWritesProcedure is the fully-qualified name of the AdminService's
+	// AddLostWrites RPC.
+	AdminServiceAddLostWritesProcedure = "/epochvol.v1.AdminService/AddLostWrites"
 	// AdminServiceGetStatusProcedure is the fully-qualified name of the AdminService's GetStatus RPC.
 	AdminServiceGetStatusProcedure = "/epochvol.v1.AdminService/GetStatus"
 	// AdminServiceCreateSnapshotProcedure is the fully-qualified name of the AdminService's
@@ -105,6 +108,8 @@ type AdminServiceClient interface {
 	PromoteVolume(context.Context, *v1.PromoteVolumeRequest) (*v1.PromoteVolumeResponse, error)
 	ListFailovers(context.Context, *v1.ListFailoversRequest) (*v1.ListFailoversResponse, error)
 	ListLostWrites(context.Context, *v1.ListLostWritesRequest) (*v1.ListLostWritesResponse, error)
+	// Adds the writes that one client knows to be lost to a failover's report.
+	AddLostWrites(context.Context, *v1.AddLostWritesRequest) (*v1.AddLostWritesResponse, error)
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// Records the snapshot. It exists once ListSnapshots reports is_ready.
 	CreateSnapshot(context.Context, *v1.CreateSnapshotRequest) (*v1.CreateSnapshotResponse, error)
@@ -185,6 +190,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("ListLostWrites")),
 			connect.WithClientOptions(opts...),
 		),
+		addLostWrites: connect.NewClient[v1.AddLostWritesRequest, v1.AddLostWritesResponse](
+			httpClient,
+			baseURL+AdminServiceAddLostWritesProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("AddLostWrites")),
+			connect.WithClientOptions(opts...),
+		),
 		getStatus: connect.NewClient[v1.GetStatusRequest, v1.GetStatusResponse](
 			httpClient,
 			baseURL+AdminServiceGetStatusProcedure,
@@ -253,6 +264,7 @@ type adminServiceClient struct {
 	promoteVolume  *connect.Client[v1.PromoteVolumeRequest, v1.PromoteVolumeResponse]
 	listFailovers  *connect.Client[v1.ListFailoversRequest, v1.ListFailoversResponse]
 	listLostWrites *connect.Client[v1.ListLostWritesRequest, v1.ListLostWritesResponse]
+	addLostWrites  *connect.Client[v1.AddLostWritesRequest, v1.AddLostWritesResponse]
 	getStatus      *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 	createSnapshot *connect.Client[v1.CreateSnapshotRequest, v1.CreateSnapshotResponse]
 	listSnapshots  *connect.Client[v1.ListSnapshotsRequest, v1.ListSnapshotsResponse]
@@ -339,6 +351,15 @@ func (c *adminServiceClient) ListFailovers(ctx context.Context, req *v1.ListFail
 // ListLostWrites calls epochvol.v1.AdminService.ListLostWrites.
 func (c *adminServiceClient) ListLostWrites(ctx context.Context, req *v1.ListLostWritesRequest) (*v1.ListLostWritesResponse, error) {
 	response, err := c.listLostWrites.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AddLostWrites calls epochvol.v1.AdminService.AddLostWrites.
+func (c *adminServiceClient) AddLostWrites(ctx context.Context, req *v1.AddLostWritesRequest) (*v1.AddLostWritesResponse, error) {
+	response, err := c.addLostWrites.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -442,6 +463,8 @@ type AdminServiceHandler interface {
 	PromoteVolume(context.Context, *v1.PromoteVolumeRequest) (*v1.PromoteVolumeResponse, error)
 	ListFailovers(context.Context, *v1.ListFailoversRequest) (*v1.ListFailoversResponse, error)
 	ListLostWrites(context.Context, *v1.ListLostWritesRequest) (*v1.ListLostWritesResponse, error)
+	// Adds the writes that one client knows to be lost to a failover's report.
+	AddLostWrites(context.Context, *v1.AddLostWritesRequest) (*v1.AddLostWritesResponse, error)
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// Records the snapshot. It exists once ListSnapshots reports is_ready.
 	CreateSnapshot(context.Context, *v1.CreateSnapshotRequest) (*v1.CreateSnapshotResponse, error)
@@ -518,6 +541,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("ListLostWrites")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceAddLostWritesHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceAddLostWritesProcedure,
+		svc.AddLostWrites,
+		connect.WithSchema(adminServiceMethods.ByName("AddLostWrites")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceGetStatusHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceGetStatusProcedure,
 		svc.GetStatus,
@@ -592,6 +621,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListFailoversHandler.ServeHTTP(w, r)
 		case AdminServiceListLostWritesProcedure:
 			adminServiceListLostWritesHandler.ServeHTTP(w, r)
+		case AdminServiceAddLostWritesProcedure:
+			adminServiceAddLostWritesHandler.ServeHTTP(w, r)
 		case AdminServiceGetStatusProcedure:
 			adminServiceGetStatusHandler.ServeHTTP(w, r)
 		case AdminServiceCreateSnapshotProcedure:
@@ -653,6 +684,10 @@ func (UnimplementedAdminServiceHandler) ListFailovers(context.Context, *v1.ListF
 
 func (UnimplementedAdminServiceHandler) ListLostWrites(context.Context, *v1.ListLostWritesRequest) (*v1.ListLostWritesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("epochvol.v1.AdminService.ListLostWrites is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) AddLostWrites(context.Context, *v1.AddLostWritesRequest) (*v1.AddLostWritesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("epochvol.v1.AdminService.AddLostWrites is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {

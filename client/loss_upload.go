@@ -1,0 +1,119 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/clock"
+)
+
+const (
+	// lossUploadTimeout exceeds the time in which a controller stores the lists of a whole region.
+	lossUploadTimeout = 3 * time.Minute
+	// The delay between two calls of one upload doubles within these bounds. Jitter adds up to the same amount.
+	minLossUploadDelay = 200 * time.Millisecond
+	maxLossUploadDelay = 8 * time.Second
+)
+
+// lossUpload adds one device's lost writes to the failover reports. err is set before done is closed.
+type lossUpload struct {
+	done   chan struct{}
+	cancel context.CancelFunc
+	err    error
+}
+
+// AddLostWrites queues a client's list for a failover report. A Device calls it by itself.
+func (c *Client) AddLostWrites(ctx context.Context, request *epochvolv1.AddLostWritesRequest) (*epochvolv1.AddLostWritesResponse, error) {
+	return callHedged(ctx, c, adminService.AddLostWrites, request)
+}
+
+// WaitUntilLossReported waits until the device's lost writes are in the failover's report, or returns why they
+// are not. It returns nil at once unless a failover has ended the device. If ctx ends, the upload is abandoned.
+func (d *Device) WaitUntilLossReported(ctx context.Context) error {
+	d.mutex.Lock()
+	upload := d.journal.upload
+	d.mutex.Unlock()
+	if upload == nil {
+		return nil
+	}
+	defer context.AfterFunc(ctx, upload.cancel)()
+	<-upload.done
+	return upload.err
+}
+
+// reportLostWrites determines the device's lost writes, and starts their upload. It requires d.mutex.
+func (d *Device) reportLostWrites(forks []*epochvolv1.Fork) {
+	d.journal.collectLostWrites(forks)
+	requests := d.createLossRequests(forks)
+	ctx, cancel := context.WithCancel(context.Background())
+	upload := &lossUpload{done: make(chan struct{}), cancel: cancel}
+	d.journal.upload = upload
+	d.client.lossUploads.Store(upload, nil)
+	go func() {
+		for _, request := range requests {
+			if err := d.client.uploadLostWrites(ctx, request); err != nil {
+				err = fmt.Errorf("add lost writes to the report: volume=%s newEpoch=%d: %w", d.name, request.NewEpoch, err)
+				upload.err = errors.Join(upload.err, err)
+			}
+		}
+		cancel()
+		d.client.lossUploads.Delete(upload)
+		close(upload.done)
+	}()
+}
+
+// createLossRequests assigns each lost write to the first failover that lost it. The failover
+// that ended the device also gets an empty list, which says that this client lost nothing.
+func (d *Device) createLossRequests(forks []*epochvolv1.Fork) (requests []*epochvolv1.AddLostWritesRequest) {
+	remaining := slices.Clone(d.journal.lostWrites)
+	for _, fork := range forks {
+		request := &epochvolv1.AddLostWritesRequest{Name: d.name, VolumeId: d.volumeID, NewEpoch: fork.GetEpoch(), ClientId: d.sessionID}
+		remaining = slices.DeleteFunc(remaining, func(write LostWrite) bool {
+			isLost := writeRecord{epoch: write.Epoch, sequence: write.Sequence}.isLost([]*epochvolv1.Fork{fork})
+			if isLost {
+				appendLostWrite(request, write)
+			}
+			return isLost
+		})
+		if request.LostWriteCount > 0 || len(requests) == 0 && fork.GetEpoch() > d.epoch {
+			requests = append(requests, request)
+		}
+	}
+	return requests
+}
+
+func appendLostWrite(request *epochvolv1.AddLostWritesRequest, write LostWrite) {
+	request.LostWriteCount++
+	request.LastSequence = write.Sequence
+	if len(request.LostWrites) < epochvolv1.MaxClientWriteCount {
+		request.LostWrites = append(request.LostWrites, &epochvolv1.LostWrite{
+			Sequence: write.Sequence, Epoch: write.Epoch, Offset: write.Offset, Length: write.Length, Time: timestamppb.New(write.Time),
+		})
+	}
+}
+
+// uploadLostWrites gives ctx no deadline, so that the client's retry timeout ends it if no controller answers.
+func (c *Client) uploadLostWrites(ctx context.Context, request *epochvolv1.AddLostWritesRequest) error {
+	deadline := time.Now().Add(lossUploadTimeout)
+	for delay := minLossUploadDelay; time.Now().Before(deadline); delay = min(2*delay, maxLossUploadDelay) {
+		response, err := c.AddLostWrites(ctx, request)
+		if err != nil || response.GetIsStored() {
+			return err
+		}
+		clock.SleepFor(ctx, delay+rand.N(delay))
+	}
+	return fmt.Errorf("the quorum did not store the list within %s", lossUploadTimeout)
+}
+
+func (c *Client) waitForLossUploads() {
+	for upload := range c.lossUploads.Range {
+		<-upload.(*lossUpload).done
+	}
+}
