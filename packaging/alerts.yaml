@@ -68,6 +68,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A recovery or a move cannot proceed; `epochvol volume show` gives the reason."
+      - alert: EpochvolRecoveryEstimateHigh
+        expr: max(epochvol_estimated_recovery_seconds and on (instance) epochvol_controller_active == 1) > 90
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A standby is so far behind its witness that a failover could exceed two minutes; see `estimated_recovery_seconds` in `epochvol volume list --json`."
       - alert: EpochvolVolumesUnprotected
         expr: max by (protection) (epochvol_volumes{protection=~"exposed|unknown"} and on (instance) epochvol_controller_active == 1) > 0
         for: 5m

@@ -9,6 +9,8 @@ tests:
       - {series: 'epochvol_region_state{instance="east",region="north",state="failed"}', values: 0x30}
       - {series: 'epochvol_region_state{instance="west",region="north",state="failed"}', values: 1x30}
       - {series: 'epochvol_volumes{instance="east",protection="protected"}', values: 4000x30}
+      - {series: 'epochvol_estimated_recovery_seconds{instance="east"}', values: 70x30}
+      - {series: 'epochvol_estimated_recovery_seconds{instance="west"}', values: 300x30}
       - {series: 'epochvol_lag_seconds{instance="east-1"}', values: 0.1x30}
       - {series: 'epochvol_lag_breaches_total{instance="east-1"}', values: 3x30}
       - {series: 'epochvol_store_live_bytes{instance="east-1"}', values: 50x30}
@@ -25,6 +27,7 @@ tests:
       - {series: 'epochvol_volumes{instance="east",protection="exposed"}', values: 2x70}
       - {series: 'epochvol_volumes{instance="east",protection="degraded"}', values: 2x70}
       - {series: 'epochvol_blocked_groups{instance="east"}', values: 1x70}
+      - {series: 'epochvol_estimated_recovery_seconds{instance="east"}', values: 100x70}
       - {series: 'epochvol_open_failovers{instance="east"}', values: 1x70}
       - {series: 'epochvol_nodes{instance="east",state="down"}', values: 2x70}
       - {series: 'up{instance="north-1",job="epochvol-nodes"}', values: 0x70}
@@ -38,7 +41,7 @@ tests:
       # Every rule except EpochvolNoActiveController.
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 65m
-        exp_samples: [{labels: "{}", value: 14}]
+        exp_samples: [{labels: "{}", value: 15}]
 
   - name: the loss of the quorum raises an alert
     interval: 1m

@@ -124,6 +124,7 @@ func newVolumeShowCommand(app *application) *cobra.Command {
 			{"Mirror", mirror},
 			{"Protection", volume.GetProtection()},
 			{"Lag", formatOptionalSeconds(volume.LagSeconds)},
+			{"Estimated recovery", formatOptionalSeconds(volume.EstimatedRecoverySeconds)},
 			{"Backfill", formatBackfill(volume.GetBackfill())},
 			{"Epoch", formatInteger(volume.GetEpoch())},
 			{"Generation", formatInteger(volume.GetGeneration())},

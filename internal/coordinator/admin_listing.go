@@ -82,6 +82,9 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 	if volume.IsDeleting() {
 		described.IsServing, described.BlockedReason = false, describeDeletion(g)
 	}
+	if estimate, isKnown := c.estimateRecoveryTime(g, status); isKnown {
+		described.EstimatedRecoverySeconds = new(estimate.Seconds())
+	}
 	if volume.IsSynchronous {
 		described.Mode = modeSync
 	}

@@ -11,6 +11,8 @@ type Metrics struct {
 	RegionStates                                               map[string]string
 	OpenFailoverCount, BlockedGroupCount, ThrottledVolumeCount int
 	MaxLag                                                     time.Duration
+	// MaxRecoveryTime is the longest estimate of the groups that have one.
+	MaxRecoveryTime time.Duration
 	// RecoveryCount is the number of epochs that this coordinator has committed.
 	RecoveryCount uint64
 }
@@ -32,6 +34,11 @@ func (c *Coordinator) GetMetrics() Metrics {
 	}
 	for _, r := range status.Regions {
 		metrics.RegionStates[r.Name] = r.State
+	}
+	now := c.getTime()
+	for _, g := range c.groups {
+		estimate, _ := c.estimateRecoveryTime(g, c.getStatus(g, now))
+		metrics.MaxRecoveryTime = max(metrics.MaxRecoveryTime, estimate)
 	}
 	return metrics
 }

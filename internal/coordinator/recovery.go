@@ -11,11 +11,7 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-const (
-	sealTimeout = 2 * time.Second
-	// A fetch that takes longer continues on the node, and a later attempt finds it done.
-	fetchTimeout = 30 * time.Second
-)
+const sealTimeout = 2 * time.Second
 
 // recoveryCause is why a group gets a new epoch. The values of failovers appear in their reports.
 type recoveryCause string
@@ -70,7 +66,7 @@ func (c *Coordinator) recoverGroups(task *eventloop.Task, recoveries []*recovery
 		r.err = c.checkReachability(r)
 	}
 	c.sealReplicas(task, recoveries)
-	// A fetch can take seconds, so it delays only the groups that fetch on the same node. The others are under nil.
+	// A fetch can take seconds, so it delays only its own group. The groups without one are under nil.
 	var batches nodeBatches[*recovery]
 	for _, r := range recoveries {
 		var fetchingNode *node
@@ -82,11 +78,15 @@ func (c *Coordinator) recoverGroups(task *eventloop.Task, recoveries []*recovery
 		batches.addItem(fetchingNode, r)
 	}
 	batches.runBatches(task, func(task *eventloop.Task, n *node, items []*recovery) {
-		if n != nil {
-			c.fetchReplicas(task, n, items)
+		finish := func(ended []*recovery) {
+			c.commitEpochs(task, ended)
+			c.finishRecoveries(ended)
 		}
-		c.commitEpochs(task, items)
-		c.finishRecoveries(items)
+		if n == nil {
+			finish(items)
+		} else {
+			c.fetchReplicas(task, n, items, finish)
+		}
 	})
 }
 
@@ -277,32 +277,6 @@ func (c *Coordinator) chooseCandidate(r *recovery) error {
 		r.candidate = standby
 	}
 	return nil
-}
-
-// fetchReplicas makes the candidates on n complete and durable through their forks. After a plain region loss nothing is lacking.
-func (c *Coordinator) fetchReplicas(task *eventloop.Task, n *node, recoveries []*recovery) {
-	request := &wire.FetchRequest{}
-	for _, r := range recoveries {
-		fetch := &wire.GroupFetch{GroupId: r.record.Id, Epoch: r.record.Epoch, Fork: r.choice.fork}
-		for _, replica := range r.replicas {
-			if replica != r.candidate {
-				fetch.Sources = append(fetch.Sources, &wire.FetchSource{Node: replica.member.Node, Ranges: replica.Ranges, Horizon: replica.Horizon})
-			}
-		}
-		request.Groups = append(request.Groups, fetch)
-	}
-	var response *wire.NodeResponse
-	isAnswered, err := false, fmt.Errorf("node %s became unreachable, or did not answer the fetch within %s", n.record.Name, fetchTimeout)
-	c.SpawnTask(func(task *eventloop.Task) {
-		response, err = c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Fetch{Fetch: request}}, fetchTimeout)
-		isAnswered = true
-		c.stateChanged.NotifyWaiters()
-	})
-	// The groups are sealed, so they must not wait for the timeout of a call to a lost node.
-	task.WaitUntil(&c.stateChanged, fetchTimeout, func() bool { return isAnswered || !n.isReachable(c.getTime()) })
-	for index, r := range recoveries {
-		r.err = getResultError(response, err, index)
-	}
 }
 
 // commitEpochs commits each new epoch with one compare-and-swap on the record that was sealed.

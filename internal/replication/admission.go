@@ -65,6 +65,8 @@ func (e *Engine) admitWrites(now time.Duration) {
 		case !e.takeSpace(len((*o.waitingWrites.getItem(0)).record.Data)):
 			deferred, a.isWaitingForSpace = append(deferred, o), true
 			e.waitForSpace(e.resumeAdmission)
+		case !o.takeBacklogBytes(*o.waitingWrites.getItem(0), now):
+			o.isAdmitting = false // A confirmation or a tick schedules it again.
 		default:
 			w := o.waitingWrites.popFront()
 			o.admitWrite(w, isFull || !e.store.CanFit(uint64(len(w.record.Data))) || o.findFollowerSpace(w, now) == store.SpaceFull)

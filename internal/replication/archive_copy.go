@@ -39,12 +39,18 @@ func (g *group) deleteArchiveCopy(newEpoch uint64) {
 }
 
 func (e *Engine) copyArchives(task *eventloop.Task, request *wire.CopyArchivesRequest) *wire.NodeResponse {
-	return e.runGroupFetches(task, len(request.Copies), func(task *eventloop.Task, index int, budget *fetchBudget) error {
-		return e.copyArchive(task, request.Copies[index], budget)
+	results := make([]*wire.GroupResult, len(request.Copies))
+	task.RunParallel(len(results), maxFetchTaskCount, func(task *eventloop.Task, index int) {
+		results[index] = &wire.GroupResult{}
+		if err := e.copyArchive(task, request.Copies[index]); err != nil {
+			results[index].Error = describeError(err)
+		}
 	})
+	e.awaitDurable(task)
+	return &wire.NodeResponse{Results: results}
 }
 
-func (e *Engine) copyArchive(task *eventloop.Task, request *wire.ArchiveCopy, budget *fetchBudget) error {
+func (e *Engine) copyArchive(task *eventloop.Task, request *wire.ArchiveCopy) error {
 	// With this record adopted, no older assignment can remove the group and its copy.
 	g, newEpoch := e.adoptRecord(request.Record), request.NewEpoch
 	switch {
@@ -60,11 +66,19 @@ func (e *Engine) copyArchive(task *eventloop.Task, request *wire.ArchiveCopy, bu
 	g.deleteArchiveCopy(newEpoch)
 	g.saveArchiveCopyState(newEpoch, false)
 	source := request.Record.FindReport(newEpoch).FindArchiveHolder().Node
-	if err := g.fetchArchive(task, source, newEpoch, budget); err != nil {
+	changeCount := g.changeCount
+	job := &fetchJob{rank: uint64(e.getTime())}
+	job.runFetch = func(task *eventloop.Task, queue *fetchQueue) error {
+		if g.changeCount != changeCount || g.metadata.Record.FindReport(newEpoch) == nil {
+			return errReplicaChanged
+		}
+		err := g.fetchArchive(task, source, newEpoch, queue)
+		if err == nil {
+			g.saveArchiveCopyState(newEpoch, true)
+		}
 		return err
 	}
-	g.saveArchiveCopyState(newEpoch, true)
-	return nil
+	return e.getPeer(source).source.backgroundFetches.runJob(task, job)
 }
 
 func (g *group) saveArchiveCopyState(newEpoch uint64, isFinished bool) {
@@ -76,13 +90,13 @@ func (g *group) saveArchiveCopyState(newEpoch uint64, isFinished bool) {
 }
 
 // fetchArchive appends the source's records to the copy's replica, and then cuts them into its archive.
-func (g *group) fetchArchive(task *eventloop.Task, source string, newEpoch uint64, budget *fetchBudget) error {
+func (g *group) fetchArchive(task *eventloop.Task, source string, newEpoch uint64, queue *fetchQueue) error {
 	e, copyID, changeCount := g.engine, g.getArchiveCopyID(newEpoch), g.changeCount
 	var start, end store.Sequence
 	for remainingCount := g.metadata.Record.FindReport(newEpoch).LostWriteCount; remainingCount > 0; {
 		result, err := g.callSource(task, source, &wire.SourceRequest{
 			Operation: wire.SourceOperation_SOURCE_OPERATION_ARCHIVE,
-			After:     uint64(end), Through: newEpoch, MaxBytes: uint32(budget.getRequestBytes()),
+			After:     uint64(end), Through: newEpoch, MaxBytes: uint32(queue.getRequestBytes()),
 		})
 		if err != nil {
 			return err

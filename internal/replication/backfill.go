@@ -136,10 +136,22 @@ func (g *group) runBackfill(task *eventloop.Task) {
 	g.closeHoles()
 }
 
-// backfillHole scans hole to its end, or until the owner's stream stops. It inserts each reply during
-// the request for the next one. The hole's cursor advances only past inserted versions.
+// backfillHole scans hole to its end, or until the owner's stream stops.
 func (g *group) backfillHole(task *eventloop.Task, hole *wire.Hole) error {
-	changeCount, requestBytes, cursor := g.changeCount, minSourceBytes, getHoleCursor(hole)
+	requestBytes := minSourceBytes
+	requestNext := func(task *eventloop.Task, cursor store.Cursor) (*sourceResult, error) {
+		return g.requestPacedScan(task, hole, cursor, &requestBytes)
+	}
+	return g.scanHole(task, hole, requestNext, func(result *sourceResult) { g.recordProgress(hole, result) })
+}
+
+// scanRequester reads the versions from cursor on. It returns no result to end the scan early.
+type scanRequester func(task *eventloop.Task, cursor store.Cursor) (*sourceResult, error)
+
+// scanHole inserts each reply during the request for the next one, and then calls noteProgress.
+// The hole's cursor advances only past inserted versions.
+func (g *group) scanHole(task *eventloop.Task, hole *wire.Hole, requestNext scanRequester, noteProgress func(*sourceResult)) error {
+	changeCount, cursor := g.changeCount, getHoleCursor(hole)
 	var received *sourceResult
 	for {
 		var next *sourceResult
@@ -149,10 +161,10 @@ func (g *group) backfillHole(task *eventloop.Task, hole *wire.Hole) error {
 			case g.changeCount != changeCount:
 				errs[index] = errReplicaChanged
 			case index == 0 && (received == nil || !received.IsDone):
-				next, errs[index] = g.requestPacedScan(task, hole, cursor, &requestBytes)
+				next, errs[index] = requestNext(task, cursor)
 			case index == 1 && received != nil:
 				if errs[index] = g.applyScan(task, hole, received); errs[index] == nil {
-					g.recordProgress(hole, received)
+					noteProgress(received)
 				}
 			}
 		})
@@ -205,15 +217,6 @@ func (g *group) recordProgress(hole *wire.Hole, result *sourceResult) {
 
 func getHoleCursor(hole *wire.Hole) store.Cursor {
 	return store.Cursor{Volume: store.VolumeID(hole.CursorVolume), Block: hole.CursorBlock}
-}
-
-// scanHole inserts the next versions of hole from node, and advances the hole's cursor.
-func (g *group) scanHole(task *eventloop.Task, node string, hole *wire.Hole, maxBytes int) error {
-	result, err := g.requestScan(task, node, hole, getHoleCursor(hole), maxBytes)
-	if err != nil {
-		return err
-	}
-	return g.applyScan(task, hole, result)
 }
 
 // requestScan reads the versions of hole from cursor on, and adopts the source's pins.
@@ -293,7 +296,7 @@ func (g *group) closeHoles() {
 		}
 		requiredEnd = max(requiredEnd, store.Sequence(hole.RequiredEnd))
 	}
-	if len(g.metadata.Holes) == 0 || g.end < requiredEnd || g.isSealed() || g.isFetching {
+	if len(g.metadata.Holes) == 0 || g.end < requiredEnd || g.isSealed() {
 		return
 	}
 	g.raiseHorizon(requiredEnd)

@@ -6,7 +6,8 @@
 // (the owner's disk), stream.go and sender.go (the wire), receiver.go (the follower's disk),
 // budget.go (the loss window) and owner.go (the acknowledgement). routing.go selects the followers that receive it.
 //
-// A failover passes through prefetch.go (before the detection), seal.go, fetch.go, group.go (the new record)
+// The relay (relay_witness.go) bounds what a failover must fetch.
+// A failover passes through suspicion.go (before the detection), seal.go, fetch.go, group.go (the new record)
 // and fork_confirmation.go.
 package replication
 
@@ -215,6 +216,7 @@ func (e *Engine) runTick() {
 		}
 		e.requestForks(now)
 		e.advanceBackfills()
+		e.advanceRelays(now)
 		e.prepareFailovers(now)
 	}
 	e.scheduleWork()

@@ -4,70 +4,111 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// maxFetchBytes is about the most data that one call of a controller has in flight.
-const maxFetchBytes = 4 * maxSourceBytes
+const (
+	// A reply to a controller waits fetchReplyDelay for all of its groups, so that they share a commit,
+	// and then up to maxFetchReplyDelay for any.
+	fetchReplyDelay    = 250 * time.Millisecond
+	maxFetchReplyDelay = 10 * time.Second
+)
 
-// fetchBudget divides the bytes in flight among the groups of a batch that are not finished.
-type fetchBudget struct{ totalBytes, groupCount int }
-
-func (b *fetchBudget) getRequestBytes() int {
-	return min(max(b.totalBytes/b.groupCount, minSourceBytes), maxSourceBytes)
-}
-
-// runFetches calls fetchGroup for each index below groupCount, with about totalBytes in flight.
-func runFetches(task *eventloop.Task, groupCount, totalBytes int, fetchGroup func(*eventloop.Task, int, *fetchBudget)) {
-	budget := &fetchBudget{totalBytes, groupCount}
-	task.RunParallel(groupCount, totalBytes/minSourceBytes, func(task *eventloop.Task, index int) {
-		fetchGroup(task, index, budget)
-		budget.groupCount--
-	})
+// groupFetch is the state of a replica's fetches, for a recovery and for the relay.
+type groupFetch struct {
+	recoveryJob, relayJob *fetchJob
+	// isRunning means that one of them is changing the replica.
+	isRunning bool
+	// scannedBytes is what the present scan has received.
+	scannedBytes uint64
 }
 
 // fetchGroups completes each candidate replica through its fork, from sealed replicas. It only adds
-// data, since another recovery may commit a different fork.
+// data, since another recovery may commit a different fork. Unfinished fetches continue after it returns.
 func (e *Engine) fetchGroups(task *eventloop.Task, request *wire.FetchRequest) *wire.NodeResponse {
-	return e.runGroupFetches(task, len(request.Groups), func(task *eventloop.Task, index int, budget *fetchBudget) error {
-		return e.fetchSealedGroup(task, request.Groups[index], budget)
+	jobs := make([]*fetchJob, len(request.Groups))
+	for index, fetch := range request.Groups {
+		jobs[index] = e.startRecoveryFetch(fetch)
+	}
+	task.WaitUntil(&e.stateChanged, fetchReplyDelay, func() bool {
+		return !slices.ContainsFunc(jobs, (*fetchJob).isPending)
 	})
-}
-
-// runGroupFetches returns the result of fetchGroup for each index below groupCount, once all are durable.
-func (e *Engine) runGroupFetches(task *eventloop.Task, groupCount int, fetchGroup func(*eventloop.Task, int, *fetchBudget) error) *wire.NodeResponse {
-	results := make([]*wire.GroupResult, groupCount)
-	runFetches(task, len(results), maxFetchBytes, func(task *eventloop.Task, index int, budget *fetchBudget) {
-		results[index] = &wire.GroupResult{}
-		if err := fetchGroup(task, index, budget); err != nil {
-			results[index].Error = describeError(err)
-		}
+	task.WaitUntil(&e.stateChanged, maxFetchReplyDelay, func() bool {
+		return slices.ContainsFunc(jobs, func(job *fetchJob) bool { return !job.isPending() })
 	})
+	results := make([]*wire.GroupResult, len(jobs))
+	for index, fetch := range request.Groups {
+		results[index] = e.describeFetch(fetch, jobs[index])
+	}
 	e.awaitDurable(task)
 	return &wire.NodeResponse{Results: results}
 }
 
-func (e *Engine) fetchSealedGroup(task *eventloop.Task, fetch *wire.GroupFetch, budget *fetchBudget) error {
+// findCandidate returns the sealed replica that fetch refers to, or nil.
+func (e *Engine) findCandidate(fetch *wire.GroupFetch) *group {
 	g := e.groups[store.GroupID(fetch.GroupId)]
-	if g != nil && !task.WaitUntil(&e.stateChanged, sourceTimeout, func() bool { return !g.isFetching }) {
-		return fmt.Errorf("node %s is still fetching the writes through sequence %d", e.options.NodeName, fetch.Fork)
-	}
 	if g == nil || g.getEpoch() != store.Epoch(fetch.Epoch) || !g.isSealed() || g.mirror != nil {
-		return errReplicaChanged
+		return nil
 	}
-	return g.fetchThroughFork(task, fetch, budget)
+	return g
 }
 
-// fetchThroughFork requires that neither a stream nor a backfill changes the replica until g.changeCount does.
-func (g *group) fetchThroughFork(task *eventloop.Task, fetch *wire.GroupFetch, budget *fetchBudget) error {
-	g.isFetching = true
-	defer func() { g.isFetching = false }()
+// startRecoveryFetch returns the group's job, which an earlier request may have started.
+// It returns nil if there is nothing to fetch.
+func (e *Engine) startRecoveryFetch(fetch *wire.GroupFetch) *fetchJob {
+	g := e.findCandidate(fetch)
+	if g == nil || g.getCompleteEnd() >= store.Sequence(fetch.Fork) {
+		return nil
+	}
+	if g.fetch.recoveryJob.isPending() {
+		return g.fetch.recoveryJob
+	}
+	source, _, err := selectSource(fetch, g.getCompleteEnd())
+	if err != nil {
+		return &fetchJob{isDone: true, err: err}
+	}
+	// The group that lacks the fewest sequences starts first.
+	job := &fetchJob{rank: fetch.Fork - uint64(g.getCompleteEnd())}
+	job.runFetch = func(task *eventloop.Task, queue *fetchQueue) error {
+		if !task.WaitUntil(&e.stateChanged, sourceTimeout, func() bool { return !g.fetch.isRunning }) {
+			return fmt.Errorf("an earlier fetch on node %s has not ended within %s", e.options.NodeName, sourceTimeout)
+		}
+		if e.findCandidate(fetch) != g {
+			return errReplicaChanged
+		}
+		return g.fetchThroughFork(task, fetch, queue)
+	}
+	g.fetch.recoveryJob = job
+	e.getPeer(source.Node).source.recoveryFetches.addJob(job)
+	return job
+}
+
+// describeFetch judges by the replica, since job may have been started for another fork.
+func (e *Engine) describeFetch(fetch *wire.GroupFetch, job *fetchJob) *wire.GroupResult {
+	switch g := e.findCandidate(fetch); {
+	case g != nil && g.getCompleteEnd() >= store.Sequence(fetch.Fork):
+		return &wire.GroupResult{}
+	case g == nil || job == nil:
+		return &wire.GroupResult{Error: describeError(errReplicaChanged)}
+	case job.err != nil:
+		return &wire.GroupResult{Error: describeError(job.err)}
+	}
+	text := fmt.Sprintf("node %s is still fetching the writes through sequence %d", e.options.NodeName, fetch.Fork)
+	return &wire.GroupResult{Error: text, IsPending: true}
+}
+
+// fetchThroughFork ends when g.changeCount changes. A stream and a backfill may run beside it.
+func (g *group) fetchThroughFork(task *eventloop.Task, fetch *wire.GroupFetch, queue *fetchQueue) error {
+	g.fetch.isRunning = true
+	defer func() { g.fetch.isRunning = false }()
 	for g.getCompleteEnd() < store.Sequence(fetch.Fork) {
-		err := g.fetchNextRange(task, fetch, budget)
+		err := g.fetchNextRange(task, fetch, queue)
 		g.reconcileHoles()
+		g.scheduleConfirmation()
 		if err != nil {
 			return err
 		}
@@ -75,51 +116,47 @@ func (g *group) fetchThroughFork(task *eventloop.Task, fetch *wire.GroupFetch, b
 	return nil
 }
 
-// fetchNextRange extends the range that starts at 0, from the source that reaches furthest.
-func (g *group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, budget *fetchBudget) error {
+// fetchNextRange extends the range that starts at 0.
+func (g *group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, queue *fetchQueue) error {
 	ranges := g.getRanges()
-	start, end := ranges[0].End, ranges[0].End
-	var source *wire.FetchSource
-	for _, candidate := range fetch.Sources {
-		for _, held := range candidate.Ranges {
-			if heldEnd := store.Sequence(min(held.End, fetch.Fork)); store.Sequence(held.Start) <= start && heldEnd > end {
-				source, end = candidate, heldEnd
-			}
-		}
-	}
-	if source == nil {
-		return fmt.Errorf("no sealed replica holds sequence %d", start+1)
+	start := ranges[0].End
+	source, end, err := selectSource(fetch, start)
+	if err != nil {
+		return err
 	}
 	if indexedEnd := min(end, store.Sequence(source.Horizon)); start < indexedEnd {
 		// The source has these only as versions. They are all confirmed, so no fork lies among them.
-		g.beginRange(indexedEnd)
-		g.raiseHorizon(indexedEnd)
-		pin, err := g.pinRangeEnd(indexedEnd)
-		if err != nil {
-			return err
-		}
-		defer g.removeTemporaryPin(pin)
-		for hole := (&wire.Hole{Start: uint64(start), End: uint64(indexedEnd)}); !hole.IsScanned; {
-			if err := g.scanHole(task, source.Node, hole, budget.getRequestBytes()); err != nil {
-				return err
-			}
-			if hole.RequiredEnd > source.Horizon {
-				return fmt.Errorf("node %s has raised its horizon from %d to %d, and may have discarded versions", source.Node, source.Horizon, hole.RequiredEnd)
-			}
-		}
-		g.addRange(store.Range{Start: start, End: indexedEnd})
-		return nil
+		return g.fetchVersions(task, source, store.Range{Start: start, End: indexedEnd}, queue)
 	}
 	if len(ranges) > 1 {
 		end = min(end, ranges[1].Start)
 	}
 	result, err := g.callSource(task, source.Node, &wire.SourceRequest{
-		Operation: wire.SourceOperation_SOURCE_OPERATION_RECORDS, After: uint64(start), Through: uint64(end), MaxBytes: uint32(budget.getRequestBytes()),
+		Operation: wire.SourceOperation_SOURCE_OPERATION_RECORDS, After: uint64(start), Through: uint64(end),
+		MaxBytes: uint32(queue.getRequestBytes()),
 	})
 	if err != nil {
 		return err
 	}
 	return g.addFetchedRecords(task, start, result.records)
+}
+
+// selectSource returns the source that reaches furthest from start, and how far, up to the fork.
+func selectSource(fetch *wire.GroupFetch, start store.Sequence) (*wire.FetchSource, store.Sequence, error) {
+	var source *wire.FetchSource
+	end := start
+	for _, candidate := range fetch.Sources {
+		for _, held := range candidate.Ranges {
+			heldEnd := store.Sequence(min(held.End, fetch.Fork))
+			if store.Sequence(held.Start) <= start && heldEnd > end {
+				source, end = candidate, heldEnd
+			}
+		}
+	}
+	if source == nil {
+		return nil, 0, fmt.Errorf("no sealed replica holds sequence %d", start+1)
+	}
+	return source, end, nil
 }
 
 // addFetchedRecords appends the records after start, or inserts them as versions if they lie in a hole.
@@ -129,6 +166,7 @@ func (g *group) addFetchedRecords(task *eventloop.Task, start store.Sequence, re
 			return fmt.Errorf("fetched sequence %d at index %d after sequence %d", record.Sequence, index, start)
 		}
 	}
+	end := start + store.Sequence(len(records))
 	changeCount := g.changeCount
 	g.engine.awaitSpace(task)
 	switch {
@@ -139,6 +177,8 @@ func (g *group) addFetchedRecords(task *eventloop.Task, start store.Sequence, re
 			g.appendRecord(record)
 		}
 		return nil
+	case end > g.horizon: // The owner's stream has moved the replica's end meanwhile.
+		return errReplicaChanged
 	}
 	var versions []store.Version
 	for _, record := range records {
@@ -147,7 +187,6 @@ func (g *group) addFetchedRecords(task *eventloop.Task, start store.Sequence, re
 		}
 		versions = record.AppendVersions(versions)
 	}
-	end := start + store.Sequence(len(records))
 	pin, err := g.pinRangeEnd(end)
 	if err != nil {
 		return err
@@ -161,9 +200,10 @@ func (g *group) addFetchedRecords(task *eventloop.Task, start store.Sequence, re
 }
 
 // pinRangeEnd keeps the state at end while the range that will end there is filled. Otherwise the store may discard
-// a version as it arrives, because a later one overwrites it. The pin is nil if end is not inside a hole.
+// a version as it arrives, because a later one overwrites it. The pin is nil if a range with data
+// contains end. An empty range does not suffice, since the start of a stream replaces it.
 func (g *group) pinRangeEnd(end store.Sequence) (*temporaryPin, error) {
-	if slices.ContainsFunc(g.getRanges(), func(held store.Range) bool { return held.Start <= end && end <= held.End }) {
+	if held := g.findRange(end); held.Start < held.End {
 		return nil, nil
 	}
 	pin := &temporaryPin{sequence: end, expiry: math.MaxInt64}

@@ -38,7 +38,7 @@ func (e *Engine) confirmForks(l *link, request *wire.ForkList) {
 	request.Forks = slices.DeleteFunc(request.Forks, func(fork *wire.GroupFork) bool {
 		g := e.groups[store.GroupID(fork.GroupId)]
 		// Once the stream has started, it sends its own confirmation, and this request may be older than a release.
-		if !g.canFollow(fork.Epoch, fork.FollowerNumber) || g.mirror != nil || g.inbound.receiver != nil || g.isFetching || !l.isFromOwner(g.metadata.Record) {
+		if !g.canFollow(fork.Epoch, fork.FollowerNumber) || g.mirror != nil || g.inbound.receiver != nil || !l.isFromOwner(g.metadata.Record) {
 			return true
 		}
 		g.beginRange(store.Sequence(g.metadata.Record.GetFork()))

@@ -31,12 +31,13 @@ type group struct {
 	// replyMark is that of the last owner in this process.
 	replyMark replyMark
 	// membership is the record's entry for this store, if it is a counted follower or a learner.
-	membership *wire.Follower
-	inbound    inboundStream
-	mirror     *mirrorTail
-	backfill   groupBackfill
-	isFetching bool
-	repairWait repairWait
+	membership   *wire.Follower
+	inbound      inboundStream
+	mirror       *mirrorTail
+	backfill     groupBackfill
+	fetch        groupFetch
+	witnessRelay witnessRelay
+	repairWait   repairWait
 
 	isCopyingArchive bool
 

@@ -42,6 +42,7 @@ type owner struct {
 	witnessNeededTime time.Duration
 	// witnessBudgetEnd bounds the writes that were acknowledged on the witness's budget. The standby's link may be too slow for them.
 	witnessBudgetEnd store.Sequence
+	relay            ownerRelay
 
 	waitingWrites queue[*write]
 	edgeBlocks    map[blockAddress]*edgeBlock

@@ -23,11 +23,14 @@ type peer struct {
 	// storePosition is the highest that the peer has sent for storeID. It exposes a later restore of the peer's disk.
 	storeID, storePosition uint64
 
-	prefetchState
+	// Until keepSessionsDeadline, the lease session and the log session stay open without a stream.
+	keepSessionsDeadline time.Duration
+
 	leaseState
 	grantState
 	sender sender
 	source sourceClient
+	relay  peerRelay
 	// accepted holds the newest session of each lane that the peer opened.
 	accepted [LaneBulk + 1]*link
 }
@@ -50,6 +53,7 @@ func (e *Engine) getPeer(name string) *peer {
 	if p == nil {
 		p = &peer{engine: e, name: name, grantState: grantState{lastGrantTime: e.startTime, earlierGrantTime: e.startTime}}
 		p.sender = sender{peer: p, flow: flow.NewLink(&e.admission.flow)}
+		p.source.recoveryFetches.peer, p.source.backgroundFetches.peer = p, p
 		e.peers[name] = p
 		e.peerList = append(e.peerList, p)
 	}
@@ -194,7 +198,11 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 	case *wire.PeerMessage_SourceReply:
 		p.source.applyReply(e.getTime(), message)
 	case *wire.PeerMessage_Offer:
-		p.acceptOffer(kind.Offer)
+		e.acceptOffer(l, kind.Offer)
+	case *wire.PeerMessage_RelayReport:
+		p.applyRelayReport(kind.RelayReport)
+	case *wire.PeerMessage_RelayStatus:
+		p.applyRelayStatus(kind.RelayStatus)
 	}
 }
 

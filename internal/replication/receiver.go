@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -10,7 +12,8 @@ type receiver struct {
 	engine *Engine
 	link   *link
 	// held are the batches that wait for space in the store. The sender's window bounds them.
-	held queue[*Message]
+	held          queue[*Message]
+	lastBatchTime time.Duration
 	// appliedBytes is the sent_bytes of the last applied batch.
 	appliedBytes uint64
 	// changedGroups have a confirmation due.
@@ -33,6 +36,7 @@ type inboundStream struct {
 }
 
 func (r *receiver) receiveBatch(message *Message) {
+	r.lastBatchTime = r.engine.getTime()
 	r.held.pushBack(message)
 	if r.held.count == 1 {
 		r.applyHeldBatches()
@@ -124,9 +128,6 @@ func (r *receiver) startStream(start *wire.StreamStart) {
 	g := r.engine.adoptRecord(record)
 	if !g.canFollow(record.Epoch, start.FollowerNumber) {
 		return
-	}
-	if g.isFetching {
-		g.changeCount++ // Ends a prefetch.
 	}
 	g.inbound = inboundStream{receiver: r, isFlowing: !start.IsProbe}
 	position := store.Sequence(start.Position)

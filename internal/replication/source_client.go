@@ -19,6 +19,10 @@ type sourceClient struct {
 	progressTime time.Duration
 	// backfillTime paces the scans that this node serves to the peer while the live log needs the link.
 	backfillTime time.Duration
+
+	rate rateMeter
+	// A recovery does not wait for relays or for copies of archives.
+	recoveryFetches, backgroundFetches fetchQueue
 }
 
 type sourceCall struct {
@@ -39,6 +43,7 @@ type sourceResult struct {
 var errReplicaChanged = errors.New("the replica changed its epoch or role")
 
 func (c *sourceClient) runTick(p *peer, now time.Duration) {
+	c.rate.advanceTime(now, len(c.calls)+c.recoveryFetches.runningCount+c.backgroundFetches.runningCount > 0)
 	silence := now - c.progressTime
 	if silence > sourceTimeout || len(c.calls) > 0 && silence > isolationTimeout && p.heartbeatStartTime != 0 && p.getSilence(now) > isolationTimeout {
 		p.engine.closeLink(c.link)
@@ -64,6 +69,7 @@ func (c *sourceClient) resetSession() {
 func (c *sourceClient) applyReply(now time.Duration, message *Message) {
 	number := message.header.GetSourceReply().RequestNumber
 	if index := slices.IndexFunc(c.calls, func(call *sourceCall) bool { return call.number == number }); index >= 0 {
+		c.rate.addBytes(len(message.payload))
 		call := c.calls[index]
 		c.calls, c.progressTime, call.reply = slices.Delete(c.calls, index, index+1), now, message
 		call.wake()

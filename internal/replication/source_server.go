@@ -70,16 +70,23 @@ func (e *Engine) readSource(task *eventloop.Task, p *peer, request *wire.SourceR
 	return err
 }
 
-func (g *group) scanVersions(task *eventloop.Task, p *peer, span store.Range, cursor store.Cursor, maxBytes int, result *sourceResult) error {
-	e := g.engine
-	isHeld := false
-	for _, held := range g.getRanges() {
-		isHeld = isHeld || held.Start <= span.Start && span.End <= held.End
-	}
+// checkIndexed returns an error unless the replica holds span in its index.
+func (g *group) checkIndexed(span store.Range) error {
+	isHeld := g.findRange(span.End).Start <= span.Start
 	if !isHeld || span.Start >= span.End || span.End > g.horizon {
 		return fmt.Errorf("the sequences (%d, %d] are not in the index: ranges=%v horizon=%d", span.Start, span.End, g.getRanges(), g.horizon)
 	}
-	if g.owner != nil && p.sender.flow.GetQueueDelay() > backfillQueueDelay {
+	return nil
+}
+
+func (g *group) scanVersions(task *eventloop.Task, p *peer, span store.Range, cursor store.Cursor, maxBytes int, result *sourceResult) error {
+	e := g.engine
+	if err := g.checkIndexed(span); err != nil {
+		return err
+	}
+	// A scan yields to the live log on the same link, unless a failover is waiting for it.
+	isUrgent := g.isSealed() || g.isOwnerSuspected(e.getTime())
+	if !isUrgent && p.sender.flow.GetQueueDelay() > backfillQueueDelay {
 		maxBytes = min(maxBytes, minSourceBytes)
 		now, rate := e.getTime(), max(p.sender.flow.GetBytesPerSecond()*backfillShare, minSourceBytes)
 		delay := min(max(p.source.backfillTime-now, 0), sourceTimeout/2)
@@ -94,8 +101,9 @@ func (g *group) scanVersions(task *eventloop.Task, p *peer, span store.Range, cu
 		return err
 	})
 	result.CursorVolume, result.CursorBlock = uint32(next.Volume), next.Block
-	result.Horizon, result.Pins = uint64(g.horizon), g.metadata.Pins
-	return err
+	result.Horizon, result.Pins = uint64(g.getScanHorizon(span.End)), g.metadata.Pins
+	// A witness may have discarded the span during the read.
+	return errors.Join(err, g.checkIndexed(span))
 }
 
 func (g *group) readRecords(task *eventloop.Task, span store.Range, maxBytes int) (records []*store.Record, err error) {

@@ -99,6 +99,7 @@ func (g *group) getStatus(now time.Duration) *wire.GroupStatus {
 	}
 	status.IsServing, status.Acknowledged, status.Confirmed = o.canServe(now), uint64(o.acknowledged), uint64(o.confirmed)
 	status.LagNanoseconds, status.IsThrottled, status.Protection = int64(o.getLag(now)), o.isThrottled(now), o.getProtection(now)
+	status.FetchNanoseconds = o.getRelayStatus().GetFetchNanoseconds()
 	status.IsWitnessNeeded = o.witness != nil && (o.witness.isActive || o.witness.end > 0)
 	status.IsWitnessComplete, status.Load = o.witness.hasCopy(), o.load
 	if s := o.standby; s != nil {
@@ -133,7 +134,8 @@ func (o *owner) getProtection(now time.Duration) wire.Protection {
 	if s := o.standby; s.isComplete() && s.end >= o.confirmed && s.isResponsive(now) {
 		return wire.Protection_PROTECTION_PROTECTED
 	}
-	var reachable, all []*wire.SequenceRange
+	// `reachable` counts only while the standby is up.
+	reachable, all := []*wire.SequenceRange{o.getRelayedRange()}, []*wire.SequenceRange{o.getRelayedRange()}
 	for _, s := range [...]*stream{o.standby, o.witness} {
 		ranges := s.listRanges()
 		if all = append(all, ranges...); s.isResponsive(now) {

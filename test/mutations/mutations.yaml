@@ -594,18 +594,36 @@
     - file: internal/replication/sender.go
       old: "s.link.session.AddStripe()"
       new: ""
-- name: prefetch-ignores-horizon
-  rule: A fetch refuses a source whose horizon has risen
+- name: fetch-ignores-horizon
+  rule: A fetch refuses a source that no longer has the state at the end of the scan
+  edits:
+    - file: internal/replication/fetch_versions.go
+      old: "case !g.canCloseHole(hole, result.Horizon):"
+      new: "case false:"
+- name: relay-beside-stream
+  rule: A relayed record is dropped if the owner's stream has delivered it
   edits:
     - file: internal/replication/fetch.go
-      old: "hole.RequiredEnd > source.Horizon"
-      new: "false"
-- name: prefetch-beside-stream
-  rule: The start of a stream ends a prefetch
+      old: "case end > g.horizon:"
+      new: "case false:"
+- name: relay-without-pin
+  rule: A witness keeps the state that it has offered
   edits:
-    - file: internal/replication/receiver.go
-      old: "g.changeCount++ // Ends a prefetch."
-      new: ""
+    - file: internal/replication/relay_witness.go
+      old: "_ = g.addTemporaryPin(r.pin)"
+      new: "g.temporaryPins = append(g.temporaryPins, r.pin)"
+- name: relay-discards-unreported
+  rule: A witness discards only what the standby has reported
+  edits:
+    - file: internal/replication/relay_witness.go
+      old: "end := min(store.Sequence(progress.GetCompleteEnd()), g.horizon)"
+      new: "end := g.horizon"
+- name: relay-report-not-durable
+  rule: A standby reports only what is durable to its witness
+  edits:
+    - file: internal/replication/relay_standby.go
+      old: "e.callWhenDurable(func() { l.sendMessage(message, nil) })"
+      new: "l.sendMessage(message, nil)"
 - name: empty-range-confirms-inherited-log
   rule: Only an owner without unconfirmed records asks for its fork on the lease session
   edits:

@@ -55,6 +55,7 @@ func (i *instance) inspectMessage(from *endpoint, data []byte) {
 		i.sampleDurability(e, end, "confirmed")
 	})
 	i.observeForkReply(header.GetForkReply(), isRemote)
+	i.observeRelayReport(header.GetRelayReport())
 	i.observeSourceRequest(header.GetSourceRequest(), from.remote.node)
 	if err := errors.Join(fragmentErr, confirmationErr); err != nil {
 		s.reportFailure("decode a message of node %s: %v", i.name, err)
@@ -79,15 +80,15 @@ func (i *instance) observeForkReply(reply *wire.ForkList, isRemote bool) {
 	}
 }
 
-// observeSourceRequest counts the prefetches, and lets faults interrupt them. request may be nil.
+// observeSourceRequest counts the requests of the relay, and lets faults interrupt them. request may be nil.
 func (i *instance) observeSourceRequest(request *wire.SourceRequest, source *node) {
 	if request == nil || request.Operation > wire.SourceOperation_SOURCE_OPERATION_RECORDS {
 		return
 	}
 	s := i.simulation
 	if replica := i.getReplica(s.findGroup(request.GroupId)); replica.SealedEpoch < request.Epoch && replica.Record.GetOwner().GetNode() != source.name {
-		s.countPath("prefetch")
-		s.writeTrace("%s prefetches (%d, %d] from %s", i.name, request.After, request.Through, source.name)
+		s.countPath("relay")
+		s.writeTrace("%s fetches (%d, %d] from %s", i.name, request.After, request.Through, source.name)
 		s.triggerFault()
 	}
 }

@@ -27,6 +27,8 @@ type networkState struct {
 	isCallLost       func(to *node, request *wire.NodeRequest) bool
 	// wanBytesPerSecond, unless it is 0, is the rate between regions. Unlike a slow link it is no fault, so the loss window applies.
 	wanBytesPerSecond int
+	// relayBytesPerSecond, unless it is 0, is the rate from west to north: a scenario's witness to its standby.
+	relayBytesPerSecond int
 	// slowHost, unless it is nil, receives from other regions at slowBytesPerSecond, on a link of its own.
 	slowHost         *host
 	slowHostIdleTime time.Duration
@@ -68,6 +70,8 @@ func (s *simulation) reserveBandwidth(from, to host, byteCount int) time.Duratio
 	case s.network.slowCounts[from.region][to.region] > 0:
 		rate = slowBytesPerSecond
 	case from.region == to.region:
+	case from.region == west && to.region == north && s.network.relayBytesPerSecond != 0:
+		rate = time.Duration(s.network.relayBytesPerSecond)
 	case s.network.slowHost != nil && to == *s.network.slowHost:
 		rate, idleTime = slowBytesPerSecond, &s.network.slowHostIdleTime
 	case s.network.wanBytesPerSecond != 0:

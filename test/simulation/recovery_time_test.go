@@ -28,59 +28,6 @@ func (c *scenario) writeToWitnessOnly() store.Sequence {
 	return ranges[len(ranges)-1].End
 }
 
-// holdPrefetch silences the owner, and returns once the standby waits for the witness's reply.
-func (c *scenario) holdPrefetch(isHeld func(from *endpoint) bool) {
-	c.blockSessions(func(from *endpoint) bool { return c.isOwnerSession(from) || isHeld(from) })
-	c.waitUntilTrue("the standby prefetches", func() bool { return c.pathCounts["prefetch"] > 0 })
-}
-
-func TestStandbyPrefetchesBeforeRegionTimeout(t *testing.T) {
-	runScenario(t, 1, 10*time.Second, func(c *scenario) {
-		expectedEnd := c.writeToWitnessOnly()
-		if c.task.SleepFor(5 * time.Second); c.pathCounts["prefetch"] > 0 {
-			c.reportFailure("the standby prefetched while the witness heard the owner")
-		}
-		c.isolateRegion(east, untilEnd)
-		c.waitUntilEpoch(2)
-		if fork, fetchCount := c.group.record.GetFork(), c.pathCounts["fetch"]; fork != uint64(expectedEnd) || fetchCount != 0 {
-			c.reportFailure("fork=%d fetchCount=%d, expected fork %d without a fetch", fork, fetchCount, expectedEnd)
-		}
-	})
-}
-
-// The witness answers a scan of (start, end] after the owner has overwritten a block of it, and has raised the horizon.
-func TestPrefetchRefusesWitnessWhoseHorizonHasRisen(t *testing.T) {
-	runScenario(t, 1, time.Minute, func(c *scenario) {
-		c.writeToWitnessOnly()
-		isRequest := func(from *endpoint) bool { return from.lane == replication.LaneBulk && from.node == c.standby }
-		c.holdPrefetch(isRequest)
-		c.blockSessions(func(from *endpoint) bool { return c.isStandbyOwnerSession(from) || isRequest(from) })
-		c.writeBlocks(2, 3, 4)
-		c.task.SleepFor(2 * time.Second)
-		c.blockSessions(c.isStandbyOwnerSession)
-		c.task.SleepFor(2 * time.Second)
-		c.standby.instance.checkReplica(c.group)
-	})
-}
-
-// The witness's reply arrives after the owner's stream has delivered the same record. No confirmation raises the horizon.
-func TestOwnerThatReturnsEndsPrefetch(t *testing.T) {
-	runScenario(t, 1, time.Minute, func(c *scenario) {
-		isConfirmation := func(from *endpoint) bool { return from.lane == replication.LaneLog && !from.isOpener }
-		isReply := func(from *endpoint) bool { return from.lane != replication.LaneLease && !from.isOpener }
-		c.blockSessions(func(from *endpoint) bool { return c.isStandbyOwnerSession(from) || isConfirmation(from) })
-		expectedEnd := c.getRanges(c.standby)[0].End + 1
-		c.submitWrite(c.connection, 2)
-		c.task.SleepFor(2 * time.Second)
-		c.holdPrefetch(isReply)
-		c.blockSessions(isReply)
-		c.waitUntilTrue("the stream delivers the record", func() bool { return c.getRanges(c.standby)[0].End == expectedEnd })
-		c.blockSessions(isConfirmation)
-		c.task.SleepFor(time.Second)
-		c.standby.instance.checkReplica(c.group)
-	})
-}
-
 func TestNewOwnerServesWhileItsLogSessionIsBlocked(t *testing.T) {
 	runScenario(t, 1, 5*time.Second, func(c *scenario) {
 		c.isolateRegion(east, untilEnd)

@@ -49,6 +49,7 @@ func TestWitnessGetsNoLogDuringBackfillAndRegionLossKeepsEveryWrite(t *testing.T
 // The log is in three parts: on the standby, on the retired witness and on the new witness.
 func TestRetiredWitnessProtectsTheWritesThatTheStandbyLacks(t *testing.T) {
 	runScenario(t, 2, 5*time.Second, func(c *scenario) {
+		c.blockSessions(c.isRelayRequest)
 		c.cutLink(east, north, untilEnd)
 		c.writeBlocks(2, 3)
 		c.task.SleepFor(2 * time.Second)
@@ -60,6 +61,8 @@ func TestRetiredWitnessProtectsTheWritesThatTheStandbyLacks(t *testing.T) {
 		c.task.SleepFor(2 * time.Second)
 		c.requireProtection("degraded")
 		c.isolateRegion(east, untilEnd)
+		c.waitUntilTrue("the standby is sealed", func() bool { return c.standby.instance.getReplica(c.group).SealedEpoch > 0 })
+		c.blockSessions(nil)
 		c.waitUntilEpoch(2)
 		c.requireLostWriteCount(1, 0)
 	})
@@ -68,6 +71,7 @@ func TestRetiredWitnessProtectsTheWritesThatTheStandbyLacks(t *testing.T) {
 // The owner has no lease, so the record continues to name the lost store.
 func TestLostWitnessStoreExposesTheWritesThatTheStandbyLacks(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.blockSessions(c.isRelayRequest)
 		c.cutLink(east, north, untilEnd)
 		c.writeBlocks(2, 3)
 		c.task.SleepFor(2 * time.Second)

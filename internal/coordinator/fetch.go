@@ -1,0 +1,68 @@
+package coordinator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A fetch that takes longer continues on the node, and a later attempt finds it done.
+const fetchTimeout = 30 * time.Second
+
+// estimateRecoveryTime returns how long after the loss of its region the group would be promoted,
+// if both remote followers were reachable then. It reports false if they might not rebuild the group.
+func (c *Coordinator) estimateRecoveryTime(g *group, status *wire.GroupStatus) (time.Duration, bool) {
+	protection := c.getProtection(g, status)
+	if protection != wire.Protection_PROTECTION_PROTECTED && protection != wire.Protection_PROTECTION_DEGRADED {
+		return 0, false
+	}
+	return c.options.Cluster.Timeouts.RegionTimeout + time.Duration(status.GetFetchNanoseconds()), true
+}
+
+// fetchReplicas makes the candidates on n complete and durable through their forks. It passes each
+// recovery to finish as soon as its own fetch has ended, while the node continues the others.
+func (c *Coordinator) fetchReplicas(task *eventloop.Task, n *node, recoveries []*recovery, finish func([]*recovery)) {
+	deadline := c.getTime() + fetchTimeout
+	for len(recoveries) > 0 {
+		response, err := c.callFetch(task, n, recoveries)
+		var pending, ended []*recovery
+		for index, r := range recoveries {
+			hasResult := err == nil && index < len(response.Results)
+			if hasResult && response.Results[index].IsPending && c.getTime() < deadline {
+				pending = append(pending, r)
+			} else {
+				r.err = getResultError(response, err, index)
+				ended = append(ended, r)
+			}
+		}
+		finish(ended)
+		recoveries = pending
+	}
+}
+
+func (c *Coordinator) callFetch(task *eventloop.Task, n *node, recoveries []*recovery) (*wire.NodeResponse, error) {
+	request := &wire.FetchRequest{}
+	for _, r := range recoveries {
+		fetch := &wire.GroupFetch{GroupId: r.record.Id, Epoch: r.record.Epoch, Fork: r.choice.fork}
+		for _, replica := range r.replicas {
+			if replica != r.candidate {
+				source := &wire.FetchSource{Node: replica.member.Node, Ranges: replica.Ranges, Horizon: replica.Horizon}
+				fetch.Sources = append(fetch.Sources, source)
+			}
+		}
+		request.Groups = append(request.Groups, fetch)
+	}
+	var response *wire.NodeResponse
+	isAnswered := false
+	err := fmt.Errorf("node %s became unreachable, or did not answer the fetch within %s", n.record.Name, fetchTimeout)
+	c.SpawnTask(func(task *eventloop.Task) {
+		response, err = c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Fetch{Fetch: request}}, fetchTimeout)
+		isAnswered = true
+		c.stateChanged.NotifyWaiters()
+	})
+	// The groups are sealed, so they must not wait for the timeout of a call to a lost node.
+	task.WaitUntil(&c.stateChanged, fetchTimeout, func() bool { return isAnswered || !n.isReachable(c.getTime()) })
+	return response, err
+}

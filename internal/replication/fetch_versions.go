@@ -1,0 +1,111 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+var errVersionsDiscarded = errors.New("the source may have discarded versions that the replica needs")
+
+// findRange returns the range that contains or borders sequence, or an empty range at sequence.
+func (g *group) findRange(sequence store.Sequence) store.Range {
+	for _, held := range g.getRanges() {
+		if held.Start <= sequence && sequence <= held.End {
+			return held
+		}
+	}
+	return store.Range{Start: sequence, End: sequence}
+}
+
+// canCloseHole reports whether the range after hole has every write through requiredEnd. Those may
+// have hidden a version from the hole's scan.
+func (g *group) canCloseHole(hole *wire.Hole, requiredEnd uint64) bool {
+	return store.Sequence(requiredEnd) <= g.findRange(store.Sequence(hole.End)).End
+}
+
+// fetchVersions adds span, or its first part, from the index of source. It continues the scan that a
+// backfill or an earlier fetch has begun if it can, so that a failover does not repeat their work.
+func (g *group) fetchVersions(task *eventloop.Task, source *wire.FetchSource, span store.Range, queue *fetchQueue) error {
+	if len(g.metadata.Holes) > 0 {
+		first := g.metadata.Holes[0]
+		hasProgress := first.RequiredEnd > 0
+		if hasProgress && store.Sequence(first.End) <= span.End && g.canCloseHole(first, first.RequiredEnd) {
+			if err := g.fillHole(task, source.Node, proto.CloneOf(first), 0, queue); !errors.Is(err, errVersionsDiscarded) {
+				return err
+			}
+		}
+	}
+	g.beginRange(span.End)
+	g.raiseHorizon(span.End)
+	hole := &wire.Hole{Start: uint64(span.Start), End: uint64(span.End)}
+	return g.fillHole(task, source.Node, hole, source.Horizon, queue)
+}
+
+// fillHole scans the rest of hole from node, and adds it to the replica's ranges. The node is known
+// to have the state at the hole's end while its horizon does not exceed knownHorizon.
+func (g *group) fillHole(task *eventloop.Task, node string, hole *wire.Hole, knownHorizon uint64, queue *fetchQueue) error {
+	span := store.Range{Start: store.Sequence(hole.Start), End: store.Sequence(hole.End)}
+	changeCount := g.changeCount
+	// The source has not kept the state at a digest's pin.
+	g.temporaryPins = slices.DeleteFunc(g.temporaryPins, func(pin *temporaryPin) bool {
+		return span.Start < pin.sequence && pin.sequence < span.End
+	})
+	g.applyPins()
+	pin, err := g.pinRangeEnd(span.End)
+	if err != nil {
+		return err
+	}
+	defer g.removeTemporaryPin(pin)
+	defer func() { g.fetch.scannedBytes = 0 }()
+	requestNext := func(task *eventloop.Task, cursor store.Cursor) (*sourceResult, error) {
+		result, err := g.requestScan(task, node, hole, cursor, queue.getRequestBytes())
+		switch {
+		case err != nil || g.getCompleteEnd() >= span.End: // A backfill may have closed the hole.
+			return nil, err
+		case result.Horizon <= knownHorizon:
+			result.Horizon = hole.End
+		case !g.canCloseHole(hole, result.Horizon):
+			return nil, fmt.Errorf("scan (%d, %d] on node %s with horizon %d: %w",
+				hole.Start, hole.End, node, result.Horizon, errVersionsDiscarded)
+		}
+		return result, nil
+	}
+	if !hole.IsScanned {
+		err = g.scanHole(task, hole, requestNext, func(result *sourceResult) {
+			g.fetch.scannedBytes += uint64(result.dataBytes)
+			g.saveScanProgress(hole)
+		})
+	}
+	if g.changeCount != changeCount {
+		return errReplicaChanged
+	}
+	if err != nil || !hole.IsScanned {
+		return err
+	}
+	g.raiseHorizon(store.Sequence(hole.RequiredEnd))
+	g.addRange(span)
+	return nil
+}
+
+// saveScanProgress copies the cursor of scanned to the replica's first hole, if scanned covers that.
+func (g *group) saveScanProgress(scanned *wire.Hole) {
+	if len(g.metadata.Holes) == 0 {
+		return
+	}
+	hole := g.metadata.Holes[0]
+	isAhead := scanned.IsScanned || scanned.CursorVolume > hole.CursorVolume ||
+		scanned.CursorVolume == hole.CursorVolume && scanned.CursorBlock > hole.CursorBlock
+	if isAhead && !hole.IsScanned && scanned.Start <= hole.Start && hole.End <= scanned.End {
+		hole.CursorVolume, hole.CursorBlock = scanned.CursorVolume, scanned.CursorBlock
+		hole.IsScanned = scanned.IsScanned
+		hole.RequiredEnd = max(hole.RequiredEnd, scanned.RequiredEnd)
+		g.saveMetadata()
+	}
+}

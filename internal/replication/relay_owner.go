@@ -1,0 +1,86 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A throttle ends if the witness has sent no status for relayStatusTimeout.
+const relayStatusTimeout = 5 * time.Second
+
+// ownerRelay is what an owner knows of the relay to its standby.
+type ownerRelay struct {
+	// status is nil until the witness has sent one.
+	status     *wire.RelayedGroup
+	statusTime time.Duration
+	throttle   backlogThrottle
+}
+
+// applyRelayStatus sets the throttles of the groups that the witness p describes.
+func (p *peer) applyRelayStatus(status *wire.RelayStatus) {
+	now := p.engine.getTime()
+	rate := computeWriteRate(status.BacklogBytes, status.BytesPerSecond)
+	rate /= float64(max(status.OwnerCount, 1))
+	for _, entry := range status.Groups {
+		g := p.engine.groups[store.GroupID(entry.GroupId)]
+		if g == nil || g.owner == nil || g.owner.epoch != store.Epoch(entry.Epoch) {
+			continue
+		}
+		o := g.owner
+		if o.standby == nil || o.standby.follower.Number != entry.StandbyNumber {
+			continue
+		}
+		// A witness forgets the standby's progress when it restarts, and at each new record.
+		entry.StandbyCompleteEnd = max(entry.StandbyCompleteEnd, o.getRelayStatus().GetStandbyCompleteEnd())
+		o.relay.status, o.relay.statusTime = entry, now
+		o.relay.throttle.shared = p.getWriteBucket(o.standby.peer)
+		o.relay.throttle.setRate(rate, len(status.Groups), now)
+	}
+}
+
+func (p *peer) getWriteBucket(standby *peer) *tokenBucket {
+	if p.relay.writeBuckets == nil {
+		p.relay.writeBuckets = map[*peer]*tokenBucket{}
+	}
+	if p.relay.writeBuckets[standby] == nil {
+		p.relay.writeBuckets[standby] = &tokenBucket{}
+	}
+	return p.relay.writeBuckets[standby]
+}
+
+// getRelayStatus returns nil if the last status is obsolete: it describes another standby, or the
+// standby itself has confirmed everything that the witness holds.
+func (o *owner) getRelayStatus() *wire.RelayedGroup {
+	if o.standby == nil || o.standby.follower.Number != o.relay.status.GetStandbyNumber() {
+		return nil
+	}
+	backlogEnd := o.confirmed
+	if o.witness != nil && o.witness.hasConfirmation {
+		backlogEnd = o.witness.end
+	}
+	if o.standby.getCompleteEnd() >= backlogEnd {
+		return nil
+	}
+	return o.relay.status
+}
+
+// getRelayedRange returns what the standby holds according to the witness, which has discarded it.
+func (o *owner) getRelayedRange() *wire.SequenceRange {
+	return &wire.SequenceRange{End: o.getRelayStatus().GetStandbyCompleteEnd()}
+}
+
+// takeBacklogBytes reports whether w may get a sequence without letting the recovery time grow
+// beyond its bound, and charges it if so. A standby that the witness cannot reach limits nothing.
+func (o *owner) takeBacklogBytes(w *write, now time.Duration) bool {
+	r := &o.relay
+	if !r.status.GetIsRelayed() || now-r.statusTime > relayStatusTimeout || o.standby.isCurrent(now) {
+		return true
+	}
+	if r.throttle.takeBytes(len(w.record.Data)+entryOverheadBytes, now) {
+		return true
+	}
+	o.lastThrottleTime = now
+	return false
+}

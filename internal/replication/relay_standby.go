@@ -1,0 +1,101 @@
+package replication
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A hole is relayed beside its backfill only if the witness may be relayAdvantage times as fast.
+const relayAdvantage = 2
+
+// peerRelay is the relay's state for one peer, in each role that the peer can have.
+type peerRelay struct {
+	// The peer is a standby, and this node a witness.
+	isMeasuring            bool
+	reportedBytesPerSecond uint64
+	// The peer is a witness, and this node an owner. The key is the standby.
+	writeBuckets map[*peer]*tokenBucket
+}
+
+// acceptOffer starts to fetch from the witness at l, and reports the progress once that is durable.
+func (e *Engine) acceptOffer(l *link, offer *wire.FetchRequest) {
+	report := &wire.RelayReport{BytesPerSecond: l.peer.source.rate.getBytesPerSecond()}
+	for _, fetch := range offer.Groups {
+		g := e.groups[store.GroupID(fetch.GroupId)]
+		if g.isUnsealedStandby(fetch.Epoch) && len(fetch.Sources) == 1 {
+			report.Groups = append(report.Groups, g.acceptGroupOffer(l.peer, fetch))
+		}
+	}
+	message := &wire.PeerMessage{Kind: &wire.PeerMessage_RelayReport{RelayReport: report}}
+	e.callWhenDurable(func() { l.sendMessage(message, nil) })
+}
+
+// isUnsealedStandby accepts a nil group.
+func (g *group) isUnsealedStandby(epoch uint64) bool {
+	return g != nil && g.getEpoch() == store.Epoch(epoch) && g.isStandby() && !g.isSealed()
+}
+
+func (g *group) acceptGroupOffer(witness *peer, fetch *wire.GroupFetch) *wire.RelayProgress {
+	source, completeEnd := fetch.Sources[0], g.getCompleteEnd()
+	source.Node = witness.name
+	fetch.Fork = wire.GetChainEnd(append(encodeRanges(g.getRanges()), source.Ranges...))
+	hasSpace := !g.engine.isFull() && g.getMaxPieceBytes() > 0
+	isSupplied := g.isSuppliedByOwner(witness)
+	switch {
+	case isSupplied && g.fetch.isRunning:
+		g.changeCount++ // Ends the relay. The backfill resumes at its cursor.
+	case !isSupplied && hasSpace && store.Sequence(fetch.Fork) > completeEnd:
+		g.startRelay(witness, fetch)
+	}
+	progress := &wire.RelayProgress{
+		GroupId: uint64(g.id), Version: g.metadata.Record.Version, CompleteEnd: uint64(completeEnd),
+	}
+	hasHole := len(g.metadata.Holes) > 0
+	if hasHole {
+		progress.ReceivedBytes = max(g.fetch.scannedBytes, g.backfill.transferredBytes)
+	}
+	// A hole is fetched from the witness after a failover, even if the owner fills it until then.
+	dependsOnWitness := !isSupplied || hasHole && witness.source.rate.getBytesPerSecond() > 0
+	progress.IsRelayed = dependsOnWitness && hasSpace && fetch.Fork >= source.Horizon
+	return progress
+}
+
+// isSuppliedByOwner reports whether the owner delivers what the standby lacks, so that a relay
+// from witness would only send it twice.
+func (g *group) isSuppliedByOwner(witness *peer) bool {
+	r, now := g.inbound.receiver, g.engine.getTime()
+	if !g.inbound.isFlowing || r.link.isClosed || !r.link.peer.isReachable(now) {
+		return false
+	}
+	if len(g.metadata.Holes) == 0 {
+		return now-r.lastBatchTime < suspicionTimeout
+	}
+	// A backfill without a measurement has not been limited by its link.
+	ownerRate := cmp.Or(r.link.peer.source.rate.getBytesPerSecond(), math.MaxUint64)
+	witnessRate := cmp.Or(witness.source.rate.getBytesPerSecond(), math.MaxUint64)
+	return ownerRate >= min(witnessRate, g.engine.options.BackfillBytesPerSecond)/relayAdvantage
+}
+
+// startRelay queues a fetch of the offer, unless an earlier one is in progress. A seal ends it.
+func (g *group) startRelay(witness *peer, fetch *wire.GroupFetch) {
+	if g.fetch.relayJob.isPending() {
+		return
+	}
+	// Offers recur, so the jobs run in order of arrival: small ones first would starve a large one.
+	g.fetch.relayJob = &fetchJob{rank: uint64(g.engine.getTime())}
+	g.fetch.relayJob.runFetch = func(task *eventloop.Task, queue *fetchQueue) error {
+		if !g.isUnsealedStandby(fetch.Epoch) || g.fetch.isRunning || g.isSuppliedByOwner(witness) {
+			return errReplicaChanged
+		}
+		err := g.fetchThroughFork(task, fetch, queue)
+		if err != nil {
+			g.engine.logger.Debug("a relay ended early", "group", g.id, "error", err)
+		}
+		return err
+	}
+	witness.source.backgroundFetches.addJob(g.fetch.relayJob)
+}

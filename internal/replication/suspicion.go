@@ -1,0 +1,54 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A peer is suspected once it has been silent for so long that its lease has expired.
+// Suspicion decides nothing: it only starts work that shortens a failover.
+const suspicionTimeout = LeaseDuration
+
+// isSuspected reports whether p, which may be nil, has been silent for suspicionTimeout.
+func (p *peer) isSuspected(now time.Duration) bool {
+	return p != nil && p.getSilence(now) > suspicionTimeout
+}
+
+func (g *group) isOwnerSuspected(now time.Duration) bool {
+	return g.membership != nil && g.engine.peers[g.metadata.Record.Owner.Node].isSuspected(now)
+}
+
+// findFollowerPeer returns the peer that is the group's counted follower in role, or nil if there is
+// none or it is not listed.
+func (g *group) findFollowerPeer(role wire.Role) *peer {
+	p := g.engine.peers[g.metadata.Record.FindCountedFollower(role).GetMember().GetNode()]
+	if p == nil || p.record == nil {
+		return nil
+	}
+	return p
+}
+
+// prepareFailovers opens the sessions that the standbys of suspected owners would need as owners.
+// That takes the handshakes and the first lease out of the time after a promotion.
+func (e *Engine) prepareFailovers(now time.Duration) {
+	isSuspected := func(p *peer) bool { return p.isSuspected(now) }
+	if e.tickCount%offerTickCount != 0 || !slices.ContainsFunc(e.peerList, isSuspected) {
+		return
+	}
+	for _, g := range e.listGroups() {
+		if !g.isStandby() || !g.isOwnerSuspected(now) {
+			continue
+		}
+		if witness := g.findFollowerPeer(wire.Role_ROLE_WITNESS); witness != nil {
+			witness.keepSessionsOpen(now)
+			if witness.sender.link == nil && witness.isReachable(now) {
+				witness.sender.link = witness.openLink(LaneLog)
+			}
+		}
+	}
+}
+
+// keepSessionsOpen sends heartbeats to p for a while, although it may be neither partner nor follower.
+func (p *peer) keepSessionsOpen(now time.Duration) { p.keepSessionsDeadline = now + suspicionTimeout }
