@@ -115,7 +115,7 @@
 - name: report-omits-earlier-epochs
   rule: The lost range covers every earlier epoch
   edits:
-    - file: internal/coordinator/admin_failovers.go
+    - file: internal/coordinator/admin_reports.go
       old: "if record.VolumeId == volume.Id && "
       new: "if record.Epoch == report.OldEpoch && record.VolumeId == volume.Id && "
 
@@ -732,3 +732,54 @@
     - file: internal/replication/status.go
       old: "if s.peer.record.GetStoreId() == s.follower.Member.StoreId {"
       new: "if s.peer.record != nil {"
+
+# Failover reports.
+- name: bound-ignores-lag
+  rule: A report's lower time bound precedes the oldest unconfirmed write
+  edits:
+    - file: internal/replication/confirmation_bound.go
+      old: "int64(float64(lag)*wire.MaxClockRateRatio)"
+      new: "int64(0*lag)"
+- name: bound-ignores-lease
+  rule: A report's upper time bound follows the expiry of every lease
+  edits:
+    - file: internal/coordinator/report_bounds.go
+      old: "bound = max(bound, latest)"
+      new: "bound = max(bound, latest-3e9)"
+- name: flush-claim-after-force
+  rule: A promotion that voids guarantees claims nothing about flushed writes
+  edits:
+    - file: internal/coordinator/report_bounds.go
+      old: "volume.IsSynchronous && keepsConfirmedWrites"
+      new: "volume.IsSynchronous"
+- name: report-ignores-followers-end
+  rule: An old owner that lacks confirmed writes completes no report
+  edits:
+    - file: internal/coordinator/itemization.go
+      old: "max(report.MinOwnerEnd, "
+      new: "max(0, "
+- name: report-ignores-mirror-position
+  rule: An old owner below its mirror's saved position completes no report
+  edits:
+    - file: internal/coordinator/itemization.go
+      old: "heard.Position > *cut.StartPosition"
+      new: "heard.Position == 0"
+- name: report-ignores-client-sequence
+  rule: An old owner that lacks a client's write completes no report
+  edits:
+    - file: internal/coordinator/itemization.go
+      old: "c.clientLosses.findLastSequence(g.record, report)"
+      new: "0"
+- name: removal-destroys-lost-writes
+  rule: A node that keeps lost writes is not removed
+  edits:
+    - file: internal/coordinator/archive_moves.go
+      old: "\t\t\theldCount++\n"
+      new: ""
+- name: tenant-adds-to-foreign-volume
+  rule: A tenant adds lost writes only to the volume whose ownership was checked
+  package: ./internal/controller
+  edits:
+    - file: internal/controller/tenant.go
+      old: " || volumes[0].Id != request.VolumeId"
+      new: ""
