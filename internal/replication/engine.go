@@ -139,7 +139,7 @@ func (e *Engine) loadIdentity() error {
 	e.identity = &wire.NodeMetadata{FormatVersion: wire.FormatVersion, ClusterId: e.options.ClusterID, NodeName: e.options.NodeName}
 	if value := e.store.GetReplica(nodeMetadataGroup).Metadata; len(value) > 0 {
 		if err := proto.Unmarshal(value, e.identity); err != nil {
-			return fmt.Errorf("decode node metadata: %w: %w", store.ErrCorrupt, err)
+			return fmt.Errorf("decode node metadata: %w: %w", store.ErrInconsistent, err)
 		}
 	}
 	if e.identity.FormatVersion != wire.FormatVersion {

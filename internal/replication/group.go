@@ -48,7 +48,7 @@ type group struct {
 func (e *Engine) loadGroup(id store.GroupID) error {
 	g := &group{engine: e, id: id, metadata: &wire.ReplicaMetadata{}, leaseExpiry: e.startTime + leaseWait}
 	if err := proto.Unmarshal(e.store.GetReplica(id).Metadata, g.metadata); err != nil {
-		return fmt.Errorf("decode metadata of group %x: %w: %w", id, store.ErrCorrupt, err)
+		return fmt.Errorf("decode metadata of group %x: %w: %w", id, store.ErrInconsistent, err)
 	}
 	e.groups[id] = g
 	if record := g.metadata.Record; record != nil {
