@@ -36,6 +36,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} read blocks that failed their checksum; check its disk."
+      - alert: EpochvolSavedStore
+        expr: epochvol_saved_stores > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps a corrupt store, which can reduce its capacity; once every volume is protected, delete it and restart the node."
       - alert: EpochvolUnrepairedBlocks
         expr: increase(epochvol_unrepaired_blocks_total[1h]) > 0
         labels: {severity: critical}

@@ -372,6 +372,62 @@
     - file: internal/node/run_marker.go
       old: "return string(content) != expected, err"
       new: "return expected == \"\", err"
+- name: one-read-confirms-corruption
+  rule: Data is invalid only after repeated reads
+  package: ./internal/store
+  edits:
+    - file: internal/store/read_retry.go
+      old: "identicalCount == confirmingReadCount"
+      new: "identicalCount == 1"
+- name: differing-reads-confirm-corruption
+  rule: Reads that return different bytes do not show corruption
+  package: ./internal/store
+  edits:
+    - file: internal/store/read_retry.go
+      old: "identicalCount, lastChecksum = 0, checksum"
+      new: "lastChecksum = checksum"
+- name: one-read-ends-the-log
+  rule: The log ends only at a header that repeated reads find invalid
+  package: ./internal/store
+  edits:
+    - file: internal/store/log_reader.go
+      old: "r.readConfirmedFrame(r.currentFile"
+      new: "r.readFrame(r.currentFile"
+- name: relocated-copy-unverified
+  rule: A copy that fails its checksum does not replace the original
+  package: ./internal/store
+  edits:
+    - file: internal/store/relocation.go
+      old: "return stored.checksum == copiedChecksum"
+      new: "return true"
+- name: unreadable-block-relocated
+  rule: Garbage collection keeps an unreadable block
+  package: ./internal/store
+  edits:
+    - file: internal/store/relocation.go
+      old: "{ return read.isUnreadable }"
+      new: "{ return false }"
+- name: store-replaced-without-reread
+  rule: A store is replaced only if a later read fails its checksum too
+  package: ./internal/node
+  edits:
+    - file: internal/node/read_failure.go
+      old: "if errors.Is(err, store.ErrCorrupt)"
+      new: "if errors.Is(cause, store.ErrCorrupt)"
+- name: saved-store-deleted
+  rule: A replacement keeps every saved store
+  package: ./internal/node
+  edits:
+    - file: internal/node/saved_stores.go
+      old: "usedNames, err := d.listSavedStores()"
+      new: "_ = os.RemoveAll(filepath.Join(d.path, savedStorePrefix))\n\tusedNames, err := d.listSavedStores()"
+- name: saved-store-space-offered
+  rule: A store beside a saved one offers only the free space
+  package: ./internal/node
+  edits:
+    - file: internal/node/saved_stores.go
+      old: "p.savedStoreCount == 0"
+      new: "p.savedStoreCount >= 0"
 - name: quorum-record-unverified
   rule: A record that fails its checksum is not read
   package: ./internal/quorum
