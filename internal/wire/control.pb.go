@@ -752,8 +752,10 @@ type NodeStatus struct {
 	MonotonicNanoseconds int64 `protobuf:"varint,24,opt,name=monotonic_nanoseconds,json=monotonicNanoseconds,proto3" json:"monotonic_nanoseconds,omitempty"`
 	// NodeMetadata.owner_positions.
 	OwnerPositions []*OwnerPosition `protobuf:"bytes,25,rep,name=owner_positions,json=ownerPositions,proto3" json:"owner_positions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The bytes of mirrors' full copies. live_bytes omits them, since they give way to all other data.
+	MirrorCopyBytes uint64 `protobuf:"varint,26,opt,name=mirror_copy_bytes,json=mirrorCopyBytes,proto3" json:"mirror_copy_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -961,6 +963,13 @@ func (x *NodeStatus) GetOwnerPositions() []*OwnerPosition {
 	return nil
 }
 
+func (x *NodeStatus) GetMirrorCopyBytes() uint64 {
+	if x != nil {
+		return x.MirrorCopyBytes
+	}
+	return 0
+}
+
 type FoundStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for an empty store, and for one that has lost durable mutations.
@@ -1145,8 +1154,14 @@ type GroupStatus struct {
 	OptionalCopy *OptionalCopy `protobuf:"bytes,26,opt,name=optional_copy,json=optionalCopy,proto3" json:"optional_copy,omitempty"`
 	// The standby has an old copy, and no space to catch up.
 	IsStandbyOutOfSpace bool `protobuf:"varint,27,opt,name=is_standby_out_of_space,json=isStandbyOutOfSpace,proto3" json:"is_standby_out_of_space,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The mirror is synchronized, and its store holds one range from 0 that follows the log.
+	IsMirrorComplete bool `protobuf:"varint,28,opt,name=is_mirror_complete,json=isMirrorComplete,proto3" json:"is_mirror_complete,omitempty"`
+	// The same of the mirror's learner.
+	IsMirrorLearnerReady bool `protobuf:"varint,29,opt,name=is_mirror_learner_ready,json=isMirrorLearnerReady,proto3" json:"is_mirror_learner_ready,omitempty"`
+	// Of the mirror's learner if there is one, and otherwise of the mirror.
+	MirrorBackfill *BackfillProgress `protobuf:"bytes,30,opt,name=mirror_backfill,json=mirrorBackfill,proto3" json:"mirror_backfill,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
@@ -1366,6 +1381,27 @@ func (x *GroupStatus) GetIsStandbyOutOfSpace() bool {
 		return x.IsStandbyOutOfSpace
 	}
 	return false
+}
+
+func (x *GroupStatus) GetIsMirrorComplete() bool {
+	if x != nil {
+		return x.IsMirrorComplete
+	}
+	return false
+}
+
+func (x *GroupStatus) GetIsMirrorLearnerReady() bool {
+	if x != nil {
+		return x.IsMirrorLearnerReady
+	}
+	return false
+}
+
+func (x *GroupStatus) GetMirrorBackfill() *BackfillProgress {
+	if x != nil {
+		return x.MirrorBackfill
+	}
+	return nil
 }
 
 // One measurement of a group. Two of one epoch give its write rate.
@@ -1590,8 +1626,11 @@ type SealResult struct {
 	Times *SealTimes `protobuf:"bytes,8,opt,name=times,proto3" json:"times,omitempty"`
 	// Every range but the last is unpinned: it is valid only in a chain that reaches the horizon.
 	HasUnpinnedRanges bool `protobuf:"varint,9,opt,name=has_unpinned_ranges,json=hasUnpinnedRanges,proto3" json:"has_unpinned_ranges,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The node is a mirror whose store holds one range from 0, which its tail continues.
+	// A FetchRequest makes the tail durable, and is required even if `ranges` reach the fork.
+	IsMirrorComplete bool `protobuf:"varint,10,opt,name=is_mirror_complete,json=isMirrorComplete,proto3" json:"is_mirror_complete,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SealResult) Reset() {
@@ -1683,6 +1722,13 @@ func (x *SealResult) GetTimes() *SealTimes {
 func (x *SealResult) GetHasUnpinnedRanges() bool {
 	if x != nil {
 		return x.HasUnpinnedRanges
+	}
+	return false
+}
+
+func (x *SealResult) GetIsMirrorComplete() bool {
+	if x != nil {
+		return x.IsMirrorComplete
 	}
 	return false
 }
@@ -2948,7 +2994,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x1a.epochvol.wire.GroupRecordR\x06groups\x12*\n" +
 	"\x11removed_group_ids\x18\x06 \x03(\x06R\x0fremovedGroupIds\x12/\n" +
 	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\x12\x17\n" +
-	"\aterm_id\x18\b \x01(\x06R\x06termId\"\xbd\b\n" +
+	"\aterm_id\x18\b \x01(\x06R\x06termId\"\xe9\b\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2978,7 +3024,8 @@ const file_control_proto_rawDesc = "" +
 	"\x14is_first_copy_paused\x18\x16 \x01(\bR\x11isFirstCopyPaused\x12F\n" +
 	"\x12read_lease_request\x18\x17 \x01(\v2\x18.epochvol.wire.ReadLeaseR\x10readLeaseRequest\x123\n" +
 	"\x15monotonic_nanoseconds\x18\x18 \x01(\x03R\x14monotonicNanoseconds\x12E\n" +
-	"\x0fowner_positions\x18\x19 \x03(\v2\x1c.epochvol.wire.OwnerPositionR\x0eownerPositions\"e\n" +
+	"\x0fowner_positions\x18\x19 \x03(\v2\x1c.epochvol.wire.OwnerPositionR\x0eownerPositions\x12*\n" +
+	"\x11mirror_copy_bytes\x18\x1a \x01(\x04R\x0fmirrorCopyBytes\"e\n" +
 	"\n" +
 	"FoundStore\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12 \n" +
@@ -2989,7 +3036,8 @@ const file_control_proto_rawDesc = "" +
 	"\x13silence_nanoseconds\x18\x02 \x01(\x03R\x12silenceNanoseconds\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x03 \x01(\x03R\x14roundTripNanoseconds\x12\x19\n" +
 	"\bstore_id\x18\x04 \x01(\x06R\astoreId\x12%\n" +
-	"\x0estore_position\x18\x05 \x01(\x04R\rstorePosition\"\xa0\t\n" +
+	"\x0estore_position\x18\x05 \x01(\x04R\rstorePosition\"\xcf\n" +
+	"\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3021,7 +3069,10 @@ const file_control_proto_rawDesc = "" +
 	"\rmissing_bytes\x18\x18 \x01(\x04R\fmissingBytes\x12+\n" +
 	"\x11fetch_nanoseconds\x18\x19 \x01(\x03R\x10fetchNanoseconds\x12@\n" +
 	"\roptional_copy\x18\x1a \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\x124\n" +
-	"\x17is_standby_out_of_space\x18\x1b \x01(\bR\x13isStandbyOutOfSpace\"|\n" +
+	"\x17is_standby_out_of_space\x18\x1b \x01(\bR\x13isStandbyOutOfSpace\x12,\n" +
+	"\x12is_mirror_complete\x18\x1c \x01(\bR\x10isMirrorComplete\x125\n" +
+	"\x17is_mirror_learner_ready\x18\x1d \x01(\bR\x14isMirrorLearnerReady\x12H\n" +
+	"\x0fmirror_backfill\x18\x1e \x01(\v2\x1f.epochvol.wire.BackfillProgressR\x0emirrorBackfill\"|\n" +
 	"\tGroupLoad\x12\x1d\n" +
 	"\n" +
 	"data_bytes\x18\x01 \x01(\x04R\tdataBytes\x12\x1b\n" +
@@ -3037,7 +3088,7 @@ const file_control_proto_rawDesc = "" +
 	"\vSealRequest\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.epochvol.wire.GroupRecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"is_preview\x18\x02 \x01(\bR\tisPreview\"\xbb\x03\n" +
+	"is_preview\x18\x02 \x01(\bR\tisPreview\"\xe9\x03\n" +
 	"\n" +
 	"SealResult\x12#\n" +
 	"\ris_superseded\x18\x01 \x01(\bR\fisSuperseded\x124\n" +
@@ -3048,7 +3099,9 @@ const file_control_proto_rawDesc = "" +
 	"\x16is_mirror_synchronized\x18\x06 \x01(\bR\x14isMirrorSynchronized\x120\n" +
 	"\x14fetched_record_count\x18\a \x01(\x04R\x12fetchedRecordCount\x12.\n" +
 	"\x05times\x18\b \x01(\v2\x18.epochvol.wire.SealTimesR\x05times\x12.\n" +
-	"\x13has_unpinned_ranges\x18\t \x01(\bR\x11hasUnpinnedRanges\"\xfa\x02\n" +
+	"\x13has_unpinned_ranges\x18\t \x01(\bR\x11hasUnpinnedRanges\x12,\n" +
+	"\x12is_mirror_complete\x18\n" +
+	" \x01(\bR\x10isMirrorComplete\"\xfa\x02\n" +
 	"\tSealTimes\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12'\n" +
@@ -3248,33 +3301,34 @@ var file_control_proto_depIdxs = []int32{
 	12, // 28: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
 	11, // 29: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
 	37, // 30: epochvol.wire.GroupStatus.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	37, // 31: epochvol.wire.BackfillProgress.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	33, // 32: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
-	38, // 33: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
-	15, // 34: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
-	38, // 35: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
-	16, // 36: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
-	17, // 37: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
-	21, // 38: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
-	38, // 39: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
-	23, // 40: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
-	39, // 41: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
-	40, // 42: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
-	26, // 43: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
-	33, // 44: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
-	41, // 45: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
-	42, // 46: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
-	34, // 47: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
-	33, // 48: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
-	2,  // 49: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
-	1,  // 50: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
-	3,  // 51: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
-	3,  // 52: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
-	51, // [51:53] is the sub-list for method output_type
-	49, // [49:51] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	12, // 31: epochvol.wire.GroupStatus.mirror_backfill:type_name -> epochvol.wire.BackfillProgress
+	37, // 32: epochvol.wire.BackfillProgress.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	33, // 33: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
+	38, // 34: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
+	15, // 35: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
+	38, // 36: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
+	16, // 37: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
+	17, // 38: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
+	21, // 39: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
+	38, // 40: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
+	23, // 41: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
+	39, // 42: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
+	40, // 43: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
+	26, // 44: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
+	33, // 45: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
+	41, // 46: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
+	42, // 47: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
+	34, // 48: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
+	33, // 49: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
+	2,  // 50: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
+	1,  // 51: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
+	3,  // 52: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
+	3,  // 53: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
+	52, // [52:54] is the sub-list for method output_type
+	50, // [50:52] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

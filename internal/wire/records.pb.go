@@ -129,7 +129,8 @@ const (
 	FollowerState_FOLLOWER_STATE_REMOVING FollowerState = 1
 	// No longer counted. It keeps its ranges as a source for recovery.
 	FollowerState_FOLLOWER_STATE_RETIRED FollowerState = 2
-	// The standby's replacement, in the same region. It receives the log and a backfill, and its leases and confirmations do not count.
+	// The replacement of the standby or the mirror, in the same region.
+	// It receives the log and a backfill, and its leases and confirmations do not count.
 	FollowerState_FOLLOWER_STATE_LEARNER FollowerState = 3
 )
 
@@ -716,7 +717,9 @@ type Follower struct {
 	// Unique within the group: a node that is removed and added again gets a new number.
 	Number uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
 	// Set while a standby's copy is optional: the unreachable former standby, which keeps its own copy.
-	ReplacedNode  string `protobuf:"bytes,5,opt,name=replaced_node,json=replacedNode,proto3" json:"replaced_node,omitempty"`
+	ReplacedNode string `protobuf:"bytes,5,opt,name=replaced_node,json=replacedNode,proto3" json:"replaced_node,omitempty"`
+	// For a mirror: it is to hold a full copy in its store. Otherwise it holds only the tail, in memory.
+	HoldsCopy     bool `protobuf:"varint,6,opt,name=holds_copy,json=holdsCopy,proto3" json:"holds_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +787,13 @@ func (x *Follower) GetReplacedNode() string {
 		return x.ReplacedNode
 	}
 	return ""
+}
+
+func (x *Follower) GetHoldsCopy() bool {
+	if x != nil {
+		return x.HoldsCopy
+	}
+	return false
 }
 
 type VolumeRecord struct {
@@ -1768,7 +1778,9 @@ type GroupRecord struct {
 	// The node that this group is leaving to balance its region, or empty. For this group, that node is draining.
 	VacatedNode string `protobuf:"bytes,22,opt,name=vacated_node,json=vacatedNode,proto3" json:"vacated_node,omitempty"`
 	// Set while the failover of this epoch is blocked, so that a later controller reports the same times.
-	Detection     *FailureDetection `protobuf:"bytes,23,opt,name=detection,proto3" json:"detection,omitempty"`
+	Detection *FailureDetection `protobuf:"bytes,23,opt,name=detection,proto3" json:"detection,omitempty"`
+	// The number of full copies in the home region: 1, or 2 with the mirror's. 0 means 2.
+	LocalCopies   uint32 `protobuf:"varint,24,opt,name=local_copies,json=localCopies,proto3" json:"local_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1962,6 +1974,13 @@ func (x *GroupRecord) GetDetection() *FailureDetection {
 		return x.Detection
 	}
 	return nil
+}
+
+func (x *GroupRecord) GetLocalCopies() uint32 {
+	if x != nil {
+		return x.LocalCopies
+	}
+	return 0
 }
 
 type SequenceRange struct {
@@ -2784,13 +2803,15 @@ const file_records_proto_rawDesc = "" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x19\n" +
-	"\bstore_id\x18\x03 \x01(\x06R\astoreId\"\xd3\x01\n" +
+	"\bstore_id\x18\x03 \x01(\x06R\astoreId\"\xf2\x01\n" +
 	"\bFollower\x12-\n" +
 	"\x06member\x18\x01 \x01(\v2\x15.epochvol.wire.MemberR\x06member\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.epochvol.wire.RoleR\x04role\x122\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x1c.epochvol.wire.FollowerStateR\x05state\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12#\n" +
-	"\rreplaced_node\x18\x05 \x01(\tR\freplacedNode\"\xc8\x01\n" +
+	"\rreplaced_node\x18\x05 \x01(\tR\freplacedNode\x12\x1d\n" +
+	"\n" +
+	"holds_copy\x18\x06 \x01(\bR\tholdsCopy\"\xc8\x01\n" +
 	"\fVolumeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -2887,7 +2908,7 @@ const file_records_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"\x96\a\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\xb9\a\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -2913,7 +2934,8 @@ const file_records_proto_rawDesc = "" +
 	"\brevision\x18\x14 \x01(\x03R\brevision\x12$\n" +
 	"\x0emin_next_epoch\x18\x15 \x01(\x04R\fminNextEpoch\x12!\n" +
 	"\fvacated_node\x18\x16 \x01(\tR\vvacatedNode\x12=\n" +
-	"\tdetection\x18\x17 \x01(\v2\x1f.epochvol.wire.FailureDetectionR\tdetection\"7\n" +
+	"\tdetection\x18\x17 \x01(\v2\x1f.epochvol.wire.FailureDetectionR\tdetection\x12!\n" +
+	"\flocal_copies\x18\x18 \x01(\rR\vlocalCopies\"7\n" +
 	"\rSequenceRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"J\n" +

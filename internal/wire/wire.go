@@ -2,6 +2,7 @@
 package wire
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -39,6 +40,19 @@ func (r *GroupRecord) FindCountedFollower(role Role) *Follower {
 // FindLearner returns the follower that is being built to replace the standby, or nil.
 func (r *GroupRecord) FindLearner() *Follower {
 	return findItem(r.GetFollowers(), func(f *Follower) bool { return f.State == FollowerState_FOLLOWER_STATE_LEARNER })
+}
+
+// DefaultLocalCopies is the number of full copies in the home region: the owner's and the mirror's.
+const DefaultLocalCopies = 2
+
+// CountLocalCopies returns LocalCopies, with its default.
+func (r *GroupRecord) CountLocalCopies() uint32 {
+	return cmp.Or(r.GetLocalCopies(), DefaultLocalCopies)
+}
+
+// NeedsMirrorCopy reports whether the group's mirror is to get a full copy where there is room.
+func (r *GroupRecord) NeedsMirrorCopy() bool {
+	return r.CountLocalCopies() > 1 && r.Owner.Region == r.HomeRegion
 }
 
 // FindVolume returns the volume called name, or nil.

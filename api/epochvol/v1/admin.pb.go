@@ -72,8 +72,12 @@ type Volume struct {
 	// The time until the volume would be promoted if its region were lost now: `region_timeout`, plus
 	// the standby's fetch of what only the witness holds. Absent if protection is "exposed" or "unknown".
 	EstimatedRecoverySeconds *float64 `protobuf:"fixed64,29,opt,name=estimated_recovery_seconds,json=estimatedRecoverySeconds,proto3,oneof" json:"estimated_recovery_seconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The number of full copies that the home region is to hold: 1, or 2 with the mirror's.
+	LocalCopies uint32 `protobuf:"varint,30,opt,name=local_copies,json=localCopies,proto3" json:"local_copies,omitempty"`
+	// The mirror holds a full copy and every acknowledged write.
+	IsMirrorComplete bool `protobuf:"varint,31,opt,name=is_mirror_complete,json=isMirrorComplete,proto3" json:"is_mirror_complete,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -309,6 +313,20 @@ func (x *Volume) GetEstimatedRecoverySeconds() float64 {
 	return 0
 }
 
+func (x *Volume) GetLocalCopies() uint32 {
+	if x != nil {
+		return x.LocalCopies
+	}
+	return 0
+}
+
+func (x *Volume) GetIsMirrorComplete() bool {
+	if x != nil {
+		return x.IsMirrorComplete
+	}
+	return false
+}
+
 type Fork struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -431,9 +449,12 @@ type CreateVolumesRequest struct {
 	// Empty: spread over the other two regions.
 	StandbyRegion string `protobuf:"bytes,5,opt,name=standby_region,json=standbyRegion,proto3" json:"standby_region,omitempty"`
 	// Empty: "async".
-	Mode          string `protobuf:"bytes,6,opt,name=mode,proto3" json:"mode,omitempty"`
-	Group         string `protobuf:"bytes,7,opt,name=group,proto3" json:"group,omitempty"`
-	Tenant        string `protobuf:"bytes,8,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Mode   string `protobuf:"bytes,6,opt,name=mode,proto3" json:"mode,omitempty"`
+	Group  string `protobuf:"bytes,7,opt,name=group,proto3" json:"group,omitempty"`
+	Tenant string `protobuf:"bytes,8,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// 1: the mirror holds only the writes that no other region has yet. 2: it holds a full copy.
+	// 0: the value of the existing group, or 2.
+	LocalCopies   uint32 `protobuf:"varint,9,opt,name=local_copies,json=localCopies,proto3" json:"local_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +543,13 @@ func (x *CreateVolumesRequest) GetTenant() string {
 		return x.Tenant
 	}
 	return ""
+}
+
+func (x *CreateVolumesRequest) GetLocalCopies() uint32 {
+	if x != nil {
+		return x.LocalCopies
+	}
+	return 0
 }
 
 type CreateVolumesResponse struct {
@@ -2334,10 +2362,12 @@ type GetStatusResponse struct {
 	Backfill          *Backfill `protobuf:"bytes,10,opt,name=backfill,proto3" json:"backfill,omitempty"`
 	OpenFailoverCount uint32    `protobuf:"varint,11,opt,name=open_failover_count,json=openFailoverCount,proto3" json:"open_failover_count,omitempty"`
 	// The first 100 of the volumes that are away from their home region.
-	AwayVolumes   []string `protobuf:"bytes,12,rep,name=away_volumes,json=awayVolumes,proto3" json:"away_volumes,omitempty"`
-	Warnings      []string `protobuf:"bytes,13,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AwayVolumes []string `protobuf:"bytes,12,rep,name=away_volumes,json=awayVolumes,proto3" json:"away_volumes,omitempty"`
+	Warnings    []string `protobuf:"bytes,13,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Volumes in their home region with two local copies, whose mirror is not complete.
+	IncompleteMirrorCount uint32 `protobuf:"varint,14,opt,name=incomplete_mirror_count,json=incompleteMirrorCount,proto3" json:"incomplete_mirror_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2459,6 +2489,13 @@ func (x *GetStatusResponse) GetWarnings() []string {
 		return x.Warnings
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetIncompleteMirrorCount() uint32 {
+	if x != nil {
+		return x.IncompleteMirrorCount
+	}
+	return 0
 }
 
 type Snapshot struct {
@@ -3459,7 +3496,7 @@ var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
 
 const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x87\b\n" +
+	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd8\b\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uri\x18\x02 \x01(\tR\x03uri\x12\x16\n" +
@@ -3499,7 +3536,9 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x10backfilled_bytes\x18\x1a \x01(\x04R\x0fbackfilledBytes\x12'\n" +
 	"\x05forks\x18\x1b \x03(\v2\x11.epochvol.v1.ForkR\x05forks\x12\x0e\n" +
 	"\x02id\x18\x1c \x01(\tR\x02id\x12A\n" +
-	"\x1aestimated_recovery_seconds\x18\x1d \x01(\x01H\x01R\x18estimatedRecoverySeconds\x88\x01\x01B\x0e\n" +
+	"\x1aestimated_recovery_seconds\x18\x1d \x01(\x01H\x01R\x18estimatedRecoverySeconds\x88\x01\x01\x12!\n" +
+	"\flocal_copies\x18\x1e \x01(\rR\vlocalCopies\x12,\n" +
+	"\x12is_mirror_complete\x18\x1f \x01(\bR\x10isMirrorCompleteB\x0e\n" +
 	"\f_lag_secondsB\x1d\n" +
 	"\x1b_estimated_recovery_seconds\"8\n" +
 	"\x04Fork\x12\x14\n" +
@@ -3509,7 +3548,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x11transferred_bytes\x18\x01 \x01(\x04R\x10transferredBytes\x122\n" +
 	"\x15estimated_total_bytes\x18\x02 \x01(\x04R\x13estimatedTotalBytes\x12C\n" +
 	"\x1bestimated_remaining_seconds\x18\x03 \x01(\x01H\x00R\x19estimatedRemainingSeconds\x88\x01\x01B\x1e\n" +
-	"\x1c_estimated_remaining_seconds\"\xeb\x01\n" +
+	"\x1c_estimated_remaining_seconds\"\x8e\x02\n" +
 	"\x14CreateVolumesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
@@ -3520,7 +3559,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x0estandby_region\x18\x05 \x01(\tR\rstandbyRegion\x12\x12\n" +
 	"\x04mode\x18\x06 \x01(\tR\x04mode\x12\x14\n" +
 	"\x05group\x18\a \x01(\tR\x05group\x12\x16\n" +
-	"\x06tenant\x18\b \x01(\tR\x06tenant\"\x17\n" +
+	"\x06tenant\x18\b \x01(\tR\x06tenant\x12!\n" +
+	"\flocal_copies\x18\t \x01(\rR\vlocalCopies\"\x17\n" +
 	"\x15CreateVolumesResponse\"*\n" +
 	"\x12ListVolumesRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"D\n" +
@@ -3679,7 +3719,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x05is_up\x18\x03 \x01(\bR\x04isUp\x121\n" +
 	"\x12round_trip_seconds\x18\x04 \x01(\x01H\x00R\x10roundTripSeconds\x88\x01\x01B\x15\n" +
 	"\x13_round_trip_seconds\"\x12\n" +
-	"\x10GetStatusRequest\"\xb6\x05\n" +
+	"\x10GetStatusRequest\"\xee\x05\n" +
 	"\x11GetStatusResponse\x12+\n" +
 	"\x11active_controller\x18\x01 \x01(\tR\x10activeController\x12-\n" +
 	"\aregions\x18\x02 \x03(\v2\x13.epochvol.v1.RegionR\aregions\x12'\n" +
@@ -3694,7 +3734,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	" \x01(\v2\x15.epochvol.v1.BackfillR\bbackfill\x12.\n" +
 	"\x13open_failover_count\x18\v \x01(\rR\x11openFailoverCount\x12!\n" +
 	"\faway_volumes\x18\f \x03(\tR\vawayVolumes\x12\x1a\n" +
-	"\bwarnings\x18\r \x03(\tR\bwarnings\x1aC\n" +
+	"\bwarnings\x18\r \x03(\tR\bwarnings\x126\n" +
+	"\x17incomplete_mirror_count\x18\x0e \x01(\rR\x15incompleteMirrorCount\x1aC\n" +
 	"\x15ProtectionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x81\x02\n" +
