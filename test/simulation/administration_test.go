@@ -176,7 +176,11 @@ func (s *simulation) createSnapshot(task *eventloop.Task, g *groupModel, volume 
 }
 
 func (s *simulation) runDrill(task *eventloop.Task, g *groupModel, volume string) error {
-	request := &epochvolv1.UpdateDrillRequest{Target: volume, DrillId: s.random.Uint64() | 1, LifetimeSeconds: 4}
+	return s.runDrillFor(task, g, volume, 4)
+}
+
+func (s *simulation) runDrillFor(task *eventloop.Task, g *groupModel, volume string, lifetimeSeconds uint32) error {
+	request := &epochvolv1.UpdateDrillRequest{Target: volume, DrillId: s.random.Uint64() | 1, LifetimeSeconds: lifetimeSeconds}
 	response, err := callAdmin(s, task, (*coordinator.Coordinator).UpdateDrill, request)
 	if err == nil {
 		task.SleepFor(s.chooseDuration(0, 2*time.Second))

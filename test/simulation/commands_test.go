@@ -86,14 +86,20 @@ func TestStaleCoordinatorDoesNotAnswerFromItsCache(t *testing.T) {
 		c.electLeader(time.Minute)
 		stale.pauseCount++
 		c.deleteVolume("first")
+		// A node's status would show the stale coordinator that it lacks a revision.
+		c.network.isCallLost = func(*node, *wire.NodeRequest) bool { return true }
 		stale.resumeProcess()
 		leader := c.quorum.leader
 		c.quorum.leader = stale
-		err := c.createVolume("first")
+		creationErr := c.createVolume("first")
+		_, listingErr := callTerm(stale, c.task, (*coordinator.Coordinator).ListVolumes,
+			&epochvolv1.ListVolumesRequest{Names: []string{"first"}})
 		c.quorum.leader = leader
 		stale.stopTerm()
-		if connect.CodeOf(err) != connect.CodeUnavailable {
-			c.reportFailure("the stale coordinator returned %v, expected unavailable", err)
+		for _, err := range []error{creationErr, listingErr} {
+			if connect.CodeOf(err) != connect.CodeUnavailable {
+				c.reportFailure("the stale coordinator returned %v, expected unavailable", err)
+			}
 		}
 	})
 }

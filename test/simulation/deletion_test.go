@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -148,6 +149,21 @@ func TestDeletionFencesDrill(t *testing.T) {
 	})
 }
 
+// The standby receives its read leases, but applies no record.
+func TestReadLeaseNeedsCurrentRecords(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		reader := c.connectToNewDrill()
+		c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool {
+			if poll := request.GetSynchronize(); poll != nil && to == c.standby {
+				poll.Assignment = nil
+			}
+			return false
+		}
+		c.deleteVolume("first")
+		c.requireNoAnswer(reader)
+	})
+}
+
 // The standby hears only a coordinator that has lost the quorum, and does not know of the deletion.
 func TestStaleCoordinatorGrantsNoReadLease(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
@@ -269,7 +285,7 @@ func (s *simulation) checkNotDeleted(o *operation) {
 // while the owner or the standby hears no controller.
 func (s *simulation) deleteBehindPartition(task *eventloop.Task, g *groupModel, name string) error {
 	if s.createSnapshot(task, g, name) == nil {
-		_ = s.runDrill(task, g, name) // The deletion follows even without a drill.
+		_ = s.runDrillFor(task, g, name, 20) // The deletion follows even without a drill.
 	}
 	owner, snapshot := s.findNode(g.record.Owner.Node), chooseItem(s, g.record.Snapshots...)
 	if !s.faults.isActive || s.findVolumeID(name) == "" {
@@ -278,6 +294,14 @@ func (s *simulation) deleteBehindPartition(task *eventloop.Task, g *groupModel, 
 	if snapshot != nil {
 		s.openSnapshot(owner, g, g.record.Volumes[0], snapshot)
 	}
+	// The workload would soon close the connections to snapshots and drills.
+	var readers []*connection
+	s.clients.connections = slices.DeleteFunc(s.clients.connections, func(c *connection) bool {
+		if c.group == g {
+			readers = append(readers, c)
+		}
+		return c.group == g && strings.Contains(c.name, "+")
+	})
 	n := chooseItem(s, owner, s.findNode(chooseItem(s, g.record.ListNodes()...)))
 	s.blockTraffic(s.chooseDuration(0, 10*time.Second), func(from, to host) bool {
 		return to == n.host && from == getControllerHost(from.region)
@@ -290,9 +314,12 @@ func (s *simulation) deleteBehindPartition(task *eventloop.Task, g *groupModel, 
 	} else {
 		err = s.deleteAndReuseName(task, g, name)
 	}
-	for _, c := range s.clients.connections {
-		if c.group == g && c.isUsable() {
+	for _, c := range readers {
+		if c.isUsable() {
 			s.submitFullRead(c)
+		}
+		if !slices.Contains(s.clients.connections, c) {
+			s.clients.connections = append(s.clients.connections, c)
 		}
 	}
 	return err
