@@ -14,7 +14,9 @@ type backend struct{ instance *instance }
 
 // authorizeClient restricts a tenant to its own volumes. Without TLS there are no tenants.
 func authorizeClient(info nbd.ClientInfo, usesTLS bool) (replication.Client, error) {
-	client := replication.Client{SessionID: info.SessionID, ConnectionNumber: info.ConnectionNumber}
+	client := replication.Client{
+		SessionID: info.SessionID, ConnectionNumber: info.ConnectionNumber, MinResentSequence: info.MinResentSequence,
+	}
 	if !usesTLS {
 		return client, nil
 	}

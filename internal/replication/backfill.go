@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/receipt"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -240,6 +241,11 @@ func (g *group) applyScan(task *eventloop.Task, hole *wire.Hole, result *sourceR
 	if err := g.insertVersions(task, result.versions); err != nil {
 		return err
 	}
+	receipts, err := receipt.DecodeTable(result.Receipts)
+	if err != nil {
+		return err
+	}
+	g.engine.store.MergeReceipts(g.id, new(receipts.CopyRange(hole.Start, hole.End)))
 	hole.CursorVolume, hole.CursorBlock, hole.IsScanned = result.CursorVolume, result.CursorBlock, result.IsDone
 	hole.RequiredEnd = max(hole.RequiredEnd, result.Horizon)
 	return nil

@@ -17,7 +17,7 @@ type batch struct {
 
 func (b *batch) resetBatch() *batch {
 	b.header.Commands, b.header.Fragments, b.header.Checksums = nil, b.header.Fragments[:0], b.header.Checksums[:0]
-	b.payload, b.weight = b.payload[:0], 0
+	b.header.Origins, b.payload, b.weight = b.header.Origins[:0], b.payload[:0], 0
 	return b
 }
 
@@ -45,6 +45,7 @@ func createFirstFragment(record *store.Record) wire.Fragment {
 	return wire.Fragment{
 		Sequence: uint64(record.Sequence), RecordEpoch: uint64(record.Epoch), Kind: uint64(record.Kind), VolumeID: uint64(record.Volume),
 		Offset: record.Offset, Length: record.Length, UnixNanoseconds: record.UnixNanoseconds, Checksums: record.Checksums,
+		Origin: record.Origin,
 	}
 }
 
@@ -69,6 +70,7 @@ func (m *Message) decodeFragments(payload *payloadReader) error {
 		m.fragments = append(m.fragments, receivedFragment{store.GroupID(f.GroupID), store.Epoch(f.Epoch), store.Sequence(f.Horizon), store.Record{
 			Sequence: store.Sequence(f.Sequence), Epoch: store.Epoch(f.RecordEpoch), Kind: store.RecordKind(f.Kind), Volume: store.VolumeID(f.VolumeID),
 			Offset: f.Offset, Length: f.Length, UnixNanoseconds: f.UnixNanoseconds, Data: data, Checksums: f.Checksums,
+			Origin: f.Origin,
 		}})
 		switch {
 		case f.Sequence != 0 && !isValidRecord(&f, &m.fragments[len(m.fragments)-1].record):

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/receipt"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -18,6 +19,8 @@ type Client struct {
 	Tenant       string
 	// A connection replaces those with the same SessionID, if that is not 0, and a lower ConnectionNumber.
 	SessionID, ConnectionNumber uint64
+	// MinResentSequence is that of nbd.ClientInfo.
+	MinResentSequence uint64
 }
 
 // Export is one connection's handle of a volume, a snapshot or a drill. It implements nbd.Export,
@@ -29,6 +32,8 @@ type Export struct {
 	isSynchronous bool
 	client        Client
 	disconnect    func()
+	// receipts are those of the writes that the session's earlier connections left in the log.
+	receipts []receipt.Receipt
 
 	// owner serves a live volume. It is nil for a read-only export of pinnedSequence.
 	owner          *owner
@@ -132,6 +137,9 @@ func (e *Engine) createExport(name string, client Client, disconnect func()) (*E
 			other.disconnect()
 		}
 	}
+	if err := x.loadReceipts(); err != nil {
+		return nil, err
+	}
 	g.exports = append(g.exports, x)
 	return x, nil
 }
@@ -223,6 +231,7 @@ func (x *Export) SubmitRequest(request *nbd.Request) {
 	var w *write
 	if command := request.Command; command == nbd.CommandWrite || command == nbd.CommandTrim || command == nbd.CommandWriteZeroes {
 		w = &write{request: request, export: x, record: store.Record{Kind: store.KindZero, Volume: x.volume, Offset: request.Offset, Length: uint64(request.Length)}}
+		w.record.Origin = x.getOrigin(request)
 		if command == nbd.CommandWrite {
 			w.record.Kind = store.KindWrite
 		}
@@ -237,7 +246,7 @@ func (x *Export) SubmitRequest(request *nbd.Request) {
 		case w != nil && o == nil:
 			request.CompleteRequest(nbd.ErrNotPermitted)
 		case w != nil:
-			o.enqueueWrite(w)
+			o.submitWrite(w)
 		case request.Command != nbd.CommandFlush && request.Length > 0:
 			x.serveRead(request)
 		case o == nil:

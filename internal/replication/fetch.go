@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/receipt"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -181,11 +182,13 @@ func (g *group) addFetchedRecords(task *eventloop.Task, start store.Sequence, re
 		return errReplicaChanged
 	}
 	var versions []store.Version
+	var receipts receipt.Table
 	for _, record := range records {
 		if record.Kind == store.KindMarker {
 			g.pinSnapshot(record.Offset, record.Sequence)
 		}
 		versions = record.AppendVersions(versions)
+		receipts.AddWrite(record.Origin, uint64(record.Epoch), uint64(record.Sequence))
 	}
 	pin, err := g.pinRangeEnd(end)
 	if err != nil {
@@ -195,6 +198,7 @@ func (g *group) addFetchedRecords(task *eventloop.Task, start store.Sequence, re
 	if err := g.insertVersions(task, versions); err != nil {
 		return err
 	}
+	g.engine.store.MergeReceipts(g.id, &receipts)
 	g.addRange(store.Range{Start: start, End: end})
 	return nil
 }

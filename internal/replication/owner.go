@@ -287,6 +287,14 @@ func (o *owner) acknowledgeRequests(now time.Duration) {
 	if !o.canServe(now) {
 		return
 	}
+	// These come first, because a resent write among them precedes every write that waits in the log.
+	o.heldReplies = slices.DeleteFunc(o.heldReplies, func(held heldReply) bool {
+		isDue := held.requiredSequence <= o.confirmed
+		if isDue {
+			held.request.CompleteRequest(nil)
+		}
+		return isDue
+	})
 	limit := o.durable
 	if o.isMirrorLeaving {
 		limit = min(limit, o.confirmed)
@@ -311,13 +319,6 @@ func (o *owner) acknowledgeRequests(now time.Duration) {
 			request.CompleteRequest(nil)
 		}
 	}
-	o.heldReplies = slices.DeleteFunc(o.heldReplies, func(held heldReply) bool {
-		isDue := held.requiredSequence <= o.confirmed
-		if isDue {
-			held.request.CompleteRequest(nil)
-		}
-		return isDue
-	})
 	o.trimLog(now)
 }
 

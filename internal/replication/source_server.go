@@ -102,6 +102,9 @@ func (g *group) scanVersions(task *eventloop.Task, p *peer, span store.Range, cu
 	})
 	result.CursorVolume, result.CursorBlock = uint32(next.Volume), next.Block
 	result.Horizon, result.Pins = uint64(g.getScanHorizon(span.End)), g.metadata.Pins
+	if result.IsDone {
+		result.Receipts = e.store.CopyReceipts(g.id, span).EncodeTable()
+	}
 	// A witness may have discarded the span during the read.
 	return errors.Join(err, g.checkIndexed(span))
 }

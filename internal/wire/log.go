@@ -3,6 +3,8 @@ package wire
 import (
 	"errors"
 	"fmt"
+
+	"github.com/epochvol/epochvol/internal/receipt"
 )
 
 // Log batches and their replies hold one item for each write. As messages of their own, the items cost two or three
@@ -20,6 +22,7 @@ type Fragment struct {
 	Sequence, RecordEpoch, Kind, VolumeID, Offset, Length uint64
 	UnixNanoseconds                                       int64
 	Checksums                                             []uint32
+	Origin                                                receipt.Origin
 }
 
 // Confirmation is what a follower holds of one group.
@@ -40,6 +43,7 @@ const (
 	fragmentPrefixCount     = 5
 	recordFieldCount        = 7
 	confirmationPrefixCount = 5
+	originIntegerCount      = 4
 )
 
 const (
@@ -52,6 +56,9 @@ var errTruncatedRow = errors.New("the last row is incomplete")
 
 // AppendFragment adds f to the batch.
 func (b *LogBatch) AppendFragment(f *Fragment) {
+	if origin := f.Origin; origin.SessionID != 0 {
+		b.Origins = append(b.Origins, uint64(len(b.Fragments)), origin.SessionID, origin.Number, origin.Number-origin.OldestUnanswered)
+	}
 	b.Fragments = append(b.Fragments, f.GroupID, f.Epoch, f.Horizon, f.PayloadBytes, f.Sequence)
 	if f.Sequence != 0 {
 		b.Fragments = append(b.Fragments, f.RecordEpoch, f.Kind, f.VolumeID, f.Offset, f.Length, uint64(f.UnixNanoseconds), uint64(len(f.Checksums)))
@@ -61,12 +68,16 @@ func (b *LogBatch) AppendFragment(f *Fragment) {
 
 // VisitFragments calls visit for each fragment in order, until it returns an error. b may be nil.
 func (b *LogBatch) VisitFragments(visit func(Fragment) error) error {
-	checksums := b.GetChecksums()
+	checksums, origins := b.GetChecksums(), b.GetOrigins()
 	for rows := b.GetFragments(); len(rows) > 0; {
 		if len(rows) < fragmentPrefixCount || rows[fragmentPrefixCount-1] != 0 && len(rows) < FragmentIntegerCount {
 			return fmt.Errorf("decode fragments: %w", errTruncatedRow)
 		}
 		f := Fragment{GroupID: rows[0], Epoch: rows[1], Horizon: rows[2], PayloadBytes: rows[3], Sequence: rows[4]}
+		if len(origins) >= originIntegerCount && origins[0] == uint64(len(b.Fragments)-len(rows)) {
+			f.Origin = receipt.Origin{SessionID: origins[1], Number: origins[2], OldestUnanswered: origins[2] - origins[3]}
+			origins = origins[originIntegerCount:]
+		}
 		if rows = rows[fragmentPrefixCount:]; f.Sequence != 0 {
 			f.RecordEpoch, f.Kind, f.VolumeID, f.Offset, f.Length, f.UnixNanoseconds = rows[0], rows[1], rows[2], rows[3], rows[4], int64(rows[5])
 			checksumCount := rows[6]
@@ -78,6 +89,9 @@ func (b *LogBatch) VisitFragments(visit func(Fragment) error) error {
 		if err := visit(f); err != nil {
 			return err
 		}
+	}
+	if len(origins) > 0 {
+		return fmt.Errorf("decode fragments: %d integers of origins belong to no row", len(origins))
 	}
 	return nil
 }

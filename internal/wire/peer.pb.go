@@ -1087,8 +1087,11 @@ type LogBatch struct {
 	// The weight of every batch of this session so far, including this one.
 	SentBytes uint64 `protobuf:"varint,2,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
 	// Rows of the type Fragment in log.go, and the checksums of their records.
-	Fragments     []uint64 `protobuf:"varint,3,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
-	Checksums     []uint32 `protobuf:"fixed32,4,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	Fragments []uint64 `protobuf:"varint,3,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
+	Checksums []uint32 `protobuf:"fixed32,4,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	// For each record that has an origin: the index of its row in fragments, then the session ID, the
+	// write number, and that number minus the oldest unanswered one.
+	Origins       []uint64 `protobuf:"varint,5,rep,packed,name=origins,proto3" json:"origins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1147,6 +1150,13 @@ func (x *LogBatch) GetFragments() []uint64 {
 func (x *LogBatch) GetChecksums() []uint32 {
 	if x != nil {
 		return x.Checksums
+	}
+	return nil
+}
+
+func (x *LogBatch) GetOrigins() []uint64 {
+	if x != nil {
+		return x.Origins
 	}
 	return nil
 }
@@ -1450,6 +1460,8 @@ type SourceReply struct {
 	EstimatedBytes uint64 `protobuf:"varint,10,opt,name=estimated_bytes,json=estimatedBytes,proto3" json:"estimated_bytes,omitempty"`
 	Digest         uint64 `protobuf:"fixed64,11,opt,name=digest,proto3" json:"digest,omitempty"`
 	BlockCount     uint64 `protobuf:"varint,12,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	// For the last reply of a scan: the encoded receipt.Table of the scanned sequences.
+	Receipts []uint64 `protobuf:"varint,14,rep,packed,name=receipts,proto3" json:"receipts,omitempty"`
 	// With omits_data: the owner's view of the group.
 	Protection    Protection `protobuf:"varint,13,opt,name=protection,proto3,enum=epochvol.wire.Protection" json:"protection,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1568,6 +1580,13 @@ func (x *SourceReply) GetBlockCount() uint64 {
 		return x.BlockCount
 	}
 	return 0
+}
+
+func (x *SourceReply) GetReceipts() []uint64 {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
 }
 
 func (x *SourceReply) GetProtection() Protection {
@@ -1951,13 +1970,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x0frelease_through\x18\x04 \x01(\x04R\x0ereleaseThrough\x12&\n" +
 	"\fpin_sequence\x18\x05 \x01(\x04H\x00R\vpinSequence\x88\x01\x01\x12\x19\n" +
 	"\bis_reset\x18\x06 \x01(\bR\aisResetB\x0f\n" +
-	"\r_pin_sequence\"\x9f\x01\n" +
+	"\r_pin_sequence\"\xb9\x01\n" +
 	"\bLogBatch\x128\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1c.epochvol.wire.StreamCommandR\bcommands\x12\x1d\n" +
 	"\n" +
 	"sent_bytes\x18\x02 \x01(\x04R\tsentBytes\x12\x1c\n" +
 	"\tfragments\x18\x03 \x03(\x04R\tfragments\x12\x1c\n" +
-	"\tchecksums\x18\x04 \x03(\aR\tchecksums\"\xca\x01\n" +
+	"\tchecksums\x18\x04 \x03(\aR\tchecksums\x12\x18\n" +
+	"\aorigins\x18\x05 \x03(\x04R\aorigins\"\xca\x01\n" +
 	"\bLogReply\x12$\n" +
 	"\rconfirmations\x18\x01 \x03(\x04R\rconfirmations\x12=\n" +
 	"\tbackfills\x18\x04 \x03(\v2\x1f.epochvol.wire.BackfillProgressR\tbackfills\x12%\n" +
@@ -1985,7 +2005,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
 	"blockCount\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1c\n" +
-	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"\xfe\x03\n" +
+	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"\x9a\x04\n" +
 	"\vSourceReply\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x127\n" +
@@ -2000,7 +2020,8 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\x04R\x0eestimatedBytes\x12\x16\n" +
 	"\x06digest\x18\v \x01(\x06R\x06digest\x12\x1f\n" +
 	"\vblock_count\x18\f \x01(\x04R\n" +
-	"blockCount\x129\n" +
+	"blockCount\x12\x1a\n" +
+	"\breceipts\x18\x0e \x03(\x04R\breceipts\x129\n" +
 	"\n" +
 	"protection\x18\r \x01(\x0e2\x19.epochvol.wire.ProtectionR\n" +
 	"protection\"m\n" +

@@ -115,9 +115,9 @@ type attachment struct {
 }
 
 // createAttachment creates the volume `attached` in east, and starts `epochvol attach`, which is killed when the test ends.
-func (c *testCluster) createAttachment() *attachment {
+func (c *testCluster) createAttachment(volumeFlags ...string) *attachment {
 	c.t.Helper()
-	c.createVolume("attached", "1GiB", "east", "--standby", "west")
+	c.createVolume("attached", "1GiB", "east", append([]string{"--standby", "west"}, volumeFlags...)...)
 	command := exec.CommandContext(c.t.Context(), binaryPath, "attach", "attached", "--config", c.configPath, "--listen", "127.0.0.1:0", "--json")
 	command.Stderr = c.t.Output()
 	stdout, err := command.StdoutPipe()

@@ -21,9 +21,10 @@ const (
 )
 
 type clientState struct {
-	connections []*connection
-	lastWriteID uint32
-	isStopped   bool
+	connections   []*connection
+	lastWriteID   uint32
+	lastSessionID uint64
+	isStopped     bool
 }
 
 // connection is one NBD connection. export is nil until the node has accepted it.
@@ -33,6 +34,8 @@ type connection struct {
 	volume        uint32
 	name          string
 	isSynchronous bool
+	// session is nil if the client resends nothing.
+	session *clientSession
 
 	export *replication.Export
 	epoch  *epochModel
@@ -55,6 +58,8 @@ type operation struct {
 	sequence                    uint64
 	isCompleted, isAcknowledged bool
 	acknowledgeTime             time.Duration
+	// isDuplicate means that an earlier attempt of the write has sequence in the connection's epoch.
+	isDuplicate bool
 }
 
 var commandNames = map[nbd.Command]string{
@@ -98,7 +103,7 @@ func (s *simulation) runClients(task *eventloop.Task) {
 		if g := chooseItem(s, s.listLiveGroups()...); g != nil {
 			s.openRandomExport(g)
 		}
-		if c := chooseItem(s, s.clients.connections...); c != nil && c.isUsable() {
+		if c := chooseItem(s, s.clients.connections...); c != nil && c.isUsable() && c.session == nil {
 			for range chooseItem(s, 1, 1, 2, 5) {
 				if c.pendingCount < maxPendingCount {
 					s.submitRandomRequest(c)
@@ -139,6 +144,10 @@ func (s *simulation) openRandomExport(g *groupModel) {
 
 // openExport returns a connection that ends if the node refuses it. Otherwise bind checks it and completes it.
 func (s *simulation) openExport(n *node, g *groupModel, volume *wire.VolumeRecord, name string, bind func(*connection)) *connection {
+	return s.openExportAs(replication.Client{}, n, g, volume, name, bind)
+}
+
+func (s *simulation) openExportAs(client replication.Client, n *node, g *groupModel, volume *wire.VolumeRecord, name string, bind func(*connection)) *connection {
 	i := n.instance
 	c := &connection{instance: i, group: g, volume: volume.Id, name: name, isSynchronous: volume.IsSynchronous, isClosed: i == nil}
 	if i == nil {
@@ -146,7 +155,7 @@ func (s *simulation) openExport(n *node, g *groupModel, volume *wire.VolumeRecor
 	}
 	s.clients.connections = append(s.clients.connections, c)
 	i.PostCallback(func() {
-		i.engine.OpenExport(name, replication.Client{}, func() { c.isClosed = true }, func(export *replication.Export, err error) {
+		i.engine.OpenExport(name, client, func() { c.isClosed = true }, func(export *replication.Export, err error) {
 			if errors.Is(err, nbd.ErrExportRefused) {
 				s.countPath("outdated export name refused")
 			}
@@ -230,14 +239,21 @@ func (s *simulation) submitWrite(c *connection, block uint64) *operation {
 
 func (s *simulation) submitRequest(c *connection, request nbd.Request) *operation {
 	s.clients.lastWriteID++
-	i, o := c.instance, &operation{connection: c, id: s.clients.lastWriteID, request: request, minSequence: c.epoch.acknowledged}
+	o := &operation{connection: c, id: s.clients.lastWriteID, request: request, minSequence: c.epoch.acknowledged}
 	if request.Command == nbd.CommandWrite {
 		o.request.Data = make([]byte, request.Length)
 		for start := uint64(0); start < uint64(request.Length); start += sectorBytes {
 			fillSector(o.request.Data[start:], o.id, (request.Offset+start)/sectorBytes)
 		}
 	}
-	if o.isWrite() {
+	c.session.addWrite(o)
+	o.submitOperation()
+	return o
+}
+
+func (o *operation) submitOperation() {
+	c, i := o.connection, o.connection.instance
+	if o.isWrite() && !o.isDuplicate {
 		i.unsequenced = append(i.unsequenced, o)
 	}
 	o.request.OnComplete = func(*nbd.Request) {
@@ -247,7 +263,6 @@ func (s *simulation) submitRequest(c *connection, request nbd.Request) *operatio
 	}
 	c.pendingCount++
 	c.export.SubmitRequest(&o.request)
-	return o
 }
 
 // completeOperation checks a reply at the moment at which the engine gives it.
@@ -260,6 +275,9 @@ func (i *instance) completeOperation(o *operation) {
 	i.unsequenced = slices.DeleteFunc(i.unsequenced, func(other *operation) bool { return other == o })
 	o.isCompleted = true
 	c.pendingCount--
+	if !errors.Is(err, nbd.ErrDisconnected) {
+		c.session.receiveReply(o)
+	}
 	switch {
 	case errors.Is(err, nbd.ErrDisconnected):
 		c.closeConnection()
@@ -281,6 +299,8 @@ func (i *instance) completeOperation(o *operation) {
 	}
 	s.checkNotDeleted(o)
 	switch {
+	case o.isDuplicate:
+		i.checkDuplicateAcknowledgement(o)
 	case o.isWrite():
 		i.checkAcknowledgement(o)
 	case o.request.Command == nbd.CommandRead:

@@ -227,7 +227,7 @@ func (i *instance) appendEntry(e *epochModel, record *store.Record) {
 	} else {
 		index := slices.IndexFunc(i.unsequenced, func(o *operation) bool { return o.connection.epoch == e && o.matchesRecord(record) })
 		if index < 0 {
-			s.reportFailure("node %s gave sequence %d of %s to a write that is not pending: it was refused, cancelled or never sent", i.name, record.Sequence, e)
+			s.reportFailure("node %s gave sequence %d of %s to a write that is not pending: it was refused, cancelled, already applied or never sent", i.name, record.Sequence, e)
 			return
 		}
 		entry.operation = i.unsequenced[index]

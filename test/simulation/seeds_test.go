@@ -45,6 +45,8 @@ var requiredPaths = []string{
 	"garbage collection relocated data", "durability probe", "synchronous reply", "snapshot read", "drill read", "group deleted", "node removed",
 	"deletion sealed on a follower", "deleted name reused", "listing checked", "delayed copy of a request answered",
 	"quorum rebuilt",
+	"resent write waited for its first attempt", "resent write had lost its reply",
+	"resent write inherited by the same node", "resent write inherited by another node",
 	"lost write compared with the report's lower bound", "acknowledgements compared with the report's upper bound",
 }
 
@@ -71,6 +73,9 @@ func (s *simulation) startWorkload(task *eventloop.Task, groupCount int) {
 		return nil
 	})
 	s.tasks.SpawnTask(s.runClients)
+	for range 2 {
+		s.tasks.SpawnTask(s.runSessions)
+	}
 	s.tasks.SpawnTask(s.runReplicaChecks)
 }
 

@@ -1,0 +1,66 @@
+package replication
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/receipt"
+	"github.com/epochvol/epochvol/internal/store"
+)
+
+// A client resends its unanswered writes on a new connection. The owner answers those that its log
+// already has from their receipts. journal/resent-writes.md compares the designs.
+
+// getOrigin returns the zero value unless the client numbers its writes.
+func (x *Export) getOrigin(request *nbd.Request) receipt.Origin {
+	if x.client.SessionID == 0 || request.WriteNumber == 0 {
+		return receipt.Origin{}
+	}
+	return receipt.Origin{
+		SessionID: x.client.SessionID, Number: request.WriteNumber, OldestUnanswered: request.OldestUnanswered,
+	}
+}
+
+// loadReceipts requires that the session's earlier connections are closed, so that they add no more.
+func (x *Export) loadReceipts() error {
+	minSequence := store.Sequence(x.client.MinResentSequence)
+	if minSequence == 0 {
+		return nil
+	}
+	receipts, isComplete := x.group.engine.store.ListReceipts(x.group.id, x.client.SessionID, minSequence)
+	if !isComplete {
+		return fmt.Errorf("%w: since sequence %d the group has had more than %d sessions or %d unanswered writes",
+			nbd.ErrOutcomeUnknown, minSequence, receipt.MaxSessionCount, receipt.MaxReceiptCount)
+	}
+	x.receipts = receipts
+	return nil
+}
+
+// submitWrite queues w for a sequence, unless an earlier attempt has one.
+func (o *owner) submitWrite(w *write) {
+	receipts := w.export.receipts
+	index, isInLog := slices.BinarySearchFunc(receipts, w.record.Origin.Number, func(r receipt.Receipt, number uint64) int {
+		return cmp.Compare(r.Number, number)
+	})
+	if isInLog {
+		o.answerResentWrite(w.request, receipts[index])
+	} else {
+		o.enqueueWrite(w)
+	}
+}
+
+// answerResentWrite gives request the reply of its first attempt, under the same conditions.
+func (o *owner) answerResentWrite(request *nbd.Request, first receipt.Receipt) {
+	sequence := store.Sequence(first.Sequence)
+	if sequence <= max(o.acknowledged, o.fork) {
+		// No reply precedes the confirmation of the fork, so an inherited write needs nothing more.
+		request.Epoch, request.Sequence = first.Epoch, first.Sequence
+		o.replyWhenServing(request, 0)
+		return
+	}
+	entry := o.getEntry(sequence)
+	entry.request.CompleteRequest(nbd.ErrDisconnected)
+	entry.request = request
+}
