@@ -302,8 +302,11 @@ func (s *simulation) deleteBehindPartition(task *eventloop.Task, g *groupModel, 
 		}
 		return c.group == g && strings.Contains(c.name, "+")
 	})
-	n := chooseItem(s, owner, s.findNode(chooseItem(s, g.record.ListNodes()...)))
-	s.blockTraffic(s.chooseDuration(0, 10*time.Second), func(from, to host) bool {
+	n := owner
+	if standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY); standby != nil && s.hasChance(50) {
+		n = s.findNode(standby.Member.Node)
+	}
+	s.blockTraffic(s.chooseDuration(0, 20*time.Second), func(from, to host) bool {
 		return to == n.host && from == getControllerHost(from.region)
 	})
 	s.triggerFault()
