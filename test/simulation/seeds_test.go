@@ -8,7 +8,6 @@ import (
 	"maps"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -57,9 +56,12 @@ var rarePaths = []string{"fork decreased", "log: repaired a corrupt block"}
 const minLongSeedCount = 5000
 
 func TestMain(m *testing.M) {
-	debug.SetGCPercent(-1) // The live heap is tiny, so that the default would collect after every few runs.
-	debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)+2) * 48 << 20)
-	os.Exit(m.Run())
+	// A seed's live heap is tiny, so without ballast the collector would run after every few seeds.
+	// A memory limit would instead make it run continuously in the scenarios that hold much data.
+	ballast := make([]byte, (runtime.GOMAXPROCS(0)+2)*48<<20)
+	exitCode := m.Run()
+	runtime.KeepAlive(ballast)
+	os.Exit(exitCode)
 }
 
 // startWorkload creates groups, and starts the clients and the checks of the replicas.
