@@ -28,8 +28,19 @@ func startFixtureCluster(t *testing.T) (c *testCluster, dataDirectory string) {
 	return c, filepath.Join(c.directory, "data")
 }
 
+// writeThroughDevice sets the first byte of a volume, with a record that has an origin.
+func (c *testCluster) writeThroughDevice(name string, value byte) {
+	c.t.Helper()
+	device, err := c.openClient().OpenDevice(c.t.Context(), name)
+	requireSuccess(c.t, err)
+	defer device.Close()
+	_, err = device.WriteAt([]byte{value}, 0)
+	requireSuccess(c.t, err)
+	requireSuccess(c.t, device.FlushWrites())
+}
+
 // writeFixture stores every kind of record: plain, grouped, resized and recreated volumes, a snapshot, zeroed
-// and partial blocks, a complete report with its lost write, an open report, a witness's range, a checkpoint
+// and partial blocks, a complete report with its lost write, an open report, a witness's range, receipts, a checkpoint
 // and a log after it.
 func writeFixture(t *testing.T, path string) {
 	c, dataDirectory := startFixtureCluster(t)
@@ -48,6 +59,8 @@ func writeFixture(t *testing.T, path string) {
 	c.runOnVolume("log", "write -P 5 0 4k", "flush")
 	c.runOnVolume("away", "write -P 6 0 4k", "flush")
 
+	c.writeThroughDevice("log", 5)
+
 	connection := c.dialExport(c.getURI("data"))
 	c.runLocal("partition", "east")
 	requireSuccess(t, connection.WriteData(t.Context(), slices.Repeat([]byte{7}, 4096), 4096))
@@ -61,6 +74,7 @@ func writeFixture(t *testing.T, path string) {
 	c.waitForVolume("away", "it has failed over", func(v *volume) bool { return v.Region == "north" && v.IsServing })
 	c.runOnVolume("away", "write -P 8 4k 4k", "flush")
 	c.runOnVolume("recreated", "write -P 9 0 1M")
+	c.writeThroughDevice("recreated", 9)
 	c.runLocal("kill", "east")
 	c.runLocal("kill", "north")
 	// Without their markers, the copies of the killed stores keep their store IDs.
@@ -78,7 +92,12 @@ func TestStoredDataOfEveryFormatOpensWhole(t *testing.T) {
 		writeFixture(t, *fixturePath)
 		return
 	}
-	checkFixture(t, "testdata/formats-1.tar.xz")
+	for _, name := range []string{"formats-1", "formats-2"} {
+		// The fixtures have the same ports. The outer subtest waits for its parallel inner one.
+		t.Run(name, func(t *testing.T) {
+			t.Run("open", func(t *testing.T) { checkFixture(t, "testdata/"+name+".tar.xz") })
+		})
+	}
 }
 
 func checkFixture(t *testing.T, path string) {
