@@ -1,0 +1,83 @@
+package coordinator
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// mirrorSpace caches the size of the mirror copies that are assigned to each node, for one plan.
+type mirrorSpace struct {
+	planTime      time.Duration
+	assignedBytes map[*node]int64
+}
+
+// planMirrorCopies decides whether the mirror and its learner hold a full copy.
+// status is nil for a group that is being created.
+func (c *Coordinator) planMirrorCopies(edit *recordEdit, status *wire.GroupStatus, now time.Duration) {
+	record := edit.record
+	learner := record.FindLearner(wire.Role_ROLE_MIRROR)
+	counted := record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+	for _, mirror := range [...]*wire.Follower{learner, counted} {
+		n := c.findStore(mirror.GetMember())
+		isEvicted := mirror == cmp.Or(learner, counted) && status.GetMirrorBackfill().GetIsOutOfSpace()
+		switch {
+		case n == nil:
+		case mirror.HoldsCopy:
+			// An owner that is leaving may hand the group over to the copy.
+			if isEvicted || !record.NeedsMirrorCopy() && !isLeaving(record, c.nodes[record.Owner.Node]) {
+				edit.editFollower(mirror).HoldsCopy = false
+			}
+		case record.NeedsMirrorCopy() && !isEvicted && c.reserveMirrorSpace(n, record, now):
+			edit.editFollower(mirror).HoldsCopy = true
+		}
+	}
+}
+
+// reserveMirrorSpace reports whether n stays within capacity.PlacementLimit with a copy of the group
+// of record, and if so counts that copy for the rest of the plan.
+func (c *Coordinator) reserveMirrorSpace(n *node, record *wire.GroupRecord, now time.Duration) bool {
+	var sizeBytes int64
+	if g := c.groups[record.Id]; g != nil {
+		if sizeBytes = g.load.dataBytes; g.load.measuredCount == 0 {
+			return false
+		}
+	}
+	if !n.isUp(now) || isLeaving(record, n) {
+		return false
+	}
+	assignedBytes := c.sumMirrorCopyBytes(n, now)
+	otherBytes := max(int64(n.status.LiveBytes), n.getAssignedBytes())
+	mirrorBytes := max(int64(n.status.MirrorCopyBytes), assignedBytes+sizeBytes)
+	if uint64(otherBytes+mirrorBytes) > capacity.PlacementLimit.GetBytes(n.status.CapacityBytes) {
+		return false
+	}
+	c.mirrorSpace.assignedBytes[n] += sizeBytes
+	return true
+}
+
+// sumMirrorCopyBytes returns the size of the mirror copies of n once they are complete.
+func (c *Coordinator) sumMirrorCopyBytes(n *node, now time.Duration) int64 {
+	if c.mirrorSpace.assignedBytes == nil || c.mirrorSpace.planTime != now {
+		c.mirrorSpace = mirrorSpace{planTime: now, assignedBytes: map[*node]int64{}}
+	}
+	sum, isKnown := c.mirrorSpace.assignedBytes[n]
+	if isKnown {
+		return sum
+	}
+	for _, g := range n.groups {
+		if g.record.FindFollower(n.record.Name).GetHoldsCopy() {
+			sum += g.load.dataBytes
+		}
+	}
+	c.mirrorSpace.assignedBytes[n] = sum
+	return sum
+}
+
+// isMirrorComplete reports whether the counted mirror holds a full copy. status may be nil.
+func (c *Coordinator) isMirrorComplete(g *group, status *wire.GroupStatus, now time.Duration) bool {
+	mirror := g.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+	return status.GetIsMirrorComplete() && mirror.GetHoldsCopy() && c.findStore(mirror.Member).isUp(now)
+}

@@ -1,0 +1,216 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A mirror's full copy is an ordinary replica in its store, which takes its records from the tail.
+// While the store is slow, the tail keeps them. If memory is short too, the tail drops the confirmed
+// ones: the copy then keeps its prefix, and later begins a new range and backfills the hole.
+//
+// A crash keeps a prefix of the store's mutations. So a horizon or a closed hole is never durable
+// without the records that justify it, provided that those were appended first.
+
+const (
+	// mirrorCommitDelay is how long a mirror's records wait for a commit that other work starts.
+	mirrorCommitDelay = 40 * time.Millisecond
+	// maxMirrorCommitBytes bounds the mirrors' part of a commit, for which the node's clients wait.
+	maxMirrorCommitBytes = 2 * maxPendingCommitBytes
+	// mirrorResumeDelay is how long a copy that fell behind its tail waits before it begins a range.
+	mirrorResumeDelay = 2 * time.Second
+	// A copy with maxMirrorRangeCount ranges is cut to the first before it begins another.
+	maxMirrorRangeCount = 64
+	// maxMirrorBackfillCount leaves most of maxBackfillTaskCount to the standbys.
+	maxMirrorBackfillCount = maxBackfillTaskCount / 4
+)
+
+// mirrorState is what the mirrors of a node share.
+type mirrorState struct {
+	// tailBytes is the weight of all tails.
+	tailBytes uint64
+	// waiting are the groups whose tail may have records for the store. They take turns.
+	waiting                                         queue[*group]
+	isAwaitingSpace, isTimerSet bool
+
+	backfillCount int
+	// nextRequestTime enforces the rate limit of backfills within the region.
+	nextRequestTime time.Duration
+
+	// copyBytes is the sum of the groups' mirrorCopy.sizeBytes.
+	copyBytes           uint64
+	nextMeasurementTime time.Duration
+	// lastLiveBytes is the store's live bytes at the previous tick.
+	lastLiveBytes uint64
+}
+
+// mirrorCopy is the volatile state of one group's copy.
+type mirrorCopy struct {
+	isWaiting  bool
+	resumeTime time.Duration
+	// sizeBytes is the last measurement.
+	sizeBytes uint64
+	// evictedVersion is the version of the record at which the node dropped the copy for space.
+	evictedVersion uint64
+}
+
+// holdsMirrorCopy reports whether the group is a mirror that is to extend its copy.
+func (g *group) holdsMirrorCopy() bool {
+	return g.mirror != nil && g.membership.HoldsCopy && !g.isMirrorCopyEvicted()
+}
+
+// isMirrorComplete reports whether the store and the tail together hold every sequence from 0.
+func (g *group) isMirrorComplete() bool {
+	return g.holdsMirrorCopy() && len(g.metadata.Holes) == 0 && g.end >= g.mirror.start
+}
+
+// isMirrorCopyObsolete reports whether entry, which may be nil, is a mirror that needs only its tail.
+// A sealed one drops nothing, since a recovery may rely on the ranges that it has reported.
+func (g *group) isMirrorCopyObsolete(entry *wire.Follower) bool {
+	record := g.metadata.Record
+	return entry == record.FindCountedFollower(wire.Role_ROLE_MIRROR) && !entry.GetHoldsCopy() &&
+		!record.NeedsMirrorCopy() && !g.isSealed()
+}
+
+// advanceMirror applies the owner's horizon, and passes the tail's new records to the store.
+func (g *group) advanceMirror(horizon store.Sequence) {
+	e := g.engine
+	g.mirror.horizon = max(g.mirror.horizon, horizon)
+	if !g.mirrorCopy.isWaiting && g.canExtendMirrorCopy() {
+		g.mirrorCopy.isWaiting = true
+		e.mirrors.waiting.pushBack(g)
+	}
+	e.storeMirrorRecords()
+	g.trimMirrorTail()
+}
+
+// trimMirrorTail drops the confirmed records, but keeps those that the copy lacks if memory permits.
+func (g *group) trimMirrorTail() {
+	e, m := g.engine, g.mirror
+	g.raiseHorizon(m.horizon)
+	newStart := m.horizon
+	if g.holdsMirrorCopy() && m.start <= g.end && g.end < min(m.horizon, m.getEnd()) {
+		if e.mirrors.tailBytes < e.options.MaxRetainedBytes/2 {
+			newStart = g.end
+		} else {
+			g.mirrorCopy.resumeTime = e.getTime() + mirrorResumeDelay
+			e.metrics.MirrorFallbackCount++
+			g.scheduleConfirmation()
+		}
+	}
+	m.dropThrough(newStart)
+}
+
+func (g *group) canExtendMirrorCopy() bool {
+	return g.holdsMirrorCopy() && g.end < g.mirror.getEnd() && !g.isSealed() &&
+		(g.end >= g.mirror.start || g.engine.getTime() >= g.mirrorCopy.resumeTime)
+}
+
+// storeMirrorRecords appends records of the waiting groups, as far as the next commit has room.
+func (e *Engine) storeMirrorRecords() {
+	s := &e.mirrors
+	for s.waiting.count > 0 && !s.isAwaitingSpace && e.commit.mirrorBytes < maxMirrorCommitBytes {
+		g := s.waiting.popFront()
+		if g.mirrorCopy.isWaiting = g.canExtendMirrorCopy(); !g.mirrorCopy.isWaiting {
+			continue
+		}
+		dataBytes := g.mirror.getDataBytes(g.end + 1)
+		if e.store.GetSpaceState() == store.SpaceFull || !e.store.CanFit(uint64(dataBytes)) {
+			g.mirrorCopy.isWaiting = false // The next tick evicts the copy or tries again.
+			continue
+		}
+		s.waiting.pushBack(g)
+		if s.isAwaitingSpace = !e.takeSpace(dataBytes); s.isAwaitingSpace {
+			e.waitForSpace(func() {
+				s.isAwaitingSpace = false
+				e.storeMirrorRecords()
+			})
+			return
+		}
+		g.extendMirrorCopy()
+		g.trimMirrorTail()
+		e.commit.mirrorBytes += dataBytes + entryOverheadBytes
+		e.scheduleMirrorCommit()
+	}
+}
+
+// extendMirrorCopy appends the tail's next record, or begins a range if the tail has dropped that.
+func (g *group) extendMirrorCopy() {
+	if g.end >= g.mirror.start {
+		g.appendRecord(g.mirror.getRecord(g.end + 1))
+		return
+	}
+	if ranges := g.getRanges(); len(ranges) >= maxMirrorRangeCount && !g.isSealed() {
+		g.discardAfter(ranges[0].End)
+	}
+	g.beginRange(g.mirror.start)
+	g.scheduleConfirmation()
+}
+
+// storeMirrorTail appends the whole tail of a recovery's candidate, if that is a mirror.
+func (g *group) storeMirrorTail() {
+	for g.mirror != nil && g.end < g.mirror.getEnd() {
+		if !g.engine.store.CanFit(uint64(g.mirror.getDataBytes(g.end + 1))) {
+			return
+		}
+		g.extendMirrorCopy()
+	}
+}
+
+// scheduleMirrorCommit starts a commit after mirrorCommitDelay, or now if it is half full.
+func (e *Engine) scheduleMirrorCommit() {
+	s := &e.mirrors
+	if e.commit.mirrorBytes >= maxMirrorCommitBytes/2 {
+		e.requestMirrorCommit()
+	} else if !s.isTimerSet {
+		s.isTimerSet = true
+		e.scheduler.PostAfter(mirrorCommitDelay, func() {
+			s.isTimerSet = false
+			e.requestMirrorCommit()
+		})
+	}
+}
+
+func (e *Engine) requestMirrorCommit() {
+	if !e.commit.isRequestedByMirror {
+		e.commit.isRequestedByMirror = true
+		e.callWhenDurable(e.storeMirrorRecords)
+	}
+}
+
+// describeMirror describes the copy and the tail as one replica.
+func (g *group) describeMirror() *wire.SealResult {
+	m, replica := g.mirror, g.engine.store.GetReplica(g.id)
+	isCounted := g.membership.State == wire.FollowerState_FOLLOWER_STATE_COUNTED
+	result := &wire.SealResult{
+		Ranges: encodeRanges(replica.Ranges), Horizon: uint64(replica.Horizon),
+		EndUnixNanoseconds:   replica.EndUnixNanoseconds,
+		IsMirrorSynchronized: isCounted && g.isMirrorSynchronized(),
+		IsMirrorComplete:     g.isMirrorComplete(),
+	}
+	if m.start > g.end {
+		result.Ranges = append(result.Ranges, &wire.SequenceRange{Start: uint64(m.start)})
+		result.Horizon = uint64(m.start)
+	}
+	if m.getEnd() > g.end {
+		result.Ranges[len(result.Ranges)-1].End = uint64(m.getEnd())
+		result.EndUnixNanoseconds = m.endUnixNanoseconds
+	}
+	return result
+}
+
+// describeMirrors adds the state of the copies of the mirror and its learner to status.
+func (o *owner) describeMirrors(status *wire.GroupStatus, now time.Duration) {
+	if s := o.mirror; s != nil {
+		status.IsMirrorComplete = status.IsMirrorSynchronized && s.isMirrorComplete
+		status.MirrorBackfill = s.backfill
+	}
+	if s := o.mirrorLearner; s != nil {
+		needsCopy := s.follower.HoldsCopy || o.group.metadata.Record.NeedsMirrorCopy()
+		status.IsMirrorLearnerReady = s.isSynchronized && s.isCurrent(now) &&
+			(s.isMirrorComplete || !needsCopy)
+		status.MirrorBackfill = s.backfill
+	}
+}

@@ -1,0 +1,97 @@
+package replication
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// Mirrors' copies give way to all other data. Above capacity.MirrorCopyLimit the node drops them by
+// itself and reports that. The planner then clears holds_copy, and sets it again once there is room.
+
+// maintainMirrors measures, evicts and resumes the node's mirror copies.
+func (e *Engine) maintainMirrors(now time.Duration) {
+	var mirrors []*group
+	for _, g := range e.groups {
+		if g.metadata.Record.FindFollower(e.options.NodeName).GetRole() == wire.Role_ROLE_MIRROR {
+			mirrors = append(mirrors, g)
+		}
+	}
+	// This is the order of eviction: incomplete copies first, and then the largest.
+	slices.SortFunc(mirrors, func(a, b *group) int {
+		return cmp.Or(cmp.Compare(len(b.metadata.Holes), len(a.metadata.Holes)),
+			cmp.Compare(b.mirrorCopy.sizeBytes, a.mirrorCopy.sizeBytes), cmp.Compare(a.id, b.id))
+	})
+	e.evictMirrorCopies(mirrors)
+	e.mirrors.copyBytes = 0
+	for _, g := range mirrors {
+		if g.mirror != nil && !g.isSealed() {
+			g.advanceMirror(0)
+		}
+		e.mirrors.copyBytes += g.mirrorCopy.sizeBytes
+	}
+	e.measureMirrorCopies(mirrors, now)
+}
+
+func (e *Engine) measureMirrorCopies(mirrors []*group, now time.Duration) {
+	if now < e.mirrors.nextMeasurementTime || len(mirrors) == 0 {
+		return
+	}
+	e.mirrors.nextMeasurementTime = math.MaxInt64
+	e.scheduler.SpawnTask(func(task *eventloop.Task) {
+		dataBytes, err := e.estimateDataBytes(task, mirrors)
+		if e.mirrors.nextMeasurementTime = now + loadInterval; err == nil {
+			for index, g := range mirrors {
+				g.mirrorCopy.sizeBytes = dataBytes[index]
+			}
+		}
+	})
+}
+
+// evictMirrorCopies drops the first copies of mirrors that cover the store's excess.
+func (e *Engine) evictMirrorCopies(mirrors []*group) {
+	usage := e.store.GetUsage()
+	// The store frees a dropped copy gradually, which must not cost the other copies.
+	isShrinking := usage.LiveBytes < e.mirrors.lastLiveBytes
+	e.mirrors.lastLiveBytes = usage.LiveBytes
+	if isShrinking && usage.LiveBytes < capacity.CopyStartLimit.GetBytes(usage.UsableBytes) {
+		return
+	}
+	excessBytes := int64(usage.LiveBytes) - int64(capacity.MirrorCopyLimit.GetBytes(usage.UsableBytes))
+	for _, g := range mirrors {
+		if excessBytes > 0 && g.canEvictMirrorCopy() {
+			e.logger.Warn("dropped a mirror's full copy, because other data needs the space", "group", g.id)
+			e.metrics.MirrorFallbackCount++
+			excessBytes -= int64(g.mirrorCopy.sizeBytes)
+			g.mirrorCopy.evictedVersion = g.metadata.Record.Version
+			g.discardData()
+			g.scheduleConfirmation()
+		}
+	}
+}
+
+// canEvictMirrorCopy reports whether each record of the copy is confirmed or also in the tail.
+func (g *group) canEvictMirrorCopy() bool {
+	coveredEnd := max(g.horizon, store.Sequence(g.metadata.Record.Floor))
+	if g.mirror != nil {
+		coveredEnd = max(coveredEnd, g.mirror.getEnd())
+	}
+	return g.end > 0 && g.end <= coveredEnd && !g.isSealed()
+}
+
+func (g *group) isMirrorCopyEvicted() bool {
+	return g.mirrorCopy.evictedVersion != 0 && g.mirrorCopy.evictedVersion == g.metadata.Record.Version
+}
+
+func (g *group) getMirrorProgress() *wire.BackfillProgress {
+	if g.isMirrorCopyEvicted() && g.membership.HoldsCopy {
+		return &wire.BackfillProgress{TotalTransferredBytes: g.backfill.totalBytes, IsOutOfSpace: true}
+	}
+	return g.getBackfillProgress()
+}
