@@ -191,7 +191,7 @@ func (c *Coordinator) planVacating(edit *recordEdit, selected *node, p *placemen
 	name := ""
 	if n != nil {
 		role, exists := findRole(record, n)
-		isCopying := role == wire.Role_ROLE_STANDBY && record.FindLearner() != nil
+		isCopying := role == wire.Role_ROLE_STANDBY && record.FindLearner(wire.Role_ROLE_STANDBY) != nil
 		if exists && (isCopying || c.findDestination(record, n, role, p) != nil) || !exists && record.FindFollower(n.record.Name) != nil && holdsCopy(role) {
 			name = n.record.Name
 		}

@@ -40,7 +40,7 @@ func (p *placement) sumIncomingBytes(n *node) int64 {
 		return sum
 	}
 	for _, g := range n.groups {
-		switch target := cmp.Or(g.record.FindLearner(), g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)); {
+		switch target := cmp.Or(g.record.FindLearner(wire.Role_ROLE_STANDBY), g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)); {
 		case g.status == nil || target.GetMember().GetNode() != n.record.Name:
 		case target.Number == cmp.Or(g.status.LearnerNumber, g.status.StandbyNumber):
 			sum += int64(g.status.MissingBytes)

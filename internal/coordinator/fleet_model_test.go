@@ -303,7 +303,7 @@ func (m *fleetModel) describeGroup(record *wire.GroupRecord, v *modelVolume) *wi
 			v.standbyTime = v.learnerTime
 		}
 	}
-	if number := record.FindLearner().GetNumber(); number != v.learnerNumber {
+	if number := record.FindLearner(wire.Role_ROLE_STANDBY).GetNumber(); number != v.learnerNumber {
 		v.learnerNumber, v.learnerTime = number, m.now
 	}
 	status := &wire.GroupStatus{

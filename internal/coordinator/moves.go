@@ -75,7 +75,7 @@ func (c *Coordinator) isReadyToMove(g *group, now time.Duration) bool {
 	}
 	standby := c.findStore(g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember())
 	if !standby.isUp(now) || standby.region.name != g.record.TargetRegion || isLeaving(g.record, standby) {
-		if g.blockedReason == "" && g.record.FindLearner() == nil {
+		if g.blockedReason == "" && g.record.FindLearner(wire.Role_ROLE_STANDBY) == nil {
 			g.blockedReason = "the move waits for a standby in region " + g.record.TargetRegion
 		}
 		return false

@@ -17,7 +17,7 @@ const spaceAdvice = "Add a node or free space"
 
 // planReplacement moves a standby that is gone, or that the group is leaving, to another node of its region.
 func (c *Coordinator) planReplacement(g *group, status *wire.GroupStatus, edit *recordEdit, p *placement) {
-	standby, learner := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY), edit.record.FindLearner()
+	standby, learner := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY), edit.record.FindLearner(wire.Role_ROLE_STANDBY)
 	n, destination := c.findStore(standby.GetMember()), c.findStore(learner.GetMember())
 	isGone := func(n *node) bool { return n == nil || c.isTimedOut(n, p.now) }
 	needsReplacement := isGone(n) || isLeaving(edit.record, n)
@@ -57,7 +57,7 @@ func (c *Coordinator) planReplacement(g *group, status *wire.GroupStatus, edit *
 
 // retireLearner takes one step, since the owner has never counted a learner. It may have been a standby before, so it keeps its data.
 func (e *recordEdit) retireLearner() {
-	if learner := e.record.FindLearner(); learner != nil {
+	if learner := e.record.FindLearner(wire.Role_ROLE_STANDBY); learner != nil {
 		e.editFollower(learner).State = wire.FollowerState_FOLLOWER_STATE_RETIRED
 	}
 }

@@ -236,7 +236,7 @@ func (g *group) applyRole() {
 	e, record := g.engine, g.metadata.Record
 	entry := record.FindFollower(e.options.NodeName)
 	membership := entry
-	if entry.GetState() != wire.FollowerState_FOLLOWER_STATE_COUNTED && entry != record.FindLearner() || entry.GetMember().GetStoreId() != e.identity.StoreId {
+	if entry.GetState() != wire.FollowerState_FOLLOWER_STATE_COUNTED && entry != record.FindLearner(wire.Role_ROLE_STANDBY) || entry.GetMember().GetStoreId() != e.identity.StoreId {
 		membership = nil
 	}
 	if membership.GetNumber() != g.membership.GetNumber() {

@@ -166,7 +166,7 @@ func (o *owner) applyRecord() {
 		return s
 	}
 	o.standby, o.witness = findOrCreateStream(record.FindCountedFollower(wire.Role_ROLE_STANDBY)), findOrCreateStream(record.FindCountedFollower(wire.Role_ROLE_WITNESS))
-	o.mirror, o.learner = findOrCreateStream(record.FindCountedFollower(wire.Role_ROLE_MIRROR)), findOrCreateStream(record.FindLearner())
+	o.mirror, o.learner = findOrCreateStream(record.FindCountedFollower(wire.Role_ROLE_MIRROR)), findOrCreateStream(record.FindLearner(wire.Role_ROLE_STANDBY))
 	for _, s := range previous {
 		s.closeStream()
 	}

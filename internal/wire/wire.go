@@ -37,9 +37,11 @@ func (r *GroupRecord) FindCountedFollower(role Role) *Follower {
 	return findItem(r.GetFollowers(), func(f *Follower) bool { return f.Role == role && f.State == FollowerState_FOLLOWER_STATE_COUNTED })
 }
 
-// FindLearner returns the follower that is being built to replace the standby, or nil.
-func (r *GroupRecord) FindLearner() *Follower {
-	return findItem(r.GetFollowers(), func(f *Follower) bool { return f.State == FollowerState_FOLLOWER_STATE_LEARNER })
+// FindLearner returns the follower that is being built to replace the counted one of role, or nil.
+func (r *GroupRecord) FindLearner(role Role) *Follower {
+	return findItem(r.GetFollowers(), func(f *Follower) bool {
+		return f.Role == role && f.State == FollowerState_FOLLOWER_STATE_LEARNER
+	})
 }
 
 // DefaultLocalCopies is the number of full copies in the home region: the owner's and the mirror's.

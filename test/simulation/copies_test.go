@@ -144,7 +144,7 @@ func TestLearnerConfirmsNothing(t *testing.T) {
 	runScenarioInMode(t, "sync", 2, time.Minute, func(c *scenario) {
 		c.blockBackfills()
 		c.drainNode(c.standby)
-		c.waitUntilTrue("the group has a learner", func() bool { return c.group.record.FindLearner() != nil })
+		c.waitUntilTrue("the group has a learner", func() bool { return c.group.record.FindLearner(wire.Role_ROLE_STANDBY) != nil })
 		c.task.SleepFor(time.Second)
 		c.markRegionImpaired(east, untilEnd)
 		c.blockSessions(func(from *endpoint) bool {

@@ -48,7 +48,7 @@ func (i *instance) inspectMessage(from *endpoint, data []byte) {
 			e.mirrored = max(e.mirrored, end)
 			return
 		}
-		if e.group.record.FindLearner().GetNumber() != confirmation.FollowerNumber {
+		if e.group.record.FindLearner(wire.Role_ROLE_STANDBY).GetNumber() != confirmation.FollowerNumber {
 			e.noteConfirmation(end)
 		}
 		i.observeProgress(e, &confirmation)
