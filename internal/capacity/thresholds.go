@@ -13,6 +13,9 @@ const Usable Percent = 85
 const (
 	// PlacementLimit is the fill up to which a node takes any new replica.
 	PlacementLimit Percent = 70
+	// MirrorCopyLimit is the fill above which a node drops mirrors' full copies. It is below every
+	// alert and every limit of another class of replica.
+	MirrorCopyLimit Percent = 78
 	// WarningAlert is the threshold of the alert EpochvolStoreFilling.
 	WarningAlert Percent = 80
 	// UrgentRebalancing is the fill from which witnesses and owners leave a node too.

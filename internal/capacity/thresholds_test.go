@@ -16,6 +16,7 @@ func TestThresholdsAscend(t *testing.T) {
 	}{
 		{"PlacementLimit", PlacementLimit},
 		{"PlacementLimit+RebalancingMargin", PlacementLimit + RebalancingMargin},
+		{"MirrorCopyLimit", MirrorCopyLimit},
 		{"WarningAlert", WarningAlert},
 		{"UrgentRebalancing", UrgentRebalancing},
 		{"CopyStartLimit", CopyStartLimit},

@@ -79,6 +79,7 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 		BackfilledBytes: status.GetBackfill().GetTotalTransferredBytes(), Backfill: addBackfill(nil, status.GetBackfill()),
 	}
 	described.IsMirrorSynchronized = described.MirrorNode != "" && status.GetIsMirrorSynchronized()
+	described.LocalCopies, described.IsMirrorComplete = record.CountLocalCopies(), c.isMirrorComplete(g, status, now)
 	if volume.IsDeleting() {
 		described.IsServing, described.BlockedReason = false, describeDeletion(g)
 	}

@@ -56,6 +56,9 @@ func validateCreateRequest(request *epochvolv1.CreateVolumesRequest) error {
 	if request.Mode != "" && request.Mode != modeAsync && request.Mode != modeSync {
 		return createError(connect.CodeInvalidArgument, "invalid mode %q: it must be %s or %s", request.Mode, modeAsync, modeSync)
 	}
+	if request.LocalCopies > wire.DefaultLocalCopies {
+		return createError(connect.CodeInvalidArgument, "invalid local_copies %d: it must be 1 or 2", request.LocalCopies)
+	}
 	if request.Region == request.StandbyRegion && request.Region != "" {
 		return createError(connect.CodeInvalidArgument, "the standby region must differ from the home region %q", request.Region)
 	}
@@ -118,6 +121,10 @@ func (c *Coordinator) planCreation(request *epochvolv1.CreateVolumesRequest, nam
 			return transaction, createError(connect.CodeFailedPrecondition, "group %s has home region %s, standby region %s and tenant %q, and its volumes must have the same",
 				next.Name, next.HomeRegion, standbyRegion, next.Tenant)
 		}
+		if request.LocalCopies != 0 && request.LocalCopies != next.CountLocalCopies() {
+			return transaction, createError(connect.CodeFailedPrecondition,
+				"group %s has local_copies %d, and its volumes must have the same", next.Name, next.CountLocalCopies())
+		}
 	} else {
 		if next, err = c.placeGroup(request, p); err != nil {
 			return transaction, err
@@ -175,6 +182,8 @@ func (c *Coordinator) placeGroup(request *epochvolv1.CreateVolumesRequest, p *pl
 		return nil, createPlacementError(standbyRegions, p)
 	}
 	p.addMissingFollowers(&edit, owner, nil)
+	edit.record.LocalCopies = request.LocalCopies
+	c.planMirrorCopies(&edit, nil, p.now)
 	return edit.record, nil
 }
 

@@ -73,6 +73,8 @@ type Coordinator struct {
 	balance          balanceState
 	uploads          uploadQueue
 	recoveryCount    uint64
+
+	mirrorSpace mirrorSpace
 }
 
 // NewCoordinator returns a coordinator that starts to work with the first call of ApplyUpdate.

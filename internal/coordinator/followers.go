@@ -98,6 +98,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, vacated *no
 	c.planRoles(g, status, &edit, p)
 	c.planReplacement(g, status, &edit, p)
 	p.addMissingFollowers(&edit, owner, replaced)
+	c.planMirrorCopies(&edit, status, p.now)
 	c.planTarget(&edit, owner)
 	for _, pin := range status.ConfirmedSnapshots {
 		snapshot := edit.editRecord().FindSnapshotByID(pin.SnapshotId)

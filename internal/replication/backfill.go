@@ -15,7 +15,7 @@ import (
 // between its ranges from the owner's index. First copy, catch-up and resynchronization are all this.
 
 type backfillState struct {
-	// groups are the standby replicas that have holes.
+	// groups are the standbys and mirrors that have holes.
 	groups    []*group
 	taskCount int
 	// nextRequestTime enforces the node's rate limit.
@@ -41,11 +41,12 @@ func (g *group) isStandby() bool {
 	return g.membership != nil && g.membership.Role == wire.Role_ROLE_STANDBY
 }
 
-// reconcileHoles makes the holes match the gaps between a standby's ranges, and keeps the progress of unchanged ones.
+// reconcileHoles makes the holes match the gaps between the ranges of a standby or a mirror's copy,
+// and keeps the progress of unchanged ones.
 func (g *group) reconcileHoles() {
 	previous := g.metadata.Holes
 	g.metadata.Holes = nil
-	if !g.isStandby() {
+	if !g.isStandby() && !g.holdsMirrorCopy() {
 		return
 	}
 	ranges := g.getRanges()
@@ -95,7 +96,7 @@ func (e *Engine) advanceBackfills() {
 	next := 0
 	takeGroup := func() *group {
 		for ; next < len(e.backfill.groups); next++ {
-			if g := e.backfill.groups[next]; !g.backfill.isRunning && g.backfill.retryTime <= now && g.findUnscannedHole() != nil {
+			if g := e.backfill.groups[next]; g.canStartBackfill(now) {
 				return g
 			}
 		}
@@ -112,6 +113,11 @@ func (e *Engine) advanceBackfills() {
 	}
 }
 
+func (g *group) canStartBackfill(now time.Duration) bool {
+	return !g.backfill.isRunning && g.backfill.retryTime <= now && g.findUnscannedHole() != nil &&
+		(g.mirror == nil || g.engine.mirrors.backfillCount < maxMirrorBackfillCount)
+}
+
 // findUnscannedHole returns nil unless the owner's stream is flowing, since a scan needs the owner, and the store has space.
 func (g *group) findUnscannedHole() *wire.Hole {
 	index := slices.IndexFunc(g.metadata.Holes, func(hole *wire.Hole) bool { return !hole.IsScanned })
@@ -125,6 +131,10 @@ func (g *group) runBackfill(task *eventloop.Task) {
 	e := g.engine
 	g.backfill.isRunning = true
 	defer func() { g.backfill.isRunning = false }()
+	if g.mirror != nil {
+		e.mirrors.backfillCount++
+		defer func() { e.mirrors.backfillCount-- }()
+	}
 	for hole := g.findUnscannedHole(); hole != nil; hole = g.findUnscannedHole() {
 		if err := g.backfillHole(task, hole); err != nil {
 			if !errors.Is(err, errReplicaChanged) {
@@ -184,11 +194,15 @@ func (g *group) requestPacedScan(task *eventloop.Task, hole *wire.Hole, cursor s
 	getTransferTime := func(byteCount int) time.Duration {
 		return time.Duration(float64(byteCount) / rate * float64(time.Second))
 	}
+	nextRequestTime := &e.backfill.nextRequestTime
+	if g.mirror != nil {
+		nextRequestTime = &e.mirrors.nextRequestTime
+	}
 	// The request's size is reserved from the rate limit, and what it leaves unused is returned.
 	maxBytes := min(*requestBytes, int(rate/4), max(minSourceBytes, 2*maxSourceBytes/e.backfill.taskCount))
 	now := e.getTime()
-	startTime := max(e.backfill.nextRequestTime, now)
-	e.backfill.nextRequestTime = startTime + getTransferTime(maxBytes)
+	startTime := max(*nextRequestTime, now)
+	*nextRequestTime = startTime + getTransferTime(maxBytes)
 	if startTime > now {
 		task.SleepFor(startTime - now)
 	}
@@ -199,7 +213,7 @@ func (g *group) requestPacedScan(task *eventloop.Task, hole *wire.Hole, cursor s
 	if err != nil {
 		return nil, err
 	}
-	e.backfill.nextRequestTime -= getTransferTime(maxBytes - result.dataBytes)
+	*nextRequestTime -= getTransferTime(maxBytes - result.dataBytes)
 	if e.getTime()-startTime < time.Second {
 		*requestBytes = min(2*maxBytes, maxSourceBytes)
 	} else {
@@ -313,4 +327,7 @@ func (g *group) closeHoles() {
 	g.metadata.Holes = nil
 	g.saveMetadata()
 	g.scheduleConfirmation()
+	if g.mirror != nil {
+		g.engine.scheduleMirrorCommit() // Its confirmation starts no commit.
+	}
 }

@@ -18,6 +18,9 @@ type commitState struct {
 	owners       []*owner
 	receivers    []*receiver
 	callbacks    []func()
+	// mirrorBytes is the weight of the records of mirror copies.
+	mirrorBytes         int
+	isRequestedByMirror bool
 }
 
 // callWhenDurable calls callback once every mutation of the store so far is durable.
@@ -42,6 +45,7 @@ func (e *Engine) startCommit(now time.Duration) {
 	for _, o := range owners {
 		o.isAwaitingCommit, o.committing = false, o.appended
 		o.mirror.scheduleSend()
+		o.mirrorLearner.scheduleSend()
 	}
 	for _, r := range receivers {
 		r.prepareReply()

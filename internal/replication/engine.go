@@ -44,6 +44,7 @@ type Options struct {
 	// ScrubBytesPerSecond disables scrubbing if it is 0.
 	ScrubBytesPerSecond uint64
 	// Beyond MaxRetainedBytes of log in memory, only light groups get sequences. 0 selects the default.
+	// The tails of the node's mirrors have the same limit.
 	MaxRetainedBytes uint64
 	// OnFailure is called once, after the engine has stopped because the store failed.
 	OnFailure func(error)
@@ -99,6 +100,7 @@ type Engine struct {
 	commit       commitState
 	reads        readState
 	backfill     backfillState
+	mirrors      mirrorState
 	metrics      Metrics
 
 	verificationCount uint32
@@ -215,6 +217,7 @@ func (e *Engine) runTick() {
 			o.runTick(now)
 		}
 		e.requestForks(now)
+		e.maintainMirrors(now)
 		e.advanceBackfills()
 		e.advanceRelays(now)
 		e.prepareFailovers(now)

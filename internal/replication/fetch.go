@@ -52,7 +52,7 @@ func (e *Engine) fetchGroups(task *eventloop.Task, request *wire.FetchRequest) *
 // findCandidate returns the sealed replica that fetch refers to, or nil.
 func (e *Engine) findCandidate(fetch *wire.GroupFetch) *group {
 	g := e.groups[store.GroupID(fetch.GroupId)]
-	if g == nil || g.getEpoch() != store.Epoch(fetch.Epoch) || !g.isSealed() || g.mirror != nil {
+	if g == nil || g.getEpoch() != store.Epoch(fetch.Epoch) || !g.isSealed() {
 		return nil
 	}
 	return g
@@ -62,6 +62,9 @@ func (e *Engine) findCandidate(fetch *wire.GroupFetch) *group {
 // It returns nil if there is nothing to fetch.
 func (e *Engine) startRecoveryFetch(fetch *wire.GroupFetch) *fetchJob {
 	g := e.findCandidate(fetch)
+	if g != nil {
+		g.storeMirrorTail()
+	}
 	if g == nil || g.getCompleteEnd() >= store.Sequence(fetch.Fork) {
 		return nil
 	}

@@ -34,6 +34,7 @@ type group struct {
 	membership   *wire.Follower
 	inbound      inboundStream
 	mirror       *mirrorTail
+	mirrorCopy   mirrorCopy
 	backfill     groupBackfill
 	fetch        groupFetch
 	witnessRelay witnessRelay
@@ -106,11 +107,14 @@ func (g *group) appendRecord(record *store.Record) {
 }
 
 // discardData empties the replica. Its metadata and saved lost writes remain.
-func (g *group) discardData() {
+func (g *group) discardData() { g.discardAfter(0) }
+
+// discardAfter removes everything above end, which is 0 or the end of the first range.
+func (g *group) discardAfter(end store.Sequence) {
 	g.changeCount++
 	g.temporaryPins, g.metadata.Holes = nil, nil
 	g.saveMetadata()
-	g.engine.store.CutReplica(g.id, 0, 0)
+	g.engine.store.CutReplica(g.id, end, 0)
 	g.reloadRanges()
 	g.applyPins()
 	g.closeInvalidExports()
@@ -236,7 +240,7 @@ func (g *group) applyRole() {
 	e, record := g.engine, g.metadata.Record
 	entry := record.FindFollower(e.options.NodeName)
 	membership := entry
-	if entry.GetState() != wire.FollowerState_FOLLOWER_STATE_COUNTED && entry != record.FindLearner(wire.Role_ROLE_STANDBY) || entry.GetMember().GetStoreId() != e.identity.StoreId {
+	if entry.GetState() != wire.FollowerState_FOLLOWER_STATE_COUNTED && entry != record.FindLearner(entry.GetRole()) || entry.GetMember().GetStoreId() != e.identity.StoreId {
 		membership = nil
 	}
 	if membership.GetNumber() != g.membership.GetNumber() {
@@ -247,11 +251,13 @@ func (g *group) applyRole() {
 	}
 	g.membership = membership
 	if membership.GetRole() != wire.Role_ROLE_MIRROR {
-		g.mirror = nil
+		g.releaseMirrorTail()
 	} else if g.mirror == nil {
-		g.mirror = &mirrorTail{}
+		g.mirror = &mirrorTail{nodeBytes: &e.mirrors.tailBytes}
+	} else {
+		g.scheduleConfirmation() // The record decides whether the mirror holds a copy.
 	}
-	keepsData := record.Owner.Node == e.options.NodeName || entry != nil && entry.Role != wire.Role_ROLE_MIRROR
+	keepsData := record.Owner.Node == e.options.NodeName || entry != nil && !g.isMirrorCopyObsolete(entry)
 	if !keepsData && g.end > 0 {
 		g.discardData()
 	}
@@ -280,7 +286,8 @@ func (e *Engine) removeGroup(g *group) {
 		g.deleteArchiveCopy(report.NewEpoch)
 	}
 	g.metadata = &wire.ReplicaMetadata{SealedEpoch: g.metadata.SealedEpoch, PendingSeals: g.metadata.PendingSeals}
-	g.membership, g.mirror, g.inbound, g.temporaryPins, g.end, g.horizon = nil, nil, inboundStream{}, nil, 0, 0
+	g.releaseMirrorTail()
+	g.membership, g.inbound, g.temporaryPins, g.end, g.horizon = nil, inboundStream{}, nil, 0, 0
 	g.changeCount++
 	g.closeInvalidExports()
 	delete(e.sealedOwnerEpochs, g.id)

@@ -7,6 +7,9 @@ import (
 
 // Metrics are a node's counters and gauges.
 type Metrics struct {
+	// MirrorFallbackCount counts the mirror copies that were interrupted for memory or dropped for space.
+	MirrorFallbackCount uint64
+
 	// Counters since the process started. Writes and reads are the clients' requests to this node.
 	WriteCount, WrittenBlockCount, ReadCount  uint64
 	BackfilledBytes                           uint64

@@ -4,15 +4,20 @@ import (
 	"math"
 
 	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// mirrorTail is a mirror's replica: the records that no remote follower is known to hold, in memory.
-// Together with the owner's disk it survives the loss of either node.
+// mirrorTail is a mirror's volatile part: the records that no remote follower is known to hold, and
+// those that wait for its copy. Together with the owner's disk it survives the loss of either node.
 type mirrorTail struct {
 	start              store.Sequence
 	records            queue[*store.Record]
 	endUnixNanoseconds int64
 	target             mirrorTarget
+	// horizon is the highest that the owner has sent. It is at most `confirmed`.
+	horizon store.Sequence
+	// nodeBytes is the weight of all tails of the node.
+	nodeBytes *uint64
 }
 
 // mirrorTarget is the owner's end when it first started the stream for one epoch and membership. From then on
@@ -21,44 +26,53 @@ type mirrorTail struct {
 type mirrorTarget struct {
 	epoch          store.Epoch
 	followerNumber uint64
-	ownerEnd       store.Sequence
+	// state is the follower's in the owner's record. No acknowledgement waits for a learner.
+	state    wire.FollowerState
+	ownerEnd store.Sequence
 }
 
 func (m *mirrorTail) getEnd() store.Sequence { return m.start + store.Sequence(m.records.count) }
 
 func (g *group) isMirrorSynchronized() bool {
 	target := g.mirror.target
-	return target.epoch == g.getEpoch() && target.followerNumber == g.membership.Number && g.mirror.getEnd() >= target.ownerEnd
+	return target.epoch == g.getEpoch() && target.followerNumber == g.membership.Number &&
+		target.state == g.membership.State && g.mirror.getEnd() >= target.ownerEnd
 }
 
 // startAt prepares for the record after position, which is at most the owner's `confirmed`.
 func (m *mirrorTail) startAt(position store.Sequence, target mirrorTarget) {
-	if target.epoch != m.target.epoch || target.followerNumber != m.target.followerNumber {
+	if target.epoch != m.target.epoch || target.followerNumber != m.target.followerNumber ||
+		target.state != m.target.state {
 		m.target = target
 	}
 	if position > m.getEnd() {
-		m.start, m.records, m.endUnixNanoseconds = position, queue[*store.Record]{}, 0
+		m.dropThrough(position)
+		m.start, m.endUnixNanoseconds = position, 0
 	}
 }
 
 func (m *mirrorTail) appendRecord(record *store.Record) {
 	m.records.pushBack(record)
+	*m.nodeBytes += uint64(len(record.Data) + entryOverheadBytes)
 	m.endUnixNanoseconds = record.UnixNanoseconds
 }
 
 func (m *mirrorTail) dropThrough(horizon store.Sequence) {
 	for ; m.start < horizon && m.records.count > 0; m.start++ {
-		m.records.popFront()
+		*m.nodeBytes -= uint64(len(m.records.popFront().Data) + entryOverheadBytes)
 	}
 	m.records.releaseMemory()
 }
 
 func (m *mirrorTail) cutAfter(fork store.Sequence) {
+	m.horizon = min(m.horizon, fork)
 	if fork >= m.getEnd() {
 		return
 	}
 	kept := m.getRecords(m.start, fork, math.MaxInt)
-	*m = mirrorTail{start: min(m.start, fork)}
+	start := min(m.start, fork)
+	m.dropThrough(m.getEnd())
+	*m = mirrorTail{start: start, horizon: m.horizon, nodeBytes: m.nodeBytes}
 	for _, record := range kept {
 		m.appendRecord(record)
 	}
@@ -68,9 +82,49 @@ func (m *mirrorTail) cutAfter(fork store.Sequence) {
 func (m *mirrorTail) getRecords(after, through store.Sequence, maxBytes int) []*store.Record {
 	var records []*store.Record
 	for sequence := after; sequence >= m.start && sequence < min(through, m.getEnd()) && maxBytes > 0; sequence++ {
-		record := *m.records.getItem(int(sequence - m.start))
+		record := m.getRecord(sequence + 1)
 		records = append(records, record)
 		maxBytes -= len(record.Data) + entryOverheadBytes
 	}
 	return records
+}
+
+// getRecord requires that the tail holds sequence.
+func (m *mirrorTail) getRecord(sequence store.Sequence) *store.Record {
+	return *m.records.getItem(int(sequence - m.start - 1))
+}
+
+// getDataBytes returns 0 if the tail has dropped sequence, which must not exceed its end.
+func (m *mirrorTail) getDataBytes(sequence store.Sequence) int {
+	if sequence <= m.start {
+		return 0
+	}
+	return len(m.getRecord(sequence).Data)
+}
+
+func (g *group) startMirror(start *wire.StreamStart) {
+	g.mirror.startAt(store.Sequence(start.Position), mirrorTarget{
+		epoch: g.getEpoch(), followerNumber: g.membership.Number,
+		state:    start.Record.FindFollower(g.engine.options.NodeName).GetState(),
+		ownerEnd: store.Sequence(start.OwnerEnd),
+	})
+	g.advanceMirror(store.Sequence(start.Position))
+}
+
+// receiveMirrorRecord stops the stream if the node's tails are at their limit. The owner's writes
+// then wait for a remote follower. An empty tail takes a small record, so light groups continue.
+func (g *group) receiveMirrorRecord(record *store.Record) {
+	isLight := g.mirror.records.count == 0 && len(record.Data) <= lightGroupBytes
+	if e := g.engine; e.mirrors.tailBytes >= e.options.MaxRetainedBytes && !isLight {
+		g.stopStream()
+		return
+	}
+	g.mirror.appendRecord(record)
+}
+
+func (g *group) releaseMirrorTail() {
+	if g.mirror != nil {
+		g.mirror.dropThrough(g.mirror.getEnd())
+		g.mirror = nil
+	}
 }

@@ -32,7 +32,7 @@ type mirrorState struct {
 	// tailBytes is the weight of all tails.
 	tailBytes uint64
 	// waiting are the groups whose tail may have records for the store. They take turns.
-	waiting                                         queue[*group]
+	waiting                     queue[*group]
 	isAwaitingSpace, isTimerSet bool
 
 	backfillCount int

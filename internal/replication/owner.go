@@ -35,6 +35,8 @@ type owner struct {
 	standby, witness, mirror *stream
 	// learner is nil unless the standby is being replaced. No lease, confirmation or reply depends on it.
 	learner *stream
+	// mirrorLearner is the same for the mirror.
+	mirrorLearner *stream
 	// formerStreams are the closed streams of the remote followers that the record still names. Those keep their ranges, as sources for recovery.
 	formerStreams []*stream
 	// While isMirrorLeaving is true, only confirmed writes are acknowledged, so that the record can drop the mirror without risk.
@@ -160,6 +162,7 @@ func (o *owner) applyRecord() {
 		}
 		s := previous[index]
 		if s.follower.State != follower.State {
+			s.isSynchronized = false
 			s.isActive = false // The stream restarts, so that the former learner sends a confirmation that counts.
 		}
 		s.follower, previous = follower, slices.Delete(previous, index, index+1)
@@ -167,6 +170,7 @@ func (o *owner) applyRecord() {
 	}
 	o.standby, o.witness = findOrCreateStream(record.FindCountedFollower(wire.Role_ROLE_STANDBY)), findOrCreateStream(record.FindCountedFollower(wire.Role_ROLE_WITNESS))
 	o.mirror, o.learner = findOrCreateStream(record.FindCountedFollower(wire.Role_ROLE_MIRROR)), findOrCreateStream(record.FindLearner(wire.Role_ROLE_STANDBY))
+	o.mirrorLearner = findOrCreateStream(record.FindLearner(wire.Role_ROLE_MIRROR))
 	for _, s := range previous {
 		s.closeStream()
 	}
@@ -192,8 +196,8 @@ func (o *owner) startSnapshots() {
 }
 
 // getStreamSlots has a nil element for each follower that the record lacks. Unlike listStreams, it does not allocate.
-func (o *owner) getStreamSlots() [4]*stream {
-	return [...]*stream{o.standby, o.witness, o.mirror, o.learner}
+func (o *owner) getStreamSlots() [5]*stream {
+	return [...]*stream{o.standby, o.witness, o.mirror, o.learner, o.mirrorLearner}
 }
 
 func (o *owner) listStreams() []*stream {

@@ -114,7 +114,7 @@ func (r *receiver) applyFragment(fragment *receivedFragment) {
 	}
 	g.receiveData(&fragment.record)
 	if g.mirror != nil {
-		g.mirror.dropThrough(fragment.horizon)
+		g.advanceMirror(fragment.horizon)
 	} else {
 		g.raiseHorizon(fragment.horizon)
 	}
@@ -134,7 +134,7 @@ func (r *receiver) startStream(start *wire.StreamStart) {
 	switch {
 	case start.IsProbe:
 	case g.mirror != nil:
-		g.mirror.startAt(position, mirrorTarget{g.getEpoch(), g.membership.Number, store.Sequence(start.OwnerEnd)})
+		g.startMirror(start)
 	default:
 		g.beginRange(position)
 	}
@@ -197,7 +197,7 @@ func (g *group) receiveRecord(record *store.Record) {
 	case record.Sequence > end+1:
 		g.stopStream()
 	case g.mirror != nil:
-		g.mirror.appendRecord(record)
+		g.receiveMirrorRecord(record)
 	case record.Kind == store.KindWrite && (g.engine.store.GetSpaceState() == store.SpaceFull || !g.engine.store.CanFit(uint64(len(record.Data)))):
 		g.stopStream()
 	default:
@@ -236,6 +236,7 @@ func (r *receiver) prepareReply() {
 		case g.mirror != nil:
 			confirmation.RangeBounds = append(confirmation.RangeBounds, uint64(g.mirror.start), uint64(g.mirror.getEnd()))
 			confirmation.IsMirrorSynchronized = g.isMirrorSynchronized()
+			confirmation.IsMirrorComplete, confirmation.Backfill = g.isMirrorComplete(), g.getMirrorProgress()
 		case g.isStandby() && len(g.metadata.Holes) == 0:
 			confirmation.RangeBounds, confirmation.Backfill = append(confirmation.RangeBounds, 0, uint64(g.end)), g.getBackfillProgress()
 		default:

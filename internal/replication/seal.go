@@ -57,11 +57,8 @@ func (g *group) sealEpoch() {
 }
 
 func (g *group) describeReplica(now time.Duration) *wire.SealResult {
-	if m := g.mirror; m != nil {
-		return &wire.SealResult{
-			Ranges:  []*wire.SequenceRange{encodeRange(store.Range{Start: m.start, End: m.getEnd()})},
-			Horizon: uint64(m.start), EndUnixNanoseconds: m.endUnixNanoseconds, IsMirrorSynchronized: g.isMirrorSynchronized(),
-		}
+	if g.mirror != nil {
+		return g.describeMirror()
 	}
 	replica := g.engine.store.GetReplica(g.id)
 	result := &wire.SealResult{

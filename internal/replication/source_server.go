@@ -110,10 +110,11 @@ func (g *group) scanVersions(task *eventloop.Task, p *peer, span store.Range, cu
 }
 
 func (g *group) readRecords(task *eventloop.Task, span store.Range, maxBytes int) (records []*store.Record, err error) {
-	switch {
-	case g.mirror != nil:
+	if g.mirror != nil {
 		records = g.mirror.getRecords(span.Start, span.End, maxBytes)
-	case span.Start < span.End && span.End <= g.end:
+		span.End = min(span.End, g.end)
+	}
+	if len(records) == 0 && span.Start < span.End && span.End <= g.end {
 		err = g.readForCopy(task, func() (err error) {
 			records, err = g.engine.store.ReadRecords(g.id, span.Start, span.End, maxBytes)
 			return err
@@ -127,7 +128,7 @@ func (g *group) readRecords(task *eventloop.Task, span store.Range, maxBytes int
 
 // readVersion returns no version and no error if the replica has no good copy.
 func (g *group) readVersion(task *eventloop.Task, address blockAddress, sequence store.Sequence) ([]store.Version, error) {
-	if g.mirror == nil {
+	if g.mirror == nil || sequence <= g.mirror.start || sequence > g.mirror.getEnd() {
 		var version store.Version
 		var err error
 		task.RunBlocking(func() { version, err = g.engine.store.ReadVersion(g.id, address.volume, address.block, sequence) })

@@ -28,6 +28,8 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 		QuorumId: e.identity.QuorumId, QuorumRevision: e.identity.QuorumRevision, QuorumGeneration: e.identity.QuorumGeneration,
 		QuorumTermId: e.identity.QuorumTermId, MonotonicNanoseconds: int64(now), OwnerPositions: e.identity.OwnerPositions,
 	}
+	status.MirrorCopyBytes = min(e.mirrors.copyBytes, status.LiveBytes)
+	status.LiveBytes -= status.MirrorCopyBytes
 	if !e.IsReady() {
 		return status
 	}
@@ -118,6 +120,7 @@ func (g *group) getStatus(now time.Duration) *wire.GroupStatus {
 		status.IsMirrorUnresponsive = !s.isResponsive(now)
 		status.IsMirrorSynchronized = s.isSynchronized && !status.IsMirrorUnresponsive
 	}
+	o.describeMirrors(status, now)
 	for _, snapshot := range record.Snapshots {
 		if sequence := g.findSnapshotPin(snapshot.Id); snapshot.Sequence == 0 && sequence != 0 && sequence <= o.confirmed {
 			status.ConfirmedSnapshots = append(status.ConfirmedSnapshots, &wire.SnapshotPin{SnapshotId: snapshot.Id, Sequence: uint64(sequence)})

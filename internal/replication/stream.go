@@ -38,11 +38,12 @@ type stream struct {
 	minReceivedBytes uint64
 
 	// The follower's last confirmation in this epoch.
-	hasConfirmation bool
-	rangeBounds     []uint64
-	end             store.Sequence
-	isSynchronized  bool
-	backfill        *wire.BackfillProgress
+	hasConfirmation  bool
+	rangeBounds      []uint64
+	end              store.Sequence
+	isSynchronized   bool
+	isMirrorComplete bool
+	backfill         *wire.BackfillProgress
 }
 
 func newStream(o *owner, follower *wire.Follower) *stream {
@@ -270,6 +271,7 @@ func (e *Engine) applyConfirmation(p *peer, confirmation *wire.Confirmation, now
 	o := s.owner
 	s.hasConfirmation, s.rangeBounds, s.end = true, append(s.rangeBounds[:0], bounds...), end
 	s.isSynchronized, s.backfill = confirmation.IsMirrorSynchronized, confirmation.Backfill
+	s.isMirrorComplete = confirmation.IsMirrorComplete
 	if confirmation.IsStopped && !s.isStopped {
 		s.isStopped, s.stopTime = true, now
 		o.updateStreams(now)

@@ -31,8 +31,8 @@ type Confirmation struct {
 	// RangeBounds is the follower's ranges as start, end pairs, and is not empty. They are durable, except on a mirror.
 	RangeBounds []uint64
 	// IsStopped means that the follower takes no more records until the next StreamStart.
-	IsStopped, IsMirrorSynchronized bool
-	Backfill                        *BackfillProgress
+	IsStopped, IsMirrorSynchronized, IsMirrorComplete bool
+	Backfill                                          *BackfillProgress
 }
 
 // The usual lengths of a row, and of its parts.
@@ -50,6 +50,7 @@ const (
 	flagStopped = 1 << iota
 	flagMirrorSynchronized
 	flagBackfill
+	flagMirrorComplete
 )
 
 var errTruncatedRow = errors.New("the last row is incomplete")
@@ -105,6 +106,9 @@ func (r *LogReply) AppendConfirmation(c *Confirmation) {
 	if c.IsMirrorSynchronized {
 		flags |= flagMirrorSynchronized
 	}
+	if c.IsMirrorComplete {
+		flags |= flagMirrorComplete
+	}
 	if c.Backfill != nil {
 		flags |= flagBackfill
 		r.Backfills = append(r.Backfills, c.Backfill)
@@ -121,6 +125,7 @@ func (r *LogReply) VisitConfirmations(visit func(Confirmation)) error {
 		}
 		flags, rangeCount := rows[3], rows[4]
 		c := Confirmation{GroupID: rows[0], Epoch: rows[1], FollowerNumber: rows[2], IsStopped: flags&flagStopped != 0, IsMirrorSynchronized: flags&flagMirrorSynchronized != 0}
+		c.IsMirrorComplete = flags&flagMirrorComplete != 0
 		if rows = rows[confirmationPrefixCount:]; rangeCount == 0 || rangeCount > uint64(len(rows)/2) || flags&flagBackfill != 0 && len(backfills) == 0 {
 			return fmt.Errorf("decode confirmations: rangeCount=%d flags=%#x, with %d integers and %d backfills remaining", rangeCount, flags, len(rows), len(backfills))
 		}
