@@ -68,8 +68,8 @@
   rule: A removed follower keeps its ranges
   edits:
     - file: internal/replication/group.go
-      old: "entry != nil && entry.Role != wire.Role_ROLE_MIRROR"
-      new: "membership != nil && entry.Role != wire.Role_ROLE_MIRROR"
+      old: "entry != nil && !g.isMirrorCopyObsolete(entry)"
+      new: "membership != nil && !g.isMirrorCopyObsolete(entry)"
 - name: cut-to-last-fork-only
   rule: A write is invalid beyond the fork of any later epoch
   edits:

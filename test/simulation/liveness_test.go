@@ -257,7 +257,8 @@ func (s *simulation) checkLostWrites(task *eventloop.Task, old *epochModel, volu
 	return nil
 }
 
-// checkStores returns an error unless the owner and the standby hold each group's whole log, and no other node any data.
+// checkStores returns an error unless the owner, the standby and, with two local copies, the mirror
+// hold each group's whole log, and no other node any data.
 func (s *simulation) checkStores() error {
 	for _, n := range s.nodes {
 		if n.instance == nil {
@@ -266,7 +267,9 @@ func (s *simulation) checkStores() error {
 		for _, g := range s.groups {
 			replica, expected := n.instance.getReplica(g), []store.Range{{}}
 			isNamed := !g.isDeleted && slices.Contains(g.record.ListNodes(), n.name)
-			if isNamed && (n.name == g.record.Owner.Node || n.name == g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetNode()) {
+			isMirror := n.name == g.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember().GetNode()
+			if isNamed && (isMirror && g.record.NeedsMirrorCopy() ||
+				n.name == g.record.Owner.Node || n.name == g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetNode()) {
 				expected[0].End = store.Sequence(len(g.getCurrentEpoch().log))
 				for _, snapshot := range g.record.Snapshots {
 					if !slices.Contains(replica.ReplicaState.Pins, store.Sequence(snapshot.Sequence)) {

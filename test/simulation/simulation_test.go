@@ -16,8 +16,8 @@ import (
 
 const (
 	regionCount = 3
-	// maxHostCount covers two nodes and one controller in each region.
-	maxHostCount = 3 * regionCount
+	// maxHostCount covers four nodes and one controller in each region.
+	maxHostCount = 5 * regionCount
 	// maxEventCount ends a run that makes no progress in virtual time.
 	maxEventCount      = 20_000_000
 	smallCapacityBytes = 6 << 20
