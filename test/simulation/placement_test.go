@@ -33,9 +33,21 @@ func (c *scenario) waitUntilVacated(n *node) {
 	c.requireStableRecord()
 }
 
+func (c *scenario) hasMirrorCopy() bool {
+	return c.group.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetHoldsCopy()
+}
+
+// requireStableRecord permits only that the mirror gets its copy once, and loses it once.
 func (c *scenario) requireStableRecord() {
-	version := c.group.record.Version
-	if c.task.SleepFor(20 * time.Second); c.group.record.Version != version {
+	version, hadMirrorCopy := c.group.record.Version, c.hasMirrorCopy()
+	var copyChangeCount uint64
+	for deadline := c.now + 20*time.Second; c.now < deadline; {
+		if c.task.SleepFor(10 * time.Millisecond); c.hasMirrorCopy() != hadMirrorCopy {
+			hadMirrorCopy = !hadMirrorCopy
+			copyChangeCount++
+		}
+	}
+	if c.group.record.Version != version+min(copyChangeCount, 2) {
 		c.reportFailure("the record changed after version %d: %s", version, describeRecord(c.group.record))
 	}
 }
