@@ -839,3 +839,39 @@
     - file: internal/controller/tenant.go
       old: " || volumes[0].Id != request.VolumeId"
       new: ""
+- name: resent-write-applied-again
+  rule: A resent write that the log has is answered from its receipt
+  edits:
+    - file: internal/replication/resend.go
+      old: "if isInLog {"
+      new: "if isInLog && false {"
+- name: resent-write-answered-early
+  rule: A resent write is answered no earlier than its first attempt would be
+  edits:
+    - file: internal/replication/resend.go
+      old: "max(o.acknowledged, o.fork)"
+      new: "max(o.appended, o.fork)"
+- name: evicted-session-accepted
+  rule: A session whose receipts may have been evicted cannot resend
+  edits:
+    - file: internal/replication/resend.go
+      old: "if !isComplete {"
+      new: "if !isComplete && false {"
+- name: cut-keeps-receipts
+  rule: A cut removes the receipts of the writes that it removes
+  edits:
+    - file: internal/store/replica.go
+      old: "CopyRange(0, uint64(r.getEnd()))"
+      new: "CopyRange(0, uint64(maxSequence))"
+- name: scan-without-receipts
+  rule: A scan copies the receipts of its hole
+  edits:
+    - file: internal/replication/backfill.go
+      old: "g.engine.store.MergeReceipts(g.id, new(receipts.CopyRange(hole.Start, hole.End)))"
+      new: "_ = receipts"
+- name: fetch-without-receipts
+  rule: Records that are fetched into a hole keep their receipts
+  edits:
+    - file: internal/replication/fetch.go
+      old: "g.engine.store.MergeReceipts(g.id, &receipts)"
+      new: "_ = receipts"
