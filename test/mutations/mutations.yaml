@@ -875,3 +875,87 @@
     - file: internal/replication/fetch.go
       old: "g.engine.store.MergeReceipts(g.id, &receipts)"
       new: "_ = receipts"
+- name: command-reads-stale-cache
+  rule: A command waits until the cache has every earlier commit
+  edits:
+    - file: internal/coordinator/read_barrier.go
+      old: "\treturn c.awaitRevision(task, revision)"
+      new: "\treturn c.awaitRevision(task, min(revision, 0))"
+- name: request-outcome-not-recorded
+  rule: A copy of a finished request has no effect
+  edits:
+    - file: internal/coordinator/requests.go
+      old: "\tif request.GetRequestId() == 0 {\n\t\treturn c.applyChanges(task, plan)"
+      new: "\tif request != nil {\n\t\treturn c.applyChanges(task, plan)"
+- name: refusal-not-recorded
+  rule: A copy of a refused request is refused
+  edits:
+    - file: internal/coordinator/requests.go
+      old: "refusal.Code() == connect.CodeUnavailable"
+      new: "refusal.Code() != 0"
+- name: transaction-outlives-request
+  rule: No transaction of a request commits after its outcome
+  edits:
+    - file: internal/coordinator/requests.go
+      old: "joinTransactions(transactions[index], guard)"
+      new: "joinTransactions(transactions[index], quorum.Transaction{Changes: guard.Changes})"
+- name: deletion-skips-owner
+  rule: A deletion waits until the owner has applied it or is sealed
+  edits:
+    - file: internal/coordinator/deletion.go
+      old: "\t\tc.fenceOwners(task, deletions)\n"
+      new: ""
+- name: deletion-skips-lease-wait
+  rule: A deletion waits until the leases without its seal have expired
+  edits:
+    - file: internal/coordinator/deletion.go
+      old: "if leaseRemaining == 0 {"
+      new: "if leaseRemaining >= 0 {"
+- name: deletion-skips-unreachable-follower
+  rule: Without its owner, a deletion needs the seal of every remote follower
+  edits:
+    - file: internal/coordinator/deletion.go
+      old: "case !isRemote(follower):"
+      new: "case !isRemote(follower) || !n.isReachable(c.getTime()):"
+- name: deletion-skips-readers
+  rule: A deletion waits for the read lease of each node that lacks it
+  edits:
+    - file: internal/coordinator/deletion.go
+      old: "c.getTime() + wire.ReadLeaseWait"
+      new: "c.getTime()"
+- name: deletion-forgets-dropped-nodes
+  rule: A new coordinator assumes that any node may hold a read lease
+  edits:
+    - file: internal/coordinator/deletion.go
+      old: "c.getTime()-c.snapshotTime < wire.ReadLeaseWait"
+      new: "false"
+- name: removed-node-keeps-read-lease
+  rule: A node is removed only once it serves no snapshot or drill
+  edits:
+    - file: internal/coordinator/read_lease.go
+      old: ">= wire.ReadLeaseWait"
+      new: ">= 0"
+- name: stale-coordinator-grants-read-lease
+  rule: A read lease follows a linearizable read of the quorum
+  edits:
+    - file: internal/coordinator/read_lease.go
+      old: "c.awaitCurrentCache(task) != nil || "
+      new: ""
+- name: pinned-read-without-lease
+  rule: A snapshot or a drill is read only under a lease
+  edits:
+    - file: internal/replication/read_lease.go
+      old: "return now < e.readLease.expiry"
+      new: "return true"
+- name: deletion-seal-ends-group
+  rule: The seal of a deletion spares the rest of the group
+  edits:
+    - file: internal/replication/deletion.go
+      old: "g.addPendingSeal(record.CreateCatalog())"
+      new: "g.addPendingSeal(nil)"
+- name: read-lease-ahead-of-records
+  rule: A read lease counts only for a node that has the records before it
+  edits:
+    - file: internal/replication/read_lease.go
+      old: " || lease.RequiredRevision > e.revision"
+      new: ""
