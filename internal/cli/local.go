@@ -44,6 +44,7 @@ func newLocalCommand(app *application) *cobra.Command {
 			}),
 		newLocalLinkCommand(app),
 		newLocalClockCommand(app),
+		newLocalSlowCommand(app),
 	)
 	return command
 }

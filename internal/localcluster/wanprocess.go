@@ -49,6 +49,10 @@ func (c *Cluster) ServeWAN(ctx context.Context) error {
 		c.followConfig(groupContext, server)
 		return nil
 	})
+	group.Go(func() error {
+		c.limitCPUs(groupContext)
+		return nil
+	})
 	return group.Wait()
 }
 

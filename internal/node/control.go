@@ -38,6 +38,9 @@ func (i *instance) newControlHandler() http.Handler {
 
 // Call implements wireconnect.NodeServiceHandler.
 func (i *instance) Call(ctx context.Context, request *wire.NodeRequest) (*wire.NodeResponse, error) {
+	if err := i.slowdown.WaitUntilConnected(ctx); err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
 	response, err := callEngine(ctx, i, func(reply func(*wire.NodeResponse)) { i.engine.HandleRequest(request, reply) })
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)

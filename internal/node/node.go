@@ -11,6 +11,7 @@ import (
 	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/network"
 	"github.com/epochvol/epochvol/internal/security"
+	"github.com/epochvol/epochvol/internal/slowdown"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/transport"
 )
@@ -30,6 +31,7 @@ type process struct {
 	network   *network.Network
 	clock     *clock.Clock
 	directory *dataDirectory
+	slowdown  *slowdown.Injector
 	// replacementCount counts the corrupt stores that this process has moved aside.
 	replacementCount int
 	// savedStoreCount is the number of saved stores when the store was opened.
@@ -56,6 +58,7 @@ func RunNode(ctx context.Context, options Options) error {
 		return err
 	}
 	defer p.directory.Close()
+	p.slowdown = slowdown.StartInjector(ctx, p.Cluster, p.Name)
 
 	for {
 		err := p.runInstance(ctx)

@@ -76,7 +76,7 @@ func (d *dataDirectory) measureAvailableBytes() (uint64, error) {
 // capacity, so the cluster places on it only what fits.
 func (p *process) openStore() (*store.Store, error) {
 	options := store.Options{
-		Filesystem: vfs.NewOS(), Directory: p.directory.getStorePath(),
+		Filesystem: vfs.NewThrottled(p.slowdown), Directory: p.directory.getStorePath(),
 		CapacityBytes: uint64(p.settings.Capacity),
 		MaxCacheBytes: scaleToMemoryLimit(store.DefaultMaxCacheBytes),
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/semaphore"
 
@@ -60,6 +61,25 @@ func (i *instance) acceptSession(accepted *transport.Session) transport.Handler 
 	return session
 }
 
+// SendMessage implements replication.Session.
+func (s *peerSession) SendMessage(buffers [][]byte) {
+	if queue := &s.instance.slowdown.Outbound; queue.IsActive() {
+		message := slices.Concat(buffers...)
+		queue.AddDelivery(func() { s.Session.SendMessage([][]byte{message}) })
+		return
+	}
+	s.Session.SendMessage(buffers)
+}
+
+// postEvent runs callback on the loop, after the session's earlier events.
+func (s *peerSession) postEvent(callback func()) {
+	if queue := &s.instance.slowdown.Inbound; queue.IsActive() {
+		queue.AddDelivery(func() { s.instance.loop.PostCallback(callback) })
+		return
+	}
+	s.instance.loop.PostCallback(callback)
+}
+
 // HandleMessage decodes outside the loop, since verifying checksums is most of a message's cost.
 func (s *peerSession) HandleMessage(data []byte) error {
 	message, err := replication.DecodeMessage(data)
@@ -74,7 +94,7 @@ func (s *peerSession) HandleMessage(data []byte) error {
 	if err := s.postedBytes.Acquire(s.instance.ctx, byteCount); err != nil {
 		return transport.ErrClosed
 	}
-	s.instance.loop.PostCallback(func() {
+	s.postEvent(func() {
 		s.postedBytes.Release(byteCount)
 		s.instance.engine.HandleMessage(s, message)
 	})
@@ -91,7 +111,7 @@ func (s *peerSession) checkClaimedNode(message *replication.Message) error {
 }
 
 func (s *peerSession) HandleClose(cause error) {
-	s.instance.loop.PostCallback(func() { s.instance.engine.HandleClose(s) })
+	s.postEvent(func() { s.instance.engine.HandleClose(s) })
 	if !errors.Is(cause, transport.ErrClosed) {
 		s.instance.sessionWarnings.Do(func() { s.instance.Logger.Info("a peer session closed", "peer_address", s.peerAddress, "cause", cause) })
 	}

@@ -70,7 +70,7 @@ func (r *batchReader) submitReads(requests []Request, startIndex, endIndex int) 
 		if requests[index].Err != nil {
 			continue
 		}
-		if file := files[index-startIndex].(*osFile); file.isClosed {
+		if file := getOSFile(files[index-startIndex]); file.isClosed {
 			requests[index].Err = file.ReadRange(requests[index].Buffer, requests[index].Offset)
 		} else {
 			r.blocks[len(pointers)] = makeReadBlock(uint64(index), file, &requests[index])

@@ -87,7 +87,7 @@ func (*OS) StartReads(requests []Request, done func()) {
 			batch.completeRead()
 			continue
 		}
-		if read.file = file.(*osFile); queueErr != nil {
+		if read.file = getOSFile(file); queueErr != nil {
 			read.repeatBlocking()
 			continue
 		}

@@ -52,6 +52,10 @@ func (t *Throttled) StartReads(requests []Request, done func()) {
 
 // ReadBatch implements Filesystem.
 func (t *Throttled) ReadBatch(requests []Request) {
+	if len(requests) == 1 {
+		requests[0].performRead() // The file throttles it.
+		return
+	}
 	_ = t.runOperations(len(requests), func() error {
 		t.OS.ReadBatch(requests)
 		return nil // Each request has its own error.
