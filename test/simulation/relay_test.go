@@ -13,7 +13,8 @@ import (
 func (i *instance) observeRelayReport(report *wire.RelayReport) {
 	s := i.simulation
 	progress := chooseItem(s, report.GetGroups()...)
-	if !progress.GetIsRelayed() || !s.hasChance(20) {
+	// The probe reopens the store, which is slow with many groups.
+	if !progress.GetIsRelayed() || !s.hasChance(100/len(report.Groups)) {
 		return
 	}
 	g := s.findGroup(progress.GroupId)
@@ -92,18 +93,26 @@ func TestRelayReadsTheOfferedStateWhileItIsOverwritten(t *testing.T) {
 	})
 }
 
-// The witness restarts, and so loses the offered state, before the paused standby handles the offer.
+// The witness restarts, and so loses the offered state, before the standby's request arrives.
 func TestRelayRefusesWitnessThatHasLostTheOfferedState(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
-		const pauseTime = 10 * time.Second
-		c.blockSessions(c.isStandbyOwnerSession)
-		c.markRegionImpaired(north, untilEnd)
-		c.pauseProcess(c.standby.instance.process, pauseTime)
-		c.writeBlocks(2, 3)
-		c.task.SleepFor(3 * time.Second)
+		c.holdRelay()
 		c.restartNode(c.witness)
 		c.writeBlocks(2, 3)
-		c.checkStandbyFor(pauseTime)
+		c.task.SleepFor(3 * time.Second)
+		c.blockSessions(c.isStandbyOwnerSession)
+		c.checkStandbyFor(3 * time.Second)
+	})
+}
+
+// With slow disks, offers arrive while relayed data is not durable. observeRelayReport checks the answers.
+func TestRelayReportWaitsForTheStandbysDisk(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.maxDiskLatency = 400 * time.Millisecond
+		c.blockSessions(c.isStandbyOwnerSession)
+		c.startWriter(c.connection, 200*time.Millisecond, time.Minute)
+		c.task.SleepFor(time.Minute)
+		c.maxDiskLatency = time.Millisecond
 		c.requirePath("relay")
 	})
 }
