@@ -479,7 +479,7 @@
 - name: fetch-awaits-lost-node
   rule: A recovery stops waiting for a fetch on a lost node
   edits:
-    - file: internal/coordinator/recovery.go
+    - file: internal/coordinator/fetch.go
       old: "isAnswered || !n.isReachable(c.getTime())"
       new: "isAnswered"
 - name: unreachable-link-exposes
@@ -674,6 +674,13 @@
     - file: internal/replication/relay_witness.go
       old: "end := min(store.Sequence(progress.GetCompleteEnd()), g.horizon)"
       new: "end := g.horizon"
+- name: relay-report-of-other-record
+  rule: A witness ignores what a standby reported under another record
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/relay_witness.go
+      old: "progress.GetVersion() == g.metadata.Record.Version"
+      new: "progress != nil"
 - name: relay-report-not-durable
   rule: A standby reports only what is durable to its witness
   edits:
