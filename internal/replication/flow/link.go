@@ -134,8 +134,12 @@ func (l *Link) addSample(bytesPerSecond float64, queueDelay time.Duration, path 
 	if queueDelay > QueueTime || l.measuredWindowBytes > MinBudgetBytes {
 		l.measuredWindowBytes *= 1 - weight
 	}
+	// Without a queue the window follows the sample, and so grows within a few round trips.
+	// With a full queue it follows the average, since a peak would only lengthen that queue.
+	sampleFraction := max(1-l.queueDelay.Seconds()/QueueTime.Seconds(), 0)
+	windowRate := l.bytesPerSecond + (bytesPerSecond-l.bytesPerSecond)*sampleFraction
 	windowTime := path.RoundTrip + QueueTime
-	l.measuredWindowBytes = max(l.measuredWindowBytes, bytesPerSecond*windowTime.Seconds())
+	l.measuredWindowBytes = max(l.measuredWindowBytes, windowRate*windowTime.Seconds())
 
 	var budgetBytes uint64
 	if !path.IsLocal {
