@@ -15,7 +15,7 @@ func (o *owner) updateStreams(now time.Duration) {
 	o.isMirrorLeaving = o.mirror != nil && (o.mirror.peer.record.GetIsDraining() || o.group.metadata.Record.VacatedNode == o.mirror.peer.name)
 	standby, witness := o.standby, o.witness
 	if witness != nil {
-		isNeeded := !standby.isCurrent(now) || o.getLag(now) >= flow.StallTimeout ||
+		isNeeded := !standby.isCurrent(now) || o.getLag(now) >= flow.BudgetTime+flow.SilenceTimeout ||
 			standby.hasConfirmation && !standby.isComplete() && !witness.peer.isWitnessFull() && (o.hasFormerStandby() || !o.areHolesCovered())
 		if isNeeded {
 			o.witnessNeededTime = now

@@ -145,14 +145,13 @@ func (s *sender) sendBatches(now time.Duration) {
 		return
 	}
 	s.isUrgent = false
-	windowBytes := s.flow.GetWindowBytes(s.getPath())
-	batchBytes := int(min(max(windowBytes/8, minBatchBytes), maxBatchBytes))
-	// Overdue writes do not wait for a window that a stall has shrunk, or that has yet to grow.
-	for s.ready.count > 0 && s.flow.GetInFlightBytes() < max(windowBytes, s.flow.GetExposedBytes()) {
+	path := s.getPath()
+	batchBytes := int(min(max(s.flow.GetWindowBytes(path)/8, minBatchBytes), maxBatchBytes))
+	for s.ready.count > 0 && s.flow.CanSendOverdue(path, now) {
 		b := s.peer.engine.batch.resetBatch()
 		s.appendOverdueEntries(b, batchBytes)
 		sharedBytes := batchBytes - b.weight
-		for s.ready.count > 0 && b.weight < batchBytes && s.flow.GetInFlightBytes() < windowBytes {
+		for s.ready.count > 0 && b.weight < batchBytes && s.flow.CanSend(path, now) {
 			quantumBytes := max(sharedBytes/s.ready.count, minQuantumBytes)
 			next := s.ready.popFront()
 			if next.isReady = next.appendEntries(b, quantumBytes); next.isReady {

@@ -44,8 +44,8 @@ const (
 	// compressionDuration is how long automatic compression continues after the backlog that it removed.
 	compressionDuration = time.Second
 	// The owner's window keeps a backlog out of the session, so a saturated link often shows only as this delay in the sockets.
-	// It must be well below the queue that this window permits, flow.QueueTime.
-	saturatedQueueDelay = 50 * time.Millisecond
+	// It must be below the queue that this window permits, flow.QueueTime.
+	saturatedQueueDelay = 75 * time.Millisecond
 	minCompressedBytes  = 2048
 	// minSavedFraction is the inverse of the smallest saving that is worth the receiver's time.
 	minSavedFraction = 8

@@ -20,8 +20,11 @@ const (
 	// The average must follow a link that slows as a whole within a few chunks, or duplicates take the capacity that is left.
 	averagedChunkCount = 8
 	// When a link suddenly slows, every stripe becomes late, and each duplicate stays in its socket until it is delivered.
-	// So the unacknowledged duplicates are limited to what the session sends in duplicateTime.
-	duplicateTime = 100 * time.Millisecond
+	// So nothing is resent while the late stripes hold more than the session sends in duplicateTime,
+	// unless neither they nor the peer have made progress for silentDelay.
+	// The unacknowledged duplicates have the same limit.
+	duplicateTime = 50 * time.Millisecond
+	silentDelay   = time.Second
 	// A stripe that joins a session which has received nothing for stalledDelay is used first.
 	stalledDelay = 500 * time.Millisecond
 )
@@ -51,12 +54,14 @@ type resendState struct {
 	// duplicateCreditBytes must be positive for a further duplicate. Each poll sets it.
 	duplicateCreditBytes int
 	isPolling            bool
+	// lateProgressTime is when the peer last acknowledged a late transmission.
+	lateProgressTime time.Time
 }
 
 // getJoinIndex returns the index in writers of a stripe that joins. A session that has received nothing for stalledDelay
 // may have lost all its connections, even the idle ones that are not late, so the new one then comes first.
 func (s *Session) getJoinIndex() int {
-	if time.Since(s.startTime)-time.Duration(s.lastReceiveOffset.Load()) >= stalledDelay {
+	if s.getSilence() >= stalledDelay {
 		return 0
 	}
 	return s.countTimelyStripes()
@@ -77,9 +82,31 @@ func (s *Session) countTimelyStripes() int {
 
 func (s *Session) canResendChunk() bool { return len(s.lateChunks) > 0 && s.duplicateCreditBytes > 0 }
 
-// updateDuplicateCredit always leaves one chunk if every duplicate is late itself, so that no stall is permanent.
+// getSilence returns for how long the session has received nothing.
+func (s *Session) getSilence() time.Duration {
+	return time.Since(s.startTime) - time.Duration(s.lastReceiveOffset.Load())
+}
+
+// countLateStripeBytes returns the bytes on late stripes of which the peer has acknowledged no copy.
+func (s *Session) countLateStripeBytes() (byteCount int) {
+	for _, w := range s.writers[s.countTimelyStripes():] {
+		for _, next := range w.transmissions {
+			if !next.chunk.isAcknowledged {
+				byteCount += next.chunk.header.payloadBytes
+			}
+		}
+	}
+	return byteCount
+}
+
+// updateDuplicateCredit leaves a silent session one chunk if every duplicate is late itself, so that no stall is permanent.
 func (s *Session) updateDuplicateCredit() {
 	creditBytes, minCreditBytes := max(int(s.sendRate*duplicateTime.Seconds()), crossRegionChunkBytes), crossRegionChunkBytes
+	isSilent := min(s.getSilence(), time.Since(s.lateProgressTime)) >= silentDelay
+	if s.countLateStripeBytes() > creditBytes && !isSilent {
+		s.duplicateCreditBytes = 0
+		return
+	}
 	for _, w := range s.writers {
 		for _, next := range w.transmissions {
 			if next.isDuplicate {
@@ -178,6 +205,9 @@ func (w *stripeWriter) releaseTransmissions(now time.Time, lateDelay time.Durati
 			break
 		}
 		releasedCount++
+		if next.isLate {
+			w.session.lateProgressTime = now
+		}
 		next.chunk.isAcknowledged = true
 		// One stall releases many chunks at once, so each counts for at most lateDelay.
 		w.session.acknowledgementDelay += (min(now.Sub(next.startTime), lateDelay) - w.session.acknowledgementDelay) / averagedChunkCount

@@ -78,7 +78,7 @@ func (l *Link) getMinBudgetBytes() uint64 {
 // DetectStall suspends the minimum budget if a batch had waited StallTimeout at contactTime, when
 // the peer was last heard. The link then lacks the bandwidth on which that budget relies.
 func (l *Link) DetectStall(contactTime time.Duration) {
-	if len(l.batches) > 0 && contactTime-l.batches[0].sendTime > StallTimeout {
+	if l.getOldestBatchAge(contactTime) > StallTimeout {
 		l.suspensionDeadline = max(l.suspensionDeadline, contactTime+suspensionTime)
 	}
 }

@@ -7,8 +7,8 @@ const (
 	// LossWindow is the promised bound of the lag.
 	LossWindow = 5 * time.Second
 	// BudgetTime is how long a link may need for its backlog at its measured rate. At a sixteenth
-	// of that rate it needs 4 s, which leaves 1 s of LossWindow for the witness to take over.
-	BudgetTime = 250 * time.Millisecond
+	// of that rate it needs 3.6 s. The rest of LossWindow covers resends and the witness's takeover.
+	BudgetTime = 225 * time.Millisecond
 	// MinBudgetBytes is the budget that needs no measured rate. It takes 3.1 s at the documented
 	// minimum of 0.5 MB/s. The links of a node share it.
 	MinBudgetBytes = 1536 << 10

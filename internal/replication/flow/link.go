@@ -78,6 +78,29 @@ func (l *Link) GetWindowBytes(path Path) uint64 {
 	return MinWindowBytes + uint64(l.measuredWindowBytes)
 }
 
+// CanSend reports whether the link takes another batch of any records. A session has several
+// connections, so later bytes also delay an exposed write. They therefore wait once a batch is late.
+func (l *Link) CanSend(path Path, now time.Duration) bool {
+	lateTime := min(max(2*(path.RoundTrip+l.queueDelay), QueueTime), BudgetTime)
+	if l.load.ExposedBytes > 0 && l.getOldestBatchAge(now) > lateTime {
+		return false
+	}
+	return l.GetInFlightBytes() < l.GetWindowBytes(path)
+}
+
+// CanSendOverdue reports whether the link takes a batch of writes that have been exposed for
+// BudgetTime. Those may follow a late batch, as far as the measured rate justifies.
+func (l *Link) CanSendOverdue(path Path, now time.Duration) bool {
+	return l.CanSend(path, now) || l.GetInFlightBytes() < MinWindowBytes+l.measuredBudgetBytes
+}
+
+func (l *Link) getOldestBatchAge(now time.Duration) time.Duration {
+	if len(l.batches) == 0 {
+		return 0
+	}
+	return now - l.batches[0].sendTime
+}
+
 // RecordBatch notes that a batch of byteCount bytes was sent.
 func (l *Link) RecordBatch(byteCount uint64, now time.Duration) {
 	if l.GetInFlightBytes() == 0 {
@@ -134,10 +157,11 @@ func (l *Link) addSample(bytesPerSecond float64, queueDelay time.Duration, path 
 	if queueDelay > QueueTime || l.measuredWindowBytes > MinBudgetBytes {
 		l.measuredWindowBytes *= 1 - weight
 	}
-	// Without a queue the window follows the sample, and so grows within a few round trips.
-	// With a full queue it follows the average, since a peak would only lengthen that queue.
-	sampleFraction := max(1-l.queueDelay.Seconds()/QueueTime.Seconds(), 0)
-	windowRate := l.bytesPerSecond + (bytesPerSecond-l.bytesPerSecond)*sampleFraction
+	// A sample lets the window grow within a few round trips, but would only lengthen a full queue.
+	windowRate := bytesPerSecond
+	if l.queueDelay > QueueTime {
+		windowRate = l.bytesPerSecond
+	}
 	windowTime := path.RoundTrip + QueueTime
 	l.measuredWindowBytes = max(l.measuredWindowBytes, windowRate*windowTime.Seconds())
 

@@ -41,7 +41,7 @@ func (m *linkModel) runFor(duration time.Duration, hasLoad bool) {
 			m.RecordConfirmation(m.confirmations[0].confirmedBytes, m.path, m.now)
 			m.confirmations = m.confirmations[1:]
 		}
-		for hasLoad && m.GetInFlightBytes() < m.GetWindowBytes(m.path) {
+		for hasLoad && m.CanSend(m.path, m.now) {
 			m.RecordBatch(writeBytes, m.now)
 			m.idleTime = max(m.idleTime, m.now) + m.getTransferTime(writeBytes)
 			arrivalTime := m.idleTime + m.path.RoundTrip + m.commitTime
@@ -107,6 +107,21 @@ func TestEndOfAStallDoesNotRaiseTheRate(t *testing.T) {
 		m.runFor(stepTime, true)
 		if rate := m.GetBytesPerSecond(); rate > 1.02*m.bandwidth {
 			t.Fatalf("rate=%g at %s, expected at most bandwidth=%g", rate, m.now, m.bandwidth)
+		}
+	}
+}
+
+func TestOnlyOverdueWritesFollowALateBatchWhileAWriteIsExposed(t *testing.T) {
+	for _, exposedBytes := range []uint64{0, 1} {
+		for _, now := range []time.Duration{QueueTime, QueueTime + 1} {
+			l := NewLink(&Node{})
+			l.RecordBatch(1, 0)
+			l.ReplaceShare(Share{}, Share{ExposedBytes: exposedBytes})
+			isExpected := exposedBytes == 0 || now == QueueTime
+			if l.CanSend(Path{}, now) != isExpected || !l.CanSendOverdue(Path{}, now) {
+				t.Errorf("exposedBytes=%d now=%s canSend=%t canSendOverdue=%t, expected %t and true",
+					exposedBytes, now, l.CanSend(Path{}, now), l.CanSendOverdue(Path{}, now), isExpected)
+			}
 		}
 	}
 }
