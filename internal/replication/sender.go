@@ -146,7 +146,8 @@ func (s *sender) sendBatches(now time.Duration) {
 	}
 	s.isUrgent = false
 	path := s.getPath()
-	batchBytes := int(min(max(s.flow.GetWindowBytes(path)/8, minBatchBytes), maxBatchBytes))
+	// The last batch may exceed the window, at the expense of the light groups' budget.
+	batchBytes := int(min(max(s.flow.GetWindowBytes(path)/32, minBatchBytes), maxBatchBytes))
 	for s.ready.count > 0 && s.flow.CanSendOverdue(path, now) {
 		b := s.peer.engine.batch.resetBatch()
 		s.appendOverdueEntries(b, batchBytes)
