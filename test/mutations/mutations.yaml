@@ -772,11 +772,25 @@
       old: " || s == o.findSecondCopy(now)"
       new: ""
 - name: window-holds-exposed-bytes
-  rule: The window of a link that is not saturated never holds back acknowledged writes
+  rule: Overdue writes may follow a late batch
   edits:
-    - file: internal/replication/sender.go
-      old: "max(windowBytes, s.flow.GetExposedBytes())"
-      new: "max(windowBytes, 0)"
+    - file: internal/replication/flow/link.go
+      old: " || l.GetInFlightBytes() < MinWindowBytes+l.measuredBudgetBytes"
+      new: ""
+- name: send-behind-late-batch
+  rule: Only overdue writes follow a late batch while a write is exposed
+  package: ./internal/replication/flow
+  edits:
+    - file: internal/replication/flow/link.go
+      old: "l.load.ExposedBytes > 0 && "
+      new: "false && "
+- name: resend-on-slow-link
+  rule: A link that is slow as a whole gets no duplicates
+  package: ./internal/transport
+  edits:
+    - file: internal/transport/resend.go
+      old: "creditBytes && !isSilent"
+      new: "creditBytes && !isSilent && false"
 - name: released-ranges-counted
   rule: A witness counts as empty from the sending of its release on
   edits:
