@@ -87,6 +87,7 @@ func summarizeClusterStatus(status *epochvolv1.GetStatusResponse) [][2]string {
 		{"Maximum lag", maxLag},
 		{"Lag breaches", formatInteger(status.GetLagBreachCount())},
 		{"Throttled volumes", formatInteger(status.GetThrottledVolumeCount())},
+		{"Incomplete mirrors", formatInteger(status.GetIncompleteMirrorCount())},
 		{"Open failovers", formatInteger(status.GetOpenFailoverCount())},
 		{"Away from home", summarizeNames(status.GetAwayVolumes(), awayCount)},
 		{"Backfill", formatBackfill(status.GetBackfill())},

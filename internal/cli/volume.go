@@ -100,13 +100,6 @@ func newVolumeShowCommand(app *application) *cobra.Command {
 		if *isJSON {
 			return app.printJSON(convertMessage(volume))
 		}
-		mirror := "none; losing the owner's disk can lose the writes in the loss window"
-		if volume.GetMirrorNode() != "" {
-			mirror = volume.GetMirrorNode()
-			if !volume.GetIsMirrorSynchronized() {
-				mirror += " (not yet synchronized)"
-			}
-		}
 		return app.printFields([][2]string{
 			{"Name", volume.GetName()},
 			{"URI", volume.GetUri()},
@@ -121,7 +114,8 @@ func newVolumeShowCommand(app *application) *cobra.Command {
 			{"Owner", formatPlacement(volume.GetNode(), volume.GetRegion())},
 			{"Standby", formatPlacement(volume.GetStandbyNode(), volume.GetStandbyRegion())},
 			{"Witness", volume.GetWitnessNode()},
-			{"Mirror", mirror},
+			{"Mirror", formatMirror(volume)},
+			{"Local copies", formatInteger(volume.GetLocalCopies())},
 			{"Protection", volume.GetProtection()},
 			{"Lag", formatOptionalSeconds(volume.LagSeconds)},
 			{"Estimated recovery", formatOptionalSeconds(volume.EstimatedRecoverySeconds)},

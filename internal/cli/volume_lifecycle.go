@@ -80,6 +80,7 @@ func newVolumeCreateCommand(app *application) *cobra.Command {
 	flags.StringVar(&request.Mode, "mode", "async", "async, or sync for flushes that survive the loss of a region")
 	flags.Var(nameFlag{"group", &request.Group}, "group", "consistency group, whose volumes fail over to one common point")
 	flags.Var(nameFlag{"tenant", &request.Tenant}, "tenant", "tenant whose certificate may open the volume")
+	addLocalCopiesFlag(command, &request.LocalCopies)
 	count := flags.Int("count", 0, "create `N` volumes, NAME-1 ... NAME-N")
 	isJSON, wait := addJSONFlag(command), addWaitFlags(command)
 	// These fail only for an unknown flag.

@@ -42,6 +42,8 @@ func (c clusterCollector) Collect(output chan<- prometheus.Metric) {
 		}
 	}
 	addGauge("epochvol_open_failovers", "Failover reports whose lost writes are not yet itemized.", float64(values.OpenFailoverCount), nil)
+	addGauge("epochvol_incomplete_mirrors", "Volumes that lack their second copy in the home region.",
+		float64(values.IncompleteMirrorCount), nil)
 	addGauge("epochvol_blocked_groups", "Groups whose recovery or move cannot proceed.", float64(values.BlockedGroupCount), nil)
 	addGauge("epochvol_throttled_volumes", "Volumes whose writes are being delayed.", float64(values.ThrottledVolumeCount), nil)
 	addGauge("epochvol_estimated_recovery_seconds",

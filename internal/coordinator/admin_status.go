@@ -138,6 +138,7 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 	if unmirroredCount > 0 {
 		response.Warnings = append(response.Warnings, fmt.Sprintf("volumes without a mirror: %d. The loss of their owner's disk can cost the loss window (5 s)", unmirroredCount))
 	}
+	c.describeMirrorCopies(response, now)
 	c.describeNodes(response, blockedReasons, now)
 	return response, blockedGroupCount
 }
@@ -183,7 +184,8 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 		response.Nodes = append(response.Nodes, &epochvolv1.Node{
 			Name: n.record.Name, Region: n.record.Region, State: state, Incarnation: n.record.Incarnation,
 			BlockedReason: cmp.Or(blockedReasons[n.record.Name], archiveReason), LostWriteListCount: listCount,
-			CapacityBytes: n.record.CapacityBytes, LiveBytes: n.status.GetLiveBytes(), NbdAddress: n.record.NbdAddress, ControlAddress: n.record.ControlAddress,
+			CapacityBytes: n.record.CapacityBytes, LiveBytes: n.status.GetLiveBytes() + n.status.GetMirrorCopyBytes(),
+			NbdAddress: n.record.NbdAddress, ControlAddress: n.record.ControlAddress,
 			OwnerCount: uint32(n.roleCounts[roleOwner]), StandbyCount: uint32(n.roleCounts[wire.Role_ROLE_STANDBY]),
 			WitnessCount: uint32(n.roleCounts[wire.Role_ROLE_WITNESS]), MirrorCount: uint32(n.roleCounts[wire.Role_ROLE_MIRROR]),
 		})

@@ -11,6 +11,7 @@ type Metrics struct {
 	RegionStates                                               map[string]string
 	OpenFailoverCount, BlockedGroupCount, ThrottledVolumeCount int
 	MaxLag                                                     time.Duration
+	IncompleteMirrorCount                                      int
 	// MaxRecoveryTime is the longest estimate of the groups that have one.
 	MaxRecoveryTime time.Duration
 	// RecoveryCount is the number of epochs that this coordinator has committed.
@@ -26,6 +27,7 @@ func (c *Coordinator) GetMetrics() Metrics {
 		OpenFailoverCount: int(status.OpenFailoverCount), BlockedGroupCount: summary.blockedGroupCount, ThrottledVolumeCount: int(status.ThrottledVolumeCount),
 		MaxLag: time.Duration(status.MaxLagSeconds * float64(time.Second)), RecoveryCount: c.recoveryCount,
 	}
+	metrics.IncompleteMirrorCount = int(status.IncompleteMirrorCount)
 	for name, count := range status.ProtectionCounts {
 		metrics.VolumeCounts[name] = int(count)
 	}

@@ -66,6 +66,8 @@ type VolumeSet struct {
 	SizeBytes         uint64
 	// Region defaults to each region in turn, or to the first one for a Group.
 	Region, StandbyRegion string
+	// LocalCopies is 1 or 2. With 0, new volumes get the default and existing ones may have either.
+	LocalCopies uint32
 	// Mode is "async" or "sync".
 	Mode  string
 	Group string

@@ -73,6 +73,10 @@ func (r *Run) addVolumes(set *VolumeSet, existing map[string]*epochvolv1.Volume)
 	for index, share := range set.computeShares() {
 		name := set.getVolumeName(index)
 		listing := existing[name]
+		if listing != nil && set.LocalCopies != 0 && listing.GetLocalCopies() != set.LocalCopies {
+			return fmt.Errorf("volume %s exists with local_copies=%d, expected %d; choose another prefix",
+				name, listing.GetLocalCopies(), set.LocalCopies)
+		}
 		if listing != nil && (listing.GetSizeBytes() < set.SizeBytes || listing.GetMode() != set.Mode) {
 			return fmt.Errorf("volume %s exists with size=%d mode=%s, expected size=%d mode=%s; choose another prefix",
 				name, listing.GetSizeBytes(), listing.GetMode(), set.SizeBytes, set.Mode)
@@ -111,6 +115,7 @@ func (r *Run) createVolumes(ctx context.Context, set *VolumeSet) error {
 			// An interrupted call would leave it unknown whether the volumes exist, so only the client's timeout ends it.
 			if _, err := r.client.CreateVolumes(context.WithoutCancel(ctx), &epochvolv1.CreateVolumesRequest{
 				Names: names, SizeBytes: set.SizeBytes, Region: regions[regionIndex], StandbyRegion: set.StandbyRegion, Mode: set.Mode, Group: set.Group,
+				LocalCopies: set.LocalCopies,
 			}); err != nil {
 				return err
 			}

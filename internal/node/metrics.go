@@ -60,6 +60,9 @@ func (i *instance) collectEngineMetrics(s metricSink) {
 	s.addCounter("written_blocks_total", "4 KiB blocks that this node's clients wrote.", m.WrittenBlockCount)
 	s.addCounter("reads_total", "Read requests of this node's clients.", m.ReadCount)
 	s.addCounter("backfilled_bytes_total", "Bytes received by backfill.", m.BackfilledBytes)
+	s.addCounter("mirror_fallbacks_total",
+		"Mirror copies that were interrupted for memory or dropped for space.", m.MirrorFallbackCount)
+	s.addGauge("mirror_tail_bytes", "The log that this node's mirrors hold in memory.", float64(m.MirrorTailBytes))
 	s.addCounter("lag_breaches_total", "Times that a group's lag exceeded the loss window.", m.LagBreachCount)
 	s.addCounter("scrubbed_bytes_total", "Bytes read to find corruption.", m.ScrubbedBytes)
 	s.addCounter("corrupt_blocks_total", "Blocks that were unreadable or failed their checksum.", m.CorruptBlockCount)

@@ -27,6 +27,8 @@ type Metrics struct {
 	GroupWithoutLeaseCount, WitnessActiveGroupCount int
 	// RetainedLogBytes is the log that the owners hold in memory.
 	RetainedLogBytes uint64
+	// MirrorTailBytes is the log that the mirrors hold in memory.
+	MirrorTailBytes uint64
 	// Peers lists the nodes to which a log session is open.
 	Peers []PeerMetrics
 }
@@ -43,6 +45,7 @@ type PeerMetrics struct {
 func (e *Engine) GetMetrics() Metrics {
 	now, metrics := e.getTime(), e.metrics
 	metrics.ReplicaCount, metrics.BackfillingGroupCount, metrics.RetainedLogBytes = len(e.groups), len(e.backfill.groups), e.admission.retainedBytes
+	metrics.MirrorTailBytes = e.mirrors.tailBytes
 	for _, p := range e.peerList {
 		if l := p.sender.flow; p.sender.link != nil {
 			metrics.Peers = append(metrics.Peers, PeerMetrics{p.name, l.GetInFlightBytes(), l.GetExposedBytes(), l.GetBytesPerSecond()})

@@ -1,0 +1,47 @@
+package coordinator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/capacity"
+)
+
+// describeMirrorCopies counts the incomplete mirrors, and warns of each region that is too small for
+// three copies. Regions that cannot have mirrors have another warning.
+func (c *Coordinator) describeMirrorCopies(response *epochvolv1.GetStatusResponse, now time.Duration) {
+	if !c.options.Cluster.Replication.Mirror {
+		return
+	}
+	mirrorBytes := map[*region]int64{}
+	for _, g := range c.groups {
+		home := c.regions[g.record.Owner.Region]
+		if !g.record.NeedsMirrorCopy() || len(home.nodes) < 2 {
+			continue
+		}
+		mirrorBytes[home] += g.load.dataBytes
+		if !c.isMirrorComplete(g, c.getStatus(g, now), now) {
+			response.IncompleteMirrorCount += uint32(len(g.record.Volumes))
+		}
+	}
+	for _, r := range c.regionList {
+		requiredBytes := uint64(mirrorBytes[r])
+		var capacityBytes uint64
+		for _, n := range r.nodes {
+			requiredBytes += uint64(n.getAssignedBytes())
+			if !n.record.IsDraining {
+				capacityBytes += n.record.CapacityBytes
+			}
+		}
+		if mirrorBytes[r] > 0 && requiredBytes > capacity.PlacementLimit.GetBytes(capacityBytes) {
+			response.Warnings = append(response.Warnings, fmt.Sprintf(
+				"region %s is too small for two local copies: its owners, standbys and mirrors need %s, "+
+					"and a mirror gets its copy only within %d%% of the region's %s. %s",
+				r.name, humanize.IBytes(requiredBytes), capacity.PlacementLimit,
+				humanize.IBytes(capacityBytes), spaceAdvice))
+		}
+	}
+}
