@@ -1,0 +1,146 @@
+// Package health decides which nodes are slow. It performs no I/O and reads no clock.
+//
+// outlier.go compares one measurement of a node with those of the other nodes of its region.
+// tracker.go turns a series of such comparisons into a verdict. journal/slow-nodes.md explains
+// the constants.
+package health
+
+import (
+	"slices"
+	"time"
+)
+
+// Cause says why a node is not healthy. Records, the API and the metrics use these values.
+type Cause string
+
+// A Tracker decides on the last three causes. The others are observed directly.
+const (
+	Healthy      Cause = ""
+	Silent       Cause = "silent"
+	DiskHung     Cause = "disk_hung"
+	FilesMissing Cause = "files_missing"
+	DiskSlow     Cause = "disk_slow"
+	NetworkSlow  Cause = "network_slow"
+	CPUStarved   Cause = "cpu_starved"
+)
+
+// ListCauses returns every Cause but Healthy.
+func ListCauses() []Cause {
+	return []Cause{Silent, DiskHung, FilesMissing, DiskSlow, NetworkSlow, CPUStarved}
+}
+
+const (
+	// A slow disk's commits take commitTimeFactor times as long as its peers', and at least
+	// minCommitExcess longer. Its probes take probeTimeFactor times as long.
+	commitTimeFactor = 4
+	minCommitExcess  = time.Millisecond
+	probeTimeFactor  = 2
+	// A disk that has lost its load stays slow while its probes take commitTimeFactor times as long
+	// as its peers', and at least minProbeExcess longer.
+	minProbeExcess = 250 * time.Microsecond
+	// A disk is assumed to transfer at least bytesPerCommitTime in the time of a small commit.
+	bytesPerCommitTime = 256 << 10
+
+	minRoundTripExcess = 10 * time.Millisecond
+
+	// A starved process runs for less than maxStarvedShare of the time, and its peers for
+	// runShareFactor times as long.
+	maxStarvedShare = 0.25
+	runShareFactor  = 2
+)
+
+// Sample is what one node measured during about one second.
+type Sample struct {
+	Duration time.Duration
+	// CommitTime is the mean duration of a commit, or 0 if there was none.
+	CommitTime time.Duration
+	// ProbeTime is the duration of one synchronous write of a block.
+	ProbeTime          time.Duration
+	DiskBytesPerSecond float64
+	// RunShare is the fraction of Duration in which the process got CPU time when it needed some.
+	RunShare float64
+	// LocalRoundTrip is the shortest round trip to a node of the same region, or 0 if unknown.
+	LocalRoundTrip time.Duration
+	// RemoteRoundTrips holds the same for each other region that answered.
+	RemoteRoundTrips map[string]time.Duration
+}
+
+// FindOutlierCause returns in which respect sample is an outlier among peers, the samples of the
+// region's other healthy nodes. verdict is the node's present state.
+func FindOutlierCause(sample *Sample, peers []*Sample, verdict Cause) Cause {
+	switch {
+	case len(peers) == 0:
+		return Healthy
+	case isCPUStarved(sample, peers): // First, since it also prolongs commits and round trips.
+		return CPUStarved
+	case isNetworkSlow(sample, peers):
+		return NetworkSlow
+	case isDiskSlow(sample, peers), verdict == DiskSlow && isProbeSlow(sample, peers, commitTimeFactor):
+		return DiskSlow
+	}
+	return Healthy
+}
+
+// getMedian returns the upper median of the values that are not 0, or 0 if there is none.
+func getMedian[Value time.Duration | float64](peers []*Sample, getValue func(*Sample) Value) Value {
+	values := make([]Value, 0, len(peers))
+	for _, peer := range peers {
+		if value := getValue(peer); value > 0 {
+			values = append(values, value)
+		}
+	}
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+func isCPUStarved(sample *Sample, peers []*Sample) bool {
+	getShare := func(s *Sample) float64 { return s.RunShare }
+	return sample.RunShare < maxStarvedShare &&
+		sample.RunShare*runShareFactor < getMedian(peers, getShare)
+}
+
+// isNetworkSlow requires a long round trip within the region. If the peers have one too, as the
+// only peer of a delayed node does, the round trips to the other regions show whose delay it is.
+func isNetworkSlow(sample *Sample, peers []*Sample) bool {
+	if sample.LocalRoundTrip < minRoundTripExcess {
+		return false
+	}
+	local := getMedian(peers, func(s *Sample) time.Duration { return s.LocalRoundTrip })
+	if local > 0 && local < minRoundTripExcess && sample.LocalRoundTrip-local >= minRoundTripExcess {
+		return true
+	}
+	isDelayed := false
+	for region, roundTrip := range sample.RemoteRoundTrips {
+		usual := getMedian(peers, func(s *Sample) time.Duration { return s.RemoteRoundTrips[region] })
+		if usual > 0 && roundTrip-usual < minRoundTripExcess {
+			return false
+		}
+		isDelayed = isDelayed || usual > 0
+	}
+	return isDelayed
+}
+
+func (s *Sample) getDiskTime() time.Duration { return max(s.CommitTime, s.ProbeTime) }
+
+// isDiskSlow allows a busier node longer commits: in proportion to its traffic, but only as far as
+// the bytes that its disk transfers during one commit explain them.
+func isDiskSlow(sample *Sample, peers []*Sample) bool {
+	actual := sample.getDiskTime()
+	if actual < minCommitExcess || !isProbeSlow(sample, peers, probeTimeFactor) {
+		return false
+	}
+	usual := getMedian(peers, (*Sample).getDiskTime)
+	usualRate := getMedian(peers, func(s *Sample) float64 { return s.DiskBytesPerSecond })
+	rateFactor := max(1, sample.DiskBytesPerSecond/max(usualRate, 1))
+	sizeFactor := 1 + sample.DiskBytesPerSecond*actual.Seconds()/bytesPerCommitTime
+	limit := float64(usual) * commitTimeFactor * min(rateFactor, sizeFactor)
+	return float64(actual) > limit && actual-usual >= minCommitExcess
+}
+
+func isProbeSlow(sample *Sample, peers []*Sample, factor float64) bool {
+	usual := getMedian(peers, func(s *Sample) time.Duration { return s.ProbeTime })
+	return float64(sample.ProbeTime) > factor*float64(usual) && sample.ProbeTime-usual >= minProbeExcess
+}

@@ -1,0 +1,104 @@
+package coordinator
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/coordinator/health"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// nodeHealth is the input of package health for one node. The verdict is in the node's record, so
+// that it outlasts this coordinator and reaches every node.
+type nodeHealth struct {
+	tracker health.Tracker
+	sample  *health.Sample
+	// sampleEndNanoseconds, on the node's clock, identifies sample. Several polls return each.
+	sampleEndNanoseconds int64
+	isCommitting         bool
+}
+
+// isSlow reports whether the record of n, which may be nil, says that it is slow.
+func (n *node) isSlow() bool { return n != nil && n.record.SlowCause != "" }
+
+// isHealthy reports whether n, which may be nil, is up and not slow.
+func (n *node) isHealthy(now time.Duration) bool { return n.isUp(now) && !n.isSlow() }
+
+// getHealth returns what is wrong with n, or health.Healthy.
+func (n *node) getHealth(now time.Duration) health.Cause {
+	switch {
+	case n.wasPolled && !n.hasReplied(now):
+		return health.Silent
+	case n.status.GetAreFilesMissing():
+		return health.FilesMissing
+	case n.status.GetIsDiskStalled(), n.status.GetIsProbeStalled():
+		return health.DiskHung
+	}
+	return health.Cause(n.record.SlowCause)
+}
+
+func convertHealthSample(reported *wire.HealthSample, ownRegion string) *health.Sample {
+	duration := time.Duration(reported.DurationNanoseconds)
+	sample := &health.Sample{
+		Duration:           duration,
+		CommitTime:         time.Duration(reported.CommitNanoseconds),
+		ProbeTime:          time.Duration(reported.ProbeNanoseconds),
+		DiskBytesPerSecond: float64(reported.DiskBytes) / duration.Seconds(),
+		RunShare:           max(0, 1-float64(reported.StalledNanoseconds)/float64(duration)),
+		RemoteRoundTrips:   map[string]time.Duration{},
+	}
+	for region, nanoseconds := range reported.RoundTripNanoseconds {
+		if region == ownRegion {
+			sample.LocalRoundTrip = time.Duration(nanoseconds)
+		} else {
+			sample.RemoteRoundTrips[region] = time.Duration(nanoseconds)
+		}
+	}
+	return sample
+}
+
+// updateHealth evaluates the sample in the status of n if it is new, and commits a changed verdict.
+func (c *Coordinator) updateHealth(n *node, now time.Duration) {
+	h, reported := &n.health, n.status.HealthSample
+	if reported.GetDurationNanoseconds() <= 0 || reported.EndNanoseconds == h.sampleEndNanoseconds {
+		return
+	}
+	h.sample = convertHealthSample(reported, n.region.name)
+	h.sampleEndNanoseconds = reported.EndNanoseconds
+	var peers []*health.Sample
+	slowCount := 0
+	for _, other := range n.region.nodes {
+		switch {
+		case other == n || !other.hasReplied(now):
+		case other.isSlow() || other.health.isCommitting:
+			slowCount++
+		case other.health.sample != nil:
+			peers = append(peers, other.health.sample)
+		}
+	}
+	previous := health.Cause(n.record.SlowCause)
+	h.tracker.SetVerdict(previous)
+	verdict := h.tracker.AddSample(h.sample, peers)
+	isAllowed := verdict == health.Healthy || health.CanAddSlowNode(slowCount, len(n.region.nodes))
+	if verdict != previous && isAllowed && !h.isCommitting {
+		c.commitVerdict(n, verdict)
+	}
+}
+
+func (c *Coordinator) commitVerdict(n *node, verdict health.Cause) {
+	next, sample := proto.CloneOf(n.record), n.health.sample
+	next.SlowCause = string(verdict)
+	transaction := createPut(quorum.TableNodes.GetKey(next.Name), n.revision, next)
+	n.health.isCommitting = true
+	c.SpawnTask(func(task *eventloop.Task) {
+		if c.commitTransactions(task, transaction)[0] == nil {
+			c.logger.Warn("a node's health changed", "node", next.Name, "slow_cause", next.SlowCause,
+				"commit_seconds", sample.CommitTime.Seconds(), "probe_seconds", sample.ProbeTime.Seconds(),
+				"round_trip_seconds", sample.LocalRoundTrip.Seconds(), "run_share", sample.RunShare)
+		}
+		n.health.isCommitting = false
+	})
+}
