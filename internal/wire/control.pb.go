@@ -754,8 +754,14 @@ type NodeStatus struct {
 	OwnerPositions []*OwnerPosition `protobuf:"bytes,25,rep,name=owner_positions,json=ownerPositions,proto3" json:"owner_positions,omitempty"`
 	// The bytes of mirrors' full copies. live_bytes omits them, since they give way to all other data.
 	MirrorCopyBytes uint64 `protobuf:"varint,26,opt,name=mirror_copy_bytes,json=mirrorCopyBytes,proto3" json:"mirror_copy_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last complete sample. A node that reports none is never slow.
+	HealthSample *HealthSample `protobuf:"bytes,27,opt,name=health_sample,json=healthSample,proto3" json:"health_sample,omitempty"`
+	// The store's files are no longer in the data directory. is_disk_stalled is true too.
+	AreFilesMissing bool `protobuf:"varint,28,opt,name=are_files_missing,json=areFilesMissing,proto3" json:"are_files_missing,omitempty"`
+	// A probe of the disk has not finished for as long as a stalled commit.
+	IsProbeStalled bool `protobuf:"varint,29,opt,name=is_probe_stalled,json=isProbeStalled,proto3" json:"is_probe_stalled,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -970,6 +976,126 @@ func (x *NodeStatus) GetMirrorCopyBytes() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetHealthSample() *HealthSample {
+	if x != nil {
+		return x.HealthSample
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetAreFilesMissing() bool {
+	if x != nil {
+		return x.AreFilesMissing
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIsProbeStalled() bool {
+	if x != nil {
+		return x.IsProbeStalled
+	}
+	return false
+}
+
+// What a node measured of its own speed during about one second.
+type HealthSample struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// On the node's monotonic clock.
+	EndNanoseconds      int64 `protobuf:"varint,1,opt,name=end_nanoseconds,json=endNanoseconds,proto3" json:"end_nanoseconds,omitempty"`
+	DurationNanoseconds int64 `protobuf:"varint,2,opt,name=duration_nanoseconds,json=durationNanoseconds,proto3" json:"duration_nanoseconds,omitempty"`
+	// The mean duration of a commit, or the age of the running one if that is longer.
+	CommitNanoseconds int64 `protobuf:"varint,3,opt,name=commit_nanoseconds,json=commitNanoseconds,proto3" json:"commit_nanoseconds,omitempty"`
+	// The shortest synchronous write of one block, or the age of the running one if none finished.
+	ProbeNanoseconds int64 `protobuf:"varint,4,opt,name=probe_nanoseconds,json=probeNanoseconds,proto3" json:"probe_nanoseconds,omitempty"`
+	// What the store read and wrote.
+	DiskBytes uint64 `protobuf:"varint,5,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// The time in which the process was due to run and did not.
+	StalledNanoseconds int64 `protobuf:"varint,6,opt,name=stalled_nanoseconds,json=stalledNanoseconds,proto3" json:"stalled_nanoseconds,omitempty"`
+	// By region: the shortest round trip to any of its nodes.
+	RoundTripNanoseconds map[string]int64 `protobuf:"bytes,7,rep,name=round_trip_nanoseconds,json=roundTripNanoseconds,proto3" json:"round_trip_nanoseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *HealthSample) Reset() {
+	*x = HealthSample{}
+	mi := &file_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HealthSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HealthSample) ProtoMessage() {}
+
+func (x *HealthSample) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HealthSample.ProtoReflect.Descriptor instead.
+func (*HealthSample) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HealthSample) GetEndNanoseconds() int64 {
+	if x != nil {
+		return x.EndNanoseconds
+	}
+	return 0
+}
+
+func (x *HealthSample) GetDurationNanoseconds() int64 {
+	if x != nil {
+		return x.DurationNanoseconds
+	}
+	return 0
+}
+
+func (x *HealthSample) GetCommitNanoseconds() int64 {
+	if x != nil {
+		return x.CommitNanoseconds
+	}
+	return 0
+}
+
+func (x *HealthSample) GetProbeNanoseconds() int64 {
+	if x != nil {
+		return x.ProbeNanoseconds
+	}
+	return 0
+}
+
+func (x *HealthSample) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *HealthSample) GetStalledNanoseconds() int64 {
+	if x != nil {
+		return x.StalledNanoseconds
+	}
+	return 0
+}
+
+func (x *HealthSample) GetRoundTripNanoseconds() map[string]int64 {
+	if x != nil {
+		return x.RoundTripNanoseconds
+	}
+	return nil
+}
+
 type FoundStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for an empty store, and for one that has lost durable mutations.
@@ -982,7 +1108,7 @@ type FoundStore struct {
 
 func (x *FoundStore) Reset() {
 	*x = FoundStore{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1120,7 @@ func (x *FoundStore) String() string {
 func (*FoundStore) ProtoMessage() {}
 
 func (x *FoundStore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1133,7 @@ func (x *FoundStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundStore.ProtoReflect.Descriptor instead.
 func (*FoundStore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FoundStore) GetStoreId() uint64 {
@@ -1046,7 +1172,7 @@ type PeerContact struct {
 
 func (x *PeerContact) Reset() {
 	*x = PeerContact{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1184,7 @@ func (x *PeerContact) String() string {
 func (*PeerContact) ProtoMessage() {}
 
 func (x *PeerContact) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1197,7 @@ func (x *PeerContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerContact.ProtoReflect.Descriptor instead.
 func (*PeerContact) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerContact) GetNode() string {
@@ -1166,7 +1292,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1304,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1317,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupStatus) GetId() uint64 {
@@ -1419,7 +1545,7 @@ type GroupLoad struct {
 
 func (x *GroupLoad) Reset() {
 	*x = GroupLoad{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1557,7 @@ func (x *GroupLoad) String() string {
 func (*GroupLoad) ProtoMessage() {}
 
 func (x *GroupLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1570,7 @@ func (x *GroupLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLoad.ProtoReflect.Descriptor instead.
 func (*GroupLoad) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupLoad) GetDataBytes() uint64 {
@@ -1485,7 +1611,7 @@ type BackfillProgress struct {
 
 func (x *BackfillProgress) Reset() {
 	*x = BackfillProgress{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1623,7 @@ func (x *BackfillProgress) String() string {
 func (*BackfillProgress) ProtoMessage() {}
 
 func (x *BackfillProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1636,7 @@ func (x *BackfillProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillProgress.ProtoReflect.Descriptor instead.
 func (*BackfillProgress) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BackfillProgress) GetTotalTransferredBytes() uint64 {
@@ -1567,7 +1693,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1705,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1718,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SealRequest) GetRecords() []*GroupRecord {
@@ -1635,7 +1761,7 @@ type SealResult struct {
 
 func (x *SealResult) Reset() {
 	*x = SealResult{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1773,7 @@ func (x *SealResult) String() string {
 func (*SealResult) ProtoMessage() {}
 
 func (x *SealResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1786,7 @@ func (x *SealResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResult.ProtoReflect.Descriptor instead.
 func (*SealResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SealResult) GetIsSuperseded() bool {
@@ -1751,7 +1877,7 @@ type SealTimes struct {
 
 func (x *SealTimes) Reset() {
 	*x = SealTimes{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1889,7 @@ func (x *SealTimes) String() string {
 func (*SealTimes) ProtoMessage() {}
 
 func (x *SealTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1902,7 @@ func (x *SealTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealTimes.ProtoReflect.Descriptor instead.
 func (*SealTimes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SealTimes) GetProcessId() uint64 {
@@ -1833,7 +1959,7 @@ type FetchSource struct {
 
 func (x *FetchSource) Reset() {
 	*x = FetchSource{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1971,7 @@ func (x *FetchSource) String() string {
 func (*FetchSource) ProtoMessage() {}
 
 func (x *FetchSource) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1984,7 @@ func (x *FetchSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSource.ProtoReflect.Descriptor instead.
 func (*FetchSource) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FetchSource) GetNode() string {
@@ -1901,7 +2027,7 @@ type GroupFetch struct {
 
 func (x *GroupFetch) Reset() {
 	*x = GroupFetch{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2039,7 @@ func (x *GroupFetch) String() string {
 func (*GroupFetch) ProtoMessage() {}
 
 func (x *GroupFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2052,7 @@ func (x *GroupFetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupFetch.ProtoReflect.Descriptor instead.
 func (*GroupFetch) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GroupFetch) GetGroupId() uint64 {
@@ -1968,7 +2094,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2106,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2119,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FetchRequest) GetGroups() []*GroupFetch {
@@ -2019,7 +2145,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2157,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2170,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VerifyRequest) GetGroupIds() []uint64 {
@@ -2090,7 +2216,7 @@ type GroupResult struct {
 
 func (x *GroupResult) Reset() {
 	*x = GroupResult{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2228,7 @@ func (x *GroupResult) String() string {
 func (*GroupResult) ProtoMessage() {}
 
 func (x *GroupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2241,7 @@ func (x *GroupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupResult.ProtoReflect.Descriptor instead.
 func (*GroupResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupResult) GetError() string {
@@ -2174,7 +2300,7 @@ type ArchiveQuery struct {
 
 func (x *ArchiveQuery) Reset() {
 	*x = ArchiveQuery{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2312,7 @@ func (x *ArchiveQuery) String() string {
 func (*ArchiveQuery) ProtoMessage() {}
 
 func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2325,7 @@ func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveQuery.ProtoReflect.Descriptor instead.
 func (*ArchiveQuery) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ArchiveQuery) GetGroupId() uint64 {
@@ -2247,7 +2373,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2385,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2398,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ArchiveRequest) GetQueries() []*ArchiveQuery {
@@ -2299,7 +2425,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2437,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2450,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogRecord) GetSequence() uint64 {
@@ -2406,7 +2532,7 @@ type ArchivePage struct {
 
 func (x *ArchivePage) Reset() {
 	*x = ArchivePage{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2544,7 @@ func (x *ArchivePage) String() string {
 func (*ArchivePage) ProtoMessage() {}
 
 func (x *ArchivePage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2557,7 @@ func (x *ArchivePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePage.ProtoReflect.Descriptor instead.
 func (*ArchivePage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ArchivePage) GetIsReady() bool {
@@ -2515,7 +2641,7 @@ type CopyArchivesRequest struct {
 
 func (x *CopyArchivesRequest) Reset() {
 	*x = CopyArchivesRequest{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2653,7 @@ func (x *CopyArchivesRequest) String() string {
 func (*CopyArchivesRequest) ProtoMessage() {}
 
 func (x *CopyArchivesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2666,7 @@ func (x *CopyArchivesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyArchivesRequest.ProtoReflect.Descriptor instead.
 func (*CopyArchivesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CopyArchivesRequest) GetCopies() []*ArchiveCopy {
@@ -2560,7 +2686,7 @@ type ArchiveCopy struct {
 
 func (x *ArchiveCopy) Reset() {
 	*x = ArchiveCopy{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2698,7 @@ func (x *ArchiveCopy) String() string {
 func (*ArchiveCopy) ProtoMessage() {}
 
 func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2711,7 @@ func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCopy.ProtoReflect.Descriptor instead.
 func (*ArchiveCopy) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ArchiveCopy) GetRecord() *GroupRecord {
@@ -2614,7 +2740,7 @@ type DrillRequest struct {
 
 func (x *DrillRequest) Reset() {
 	*x = DrillRequest{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2752,7 @@ func (x *DrillRequest) String() string {
 func (*DrillRequest) ProtoMessage() {}
 
 func (x *DrillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2765,7 @@ func (x *DrillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrillRequest.ProtoReflect.Descriptor instead.
 func (*DrillRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DrillRequest) GetGroupId() uint64 {
@@ -2680,7 +2806,7 @@ type DrillResult struct {
 
 func (x *DrillResult) Reset() {
 	*x = DrillResult{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2818,7 @@ func (x *DrillResult) String() string {
 func (*DrillResult) ProtoMessage() {}
 
 func (x *DrillResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2831,7 @@ func (x *DrillResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrillResult.ProtoReflect.Descriptor instead.
 func (*DrillResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DrillResult) GetSequence() uint64 {
@@ -2731,7 +2857,7 @@ type DumpRequest struct {
 
 func (x *DumpRequest) Reset() {
 	*x = DumpRequest{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2869,7 @@ func (x *DumpRequest) String() string {
 func (*DumpRequest) ProtoMessage() {}
 
 func (x *DumpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2882,7 @@ func (x *DumpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpRequest.ProtoReflect.Descriptor instead.
 func (*DumpRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 type DumpResult struct {
@@ -2771,7 +2897,7 @@ type DumpResult struct {
 
 func (x *DumpResult) Reset() {
 	*x = DumpResult{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2909,7 @@ func (x *DumpResult) String() string {
 func (*DumpResult) ProtoMessage() {}
 
 func (x *DumpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2922,7 @@ func (x *DumpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpResult.ProtoReflect.Descriptor instead.
 func (*DumpResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DumpResult) GetNode() *NodeMetadata {
@@ -2830,7 +2956,7 @@ type SealDeletionsRequest struct {
 
 func (x *SealDeletionsRequest) Reset() {
 	*x = SealDeletionsRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2968,7 @@ func (x *SealDeletionsRequest) String() string {
 func (*SealDeletionsRequest) ProtoMessage() {}
 
 func (x *SealDeletionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2981,7 @@ func (x *SealDeletionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealDeletionsRequest.ProtoReflect.Descriptor instead.
 func (*SealDeletionsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SealDeletionsRequest) GetRecords() []*GroupRecord {
@@ -2880,7 +3006,7 @@ type ReadLease struct {
 
 func (x *ReadLease) Reset() {
 	*x = ReadLease{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3018,7 @@ func (x *ReadLease) String() string {
 func (*ReadLease) ProtoMessage() {}
 
 func (x *ReadLease) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3031,7 @@ func (x *ReadLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLease.ProtoReflect.Descriptor instead.
 func (*ReadLease) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReadLease) GetProcessId() uint64 {
@@ -2994,7 +3120,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x1a.epochvol.wire.GroupRecordR\x06groups\x12*\n" +
 	"\x11removed_group_ids\x18\x06 \x03(\x06R\x0fremovedGroupIds\x12/\n" +
 	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\x12\x17\n" +
-	"\aterm_id\x18\b \x01(\x06R\x06termId\"\xe9\b\n" +
+	"\aterm_id\x18\b \x01(\x06R\x06termId\"\x81\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -3025,7 +3152,22 @@ const file_control_proto_rawDesc = "" +
 	"\x12read_lease_request\x18\x17 \x01(\v2\x18.epochvol.wire.ReadLeaseR\x10readLeaseRequest\x123\n" +
 	"\x15monotonic_nanoseconds\x18\x18 \x01(\x03R\x14monotonicNanoseconds\x12E\n" +
 	"\x0fowner_positions\x18\x19 \x03(\v2\x1c.epochvol.wire.OwnerPositionR\x0eownerPositions\x12*\n" +
-	"\x11mirror_copy_bytes\x18\x1a \x01(\x04R\x0fmirrorCopyBytes\"e\n" +
+	"\x11mirror_copy_bytes\x18\x1a \x01(\x04R\x0fmirrorCopyBytes\x12@\n" +
+	"\rhealth_sample\x18\x1b \x01(\v2\x1b.epochvol.wire.HealthSampleR\fhealthSample\x12*\n" +
+	"\x11are_files_missing\x18\x1c \x01(\bR\x0fareFilesMissing\x12(\n" +
+	"\x10is_probe_stalled\x18\x1d \x01(\bR\x0eisProbeStalled\"\xcc\x03\n" +
+	"\fHealthSample\x12'\n" +
+	"\x0fend_nanoseconds\x18\x01 \x01(\x03R\x0eendNanoseconds\x121\n" +
+	"\x14duration_nanoseconds\x18\x02 \x01(\x03R\x13durationNanoseconds\x12-\n" +
+	"\x12commit_nanoseconds\x18\x03 \x01(\x03R\x11commitNanoseconds\x12+\n" +
+	"\x11probe_nanoseconds\x18\x04 \x01(\x03R\x10probeNanoseconds\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x05 \x01(\x04R\tdiskBytes\x12/\n" +
+	"\x13stalled_nanoseconds\x18\x06 \x01(\x03R\x12stalledNanoseconds\x12k\n" +
+	"\x16round_trip_nanoseconds\x18\a \x03(\v25.epochvol.wire.HealthSample.RoundTripNanosecondsEntryR\x14roundTripNanoseconds\x1aG\n" +
+	"\x19RoundTripNanosecondsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"e\n" +
 	"\n" +
 	"FoundStore\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12 \n" +
@@ -3223,7 +3365,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_control_proto_goTypes = []any{
 	(Protection)(0),              // 0: epochvol.wire.Protection
 	(*RelayRequest)(nil),         // 1: epochvol.wire.RelayRequest
@@ -3233,102 +3375,106 @@ var file_control_proto_goTypes = []any{
 	(*Registration)(nil),         // 5: epochvol.wire.Registration
 	(*Assignment)(nil),           // 6: epochvol.wire.Assignment
 	(*NodeStatus)(nil),           // 7: epochvol.wire.NodeStatus
-	(*FoundStore)(nil),           // 8: epochvol.wire.FoundStore
-	(*PeerContact)(nil),          // 9: epochvol.wire.PeerContact
-	(*GroupStatus)(nil),          // 10: epochvol.wire.GroupStatus
-	(*GroupLoad)(nil),            // 11: epochvol.wire.GroupLoad
-	(*BackfillProgress)(nil),     // 12: epochvol.wire.BackfillProgress
-	(*SealRequest)(nil),          // 13: epochvol.wire.SealRequest
-	(*SealResult)(nil),           // 14: epochvol.wire.SealResult
-	(*SealTimes)(nil),            // 15: epochvol.wire.SealTimes
-	(*FetchSource)(nil),          // 16: epochvol.wire.FetchSource
-	(*GroupFetch)(nil),           // 17: epochvol.wire.GroupFetch
-	(*FetchRequest)(nil),         // 18: epochvol.wire.FetchRequest
-	(*VerifyRequest)(nil),        // 19: epochvol.wire.VerifyRequest
-	(*GroupResult)(nil),          // 20: epochvol.wire.GroupResult
-	(*ArchiveQuery)(nil),         // 21: epochvol.wire.ArchiveQuery
-	(*ArchiveRequest)(nil),       // 22: epochvol.wire.ArchiveRequest
-	(*LogRecord)(nil),            // 23: epochvol.wire.LogRecord
-	(*ArchivePage)(nil),          // 24: epochvol.wire.ArchivePage
-	(*CopyArchivesRequest)(nil),  // 25: epochvol.wire.CopyArchivesRequest
-	(*ArchiveCopy)(nil),          // 26: epochvol.wire.ArchiveCopy
-	(*DrillRequest)(nil),         // 27: epochvol.wire.DrillRequest
-	(*DrillResult)(nil),          // 28: epochvol.wire.DrillResult
-	(*DumpRequest)(nil),          // 29: epochvol.wire.DumpRequest
-	(*DumpResult)(nil),           // 30: epochvol.wire.DumpResult
-	(*SealDeletionsRequest)(nil), // 31: epochvol.wire.SealDeletionsRequest
-	(*ReadLease)(nil),            // 32: epochvol.wire.ReadLease
-	(*GroupRecord)(nil),          // 33: epochvol.wire.GroupRecord
-	(*NodeRecord)(nil),           // 34: epochvol.wire.NodeRecord
-	(*OwnerPosition)(nil),        // 35: epochvol.wire.OwnerPosition
-	(*SnapshotPin)(nil),          // 36: epochvol.wire.SnapshotPin
-	(*OptionalCopy)(nil),         // 37: epochvol.wire.OptionalCopy
-	(*SequenceRange)(nil),        // 38: epochvol.wire.SequenceRange
-	(*VolumeLoss)(nil),           // 39: epochvol.wire.VolumeLoss
-	(*OwnerCut)(nil),             // 40: epochvol.wire.OwnerCut
-	(*NodeMetadata)(nil),         // 41: epochvol.wire.NodeMetadata
-	(*ReplicaMetadata)(nil),      // 42: epochvol.wire.ReplicaMetadata
+	(*HealthSample)(nil),         // 8: epochvol.wire.HealthSample
+	(*FoundStore)(nil),           // 9: epochvol.wire.FoundStore
+	(*PeerContact)(nil),          // 10: epochvol.wire.PeerContact
+	(*GroupStatus)(nil),          // 11: epochvol.wire.GroupStatus
+	(*GroupLoad)(nil),            // 12: epochvol.wire.GroupLoad
+	(*BackfillProgress)(nil),     // 13: epochvol.wire.BackfillProgress
+	(*SealRequest)(nil),          // 14: epochvol.wire.SealRequest
+	(*SealResult)(nil),           // 15: epochvol.wire.SealResult
+	(*SealTimes)(nil),            // 16: epochvol.wire.SealTimes
+	(*FetchSource)(nil),          // 17: epochvol.wire.FetchSource
+	(*GroupFetch)(nil),           // 18: epochvol.wire.GroupFetch
+	(*FetchRequest)(nil),         // 19: epochvol.wire.FetchRequest
+	(*VerifyRequest)(nil),        // 20: epochvol.wire.VerifyRequest
+	(*GroupResult)(nil),          // 21: epochvol.wire.GroupResult
+	(*ArchiveQuery)(nil),         // 22: epochvol.wire.ArchiveQuery
+	(*ArchiveRequest)(nil),       // 23: epochvol.wire.ArchiveRequest
+	(*LogRecord)(nil),            // 24: epochvol.wire.LogRecord
+	(*ArchivePage)(nil),          // 25: epochvol.wire.ArchivePage
+	(*CopyArchivesRequest)(nil),  // 26: epochvol.wire.CopyArchivesRequest
+	(*ArchiveCopy)(nil),          // 27: epochvol.wire.ArchiveCopy
+	(*DrillRequest)(nil),         // 28: epochvol.wire.DrillRequest
+	(*DrillResult)(nil),          // 29: epochvol.wire.DrillResult
+	(*DumpRequest)(nil),          // 30: epochvol.wire.DumpRequest
+	(*DumpResult)(nil),           // 31: epochvol.wire.DumpResult
+	(*SealDeletionsRequest)(nil), // 32: epochvol.wire.SealDeletionsRequest
+	(*ReadLease)(nil),            // 33: epochvol.wire.ReadLease
+	nil,                          // 34: epochvol.wire.HealthSample.RoundTripNanosecondsEntry
+	(*GroupRecord)(nil),          // 35: epochvol.wire.GroupRecord
+	(*NodeRecord)(nil),           // 36: epochvol.wire.NodeRecord
+	(*OwnerPosition)(nil),        // 37: epochvol.wire.OwnerPosition
+	(*SnapshotPin)(nil),          // 38: epochvol.wire.SnapshotPin
+	(*OptionalCopy)(nil),         // 39: epochvol.wire.OptionalCopy
+	(*SequenceRange)(nil),        // 40: epochvol.wire.SequenceRange
+	(*VolumeLoss)(nil),           // 41: epochvol.wire.VolumeLoss
+	(*OwnerCut)(nil),             // 42: epochvol.wire.OwnerCut
+	(*NodeMetadata)(nil),         // 43: epochvol.wire.NodeMetadata
+	(*ReplicaMetadata)(nil),      // 44: epochvol.wire.ReplicaMetadata
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.RelayRequest.request:type_name -> epochvol.wire.NodeRequest
 	4,  // 1: epochvol.wire.NodeRequest.synchronize:type_name -> epochvol.wire.SynchronizeRequest
-	13, // 2: epochvol.wire.NodeRequest.seal:type_name -> epochvol.wire.SealRequest
-	18, // 3: epochvol.wire.NodeRequest.fetch:type_name -> epochvol.wire.FetchRequest
-	19, // 4: epochvol.wire.NodeRequest.verify:type_name -> epochvol.wire.VerifyRequest
-	22, // 5: epochvol.wire.NodeRequest.archive:type_name -> epochvol.wire.ArchiveRequest
-	27, // 6: epochvol.wire.NodeRequest.drill:type_name -> epochvol.wire.DrillRequest
-	29, // 7: epochvol.wire.NodeRequest.dump:type_name -> epochvol.wire.DumpRequest
-	25, // 8: epochvol.wire.NodeRequest.copy_archives:type_name -> epochvol.wire.CopyArchivesRequest
-	31, // 9: epochvol.wire.NodeRequest.seal_deletions:type_name -> epochvol.wire.SealDeletionsRequest
+	14, // 2: epochvol.wire.NodeRequest.seal:type_name -> epochvol.wire.SealRequest
+	19, // 3: epochvol.wire.NodeRequest.fetch:type_name -> epochvol.wire.FetchRequest
+	20, // 4: epochvol.wire.NodeRequest.verify:type_name -> epochvol.wire.VerifyRequest
+	23, // 5: epochvol.wire.NodeRequest.archive:type_name -> epochvol.wire.ArchiveRequest
+	28, // 6: epochvol.wire.NodeRequest.drill:type_name -> epochvol.wire.DrillRequest
+	30, // 7: epochvol.wire.NodeRequest.dump:type_name -> epochvol.wire.DumpRequest
+	26, // 8: epochvol.wire.NodeRequest.copy_archives:type_name -> epochvol.wire.CopyArchivesRequest
+	32, // 9: epochvol.wire.NodeRequest.seal_deletions:type_name -> epochvol.wire.SealDeletionsRequest
 	7,  // 10: epochvol.wire.NodeResponse.status:type_name -> epochvol.wire.NodeStatus
-	14, // 11: epochvol.wire.NodeResponse.seals:type_name -> epochvol.wire.SealResult
-	20, // 12: epochvol.wire.NodeResponse.results:type_name -> epochvol.wire.GroupResult
-	24, // 13: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
-	28, // 14: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
-	30, // 15: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
+	15, // 11: epochvol.wire.NodeResponse.seals:type_name -> epochvol.wire.SealResult
+	21, // 12: epochvol.wire.NodeResponse.results:type_name -> epochvol.wire.GroupResult
+	25, // 13: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
+	29, // 14: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
+	31, // 15: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
 	5,  // 16: epochvol.wire.SynchronizeRequest.registration:type_name -> epochvol.wire.Registration
 	6,  // 17: epochvol.wire.SynchronizeRequest.assignment:type_name -> epochvol.wire.Assignment
-	32, // 18: epochvol.wire.SynchronizeRequest.read_lease:type_name -> epochvol.wire.ReadLease
-	33, // 19: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
-	34, // 20: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
-	8,  // 21: epochvol.wire.NodeStatus.found:type_name -> epochvol.wire.FoundStore
-	9,  // 22: epochvol.wire.NodeStatus.contacts:type_name -> epochvol.wire.PeerContact
-	10, // 23: epochvol.wire.NodeStatus.groups:type_name -> epochvol.wire.GroupStatus
-	32, // 24: epochvol.wire.NodeStatus.read_lease_request:type_name -> epochvol.wire.ReadLease
-	35, // 25: epochvol.wire.NodeStatus.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	0,  // 26: epochvol.wire.GroupStatus.protection:type_name -> epochvol.wire.Protection
-	36, // 27: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
-	12, // 28: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
-	11, // 29: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
-	37, // 30: epochvol.wire.GroupStatus.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	12, // 31: epochvol.wire.GroupStatus.mirror_backfill:type_name -> epochvol.wire.BackfillProgress
-	37, // 32: epochvol.wire.BackfillProgress.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	33, // 33: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
-	38, // 34: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
-	15, // 35: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
-	38, // 36: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
-	16, // 37: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
-	17, // 38: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
-	21, // 39: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
-	38, // 40: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
-	23, // 41: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
-	39, // 42: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
-	40, // 43: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
-	26, // 44: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
-	33, // 45: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
-	41, // 46: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
-	42, // 47: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
-	34, // 48: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
-	33, // 49: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
-	2,  // 50: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
-	1,  // 51: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
-	3,  // 52: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
-	3,  // 53: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
-	52, // [52:54] is the sub-list for method output_type
-	50, // [50:52] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	33, // 18: epochvol.wire.SynchronizeRequest.read_lease:type_name -> epochvol.wire.ReadLease
+	35, // 19: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
+	36, // 20: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
+	9,  // 21: epochvol.wire.NodeStatus.found:type_name -> epochvol.wire.FoundStore
+	10, // 22: epochvol.wire.NodeStatus.contacts:type_name -> epochvol.wire.PeerContact
+	11, // 23: epochvol.wire.NodeStatus.groups:type_name -> epochvol.wire.GroupStatus
+	33, // 24: epochvol.wire.NodeStatus.read_lease_request:type_name -> epochvol.wire.ReadLease
+	37, // 25: epochvol.wire.NodeStatus.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	8,  // 26: epochvol.wire.NodeStatus.health_sample:type_name -> epochvol.wire.HealthSample
+	34, // 27: epochvol.wire.HealthSample.round_trip_nanoseconds:type_name -> epochvol.wire.HealthSample.RoundTripNanosecondsEntry
+	0,  // 28: epochvol.wire.GroupStatus.protection:type_name -> epochvol.wire.Protection
+	38, // 29: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
+	13, // 30: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
+	12, // 31: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
+	39, // 32: epochvol.wire.GroupStatus.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	13, // 33: epochvol.wire.GroupStatus.mirror_backfill:type_name -> epochvol.wire.BackfillProgress
+	39, // 34: epochvol.wire.BackfillProgress.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	35, // 35: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
+	40, // 36: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
+	16, // 37: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
+	40, // 38: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
+	17, // 39: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
+	18, // 40: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
+	22, // 41: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
+	40, // 42: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
+	24, // 43: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
+	41, // 44: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
+	42, // 45: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
+	27, // 46: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
+	35, // 47: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
+	43, // 48: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
+	44, // 49: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
+	36, // 50: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
+	35, // 51: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
+	2,  // 52: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
+	1,  // 53: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
+	3,  // 54: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
+	3,  // 55: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
+	54, // [54:56] is the sub-list for method output_type
+	52, // [52:54] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3348,14 +3494,14 @@ func file_control_proto_init() {
 		(*NodeRequest_CopyArchives)(nil),
 		(*NodeRequest_SealDeletions)(nil),
 	}
-	file_control_proto_msgTypes[14].OneofWrappers = []any{}
+	file_control_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -385,7 +385,9 @@ type NodeRecord struct {
 	IsDraining    bool   `protobuf:"varint,8,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	CapacityBytes uint64 `protobuf:"varint,9,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	// The process that registered this incarnation.
-	ProcessId     uint64 `protobuf:"fixed64,10,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	ProcessId uint64 `protobuf:"fixed64,10,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// Not empty while the node is slow: "disk_slow", "network_slow" or "cpu_starved".
+	SlowCause     string `protobuf:"bytes,11,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +490,13 @@ func (x *NodeRecord) GetProcessId() uint64 {
 		return x.ProcessId
 	}
 	return 0
+}
+
+func (x *NodeRecord) GetSlowCause() string {
+	if x != nil {
+		return x.SlowCause
+	}
+	return ""
 }
 
 // One node's progress, rewritten every second while it changes. The three lists are parallel.
@@ -2769,7 +2778,7 @@ const file_records_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0estart_revision\x18\x02 \x01(\x03R\rstartRevision\"@\n" +
 	"\fRegionRecord\x120\n" +
-	"\x05state\x18\x01 \x01(\x0e2\x1a.epochvol.wire.RegionStateR\x05state\"\xc9\x02\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1a.epochvol.wire.RegionStateR\x05state\"\xe8\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -2785,7 +2794,9 @@ const file_records_proto_rawDesc = "" +
 	"\x0ecapacity_bytes\x18\t \x01(\x04R\rcapacityBytes\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\n" +
-	" \x01(\x06R\tprocessId\"\xca\x01\n" +
+	" \x01(\x06R\tprocessId\x12\x1d\n" +
+	"\n" +
+	"slow_cause\x18\v \x01(\tR\tslowCause\"\xca\x01\n" +
 	"\vFloorRecord\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12%\n" +
 	"\x0estore_position\x18\x02 \x01(\x04R\rstorePosition\x12\x1b\n" +

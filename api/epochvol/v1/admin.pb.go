@@ -2108,8 +2108,11 @@ type Node struct {
 	BlockedReason string `protobuf:"bytes,13,opt,name=blocked_reason,json=blockedReason,proto3" json:"blocked_reason,omitempty"`
 	// For a draining node that is not timed out: the lists of lost writes that have yet to leave it.
 	LostWriteListCount uint32 `protobuf:"varint,14,opt,name=lost_write_list_count,json=lostWriteListCount,proto3" json:"lost_write_list_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Empty, or what is wrong with the node: "silent", "disk_hung", "files_missing", "disk_slow",
+	// "network_slow" or "cpu_starved".
+	HealthCause   string `protobuf:"bytes,15,opt,name=health_cause,json=healthCause,proto3" json:"health_cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -2238,6 +2241,13 @@ func (x *Node) GetLostWriteListCount() uint32 {
 		return x.LostWriteListCount
 	}
 	return 0
+}
+
+func (x *Node) GetHealthCause() string {
+	if x != nil {
+		return x.HealthCause
+	}
+	return ""
 }
 
 // What the nodes of one region observe of another region.
@@ -3692,7 +3702,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12,\n" +
 	"\x12owned_volume_count\x18\x03 \x01(\rR\x10ownedVolumeCount\x12*\n" +
 	"\x11away_volume_count\x18\x04 \x01(\rR\x0fawayVolumeCount\x122\n" +
-	"\x15pending_replica_count\x18\x05 \x01(\rR\x13pendingReplicaCount\"\xe2\x03\n" +
+	"\x15pending_replica_count\x18\x05 \x01(\rR\x13pendingReplicaCount\"\x85\x04\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
@@ -3711,7 +3721,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"nbdAddress\x12'\n" +
 	"\x0fcontrol_address\x18\f \x01(\tR\x0econtrolAddress\x12%\n" +
 	"\x0eblocked_reason\x18\r \x01(\tR\rblockedReason\x121\n" +
-	"\x15lost_write_list_count\x18\x0e \x01(\rR\x12lostWriteListCount\"\xa3\x01\n" +
+	"\x15lost_write_list_count\x18\x0e \x01(\rR\x12lostWriteListCount\x12!\n" +
+	"\fhealth_cause\x18\x0f \x01(\tR\vhealthCause\"\xa3\x01\n" +
 	"\x04Link\x12\x1f\n" +
 	"\vfrom_region\x18\x01 \x01(\tR\n" +
 	"fromRegion\x12\x1b\n" +

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+const (
+	probeFileName = "disk-probe"
+	// stallSampleInterval is well below the period of a CPU quota, which is 100 ms by default.
+	stallSampleInterval = 10 * time.Millisecond
+)
+
+// machine implements replication.Machine for one open store.
+type machine struct {
+	filesystem     vfs.Filesystem
+	logger         *slog.Logger
+	superblockPath string
+	superblock     os.FileInfo
+
+	probePath string
+	// probeFile is nil until a probe has opened it. One probe runs at a time.
+	probeFile     vfs.File
+	probeWarnings rate.Sometimes
+
+	stalledNanoseconds atomic.Int64
+}
+
+// newMachine is called once the store is open.
+func (p *process) newMachine() (*machine, error) {
+	superblockPath := store.GetSuperblockPath(p.directory.getStorePath())
+	superblock, err := os.Stat(superblockPath)
+	if err != nil {
+		return nil, err
+	}
+	return &machine{
+		filesystem: vfs.NewThrottled(p.slowdown), logger: p.Logger,
+		superblockPath: superblockPath, superblock: superblock,
+		probePath:     filepath.Join(p.directory.path, probeFileName),
+		probeWarnings: rate.Sometimes{Interval: time.Minute},
+	}, nil
+}
+
+func (m *machine) CheckFiles() error {
+	actual, err := os.Stat(m.superblockPath)
+	if err == nil && !os.SameFile(actual, m.superblock) {
+		return fmt.Errorf("%s is not the file that the node opened", m.superblockPath)
+	}
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return err
+	}
+	return nil // Any other error may be temporary, and says nothing about the file.
+}
+
+// ProbeDisk only logs an error: the store's own operations decide whether the disk has failed.
+func (m *machine) ProbeDisk() {
+	if err := m.writeProbe(); err != nil {
+		m.probeWarnings.Do(func() { m.logger.Warn("probe the disk", "error", err) })
+	}
+}
+
+func (m *machine) writeProbe() (err error) {
+	if m.probeFile == nil {
+		if m.probeFile, err = m.filesystem.OpenFile(m.probePath); err != nil {
+			return err
+		}
+	}
+	if err := m.probeFile.WriteRange(vfs.AllocateBuffer(vfs.AlignmentBytes), 0); err != nil {
+		return err
+	}
+	return m.probeFile.SyncData()
+}
+
+// closeProbe is called after the last probe. It accepts a nil machine.
+func (m *machine) closeProbe() {
+	if m != nil && m.probeFile != nil {
+		_ = m.probeFile.Close() // Nothing reads the file.
+	}
+}
+
+func (m *machine) GetStalledTime() time.Duration { return time.Duration(m.stalledNanoseconds.Load()) }
+
+// measureStalls sums how late a timer fires, until ctx is done. Unlike the kernel's counters, that
+// covers a quota, steal, other processes and signals alike.
+func (m *machine) measureStalls(ctx context.Context) {
+	for lastTime := time.Now(); ctx.Err() == nil; {
+		time.Sleep(stallSampleInterval)
+		now := time.Now()
+		m.stalledNanoseconds.Add(int64(now.Sub(lastTime) - stallSampleInterval))
+		lastTime = now
+	}
+}

@@ -1,0 +1,168 @@
+package replication
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A node only measures itself. The coordinator compares the nodes, and records which are slow.
+
+const (
+	healthSampleDuration = time.Second
+	probeTickCount       = 5
+)
+
+// Machine observes what the event loop cannot. It is safe for concurrent use.
+type Machine interface {
+	// CheckFiles returns an error if a restart would not find the open store. It may block.
+	CheckFiles() error
+	// ProbeDisk writes one block durably beside the store. It blocks.
+	ProbeDisk()
+	// GetStalledTime returns the total time in which the process was due to run and did not.
+	GetStalledTime() time.Duration
+}
+
+type healthState struct {
+	// slowCause is that of the node's own record.
+	slowCause string
+	// filesError is not nil once the store's files have been missing.
+	filesError     error
+	isProbing      bool
+	probeStartTime time.Duration
+	window         healthWindow
+	// sample is nil until the first window has ended.
+	sample *wire.HealthSample
+}
+
+// healthWindow collects the next sample.
+type healthWindow struct {
+	start      healthCounters
+	probeTime  time.Duration
+	roundTrips map[string]int64
+}
+
+type healthCounters struct {
+	time, commitTime, stalledTime time.Duration
+	commitCount, diskBytes        uint64
+}
+
+func (e *Engine) readHealthCounters(now time.Duration) healthCounters {
+	commits := &e.metrics.CommitDurations
+	return healthCounters{
+		time: now, stalledTime: e.options.Machine.GetStalledTime(),
+		commitTime: commits.Sum, commitCount: commits.Count,
+		diskBytes: e.store.GetUsage().WrittenBytes + e.metrics.ReadCount*store.BlockSizeBytes,
+	}
+}
+
+// measureHealth runs at each tick.
+func (e *Engine) measureHealth(now time.Duration) {
+	window := &e.health.window
+	if window.roundTrips == nil || now-window.start.time >= healthSampleDuration {
+		counters := e.readHealthCounters(now)
+		if window.roundTrips != nil {
+			e.health.sample = e.createHealthSample(counters)
+		}
+		*window = healthWindow{start: counters, roundTrips: map[string]int64{}}
+	}
+	for _, p := range e.peerList {
+		if p.roundTrip > 0 && p.leaseLink != nil && p.isReachable(now) {
+			region, roundTrip := p.record.Region, int64(p.roundTrip)
+			window.roundTrips[region] = min(roundTrip, cmp.Or(window.roundTrips[region], roundTrip))
+		}
+	}
+	if e.tickCount%probeTickCount == 0 && !e.health.isProbing {
+		e.startProbe(now)
+	}
+}
+
+func (e *Engine) createHealthSample(end healthCounters) *wire.HealthSample {
+	window, start := &e.health.window, e.health.window.start
+	commitCount := max(1, end.commitCount-start.commitCount)
+	commitTime := (end.commitTime - start.commitTime) / time.Duration(commitCount)
+	if e.commit.isRunning {
+		commitTime = max(commitTime, end.time-e.commit.startTime)
+	}
+	return &wire.HealthSample{
+		EndNanoseconds:       int64(end.time),
+		DurationNanoseconds:  int64(end.time - start.time),
+		CommitNanoseconds:    int64(commitTime),
+		ProbeNanoseconds:     int64(cmp.Or(window.probeTime, e.getProbeAge(end.time))),
+		DiskBytes:            end.diskBytes - start.diskBytes,
+		StalledNanoseconds:   int64(end.stalledTime - start.stalledTime),
+		RoundTripNanoseconds: window.roundTrips,
+	}
+}
+
+// getProbeAge returns for how long the present probe has run, or 0 if there is none.
+func (e *Engine) getProbeAge(now time.Duration) time.Duration {
+	if !e.health.isProbing {
+		return 0
+	}
+	return now - e.health.probeStartTime
+}
+
+func (e *Engine) isProbeStalled(now time.Duration) bool { return e.getProbeAge(now) > diskStallTimeout }
+
+// startProbe measures the disk with the same operation on every node, whether it is busy or idle.
+func (e *Engine) startProbe(now time.Duration) {
+	h := &e.health
+	h.isProbing, h.probeStartTime = true, now
+	e.runDiskWork(e.options.Machine.ProbeDisk, func() {
+		elapsed := e.getTime() - now
+		h.isProbing, h.window.probeTime = false, min(elapsed, cmp.Or(h.window.probeTime, elapsed))
+	})
+}
+
+// runDiskWork is RunBlocking, but never calls done once the store's files have been missing. Writes
+// to a deleted or unmounted file succeed, and yet do not survive a restart. Files that return do not
+// help, since the store may have created a segment under the mount point meanwhile.
+func (e *Engine) runDiskWork(work, done func()) {
+	var err error
+	e.scheduler.RunBlocking(func() {
+		work()
+		err = e.options.Machine.CheckFiles()
+	}, func() {
+		switch {
+		case e.health.filesError != nil:
+		case err == nil:
+			done()
+		default:
+			e.health.filesError = err
+			e.logger.Error("the store's files are missing; the node acknowledges and confirms nothing "+
+				"until it is restarted", "error", err)
+			for _, p := range e.peerList {
+				p.closeSessions() // A mirror would go on confirming from memory.
+			}
+		}
+	})
+}
+
+// CheckReadiness returns why the node does not serve at full speed, or nil.
+func (e *Engine) CheckReadiness() error {
+	switch now := e.getTime(); {
+	case !e.IsReady():
+		return errors.New("no controller has registered this node since it started")
+	case e.health.filesError != nil:
+		return fmt.Errorf("files_missing: %w", e.health.filesError)
+	case e.isDiskStalled(now) || e.isProbeStalled(now):
+		return fmt.Errorf("disk_hung: a write has not finished within %s", diskStallTimeout)
+	case e.health.slowCause != "":
+		return fmt.Errorf("%s: the node is much slower than the others of its region", e.health.slowCause)
+	}
+	return nil
+}
+
+// isSlow reports whether the quorum says that the follower's node is slow. It accepts a nil stream.
+// It only selects whose pace the writers follow. What a reply requires is in the group's record.
+func (s *stream) isSlow() bool { return s != nil && s.peer.record.GetSlowCause() != "" }
+
+// isStandbyBypassed reports whether the witness confirms the log in place of a slow standby.
+func (o *owner) isStandbyBypassed() bool {
+	return o.standby.isSlow() && o.witness != nil && !o.witness.peer.isWitnessFull()
+}

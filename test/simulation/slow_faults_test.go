@@ -1,0 +1,65 @@
+package simulation
+
+import (
+	"io/fs"
+	"time"
+)
+
+// slowness holds the faults that make a process slow. They end with the process.
+type slowness struct {
+	// diskDelay is added to all blocking work, and sendDelay to each message to a peer.
+	diskDelay, sendDelay time.Duration
+	stalledTime          time.Duration
+	areFilesMissing      bool
+}
+
+// CheckFiles implements replication.Machine.
+func (s *slowness) CheckFiles() error {
+	if s.areFilesMissing {
+		return fs.ErrNotExist
+	}
+	return nil
+}
+
+// ProbeDisk implements replication.Machine. RunBlocking gives it the disk's latency.
+func (*slowness) ProbeDisk() {}
+
+// GetStalledTime implements replication.Machine.
+func (s *slowness) GetStalledTime() time.Duration { return s.stalledTime }
+
+func (s *simulation) addDelayFor(total *time.Duration, delay, duration time.Duration) {
+	*total += delay
+	s.scheduleFaultEnd(duration, func() { *total -= delay })
+}
+
+// limitCPU lets p run for runTime in each period.
+func (s *simulation) limitCPU(p *process, runTime, period, duration time.Duration) {
+	isActive := true
+	s.scheduleFaultEnd(duration, func() { isActive = false })
+	var beginPeriod func()
+	beginPeriod = func() {
+		if isActive && !p.isDead {
+			p.stalledTime += period - runTime
+			s.pauseProcess(p, period-runTime)
+			s.scheduleEvent(period, beginPeriod)
+		}
+	}
+	beginPeriod()
+}
+
+// slowDownNode is a random fault. It mostly lasts long enough to be detected.
+func (s *simulation) slowDownNode(n *node, duration time.Duration) {
+	duration += chooseItem(s, 0, 7*time.Second, 7*time.Second)
+	s.markRegionImpaired(n.region, duration+time.Second)
+	s.changeInstance(n, func(i *instance) {
+		delay := s.chooseDuration(50*time.Millisecond, 400*time.Millisecond)
+		switch s.random.IntN(3) {
+		case 0:
+			s.addDelayFor(&i.diskDelay, delay, duration)
+		case 1:
+			s.addDelayFor(&i.sendDelay, delay, duration)
+		default:
+			s.limitCPU(i.process, 10*time.Millisecond, 100*time.Millisecond, duration)
+		}
+	})
+}
