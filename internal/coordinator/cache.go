@@ -92,6 +92,7 @@ type node struct {
 	reservedBytes int64
 	departures
 	pollState
+	health nodeHealth
 }
 
 type group struct {

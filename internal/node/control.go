@@ -48,17 +48,17 @@ func (i *instance) Call(ctx context.Context, request *wire.NodeRequest) (*wire.N
 	return response, nil
 }
 
-// newProbeHandler answers 200 if the loop responds and, with requiresReadiness, the node serves.
+// newProbeHandler answers 200 if the loop responds and, with requiresReadiness, the node is healthy.
 func (i *instance) newProbeHandler(requiresReadiness bool) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithTimeout(request.Context(), probeTimeout)
 		defer cancel()
-		isReady, err := callEngine(ctx, i, func(reply func(bool)) { reply(i.engine.IsReady()) })
+		cause, err := callEngine(ctx, i, func(reply func(error)) { reply(i.engine.CheckReadiness()) })
 		switch {
 		case err != nil:
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		case requiresReadiness && !isReady:
-			http.Error(writer, "no controller has registered this node since it started", http.StatusServiceUnavailable)
+		case requiresReadiness && cause != nil:
+			http.Error(writer, cause.Error(), http.StatusServiceUnavailable)
 		default:
 			_, _ = fmt.Fprintln(writer, "ok")
 		}

@@ -29,6 +29,7 @@ type instance struct {
 	ctx       context.Context
 	loop      *reactorLoop
 	store     *store.Store
+	machine   *machine
 	engine    *replication.Engine
 	transport *transport.Transport
 	nbdServer *nbd.Server
@@ -71,6 +72,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 	}
 	defer func() {
 		i.loop.blockingWork.Wait()
+		i.machine.closeProbe()
 		if closeErr := i.store.Close(); err == nil {
 			err = closeErr
 		}
@@ -78,6 +80,9 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 			err = errors.Join(err, marker.markStopped())
 		}
 	}()
+	if i.machine, err = p.newMachine(); err != nil {
+		return err
+	}
 	i.nbdServer = nbd.NewServer(nbd.ServerOptions{
 		Backend: backend{i}, TLSConfig: nbdTLSConfig, Logger: p.Logger,
 		Limits: nbd.Limits{MaxClientBytes: int64(scaleToMemoryLimit(nbd.DefaultMaxClientBytes))},
@@ -87,7 +92,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 	})
 	storeFailures := make(chan error, 1)
 	if i.engine, err = replication.NewEngine(replication.Options{
-		Loop: i.loop, Network: i, Store: i.store, IsStoreCopied: isStoreCopied, Logger: p.Logger,
+		Loop: i.loop, Network: i, Machine: i.machine, Store: i.store, IsStoreCopied: isStoreCopied, Logger: p.Logger,
 		ClusterID: p.Cluster.ClusterID, NodeName: p.Name, ProcessID: max(rand.Uint64(), 1),
 		BackfillBytesPerSecond: uint64(p.Cluster.Replication.BackfillRate), ScrubBytesPerSecond: uint64(p.Cluster.Replication.ScrubRate),
 		MaxRetainedBytes: scaleToMemoryLimit(replication.DefaultMaxRetainedBytes),
@@ -116,6 +121,7 @@ func (i *instance) serveListeners(ctx context.Context, storeFailures <-chan erro
 	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopLoop()
 	loopGoroutine.Go(func() { i.loop.RunCallbacks(loopContext) })
+	loopGoroutine.Go(func() { i.machine.measureStalls(loopContext) })
 
 	servers, serverContext := errgroup.WithContext(i.ctx)
 	servers.Go(func() error { return i.nbdServer.ServeConnections(i.ctx, nbdListener) })

@@ -32,7 +32,7 @@ func (e *Engine) callWhenDurable(callback func()) {
 func (e *Engine) awaitDurable(task *eventloop.Task) { task.AwaitCallback(e.callWhenDurable) }
 
 func (e *Engine) isDiskStalled(now time.Duration) bool {
-	return e.commit.isRunning && now-e.commit.startTime > diskStallTimeout
+	return e.health.filesError != nil || e.commit.isRunning && now-e.commit.startTime > diskStallTimeout
 }
 
 func (e *Engine) startCommit(now time.Duration) {
@@ -52,7 +52,7 @@ func (e *Engine) startCommit(now time.Duration) {
 	}
 	var position store.Position
 	var err error
-	e.scheduler.RunBlocking(func() { position, err = e.store.CommitMutations() }, func() {
+	e.runDiskWork(func() { position, err = e.store.CommitMutations() }, func() {
 		if err != nil {
 			e.failStore(err)
 		}

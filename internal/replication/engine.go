@@ -31,6 +31,7 @@ import (
 type Options struct {
 	Loop    eventloop.Loop
 	Network Network
+	Machine Machine
 	Store   *store.Store
 	Logger  *slog.Logger
 
@@ -101,6 +102,7 @@ type Engine struct {
 	reads        readState
 	backfill     backfillState
 	mirrors      mirrorState
+	health       healthState
 	metrics      Metrics
 
 	verificationCount uint32
@@ -221,6 +223,7 @@ func (e *Engine) runTick() {
 		e.advanceBackfills()
 		e.advanceRelays(now)
 		e.prepareFailovers(now)
+		e.measureHealth(now)
 	}
 	e.scheduleWork()
 	e.stateChanged.NotifyWaiters()
@@ -261,7 +264,8 @@ func (e *Engine) runScheduledWork() {
 // ShutDownEngine stops admitting writes, waits a bounded time for the followers to confirm the log, stops
 // the engine and calls done.
 func (e *Engine) ShutDownEngine(done func()) {
-	if e.isStopped {
+	if e.isStopped || e.health.filesError != nil {
+		e.StopEngine()
 		done()
 		return
 	}

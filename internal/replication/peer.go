@@ -70,7 +70,7 @@ func (e *Engine) applyDirectory(nodes []*wire.NodeRecord) {
 		byRegion[node.Region] = append(byRegion[node.Region], node)
 		isListed[node.Name] = true
 		if node.Name == e.options.NodeName {
-			e.region = node.Region
+			e.region, e.health.slowCause = node.Region, node.SlowCause
 		}
 	}
 	ownIndex := slices.IndexFunc(byRegion[e.region], func(node *wire.NodeRecord) bool { return node.Name == e.options.NodeName })
@@ -213,7 +213,8 @@ func (e *Engine) acceptSession(session Session, hello *wire.Hello) {
 			"destination_node", hello.DestinationNode, "format_version", hello.FormatVersion)
 		p = nil
 	}
-	if !e.IsReady() || p == nil || p.record == nil || hello.Incarnation < p.incarnation || hello.Lane > uint32(LaneBulk) {
+	isAccepting := e.IsReady() && e.health.filesError == nil
+	if !isAccepting || p == nil || p.record == nil || hello.Incarnation < p.incarnation || hello.Lane > uint32(LaneBulk) {
 		session.Close()
 		return
 	}

@@ -157,6 +157,9 @@ func (e *endpoint) resetEndpoint() {
 func (e *endpoint) sendPacket(data []byte) {
 	s, from, to := e.node.simulation, e.node.host, e.remote.node.host
 	delay := s.chooseLatency(from, to)
+	if e.instance != nil {
+		delay += e.instance.sendDelay
+	}
 	if e.lane != replication.LaneLease {
 		delay += s.reserveBandwidth(from, to, len(data))
 	}

@@ -121,7 +121,7 @@ func (n *node) startProcess() {
 			s.reportFailure("the store of node %s reports lost data, although its disk was not corrupted", n.name)
 		}
 		i.engine, err = replication.NewEngine(replication.Options{
-			Loop: i, Network: i, Store: i.store, Logger: slog.New(logHandler{i.process}), ClusterID: s.cluster.ClusterID, NodeName: n.name,
+			Loop: i, Network: i, Machine: i, Store: i.store, Logger: slog.New(logHandler{i.process}), ClusterID: s.cluster.ClusterID, NodeName: n.name,
 			ProcessID: s.random.Uint64() | 1, BackfillBytesPerSecond: s.backfillRate, ScrubBytesPerSecond: s.scrubRate, OnFailure: i.handleStoreFailure,
 		})
 	}

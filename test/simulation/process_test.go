@@ -24,6 +24,7 @@ type process struct {
 	// Blocking work does not start while diskStallCount is above 0.
 	diskStallCount int
 	isInDiskWork   bool
+	slowness
 }
 
 // newProcess returns a process whose clock has a random origin and a rate within 10% of true.
@@ -77,7 +78,7 @@ func (p *process) RunBlocking(work, done func()) {
 		p.isInDiskWork = false
 		p.PostAfter(s.chooseDuration(0, s.maxDiskLatency/2), done)
 	}
-	p.PostAfter(s.chooseDuration(10*time.Microsecond, s.maxDiskLatency/2), runWork)
+	p.PostAfter(p.diskDelay+s.chooseDuration(10*time.Microsecond, s.maxDiskLatency/2), runWork)
 }
 
 func (p *process) markRunnable() {
