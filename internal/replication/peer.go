@@ -42,6 +42,7 @@ type link struct {
 	lane    Lane
 	// incarnation is the peer's, for a session that it opened, and otherwise 0.
 	incarnation uint64
+	acceptTime  time.Duration
 	isClosed    bool
 	receiver    *receiver
 	// isForkRequestPending limits a lease session to one such request, so that they never delay a grant for long.
@@ -109,7 +110,7 @@ func (p *peer) runTick(now time.Duration) {
 	p.source.runTick(p, now)
 	for _, l := range p.accepted {
 		// Only an owner that has requested no lease for this long can have left a dead session behind.
-		if l != nil && l.lane != LaneBulk && p.getSilence(now) > sourceTimeout {
+		if l != nil && l.lane != LaneBulk && min(p.getSilence(now), now-l.acceptTime) > sourceTimeout {
 			p.engine.closeLink(l)
 		}
 	}
@@ -225,5 +226,9 @@ func (e *Engine) acceptSession(session Session, hello *wire.Hello) {
 	}
 	e.closeLink(p.accepted[l.lane])
 	p.accepted[l.lane], e.sessions[session] = l, l
-	p.noteContact(e.getTime())
+	l.acceptTime = e.getTime()
+	// A node whose disk hangs still reopens its other sessions.
+	if l.lane == LaneLease {
+		p.noteContact(l.acceptTime)
+	}
 }

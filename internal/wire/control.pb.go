@@ -1686,7 +1686,10 @@ type SealRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*GroupRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// Describe the replicas without sealing them.
-	IsPreview     bool `protobuf:"varint,2,opt,name=is_preview,json=isPreview,proto3" json:"is_preview,omitempty"`
+	IsPreview bool `protobuf:"varint,2,opt,name=is_preview,json=isPreview,proto3" json:"is_preview,omitempty"`
+	// The owner only stops serving, and answers from memory. The results have no ranges.
+	// A node that does not know this field seals, which stops it too.
+	IsFence       bool `protobuf:"varint,3,opt,name=is_fence,json=isFence,proto3" json:"is_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1731,6 +1734,13 @@ func (x *SealRequest) GetRecords() []*GroupRecord {
 func (x *SealRequest) GetIsPreview() bool {
 	if x != nil {
 		return x.IsPreview
+	}
+	return false
+}
+
+func (x *SealRequest) GetIsFence() bool {
+	if x != nil {
+		return x.IsFence
 	}
 	return false
 }
@@ -3226,11 +3236,12 @@ const file_control_proto_rawDesc = "" +
 	"\x15estimated_total_bytes\x18\x03 \x01(\x04R\x13estimatedTotalBytes\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\x12%\n" +
 	"\x0fis_out_of_space\x18\x05 \x01(\bR\fisOutOfSpace\x12@\n" +
-	"\roptional_copy\x18\x06 \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\"b\n" +
+	"\roptional_copy\x18\x06 \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\"}\n" +
 	"\vSealRequest\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.epochvol.wire.GroupRecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"is_preview\x18\x02 \x01(\bR\tisPreview\"\xe9\x03\n" +
+	"is_preview\x18\x02 \x01(\bR\tisPreview\x12\x19\n" +
+	"\bis_fence\x18\x03 \x01(\bR\aisFence\"\xe9\x03\n" +
 	"\n" +
 	"SealResult\x12#\n" +
 	"\ris_superseded\x18\x01 \x01(\bR\fisSuperseded\x124\n" +
