@@ -387,7 +387,9 @@ type NodeRecord struct {
 	// The process that registered this incarnation.
 	ProcessId uint64 `protobuf:"fixed64,10,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// Not empty while the node is slow: "disk_slow", "network_slow" or "cpu_starved".
-	SlowCause     string `protobuf:"bytes,11,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
+	SlowCause string `protobuf:"bytes,11,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
+	// Nodes of one region with the same value can fail together. If it is empty, the coordinator derives it.
+	FailureDomain string `protobuf:"bytes,12,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +497,13 @@ func (x *NodeRecord) GetProcessId() uint64 {
 func (x *NodeRecord) GetSlowCause() string {
 	if x != nil {
 		return x.SlowCause
+	}
+	return ""
+}
+
+func (x *NodeRecord) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
 	}
 	return ""
 }
@@ -2778,7 +2787,7 @@ const file_records_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0estart_revision\x18\x02 \x01(\x03R\rstartRevision\"@\n" +
 	"\fRegionRecord\x120\n" +
-	"\x05state\x18\x01 \x01(\x0e2\x1a.epochvol.wire.RegionStateR\x05state\"\xe8\x02\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1a.epochvol.wire.RegionStateR\x05state\"\x8f\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -2796,7 +2805,8 @@ const file_records_proto_rawDesc = "" +
 	"process_id\x18\n" +
 	" \x01(\x06R\tprocessId\x12\x1d\n" +
 	"\n" +
-	"slow_cause\x18\v \x01(\tR\tslowCause\"\xca\x01\n" +
+	"slow_cause\x18\v \x01(\tR\tslowCause\x12%\n" +
+	"\x0efailure_domain\x18\f \x01(\tR\rfailureDomain\"\xca\x01\n" +
 	"\vFloorRecord\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12%\n" +
 	"\x0estore_position\x18\x02 \x01(\x04R\rstorePosition\x12\x1b\n" +

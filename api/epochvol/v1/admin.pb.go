@@ -2110,7 +2110,9 @@ type Node struct {
 	LostWriteListCount uint32 `protobuf:"varint,14,opt,name=lost_write_list_count,json=lostWriteListCount,proto3" json:"lost_write_list_count,omitempty"`
 	// Empty, or what is wrong with the node: "silent", "disk_hung", "files_missing", "disk_slow",
 	// "network_slow" or "cpu_starved".
-	HealthCause   string `protobuf:"bytes,15,opt,name=health_cause,json=healthCause,proto3" json:"health_cause,omitempty"`
+	HealthCause string `protobuf:"bytes,15,opt,name=health_cause,json=healthCause,proto3" json:"health_cause,omitempty"`
+	// A mirror is never in its owner's failure domain.
+	FailureDomain string `protobuf:"bytes,16,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2246,6 +2248,13 @@ func (x *Node) GetLostWriteListCount() uint32 {
 func (x *Node) GetHealthCause() string {
 	if x != nil {
 		return x.HealthCause
+	}
+	return ""
+}
+
+func (x *Node) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
 	}
 	return ""
 }
@@ -3087,7 +3096,9 @@ type AddNodeRequest struct {
 	PeerAddress    string                 `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	NbdAddress     string                 `protobuf:"bytes,5,opt,name=nbd_address,json=nbdAddress,proto3" json:"nbd_address,omitempty"`
 	// A random value that the caller keeps across retries of one request.
-	RequestId     uint64 `protobuf:"varint,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"varint,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// If it is empty, the controller takes it from its configuration file, or else from the host of peer_address.
+	FailureDomain string `protobuf:"bytes,7,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3162,6 +3173,13 @@ func (x *AddNodeRequest) GetRequestId() uint64 {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *AddNodeRequest) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
+	}
+	return ""
 }
 
 type AddNodeResponse struct {
@@ -3702,7 +3720,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12,\n" +
 	"\x12owned_volume_count\x18\x03 \x01(\rR\x10ownedVolumeCount\x12*\n" +
 	"\x11away_volume_count\x18\x04 \x01(\rR\x0fawayVolumeCount\x122\n" +
-	"\x15pending_replica_count\x18\x05 \x01(\rR\x13pendingReplicaCount\"\x85\x04\n" +
+	"\x15pending_replica_count\x18\x05 \x01(\rR\x13pendingReplicaCount\"\xac\x04\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
@@ -3722,7 +3740,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x0fcontrol_address\x18\f \x01(\tR\x0econtrolAddress\x12%\n" +
 	"\x0eblocked_reason\x18\r \x01(\tR\rblockedReason\x121\n" +
 	"\x15lost_write_list_count\x18\x0e \x01(\rR\x12lostWriteListCount\x12!\n" +
-	"\fhealth_cause\x18\x0f \x01(\tR\vhealthCause\"\xa3\x01\n" +
+	"\fhealth_cause\x18\x0f \x01(\tR\vhealthCause\x12%\n" +
+	"\x0efailure_domain\x18\x10 \x01(\tR\rfailureDomain\"\xa3\x01\n" +
 	"\x04Link\x12\x1f\n" +
 	"\vfrom_region\x18\x01 \x01(\tR\n" +
 	"fromRegion\x12\x1b\n" +
@@ -3798,7 +3817,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x13\n" +
 	"\x11_lost_write_countB\x0e\n" +
-	"\f_lag_seconds\"\xc8\x01\n" +
+	"\f_lag_seconds\"\xef\x01\n" +
 	"\x0eAddNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12'\n" +
@@ -3807,7 +3826,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\vnbd_address\x18\x05 \x01(\tR\n" +
 	"nbdAddress\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x06 \x01(\x04R\trequestId\"\x11\n" +
+	"request_id\x18\x06 \x01(\x04R\trequestId\x12%\n" +
+	"\x0efailure_domain\x18\a \x01(\tR\rfailureDomain\"\x11\n" +
 	"\x0fAddNodeResponse\"h\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
