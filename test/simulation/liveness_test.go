@@ -284,8 +284,8 @@ func (s *simulation) checkStores() error {
 				return fmt.Errorf("node %s keeps a replica of %s, whose record does not name it", n.name, g.name)
 			}
 		}
-		if metrics := n.instance.engine.GetMetrics(); metrics.RetainedLogBytes != 0 {
-			return fmt.Errorf("node %s retains %d bytes of log in memory without load", n.name, metrics.RetainedLogBytes)
+		if metrics := n.instance.engine.GetMetrics(); metrics.RetainedLogBytes+metrics.MirrorTailBytes != 0 {
+			return fmt.Errorf("node %s retains %d bytes of log in memory without load", n.name, metrics.RetainedLogBytes+metrics.MirrorTailBytes)
 		}
 	}
 	return nil

@@ -18,7 +18,7 @@ import (
 func (i *instance) inspectMessage(from *endpoint, data []byte) {
 	s, isRemote := i.simulation, from.node.region != from.remote.node.region
 	isStoreSuspect := i.hasDiskError || i.node.hasFlippedBit
-	if from.lane == replication.LaneLease && from.isOpener || from.lane == replication.LaneLog && from.isOpener && !isStoreSuspect && (!isRemote || !s.hasChance(2)) {
+	if from.lane == replication.LaneLease && from.isOpener || from.lane == replication.LaneLog && from.isOpener && !isStoreSuspect && isRemote && !s.hasChance(2) {
 		return
 	}
 	const prefixBytes = 8
@@ -26,6 +26,7 @@ func (i *instance) inspectMessage(from *endpoint, data []byte) {
 	if err := proto.Unmarshal(data[prefixBytes:][:binary.LittleEndian.Uint32(data)], header); err != nil {
 		s.reportFailure("decode a message of node %s: %v", i.name, err)
 	}
+	i.checkStreamStarts(header.GetLogBatch())
 	fragmentErr := header.GetLogBatch().VisitFragments(func(record wire.Fragment) error {
 		e := s.findEpoch(s.findGroup(record.GroupID), record.Epoch)
 		if i.observeAppends(); record.Sequence > uint64(len(e.log)) {

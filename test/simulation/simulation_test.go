@@ -126,7 +126,7 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 func (s *simulation) chooseSettings() {
 	regionTimeout := chooseItem(s, 2*time.Second, 2*time.Second, 3*time.Second, 5*time.Second)
 	s.settings = settings{
-		nodesPerRegion: chooseItem(s, 1, 1, 2), hasMirror: s.hasChance(75),
+		nodesPerRegion: chooseItem(s, 1, 2, 3), hasMirror: s.hasChance(85),
 		timeouts: config.Timeouts{
 			RegionTimeout: regionTimeout, NodeTimeout: regionTimeout + s.chooseDuration(time.Second, 3*time.Second),
 			RebuildDelay: chooseItem(s, 3*time.Second, 6*time.Second, 10*time.Minute),
