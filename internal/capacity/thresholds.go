@@ -23,15 +23,18 @@ const (
 	// CopyStartLimit is the fill that a copy may be planned to reach if no node is within its
 	// placement limit.
 	CopyStartLimit Percent = 88
+	// OptionalCopyLimit is the fill at which a node evicts optional copies.
+	OptionalCopyLimit Percent = 89
 	// CriticalAlert is the threshold of the alert EpochvolStoreAlmostFull. It is below every
 	// threshold at which a write can fail.
 	CriticalAlert Percent = 90
-	// CopyLimit is the fill at which a first copy pauses.
+	// CopyLimit is the fill at which a first copy pauses, and witnesses report no free space.
 	CopyLimit Percent = 91
-	// OwnerLimit is the fill above which the node's own volumes refuse writes.
-	OwnerLimit Percent = 94
-	// FollowerLimit is the fill at which a follower reports no free space.
-	FollowerLimit Percent = 97
+	// FollowerLimit is the fill at which standbys refuse data. The node's own volumes alone may not
+	// exceed it either.
+	FollowerLimit Percent = 94
+	// OwnerLimit is the fill at which the node's own volumes refuse writes.
+	OwnerLimit = FollowerLimit + FollowerReserve
 )
 
 // Distances between fill levels.
@@ -40,8 +43,9 @@ const (
 	PlacementMargin Percent = 3
 	// RebalancingMargin is how far a node must exceed the placement limit before replicas leave it.
 	RebalancingMargin Percent = 5
-	// WitnessReserve is what witnesses may always store, so that a full node covers a short outage.
-	WitnessReserve Percent = 3
+	// FollowerReserve is what followers may store on a node that other data has filled, so that it
+	// still covers a short outage.
+	FollowerReserve Percent = 3
 )
 
 // GetBytes returns p percent of totalBytes, rounded down.

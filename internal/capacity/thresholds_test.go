@@ -20,10 +20,11 @@ func TestThresholdsAscend(t *testing.T) {
 		{"WarningAlert", WarningAlert},
 		{"UrgentRebalancing", UrgentRebalancing},
 		{"CopyStartLimit", CopyStartLimit},
+		{"OptionalCopyLimit", OptionalCopyLimit},
 		{"CriticalAlert", CriticalAlert},
 		{"CopyLimit", CopyLimit},
-		{"OwnerLimit", OwnerLimit},
 		{"FollowerLimit", FollowerLimit},
+		{"OwnerLimit", OwnerLimit},
 		{"the usable bytes", 100},
 	}
 	for index, higher := range thresholds[1:] {

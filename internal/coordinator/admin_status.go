@@ -195,7 +195,8 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s refuses its records: %s", n.record.Name, n.lastError))
 		}
 		if n.status.GetIsFull() {
-			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s is full: its volumes refuse writes until data is trimmed or deleted", n.record.Name))
+			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s is full: its standbys take no more data, and "+
+				"its volumes refuse writes, or soon will, until data is trimmed or deleted", n.record.Name))
 		} else if float64(n.status.GetLiveBytes()) > capacity.CopyStartLimit.GetFraction()*n.getCapacity() {
 			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s is nearly full: it takes no new standby, and the volumes whose witness it is "+
 				"may refuse writes while their standby is unreachable", n.record.Name))

@@ -128,6 +128,9 @@ func (c *Coordinator) relieveNode(n *node, isUrgent bool, p *placement, selected
 	var candidates [roleCount][]*group
 	for _, g := range n.groups {
 		role, exists := findRole(g.record, n)
+		if g.record.FindFollower(n.record.Name).GetReplacedNode() != "" {
+			continue // The node evicts an optional copy by itself.
+		}
 		if exists && c.canDepart(g, selected, p.now) && (g.load.dataBytes > 0 || !holdsCopy(role)) {
 			candidates[role] = append(candidates[role], g)
 		}

@@ -48,7 +48,10 @@ func (c *Coordinator) callFetch(task *eventloop.Task, n *node, recoveries []*rec
 		fetch := &wire.GroupFetch{GroupId: r.record.Id, Epoch: r.record.Epoch, Fork: r.choice.fork}
 		for _, replica := range r.replicas {
 			if replica != r.candidate {
-				source := &wire.FetchSource{Node: replica.member.Node, Ranges: replica.Ranges, Horizon: replica.Horizon}
+				source := &wire.FetchSource{
+					Node: replica.member.Node, Ranges: replica.Ranges, Horizon: replica.Horizon,
+					HasUnpinnedRanges: replica.HasUnpinnedRanges,
+				}
 				fetch.Sources = append(fetch.Sources, source)
 			}
 		}

@@ -75,7 +75,8 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, vacated *no
 		case follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED:
 			c.planRemoval(g, status, follower, &edit, p)
 		case follower.State == wire.FollowerState_FOLLOWER_STATE_RETIRED:
-			if n == nil || status.IsStandbyComplete && status.Protection == wire.Protection_PROTECTION_PROTECTED {
+			isReplaced := status.IsStandbyComplete && status.Protection == wire.Protection_PROTECTION_PROTECTED
+			if n == nil || isReplaced && !hasOptionalCopy(g.record, status) {
 				edit.dropFollower(follower.Member.Node)
 			}
 		case follower.State == wire.FollowerState_FOLLOWER_STATE_LEARNER:
@@ -95,6 +96,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, vacated *no
 			edit.record.Floor = max(g.floor, g.record.GetFork())
 		}
 	}
+	c.planOptionalCopy(g, status, &edit, p)
 	c.planRoles(g, status, &edit, p)
 	c.planReplacement(g, status, &edit, p)
 	p.addMissingFollowers(&edit, owner, replaced)

@@ -51,16 +51,28 @@ func findReplica(replicas []*sealedReplica, member *wire.Member) *sealedReplica 
 	return nil
 }
 
-// chooseFork evaluates the replicas, which have adopted record and so are cut to its history. The epoch has
-// ended once every remote follower is sealed and its lease has expired, or once the old owner's intact store
-// and one remote follower are sealed.
-func chooseFork(record *wire.GroupRecord, floor uint64, replicas []*sealedReplica) forkChoice {
-	choice := forkChoice{lastKnownSequence: floor}
+// computeFork returns the end of the longest valid chain of ranges from 0. It removes from the
+// replicas the unpinned ranges that are invalid because the chain ends below their horizon.
+func computeFork(replicas []*sealedReplica) uint64 {
 	var ranges []*wire.SequenceRange
 	for _, replica := range replicas {
 		ranges = append(ranges, replica.Ranges...)
 	}
-	choice.fork = wire.GetChainEnd(ranges)
+	fork := wire.GetChainEnd(ranges)
+	for _, replica := range replicas {
+		if replica.HasUnpinnedRanges && replica.Horizon > fork {
+			replica.Ranges, replica.HasUnpinnedRanges = replica.Ranges[len(replica.Ranges)-1:], false
+			return computeFork(replicas)
+		}
+	}
+	return fork
+}
+
+// chooseFork evaluates the replicas, which have adopted record and so are cut to its history. The epoch has
+// ended once every remote follower is sealed and its lease has expired, or once the old owner's intact store
+// and one remote follower are sealed.
+func chooseFork(record *wire.GroupRecord, floor uint64, replicas []*sealedReplica) forkChoice {
+	choice := forkChoice{lastKnownSequence: floor, fork: computeFork(replicas)}
 	for _, replica := range replicas {
 		if replica.getEnd() == choice.fork && replica.EndUnixNanoseconds != 0 {
 			choice.forkUnixNanoseconds = replica.EndUnixNanoseconds

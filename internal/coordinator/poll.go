@@ -248,7 +248,8 @@ func (c *Coordinator) applyStatus(n *node, status *wire.NodeStatus, hasGroups bo
 		if g := c.groups[groupStatus.Id]; g != nil && g.record.Epoch == groupStatus.Epoch {
 			g.status, g.statusTime, g.floor = groupStatus, now, max(g.floor, groupStatus.Confirmed)
 			c.applyMeasurement(g, groupStatus.Load)
-			g.standbyFailTime = trackFailure(g.standbyFailTime, !groupStatus.IsStandbyCurrent, now)
+			isStandbyUnusable := !groupStatus.IsStandbyCurrent || groupStatus.IsStandbyOutOfSpace
+			g.standbyFailTime = trackFailure(g.standbyFailTime, isStandbyUnusable, now)
 			g.mirrorFailTime = trackFailure(g.mirrorFailTime, groupStatus.IsMirrorUnresponsive, now)
 		}
 	}

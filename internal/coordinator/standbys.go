@@ -99,11 +99,16 @@ func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *record
 	} else if destination := c.chooseCopyNode(g, n.region, p); destination != nil {
 		edit.beginRemoval(witness)
 		edit.addFollower(destination, wire.Role_ROLE_STANDBY)
+		n = destination
 	} else {
 		return
 	}
+	if isOverdue && status.Protection == wire.Protection_PROTECTION_DEGRADED && c.isAway(edit.record, standby, p) {
+		edit.record.FindFollower(n.record.Name).ReplacedNode = standby.Member.Node
+	}
 	if standby != nil {
-		edit.editFollower(standby).Role = wire.Role_ROLE_WITNESS
+		former := edit.editFollower(standby)
+		former.Role, former.ReplacedNode = wire.Role_ROLE_WITNESS, ""
 	}
 	edit.retireLearner()
 	g.standbyFailTime = 0

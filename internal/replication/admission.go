@@ -13,11 +13,9 @@ import (
 
 type admissionState struct {
 	// owners take turns, one write each.
-	owners        queue[*owner]
-	retainedBytes uint64
-	flow          flow.Node
-	// isFull means that owners refuse data.
-	isFull            bool
+	owners            queue[*owner]
+	retainedBytes     uint64
+	flow              flow.Node
 	isWaitingForSpace bool
 }
 
@@ -76,10 +74,6 @@ func (e *Engine) admitWrites(now time.Duration) {
 	for _, o := range deferred {
 		a.owners.pushBack(o)
 	}
-}
-
-func (e *Engine) isFull() bool {
-	return e.admission.isFull || e.store.GetSpaceState() == store.SpaceFull
 }
 
 func (e *Engine) resumeAdmission() {

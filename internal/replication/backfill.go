@@ -24,8 +24,6 @@ type backfillState struct {
 	pendingBytes int
 	isInserting  bool
 	insertDone   eventloop.Signal
-	// isFirstCopyPaused means that updateFirstCopySpace last returned 0.
-	isFirstCopyPaused bool
 }
 
 type groupBackfill struct {
@@ -35,6 +33,9 @@ type groupBackfill struct {
 	// The progress of the holes that are open now.
 	startTime        time.Duration
 	transferredBytes uint64
+	isOutOfSpace     bool
+	// The replica has the trims of its holes through trimmedThrough.
+	trimmedThrough uint64
 }
 
 func (g *group) isStandby() bool {
@@ -44,6 +45,7 @@ func (g *group) isStandby() bool {
 // reconcileHoles makes the holes match the gaps between the ranges of a standby or a mirror's copy,
 // and keeps the progress of unchanged ones.
 func (g *group) reconcileHoles() {
+	defer g.reconcileOptionalCopy()
 	previous := g.metadata.Holes
 	g.metadata.Holes = nil
 	if !g.isStandby() && !g.holdsMirrorCopy() {
@@ -78,9 +80,10 @@ func (g *group) getBackfillProgress() *wire.BackfillProgress {
 		return &wire.BackfillProgress{
 			TotalTransferredBytes: b.totalBytes, TransferredBytes: b.transferredBytes,
 			EstimatedTotalBytes: estimatedBytes, ElapsedNanoseconds: int64(max(1, g.engine.getTime()-b.startTime)),
+			IsOutOfSpace: b.isOutOfSpace, OptionalCopy: g.metadata.OptionalCopy,
 		}
-	case b.totalBytes > 0:
-		return &wire.BackfillProgress{TotalTransferredBytes: b.totalBytes}
+	case b.totalBytes > 0 || g.metadata.OptionalCopy != nil:
+		return &wire.BackfillProgress{TotalTransferredBytes: b.totalBytes, OptionalCopy: g.metadata.OptionalCopy}
 	}
 	return nil
 }
@@ -90,6 +93,7 @@ func (e *Engine) advanceBackfills() {
 	now := e.getTime()
 	e.backfill.groups = slices.DeleteFunc(e.backfill.groups, func(g *group) bool {
 		g.closeHoles()
+		g.updateSpaceShortage()
 		g.backfill.isListed = len(g.metadata.Holes) > 0
 		return !g.backfill.isListed
 	})
@@ -114,7 +118,8 @@ func (e *Engine) advanceBackfills() {
 }
 
 func (g *group) canStartBackfill(now time.Duration) bool {
-	return !g.backfill.isRunning && g.backfill.retryTime <= now && g.findUnscannedHole() != nil &&
+	hasWork := g.findUnscannedHole() != nil || g.needsUnpinning()
+	return !g.backfill.isRunning && g.backfill.retryTime <= now && hasWork &&
 		(g.mirror == nil || g.engine.mirrors.backfillCount < maxMirrorBackfillCount)
 }
 
@@ -135,14 +140,19 @@ func (g *group) runBackfill(task *eventloop.Task) {
 		e.mirrors.backfillCount++
 		defer func() { e.mirrors.backfillCount-- }()
 	}
-	for hole := g.findUnscannedHole(); hole != nil; hole = g.findUnscannedHole() {
-		if err := g.backfillHole(task, hole); err != nil {
-			if !errors.Is(err, errReplicaChanged) {
-				e.logger.Debug("backfill will be retried", "group", g.id, "error", err)
-			}
-			g.backfill.retryTime = e.getTime() + retryInterval
-			return
+	var err error
+	if g.needsUnpinning() {
+		err = g.unpinAndTrim(task)
+	}
+	for hole := g.findUnscannedHole(); hole != nil && err == nil; hole = g.findUnscannedHole() {
+		err = g.backfillHole(task, hole)
+	}
+	if err != nil {
+		if !errors.Is(err, errReplicaChanged) {
+			e.logger.Debug("backfill will be retried", "group", g.id, "error", err)
 		}
+		g.backfill.retryTime = e.getTime() + retryInterval
+		return
 	}
 	g.closeHoles()
 }
@@ -209,7 +219,7 @@ func (g *group) requestPacedScan(task *eventloop.Task, hole *wire.Hole, cursor s
 	if g.findUnscannedHole() != hole {
 		return nil, nil
 	}
-	result, err := g.requestScan(task, g.metadata.Record.Owner.Node, hole, cursor, maxBytes)
+	result, err := g.requestScan(task, g.metadata.Record.Owner.Node, createScanRequest(hole, cursor, maxBytes))
 	if err != nil {
 		return nil, err
 	}
@@ -234,17 +244,21 @@ func getHoleCursor(hole *wire.Hole) store.Cursor {
 	return store.Cursor{Volume: store.VolumeID(hole.CursorVolume), Block: hole.CursorBlock}
 }
 
-// requestScan reads the versions of hole from cursor on, and adopts the source's pins.
-func (g *group) requestScan(task *eventloop.Task, node string, hole *wire.Hole, cursor store.Cursor, maxBytes int) (*sourceResult, error) {
-	result, err := g.callSource(task, node, &wire.SourceRequest{
+func createScanRequest(hole *wire.Hole, cursor store.Cursor, maxBytes int) *wire.SourceRequest {
+	return &wire.SourceRequest{
 		Operation: wire.SourceOperation_SOURCE_OPERATION_SCAN, After: hole.Start, Through: hole.End,
 		CursorVolume: uint32(cursor.Volume), CursorBlock: cursor.Block, MaxBytes: uint32(maxBytes),
-	})
+	}
+}
+
+// requestScan reads versions from node, and adopts its pins.
+func (g *group) requestScan(task *eventloop.Task, node string, request *wire.SourceRequest) (*sourceResult, error) {
+	result, err := g.callSource(task, node, request)
 	if err != nil {
 		return nil, err
 	}
 	for _, pin := range result.Pins {
-		if pin.Sequence <= hole.End {
+		if pin.Sequence <= request.Through {
 			g.pinSnapshot(pin.SnapshotId, store.Sequence(pin.Sequence))
 		}
 	}
@@ -276,11 +290,14 @@ func (g *group) insertVersions(task *eventloop.Task, versions []store.Version) e
 			task.WaitUntil(&b.insertDone, sourceTimeout, func() bool { return !b.isInserting })
 			continue
 		}
-		maxPieceBytes := g.getMaxPieceBytes()
+		maxPieceBytes := backfillCommitBytes // Zeroed runs alone need no space.
+		if slices.ContainsFunc(versions, func(version store.Version) bool { return len(version.Data) > 0 }) {
+			maxPieceBytes = g.getMaxPieceBytes()
+		}
 		switch {
 		case g.changeCount != changeCount:
 			return errReplicaChanged
-		case e.store.GetSpaceState() == store.SpaceFull || maxPieceBytes == 0:
+		case maxPieceBytes == 0:
 			return errStoreFull
 		}
 		var piece []store.Version

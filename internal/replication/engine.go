@@ -95,15 +95,15 @@ type Engine struct {
 	// batch is the one that a sender is filling.
 	batch batch
 
-	admission    admissionState
-	spaceQueue   spaceQueue
-	witnessSpace witnessSpace
-	commit       commitState
-	reads        readState
-	backfill     backfillState
-	mirrors      mirrorState
-	health       healthState
-	metrics      Metrics
+	admission  admissionState
+	spaceQueue spaceQueue
+	classSpace classSpace
+	commit     commitState
+	reads      readState
+	backfill   backfillState
+	mirrors    mirrorState
+	health     healthState
+	metrics    Metrics
 
 	verificationCount uint32
 	nextLoadTime      time.Duration

@@ -120,10 +120,13 @@ func (g *group) fetchThroughFork(task *eventloop.Task, fetch *wire.GroupFetch, q
 	return nil
 }
 
-// fetchNextRange extends the range that starts at 0.
+// fetchNextRange extends the chain of ranges that starts at 0.
 func (g *group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, queue *fetchQueue) error {
-	ranges := g.getRanges()
-	start := ranges[0].End
+	start := g.getFetchStart(fetch)
+	if start >= store.Sequence(fetch.Fork) {
+		return g.fetchUnpinnedRange(task, fetch, queue)
+	}
+	g.beginRange(start)
 	source, end, err := selectSource(fetch, start)
 	if err != nil {
 		return err
@@ -132,8 +135,10 @@ func (g *group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, que
 		// The source has these only as versions. They are all confirmed, so no fork lies among them.
 		return g.fetchVersions(task, source, store.Range{Start: start, End: indexedEnd}, queue)
 	}
-	if len(ranges) > 1 {
-		end = min(end, ranges[1].Start)
+	for _, held := range g.getRanges() {
+		if held.Start > start {
+			end = min(end, held.Start)
+		}
 	}
 	result, err := g.callSource(task, source.Node, &wire.SourceRequest{
 		Operation: wire.SourceOperation_SOURCE_OPERATION_RECORDS, After: uint64(start), Through: uint64(end),
@@ -178,6 +183,9 @@ func (g *group) addFetchedRecords(task *eventloop.Task, start store.Sequence, re
 		return errReplicaChanged
 	case start == g.end:
 		for _, record := range records {
+			if !g.isSealed() && !g.canStoreRecord(record) {
+				return errStoreFull
+			}
 			g.appendRecord(record)
 		}
 		return nil

@@ -35,9 +35,9 @@ func (g *group) canCloseHole(hole *wire.Hole, requiredEnd uint64) bool {
 func (g *group) fetchVersions(task *eventloop.Task, source *wire.FetchSource, span store.Range, queue *fetchQueue) error {
 	if len(g.metadata.Holes) > 0 {
 		first := g.metadata.Holes[0]
-		hasProgress := first.RequiredEnd > 0
+		hasProgress := first.RequiredEnd > 0 && store.Sequence(first.Start) == span.Start
 		if hasProgress && store.Sequence(first.End) <= span.End && g.canCloseHole(first, first.RequiredEnd) {
-			if err := g.fillHole(task, source.Node, proto.CloneOf(first), 0, queue); !errors.Is(err, errVersionsDiscarded) {
+			if err := g.fillHole(task, source, proto.CloneOf(first), 0, queue); !errors.Is(err, errVersionsDiscarded) {
 				return err
 			}
 		}
@@ -45,12 +45,12 @@ func (g *group) fetchVersions(task *eventloop.Task, source *wire.FetchSource, sp
 	g.beginRange(span.End)
 	g.raiseHorizon(span.End)
 	hole := &wire.Hole{Start: uint64(span.Start), End: uint64(span.End)}
-	return g.fillHole(task, source.Node, hole, source.Horizon, queue)
+	return g.fillHole(task, source, hole, source.Horizon, queue)
 }
 
-// fillHole scans the rest of hole from node, and adds it to the replica's ranges. The node is known
+// fillHole scans the rest of hole from source, and adds it to the replica's ranges. The source is known
 // to have the state at the hole's end while its horizon does not exceed knownHorizon.
-func (g *group) fillHole(task *eventloop.Task, node string, hole *wire.Hole, knownHorizon uint64, queue *fetchQueue) error {
+func (g *group) fillHole(task *eventloop.Task, source *wire.FetchSource, hole *wire.Hole, knownHorizon uint64, queue *fetchQueue) error {
 	span := store.Range{Start: store.Sequence(hole.Start), End: store.Sequence(hole.End)}
 	changeCount := g.changeCount
 	// The source has not kept the state at a digest's pin.
@@ -65,7 +65,9 @@ func (g *group) fillHole(task *eventloop.Task, node string, hole *wire.Hole, kno
 	defer g.removeTemporaryPin(pin)
 	defer func() { g.fetch.scannedBytes = 0 }()
 	requestNext := func(task *eventloop.Task, cursor store.Cursor) (*sourceResult, error) {
-		result, err := g.requestScan(task, node, hole, cursor, queue.getRequestBytes())
+		request := createScanRequest(hole, cursor, queue.getRequestBytes())
+		request.AcceptsUnpinnedRange = source.HasUnpinnedRanges
+		result, err := g.requestScan(task, source.Node, request)
 		switch {
 		case err != nil || g.getCompleteEnd() >= span.End: // A backfill may have closed the hole.
 			return nil, err
@@ -73,7 +75,7 @@ func (g *group) fillHole(task *eventloop.Task, node string, hole *wire.Hole, kno
 			result.Horizon = hole.End
 		case !g.canCloseHole(hole, result.Horizon):
 			return nil, fmt.Errorf("scan (%d, %d] on node %s with horizon %d: %w",
-				hole.Start, hole.End, node, result.Horizon, errVersionsDiscarded)
+				hole.Start, hole.End, source.Node, result.Horizon, errVersionsDiscarded)
 		}
 		return result, nil
 	}

@@ -63,7 +63,8 @@ func (e *Engine) evictMirrorCopies(mirrors []*group) {
 	if isShrinking && usage.LiveBytes < capacity.CopyStartLimit.GetBytes(usage.UsableBytes) {
 		return
 	}
-	excessBytes := int64(usage.LiveBytes) - int64(capacity.MirrorCopyLimit.GetBytes(usage.UsableBytes))
+	limitBytes := capacity.Usage{UsableBytes: usage.UsableBytes}.GetLimitBytes(capacity.ClassMirrorCopy)
+	excessBytes := int64(usage.LiveBytes) - int64(limitBytes)
 	for _, g := range mirrors {
 		if excessBytes > 0 && g.canEvictMirrorCopy() {
 			e.logger.Warn("dropped a mirror's full copy, because other data needs the space", "group", g.id)

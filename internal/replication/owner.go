@@ -31,6 +31,9 @@ type owner struct {
 	logStart      store.Sequence
 	logStartBytes uint64
 
+	// lastTrim is the sequence of the last trim or write-zeroes that this owner has logged.
+	lastTrim store.Sequence
+
 	// Each is nil unless the record counts such a follower.
 	standby, witness, mirror *stream
 	// learner is nil unless the standby is being replaced. No lease, confirmation or reply depends on it.
@@ -240,6 +243,9 @@ func (o *owner) appendEntry(entry logEntry) {
 	entry.endBytes = o.getEndBytes(o.appended) + weight
 	o.log.pushBack(entry)
 	o.appended++
+	if entry.record.Kind == store.KindZero {
+		o.lastTrim = o.appended
+	}
 	o.engine.admission.retainedBytes += weight
 	o.updateUnconfirmedBytes()
 }

@@ -31,6 +31,8 @@ type inboundStream struct {
 	// isFlowing is false after a probe, and after the follower has stopped the stream.
 	isFlowing, isStopped bool
 	isConfirmationDue    bool
+	// A standby stores the records through requiredThrough beyond its limit.
+	requiredThrough store.Sequence
 	// partial is a record whose data is still arriving.
 	partial *store.Record
 }
@@ -130,6 +132,7 @@ func (r *receiver) startStream(start *wire.StreamStart) {
 		return
 	}
 	g.inbound = inboundStream{receiver: r, isFlowing: !start.IsProbe}
+	g.inbound.requiredThrough = store.Sequence(start.RequiredThrough)
 	position := store.Sequence(start.Position)
 	switch {
 	case start.IsProbe:
@@ -198,7 +201,7 @@ func (g *group) receiveRecord(record *store.Record) {
 		g.stopStream()
 	case g.mirror != nil:
 		g.receiveMirrorRecord(record)
-	case record.Kind == store.KindWrite && (g.engine.store.GetSpaceState() == store.SpaceFull || !g.engine.store.CanFit(uint64(len(record.Data)))):
+	case !g.canStoreRecord(record):
 		g.stopStream()
 	default:
 		g.appendRecord(record)

@@ -43,7 +43,7 @@ func (g *group) acceptGroupOffer(witness *peer, fetch *wire.GroupFetch) *wire.Re
 	source, completeEnd := fetch.Sources[0], g.getCompleteEnd()
 	source.Node = witness.name
 	fetch.Fork = wire.GetChainEnd(append(encodeRanges(g.getRanges()), source.Ranges...))
-	hasSpace := !g.engine.isFull() && g.getMaxPieceBytes() > 0
+	hasSpace := g.getMaxPieceBytes() > 0
 	isSupplied := g.isSuppliedByOwner(witness)
 	switch {
 	case isSupplied && g.fetch.isRunning:
@@ -53,6 +53,9 @@ func (g *group) acceptGroupOffer(witness *peer, fetch *wire.GroupFetch) *wire.Re
 	}
 	progress := &wire.RelayProgress{
 		GroupId: uint64(g.id), Version: g.metadata.Record.Version, CompleteEnd: uint64(completeEnd),
+	}
+	if g.metadata.OptionalCopy != nil {
+		progress.CompleteEnd = 0 // The witness must keep what this node may evict.
 	}
 	hasHole := len(g.metadata.Holes) > 0
 	if hasHole {

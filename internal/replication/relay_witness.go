@@ -184,7 +184,9 @@ func (g *group) discardRelayedRanges() {
 func (g *group) createOffer(now time.Duration) *wire.GroupFetch {
 	r := &g.witnessRelay
 	relayedEnd := store.Sequence(g.getRelayProgress().GetCompleteEnd())
-	if !g.hasTemporaryPin(r.pin) || r.pin.sequence <= relayedEnd && r.pin.sequence < g.horizon {
+	// A pin that a full standby does not use would keep trimmed and overwritten versions.
+	isUnused := r.pin == nil || r.pin.sequence <= relayedEnd || r.progress != nil && !r.progress.IsRelayed
+	if !g.hasTemporaryPin(r.pin) || isUnused && r.pin.sequence < g.horizon {
 		g.removeTemporaryPin(r.pin)
 		r.pin = &temporaryPin{sequence: g.horizon, expiry: math.MaxInt64}
 		// Without the pin, the standby ends its scan once the horizon has risen.

@@ -15,7 +15,7 @@ func (o *owner) updateStreams(now time.Duration) {
 	o.isMirrorLeaving = o.mirror != nil && (o.mirror.peer.record.GetIsDraining() || o.group.metadata.Record.VacatedNode == o.mirror.peer.name)
 	standby, witness := o.standby, o.witness
 	if witness != nil {
-		isNeeded := !standby.isCurrent(now) || o.getLag(now) >= flow.BudgetTime+flow.SilenceTimeout ||
+		isNeeded := !standby.isCurrent(now) || standby.isOutOfSpace() || o.getLag(now) >= flow.BudgetTime+flow.SilenceTimeout ||
 			standby.hasConfirmation && !standby.isComplete() && !witness.peer.isWitnessFull() && (o.hasFormerStandby() || !o.areHolesCovered())
 		if isNeeded {
 			o.witnessNeededTime = now
@@ -30,6 +30,7 @@ func (o *owner) updateStreams(now time.Duration) {
 		case isNeeded:
 		case witness.isActive && standby.hasConfirmation && !wasNeededRecently && o.confirmed >= o.witnessBudgetEnd:
 			witness.setActive(false)
+		case standby.backfill.GetOptionalCopy() != nil: // Its node may still evict it.
 		case !witness.isActive && witness.end > 0 && standby.getCompleteEnd() >= witness.end && now-witness.releaseTime > flow.StallTimeout:
 			witness.releaseTime = now
 			witness.sendCommand(&wire.StreamCommand{ReleaseThrough: uint64(standby.getCompleteEnd())})
@@ -44,8 +45,8 @@ func (o *owner) updateStreams(now time.Duration) {
 			s.setActive(true)
 		}
 		// An inactive stream carries no data, and a full witness needs it to release its ranges.
-		if s.isStopped && (!s.isActive || s.isMirror() || s.peer.space.GetFreeBytes() > 0) && now-s.stopTime >= flow.StallTimeout {
-			s.isStopped = false
+		if s.isStopped && (!s.isActive || s.isMirror() || s.needsRestart(now)) && now-s.stopTime >= flow.StallTimeout {
+			s.isStopped, s.retriedEnd = false, s.end
 			s.restartStream()
 		}
 		if !s.isStarted || s.isFlowing() && s.sentHorizon < o.getHorizon() && o.engine.tickCount%2 == 0 {

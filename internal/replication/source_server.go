@@ -50,7 +50,9 @@ func (e *Engine) readSource(task *eventloop.Task, p *peer, request *wire.SourceR
 	var err error
 	switch request.Operation {
 	case wire.SourceOperation_SOURCE_OPERATION_SCAN:
-		err = g.scanVersions(task, p, span, cursor, maxBytes, result)
+		if err = g.checkScanIsPinned(request); err == nil {
+			err = g.scanVersions(task, p, span, cursor, maxBytes, request.OmitsData, result)
+		}
 	case wire.SourceOperation_SOURCE_OPERATION_RECORDS:
 		result.records, err = g.readRecords(task, span, maxBytes)
 	case wire.SourceOperation_SOURCE_OPERATION_ARCHIVE:
@@ -79,7 +81,9 @@ func (g *group) checkIndexed(span store.Range) error {
 	return nil
 }
 
-func (g *group) scanVersions(task *eventloop.Task, p *peer, span store.Range, cursor store.Cursor, maxBytes int, result *sourceResult) error {
+func (g *group) scanVersions(task *eventloop.Task, p *peer, span store.Range, cursor store.Cursor, maxBytes int,
+	omitsData bool, result *sourceResult,
+) error {
 	e := g.engine
 	if err := g.checkIndexed(span); err != nil {
 		return err
@@ -93,9 +97,13 @@ func (g *group) scanVersions(task *eventloop.Task, p *peer, span store.Range, cu
 		p.source.backfillTime = now + delay + time.Duration(float64(maxBytes)/rate*float64(time.Second))
 		task.SleepFor(delay)
 	}
+	scan := e.store.ScanVersions
+	if omitsData && g.owner != nil {
+		scan, result.Protection = e.store.ScanZeroRuns, g.owner.getProtection(e.getTime())
+	}
 	var next store.Cursor
 	err := g.readForCopy(task, func() (err error) {
-		if result.versions, next, result.IsDone, err = e.store.ScanVersions(g.id, span, cursor, maxBytes); err == nil && cursor == (store.Cursor{}) && !result.IsDone {
+		if result.versions, next, result.IsDone, err = scan(g.id, span, cursor, maxBytes); err == nil && cursor == (store.Cursor{}) && !result.IsDone {
 			result.EstimatedBytes, err = e.store.EstimateScanBytes(g.id, span)
 		}
 		return err

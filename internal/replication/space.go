@@ -3,31 +3,9 @@ package replication
 import (
 	"time"
 
-	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
-	"github.com/epochvol/epochvol/internal/wire"
 )
-
-// updateFirstCopySpace sets isFirstCopyPaused, and returns the bytes that the node's first copies may still add. A pause lasts until
-// backfillCommitBytes fit, because a scan's cursor advances only past a whole reply, so a reply that does not fit would repeat.
-func (e *Engine) updateFirstCopySpace() int {
-	usage, b := e.store.GetUsage(), &e.backfill
-	spaceBytes := int(capacity.CopyLimit.GetBytes(usage.UsableBytes)) - int(usage.LiveBytes+usage.UnappliedBytes)
-	if b.isFirstCopyPaused = spaceBytes <= 0 || b.isFirstCopyPaused && spaceBytes < backfillCommitBytes; b.isFirstCopyPaused {
-		return 0
-	}
-	return spaceBytes
-}
-
-// getMaxPieceBytes returns how much the group's backfill may insert next, which is 0 while it is paused. The
-// limit of first copies does not apply to a catch-up, whose writes the live log would have stored too, or to a recovery's fetch.
-func (g *group) getMaxPieceBytes() int {
-	if spaceBytes := g.engine.updateFirstCopySpace(); spaceBytes < backfillCommitBytes && !g.isSealed() && g.getCompleteEnd() == 0 {
-		return spaceBytes
-	}
-	return backfillCommitBytes
-}
 
 // spaceQueue shares a throttled store's space in turns between the owners, each peer's log and each
 // backfill. If the first to poll took it all, the other peers would see this node as silent.
@@ -84,27 +62,16 @@ func (e *Engine) pollSpace() {
 // and for the node's other unconfirmed writes. Other nodes count on the same space, so the owner
 // acknowledges a write before its confirmation only within the node's equal share.
 
-func (e *Engine) updateSpaceState() {
-	usage := e.store.GetUsage()
-	e.admission.isFull = usage.LiveBytes > capacity.OwnerLimit.GetBytes(usage.UsableBytes)
-	e.measureWitnessSpace(usage)
-}
-
-func (e *Engine) describeSpace() *wire.FollowerSpace {
-	usage := e.store.GetUsage()
-	space := &wire.FollowerSpace{UnappliedBytes: usage.UnappliedBytes}
-	if limitBytes := capacity.FollowerLimit.GetBytes(usage.UsableBytes); usage.LiveBytes < limitBytes && e.store.GetSpaceState() != store.SpaceFull {
-		space.FreeBytes, space.ReservedBytes = limitBytes-usage.LiveBytes, limitBytes-min(limitBytes, e.getWitnessLimitBytes(usage))
-	}
-	return space
-}
-
 // findFollowerSpace returns SpaceFull if w fits in no remote follower that grants a lease, and
-// SpaceThrottled if that depends on the space that the node's unconfirmed writes will take.
+// SpaceThrottled if that depends on the space that the node's unconfirmed writes will take, or
+// that an eviction, there or on this node, will free.
 func (o *owner) findFollowerSpace(w *write, now time.Duration) store.SpaceState {
 	dataBytes, state := uint64(len(w.record.Data)), store.SpaceFull
 	if dataBytes == 0 {
 		return store.SpaceAvailable
+	}
+	if e := o.engine; e.isEvicting() && (e.isFull() || !e.store.CanFit(dataBytes)) {
+		return store.SpaceThrottled
 	}
 	for _, s := range [...]*stream{o.standby, o.witness} {
 		if !s.hasLease(now) {
@@ -113,11 +80,45 @@ func (o *owner) findFollowerSpace(w *write, now time.Duration) store.SpaceState 
 		switch freeBytes := s.getFreeBytes(now); {
 		case s.peer.getPendingBytes()+dataBytes <= freeBytes:
 			return store.SpaceAvailable
-		case dataBytes <= freeBytes:
+		case dataBytes <= freeBytes || s.peer.space.GetIsEvicting():
 			state = store.SpaceThrottled
 		}
 	}
 	return state
+}
+
+// getFreeBytes returns the space that the follower has reported for new writes of the group.
+func (s *stream) getFreeBytes(now time.Duration) uint64 {
+	if s == s.owner.witness && !s.owner.standby.isCurrent(now) {
+		return s.peer.getWitnessFreeBytes()
+	}
+	return s.peer.space.GetFreeBytes()
+}
+
+func (p *peer) getWitnessFreeBytes() uint64 {
+	return p.space.GetFreeBytes() - min(p.space.GetFreeBytes(), p.space.GetReservedBytes())
+}
+
+// isWitnessFull is false until the peer has reported its space.
+func (p *peer) isWitnessFull() bool { return p.space != nil && p.getWitnessFreeBytes() == 0 }
+
+// isOutOfSpace reports whether the follower has an old copy, and no space to catch up. The witness
+// then keeps receiving the log, so that trims and overwrites free its range too.
+func (s *stream) isOutOfSpace() bool { return s.backfill.GetIsOutOfSpace() && s.getCompleteEnd() > 0 }
+
+// needsRestart reports whether a follower that has refused a record should be sent the log again.
+// A full one gets it for what frees space: a trim, or the horizon of its last overwrites.
+func (s *stream) needsRestart(now time.Duration) bool {
+	canFreeSpace := s.owner.lastTrim > s.end || s.end > s.retriedEnd
+	return s.peer.space.GetFreeBytes() > 0 || canFreeSpace || s.getRequiredEnd(now) > s.owner.confirmed
+}
+
+// getRequiredEnd returns the last admitted record if only this standby can confirm it, and otherwise 0.
+func (s *stream) getRequiredEnd(now time.Duration) store.Sequence {
+	if s != s.owner.standby || s.owner.witness.isResponsive(now) {
+		return 0
+	}
+	return s.owner.appended
 }
 
 // getPendingBytes returns what the peer may still have to store for this node, beyond its last report.

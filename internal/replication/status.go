@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -23,8 +24,9 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 	status := &wire.NodeStatus{
 		ProcessId: e.options.ProcessID, StoreId: e.identity.StoreId, Incarnation: e.identity.Incarnation, HasIdentity: e.hasIdentity,
 		Revision: e.revision, StorePosition: uint64(e.commit.durablePosition), Found: e.found,
-		IsDiskStalled: e.isDiskStalled(now), IsFull: e.isFull(), IsFirstCopyPaused: e.updateFirstCopySpace() == 0,
-		CapacityBytes: usage.UsableBytes, LiveBytes: usage.LiveBytes, LagBreachCount: e.metrics.LagBreachCount,
+		IsDiskStalled: e.isDiskStalled(now), IsFull: e.isFullForCopies(),
+		IsFirstCopyPaused: e.updateBackfillSpace(capacity.ClassFirstCopy) == 0,
+		CapacityBytes:     usage.UsableBytes, LiveBytes: usage.LiveBytes, LagBreachCount: e.metrics.LagBreachCount,
 		QuorumId: e.identity.QuorumId, QuorumRevision: e.identity.QuorumRevision, QuorumGeneration: e.identity.QuorumGeneration,
 		QuorumTermId: e.identity.QuorumTermId, MonotonicNanoseconds: int64(now), OwnerPositions: e.identity.OwnerPositions,
 	}
@@ -108,6 +110,8 @@ func (g *group) getStatus(now time.Duration) *wire.GroupStatus {
 	status.IsWitnessComplete, status.Load = o.witness.hasCopy(), o.load
 	if s := o.standby; s != nil {
 		status.StandbyNumber, status.IsStandbyComplete, status.IsStandbyCurrent = s.follower.Number, s.hasCopy(), s.hasConfirmation && s.isCurrent(now)
+		status.OptionalCopy = s.backfill.GetOptionalCopy()
+		status.IsStandbyOutOfSpace = s.isOutOfSpace()
 	}
 	if s := o.learner; s != nil {
 		status.LearnerNumber, status.IsLearnerReady = s.follower.Number, s.hasCopy() && s.isCurrent(now)
@@ -152,7 +156,11 @@ func (o *owner) getProtection(now time.Duration) wire.Protection {
 			all = append(all, s.listRanges()...)
 		}
 	}
-	isStandbyUp := o.standby.isResponsive(now)
+	if o.standby != nil {
+		// The former followers keep the optional part, whether or not this epoch has heard from them.
+		all = append(all, &wire.SequenceRange{End: o.standby.backfill.GetOptionalCopy().GetEnd()})
+	}
+	isStandbyUp := o.standby.isResponsive(now) && !o.standby.isOutOfSpace()
 	switch confirmed := uint64(o.confirmed); {
 	case isStandbyUp && !o.standby.hasConfirmation:
 		return wire.Protection_PROTECTION_UNKNOWN

@@ -21,6 +21,8 @@ type stream struct {
 	// isStopped means that the follower refused records at stopTime.
 	isStopped, isClosed, isReady bool
 	stopTime                     time.Duration
+	// retriedEnd is the follower's end at the last restart after a refusal.
+	retriedEnd store.Sequence
 	// position is the last record that was sent whole, and fragmentBytes what was sent of the next.
 	position      store.Sequence
 	fragmentBytes int
@@ -199,6 +201,7 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 		appendCommand(&wire.StreamCommand{Start: &wire.StreamStart{
 			Record: o.group.metadata.Record, FollowerNumber: s.follower.Number,
 			Position: uint64(s.position), OwnerEnd: uint64(o.appended), IsProbe: !s.isActive,
+			RequiredThrough: uint64(s.getRequiredEnd(o.engine.getTime())),
 		}})
 	}
 	for _, command := range s.commands {

@@ -18,12 +18,25 @@ const (
 // bounded, so it can return no versions, and even the same cursor, before the scan is done.
 // If ListCorruptions finds blocks in the error, the results are returned too, with placeholders.
 func (s *Store) ScanVersions(group GroupID, r Range, cursor Cursor, maxBytes int) (versions []Version, next Cursor, isDone bool, err error) {
+	return s.runScan(versionScan{group: group, sequences: r, cursor: cursor, remainingBytes: maxBytes})
+}
+
+// ScanZeroRuns is ScanVersions without the versions that have data. It reads only the index.
+func (s *Store) ScanZeroRuns(group GroupID, r Range, cursor Cursor, maxBytes int) ([]Version, Cursor, bool, error) {
+	return s.runScan(versionScan{
+		group: group, sequences: r, cursor: cursor, remainingBytes: maxBytes, omitsData: true,
+	})
+}
+
+func (s *Store) runScan(request versionScan) (versions []Version, next Cursor, isDone bool, err error) {
+	group, r, cursor := request.group, request.sequences, request.cursor
 	var scan versionScan
 	err = s.readReplica(group, viewRequirement{usesIndex: true, foldedThrough: r.End}, func(view *replicaView, plan *readPlan) error {
 		if r.End > view.horizon {
 			return fmt.Errorf("scan versions: group=%d end=%d exceeds horizon=%d", group, r.End, view.horizon)
 		}
-		scan = versionScan{group: group, sequences: r, cursor: cursor, remainingBytes: min(max(maxBytes, 1), maxScanBytes), plan: plan}
+		scan = request
+		scan.remainingBytes, scan.plan = min(max(request.remainingBytes, 1), maxScanBytes), plan
 		plan.queueBytes = scanQueueBytes
 		return s.scanReplica(&scan, view)
 	})
@@ -47,6 +60,7 @@ type versionScan struct {
 	pins           []Sequence
 	cursor         Cursor
 	remainingBytes int
+	omitsData      bool
 	plan           *readPlan
 	versions       []Version
 	isDone         bool
@@ -109,6 +123,9 @@ func (v *versionScan) scanLeaf(versions []indexVersion, bounds blockRange) uint6
 			return start
 		}
 		for index := range extent {
+			if v.omitsData && extent[index].hasData() {
+				continue
+			}
 			if v.includesSequence(extent[index].sequence) && isRetained(extent, index, v.pins) {
 				v.addVersion(extent[index].clipVersion(start, extent[index].getEnd()))
 			}

@@ -714,13 +714,13 @@
 - name: first-copy-resumes-at-once
   rule: A paused first copy resumes only when a whole reply fits
   edits:
-    - file: internal/replication/space.go
-      old: " || b.isFirstCopyPaused && spaceBytes < backfillCommitBytes"
+    - file: internal/replication/space_classes.go
+      old: " || *isPaused && freeBytes < backfillCommitBytes"
       new: ""
 - name: witness-fills-its-node
   rule: An owner admits no write that would take the witness's node past its limit
   edits:
-    - file: internal/replication/witness_space.go
+    - file: internal/replication/space.go
       old: "return s.peer.getWitnessFreeBytes()"
       new: "return s.peer.space.GetFreeBytes()"
 - name: full-witness-gets-log
@@ -732,9 +732,9 @@
 - name: witness-without-minimum
   rule: A witness may take a minimum of a node that other data has filled
   edits:
-    - file: internal/capacity/thresholds.go
-      old: "WitnessReserve Percent = 3"
-      new: "WitnessReserve Percent = 0"
+    - file: internal/capacity/classes.go
+      old: "u.OwnerBytes+u.StandbyBytes+reserveBytes"
+      new: "0"
 - name: large-backlog-reopened
   rule: A session with a large backlog stays open through a stall
   edits:
@@ -979,4 +979,64 @@
   edits:
     - file: internal/replication/read_lease.go
       old: " || lease.RequiredRevision > e.revision"
+      new: ""
+- name: standby-fills-its-node
+  rule: A standby refuses records at its limit
+  edits:
+    - file: internal/replication/space_classes.go
+      old: "case g.isStandby() && record.Sequence > g.inbound.requiredThrough:"
+      new: "case false:"
+- name: only-follower-refuses
+  rule: A standby stores an admitted write that no witness can take
+  edits:
+    - file: internal/replication/receiver.go
+      old: "store.Sequence(start.RequiredThrough)"
+      new: "0"
+- name: trim-not-sent-to-full-standby
+  rule: A trim restarts the stream of a full follower
+  edits:
+    - file: internal/replication/space.go
+      old: "s.owner.lastTrim > s.end || "
+      new: ""
+- name: full-standby-keeps-pins
+  rule: A standby without space for its holes unpins its ranges
+  edits:
+    - file: internal/replication/unpinning.go
+      old: "g.engine.store.UnpinRanges(g.id)"
+      new: ""
+- name: fork-in-unpinned-range
+  rule: An unpinned range counts only in a chain that reaches its horizon
+  edits:
+    - file: internal/coordinator/fork.go
+      old: "replica.HasUnpinnedRanges && replica.Horizon > fork"
+      new: "false"
+- name: exposed-standby-unpins
+  rule: The only remote state of a group stays pinned
+  edits:
+    - file: internal/replication/unpinning.go
+      old: "case protection == wire.Protection_PROTECTION_EXPOSED && g.getCompleteEnd() > 0:"
+      new: "case false:"
+- name: unused-relay-pin
+  rule: A witness pins no state that its standby does not fetch
+  edits:
+    - file: internal/replication/relay_witness.go
+      old: " || r.progress != nil && !r.progress.IsRelayed"
+      new: ""
+- name: optional-copy-kept
+  rule: A node evicts optional copies before writes fail
+  edits:
+    - file: internal/replication/space_classes.go
+      old: "e.startEviction()"
+      new: ""
+- name: former-standby-released
+  rule: An optional copy releases no witness
+  edits:
+    - file: internal/replication/routing.go
+      old: "case standby.backfill.GetOptionalCopy() != nil:"
+      new: "case false:"
+- name: former-standby-dropped
+  rule: The record keeps its retired followers while a copy is optional
+  edits:
+    - file: internal/coordinator/followers.go
+      old: " && !hasOptionalCopy(g.record, status)"
       new: ""

@@ -193,36 +193,50 @@ func TestRegionDoesNotWaitForGroupWhoseRecoveryWaitsForIt(t *testing.T) {
 	})
 }
 
-// runRebalancingScript is the random faults in a cluster in which one node after another is nearly full.
-func (s *simulation) runRebalancingScript(task *eventloop.Task) {
+type fillerSettings struct {
+	percents    []uint64
+	maxDuration time.Duration
+}
+
+// runFillerScript is the random faults in a cluster in which one node after another is nearly full.
+func (s *simulation) runFillerScript(task *eventloop.Task, fillers fillerSettings) {
 	s.startWorkload(task, chooseItem(s, 2, 3, 5))
 	s.faults.allowsFullDisk = true
 	s.tasks.SpawnTask(func(task *eventloop.Task) {
 		for task.SleepFor(time.Second); s.faults.isActive; task.SleepFor(s.chooseDuration(0, 4*time.Second)) {
-			s.addFiller(chooseItem(s, s.nodes...), s.chooseDuration(time.Second, 8*time.Second), chooseItem[uint64](s, 76, 86), 20*time.Millisecond)
+			n, duration := chooseItem(s, s.nodes...), s.chooseDuration(time.Second, fillers.maxDuration)
+			s.addFiller(n, duration, chooseItem(s, fillers.percents...), 20*time.Millisecond)
 		}
 	})
 	s.runFaults(task, chooseItem(s, 12*time.Second, 24*time.Second))
 	s.checkLiveness(task)
 }
 
-// TestRandomFaultsDuringRebalancing runs a tenth as many seeds as TestSeeds.
 func TestRandomFaultsDuringRebalancing(t *testing.T) {
-	var vacatingCount atomic.Int64
+	runSeedsWithFillers(t, 2, fillerSettings{[]uint64{76, 86}, 8 * time.Second}, "group vacates a node")
+}
+
+// runSeedsWithFillers runs a tenth as many seeds as TestSeeds, and requires them to reach requiredPaths.
+func runSeedsWithFillers(t *testing.T, nodesPerRegion int, fillers fillerSettings, requiredPaths ...string) {
+	pathCounts := make([]atomic.Int64, len(requiredPaths))
 	t.Cleanup(func() {
-		if !t.Failed() && vacatingCount.Load() == 0 {
-			t.Error("no group vacated a node")
+		for index, path := range requiredPaths {
+			if !t.Failed() && pathCounts[index].Load() == 0 {
+				t.Errorf("no seed reached the path %q", path)
+			}
 		}
 	})
 	for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/10); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newSimulation(seed, getTraceWriter())
-			s.nodesPerRegion, s.capacityBytes = 2, smallCapacityBytes
-			if err := s.runScript(s.runRebalancingScript); err != nil {
+			s.nodesPerRegion, s.capacityBytes = nodesPerRegion, smallCapacityBytes
+			if err := s.runScript(func(task *eventloop.Task) { s.runFillerScript(task, fillers) }); err != nil {
 				t.Error(err)
 			}
-			vacatingCount.Add(int64(s.pathCounts["group vacates a node"]))
+			for index, path := range requiredPaths {
+				pathCounts[index].Add(int64(s.pathCounts[path]))
+			}
 		})
 	}
 }

@@ -40,8 +40,17 @@ func (i *instance) checkReplica(g *groupModel) {
 		i.checkRetention(e, follower.Number, getReplicaEnd(replica.ReplicaState))
 	}
 	err := i.compareTail(e, replica)
+	if replica.OptionalCopy.GetIsEvicted() {
+		i.simulation.countPath("optional copy evicted")
+	}
+	// An unpinned range need not have the blocks that are overwritten at or below the horizon.
+	var unpinnedThrough store.Sequence
+	if i.store.HasUnpinnedRanges(g.id) {
+		i.simulation.countPath("ranges unpinned")
+		unpinnedThrough = replica.Horizon
+	}
 	for _, held := range replica.Ranges {
-		err = errors.Join(err, i.compareRange(e, held))
+		err = errors.Join(err, i.compareRange(e, held, max(held.End, unpinnedThrough)))
 	}
 	for _, sequence := range append(replica.ReplicaState.Pins, replica.Horizon) {
 		isSnapshot := slices.ContainsFunc(replica.ReplicaMetadata.Pins, func(pin *wire.SnapshotPin) bool {
@@ -49,7 +58,7 @@ func (i *instance) checkReplica(g *groupModel) {
 		})
 		// A digest's pin can precede the data, and a source may discard what a deleted snapshot needed.
 		if sequence <= replica.Ranges[0].End && (isSnapshot || sequence == replica.Horizon) {
-			err = errors.Join(err, i.compareRange(e, store.Range{End: sequence}))
+			err = errors.Join(err, i.compareRange(e, store.Range{End: sequence}, sequence))
 		}
 	}
 	if err != nil {
@@ -134,8 +143,9 @@ func (i *instance) readVolume(group store.GroupID, volume store.VolumeID, blockC
 	return data, unreadableBlocks, nil
 }
 
-func (i *instance) compareRange(e *epochModel, held store.Range) error {
-	if uint64(held.End) > uint64(len(e.log)) {
+// compareRange compares the blocks whose last write through sequence at is in held.
+func (i *instance) compareRange(e *epochModel, held store.Range, at store.Sequence) error {
+	if uint64(at) > uint64(len(e.log)) {
 		return fmt.Errorf("the log of %s ends at sequence %d", e, len(e.log))
 	}
 	for _, volume := range e.group.record.Volumes {
@@ -143,16 +153,17 @@ func (i *instance) compareRange(e *epochModel, held store.Range) error {
 			break
 		}
 		blockCount := (volume.SizeBytes + store.BlockSizeBytes - 1) / store.BlockSizeBytes
-		data, unreadableBlocks, err := i.readVolume(e.group.id, store.VolumeID(volume.Id), blockCount, held.End)
+		data, unreadableBlocks, err := i.readVolume(e.group.id, store.VolumeID(volume.Id), blockCount, at)
 		if err != nil {
 			return err
 		}
-		state := e.getVolumeState(volume.Id, uint64(held.End))
+		state := e.getVolumeState(volume.Id, uint64(at))
 		for block := range blockCount {
-			if unreadableBlocks[block] || held.Start > 0 && store.Sequence(slices.Max(state[block*blockSectorCount:][:blockSectorCount])) <= held.Start {
+			lastWrite := store.Sequence(slices.Max(state[block*blockSectorCount:][:blockSectorCount]))
+			if unreadableBlocks[block] || held.Start > 0 && lastWrite <= held.Start || lastWrite > held.End {
 				continue
 			}
-			if err := e.compareData(volume.Id, uint64(held.End), block*store.BlockSizeBytes, data[block*store.BlockSizeBytes:][:store.BlockSizeBytes]); err != nil {
+			if err := e.compareData(volume.Id, uint64(at), block*store.BlockSizeBytes, data[block*store.BlockSizeBytes:][:store.BlockSizeBytes]); err != nil {
 				return err
 			}
 		}

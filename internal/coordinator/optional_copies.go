@@ -1,0 +1,70 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A standby that replaces an unreachable one is optional until that one returns or is lost. Meanwhile
+// the record keeps every retired follower, and the new standby's node may evict what it has copied.
+
+// isAway reports whether follower, which may be nil, has its data and is out of the owner's reach.
+func (c *Coordinator) isAway(record *wire.GroupRecord, follower *wire.Follower, p *placement) bool {
+	n := c.findStore(follower.GetMember())
+	switch {
+	case n == nil || isLeaving(record, n):
+		return false
+	case !p.isAvailable(n):
+		return true
+	case follower.State != wire.FollowerState_FOLLOWER_STATE_COUNTED:
+		return false // The owner does not contact it.
+	}
+	contacts := c.nodes[record.Owner.Node].status.GetContacts()
+	return !slices.ContainsFunc(contacts, func(contact *wire.PeerContact) bool {
+		return contact.Node == n.record.Name && time.Duration(contact.SilenceNanoseconds) < witnessTimeout
+	})
+}
+
+// hasOptionalCopy stays true until the standby has confirmed that it will evict nothing.
+func hasOptionalCopy(record *wire.GroupRecord, status *wire.GroupStatus) bool {
+	standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+	return standby.GetReplacedNode() != "" || status.OptionalCopy != nil
+}
+
+// planOptionalCopy undoes a rebuild whose copy is evicted, and makes a copy permanent once the
+// former standby is no longer away or a move needs the copy.
+func (c *Coordinator) planOptionalCopy(g *group, status *wire.GroupStatus, edit *recordEdit, p *placement) {
+	standby := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+	if standby.GetReplacedNode() == "" {
+		return
+	}
+	former := edit.record.FindFollower(standby.ReplacedNode)
+	n := c.findStore(former.GetMember())
+	isNeeded := n == nil || isLeaving(edit.record, n) || edit.record.TargetRegion == standby.Member.Region
+	switch {
+	case !isNeeded && status.OptionalCopy.GetIsEvicted():
+		edit.restoreStandby(standby, former)
+		g.standbyFailTime = 0
+	case isNeeded || !c.isAway(edit.record, former, p):
+		edit.editFollower(standby).ReplacedNode = ""
+	}
+}
+
+// restoreStandby makes former the standby again, and standby the witness.
+func (e *recordEdit) restoreStandby(standby, former *wire.Follower) {
+	switch witness := e.record.FindCountedFollower(wire.Role_ROLE_WITNESS); {
+	case former == witness:
+		e.editFollower(former).Role = wire.Role_ROLE_STANDBY
+	case former.State == wire.FollowerState_FOLLOWER_STATE_RETIRED:
+		if witness != nil {
+			e.beginRemoval(witness)
+		}
+		e.addMember(former.Member, wire.Role_ROLE_STANDBY)
+	default:
+		return // Its removal has to finish first.
+	}
+	evicted := e.editFollower(standby)
+	evicted.Role, evicted.ReplacedNode = wire.Role_ROLE_WITNESS, ""
+}

@@ -1,0 +1,103 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A standby that is rebuilt while the former one is unreachable is an optional copy. When its node
+// fills up, it drops what it has backfilled, and keeps the log that it would have held as a witness.
+//
+// Its confirmations say that it is optional. Until one no longer does, the owner releases no
+// witness and the coordinator drops no retired follower, so those still hold the dropped prefix.
+
+type optionalCopies struct {
+	// optionalGroups is in the order in which the copies began. A tick removes the obsolete entries.
+	optionalGroups                      []*group
+	hasEvictableCopy, isEvictionRunning bool
+}
+
+// reconcileOptionalCopy follows the record. The optional part is the first hole of an empty standby.
+func (g *group) reconcileOptionalCopy() {
+	previous, holes := g.metadata.OptionalCopy, g.metadata.Holes
+	switch {
+	case !g.isStandby() || g.membership.ReplacedNode == "":
+		g.metadata.OptionalCopy = nil
+	case previous == nil && len(holes) > 0 && holes[0].Start == 0:
+		g.metadata.OptionalCopy = &wire.OptionalCopy{End: holes[0].End}
+	}
+	if g.metadata.OptionalCopy != previous {
+		g.saveMetadata()
+		g.scheduleConfirmation()
+	}
+	if s := &g.engine.classSpace; g.hasOptionalData() && !slices.Contains(s.optionalGroups, g) {
+		s.optionalGroups = append(s.optionalGroups, g)
+	}
+}
+
+func (g *group) hasOptionalData() bool {
+	return g.metadata.OptionalCopy != nil && !g.metadata.OptionalCopy.IsEvicted
+}
+
+// findEvictableCopy returns the newest optional copy, which is the least likely to be complete, or nil.
+func (e *Engine) findEvictableCopy() *group {
+	s := &e.classSpace
+	s.optionalGroups = slices.DeleteFunc(s.optionalGroups, func(g *group) bool {
+		return !g.hasOptionalData()
+	})
+	for _, g := range slices.Backward(s.optionalGroups) {
+		if !g.isSealed() && store.Sequence(g.metadata.OptionalCopy.End) <= g.horizon {
+			return g
+		}
+	}
+	return nil
+}
+
+// isEvicting reports whether space is about to be freed, so that a write should wait and not fail.
+func (e *Engine) isEvicting() bool {
+	s := &e.classSpace
+	return s.isEvictionRunning || s.hasEvictableCopy && e.getFreeBytes(capacity.ClassOptionalCopy) == 0
+}
+
+// startEviction drops one optional copy after another, until the store is below their limit.
+func (e *Engine) startEviction() {
+	s := &e.classSpace
+	s.hasEvictableCopy = e.findEvictableCopy() != nil
+	if s.isEvictionRunning || !e.isEvicting() {
+		return
+	}
+	s.isEvictionRunning = true
+	e.scheduler.SpawnTask(func(task *eventloop.Task) {
+		defer func() { s.isEvictionRunning = false }()
+		for e.getFreeBytes(capacity.ClassOptionalCopy) == 0 {
+			g := e.findEvictableCopy()
+			if g == nil || e.checkStoreError(g.evictCopy(task)) != nil {
+				return
+			}
+		}
+	})
+}
+
+// evictCopy returns once the live bytes no longer include the optional part of the replica.
+func (g *group) evictCopy(task *eventloop.Task) (err error) {
+	e, end := g.engine, g.metadata.OptionalCopy.End
+	e.logger.Warn("writes need the space of a rebuilt standby, which becomes a witness again",
+		"group", g.id, "dropped_through", end)
+	g.changeCount++
+	g.temporaryPins, g.metadata.Holes = nil, nil
+	g.metadata.OptionalCopy = &wire.OptionalCopy{End: end, IsEvicted: true}
+	g.saveMetadata()
+	e.store.DropPrefix(g.id, store.Sequence(end))
+	g.applyPins()
+	g.reconcileHoles()
+	g.closeInvalidExports()
+	g.scheduleConfirmation()
+	for isDone := false; !isDone && err == nil; {
+		task.RunBlocking(func() { isDone, err = e.store.FreeDroppedVersions(g.id) })
+	}
+	return err
+}

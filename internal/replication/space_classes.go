@@ -1,0 +1,154 @@
+package replication
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// classSpace applies the limits of the package capacity to this node's store.
+type classSpace struct {
+	// usage is the last measurement, without UsableBytes.
+	usage               capacity.Usage
+	nextMeasurementTime time.Duration
+	// isBackfillPaused means that updateBackfillSpace last returned 0 for the class.
+	isBackfillPaused [capacity.ClassCount]bool
+	optionalCopies
+}
+
+func (e *Engine) updateSpaceState() {
+	e.measureClasses()
+	e.startEviction()
+}
+
+// measureClasses divides the live bytes among the classes.
+func (e *Engine) measureClasses() {
+	s, now, usage := &e.classSpace, e.getTime(), e.store.GetUsage()
+	if now < s.nextMeasurementTime {
+		return
+	}
+	if !capacity.DependsOnClasses(usage.LiveBytes, usage.UsableBytes) {
+		s.usage = capacity.Usage{OwnerBytes: usage.LiveBytes}
+		return
+	}
+	s.nextMeasurementTime = math.MaxInt64
+	followers := slices.DeleteFunc(e.listGroups(), func(g *group) bool {
+		return g.end == 0 || g.isNamedOwner()
+	})
+	e.scheduler.SpawnTask(func(task *eventloop.Task) {
+		dataBytes, err := e.estimateDataBytes(task, followers)
+		s.nextMeasurementTime = now + loadInterval
+		if err != nil {
+			return
+		}
+		s.usage = capacity.Usage{OwnerBytes: usage.LiveBytes}
+		for index, g := range followers {
+			s.usage.OwnerBytes -= min(s.usage.OwnerBytes, dataBytes[index])
+			if g.isStandby() {
+				s.usage.StandbyBytes += dataBytes[index]
+			} else if g.metadata.Record.FindFollower(e.options.NodeName).GetRole() != wire.Role_ROLE_MIRROR {
+				s.usage.WitnessBytes += dataBytes[index]
+			}
+		}
+	})
+}
+
+// getFreeBytes returns what class may add to the live bytes.
+func (e *Engine) getFreeBytes(class capacity.Class) uint64 {
+	if e.store.GetSpaceState() == store.SpaceFull {
+		return 0
+	}
+	current, usage := e.store.GetUsage(), e.classSpace.usage
+	usage.UsableBytes = current.UsableBytes
+	return usage.GetFreeBytes(class, current.LiveBytes)
+}
+
+// getUnclaimedBytes is getFreeBytes without the mutations that the live bytes do not reflect yet.
+func (e *Engine) getUnclaimedBytes(class capacity.Class) uint64 {
+	unappliedBytes := e.store.GetUsage().UnappliedBytes
+	freeBytes := e.getFreeBytes(class)
+	return freeBytes - min(freeBytes, unappliedBytes)
+}
+
+// isFull reports whether the node's own volumes refuse writes.
+func (e *Engine) isFull() bool { return e.getFreeBytes(capacity.ClassOwner) == 0 }
+
+// isFullForCopies reports whether the node lacks space for an owner or for a standby.
+func (e *Engine) isFullForCopies() bool {
+	if e.isFull() || e.getFreeBytes(capacity.ClassStandby) == 0 {
+		return true
+	}
+	hasCatchUp := slices.ContainsFunc(e.backfill.groups, func(g *group) bool {
+		return len(g.metadata.Holes) > 0 && g.getBackfillClass() == capacity.ClassStandby
+	})
+	return hasCatchUp && e.updateBackfillSpace(capacity.ClassStandby) == 0
+}
+
+func (e *Engine) describeSpace() *wire.FollowerSpace {
+	space := &wire.FollowerSpace{
+		FreeBytes:      e.getFreeBytes(capacity.ClassStandby),
+		UnappliedBytes: e.store.GetUsage().UnappliedBytes,
+		IsEvicting:     e.isEvicting(),
+	}
+	if !e.classSpace.hasEvictableCopy {
+		witnessBytes := e.getFreeBytes(capacity.ClassWitness)
+		space.ReservedBytes = space.FreeBytes - min(space.FreeBytes, witnessBytes)
+	}
+	return space
+}
+
+// canStoreRecord reports whether a remote follower has space for record. A standby stops at its
+// limit, and the witness takes over. The owners apply the witness's limit: it stores whatever it
+// is sent, since the loss window depends on that.
+func (g *group) canStoreRecord(record *store.Record) bool {
+	e, dataBytes := g.engine, uint64(len(record.Data))
+	switch {
+	case record.Kind != store.KindWrite:
+		return true
+	case g.isStandby() && record.Sequence > g.inbound.requiredThrough:
+		return dataBytes <= e.getUnclaimedBytes(capacity.ClassStandby)
+	}
+	return e.store.GetSpaceState() != store.SpaceFull && e.store.CanFit(dataBytes)
+}
+
+// updateBackfillSpace returns what the backfills of class may still add. A pause lasts until
+// backfillCommitBytes fit: a scan's cursor advances only past a whole reply, so a reply that does
+// not fit would repeat.
+func (e *Engine) updateBackfillSpace(class capacity.Class) uint64 {
+	freeBytes, isPaused := e.getUnclaimedBytes(class), &e.classSpace.isBackfillPaused[class]
+	*isPaused = freeBytes == 0 || *isPaused && freeBytes < backfillCommitBytes
+	if *isPaused {
+		return 0
+	}
+	return freeBytes
+}
+
+func (g *group) getBackfillClass() capacity.Class {
+	switch holes := g.metadata.Holes; {
+	case g.metadata.OptionalCopy != nil:
+		return capacity.ClassOptionalCopy
+	// A mirror's copy is evicted long before its backfill would pause.
+	case g.mirror != nil, len(holes) > 0 && holes[0].Start == 0:
+		return capacity.ClassFirstCopy
+	}
+	return capacity.ClassStandby
+}
+
+// getMaxPieceBytes returns how much the group's backfill may insert next, which is 0 while it is
+// paused. No limit applies to a recovery's fetch.
+func (g *group) getMaxPieceBytes() int {
+	switch {
+	case g.engine.store.GetSpaceState() == store.SpaceFull:
+		return 0
+	case g.isSealed():
+		return backfillCommitBytes
+	case g.metadata.OptionalCopy.GetIsEvicted():
+		return 0
+	}
+	return int(min(g.engine.updateBackfillSpace(g.getBackfillClass()), backfillCommitBytes))
+}

@@ -1,0 +1,129 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A replica retains the state at the end of each range, so no trim or overwrite after a hole frees
+// anything until the hole closes. A standby without space for the hole would wait forever. It
+// unpins its ranges instead, and applies the trims of its holes ahead of their data. The catch-up
+// then needs no more space than its result.
+//
+// An unpinned range lacks versions that are overwritten at or below the replica's horizon. It is
+// valid only in a chain of ranges that reaches that horizon, as every fork does unless it is forced.
+
+// maxTrimReplyBytes holds a thousand zeroed runs.
+const maxTrimReplyBytes = 64 << 10
+
+var errOnlyRemoteState = errors.New("the first range is the only state outside the owner's region")
+
+// updateSpaceShortage notes whether the backfill waits for space, and tells the owner of a change.
+func (g *group) updateSpaceShortage() {
+	isOutOfSpace := len(g.metadata.Holes) > 0 && g.getMaxPieceBytes() == 0
+	if isOutOfSpace != g.backfill.isOutOfSpace {
+		g.backfill.isOutOfSpace = isOutOfSpace
+		g.scheduleConfirmation()
+	}
+}
+
+// getLastHoleEnd returns 0 if there is no hole.
+func (g *group) getLastHoleEnd() uint64 {
+	if holes := g.metadata.Holes; len(holes) > 0 {
+		return holes[len(holes)-1].End
+	}
+	return 0
+}
+
+// needsUnpinning does not require a flowing stream, since a full standby stops that.
+func (g *group) needsUnpinning() bool {
+	hasOwner := g.inbound.receiver != nil && !g.inbound.receiver.link.isClosed && !g.fetch.isRunning
+	return hasOwner && g.isStandby() && g.backfill.isOutOfSpace && g.metadata.OptionalCopy == nil &&
+		g.backfill.trimmedThrough < g.getLastHoleEnd()
+}
+
+// unpinAndTrim unpins the ranges, and inserts the zeroed runs that the holes have gained since its last call.
+func (g *group) unpinAndTrim(task *eventloop.Task) error {
+	start := max(g.metadata.Holes[0].Start, g.backfill.trimmedThrough)
+	span := &wire.Hole{Start: start, End: g.getLastHoleEnd()}
+	for isFirstReply := true; !span.IsScanned; isFirstReply = false {
+		request := createScanRequest(span, getHoleCursor(span), maxTrimReplyBytes)
+		request.OmitsData = true
+		result, err := g.requestScan(task, g.metadata.Record.Owner.Node, request)
+		if err == nil && isFirstReply {
+			err = g.unpinRanges(span.End, result.Protection)
+		}
+		if err == nil {
+			err = g.applyScan(task, span, result)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	g.backfill.trimmedThrough = span.End
+	return nil
+}
+
+// unpinRanges requires that the replica has the pins of all snapshots through pinnedThrough.
+func (g *group) unpinRanges(pinnedThrough uint64, protection wire.Protection) error {
+	switch {
+	case g.getLastHoleEnd() != pinnedThrough || protection == wire.Protection_PROTECTION_UNKNOWN:
+		return errReplicaChanged
+	case protection == wire.Protection_PROTECTION_EXPOSED && g.getCompleteEnd() > 0:
+		return errOnlyRemoteState
+	}
+	g.engine.store.UnpinRanges(g.id)
+	return nil
+}
+
+// checkScanIsPinned refuses to serve an unpinned range to a reader that would take it for a whole one.
+func (g *group) checkScanIsPinned(request *wire.SourceRequest) error {
+	if request.AcceptsUnpinnedRange || !g.engine.store.HasUnpinnedRanges(g.id) {
+		return nil
+	}
+	if ranges := g.getRanges(); store.Sequence(request.After) < ranges[len(ranges)-1].Start {
+		return fmt.Errorf("the sequences (%d, %d] are unpinned, which the reader does not support",
+			request.After, request.Through)
+	}
+	return nil
+}
+
+func listUnpinnedRanges(source *wire.FetchSource) []*wire.SequenceRange {
+	if !source.HasUnpinnedRanges || len(source.Ranges) == 0 {
+		return nil
+	}
+	return source.Ranges[:len(source.Ranges)-1]
+}
+
+// getFetchStart returns the end of the chain of the replica's ranges and the sources' unpinned ones.
+// A fetch leaves those for last, so that it never forms a range that lacks a version.
+func (g *group) getFetchStart(fetch *wire.GroupFetch) store.Sequence {
+	ranges := encodeRanges(g.getRanges())
+	for _, source := range fetch.Sources {
+		ranges = append(ranges, listUnpinnedRanges(source)...)
+	}
+	return store.Sequence(wire.GetChainEnd(ranges))
+}
+
+// fetchUnpinnedRange extends the range that reaches the fork toward sequence 0.
+func (g *group) fetchUnpinnedRange(task *eventloop.Task, fetch *wire.GroupFetch, queue *fetchQueue) error {
+	ranges := encodeRanges(g.getRanges())
+	index := slices.IndexFunc(ranges, func(held *wire.SequenceRange) bool { return held.End >= fetch.Fork })
+	for _, source := range fetch.Sources {
+		for _, held := range listUnpinnedRanges(source) {
+			isAdjacent := index > 0 && held.Start < ranges[index].Start && ranges[index].Start <= held.End
+			if !isAdjacent || source.Horizon > fetch.Fork {
+				continue
+			}
+			g.raiseHorizon(store.Sequence(source.Horizon))
+			hole := &wire.Hole{Start: max(held.Start, ranges[index-1].End), End: ranges[index].Start}
+			return g.fillHole(task, source, hole, source.Horizon, queue)
+		}
+	}
+	return fmt.Errorf("no unpinned range completes ranges=%v through fork=%d", ranges, fetch.Fork)
+}

@@ -1,0 +1,76 @@
+# Who gets the space of a filling node
+
+Two faults gave `ENOSPC` to writes that had room. All figures are from local clusters on one shared
+32-core machine, with stores in `/dev/shm`, or from the simulation.
+
+## Thresholds
+Six fill thresholds were constants in three packages, and nothing checked their order. The critical
+alert needed 95% although writes failed at 94%. They are now in `capacity`, with a test of the order
+and one that compares the alert rules with them. A class of replica is a parameter of its functions.
+
+## The rebuild took the witness's space
+Three nodes of 207 MiB were 70% full with 24 volumes of 9 MiB. East was killed. After `rebuild_delay`
+each survivor rebuilt four of the eight copies that it lacked, and stood at 180 MiB (87%). Then 4 MiB of
+every volume were overwritten, and 28 of the 96 writes failed.
+
+The suspects were retained versions and the pins of open holes. Neither is needed for the fault. A volume
+that is not rebuilt has only its witness, which stores every overwritten block and stops at 91%. The
+rebuild had left those logs 4 points of the 21 that they had before.
+
+| Option | Result |
+|---|---|
+| Start a rebuild only below 70% | Not built. Any fixed margin is too small for some load, and an idle cluster stays degraded for nothing. |
+| Rebuild only if all of the node's witnesses fit as copies | Not built. It is safe for overwrites, but a growing volume still fails because of a copy. |
+| The coordinator undoes a rebuild | Not built. Freeing space would need the quorum, on which no write may depend. |
+| Discard the whole rebuilt replica | Wrong: it holds the only remote copy of the writes since the outage. |
+| **The node drops the prefix that it backfilled, at 89%** | Chosen. No write failed, and both nodes ended at 177 MiB. |
+
+An evicted standby holds what the witness would have held. The coordinator then swaps the roles back, so
+`rebuild_delay` and the test for room are also the back-off. Writes that do not fit wait for the eviction.
+
+Eviction is safe only while the former standby keeps its copy. Clearing a mark in the record is not enough:
+the node could evict under the old record while the owner releases the former standby under the new one.
+So the standby's confirmations carry the mark, and nothing is released until one arrives without it.
+
+The cost: in that run seven of the eight rebuilt volumes became `degraded` again, and their transfer was wasted.
+
+## A trim did not reach a full standby
+There were three causes.
+
+1. A standby stored records until its store was 100% full, and the node's own volumes stopped at 94%.
+2. The owner restarted a stopped stream only if the follower reported free space, so the trim was never sent.
+3. A replica pins the end of each range. A trim or an overwrite after a hole frees nothing until the hole
+   closes, and the hole needs space first. This also stopped a standby at 75% whose volume (40% of the node) was
+   overwritten during an outage: it never completed.
+
+| Option for the first cause | Result |
+|---|---|
+| Standbys stop at 91%, owners at 94% | Not built. A cluster that only overwrites at 92% worked, and would fail. |
+| The owner stops the stream | Not built. The bytes in flight can exceed the margin of a small store. |
+| **The standby refuses at 94%, and owners continue to 97%** | Chosen. Own volumes alone still stop at 94%, which leaves followers 3%. |
+
+A standby that is the only follower must store what its owner has admitted, or the loss window breaks. The
+start of a stream therefore names a sequence through which the limit does not apply.
+
+| Option for the third cause | Result |
+|---|---|
+| Let a catch-up exceed the limit | Not built. It fails when more was overwritten than the margin. |
+| Discard the standby and copy again | Wrong: the loss of the owner's region meanwhile loses the volume. |
+| Rebuild on the witness | It still happens after `rebuild_delay`, but needs room for the whole volume. |
+| **Unpin the ranges, and apply the holes' trims before their data** | Chosen. The catch-up needs only the space of its result. |
+
+The pins served one purpose: a forced promotion could return to the state before the hole. Every other fork is
+at or above the standby's horizon, where the unpinned ranges and the witness's combine as before. So the standby gives up
+that stale state, but only when it is out of space, and not while the group is `exposed`.
+
+Wrong guesses:
+- One flag for "no pins" was not enough. A later hole can contain a snapshot that the standby does not know yet, so
+  ranges after a later hole are pinned until the next scan has delivered the snapshots.
+- Fetching an unpinned range first would leave a wrong range on the candidate after an interruption. It is fetched last.
+- "Full" first meant that a catch-up was paused. A seal lifts that pause, so the coordinator chose the full standby
+  as the candidate, and its fetch filled the store.
+- The relay's pin kept trimmed data on a restarted witness for as long as the standby was full. An unused pin now follows the horizon.
+
+## What remains
+- An `exposed` group whose standby lacks room for both versions waits for space, or for the rebuild.
+- A witness that holds several ranges keeps their pins, so a trim frees its older ranges only when they are released.

@@ -1,0 +1,66 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// Scenarios in which the standby's region is lost, and the witness's node rebuilds the copy.
+
+// rebuildOnWitness leaves the witness's node about 80% full, of which 30% is the rebuilt copy.
+func (c *scenario) rebuildOnWitness(outage time.Duration) {
+	c.cluster.Timeouts.RebuildDelay = 10 * time.Second
+	volumes := c.useLargeGroup(30)
+	c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
+	c.task.SleepFor(lossWindow)
+	c.fillNodeUntil(c.witness, 47)
+	c.cutRegionPower(north, outage)
+	c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_FAILED)
+	c.applyToVolumes(c.group, nbd.CommandWrite, volumes[:1])
+	c.waitUntilTrue("the copy is rebuilt", func() bool { return c.hasWholeLog(c.witness) })
+	c.task.SleepFor(lossWindow)
+}
+
+func TestRebuiltCopyGivesItsSpaceToWrites(t *testing.T) {
+	t.Parallel()
+	for name, region := range map[string]int{"of another region": east, "of its own node": west} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 1, 3*time.Second, func(c *scenario) {
+				growing := c.createGroup(&epochvolv1.CreateVolumesRequest{
+					Group: "growing", Names: c.listVolumeNames("growing", 30),
+					Region: regionNames[region], StandbyRegion: regionNames[north],
+				})
+				c.rebuildOnWitness(100 * time.Second)
+				c.applyToVolumes(growing, nbd.CommandWrite, growing.record.Volumes)
+
+				// The former standby and the log that the witness's node has kept rebuild the group.
+				c.blockBackfills()
+				c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_RESYNCING)
+				c.task.SleepFor(lossWindow)
+				c.cutRegionPower(east, untilEnd)
+				c.blockSessions(nil)
+				c.waitUntilEpoch(2)
+				c.requireLostWriteCount(1, 0)
+			})
+		})
+	}
+}
+
+// The former standby returns while the new one cannot learn that its copy is no longer optional.
+func TestFormerStandbyIsKeptWhileTheCopyCanBeEvicted(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.cluster.Timeouts.RebuildDelay = 10 * time.Second
+		c.cutLink(east, north, 30*time.Second)
+		c.waitUntilTrue("the copy is rebuilt", func() bool { return c.hasWholeLog(c.witness) })
+		c.network.isCallLost = func(*node, *wire.NodeRequest) bool { return true }
+		c.task.SleepFor(time.Minute)
+		if !c.hasWholeLog(c.standby) {
+			c.reportFailure("the former standby holds %v", c.standby.instance.getReplica(c.group).Ranges)
+		}
+		c.network.isCallLost = nil
+	})
+}
