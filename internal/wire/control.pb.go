@@ -477,7 +477,9 @@ type SynchronizeRequest struct {
 	// The groups that the status must describe if include_groups is false.
 	GroupIds []uint64 `protobuf:"fixed64,4,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
 	// The answer to an earlier NodeStatus.read_lease_request.
-	ReadLease     *ReadLease `protobuf:"bytes,5,opt,name=read_lease,json=readLease,proto3" json:"read_lease,omitempty"`
+	ReadLease *ReadLease `protobuf:"bytes,5,opt,name=read_lease,json=readLease,proto3" json:"read_lease,omitempty"`
+	// The stopping node has no role left that another node could take.
+	MayStop       bool `protobuf:"varint,6,opt,name=may_stop,json=mayStop,proto3" json:"may_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +547,13 @@ func (x *SynchronizeRequest) GetReadLease() *ReadLease {
 		return x.ReadLease
 	}
 	return nil
+}
+
+func (x *SynchronizeRequest) GetMayStop() bool {
+	if x != nil {
+		return x.MayStop
+	}
+	return false
 }
 
 type Registration struct {
@@ -760,8 +769,10 @@ type NodeStatus struct {
 	AreFilesMissing bool `protobuf:"varint,28,opt,name=are_files_missing,json=areFilesMissing,proto3" json:"are_files_missing,omitempty"`
 	// A probe of the disk has not finished for as long as a stalled commit.
 	IsProbeStalled bool `protobuf:"varint,29,opt,name=is_probe_stalled,json=isProbeStalled,proto3" json:"is_probe_stalled,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The process was asked to exit, and serves until SynchronizeRequest.may_stop.
+	IsStopping    bool `protobuf:"varint,30,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -993,6 +1004,13 @@ func (x *NodeStatus) GetAreFilesMissing() bool {
 func (x *NodeStatus) GetIsProbeStalled() bool {
 	if x != nil {
 		return x.IsProbeStalled
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
 	}
 	return false
 }
@@ -1539,8 +1557,10 @@ type GroupLoad struct {
 	LogBytes uint64 `protobuf:"varint,2,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	// The time of the measurement on the owner's monotonic clock.
 	MonotonicNanoseconds int64 `protobuf:"varint,3,opt,name=monotonic_nanoseconds,json=monotonicNanoseconds,proto3" json:"monotonic_nanoseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// What clients have read since the epoch began.
+	ReadBytes     uint64 `protobuf:"varint,4,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupLoad) Reset() {
@@ -1590,6 +1610,13 @@ func (x *GroupLoad) GetLogBytes() uint64 {
 func (x *GroupLoad) GetMonotonicNanoseconds() int64 {
 	if x != nil {
 		return x.MonotonicNanoseconds
+	}
+	return 0
+}
+
+func (x *GroupLoad) GetReadBytes() uint64 {
+	if x != nil {
+		return x.ReadBytes
 	}
 	return 0
 }
@@ -3106,7 +3133,7 @@ const file_control_proto_rawDesc = "" +
 	"\barchives\x18\x05 \x03(\v2\x1a.epochvol.wire.ArchivePageR\barchives\x120\n" +
 	"\x05drill\x18\x06 \x01(\v2\x1a.epochvol.wire.DrillResultR\x05drill\x12-\n" +
 	"\x04dump\x18\a \x01(\v2\x19.epochvol.wire.DumpResultR\x04dump\x12%\n" +
-	"\x0estore_position\x18\b \x01(\x04R\rstorePosition\"\x8d\x02\n" +
+	"\x0estore_position\x18\b \x01(\x04R\rstorePosition\"\xa8\x02\n" +
 	"\x12SynchronizeRequest\x12?\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1b.epochvol.wire.RegistrationR\fregistration\x129\n" +
 	"\n" +
@@ -3115,7 +3142,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0einclude_groups\x18\x03 \x01(\bR\rincludeGroups\x12\x1b\n" +
 	"\tgroup_ids\x18\x04 \x03(\x06R\bgroupIds\x127\n" +
 	"\n" +
-	"read_lease\x18\x05 \x01(\v2\x18.epochvol.wire.ReadLeaseR\treadLease\"j\n" +
+	"read_lease\x18\x05 \x01(\v2\x18.epochvol.wire.ReadLeaseR\treadLease\x12\x19\n" +
+	"\bmay_stop\x18\x06 \x01(\bR\amayStop\"j\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x19\n" +
@@ -3130,7 +3158,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x1a.epochvol.wire.GroupRecordR\x06groups\x12*\n" +
 	"\x11removed_group_ids\x18\x06 \x03(\x06R\x0fremovedGroupIds\x12/\n" +
 	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\x12\x17\n" +
-	"\aterm_id\x18\b \x01(\x06R\x06termId\"\x81\n" +
+	"\aterm_id\x18\b \x01(\x06R\x06termId\"\xa2\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
@@ -3165,7 +3193,9 @@ const file_control_proto_rawDesc = "" +
 	"\x11mirror_copy_bytes\x18\x1a \x01(\x04R\x0fmirrorCopyBytes\x12@\n" +
 	"\rhealth_sample\x18\x1b \x01(\v2\x1b.epochvol.wire.HealthSampleR\fhealthSample\x12*\n" +
 	"\x11are_files_missing\x18\x1c \x01(\bR\x0fareFilesMissing\x12(\n" +
-	"\x10is_probe_stalled\x18\x1d \x01(\bR\x0eisProbeStalled\"\xcc\x03\n" +
+	"\x10is_probe_stalled\x18\x1d \x01(\bR\x0eisProbeStalled\x12\x1f\n" +
+	"\vis_stopping\x18\x1e \x01(\bR\n" +
+	"isStopping\"\xcc\x03\n" +
 	"\fHealthSample\x12'\n" +
 	"\x0fend_nanoseconds\x18\x01 \x01(\x03R\x0eendNanoseconds\x121\n" +
 	"\x14duration_nanoseconds\x18\x02 \x01(\x03R\x13durationNanoseconds\x12-\n" +
@@ -3224,12 +3254,14 @@ const file_control_proto_rawDesc = "" +
 	"\x17is_standby_out_of_space\x18\x1b \x01(\bR\x13isStandbyOutOfSpace\x12,\n" +
 	"\x12is_mirror_complete\x18\x1c \x01(\bR\x10isMirrorComplete\x125\n" +
 	"\x17is_mirror_learner_ready\x18\x1d \x01(\bR\x14isMirrorLearnerReady\x12H\n" +
-	"\x0fmirror_backfill\x18\x1e \x01(\v2\x1f.epochvol.wire.BackfillProgressR\x0emirrorBackfill\"|\n" +
+	"\x0fmirror_backfill\x18\x1e \x01(\v2\x1f.epochvol.wire.BackfillProgressR\x0emirrorBackfill\"\x9b\x01\n" +
 	"\tGroupLoad\x12\x1d\n" +
 	"\n" +
 	"data_bytes\x18\x01 \x01(\x04R\tdataBytes\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x04R\blogBytes\x123\n" +
-	"\x15monotonic_nanoseconds\x18\x03 \x01(\x03R\x14monotonicNanoseconds\"\xc5\x02\n" +
+	"\x15monotonic_nanoseconds\x18\x03 \x01(\x03R\x14monotonicNanoseconds\x12\x1d\n" +
+	"\n" +
+	"read_bytes\x18\x04 \x01(\x04R\treadBytes\"\xc5\x02\n" +
 	"\x10BackfillProgress\x126\n" +
 	"\x17total_transferred_bytes\x18\x01 \x01(\x04R\x15totalTransferredBytes\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x04R\x10transferredBytes\x122\n" +

@@ -390,8 +390,10 @@ type NodeRecord struct {
 	SlowCause string `protobuf:"bytes,11,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
 	// Nodes of one region with the same value can fail together. If it is empty, the coordinator derives it.
 	FailureDomain string `protobuf:"bytes,12,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Equal to incarnation while the process hands its roles over before it exits.
+	StoppingIncarnation uint64 `protobuf:"varint,13,opt,name=stopping_incarnation,json=stoppingIncarnation,proto3" json:"stopping_incarnation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -506,6 +508,13 @@ func (x *NodeRecord) GetFailureDomain() string {
 		return x.FailureDomain
 	}
 	return ""
+}
+
+func (x *NodeRecord) GetStoppingIncarnation() uint64 {
+	if x != nil {
+		return x.StoppingIncarnation
+	}
+	return 0
 }
 
 // One node's progress, rewritten every second while it changes. The three lists are parallel.
@@ -737,7 +746,10 @@ type Follower struct {
 	// Set while a standby's copy is optional: the unreachable former standby, which keeps its own copy.
 	ReplacedNode string `protobuf:"bytes,5,opt,name=replaced_node,json=replacedNode,proto3" json:"replaced_node,omitempty"`
 	// For a mirror: it is to hold a full copy in its store. Otherwise it holds only the tail, in memory.
-	HoldsCopy     bool `protobuf:"varint,6,opt,name=holds_copy,json=holdsCopy,proto3" json:"holds_copy,omitempty"`
+	HoldsCopy bool `protobuf:"varint,6,opt,name=holds_copy,json=holdsCopy,proto3" json:"holds_copy,omitempty"`
+	// For a mirror with holds_copy: it is to replace an owner that is leaving its node. Its copy
+	// has the space of a new standby, and is not evicted.
+	IsSuccessor   bool `protobuf:"varint,7,opt,name=is_successor,json=isSuccessor,proto3" json:"is_successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +822,13 @@ func (x *Follower) GetReplacedNode() string {
 func (x *Follower) GetHoldsCopy() bool {
 	if x != nil {
 		return x.HoldsCopy
+	}
+	return false
+}
+
+func (x *Follower) GetIsSuccessor() bool {
+	if x != nil {
+		return x.IsSuccessor
 	}
 	return false
 }
@@ -1798,7 +1817,13 @@ type GroupRecord struct {
 	// Set while the failover of this epoch is blocked, so that a later controller reports the same times.
 	Detection *FailureDetection `protobuf:"bytes,23,opt,name=detection,proto3" json:"detection,omitempty"`
 	// The number of full copies in the home region: 1, or 2 with the mirror's. 0 means 2.
-	LocalCopies   uint32 `protobuf:"varint,24,opt,name=local_copies,json=localCopies,proto3" json:"local_copies,omitempty"`
+	LocalCopies uint32 `protobuf:"varint,24,opt,name=local_copies,json=localCopies,proto3" json:"local_copies,omitempty"`
+	// The node that the group is handed over to once that node is its complete mirror, or empty.
+	PreferredOwner string `protobuf:"bytes,25,opt,name=preferred_owner,json=preferredOwner,proto3" json:"preferred_owner,omitempty"`
+	// preferred_owner was chosen to relieve a hot node. Otherwise it is an earlier owner.
+	IsPreferredForLoad bool `protobuf:"varint,26,opt,name=is_preferred_for_load,json=isPreferredForLoad,proto3" json:"is_preferred_for_load,omitempty"`
+	// The region that the group left for the failure of a node and returns to by itself, or empty.
+	ReturnRegion  string `protobuf:"bytes,27,opt,name=return_region,json=returnRegion,proto3" json:"return_region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1999,6 +2024,27 @@ func (x *GroupRecord) GetLocalCopies() uint32 {
 		return x.LocalCopies
 	}
 	return 0
+}
+
+func (x *GroupRecord) GetPreferredOwner() string {
+	if x != nil {
+		return x.PreferredOwner
+	}
+	return ""
+}
+
+func (x *GroupRecord) GetIsPreferredForLoad() bool {
+	if x != nil {
+		return x.IsPreferredForLoad
+	}
+	return false
+}
+
+func (x *GroupRecord) GetReturnRegion() string {
+	if x != nil {
+		return x.ReturnRegion
+	}
+	return ""
 }
 
 type SequenceRange struct {
@@ -2787,7 +2833,7 @@ const file_records_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0estart_revision\x18\x02 \x01(\x03R\rstartRevision\"@\n" +
 	"\fRegionRecord\x120\n" +
-	"\x05state\x18\x01 \x01(\x0e2\x1a.epochvol.wire.RegionStateR\x05state\"\x8f\x03\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1a.epochvol.wire.RegionStateR\x05state\"\xc2\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -2806,7 +2852,8 @@ const file_records_proto_rawDesc = "" +
 	" \x01(\x06R\tprocessId\x12\x1d\n" +
 	"\n" +
 	"slow_cause\x18\v \x01(\tR\tslowCause\x12%\n" +
-	"\x0efailure_domain\x18\f \x01(\tR\rfailureDomain\"\xca\x01\n" +
+	"\x0efailure_domain\x18\f \x01(\tR\rfailureDomain\x121\n" +
+	"\x14stopping_incarnation\x18\r \x01(\x04R\x13stoppingIncarnation\"\xca\x01\n" +
 	"\vFloorRecord\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12%\n" +
 	"\x0estore_position\x18\x02 \x01(\x04R\rstorePosition\x12\x1b\n" +
@@ -2824,7 +2871,7 @@ const file_records_proto_rawDesc = "" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x19\n" +
-	"\bstore_id\x18\x03 \x01(\x06R\astoreId\"\xf2\x01\n" +
+	"\bstore_id\x18\x03 \x01(\x06R\astoreId\"\x95\x02\n" +
 	"\bFollower\x12-\n" +
 	"\x06member\x18\x01 \x01(\v2\x15.epochvol.wire.MemberR\x06member\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.epochvol.wire.RoleR\x04role\x122\n" +
@@ -2832,7 +2879,8 @@ const file_records_proto_rawDesc = "" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12#\n" +
 	"\rreplaced_node\x18\x05 \x01(\tR\freplacedNode\x12\x1d\n" +
 	"\n" +
-	"holds_copy\x18\x06 \x01(\bR\tholdsCopy\"\xc8\x01\n" +
+	"holds_copy\x18\x06 \x01(\bR\tholdsCopy\x12!\n" +
+	"\fis_successor\x18\a \x01(\bR\visSuccessor\"\xc8\x01\n" +
 	"\fVolumeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -2929,7 +2977,7 @@ const file_records_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"\xb9\a\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\xba\b\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -2956,7 +3004,10 @@ const file_records_proto_rawDesc = "" +
 	"\x0emin_next_epoch\x18\x15 \x01(\x04R\fminNextEpoch\x12!\n" +
 	"\fvacated_node\x18\x16 \x01(\tR\vvacatedNode\x12=\n" +
 	"\tdetection\x18\x17 \x01(\v2\x1f.epochvol.wire.FailureDetectionR\tdetection\x12!\n" +
-	"\flocal_copies\x18\x18 \x01(\rR\vlocalCopies\"7\n" +
+	"\flocal_copies\x18\x18 \x01(\rR\vlocalCopies\x12'\n" +
+	"\x0fpreferred_owner\x18\x19 \x01(\tR\x0epreferredOwner\x121\n" +
+	"\x15is_preferred_for_load\x18\x1a \x01(\bR\x12isPreferredForLoad\x12#\n" +
+	"\rreturn_region\x18\x1b \x01(\tR\freturnRegion\"7\n" +
 	"\rSequenceRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"J\n" +

@@ -2385,8 +2385,10 @@ type GetStatusResponse struct {
 	Warnings    []string `protobuf:"bytes,13,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Volumes in their home region with two local copies, whose mirror is not complete.
 	IncompleteMirrorCount uint32 `protobuf:"varint,14,opt,name=incomplete_mirror_count,json=incompleteMirrorCount,proto3" json:"incomplete_mirror_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Volumes that left their region for the failure of a node, and have not returned yet.
+	DisplacedVolumeCount uint32 `protobuf:"varint,15,opt,name=displaced_volume_count,json=displacedVolumeCount,proto3" json:"displaced_volume_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2513,6 +2515,13 @@ func (x *GetStatusResponse) GetWarnings() []string {
 func (x *GetStatusResponse) GetIncompleteMirrorCount() uint32 {
 	if x != nil {
 		return x.IncompleteMirrorCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetDisplacedVolumeCount() uint32 {
+	if x != nil {
+		return x.DisplacedVolumeCount
 	}
 	return 0
 }
@@ -3749,7 +3758,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x05is_up\x18\x03 \x01(\bR\x04isUp\x121\n" +
 	"\x12round_trip_seconds\x18\x04 \x01(\x01H\x00R\x10roundTripSeconds\x88\x01\x01B\x15\n" +
 	"\x13_round_trip_seconds\"\x12\n" +
-	"\x10GetStatusRequest\"\xee\x05\n" +
+	"\x10GetStatusRequest\"\xa4\x06\n" +
 	"\x11GetStatusResponse\x12+\n" +
 	"\x11active_controller\x18\x01 \x01(\tR\x10activeController\x12-\n" +
 	"\aregions\x18\x02 \x03(\v2\x13.epochvol.v1.RegionR\aregions\x12'\n" +
@@ -3765,7 +3774,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x13open_failover_count\x18\v \x01(\rR\x11openFailoverCount\x12!\n" +
 	"\faway_volumes\x18\f \x03(\tR\vawayVolumes\x12\x1a\n" +
 	"\bwarnings\x18\r \x03(\tR\bwarnings\x126\n" +
-	"\x17incomplete_mirror_count\x18\x0e \x01(\rR\x15incompleteMirrorCount\x1aC\n" +
+	"\x17incomplete_mirror_count\x18\x0e \x01(\rR\x15incompleteMirrorCount\x124\n" +
+	"\x16displaced_volume_count\x18\x0f \x01(\rR\x14displacedVolumeCount\x1aC\n" +
 	"\x15ProtectionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x81\x02\n" +
