@@ -13,7 +13,7 @@ Three nodes of 207 MiB were 70% full with 24 volumes of 9 MiB. East was killed. 
 each survivor rebuilt four of the eight copies that it lacked, and stood at 180 MiB (87%). Then 4 MiB of
 every volume were overwritten, and 28 of the 96 writes failed.
 
-The suspects were retained versions and the pins of open holes. Neither is needed for the fault. A volume
+The suspects were retained versions and the pins of open holes, but the sizes explain the fault without them. A volume
 that is not rebuilt has only its witness, which stores every overwritten block and stops at 91%. The
 rebuild had left those logs 4 points of the 21 that they had before.
 
@@ -70,6 +70,8 @@ Wrong guesses:
 - "Full" first meant that a catch-up was paused. A seal lifts that pause, so the coordinator chose the full standby
   as the candidate, and its fetch filled the store.
 - The relay's pin kept trimmed data on a restarted witness for as long as the standby was full. An unused pin now follows the horizon.
+- Once a trim had restarted the full standby's stream, that standby counted as current, and later trims missed the witness. The
+  witness now keeps the log while the standby is out of space.
 
 ## What remains
 - An `exposed` group whose standby lacks room for both versions waits for space, or for the rebuild.

@@ -99,7 +99,7 @@ func (g *group) scanVersions(task *eventloop.Task, p *peer, span store.Range, cu
 	}
 	scan := e.store.ScanVersions
 	if omitsData && g.owner != nil {
-		scan, result.Protection = e.store.ScanZeroRuns, g.owner.getProtection(e.getTime())
+		scan, result.Protection = e.store.ScanZeroRuns, g.owner.getKnownProtection()
 	}
 	var next store.Cursor
 	err := g.readForCopy(task, func() (err error) {

@@ -81,6 +81,14 @@ func (g *group) unpinRanges(pinnedThrough uint64, protection wire.Protection) er
 	return nil
 }
 
+// getKnownProtection is getProtection, except that it assumes nothing of a standby without a confirmation.
+func (o *owner) getKnownProtection() wire.Protection {
+	if o.standby == nil || !o.standby.hasConfirmation {
+		return wire.Protection_PROTECTION_UNKNOWN
+	}
+	return o.getProtection(o.engine.getTime())
+}
+
 // checkScanIsPinned refuses to serve an unpinned range to a reader that would take it for a whole one.
 func (g *group) checkScanIsPinned(request *wire.SourceRequest) error {
 	if request.AcceptsUnpinnedRange || !g.engine.store.HasUnpinnedRanges(g.id) {

@@ -62,8 +62,8 @@
   rule: A removed follower stays named until its replacement is complete
   edits:
     - file: internal/coordinator/followers.go
-      old: "if n == nil || status.IsStandbyComplete && status.Protection == wire.Protection_PROTECTION_PROTECTED {"
-      new: "if true {"
+      old: "if n == nil || isReplaced &&"
+      new: "if n == nil || (true || isReplaced) &&"
 - name: retired-follower-discards
   rule: A removed follower keeps its ranges
   edits:
