@@ -160,6 +160,91 @@
       old: "\tmirror := findReplica("
       new: "\tif sealedRemoteCount > 0 {\n\t\tchoice.unsealedNodes = nil\n\t}\n\tmirror := findReplica("
 
+# The mirror's full copy.
+- name: restarted-mirror-synchronized
+  rule: A restarted mirror is not synchronized until it reaches the owner's end
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/mirror.go
+      old: " && g.mirror.getEnd() >= target.ownerEnd"
+      new: ""
+- name: mirror-synchronized-without-start
+  rule: A restarted mirror is not synchronized before its owner starts the stream
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/mirror.go
+      old: "target.epoch == g.getEpoch() && target.followerNumber == g.membership.Number &&"
+      new: "true &&"
+- name: mirror-target-is-acknowledged
+  rule: A mirror synchronizes to the owner's last assigned sequence
+  edits:
+    - file: internal/replication/stream.go
+      old: "OwnerEnd: uint64(o.appended)"
+      new: "OwnerEnd: uint64(o.acknowledged)"
+- name: mirror-learner-stays-synchronized
+  rule: A learner that becomes the mirror synchronizes again
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/mirror.go
+      old: "target.state == g.membership.State && "
+      new: ""
+- name: mirror-drops-unconfirmed
+  rule: A mirror short of memory drops only confirmed records
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/mirror_copy.go
+      old: "newStart := m.horizon"
+      new: "newStart := m.getEnd()"
+- name: mirror-evicts-unconfirmed
+  rule: A mirror short of space drops only confirmed records
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/mirror_space.go
+      old: "g.end <= coveredEnd"
+      new: "coveredEnd > 0"
+- name: sealed-mirror-evicts
+  rule: A sealed mirror does not drop its copy for space
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/mirror_space.go
+      old: "coveredEnd && !g.isSealed()"
+      new: "coveredEnd"
+- name: sealed-mirror-follows-record
+  rule: A sealed mirror does not drop its copy for a change of the record
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/mirror_copy.go
+      old: "!record.NeedsMirrorCopy() && !g.isSealed()"
+      new: "!record.NeedsMirrorCopy()"
+- name: mirror-compacts-against-volatile
+  rule: Only a stored record advances a mirror's horizon
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/group.go
+      old: "horizon = min(horizon, g.end); horizon > g.horizon"
+      new: "horizon > g.horizon"
+- name: mirror-closes-hole-against-volatile
+  rule: Only stored records count toward closing a mirror's hole
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/backfill.go
+      old: "g.end < requiredEnd"
+      new: "g.end < requiredEnd && (g.mirror == nil || g.mirror.getEnd() < requiredEnd)"
+- name: fetch-omits-mirror-tail
+  rule: A fetch stores the tail of a mirror
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/fetch.go
+      old: "g.storeMirrorTail()"
+      new: ""
+- name: mirror-tail-unbounded
+  rule: A node bounds the memory of its mirrors
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/mirror.go
+      old: ">= e.options.MaxRetainedBytes &&"
+      new: ">= 100*e.options.MaxRetainedBytes &&"
+
 # The lease.
 - name: no-lease-wait
   rule: Recovery waits until the old owner's leases have expired
