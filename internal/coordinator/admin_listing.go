@@ -65,7 +65,7 @@ func (c *Coordinator) ListVolumes(task *eventloop.Task, request *epochvolv1.List
 
 func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now time.Duration) *epochvolv1.Volume {
 	record, status := g.record, c.getStatus(g, now)
-	standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()
+	standby := c.findListedStandby(record)
 	described := &epochvolv1.Volume{
 		Id: formatVolumeID(record, volume), Name: volume.Name, Uri: c.formatURI(record.Owner.Node, volume.GetExportName()),
 		Region: record.Owner.Region, Node: record.Owner.Node, HomeRegion: record.HomeRegion, Group: record.Name, Tenant: record.Tenant,

@@ -25,7 +25,7 @@ var protectionNames = map[wire.Protection]string{
 // getProtection returns the state that the owner reports, unless a follower that it relies on has lost its store since.
 func (c *Coordinator) getProtection(g *group, status *wire.GroupStatus) wire.Protection {
 	standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
-	if status != nil && !status.IsSealed && c.findStore(standby.GetMember()) == nil {
+	if status != nil && !status.IsSealed && c.findStore(c.findListedStandby(g.record)) == nil {
 		return wire.Protection_PROTECTION_EXPOSED
 	}
 	if standby != nil && status.GetStandbyNumber() != standby.Number {

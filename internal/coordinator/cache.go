@@ -90,6 +90,7 @@ type node struct {
 	roleLoads  [roleCount]load
 	// reservedBytes is the size of the copies whose assignment to the node is being committed.
 	reservedBytes int64
+	promotions    promotionLimiter
 	departures
 	pollState
 	health nodeHealth
@@ -113,6 +114,8 @@ type group struct {
 	isMoveQueued  bool
 	retryTime     time.Duration
 	blockedReason string
+	// promotionRetryTime delays only the promotion of the mirror, and no other recovery.
+	promotionRetryTime time.Duration
 	// completedCandidate is the store that a recovery of this epoch has completed and that waits for its region, or nil.
 	completedCandidate *wire.Member
 	// The times since which the owner has reported the follower as unusable, or 0.

@@ -29,10 +29,13 @@ func (r *recovery) createNextRecord(owner *node, p *placement) *wire.GroupRecord
 	if next.Floor = choice.fork; isRestart {
 		next.Floor = max(r.floor, r.candidate.Horizon)
 	}
-	if owner.record.Name != r.record.Owner.Node {
+	if r.isMirrorPromotion() {
+		next.Floor = r.getPromotionFloor()
+		r.replaceMirror(&edit, owner, p)
+	} else if owner.record.Name != r.record.Owner.Node {
 		r.reassignFollowers(&edit, owner, p)
 	}
-	if r.cause != causeRestart && r.cause != causeMove {
+	if !r.cause.isPlanned() {
 		next.TargetRegion, next.VacatedNode = "", ""
 	} else if next.TargetRegion == owner.region.name {
 		next.TargetRegion = ""
@@ -58,7 +61,7 @@ func (r *recovery) createNextRecord(owner *node, p *placement) *wire.GroupRecord
 	if choice.isOwnerRestored && !choice.isLossless {
 		report.ItemizationNote = describeLostStore(report)
 	}
-	if report.Reason != string(causeRestart) && report.Reason != string(causeMove) {
+	if !recoveryCause(report.Reason).isPlanned() {
 		p.coordinator.addLossBounds(r)
 		next.Reports = append(next.Reports, report)
 	}

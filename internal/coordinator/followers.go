@@ -97,6 +97,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, vacated *no
 		}
 	}
 	c.planOptionalCopy(g, status, &edit, p)
+	c.planStandbyReturn(&edit, p.now)
 	c.planRoles(g, status, &edit, p)
 	c.planReplacement(g, status, &edit, p)
 	p.addMissingFollowers(&edit, owner, replaced)
@@ -123,13 +124,14 @@ func (c *Coordinator) planRemoval(g *group, status *wire.GroupStatus, follower *
 	if follower.Role == wire.Role_ROLE_MIRROR {
 		// No lease or confirmation depends on a mirror, so the record drops a useless one without the owner's help.
 		if n == nil || isLeaving(edit.record, n) && status.IsMirrorReleased || !c.options.Cluster.Replication.Mirror ||
-			status.IsMirrorUnresponsive && (now-g.mirrorFailTime >= mirrorTimeout || now-n.replyTime >= mirrorSilenceTimeout) {
+			status.IsMirrorUnresponsive && c.isMirrorFaulty(g, n, now) {
 			edit.dropFollower(follower.Member.Node)
 			g.mirrorFailTime = 0
 		}
 		return
 	}
-	isRemoved := n == nil
+	isRemoved := n == nil ||
+		follower.Role == wire.Role_ROLE_STANDBY && c.isStandbyBlockingPromotion(edit.record, status, n, now)
 	if n != nil && follower.Role == wire.Role_ROLE_WITNESS && (isLeaving(edit.record, n) || !n.isUp(now)) {
 		isUnneeded := status.IsStandbyCurrent && (status.IsStandbyComplete || !status.IsWitnessNeeded)
 		needsReplacement := isLeaving(edit.record, n) || c.isTimedOut(n, now)

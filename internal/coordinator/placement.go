@@ -240,6 +240,9 @@ func getOtherRemoteRole(role wire.Role) wire.Role {
 func (p *placement) isAwaitingReplacement(record *wire.GroupRecord, r *region, role wire.Role) bool {
 	c := p.coordinator
 	other := c.findStore(record.FindCountedFollower(getOtherRemoteRole(role)).GetMember())
+	if other.isUp(p.now) && !r.isActive() && c.findSuspendedStandby(record, p.now) != nil {
+		return true // Another node of the returning region would need a whole copy.
+	}
 	return other.isUp(p.now) && slices.ContainsFunc(record.Followers, func(follower *wire.Follower) bool {
 		n := c.nodes[follower.Member.Node]
 		return follower.State == wire.FollowerState_FOLLOWER_STATE_REMOVING && follower.Member.Region == r.name &&

@@ -75,6 +75,7 @@ func (c *Coordinator) planChanges(maxGroupCount int) {
 func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Duration) {
 	placement := c.newPlacement(now)
 	var recoveries []*recovery
+	var promotions nodeBatches[*group]
 	var changed []*group
 	var transactions []quorum.Transaction
 	inspections := inspectionPlan{pendingReplicaCounts: pass.pendingReplicaCounts}
@@ -97,6 +98,10 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			}
 			continue
 		}
+		if mirror := c.findPromotionTarget(g, now); mirror != nil {
+			promotions.addItem(mirror, g)
+			continue
+		}
 		status := c.getStatus(g, now)
 		if status == nil {
 			continue
@@ -108,6 +113,7 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			c.moves.waiting, g.isMoveQueued = append(c.moves.waiting, g), true
 		}
 	}
+	c.startPromotions(promotions)
 	// An owner has few partners, so a batch in this order calls few nodes.
 	slices.SortStableFunc(recoveries, func(a, b *recovery) int { return strings.Compare(a.record.Owner.Node, b.record.Owner.Node) })
 	for batch := range slices.Chunk(recoveries, maxRecoveryBatchSize) {

@@ -24,6 +24,11 @@ const (
 	causeNodeLoss   recoveryCause = "node_loss"
 	causeDiskLoss   recoveryCause = "disk_loss"
 	causePromote    recoveryCause = "promote"
+	// causeHandover exchanges the roles of a working owner and its mirror.
+	causeHandover recoveryCause = "handover"
+	// These two promote the mirror without the owner's disk. The second is reported as causeNodeLoss.
+	causeSlowOwner   recoveryCause = "slow_node"
+	causeSilentOwner recoveryCause = "silent_node"
 )
 
 // recovery is one attempt to end one epoch of one group. Failover, owner restart, switchover
@@ -91,7 +96,8 @@ func (c *Coordinator) recoverGroups(task *eventloop.Task, recoveries []*recovery
 }
 
 func (r *recovery) needsFetch() bool {
-	return !r.isPreview && r.candidate.getCompleteEnd() < r.choice.fork
+	// The fetch also makes a mirror's tail durable.
+	return !r.isPreview && (r.isMirrorPromotion() || r.candidate.getCompleteEnd() < r.choice.fork)
 }
 
 // finishRecoveries returns the groups to the planner, and logs the outcomes.
@@ -145,7 +151,7 @@ func (c *Coordinator) checkReachability(r *recovery) error {
 			unreachable = append(unreachable, follower.Member.Node)
 		}
 	}
-	isOwnerReachable := c.findStore(r.record.Owner).isReachable(now)
+	isOwnerReachable := c.findStore(r.record.Owner).isReachable(now) && !r.cause.skipsOwnerSeal()
 	switch {
 	case r.isForced:
 	case len(unreachable) > 0 && (!isOwnerReachable || !hasRemote && c.hasRemoteStore(r.record)):
@@ -195,8 +201,11 @@ func (c *Coordinator) sealReplicas(task *eventloop.Task, recoveries []*recovery)
 			leaseRemaining = max(leaseRemaining, r.choice.leaseRemaining)
 			return false
 		})
-		// The followers are asked again, since only their own clocks decide.
-		task.SleepFor(leaseRemaining)
+		leaseExpiry := c.getTime() + leaseRemaining
+		if pending = c.fenceOldOwners(task, pending, leaseRemaining); len(pending) > 0 {
+			// The followers are asked again, since only their own clocks decide.
+			task.SleepFor(max(0, leaseExpiry-c.getTime()))
+		}
 	}
 }
 
@@ -206,7 +215,7 @@ func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {
 	for _, r := range recoveries {
 		r.replicas, r.hasSentSeals = nil, true
 		for _, name := range r.record.ListNodes() {
-			if n := c.nodes[name]; n.isReachable(now) && (name == r.record.Owner.Node || r.record.FindFollower(name) != nil) {
+			if n := c.nodes[name]; n.isReachable(now) && r.needsSeal(name) {
 				batches.addItem(n, r)
 			}
 		}
@@ -216,12 +225,7 @@ func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {
 		for _, r := range items {
 			request.Records = append(request.Records, r.record)
 		}
-		response, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Seal{Seal: request}}, sealTimeout+recordTimeout*time.Duration(len(items)))
-		if err != nil || len(response.Seals) != len(items) {
-			return // The node counts as unreachable.
-		}
-		n.noteStorePosition(member.StoreId, response.StorePosition)
-		for index, result := range response.Seals {
+		for index, result := range c.callSeal(task, n, request, getSealTimeout(request)) {
 			if result.IsSuperseded || len(result.Ranges) == 0 {
 				items[index].err = errConflict
 			} else {
@@ -231,6 +235,34 @@ func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {
 	})
 }
 
+// needsSeal reports whether the recovery waits for the seal of the node, if that is reachable.
+func (r *recovery) needsSeal(nodeName string) bool {
+	follower := r.record.FindFollower(nodeName)
+	if follower == nil {
+		return nodeName == r.record.Owner.Node && !r.cause.skipsOwnerSeal()
+	}
+	// A complete mirror needs no retired source, which may have been retired for its slow disk.
+	hasCompleteMirror := r.cause == causeHandover || r.cause.skipsOwnerSeal()
+	return !hasCompleteMirror || follower.State != wire.FollowerState_FOLLOWER_STATE_RETIRED
+}
+
+func getSealTimeout(request *wire.SealRequest) time.Duration {
+	return sealTimeout + recordTimeout*time.Duration(len(request.Records))
+}
+
+// callSeal returns one result for each record of request, or nil if n counts as unreachable.
+func (c *Coordinator) callSeal(
+	task *eventloop.Task, n *node, request *wire.SealRequest, timeout time.Duration,
+) []*wire.SealResult {
+	storeID := n.record.StoreId
+	response, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Seal{Seal: request}}, timeout)
+	if err != nil || len(response.Seals) != len(request.Records) {
+		return nil
+	}
+	n.noteStorePosition(storeID, response.StorePosition)
+	return response.Seals
+}
+
 // chooseCandidate decides whether the recovery may go on, and which replica becomes the owner.
 func (c *Coordinator) chooseCandidate(r *recovery) error {
 	record, choice := r.record, &r.choice
@@ -238,20 +270,30 @@ func (c *Coordinator) chooseCandidate(r *recovery) error {
 		return c.createForceError(r, guarantees)
 	}
 	standby := findReplica(r.replicas, record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember())
+	mirror := c.findPromotableMirror(r)
 	switch {
+	case mirror != nil && r.cause.prefersMirror():
+		r.candidate = mirror
+		return nil
+	case r.cause.skipsOwnerSeal():
+		return fmt.Errorf("recovery waits for node %s, since its mirror cannot take over", record.Owner.Node)
 	case r.cause == causeNodeLoss && !choice.isLossless:
 		return c.createNodeWaitError(r)
 	case r.cause == causeMove && standby != nil && choice.intactOwner != nil:
 		r.candidate = standby
 		return nil
-	case (r.cause == causeRestart || r.cause == causeMove) && choice.intactOwner != nil:
+	case r.cause.isPlanned() && choice.intactOwner != nil:
 		r.candidate = choice.intactOwner
 		return nil
-	case r.cause == causeRestart || r.cause == causeMove:
+	case r.cause.isPlanned():
 		if findReplica(r.replicas, record.Owner) == nil {
 			return fmt.Errorf("node %s did not answer the seal", record.Owner.Node)
 		}
 		r.report.Reason = string(causeDiskLoss)
+		if mirror != nil {
+			r.candidate = mirror
+			return nil
+		}
 	}
 	// The remote replica that has least to fetch, which is the standby unless it is still being built. A full node cannot fetch.
 	getRank := func(replica *sealedReplica) uint64 {

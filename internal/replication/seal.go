@@ -18,6 +18,10 @@ type pendingSeal struct {
 // sealGroups seals each record's epoch and describes the replicas, in one step of the loop.
 // The reply waits until the seals, and everything that it describes, are durable.
 func (e *Engine) sealGroups(request *wire.SealRequest, reply func(*wire.NodeResponse)) {
+	if request.IsFence {
+		reply(e.fenceGroups(request.Records))
+		return
+	}
 	now := e.getTime()
 	results := make([]*wire.SealResult, len(request.Records))
 	for index, record := range request.Records {

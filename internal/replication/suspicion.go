@@ -33,6 +33,7 @@ func (g *group) findFollowerPeer(role wire.Role) *peer {
 // prepareFailovers opens the sessions that the standbys of suspected owners would need as owners.
 // That takes the handshakes and the first lease out of the time after a promotion.
 func (e *Engine) prepareFailovers(now time.Duration) {
+	e.preparePromotions(now)
 	isSuspected := func(p *peer) bool { return p.isSuspected(now) }
 	if e.tickCount%offerTickCount != 0 || !slices.ContainsFunc(e.peerList, isSuspected) {
 		return
@@ -42,11 +43,16 @@ func (e *Engine) prepareFailovers(now time.Duration) {
 			continue
 		}
 		if witness := g.findFollowerPeer(wire.Role_ROLE_WITNESS); witness != nil {
-			witness.keepSessionsOpen(now)
-			if witness.sender.link == nil && witness.isReachable(now) {
-				witness.sender.link = witness.openLink(LaneLog)
-			}
+			witness.prepareSessions(now)
 		}
+	}
+}
+
+// prepareSessions keeps the lease session and the log session to p open.
+func (p *peer) prepareSessions(now time.Duration) {
+	p.keepSessionsOpen(now)
+	if p.sender.link == nil && p.isReachable(now) {
+		p.sender.link = p.openLink(LaneLog)
 	}
 }
 

@@ -84,6 +84,8 @@ var administrationActions = []administrationAction{
 		return callWithCopies(s, task, (*coordinator.Coordinator).DeleteSnapshot, request)
 	},
 	(*simulation).runDrill,
+	(*simulation).handOverRandomly,
+	(*simulation).handOverRandomly,
 	(*simulation).reinstallNode,
 	func(s *simulation, task *eventloop.Task, _ *groupModel, volume string) error {
 		return s.verifyVolume(task, volume)

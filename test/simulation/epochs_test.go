@@ -120,6 +120,7 @@ func (s *simulation) checkNewEpoch(g *groupModel, previous *wire.GroupRecord) {
 	e := &epochModel{group: g, number: record.Epoch, record: record, previous: old, log: slices.Clip(old.log[:fork]), acknowledged: fork, promised: min(old.promised, fork)}
 	old.next, old.report, g.epochs = e, report, append(g.epochs, e)
 	s.countRecovery(old)
+	s.checkRecoveryWithinRegion(old, previous)
 
 	lost := old.listLostWrites()
 	switch {
@@ -135,7 +136,7 @@ func (s *simulation) checkNewEpoch(g *groupModel, previous *wire.GroupRecord) {
 		s.reportFailure("the loss of one node ended %s with a possible loss of writes", old)
 	case record.Floor < fork && record.Owner.Region != previous.Owner.Region:
 		s.reportFailure("%s starts in another region with floor %d, below its fork %d", e, record.Floor, fork)
-	case record.Floor > old.getRemoteEnd() && record.Owner.Region == previous.Owner.Region && !old.isVoid():
+	case record.Floor > old.getMaxNextFloor() && record.Owner.Region == previous.Owner.Region && !old.isVoid():
 		s.reportFailure("%s starts with floor %d, and no other region was known to hold more than sequence %d", e, record.Floor, old.getRemoteEnd())
 	}
 	for _, volume := range record.Volumes {

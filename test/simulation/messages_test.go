@@ -104,10 +104,15 @@ func (i *instance) inspectCall(t *term, request *wire.NodeRequest, response *wir
 		i.simulation.countPath("deletion sealed on a follower")
 		return
 	}
+	if request.GetSeal().GetIsFence() {
+		s.checkFences(request.GetSeal().Records)
+		return
+	}
 	for index, result := range response.Seals {
 		if record := request.GetSeal().Records[index]; !result.IsSuperseded && !request.GetSeal().IsPreview {
 			e := s.findEpoch(s.findGroup(record.Id), record.Epoch)
 			e.sealedStores = append(e.sealedStores, request.StoreId)
+			i.observeSealedEnd(e, result)
 			if result.LeaseRemainingNanoseconds > 0 {
 				s.countPath("seal with an unexpired lease")
 			}

@@ -75,6 +75,8 @@ type epochModel struct {
 	followers map[uint64]followerProgress
 	// sealedStores holds the ID of each store that has answered a seal.
 	sealedStores []uint64
+	// sealedRemoteEnd is the highest end with which a store of another region has answered a seal.
+	sealedRemoteEnd uint64
 }
 
 type followerProgress struct {

@@ -90,6 +90,8 @@ func checkInterruptedMove(t *testing.T, loseTarget func(*scenario)) {
 func TestChangesOfLeaderDoNotRestartNodeTimeout(t *testing.T) {
 	runScenario(t, 2, 10*time.Second, func(c *scenario) {
 		const termTime = 10 * time.Second
+		// Without its preview, the mirror is not promoted before node_timeout.
+		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool { return request.GetSeal().GetIsPreview() }
 		c.owner.cutPower()
 		c.beginOutage(c.owner, untilEnd)
 		for elapsed := termTime; elapsed < c.timeouts.NodeTimeout; elapsed += termTime {

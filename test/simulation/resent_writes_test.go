@@ -10,6 +10,7 @@ import (
 	"github.com/epochvol/epochvol/internal/receipt"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/vfs"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 func (c *scenario) connectSession() *clientSession {
@@ -161,6 +162,9 @@ func TestResentWriteIsAnsweredBeforeLaterWrites(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		session := c.loseReplies()[0]
 		c.loseOwnerCalls()
+		c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool {
+			return to == c.owner || request.GetSeal() != nil // The mirror is not promoted.
+		}
 		c.blockSessions(c.isOwnerSession)
 		later := c.submitWrite(session.connection, 0)
 		c.waitUntilTrue("the write has a sequence", func() bool { return later.sequence != 0 })

@@ -1,0 +1,60 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// Without the owner, a recovery must seal every remote follower. A standby in a failed region would
+// therefore block the promotion of the mirror. It is retired until its region returns.
+
+// isStandbyBlockingPromotion reports whether the standby on n is in a failed region, and both the
+// mirror and the witness are current.
+func (c *Coordinator) isStandbyBlockingPromotion(
+	record *wire.GroupRecord, status *wire.GroupStatus, n *node, now time.Duration,
+) bool {
+	if !n.region.isFailed() || !status.IsMirrorComplete || !status.IsServing {
+		return false
+	}
+	witness := c.findStore(record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember())
+	return witness.isUp(now) && time.Duration(status.LagNanoseconds) < maxMoveLag
+}
+
+// findSuspendedStandby returns the node of the last standby of a record that counts none, unless
+// that node has timed out or cannot take the role again. Otherwise it returns nil.
+func (c *Coordinator) findSuspendedStandby(record *wire.GroupRecord, now time.Duration) *node {
+	if record.FindCountedFollower(wire.Role_ROLE_STANDBY) != nil {
+		return nil
+	}
+	witnessRegion := record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetRegion()
+	for _, follower := range slices.Backward(record.Followers) {
+		switch n := c.findStore(follower.Member); {
+		case n == nil || follower.Role != wire.Role_ROLE_STANDBY:
+		case n.region.name == witnessRegion || n.region.name == record.Owner.Region:
+		case !c.isTimedOut(n, now):
+			return n
+		}
+	}
+	return nil
+}
+
+// planStandbyReturn counts a suspended standby again once it is up. It needs only what it missed.
+func (c *Coordinator) planStandbyReturn(edit *recordEdit, now time.Duration) {
+	n := c.findSuspendedStandby(edit.record, now)
+	if !n.isUp(now) || n.region.isFailed() {
+		return
+	}
+	if edit.record.FindFollower(n.record.Name).State == wire.FollowerState_FOLLOWER_STATE_RETIRED {
+		edit.addFollower(n, wire.Role_ROLE_STANDBY)
+	}
+}
+
+// findListedStandby returns the counted standby, or else the suspended one, or else nil.
+func (c *Coordinator) findListedStandby(record *wire.GroupRecord) *wire.Member {
+	if n := c.findSuspendedStandby(record, c.getTime()); n != nil {
+		return n.getMember()
+	}
+	return record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()
+}

@@ -1,0 +1,145 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// The promotion of a mirror is the procedure of recovery.go with a candidate in the owner's region.
+// This file holds the steps that differ. promotion_trigger.go decides when a failure starts one.
+
+// findMirrorCandidate returns the node of the counted mirror if the record gives it a full copy and
+// it could serve now. Otherwise it returns nil.
+func (c *Coordinator) findMirrorCandidate(record *wire.GroupRecord, now time.Duration) *node {
+	mirror := record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+	n := c.findStore(mirror.GetMember())
+	if !mirror.GetHoldsCopy() || !n.isUp(now) || n.status.IsFull {
+		return nil
+	}
+	return n
+}
+
+// findHandoverTarget returns the mirror's node if the owner reports that it can take over with a
+// short pause. Otherwise it returns nil.
+func (c *Coordinator) findHandoverTarget(g *group, now time.Duration) *node {
+	status := c.getStatus(g, now)
+	if g.isBusy || g.isDeleted || status.GetVersion() != g.record.Version {
+		return nil
+	}
+	if !status.IsServing || !status.IsMirrorComplete {
+		return nil
+	}
+	return c.findMirrorCandidate(g.record, now)
+}
+
+// HandOverGroup makes the mirror the owner of the volume or group called name, without pacing.
+// With isOwnerSlow, no step waits for the old owner's disk.
+func (c *Coordinator) HandOverGroup(task *eventloop.Task, name string, isOwnerSlow bool) error {
+	g, err := c.findTarget(name)
+	if err != nil {
+		return err
+	}
+	if c.findHandoverTarget(g, c.getTime()) == nil {
+		return createError(connect.CodeUnavailable, "%s has no mirror that can take over now", name)
+	}
+	cause := causeHandover
+	if isOwnerSlow {
+		cause = causeSlowOwner
+	}
+	r := c.newRecovery(g, cause)
+	c.recoverGroups(task, []*recovery{r})
+	return r.err
+}
+
+// isPlanned reports whether the cause is no failure, and so leaves no report.
+func (cause recoveryCause) isPlanned() bool {
+	return cause == causeRestart || cause == causeMove || cause == causeHandover
+}
+
+// skipsOwnerSeal reports whether the recovery must not wait for the old owner's disk.
+func (cause recoveryCause) skipsOwnerSeal() bool {
+	return cause == causeSilentOwner || cause == causeSlowOwner
+}
+
+// prefersMirror reports whether the group is to leave its owner and stay in its region.
+func (cause recoveryCause) prefersMirror() bool {
+	isOwnerLost := cause == causeNodeLoss || cause == causeDiskLoss
+	return isOwnerLost || cause == causeHandover || cause.skipsOwnerSeal()
+}
+
+// findPromotableMirror returns the sealed mirror if it is complete and its promotion keeps the
+// generation. Otherwise it returns nil.
+func (c *Coordinator) findPromotableMirror(r *recovery) *sealedReplica {
+	if !r.choice.isLossless || c.findMirrorCandidate(r.record, c.getTime()) == nil {
+		return nil
+	}
+	if mirror := r.findMirror(); mirror != nil && mirror.IsMirrorComplete {
+		return mirror
+	}
+	return nil
+}
+
+func (r *recovery) findMirror() *sealedReplica {
+	return findReplica(r.replicas, r.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember())
+}
+
+func (r *recovery) isMirrorPromotion() bool { return r.candidate == r.findMirror() }
+
+// getPromotionFloor returns the highest sequence that another region is known to have held. The
+// mirror's tail beyond it is only in this region. A horizon is an earlier value of `confirmed`,
+// which may come from a follower that is not sealed.
+func (r *recovery) getPromotionFloor() uint64 {
+	floor := r.choice.lastKnownSequence
+	for _, replica := range r.replicas {
+		floor = max(floor, replica.Horizon)
+	}
+	return min(floor, r.choice.fork)
+}
+
+// replaceMirror gives the old owner the role of the promoted mirror. Every remote follower stays,
+// also a lost one: it may have confirmed a synchronous flush that the floor does not cover yet.
+func (r *recovery) replaceMirror(edit *recordEdit, owner *node, p *placement) {
+	edit.dropFollower(owner.record.Name)
+	if oldOwner := p.coordinator.nodes[r.record.Owner.Node]; oldOwner != nil {
+		edit.addFollower(oldOwner, wire.Role_ROLE_MIRROR)
+		follower := edit.record.FindFollower(oldOwner.record.Name)
+		follower.HoldsCopy = true
+		if r.cause != causeHandover || r.choice.intactOwner == nil {
+			follower.State = wire.FollowerState_FOLLOWER_STATE_RETIRED
+		}
+	}
+	p.addMissingFollowers(edit, owner, nil)
+}
+
+// fenceOldOwners asks the old owners that are not sealed to stop in memory, and returns the recoveries
+// that must still wait for a lease. Every remote follower of each recovery is sealed, so no later
+// process of a fenced owner gets a lease for the epoch. A fence says nothing about the owner's store.
+func (c *Coordinator) fenceOldOwners(
+	task *eventloop.Task, recoveries []*recovery, timeout time.Duration,
+) []*recovery {
+	var batches nodeBatches[*recovery]
+	for _, r := range recoveries {
+		if n := c.findStore(r.record.Owner); r.cause.skipsOwnerSeal() && n.hasReplied(c.getTime()) {
+			batches.addItem(n, r)
+		}
+	}
+	isFenced := map[*recovery]bool{}
+	batches.runBatches(task, func(task *eventloop.Task, n *node, items []*recovery) {
+		request := &wire.SealRequest{IsFence: true}
+		for _, r := range items {
+			request.Records = append(request.Records, r.record)
+		}
+		for index, result := range c.callSeal(task, n, request, timeout) {
+			if r := items[index]; !result.IsSuperseded {
+				isFenced[r] = true
+				r.report.SealedUnixNanoseconds = c.getUnixNanoseconds()
+			}
+		}
+	})
+	return slices.DeleteFunc(recoveries, func(r *recovery) bool { return isFenced[r] })
+}

@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// The model's checks of a recovery within the region.
+
+func (s *simulation) handOverVolume(task *eventloop.Task, volume string, isOwnerSlow bool) error {
+	type message = *wrapperspb.StringValue
+	method := func(c *coordinator.Coordinator, task *eventloop.Task, name message) (message, error) {
+		return name, c.HandOverGroup(task, name.Value, isOwnerSlow)
+	}
+	_, err := callAdmin(s, task, method, wrapperspb.String(volume))
+	return err
+}
+
+func (s *simulation) handOverRandomly(task *eventloop.Task, _ *groupModel, volume string) error {
+	return s.handOverVolume(task, volume, s.hasChance(50))
+}
+
+// listRemoteFollowers returns the followers whose confirmations the floor may not cover.
+func listRemoteFollowers(record *wire.GroupRecord) []*wire.Follower {
+	return slices.DeleteFunc(slices.Clone(record.Followers), func(follower *wire.Follower) bool {
+		return follower.Role == wire.Role_ROLE_MIRROR || follower.State > wire.FollowerState_FOLLOWER_STATE_REMOVING
+	})
+}
+
+func (s *simulation) checkFences(records []*wire.GroupRecord) {
+	s.countPath("owner fenced in memory")
+	for _, record := range records {
+		e := s.findEpoch(s.findGroup(record.Id), record.Epoch)
+		for _, follower := range listRemoteFollowers(record) {
+			if !slices.Contains(e.sealedStores, follower.Member.StoreId) {
+				s.reportFailure("the owner of %s was fenced before follower %s was sealed", e, follower.Member.Node)
+			}
+		}
+	}
+	s.triggerFault()
+}
+
+func (i *instance) observeSealedEnd(e *epochModel, result *wire.SealResult) {
+	if regionNames[i.node.region] != e.record.Owner.Region {
+		end := result.Ranges[len(result.Ranges)-1].End
+		e.sealedRemoteEnd = max(e.sealedRemoteEnd, end)
+	}
+}
+
+// getMaxNextFloor bounds the floor after a recovery within the region. Only the promotion of the
+// mirror also counts what a remote follower has reported in a seal and in no confirmation.
+func (e *epochModel) getMaxNextFloor() uint64 {
+	if e.next.record.Owner.Node == e.record.Owner.Node {
+		return e.getRemoteEnd()
+	}
+	return max(e.getRemoteEnd(), e.sealedRemoteEnd)
+}
+
+// checkRecoveryWithinRegion checks the record that ends old, whose last record was previous.
+func (s *simulation) checkRecoveryWithinRegion(old *epochModel, previous *wire.GroupRecord) {
+	record := old.next.record
+	if record.Owner.Region != previous.Owner.Region || old.isVoid() {
+		return
+	}
+	for _, follower := range listRemoteFollowers(previous) {
+		if !proto.Equal(follower, record.FindFollower(follower.Member.Node)) {
+			s.reportFailure("%s changes remote follower %s", old.next, follower.Member.Node)
+		}
+	}
+	if record.Floor < previous.Floor {
+		s.reportFailure("%s lowers the floor from %d to %d", old.next, previous.Floor, record.Floor)
+	}
+	if record.Owner.Node == previous.Owner.Node {
+		return
+	}
+	reason := "handover"
+	if old.report != nil {
+		reason = old.report.Reason
+	}
+	s.countPath("mirror promoted: " + reason)
+	mirror := previous.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember()
+	if !proto.Equal(record.Owner, mirror) || old.report.GetIsLossPossible() {
+		s.reportFailure("%s is no lossless promotion of the counted mirror: %v", old.next, old.report)
+	}
+	if i := s.findNode(record.Owner.Node).instance; i != nil && i.isOwner(old.next) {
+		i.checkDurability(old, record.GetFork(), "inherited")
+	}
+}
