@@ -22,7 +22,7 @@ func (c *Coordinator) describeMirrorCopies(response *epochvolv1.GetStatusRespons
 		if !g.record.NeedsMirrorCopy() || len(home.nodes) < 2 {
 			continue
 		}
-		mirrorBytes[home] += g.load.dataBytes
+		mirrorBytes[home] += c.getGroupLoad(g).DataBytes
 		if !c.isMirrorComplete(g, c.getStatus(g, now), now) {
 			response.IncompleteMirrorCount += uint32(len(g.record.Volumes))
 		}
@@ -31,7 +31,7 @@ func (c *Coordinator) describeMirrorCopies(response *epochvolv1.GetStatusRespons
 		requiredBytes := uint64(mirrorBytes[r])
 		var capacityBytes uint64
 		for _, n := range r.nodes {
-			requiredBytes += uint64(n.getAssignedBytes())
+			requiredBytes += uint64(c.fleet.GetAssignedBytes(n.record.Name))
 			if !n.record.IsDraining {
 				capacityBytes += n.record.CapacityBytes
 			}

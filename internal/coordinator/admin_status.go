@@ -197,7 +197,7 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 		if n.status.GetIsFull() {
 			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s is full: its standbys take no more data, and "+
 				"its volumes refuse writes, or soon will, until data is trimmed or deleted", n.record.Name))
-		} else if float64(n.status.GetLiveBytes()) > capacity.CopyStartLimit.GetFraction()*n.getCapacity() {
+		} else if float64(n.status.GetLiveBytes()) > capacity.CopyStartLimit.GetFraction()*float64(n.status.GetCapacityBytes()) {
 			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s is nearly full: it takes no new standby, and the volumes whose witness it is "+
 				"may refuse writes while their standby is unreachable", n.record.Name))
 		}

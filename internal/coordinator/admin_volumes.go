@@ -112,7 +112,7 @@ func (c *Coordinator) CreateVolumes(task *eventloop.Task, request *epochvolv1.Cr
 }
 
 // planCreation returns the transaction that adds the volumes to one new or existing group.
-func (c *Coordinator) planCreation(request *epochvolv1.CreateVolumesRequest, names []string, p *placement) (transaction quorum.Transaction, err error) {
+func (c *Coordinator) planCreation(request *epochvolv1.CreateVolumesRequest, names []string, p *placementBatch) (transaction quorum.Transaction, err error) {
 	var next *wire.GroupRecord
 	if g := c.findByName(quorum.TableGroupNames, request.Group); g != nil {
 		next = proto.CloneOf(g.record)
@@ -150,7 +150,7 @@ func (c *Coordinator) planCreation(request *epochvolv1.CreateVolumesRequest, nam
 }
 
 // placeGroup returns the first record of a group, without volumes.
-func (c *Coordinator) placeGroup(request *epochvolv1.CreateVolumesRequest, p *placement) (*wire.GroupRecord, error) {
+func (c *Coordinator) placeGroup(request *epochvolv1.CreateVolumesRequest, p *placementBatch) (*wire.GroupRecord, error) {
 	home, err := c.findActiveRegion(request.Region)
 	if err != nil {
 		return nil, err
@@ -187,7 +187,7 @@ func (c *Coordinator) placeGroup(request *epochvolv1.CreateVolumesRequest, p *pl
 	return edit.record, nil
 }
 
-func createPlacementError(regions []*region, p *placement) error {
+func createPlacementError(regions []*region, p *placementBatch) error {
 	var names []string
 	for _, r := range regions {
 		names = append(names, r.name)

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/epochvol/epochvol/internal/coordinator/placement"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -41,17 +42,11 @@ type cache struct {
 	keyRevisions map[string]int64
 	// queuedDeletions are the marked groups for which no task runs yet.
 	queuedDeletions []*deletion
-	// pairCounts holds how many groups each pair of nodes shares.
-	pairCounts   map[nodePair]int
-	totalLoad    load
+	// fleet holds the load of each node and group.
+	fleet        *placement.Fleet
 	clientLosses clientLossTable
 	// summary is nil after any change but that of a floor, or that of a group while moves wait: they change groups all the time.
 	summary *clusterSummary
-}
-
-type nodePair struct {
-	owner, follower string
-	role            wire.Role
 }
 
 type nameEntry struct {
@@ -64,34 +59,26 @@ type region struct {
 	state    wire.RegionState
 	revision int64
 	// changeTime is when this coordinator saw the state change.
-	changeTime time.Duration
-	nodes      []*node // Sorted by name.
-	// standbyLoads holds, by region, the groups that are owned here and have their standby there.
-	standbyLoads        map[string]load
+	changeTime          time.Duration
+	nodes               []*node // Sorted by name.
 	pendingReplicaCount int
 	isBusy              bool
 }
 
 // Indexes of node.roleCounts, after the values of wire.Role.
 const (
-	roleOwner = wire.Role_ROLE_MIRROR + 1
-	roleCount = roleOwner + 1
+	roleOwner = placement.RoleOwner
+	roleCount = placement.RoleCount
 )
 
 type node struct {
-	record   *wire.NodeRecord
-	revision int64
-	region   *region
-	// index is the node's position in region.nodes.
-	index     int
+	record    *wire.NodeRecord
+	revision  int64
+	region    *region
 	isRemoved bool
-	// roleCounts includes the followers that are being removed, and roleLoads only the roles that stay.
+	// roleCounts includes the followers that are being removed.
 	roleCounts [roleCount]int
-	roleLoads  [roleCount]load
-	// reservedBytes is the size of the copies whose assignment to the node is being committed.
-	reservedBytes int64
-	promotions    promotionLimiter
-	departures
+	promotions promotionLimiter
 	pollState
 	health nodeHealth
 }
@@ -106,8 +93,7 @@ type group struct {
 	// status is the owner's last report, of any version of the record.
 	status     *wire.GroupStatus
 	statusTime time.Duration
-	loadMeter
-	deletion deletionState
+	deletion   deletionState
 
 	// isBusy excludes the planner while a task changes the group.
 	isBusy        bool
@@ -136,11 +122,11 @@ type group struct {
 func newCache(regionNames []string) cache {
 	c := cache{
 		regions: map[string]*region{}, nodes: map[string]*node{}, groups: map[uint64]*group{},
-		names: map[string]nameEntry{}, keyRevisions: map[string]int64{}, pairCounts: map[nodePair]int{},
+		names: map[string]nameEntry{}, keyRevisions: map[string]int64{}, fleet: placement.NewFleet(regionNames),
 		requests: requestTable{},
 	}
 	for _, name := range regionNames {
-		c.regions[name] = &region{name: name, standbyLoads: map[string]load{}}
+		c.regions[name] = &region{name: name}
 		c.regionList = append(c.regionList, c.regions[name])
 	}
 	return c
@@ -290,6 +276,7 @@ func (c *Coordinator) applyNode(name string, event quorum.Event) error {
 			n.storePosition = 0
 		}
 		n.record, n.revision = record, event.Revision
+		c.fleet.SetNodes(c.listNodeRecords())
 		return nil
 	default:
 		n = &node{record: record, revision: event.Revision, region: c.regions[record.Region], pollState: newPollState(c.getTime())}
@@ -305,9 +292,18 @@ func (c *Coordinator) applyNode(name string, event quorum.Event) error {
 		r.nodes = nil
 	}
 	for _, listed := range c.nodeList {
-		listed.index, listed.region.nodes = len(listed.region.nodes), append(listed.region.nodes, listed)
+		listed.region.nodes = append(listed.region.nodes, listed)
 	}
+	c.fleet.SetNodes(c.listNodeRecords())
 	return nil
+}
+
+// listNodeRecords returns the record of each node, sorted by name.
+func (c *cache) listNodeRecords() (records []*wire.NodeRecord) {
+	for _, n := range c.nodeList {
+		records = append(records, n.record)
+	}
+	return records
 }
 
 func (c *Coordinator) applyFloors(name string, event quorum.Event) error {
@@ -343,7 +339,7 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 	case g != nil:
 		c.indexGroup(g, -1)
 	case !event.IsDelete:
-		g = &group{loadMeter: loadMeter{load: load{groupCount: 1}}}
+		g = &group{}
 		c.groups[id], c.groupList = g, nil
 	default:
 		return nil
@@ -351,10 +347,11 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 	if event.IsDelete {
 		g.isDeleted, c.groupList = true, nil
 		delete(c.groups, id)
+		c.fleet.DeleteGroup(id)
 		return nil
 	}
 	if record.Epoch != g.record.GetEpoch() {
-		g.floor, g.status, g.lastMeasurement, g.standbyFailTime, g.mirrorFailTime = 0, nil, nil, 0, 0
+		g.floor, g.status, g.standbyFailTime, g.mirrorFailTime = 0, nil, 0, 0
 		g.blockedReason, g.completedCandidate = "", nil
 	}
 	if !slices.EqualFunc(record.Volumes, g.record.GetVolumes(), func(a, b *wire.VolumeRecord) bool { return proto.Equal(a, b) }) {
@@ -367,6 +364,7 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 	record.Revision = event.Revision
 	g.record, g.floor = record, max(g.floor, record.Floor)
 	c.indexGroup(g, 1)
+	c.fleet.SetGroup(record)
 	c.queueDeletion(g)
 	return nil
 }
@@ -384,7 +382,6 @@ func (c *Coordinator) indexGroup(g *group, delta int) {
 		}
 		if follower := record.FindFollower(name); follower != nil {
 			n.roleCounts[follower.Role] += delta
-			c.pairCounts[nodePair{record.Owner.Node, name, follower.Role}] += delta
 		} else if name == record.Owner.Node {
 			n.roleCounts[roleOwner] += delta
 			if n.ownedGroups[record.Id] = g; delta < 0 {
@@ -392,7 +389,6 @@ func (c *Coordinator) indexGroup(g *group, delta int) {
 			}
 		}
 	}
-	c.indexLoad(record, g.load.multiplyBy(int64(delta)))
 }
 
 // findStore returns the node of member, or nil if that store no longer exists.

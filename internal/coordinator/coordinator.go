@@ -5,8 +5,8 @@
 //
 // A failover passes through poll.go (what the nodes observe), regions.go (failure detection), planner.go
 // (which groups), recovery.go (seal, fetch, commit), fork.go (what survives) and epoch.go (the new record).
-// Placement is load.go (what each group and node carries), capacity.go (what fits), placement.go (which node),
-// balance.go (which replicas leave a node), followers.go and standbys.go (their replacement) and
+// The package placement chooses nodes. Its choices enter the records in placement.go (new followers),
+// balance.go (replicas that leave a node), followers.go and standbys.go (their replacement) and
 // moves.go (the pace of planned moves).
 package coordinator
 
@@ -70,7 +70,6 @@ type Coordinator struct {
 	isRebuildRunning bool
 	pass             *planPass
 	moves            moveQueue
-	balance          balanceState
 	uploads          uploadQueue
 	recoveryCount    uint64
 

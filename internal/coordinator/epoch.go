@@ -14,7 +14,7 @@ const (
 )
 
 // createNextRecord returns the record of the epoch that owner begins at the chosen fork, and completes r.report.
-func (r *recovery) createNextRecord(owner *node, p *placement) *wire.GroupRecord {
+func (r *recovery) createNextRecord(owner *node, p *placementBatch) *wire.GroupRecord {
 	edit := recordEdit{record: r.record}
 	next, choice := edit.editRecord(), &r.choice
 	next.Epoch, next.MinNextEpoch = max(next.Epoch+1, next.MinNextEpoch), 0
@@ -71,7 +71,7 @@ func (r *recovery) createNextRecord(owner *node, p *placement) *wire.GroupRecord
 
 // reassignFollowers makes the old owner the standby, whose copy needs only what changes from now on. The follower in
 // the third region is the witness. Every other replica stays as a source until the standby is complete.
-func (r *recovery) reassignFollowers(edit *recordEdit, owner *node, p *placement) {
+func (r *recovery) reassignFollowers(edit *recordEdit, owner *node, p *placementBatch) {
 	c, oldOwner := p.coordinator, r.record.Owner
 	edit.dropFollower(owner.record.Name)
 	for _, follower := range slices.Clone(edit.record.Followers) {

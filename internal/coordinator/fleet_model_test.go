@@ -13,6 +13,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/coordinator/placement"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -111,7 +112,7 @@ func (l *modelLoop) runFor(duration time.Duration) {
 }
 
 type modelVolume struct {
-	load load
+	load placement.Load
 	// pauseTime is when the owner was sealed, or 0 once the next owner has its record.
 	pauseTime, serveTime time.Duration
 	epoch, sealedEpoch   uint64
@@ -143,7 +144,7 @@ type modelNode struct {
 // modelPause is one interval in which a move kept a volume from serving.
 type modelPause struct {
 	start, end time.Duration
-	load       load
+	load       placement.Load
 }
 
 type fleetModel struct {
@@ -283,7 +284,7 @@ func (m *fleetModel) synchronizeNode(n *modelNode, request *wire.SynchronizeRequ
 	if request.IncludeGroups {
 		ids, n.liveBytes = slices.Collect(maps.Keys(n.copies)), 0
 		for _, held := range n.copies {
-			n.liveBytes += held.volume.load.dataBytes
+			n.liveBytes += held.volume.load.DataBytes
 		}
 	}
 	for _, id := range ids {
@@ -309,7 +310,7 @@ func (m *fleetModel) describeGroup(record *wire.GroupRecord, v *modelVolume) *wi
 	status := &wire.GroupStatus{
 		Id: record.Id, Epoch: record.Epoch, Version: record.Version, IsSealed: v.sealedEpoch == record.Epoch, StandbyNumber: v.standbyNumber,
 		IsServing: v.sealedEpoch != record.Epoch && m.now >= v.serveTime, IsStandbyCurrent: isCurrent, IsStandbyComplete: m.now-v.standbyTime >= modelBackfillTime,
-		Load: &wire.GroupLoad{DataBytes: uint64(v.load.dataBytes), LogBytes: uint64(v.load.writeBytesPerSecond) * uint64(second/time.Second), MonotonicNanoseconds: int64(second)},
+		Load: &wire.GroupLoad{DataBytes: uint64(v.load.DataBytes), LogBytes: uint64(v.load.WriteBytesPerSecond) * uint64(second/time.Second), MonotonicNanoseconds: int64(second)},
 	}
 	status.LearnerNumber, status.IsLearnerReady = v.learnerNumber, v.learnerNumber != 0 && m.now-v.learnerTime >= modelBackfillTime
 	status.IsMirrorReleased = record.VacatedNode != ""
@@ -349,7 +350,7 @@ func runModelCommand[Request, Response any](m *fleetModel, method func(*Coordina
 }
 
 // createVolumes creates one volume in region for each of loads.
-func (m *fleetModel) createVolumes(region string, loads []load) {
+func (m *fleetModel) createVolumes(region string, loads []placement.Load) {
 	for batch := range slices.Chunk(loads, maxRequestNameCount) {
 		request := &epochvolv1.CreateVolumesRequest{Region: region, SizeBytes: 200 << 30}
 		for _, volumeLoad := range batch {

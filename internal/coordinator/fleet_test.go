@@ -10,22 +10,23 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/coordinator/placement"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // createSkewedLoads returns loads with the given means. Write rates follow Zipf's law among each 167 volumes, so that the
 // busiest has 16 times the mean, and sizes are exponentially distributed.
-func createSkewedLoads(random *rand.Rand, count int, meanBytes, meanBytesPerSecond float64) []load {
+func createSkewedLoads(random *rand.Rand, count int, meanBytes, meanBytesPerSecond float64) []placement.Load {
 	const rankCount, exponent = 167, 0.75
 	var weightSum float64
 	for rank := range rankCount {
 		weightSum += math.Pow(float64(rank+1), -exponent)
 	}
-	loads := make([]load, count)
+	loads := make([]placement.Load, count)
 	for index := range loads {
 		weight := math.Pow(float64(random.IntN(rankCount)+1), -exponent) * rankCount / weightSum
-		loads[index] = load{groupCount: 1, dataBytes: int64(meanBytes * random.ExpFloat64()), writeBytesPerSecond: int64(meanBytesPerSecond * weight)}
+		loads[index] = placement.Load{GroupCount: 1, DataBytes: int64(meanBytes * random.ExpFloat64()), WriteBytesPerSecond: int64(meanBytesPerSecond * weight)}
 	}
 	return loads
 }
@@ -38,15 +39,15 @@ type fleetSpread struct {
 
 // measureSpread counts the writes of a witness whose standby is down, and no mirror.
 func (m *fleetModel) measureSpread() (spread fleetSpread) {
-	loads, peers := map[string]load{}, map[string]map[string]bool{}
+	loads, peers := map[string]placement.Load{}, map[string]map[string]bool{}
 	for _, g := range m.coordinator.listGroups() {
 		owner, standby := g.record.Owner.Node, g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).Member.Node
-		volumeLoad, witnessLoad := m.volumes[g.record.Volumes[0].Name].load, load{groupCount: 1}
+		volumeLoad, witnessLoad := m.volumes[g.record.Volumes[0].Name].load, placement.Load{GroupCount: 1}
 		if m.nodes[standby].downTime != 0 {
-			witnessLoad.writeBytesPerSecond = volumeLoad.writeBytesPerSecond
+			witnessLoad.WriteBytesPerSecond = volumeLoad.WriteBytesPerSecond
 		}
 		witness := g.record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetNode()
-		loads[owner], loads[standby], loads[witness] = loads[owner].addLoad(volumeLoad), loads[standby].addLoad(volumeLoad), loads[witness].addLoad(witnessLoad)
+		loads[owner], loads[standby], loads[witness] = loads[owner].AddLoad(volumeLoad), loads[standby].AddLoad(volumeLoad), loads[witness].AddLoad(witnessLoad)
 		if peers[owner] == nil {
 			peers[owner] = map[string]bool{}
 		}
@@ -55,18 +56,18 @@ func (m *fleetModel) measureSpread() (spread fleetSpread) {
 		}
 		spread.maxPeerCount = max(spread.maxPeerCount, len(peers[owner]))
 	}
-	var sum, highest load
+	var sum, highest placement.Load
 	nodeCount := 0.0
 	for name, n := range m.nodes {
 		if l := loads[name]; n.downTime == 0 {
-			sum, nodeCount = sum.addLoad(l), nodeCount+1
-			highest.groupCount, highest.dataBytes = max(highest.groupCount, l.groupCount), max(highest.dataBytes, l.dataBytes)
-			highest.writeBytesPerSecond = max(highest.writeBytesPerSecond, l.writeBytesPerSecond)
+			sum, nodeCount = sum.AddLoad(l), nodeCount+1
+			highest.GroupCount, highest.DataBytes = max(highest.GroupCount, l.GroupCount), max(highest.DataBytes, l.DataBytes)
+			highest.WriteBytesPerSecond = max(highest.WriteBytesPerSecond, l.WriteBytesPerSecond)
 		}
 	}
-	spread.replicaCount = float64(highest.groupCount) * nodeCount / float64(sum.groupCount)
-	spread.dataBytes = float64(highest.dataBytes) * nodeCount / float64(sum.dataBytes)
-	spread.writeRate = float64(highest.writeBytesPerSecond) * nodeCount / float64(sum.writeBytesPerSecond)
+	spread.replicaCount = float64(highest.GroupCount) * nodeCount / float64(sum.GroupCount)
+	spread.dataBytes = float64(highest.DataBytes) * nodeCount / float64(sum.DataBytes)
+	spread.writeRate = float64(highest.WriteBytesPerSecond) * nodeCount / float64(sum.WriteBytesPerSecond)
 	return spread
 }
 
@@ -122,12 +123,12 @@ func (m *fleetModel) expectNoChange() {
 func TestOverfullNodeShedsStandbysToFewPeers(t *testing.T) {
 	t.Parallel()
 	m := newFleetModel(t, 8)
-	m.createVolumes("east", slices.Repeat([]load{{dataBytes: modelCapacityBytes / 100}}, 320))
+	m.createVolumes("east", slices.Repeat([]placement.Load{{DataBytes: modelCapacityBytes / 100}}, 320))
 	m.runFor(5 * time.Second)
 	overfull := m.coordinator.nodes[formatModelNode("west", 0)]
 	for _, g := range overfull.groups {
-		if role, _ := findRole(g.record, overfull); role == wire.Role_ROLE_STANDBY {
-			m.volumes[g.record.Volumes[0].Name].load.dataBytes = modelCapacityBytes * 9 / 10 / int64(overfull.roleCounts[role])
+		if role, _ := placement.FindRole(g.record, overfull.record.Name); role == wire.Role_ROLE_STANDBY {
+			m.volumes[g.record.Volumes[0].Name].load.DataBytes = modelCapacityBytes * 9 / 10 / int64(overfull.roleCounts[role])
 		}
 	}
 	// Two owners hold those volumes too, and must not fill up.
@@ -136,12 +137,18 @@ func TestOverfullNodeShedsStandbysToFewPeers(t *testing.T) {
 	}
 	m.runFor(3 * time.Second)
 	m.waitUntil("the node is within the limit", func() bool {
-		if count := overfull.departing.groupCount; count > maxDepartureCount {
-			t.Fatalf("%d copies leave at once, expected at most %d", count, maxDepartureCount)
+		count := 0
+		for _, g := range overfull.groups {
+			if role, _ := placement.FindRole(g.record, overfull.record.Name); g.record.VacatedNode == overfull.record.Name && placement.RequiresCopy(role) {
+				count++
+			}
+		}
+		if count > placement.MaxDepartureCount {
+			t.Fatalf("%d copies leave at once, expected at most %d", count, placement.MaxDepartureCount)
 		}
 		return float64(overfull.status.LiveBytes) <= (capacity.PlacementLimit+capacity.RebalancingMargin).GetFraction()*modelCapacityBytes
 	})
-	m.runFor(2 * releaseTimeout)
+	m.runFor(2 * placement.ReleaseTimeout)
 	m.expectNoChange()
 	minFillLimit := capacity.PlacementLimit.GetFraction()
 	if fill := float64(overfull.status.LiveBytes) / modelCapacityBytes; fill < minFillLimit-0.1 {
@@ -159,7 +166,7 @@ func TestDrainMovesOnlyTheStandbysThatFit(t *testing.T) {
 	for _, n := range m.listNodes("east") {
 		n.capacityBytes *= 4
 	}
-	m.createVolumes("east", slices.Repeat([]load{{dataBytes: modelCapacityBytes / 100}}, 240))
+	m.createVolumes("east", slices.Repeat([]placement.Load{{DataBytes: modelCapacityBytes / 100}}, 240))
 	m.runFor(5 * time.Second)
 	m.commitTime = time.Second
 	drained, other := m.listNodes("west")[0], m.listNodes("west")[1]
@@ -184,7 +191,7 @@ func TestMirrorsReturnToAPartnerThatWasAway(t *testing.T) {
 	away := m.listNodes("east")[1]
 	away.downTime = m.now
 	m.runFor(5 * time.Second)
-	m.createVolumes("east", make([]load, 120))
+	m.createVolumes("east", make([]placement.Load, 120))
 	away.downTime = 0
 	m.runFor(10 * time.Second)
 	m.expectNoChange()
@@ -208,10 +215,10 @@ func TestOwnerWithoutStatusGetsNoMirror(t *testing.T) {
 func TestBusyNodeGetsFewerNewVolumes(t *testing.T) {
 	t.Parallel()
 	m := newFleetModel(t, 2)
-	m.createVolumes("east", []load{{writeBytesPerSecond: 100 << 20}, {}, {}, {}})
+	m.createVolumes("east", []placement.Load{{WriteBytesPerSecond: 100 << 20}, {}, {}, {}})
 	m.runFor(5 * time.Second)
 	busy, _, _ := m.coordinator.findVolume("volume-0")
-	m.createVolumes("east", make([]load, 2))
+	m.createVolumes("east", make([]placement.Load, 2))
 	for _, name := range []string{"volume-4", "volume-5"} {
 		g, _, _ := m.coordinator.findVolume(name)
 		standby, busyStandby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).Member, busy.record.FindCountedFollower(wire.Role_ROLE_STANDBY).Member
@@ -225,7 +232,7 @@ func TestBusyNodeGetsFewerNewVolumes(t *testing.T) {
 func TestIdleVolumesMoveFewAtOnceOnEachNode(t *testing.T) {
 	t.Parallel()
 	m := newFleetModel(t, 1)
-	m.createVolumes("east", make([]load, 200))
+	m.createVolumes("east", make([]placement.Load, 200))
 	m.runFor(5 * time.Second)
 	m.loseRegion("east")
 	m.restoreRegion("east", 0)
@@ -244,14 +251,14 @@ func TestIdleVolumesMoveFewAtOnceOnEachNode(t *testing.T) {
 func (m *fleetModel) measurePauses() (maxShare float64, longest time.Duration) {
 	var totalRate float64
 	for _, v := range m.volumes {
-		totalRate += float64(v.load.writeBytesPerSecond)
+		totalRate += float64(v.load.WriteBytesPerSecond)
 	}
 	shares := map[time.Duration]float64{}
 	for _, pause := range m.pauses {
 		longest = max(longest, pause.end-pause.start)
 		for second := pause.start.Truncate(time.Second); second < pause.end; second += time.Second {
 			overlap := min(pause.end, second+time.Second) - max(pause.start, second)
-			shares[second] += overlap.Seconds() * float64(pause.load.writeBytesPerSecond) / totalRate
+			shares[second] += overlap.Seconds() * float64(pause.load.WriteBytesPerSecond) / totalRate
 			maxShare = max(maxShare, shares[second])
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/epochvol/epochvol/internal/coordinator/placement"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -15,7 +16,7 @@ const (
 	// A mirror that its owner cannot use is dropped after mirrorTimeout, or at once if it is silent here too.
 	// Until then writes wait for a remote follower.
 	mirrorTimeout        = 2 * time.Second
-	mirrorSilenceTimeout = 3 * pollInterval
+	mirrorSilenceTimeout = placement.MirrorSilenceTimeout
 )
 
 // recordEdit changes a copy of a record, which it makes only if something changes.
@@ -60,7 +61,7 @@ func (e *recordEdit) addMember(member *wire.Member, role wire.Role) {
 
 // planRecord returns the next record of a group whose owner is reachable, or nil if it needs no change.
 // vacated is a node that the group should begin to leave, or nil.
-func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, vacated *node, p *placement) *wire.GroupRecord {
+func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, vacated *node, p *placementBatch) *wire.GroupRecord {
 	// The owner's report describes the followers of the version that it has read.
 	if status.Version != g.record.Version {
 		return nil
@@ -119,7 +120,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, vacated *no
 }
 
 // planRemoval begins to remove a counted follower whose store is lost, and a witness or mirror that is gone or that the group is leaving.
-func (c *Coordinator) planRemoval(g *group, status *wire.GroupStatus, follower *wire.Follower, edit *recordEdit, p *placement) {
+func (c *Coordinator) planRemoval(g *group, status *wire.GroupStatus, follower *wire.Follower, edit *recordEdit, p *placementBatch) {
 	n, now := c.findStore(follower.Member), p.now
 	if follower.Role == wire.Role_ROLE_MIRROR {
 		// No lease or confirmation depends on a mirror, so the record drops a useless one without the owner's help.

@@ -41,7 +41,7 @@ func (c *Coordinator) planMirrorCopies(edit *recordEdit, status *wire.GroupStatu
 func (c *Coordinator) reserveMirrorSpace(n *node, record *wire.GroupRecord, now time.Duration) bool {
 	var sizeBytes int64
 	if g := c.groups[record.Id]; g != nil {
-		if sizeBytes = g.load.dataBytes; g.load.measuredCount == 0 {
+		if sizeBytes = c.getGroupLoad(g).DataBytes; c.getGroupLoad(g).MeasuredCount == 0 {
 			return false
 		}
 	}
@@ -49,7 +49,7 @@ func (c *Coordinator) reserveMirrorSpace(n *node, record *wire.GroupRecord, now 
 		return false
 	}
 	assignedBytes := c.sumMirrorCopyBytes(n, now)
-	otherBytes := max(int64(n.status.LiveBytes), n.getAssignedBytes())
+	otherBytes := max(int64(n.status.LiveBytes), c.fleet.GetAssignedBytes(n.record.Name))
 	mirrorBytes := max(int64(n.status.MirrorCopyBytes), assignedBytes+sizeBytes)
 	if uint64(otherBytes+mirrorBytes) > capacity.PlacementLimit.GetBytes(n.status.CapacityBytes) {
 		return false
@@ -69,7 +69,7 @@ func (c *Coordinator) sumMirrorCopyBytes(n *node, now time.Duration) int64 {
 	}
 	for _, g := range n.groups {
 		if g.record.FindFollower(n.record.Name).GetHoldsCopy() {
-			sum += g.load.dataBytes
+			sum += c.getGroupLoad(g).DataBytes
 		}
 	}
 	c.mirrorSpace.assignedBytes[n] = sum

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/coordinator/placement"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -102,11 +103,11 @@ func (c *Coordinator) admitMoves(now time.Duration) (batches nodeBatches[*recove
 	q.paused = slices.DeleteFunc(q.paused, func(paused pausedGroup) bool {
 		return !paused.isBusy && (paused.status.GetIsServing() || now >= paused.deadline)
 	})
-	_, meanRate := c.totalLoad.computeMeans()
-	rateBudget := max(meanRate*max(maxPausedWriteShare*float64(c.totalLoad.groupCount), minPausedGroupCount), minUnitBytesPerSecond)
+	_, meanRate := c.fleet.GetTotalLoad().ComputeMeans()
+	rateBudget := max(meanRate*max(maxPausedWriteShare*float64(c.fleet.GetTotalLoad().GroupCount), minPausedGroupCount), placement.MinUnitBytesPerSecond)
 	pausedCounts := map[string]int{}
 	countPause := func(paused pausedGroup) {
-		rateBudget -= float64(paused.load.writeBytesPerSecond)
+		rateBudget -= float64(c.getGroupLoad(paused.group).WriteBytesPerSecond)
 		pausedCounts[paused.nodeNames[0]]++
 		pausedCounts[paused.nodeNames[1]]++
 	}

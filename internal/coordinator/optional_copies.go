@@ -11,7 +11,7 @@ import (
 // the record keeps every retired follower, and the new standby's node may evict what it has copied.
 
 // isAway reports whether follower, which may be nil, has its data and is out of the owner's reach.
-func (c *Coordinator) isAway(record *wire.GroupRecord, follower *wire.Follower, p *placement) bool {
+func (c *Coordinator) isAway(record *wire.GroupRecord, follower *wire.Follower, p *placementBatch) bool {
 	n := c.findStore(follower.GetMember())
 	switch {
 	case n == nil || isLeaving(record, n):
@@ -35,7 +35,7 @@ func hasOptionalCopy(record *wire.GroupRecord, status *wire.GroupStatus) bool {
 
 // planOptionalCopy undoes a rebuild whose copy is evicted, and makes a copy permanent once the
 // former standby is no longer away or a move needs the copy.
-func (c *Coordinator) planOptionalCopy(g *group, status *wire.GroupStatus, edit *recordEdit, p *placement) {
+func (c *Coordinator) planOptionalCopy(g *group, status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
 	standby := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
 	if standby.GetReplacedNode() == "" {
 		return

@@ -20,7 +20,7 @@ const (
 // planPass is one visit of every group, which in a large fleet takes several plans. A change of a region's state ends it.
 type planPass struct {
 	remaining            []*group
-	departures           map[*group]*node
+	departures           map[uint64]string
 	pendingReplicaCounts map[*region]int
 }
 
@@ -55,7 +55,8 @@ func (c *Coordinator) runPlanner(task *eventloop.Task) {
 func (c *Coordinator) planChanges(maxGroupCount int) {
 	now := c.getTime()
 	if c.pass == nil {
-		c.pass = &planPass{remaining: c.listGroups(), departures: c.selectDepartures(now), pendingReplicaCounts: map[*region]int{}}
+		departures := c.fleet.SelectDepartures(now, placementObserver{coordinator: c, now: now})
+		c.pass = &planPass{remaining: c.listGroups(), departures: departures, pendingReplicaCounts: map[*region]int{}}
 	}
 	pass := c.pass
 	count := min(maxGroupCount, len(pass.remaining))
@@ -107,7 +108,7 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			continue
 		}
 		g.blockedReason = ""
-		if next := c.planRecord(g, status, pass.departures[g], placement); next != nil {
+		if next := c.planRecord(g, status, c.nodes[pass.departures[g.record.Id]], placement); next != nil {
 			changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
 		} else if c.isReadyToMove(g, now) && !g.isMoveQueued {
 			c.moves.waiting, g.isMoveQueued = append(c.moves.waiting, g), true
@@ -125,9 +126,9 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 	if len(changed) > 0 {
 		c.SpawnTask(func(task *eventloop.Task) {
 			setBusy(changed, true)
-			placement.reserveChoices(1)
+			placement.ReserveChoices(1)
 			c.commitTransactions(task, transactions...)
-			placement.reserveChoices(-1)
+			placement.ReserveChoices(-1)
 			setBusy(changed, false)
 		})
 	}

@@ -210,9 +210,7 @@ func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
 		}
 	}
 	if assignment.BaseRevision < c.directoryRevision {
-		for _, listed := range c.nodeList {
-			assignment.Nodes = append(assignment.Nodes, listed.record)
-		}
+		assignment.Nodes = c.listNodeRecords()
 	}
 	return assignment
 }
@@ -247,7 +245,7 @@ func (c *Coordinator) applyStatus(n *node, status *wire.NodeStatus, hasGroups bo
 	for _, groupStatus := range status.Groups {
 		if g := c.groups[groupStatus.Id]; g != nil && g.record.Epoch == groupStatus.Epoch {
 			g.status, g.statusTime, g.floor = groupStatus, now, max(g.floor, groupStatus.Confirmed)
-			c.applyMeasurement(g, groupStatus.Load)
+			c.fleet.ApplyMeasurement(g.record.Id, groupStatus.Load)
 			isStandbyUnusable := !groupStatus.IsStandbyCurrent || groupStatus.IsStandbyOutOfSpace
 			g.standbyFailTime = trackFailure(g.standbyFailTime, isStandbyUnusable, now)
 			g.mirrorFailTime = trackFailure(g.mirrorFailTime, groupStatus.IsMirrorUnresponsive, now)

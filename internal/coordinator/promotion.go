@@ -103,7 +103,7 @@ func (r *recovery) getPromotionFloor() uint64 {
 
 // replaceMirror gives the old owner the role of the promoted mirror. Every remote follower stays,
 // also a lost one: it may have confirmed a synchronous flush that the floor does not cover yet.
-func (r *recovery) replaceMirror(edit *recordEdit, owner *node, p *placement) {
+func (r *recovery) replaceMirror(edit *recordEdit, owner *node, p *placementBatch) {
 	edit.dropFollower(owner.record.Name)
 	if oldOwner := p.coordinator.nodes[r.record.Owner.Node]; oldOwner != nil {
 		edit.addFollower(oldOwner, wire.Role_ROLE_MIRROR)

@@ -16,7 +16,7 @@ import (
 const spaceAdvice = "Add a node or free space"
 
 // planReplacement moves a standby that is gone, or that the group is leaving, to another node of its region.
-func (c *Coordinator) planReplacement(g *group, status *wire.GroupStatus, edit *recordEdit, p *placement) {
+func (c *Coordinator) planReplacement(g *group, status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
 	standby, learner := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY), edit.record.FindLearner(wire.Role_ROLE_STANDBY)
 	n, destination := c.findStore(standby.GetMember()), c.findStore(learner.GetMember())
 	isGone := func(n *node) bool { return n == nil || c.isTimedOut(n, p.now) }
@@ -64,15 +64,15 @@ func (e *recordEdit) retireLearner() {
 
 // chooseCopyNode returns the node of r that gets a new copy of g, and counts the choice.
 // It returns nil until g is measured, and if no node is available. If the copy fits on none, it also sets g.blockedReason.
-func (c *Coordinator) chooseCopyNode(g *group, r *region, p *placement) *node {
-	if g.load.measuredCount == 0 || !slices.ContainsFunc(r.nodes, func(n *node) bool { return p.isAvailable(n) && !isLeaving(g.record, n) }) {
+func (c *Coordinator) chooseCopyNode(g *group, r *region, p *placementBatch) *node {
+	if c.getGroupLoad(g).MeasuredCount == 0 || !slices.ContainsFunc(r.nodes, func(n *node) bool { return p.isAvailable(n) && !isLeaving(g.record, n) }) {
 		return nil
 	}
 	owner := c.nodes[g.record.Owner.Node]
-	n := p.findCopyNode(owner, r, g.record)
+	n := c.nodes[p.FindCopyNode(p.createRequest(owner, r, wire.Role_ROLE_STANDBY, g.record))]
 	if n == nil {
 		g.blockedReason = fmt.Sprintf("a new standby waits, because no available node of region %s has room for its %s within %d%% of the node's capacity. %s",
-			r.name, humanize.IBytes(uint64(g.load.dataBytes)), capacity.CopyStartLimit, spaceAdvice)
+			r.name, humanize.IBytes(uint64(c.getGroupLoad(g).DataBytes)), capacity.CopyStartLimit, spaceAdvice)
 		return nil
 	}
 	p.countChoice(owner, n, wire.Role_ROLE_STANDBY, g.record)
@@ -82,7 +82,7 @@ func (c *Coordinator) chooseCopyNode(g *group, r *region, p *placement) *node {
 // planRoles moves the standby to the witness's region if a move leads there, if the standby has been unusable for
 // rebuild_delay, or if the witness still has the copy that it had before a move that is now abandoned.
 // The old standby becomes the witness, and keeps its copy until the new one is complete.
-func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *recordEdit, p *placement) {
+func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
 	standby, witness := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY), edit.record.FindCountedFollower(wire.Role_ROLE_WITNESS)
 	n := c.findStore(witness.GetMember())
 	if !n.isUp(p.now) || !n.region.isActive() || n.status.IsFull {
@@ -93,7 +93,7 @@ func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *record
 	if !isOverdue && !isReverted && edit.record.TargetRegion != n.region.name {
 		return
 	}
-	if status.IsWitnessComplete || g.load.measuredCount > 0 && p.canStoreCopy(n, g.record) {
+	if status.IsWitnessComplete || c.getGroupLoad(g).MeasuredCount > 0 && p.CanStoreCopy(n.record.Name, g.record) {
 		p.countChoice(c.nodes[g.record.Owner.Node], n, wire.Role_ROLE_STANDBY, g.record)
 		edit.editFollower(witness).Role = wire.Role_ROLE_STANDBY
 	} else if destination := c.chooseCopyNode(g, n.region, p); destination != nil {

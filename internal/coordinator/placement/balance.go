@@ -1,0 +1,163 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// An owner or a standby moves only for space: from a node above its region's fill limit plus a
+// margin, to one that stays within the limit, so no move causes another.
+
+const (
+	balanceInterval = time.Second
+	// MaxDepartureCount bounds the copies that are made at once to relieve one node.
+	MaxDepartureCount = 4
+	// maxWitnessDepartureCount bounds the witnesses that leave one node in each balanceInterval.
+	maxWitnessDepartureCount = 16
+	// ReleaseTimeout is how long a node may take to free a dropped copy.
+	ReleaseTimeout = 10 * time.Second
+)
+
+// balanceState is where the periodic search for departures continues.
+type balanceState struct {
+	nextTime time.Duration
+	// unreviewedIDs holds the groups that the present round of reviews has yet to visit.
+	unreviewedIDs []uint64
+}
+
+// departures is the rebalancing state of one node.
+type departures struct {
+	// departing is the groups that vacate the node and whose copy it still has.
+	departing Load
+	// releasingBytes is the highest departing.DataBytes since releaseTime.
+	releasingBytes int64
+	releaseTime    time.Duration
+}
+
+// departureSearch is one run of SelectDepartures.
+type departureSearch struct {
+	*Batch
+	selected map[uint64]string
+}
+
+// SelectDepartures returns, by group ID, the node that the group should vacate now.
+func (f *Fleet) SelectDepartures(now time.Duration, observer Observer) map[uint64]string {
+	if now < f.balance.nextTime {
+		return nil
+	}
+	f.balance.nextTime = now + balanceInterval
+	s := departureSearch{Batch: f.NewBatch(observer), selected: map[uint64]string{}}
+	for _, region := range f.regionNames {
+		for _, n := range f.regionNodes[region] {
+			if n.departing.DataBytes >= n.releasingBytes || now-n.releaseTime >= ReleaseTimeout {
+				n.releasingBytes, n.releaseTime = n.departing.DataBytes, now
+			}
+			s.relieveNode(s.candidates[n.record.Name])
+		}
+	}
+	isInactive := func(region string) bool { return !observer.ObserveRegion(region).IsActive }
+	if !slices.ContainsFunc(f.regionNames, isInactive) {
+		s.reviewGroups()
+	}
+	return s.selected
+}
+
+func (s *departureSearch) canDepart(g *group) bool {
+	id := g.record.Id
+	return s.selected[id] == "" && g.record.VacatedNode == "" && s.observer.ObserveGroup(id).IsStable
+}
+
+// relieveNode selects copies that have room elsewhere, until n would be within its region's limit.
+func (s *departureSearch) relieveNode(n *candidate) {
+	fill, limit := s.getFill(n, nil), s.fillLimits[n.record.Region]
+	if !n.IsAvailable || !n.Status.IsFull && fill <= limit+capacity.RebalancingMargin.GetFraction() {
+		return
+	}
+	urgentFill := capacity.UrgentRebalancing.GetFraction()
+	remainingBytes := max(int64(n.Status.LiveBytes)-n.releasingBytes, n.getAssignedBytes())
+	limitBytes := int64(min(limit, urgentFill) * n.getCapacity())
+	isRelieved := func(sum Load) bool {
+		return remainingBytes-sum.DataBytes <= limitBytes ||
+			n.departing.GroupCount+sum.GroupCount >= MaxDepartureCount
+	}
+	standbys := s.selectGroups(n, wire.Role_ROLE_STANDBY, isRelieved)
+	if !n.Status.IsFull && fill < urgentFill {
+		return
+	}
+	s.selectGroups(n, wire.Role_ROLE_WITNESS, func(sum Load) bool {
+		return sum.GroupCount >= maxWitnessDepartureCount
+	})
+	if standbys.GroupCount == 0 && float64(remainingBytes) >= urgentFill*n.getCapacity() {
+		s.selectGroups(n, RoleOwner, isRelieved)
+	}
+}
+
+// selectGroups selects groups in which n has role, until isEnough accepts their sum.
+// Large, idle groups come first, since a group's log is sent twice during its copy.
+func (s *departureSearch) selectGroups(n *candidate, role wire.Role, isEnough func(Load) bool) (sum Load) {
+	var groups []*group
+	for _, g := range n.groups {
+		if g.record.FindFollower(n.record.Name).GetReplacedNode() != "" {
+			continue // The node evicts an optional copy by itself.
+		}
+		actual, isCounted := FindRole(g.record, n.record.Name)
+		if isCounted && actual == role && s.canDepart(g) && (g.load.DataBytes > 0 || !RequiresCopy(role)) {
+			groups = append(groups, g)
+		}
+	}
+	getPriority := func(g *group) float64 {
+		size, rate := s.scale.normalizeLoad(g.load)
+		return size / (1 + rate)
+	}
+	slices.SortFunc(groups, func(a, b *group) int {
+		return cmp.Or(cmp.Compare(getPriority(b), getPriority(a)), cmp.Compare(a.record.Id, b.record.Id))
+	})
+	for _, g := range groups {
+		if isEnough(sum) {
+			break
+		}
+		destination := s.FindDestination(g.record, n.record.Name, role)
+		if destination == "" {
+			continue
+		}
+		s.selected[g.record.Id] = n.record.Name
+		sum = sum.AddLoad(g.load)
+		if RequiresCopy(role) {
+			s.addLoad(s.candidates[destination], Request{Role: wire.Role_ROLE_STANDBY}, g.load)
+		}
+	}
+	return sum
+}
+
+// FindDestination returns a node with room that could take role from the node called name, or "".
+func (b *Batch) FindDestination(record *wire.GroupRecord, name string, role wire.Role) string {
+	region := b.candidates[name].record.Region
+	if role != RoleOwner {
+		return b.findSpareNode(Request{Record: record, Owner: record.Owner.Node, Region: region, Role: role})
+	}
+	// An owner leaves through its standby, which then builds a standby in the owner's region.
+	standby := b.findAvailableFollower(record, wire.Role_ROLE_STANDBY)
+	if standby == nil || standby.Status.IsFull || record.TargetRegion != "" && record.VacatedNode == "" {
+		return ""
+	}
+	if !b.observer.ObserveRegion(standby.record.Region).IsActive || !b.observer.ObserveRegion(region).IsActive {
+		return ""
+	}
+	return b.findSpareNode(Request{
+		Record: &wire.GroupRecord{Id: record.Id}, Owner: standby.record.Name,
+		Region: region, Role: wire.Role_ROLE_STANDBY,
+	})
+}
+
+// findAvailableFollower returns the counted follower with role if its store is available, or nil.
+func (b *Batch) findAvailableFollower(record *wire.GroupRecord, role wire.Role) *candidate {
+	member := record.FindCountedFollower(role).GetMember()
+	if n := b.candidates[member.GetNode()]; n != nil && n.IsAvailable && n.record.StoreId == member.StoreId {
+		return n
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package placement
+
+import (
+	"cmp"
+
+	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// getCapacity returns the node's usable bytes, and at least 1.
+func (n *candidate) getCapacity() float64 { return float64(max(n.Status.GetCapacityBytes(), 1)) }
+
+// ReserveChoices makes later batches count the copies of this one, while it is being committed.
+// A factor of 1 adds them, and one of -1 removes them.
+func (b *Batch) ReserveChoices(factor int64) {
+	for _, n := range b.candidates {
+		n.reservedBytes += factor * n.chosenLoads[wire.Role_ROLE_STANDBY].DataBytes
+	}
+}
+
+func (b *Batch) computeFillLimit(region string) float64 {
+	var usedBytes, capacityBytes float64
+	for _, listed := range b.fleet.regionNodes[region] {
+		if n := b.candidates[listed.record.Name]; n.IsAvailable {
+			usedBytes += b.getFill(n, nil) * n.getCapacity()
+			capacityBytes += n.getCapacity()
+		}
+	}
+	return capacity.GetPlacementLimit(usedBytes / max(capacityBytes, 1))
+}
+
+// getFill returns the part of n's usable bytes that is taken once its copies are complete,
+// with a copy of the group of added unless that is nil.
+func (b *Batch) getFill(n *candidate, added *wire.GroupRecord) float64 {
+	// The live bytes include what no record assigns to n, such as a witness's log.
+	liveBytes := int64(n.Status.GetLiveBytes())
+	if added != nil {
+		// The incoming bytes are too high until a standby's first confirmation,
+		// so they may delay a copy but move no replica.
+		liveBytes += b.sumIncomingBytes(n)
+		if entry := added.FindFollower(n.record.Name); entry != nil && entry.Role == wire.Role_ROLE_STANDBY {
+			liveBytes = 0 // They may include this former standby's copy.
+		}
+	}
+	chosenBytes := n.chosenLoads[wire.Role_ROLE_STANDBY].DataBytes + n.reservedBytes
+	addedBytes := b.fleet.GetGroupLoad(added.GetId()).DataBytes
+	return float64(max(liveBytes, n.getAssignedBytes())+chosenBytes+addedBytes) / n.getCapacity()
+}
+
+// sumIncomingBytes returns what the first copies to n have yet to transfer.
+func (b *Batch) sumIncomingBytes(n *candidate) (sum int64) {
+	if n.incomingBytes != nil {
+		return *n.incomingBytes
+	}
+	for id, g := range n.groups {
+		learner := g.record.FindLearner(wire.Role_ROLE_STANDBY)
+		target := cmp.Or(learner, g.record.FindCountedFollower(wire.Role_ROLE_STANDBY))
+		if target.GetMember().GetNode() != n.record.Name {
+			continue
+		}
+		switch status := b.observer.ObserveGroup(id).Status; {
+		case status == nil:
+		case target.Number == cmp.Or(status.LearnerNumber, status.StandbyNumber):
+			sum += int64(status.MissingBytes)
+		case target.Number != status.StandbyNumber:
+			sum += g.load.DataBytes // The owner has not reported on this follower yet.
+		}
+	}
+	n.incomingBytes = &sum
+	return sum
+}
+
+// CanStoreCopy reports whether the node called name stays within capacity.CopyStartLimit
+// with a copy of the group of record.
+func (b *Batch) CanStoreCopy(name string, record *wire.GroupRecord) bool {
+	n := b.candidates[name]
+	return !n.Status.IsFull && !n.Status.IsFirstCopyPaused &&
+		b.getFill(n, record) <= capacity.CopyStartLimit.GetFraction()
+}
+
+// isWithinFillLimit reports whether n stays within its region's limit with the replica of request.
+func (b *Batch) isWithinFillLimit(n *candidate, request Request) bool {
+	limit := b.fillLimits[n.record.Region]
+	switch request.Role {
+	case wire.Role_ROLE_MIRROR:
+		return true // A mirror without room keeps only the tail.
+	case wire.Role_ROLE_WITNESS:
+		return !n.Status.IsFull && b.getFill(n, nil) <= limit
+	}
+	return b.getFill(n, request.Record) <= limit && b.CanStoreCopy(n.record.Name, request.Record)
+}

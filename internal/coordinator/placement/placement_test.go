@@ -1,0 +1,82 @@
+package placement_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/coordinator/placement"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+func TestPlacementUsesEveryPartner(t *testing.T) {
+	const nodeCount, groupsPerOwner = 8, 40
+	f := newFixture(nodeCount)
+	batch := f.NewBatch(f)
+	groupCounts := map[[2]string]int{}
+	for range nodeCount * groupsPerOwner {
+		owner := chooseNode(batch, placement.Request{Region: "east", Role: placement.RoleOwner})
+		standby := chooseNode(batch, placement.Request{Owner: owner, Region: "west", Role: wire.Role_ROLE_STANDBY})
+		groupCounts[[2]string{owner, standby}]++
+	}
+	for ownerIndex, owner := range f.records[:nodeCount] {
+		partners := wire.ListPartners(ownerIndex, nodeCount, nodeCount, false)
+		for _, index := range partners {
+			partner := fmt.Sprint("west", index)
+			actual, expected := groupCounts[[2]string{owner.Name, partner}], groupsPerOwner/len(partners)
+			if actual < expected-1 || actual > expected+1 {
+				t.Errorf("owner %s has %d standbys on %s, expected about %d", owner.Name, actual, partner, expected)
+			}
+		}
+	}
+}
+
+func TestReturningRegionGetsWitnessesOnPartnersFirst(t *testing.T) {
+	f := newFixture(8)
+	for index := range 7 {
+		f.nodes[fmt.Sprint("west", index)] = &placement.NodeState{}
+	}
+	request := placement.Request{Owner: "east0", Region: "west", Role: wire.Role_ROLE_WITNESS}
+	for stateAge, expected := range map[time.Duration]string{0: "", 5 * time.Second: "west7"} {
+		f.regions["west"] = placement.RegionState{StateAge: stateAge}
+		if actual := f.NewBatch(f).FindNode(request); actual != expected {
+			t.Errorf("the witness is %q at %s after the region's return, expected %q", actual, stateAge, expected)
+		}
+	}
+}
+
+func TestDeletedGroupLeavesNoLoad(t *testing.T) {
+	f := newFixture(1)
+	record := f.addGroup("east0", "west0", wire.Role_ROLE_STANDBY, 4096)
+	if actual := f.GetAssignedBytes("west0"); actual != 4096 {
+		t.Errorf("the standby has %d assigned bytes, expected 4096", actual)
+	}
+	f.DeleteGroup(record.Id)
+	if total, assigned := f.GetTotalLoad(), f.GetAssignedBytes("west0"); total != (placement.Load{}) || assigned != 0 {
+		t.Errorf("the total load is %+v and the standby has %d assigned bytes, expected 0", total, assigned)
+	}
+}
+
+func TestReservedCopyCountsInLaterBatches(t *testing.T) {
+	f := newFixture(2)
+	first := f.addGroup("east0", "west0", wire.Role_ROLE_STANDBY, capacityBytes/2)
+	second := f.addGroup("east1", "west0", wire.Role_ROLE_STANDBY, capacityBytes/2)
+	batch := f.NewBatch(f)
+	batch.CountChoice("west1", placement.Request{Record: first, Owner: "east0", Region: "west", Role: wire.Role_ROLE_STANDBY})
+	for _, factor := range []int64{1, -1} {
+		batch.ReserveChoices(factor)
+		if actual := f.NewBatch(f).CanStoreCopy("west1", second); actual != (factor < 0) {
+			t.Errorf("CanStoreCopy is %t after ReserveChoices(%d)", actual, factor)
+		}
+	}
+}
+
+func TestDeparturesFromOneNodeAreBounded(t *testing.T) {
+	f := newFixture(4)
+	for index := range 80 {
+		f.addGroup(fmt.Sprint("east", index%4), "west0", wire.Role_ROLE_STANDBY, capacityBytes/100)
+	}
+	if selected := f.SelectDepartures(0, f); len(selected) != placement.MaxDepartureCount || selected[1] != "west0" {
+		t.Errorf("the departures are %v, expected %d from west0", selected, placement.MaxDepartureCount)
+	}
+}
