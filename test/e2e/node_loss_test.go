@@ -41,7 +41,7 @@ func TestOwnerNodeDestroyedWithItsDiskLosesNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
 			load := c.startEastLoad()
-			attached := c.createAttachment()
+			attached := c.createAttachment("--local-copies", "1")
 			writer, owner := attached.startWriter(), c.getVolume("attached").GetNode()
 			c.waitUntilRedundant()
 

@@ -649,8 +649,8 @@
   rule: The position of a seal counts against a starting store
   edits:
     - file: internal/coordinator/recovery.go
-      old: "\t\tn.noteStorePosition(member.StoreId, response.StorePosition)\n"
-      new: ""
+      old: "n.noteStorePosition(storeID, response.StorePosition)"
+      new: "_ = storeID"
 - name: position-of-silent-node
   rule: The quorum stores what peers heard of a silent node
   edits:
@@ -1125,3 +1125,86 @@
     - file: internal/coordinator/followers.go
       old: " && !hasOptionalCopy(g.record, status)"
       new: ""
+
+# The recovery within the region.
+- name: mirror-seal-replaces-owner-seal
+  rule: The mirror's seal and one remote follower's do not end an epoch
+  edits:
+    - file: internal/coordinator/fork.go
+      old: "\tchoice.isLossless = mirror != nil"
+      new: "\tif mirror != nil && mirror.IsMirrorSynchronized && sealedRemoteCount > 0 {\n\t\tchoice.unsealedNodes = nil\n\t}\n\tchoice.isLossless = mirror != nil"
+- name: promoted-mirror-skips-persist
+  rule: A promoted mirror's tail is made durable even if it lacks nothing
+  edits:
+    - file: internal/coordinator/recovery.go
+      old: "r.isMirrorPromotion() || "
+      new: ""
+- name: promotion-floor-at-fork
+  rule: A mirror's promotion raises the floor to the remote followers' ends, not to the fork
+  edits:
+    - file: internal/coordinator/promotion.go
+      old: "return min(floor, r.choice.fork)"
+      new: "return max(floor, r.choice.fork)"
+- name: promotion-lowers-floor
+  rule: A mirror's promotion never lowers the floor
+  edits:
+    - file: internal/coordinator/promotion.go
+      old: "\treturn min(floor, r.choice.fork)"
+      new: "\treturn min(floor, chooseFork(r.record, 0, r.replicas).lastKnownSequence)"
+- name: promotion-floor-below-horizon
+  rule: A promoted mirror's `confirmed` starts at or above the horizon of its data
+  edits:
+    - file: internal/coordinator/promotion.go
+      old: "floor = max(floor, replica.Horizon)"
+      new: "_ = replica"
+- name: transfer-omits-horizon
+  rule: A fetch carries the source's horizon
+  edits:
+    - file: internal/replication/fetch_versions.go
+      old: "\tg.raiseHorizon(span.End)\n"
+      new: ""
+    - file: internal/replication/fetch_versions.go
+      old: "\tg.raiseHorizon(store.Sequence(hole.RequiredEnd))\n"
+      new: ""
+- name: backfill-omits-horizon
+  rule: A backfill carries the source's horizon
+  edits:
+    - file: internal/replication/backfill.go
+      old: "\tg.raiseHorizon(requiredEnd)\n"
+      new: ""
+- name: recovery-drops-lost-follower
+  rule: A recovery within the region keeps every remote follower, also a lost one
+  edits:
+    - file: internal/coordinator/epoch.go
+      old: "\tif r.isMirrorPromotion() {\n"
+      new: "\tif owner.region.name == r.record.Owner.Region {\n\t\tnext.Followers = slices.DeleteFunc(next.Followers, func(f *wire.Follower) bool { return p.coordinator.findStore(f.Member) == nil })\n\t}\n\tif r.isMirrorPromotion() {\n"
+- name: removal-before-fork-confirmed
+  rule: No remote follower is retired before another has confirmed the fork
+  edits:
+    - file: internal/coordinator/followers.go
+      old: "case status.IsServing:"
+      new: "case !status.IsSealed:"
+- name: fence-before-remote-seals
+  rule: An owner is fenced in memory only once every remote follower is sealed
+  edits:
+    - file: internal/coordinator/recovery.go
+      old: "\t\tc.sendSeals(task, pending)\n"
+      new: "\t\tc.fenceOldOwners(task, slices.Clone(pending), sealTimeout)\n\t\tc.sendSeals(task, pending)\n"
+- name: fenced-owner-answers
+  rule: An owner that is fenced in memory answers nothing
+  edits:
+    - file: internal/replication/promotion.go
+      old: "store.Epoch(record.Epoch))"
+      new: "0)"
+- name: trust-former-owner
+  rule: The store of an earlier epoch's owner does not preserve the generation
+  edits:
+    - file: internal/coordinator/fork.go
+      old: "len(choice.unsealedNodes) == 0\n"
+      new: "len(choice.unsealedNodes) == 0\n\tfor _, f := range record.Followers {\n\t\tif f.Role == wire.Role_ROLE_MIRROR && f.State == wire.FollowerState_FOLLOWER_STATE_RETIRED && findReplica(replicas, f.Member) != nil {\n\t\t\tchoice.isLossless = true\n\t\t}\n\t}\n"
+- name: any-session-is-a-heartbeat
+  rule: Only the lease session shows that a node works
+  edits:
+    - file: internal/replication/peer.go
+      old: "if l.lane == LaneLease {\n\t\tp.noteContact"
+      new: "if l.lane <= LaneBulk {\n\t\tp.noteContact"

@@ -290,3 +290,26 @@ func TestFormerOwnerDoesNotPreserveGeneration(t *testing.T) {
 		c.requireLostWriteCount(2, 1)
 	})
 }
+
+// The owner may discard the first version of block 0 once it is overwritten. The mirror learns that
+// only from its backfill, and as an owner must not rely on a log before that overwrite.
+func TestBackfillCarriesHorizonToMirror(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		mirror := c.waitUntilMirrorComplete()
+		hasHole := func() bool { return mirror.instance != nil && len(mirror.instance.getReplica(c.group).Ranges) > 1 }
+		isBulk := func(from *endpoint) bool { return from.lane == replication.LaneBulk }
+		isLogToMirror := func(from *endpoint) bool { return from.lane == replication.LaneLog && from.remote.node == mirror }
+		c.blockSessions(isBulk)
+		c.faults.maxDiskLossCount = 1
+		c.loseDisk(mirror, vfs.NewMemory(), 0)
+		c.waitUntilTrue("the mirror has a hole", hasHole)
+		c.writeBlocks(0)
+		c.blockSessions(func(from *endpoint) bool { return isBulk(from) || isLogToMirror(from) })
+		c.task.SleepFor(300 * time.Millisecond)
+		c.blockSessions(isLogToMirror)
+		c.waitUntilTrue("the hole is closed", func() bool { return !hasHole() })
+		if horizon := mirror.instance.getReplica(c.group).Horizon; horizon != 3 {
+			c.reportFailure("the mirror's horizon is %d, expected 3", horizon)
+		}
+	})
+}
