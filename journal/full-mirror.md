@@ -48,3 +48,6 @@ which it is for every other class of replica.
 The existing random seeds found no safety violation. Their final check had required an empty store on each mirror, and now
 requires the whole log and every snapshot. Two placement scenarios had required a record that never changes on a filling
 node; they now permit one gain and one loss of the copy.
+
+The first eviction paused only while the live bytes were falling. They do not fall until the cut is committed and applied, so
+the next tick dropped another copy for the same excess. The node now subtracts what it has dropped and not yet freed.

@@ -250,11 +250,12 @@ func (g *group) applyRole() {
 		g.changeCount++
 	}
 	g.membership = membership
-	if membership.GetRole() != wire.Role_ROLE_MIRROR {
+	switch {
+	case membership.GetRole() != wire.Role_ROLE_MIRROR:
 		g.releaseMirrorTail()
-	} else if g.mirror == nil {
+	case g.mirror == nil:
 		g.mirror = &mirrorTail{nodeBytes: &e.mirrors.tailBytes}
-	} else {
+	default:
 		g.scheduleConfirmation() // The record decides whether the mirror holds a copy.
 	}
 	keepsData := record.Owner.Node == e.options.NodeName || entry != nil && !g.isMirrorCopyObsolete(entry)

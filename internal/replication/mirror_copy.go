@@ -44,6 +44,9 @@ type mirrorState struct {
 	nextMeasurementTime time.Duration
 	// lastLiveBytes is the store's live bytes at the previous tick.
 	lastLiveBytes uint64
+	// freeingBytes is the part of the evicted copies that is still live, until freeingDeadline.
+	freeingBytes    uint64
+	freeingDeadline time.Duration
 }
 
 // mirrorCopy is the volatile state of one group's copy.

@@ -15,6 +15,9 @@ import (
 // Mirrors' copies give way to all other data. Above capacity.MirrorCopyLimit the node drops them by
 // itself and reports that. The planner then clears holds_copy, and sets it again once there is room.
 
+// mirrorFreeingTimeout is how long a dropped copy counts as being freed. New data can hide its end.
+const mirrorFreeingTimeout = 30 * time.Second
+
 // maintainMirrors measures, evicts and resumes the node's mirror copies.
 func (e *Engine) maintainMirrors(now time.Duration) {
 	var mirrors []*group
@@ -28,7 +31,7 @@ func (e *Engine) maintainMirrors(now time.Duration) {
 		return cmp.Or(cmp.Compare(len(b.metadata.Holes), len(a.metadata.Holes)),
 			cmp.Compare(b.mirrorCopy.sizeBytes, a.mirrorCopy.sizeBytes), cmp.Compare(a.id, b.id))
 	})
-	e.evictMirrorCopies(mirrors)
+	e.evictMirrorCopies(mirrors, now)
 	e.mirrors.copyBytes = 0
 	for _, g := range mirrors {
 		if g.mirror != nil && !g.isSealed() {
@@ -55,23 +58,25 @@ func (e *Engine) measureMirrorCopies(mirrors []*group, now time.Duration) {
 }
 
 // evictMirrorCopies drops the first copies of mirrors that cover the store's excess.
-func (e *Engine) evictMirrorCopies(mirrors []*group) {
+func (e *Engine) evictMirrorCopies(mirrors []*group, now time.Duration) {
 	usage := e.store.GetUsage()
 	// The store frees a dropped copy gradually, which must not cost the other copies.
-	isShrinking := usage.LiveBytes < e.mirrors.lastLiveBytes
-	e.mirrors.lastLiveBytes = usage.LiveBytes
-	if isShrinking && usage.LiveBytes < capacity.CopyStartLimit.GetBytes(usage.UsableBytes) {
-		return
+	s := &e.mirrors
+	s.freeingBytes -= min(s.freeingBytes, s.lastLiveBytes-min(s.lastLiveBytes, usage.LiveBytes))
+	s.lastLiveBytes = usage.LiveBytes
+	if now >= s.freeingDeadline || usage.LiveBytes >= capacity.CopyStartLimit.GetBytes(usage.UsableBytes) {
+		s.freeingBytes = 0
 	}
 	limitBytes := capacity.Usage{UsableBytes: usage.UsableBytes}.GetLimitBytes(capacity.ClassMirrorCopy)
-	excessBytes := int64(usage.LiveBytes) - int64(limitBytes)
 	for _, g := range mirrors {
-		if excessBytes > 0 && g.canEvictMirrorCopy() {
+		if usage.LiveBytes > limitBytes+s.freeingBytes && g.canEvictMirrorCopy() {
 			e.logger.Warn("dropped a mirror's full copy, because other data needs the space", "group", g.id)
 			e.metrics.MirrorFallbackCount++
-			excessBytes -= int64(g.mirrorCopy.sizeBytes)
+			s.freeingBytes += g.mirrorCopy.sizeBytes
+			s.freeingDeadline = now + mirrorFreeingTimeout
 			g.mirrorCopy.evictedVersion = g.metadata.Record.Version
 			g.discardData()
+			e.requestMirrorCommit()
 			g.scheduleConfirmation()
 		}
 	}

@@ -14,10 +14,10 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-const (
-	testMirrorGroup    store.GroupID = 7
-	testTailBlockCount               = 2048
-)
+const testMirrorGroup store.GroupID = 7
+
+// testTailBlockCount is the limit of the tails, in writes of one block.
+const testTailBlockCount = 2048
 
 // stoppedLoop runs no callback, so the engine's disk never commits unless the test does it.
 type stoppedLoop struct{ now time.Duration }
@@ -286,5 +286,21 @@ func TestMirrorAheadOfTheForkIsCut(t *testing.T) {
 	m.engine.removeGroup(m.group)
 	if tailBytes := m.engine.mirrors.tailBytes; tailBytes != 0 {
 		t.Errorf("tailBytes is %d without a mirror, expected 0", tailBytes)
+	}
+}
+
+func TestEvictionCountsTheBytesThatAreBeingFreed(t *testing.T) {
+	m := startTestMirror(t)
+	m.receiveWrites(512, 512)
+	large := m.group
+	large.mirrorCopy.sizeBytes = 512 * store.BlockSizeBytes
+	m.changeRecord(func(record *wire.GroupRecord) { record.Id, record.Volumes[0].Name = 1, "small" })
+	m.startStream(0, 0)
+	m.receiveWrites(5, 5)
+	m.fillStore()
+	m.engine.maintainMirrors(0)
+	m.engine.maintainMirrors(tickInterval)
+	if large.end != 0 || m.end != 5 {
+		t.Errorf("the large copy ends at %d and the small one at %d, expected 0 and 5", large.end, m.end)
 	}
 }
