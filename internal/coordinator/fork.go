@@ -13,6 +13,8 @@ type sealedReplica struct {
 	// member is the store that answered. It differs from the record's if the node's disk was replaced or restored.
 	member *wire.Member
 	*wire.SealResult
+	// isRestored means that the store is the owner's, and that a mirror has heard a later state of it.
+	isRestored bool
 }
 
 func (s *sealedReplica) getEnd() uint64 { return s.Ranges[len(s.Ranges)-1].End }
@@ -94,14 +96,14 @@ func chooseFork(record *wire.GroupRecord, floor uint64, replicas []*sealedReplic
 		choice.leaseRemaining = max(choice.leaseRemaining, time.Duration(replica.LeaseRemainingNanoseconds))
 	}
 	owner := findReplica(replicas, record.Owner)
-	if owner != nil && owner.getCompleteEnd() == owner.getEnd() && owner.getEnd() >= choice.lastKnownSequence {
+	if owner != nil && !owner.isRestored && owner.getCompleteEnd() == owner.getEnd() && owner.getEnd() >= choice.lastKnownSequence {
 		choice.intactOwner, choice.isLossless, choice.leaseRemaining = owner, true, 0
 		if sealedRemoteCount > 0 {
 			choice.unsealedNodes = nil
 		}
 		return choice
 	}
-	choice.isOwnerRestored = owner != nil && owner.getEnd() < choice.lastKnownSequence
+	choice.isOwnerRestored = owner != nil && (owner.isRestored || owner.getEnd() < choice.lastKnownSequence)
 	mirror := findReplica(replicas, record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember())
 	choice.isLossless = mirror != nil && mirror.IsMirrorSynchronized && choice.fork >= max(mirror.getEnd(), choice.lastKnownSequence) && len(choice.unsealedNodes) == 0
 	return choice

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -44,13 +43,8 @@ func (c *Coordinator) isCutOutdated(g *group, report *wire.FailoverReport) bool 
 		return true
 	}
 	oldMirror := c.nodes[report.OldMirror.GetNode()]
-	if oldMirror == nil || cut.StartPosition == nil {
-		return false
-	}
-	return slices.ContainsFunc(oldMirror.status.GetOwnerPositions(), func(heard *wire.OwnerPosition) bool {
-		isOldOwner := heard.StoreId == report.OldOwner.StoreId && heard.Incarnation == report.OldOwnerIncarnation
-		return isOldOwner && heard.Position > *cut.StartPosition
-	})
+	return cut.StartPosition != nil &&
+		oldMirror.hasHeardBeyond(report.OldOwner.StoreId, report.OldOwnerIncarnation, *cut.StartPosition)
 }
 
 // completeReports completes, for each group, the open reports whose old owner is n. n is nil if that node was removed.

@@ -94,7 +94,8 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			continue
 		}
 		if cause != causeNone {
-			if cause != causeRestart || !c.hasStartingFollower(g, now) {
+			isAwaitingFollower := cause == causeRestart && c.hasStartingFollower(g, now)
+			if !isAwaitingFollower && !c.isAwaitingMirrorReport(g.record, now) {
 				recoveries = append(recoveries, c.newRecovery(g, cause))
 			}
 			continue

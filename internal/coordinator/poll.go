@@ -221,6 +221,7 @@ func (c *Coordinator) applyStatus(n *node, status *wire.NodeStatus, hasGroups bo
 		n.processTime = now
 	}
 	n.status, n.replyTime = status, now
+	c.noteOwnerPositions(status)
 	defer c.stateChanged.NotifyWaiters()
 	if status.ProcessId != n.record.ProcessId || status.QuorumId != c.cluster.GetQuorumId() {
 		return

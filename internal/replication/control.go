@@ -80,6 +80,7 @@ func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, reply func(*w
 		e.identity.StoreId, e.identity.Incarnation, e.hasIdentity = r.StoreId, r.Incarnation, false
 		position := e.store.GetPosition()
 		e.identity.PositionBeforeRegistration, e.identity.RegistrationPosition = uint64(e.getReportedPosition(position)), uint64(position+1)
+		e.keepFoundPosition()
 		e.saveIdentity()
 		e.callWhenDurable(func() {
 			e.hasIdentity = e.identity.Incarnation == r.Incarnation

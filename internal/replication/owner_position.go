@@ -15,16 +15,20 @@ const (
 	// The owner reports a position only once its commit has finished.
 	positionSaveTime = diskStallTimeout
 	// Positions are kept for an owner's last maxPositionsPerOwner incarnations.
-	maxPositionsPerOwner = 2
+	maxPositionsPerOwner = 4
+	// positionSaveInterval is the least time between two saved positions of one owner.
+	positionSaveInterval = mirrorCommitDelay / 2
 )
 
 // mirrorActivity is the weight that a peer's log session had delivered at its last change.
 type mirrorActivity struct {
 	appliedBytes uint64
 	saveDeadline time.Duration
+	nextSaveTime time.Duration
 }
 
-// saveOwnerPosition stores the position in the header of a lease request. No reply waits for that.
+// saveOwnerPosition stores the position in the header of a lease request or a log batch.
+// No reply waits for that.
 func (p *peer) saveOwnerPosition(incarnation uint64, header *wire.PeerMessage) {
 	e, logLink := p.engine, p.accepted[LaneLog]
 	if p.isRemote() || logLink == nil {
@@ -32,17 +36,30 @@ func (p *peer) saveOwnerPosition(incarnation uint64, header *wire.PeerMessage) {
 	}
 	now := e.getTime()
 	if appliedBytes := logLink.receiver.appliedBytes; appliedBytes != p.mirrorActivity.appliedBytes {
-		p.mirrorActivity = mirrorActivity{appliedBytes, now + positionSaveTime}
+		p.mirrorActivity.appliedBytes, p.mirrorActivity.saveDeadline = appliedBytes, now+positionSaveTime
 	}
 	// Without the deadline, two idle nodes would each advance their position by saving the other's.
-	if now >= p.mirrorActivity.saveDeadline || e.isDiskStalled(now) {
+	if now >= p.mirrorActivity.saveDeadline || now < p.mirrorActivity.nextSaveTime || e.isDiskStalled(now) {
 		return
 	}
+	p.mirrorActivity.nextSaveTime = now + positionSaveInterval
 	e.identity.OwnerPositions = replaceOwnerPosition(e.identity.OwnerPositions, &wire.OwnerPosition{
 		Node: p.name, Incarnation: incarnation, StoreId: header.StoreId, Position: header.StorePosition,
 	})
 	e.saveIdentity()
-	e.callWhenDurable(func() {})
+	e.scheduleMirrorCommit()
+}
+
+// keepFoundPosition adds to the identity where the previous incarnation ended. A mirror may answer
+// only after another restart, when the store has advanced.
+func (e *Engine) keepFoundPosition() {
+	if e.found.StoreId == 0 {
+		return
+	}
+	e.identity.OwnerPositions = replaceOwnerPosition(e.identity.OwnerPositions, &wire.OwnerPosition{
+		Node: e.options.NodeName, Incarnation: e.found.Incarnation,
+		StoreId: e.found.StoreId, Position: e.found.Position,
+	})
 }
 
 // replaceOwnerPosition returns a new slice, since a status that is being sent may share positions.

@@ -61,6 +61,7 @@ func (r *receiver) applyHeldBatches() {
 			r.applyFragment(&message.fragments[index])
 		}
 		r.appliedBytes = logBatch.SentBytes
+		r.link.peer.saveOwnerPosition(r.link.incarnation, message.header)
 		r.scheduleReply()
 	}
 }
