@@ -18,8 +18,8 @@ func TestOwnerIsIntactOnlyIfItHoldsWhatItShipped(t *testing.T) {
 		{"the owner shipped the standby's last write and has lost it", 0, false},
 	} {
 		choice := chooseFork(record, 50, []*sealedReplica{
-			{owner, &wire.SealResult{Ranges: []*wire.SequenceRange{{End: 51}}}},
-			{standby, &wire.SealResult{Ranges: []*wire.SequenceRange{{End: 52}}, FetchedRecordCount: test.fetchedRecordCount}},
+			{member: owner, SealResult: &wire.SealResult{Ranges: []*wire.SequenceRange{{End: 51}}}},
+			{member: standby, SealResult: &wire.SealResult{Ranges: []*wire.SequenceRange{{End: 52}}, FetchedRecordCount: test.fetchedRecordCount}},
 		})
 		if guarantees := choice.listVoidGuarantees(); choice.fork != 52 || choice.isLossless != test.isIntact || (len(guarantees) == 0) != test.isIntact {
 			t.Errorf("%s: fork=%d isLossless=%t voidGuarantees=%q, expected fork 52 and isIntact=%t", test.name, choice.fork, choice.isLossless, guarantees, test.isIntact)
@@ -33,7 +33,7 @@ func TestCandidateIsChosenAmongNodesWithoutStatus(t *testing.T) {
 	r := &recovery{record: record, cause: causeRegionLoss}
 	for _, follower := range record.Followers {
 		c.nodes[follower.Member.Node] = &node{record: &wire.NodeRecord{StoreId: follower.Member.StoreId}}
-		r.replicas = append(r.replicas, &sealedReplica{follower.Member, &wire.SealResult{Ranges: []*wire.SequenceRange{{}}}})
+		r.replicas = append(r.replicas, &sealedReplica{member: follower.Member, SealResult: &wire.SealResult{Ranges: []*wire.SequenceRange{{}}}})
 	}
 	if err := c.chooseCandidate(r); err != nil || r.candidate != r.replicas[0] {
 		t.Errorf("candidate=%v error=%v, expected the standby", r.candidate, err)
