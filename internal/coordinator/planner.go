@@ -95,7 +95,7 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 		}
 		if cause != causeNone {
 			isAwaitingFollower := cause == causeRestart && c.hasStartingFollower(g, now)
-			if !isAwaitingFollower && !c.isAwaitingMirrorReport(g.record, now) {
+			if !isAwaitingFollower && !c.isAwaitingLocalReplica(g.record, now) {
 				recoveries = append(recoveries, c.newRecovery(g, cause))
 			}
 			continue

@@ -73,8 +73,12 @@ func (c *Coordinator) isAwaitingPeers(n *node) (isAwaiting bool) {
 func (c *Coordinator) hasStartingFollower(g *group, now time.Duration) bool {
 	return slices.ContainsFunc(g.record.Followers, func(follower *wire.Follower) bool {
 		n := c.findStore(follower.Member)
-		return isRemote(follower) && n.hasReplied(now) && n.status.Revision == 0 && now-n.processTime < startTimeout
+		return isRemote(follower) && n.isAboutToServe(now)
 	})
+}
+
+func (n *node) isAboutToServe(now time.Duration) bool {
+	return n.hasReplied(now) && n.status.Revision == 0 && now-n.processTime < startTimeout
 }
 
 // findTermID returns the ID of the term that revision belongs to, or 0 if it precedes every recorded term.

@@ -18,22 +18,17 @@ func (c *Coordinator) noteOwnerPositions(status *wire.NodeStatus) {
 	}
 }
 
-// findRestartedOwner returns the owner's node if a later process than the epoch's answers, or nil.
-func (c *Coordinator) findRestartedOwner(record *wire.GroupRecord, now time.Duration) *node {
-	n := c.nodes[record.Owner.Node]
-	if !n.isReachable(now) || n.record.Incarnation == record.OwnerIncarnation {
-		return nil
+// isAwaitingLocalReplica reports whether the recovery of a restarted owner waits: for the owner to
+// serve, since even an old disk may hold writes, or for node_timeout at most for the mirror's report.
+func (c *Coordinator) isAwaitingLocalReplica(record *wire.GroupRecord, now time.Duration) bool {
+	owner := c.nodes[record.Owner.Node]
+	if !owner.hasReplied(now) || owner.record.Incarnation == record.OwnerIncarnation {
+		return false
 	}
-	return n
-}
-
-// isAwaitingMirrorReport reports whether the owner has restarted less than node_timeout ago, and its
-// mirror has not reported since.
-func (c *Coordinator) isAwaitingMirrorReport(record *wire.GroupRecord, now time.Duration) bool {
-	owner := c.findRestartedOwner(record, now)
 	mirror := c.findStore(record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember())
-	return owner != nil && mirror != nil && mirror.groupRequestTime < owner.processTime &&
-		now-owner.processTime < c.options.Cluster.Timeouts.NodeTimeout
+	lacksReport := mirror != nil && mirror.groupRequestTime < owner.processTime
+	return owner.isAboutToServe(now) ||
+		lacksReport && now-owner.processTime < c.options.Cluster.Timeouts.NodeTimeout
 }
 
 // hasHeardBeyond reports whether n, which may be nil, has stored a higher position of that process.
