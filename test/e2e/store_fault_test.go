@@ -255,6 +255,8 @@ func TestOwnerWithCorruptMetadataIsRebuiltWithoutLoss(t *testing.T) {
 	const chunkCount = 8
 	c := startCluster(t, "--capacity", "256MiB")
 	v := c.createFilledVolume(chunkCount)
+	c.waitForVolumes("a complete mirror", (*volume).GetIsMirrorComplete)
+	mirrorNode := c.getVolume("db").GetMirrorNode()
 	c.terminateProcess(v.GetNode())
 	// Every block, and so every header, index page and superblock.
 	c.flipBits(v.GetNode(), func(content []byte) (offsets []int) {
@@ -264,10 +266,13 @@ func TestOwnerWithCorruptMetadataIsRebuiltWithoutLoss(t *testing.T) {
 		return offsets
 	})
 	c.runLocal("start", v.GetNode())
-	c.waitUntilServedIn("west")
+	c.waitForVolume("db", "its mirror as the owner", func(v *volume) bool {
+		return v.GetNode() == mirrorNode && hasCompleteStandby(v)
+	})
 	c.expectChunks("db", chunkCount)
 	c.waitUntilNodesAreUp()
 	c.verifyVolumes()
+	c.runCommand("region", "evacuate", "east")
 	c.runCommand("region", "failback", "east")
 	c.expectChunks("db", chunkCount)
 	c.expectVolumes("generation 1", func(v *volume) bool { return v.GetGeneration() == 1 })
