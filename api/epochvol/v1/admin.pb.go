@@ -1271,7 +1271,7 @@ type Failover struct {
 	State   string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
 	OldNode string `protobuf:"bytes,8,opt,name=old_node,json=oldNode,proto3" json:"old_node,omitempty"`
 	NewNode string `protobuf:"bytes,9,opt,name=new_node,json=newNode,proto3" json:"new_node,omitempty"`
-	// "region_loss", "node_loss", "disk_loss" or "promote".
+	// "region_loss", "node_loss", "disk_loss", "slow_node" or "promote".
 	Reason string `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	// False if no acknowledged write can be missing; the generation is then unchanged.
 	IsLossPossible bool `protobuf:"varint,11,opt,name=is_loss_possible,json=isLossPossible,proto3" json:"is_loss_possible,omitempty"`
