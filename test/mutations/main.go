@@ -16,6 +16,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"go.yaml.in/yaml/v3"
 	"golang.org/x/sync/errgroup"
@@ -24,14 +25,19 @@ import (
 //go:embed mutations.yaml
 var mutationsFile []byte
 
-const defaultPackage = "./test/simulation"
+const (
+	defaultPackage = "./test/simulation"
+	mutationsPath  = "test/mutations/mutations.yaml"
+)
 
 type mutation struct {
 	Name string `yaml:"name"`
 	Rule string `yaml:"rule"`
 	// Package holds the tests that must fail. Empty means defaultPackage.
 	Package string `yaml:"package"`
-	Edits   []edit `yaml:"edits"`
+	// Test is the test function that is expected to fail. The whole package runs if Test is empty or passes.
+	Test  string `yaml:"test"`
+	Edits []edit `yaml:"edits"`
 }
 
 // edit replaces the one occurrence of Old in File.
@@ -43,8 +49,9 @@ type edit struct {
 
 func main() {
 	concurrency := flag.Int("parallel", 2, "number of mutations to test at a time")
+	isRecording := flag.Bool("record", false, "write each mutation's failing test into mutations.yaml")
 	flag.Parse()
-	if err := checkMutations(flag.Args(), max(1, *concurrency)); err != nil {
+	if err := checkMutations(flag.Args(), max(1, *concurrency), *isRecording); err != nil {
 		fmt.Fprintln(os.Stderr, "check mutations:", err)
 		os.Exit(1)
 	}
@@ -65,38 +72,70 @@ func selectMutations(names []string) ([]mutation, error) {
 	return slices.DeleteFunc(mutations, func(m mutation) bool { return len(names) > 0 && !slices.Contains(names, m.Name) }), nil
 }
 
-func checkMutations(names []string, concurrency int) error {
+func checkMutations(names []string, concurrency int, isRecording bool) error {
 	mutations, err := selectMutations(names)
 	if err != nil {
 		return err
 	}
-	var packages []string
-	for _, m := range mutations {
-		packages = append(packages, cmp.Or(m.Package, defaultPackage))
-	}
-	slices.Sort(packages)
-	for _, testPackage := range slices.Compact(packages) {
-		if failure, err := runTests(mutation{Package: testPackage}); err != nil || failure != "" {
-			return errors.Join(fmt.Errorf("the tests of %s do not pass without a mutation: %s", testPackage, failure), err)
-		}
-	}
 	fmt.Println("| Mutation | Rule left out | First failure |\n|---|---|---|")
-	failures, errs := make([]string, len(mutations)), make([]error, len(mutations))
+	errs := make([]error, len(mutations))
+	var outputMutex sync.Mutex
 	var workers errgroup.Group
 	workers.SetLimit(concurrency)
 	for index, m := range mutations {
 		workers.Go(func() error {
-			if failures[index], errs[index] = runTests(m); errs[index] == nil && failures[index] == "" {
-				errs[index] = fmt.Errorf("mutation %s: every test passes", m.Name)
+			result, err := checkMutation(m)
+			outputMutex.Lock()
+			defer outputMutex.Unlock()
+			fmt.Printf("| `%s` | %s | %s |\n", m.Name, m.Rule, result)
+			if err == nil && isRecording {
+				err = recordTest(mutationsPath, m.Name, result.test)
+			}
+			if err != nil {
+				errs[index] = fmt.Errorf("mutation %s: %w", m.Name, err)
 			}
 			return nil
 		})
 	}
 	_ = workers.Wait() // The workers report through errs.
-	for index, m := range mutations {
-		fmt.Printf("| `%s` | %s | %s |\n", m.Name, m.Rule, cmp.Or(failures[index], "**none**"))
-	}
 	return errors.Join(errs...)
+}
+
+// checkMutation returns the failure of a test that fails with m and passes without it.
+func checkMutation(m mutation) (failure, error) {
+	result, err := runTests(m)
+	if err == nil && result.test == "" && m.Test != "" {
+		m.Test = ""
+		result, err = runTests(m)
+	}
+	if err != nil {
+		return failure{}, err
+	}
+	if result.test == "" {
+		return failure{}, errors.New("every test passes")
+	}
+	baseline, err := runTests(mutation{Package: m.Package, Test: result.test})
+	if err != nil {
+		return failure{}, err
+	}
+	if baseline.test != "" {
+		return failure{}, fmt.Errorf("a test fails without the mutation: %s", baseline)
+	}
+	return result, nil
+}
+
+// recordTest sets the field `test` of mutation name in the file at path, and keeps the file's layout.
+func recordTest(path, name, test string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	entry := regexp.MustCompile(
+		`(?m)^(- name: ` + regexp.QuoteMeta(name) + `\n(?:  .*\n)*?)(?:  test: .*\n)?(  edits:)`)
+	if !entry.Match(content) {
+		return fmt.Errorf("%s has no entry that starts with name %q and has edits", path, name)
+	}
+	return os.WriteFile(path, entry.ReplaceAll(content, []byte("${1}  test: "+test+"\n${2}")), 0o600)
 }
 
 // writeOverlay writes the mutated files into directory, and returns the path of the overlay that names them.
@@ -120,26 +159,40 @@ func writeOverlay(m mutation, directory string) (string, error) {
 	return path, errors.Join(err, os.WriteFile(path, overlay, 0o600))
 }
 
-var failurePattern = regexp.MustCompile(`(?s)--- FAIL: (\S+).*?\.go:\d+: ([^\n]{1,170})`)
+// failure is the first failed test function of a run. The zero value means that every test passed.
+type failure struct {
+	test    string
+	message string
+}
 
-// runTests returns the first failure of the mutation's tests, or "" if they pass. A mutation that does not build is an error.
-func runTests(m mutation) (string, error) {
+func (f failure) String() string {
+	if f.test == "" {
+		return "**none**"
+	}
+	return f.test + ": " + strings.ReplaceAll(f.message, "|", "/")
+}
+
+var failurePattern = regexp.MustCompile(`(?s)--- FAIL: (\w+)(?:.*?(?:\.go:\d+|panic): ([^\n]{1,170}))?`)
+
+// runTests returns the first failure of the mutation's tests. A mutation that does not build is an error.
+func runTests(m mutation) (failure, error) {
 	directory, err := os.MkdirTemp("", "epochvol-mutation-")
 	if err != nil {
-		return "", err
+		return failure{}, err
 	}
 	defer os.RemoveAll(directory)
 	overlay, err := writeOverlay(m, directory)
 	if err != nil {
-		return "", fmt.Errorf("mutation %s: %w", m.Name, err)
+		return failure{}, err
 	}
-	output, err := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-failfast", cmp.Or(m.Package, defaultPackage)).CombinedOutput()
+	output, err := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-failfast",
+		"-run", "^"+cmp.Or(m.Test, ".*")+"$", cmp.Or(m.Package, defaultPackage)).CombinedOutput()
 	if err == nil {
-		return "", nil
+		return failure{}, nil
 	}
 	match := failurePattern.FindSubmatch(output)
 	if match == nil {
-		return "", fmt.Errorf("mutation %s: go test ended without a failed test: %w\n%s", m.Name, err, output)
+		return failure{}, fmt.Errorf("go test ended without a failed test: %w\n%s", err, output)
 	}
-	return fmt.Sprintf("%s: %s", match[1], strings.ReplaceAll(string(match[2]), "|", "/")), nil
+	return failure{test: string(match[1]), message: string(match[2])}, nil
 }
