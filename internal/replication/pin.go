@@ -104,6 +104,27 @@ func (g *group) removeTemporaryPin(pin *temporaryPin) {
 	}
 }
 
+// canOpenDrill reports whether the first range is the replica's latest state. A round of the relay
+// begins with an empty range at its end, and the first range stays that state until the round ends.
+func (g *group) canOpenDrill() bool {
+	ranges := g.getRanges()
+	isInRelayRound := g.fetch.relayJob.isPending() && len(ranges) == 2 && ranges[1].Start == ranges[1].End &&
+		ranges[0].End > 0 && !g.engine.store.HasUnpinnedRanges(g.id)
+	return (len(ranges) == 1 || isInRelayRound) && uint64(ranges[0].End) >= g.metadata.Record.Floor
+}
+
+// convertOwnerTime converts a time of the owner's wall clock to this node's. 0 means unknown.
+// The owner read its clock after the grant, so that the result is early rather than late.
+func (g *group) convertOwnerTime(unixNanoseconds int64) int64 {
+	times := g.describeSealTimes(g.engine.getTime())
+	if unixNanoseconds == 0 || times.GetOwnerUnixNanoseconds() == 0 {
+		return 0
+	}
+	grantAge := time.Duration(times.NowNanoseconds - times.GrantNanoseconds)
+	grantTime := g.engine.scheduler.GetWallTime().Add(-grantAge)
+	return unixNanoseconds + grantTime.UnixNano() - times.OwnerUnixNanoseconds
+}
+
 // updateDrill opens, renews or closes a read-only copy of the replica's present state.
 func (e *Engine) updateDrill(request *wire.DrillRequest) (*wire.DrillResult, error) {
 	g := e.groups[store.GroupID(request.GroupId)]
@@ -120,10 +141,13 @@ func (e *Engine) updateDrill(request *wire.DrillRequest) (*wire.DrillResult, err
 		pin.expiry = expiry
 	case request.IsRenewal:
 		return nil, fmt.Errorf("drill %x has closed on node %s", request.DrillId, e.options.NodeName)
-	case g.getCompleteEnd() != g.end || uint64(g.end) < g.metadata.Record.Floor:
+	case !g.canOpenDrill():
 		return nil, fmt.Errorf("the replica on node %s is not complete yet", e.options.NodeName)
 	default:
-		pin = &temporaryPin{sequence: g.end, drillID: request.DrillId, unixNanoseconds: e.store.GetReplica(g.id).EndUnixNanoseconds, expiry: expiry}
+		pin = &temporaryPin{sequence: g.getCompleteEnd(), drillID: request.DrillId, expiry: expiry}
+		if pin.sequence == g.end {
+			pin.unixNanoseconds = g.convertOwnerTime(e.store.GetReplica(g.id).EndUnixNanoseconds)
+		}
 		if err := g.addTemporaryPin(pin); err != nil {
 			return nil, err
 		}

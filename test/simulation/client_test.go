@@ -201,8 +201,8 @@ func (s *simulation) openSnapshot(n *node, g *groupModel, volume *wire.VolumeRec
 	})
 }
 
-func (s *simulation) openDrill(n *node, g *groupModel, volume *wire.VolumeRecord, drillID uint64) {
-	s.openExport(n, g, volume, volume.GetDrillExportName(drillID), func(c *connection) {
+func (s *simulation) openDrill(n *node, g *groupModel, volume *wire.VolumeRecord, drillID uint64) *connection {
+	return s.openExport(n, g, volume, volume.GetDrillExportName(drillID), func(c *connection) {
 		c.isPinned, c.pinnedSequence = true, c.instance.drillSequences[drillID]
 		s.countPath("drill read")
 		s.submitFullRead(c)

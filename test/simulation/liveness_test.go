@@ -227,11 +227,11 @@ func (s *simulation) checkContents(task *eventloop.Task, g *groupModel) (err err
 // checkLostWrites requires the API to list every acknowledged write that a failover lost, and only lost writes.
 func (s *simulation) checkLostWrites(task *eventloop.Task, old *epochModel, volume *wire.VolumeRecord, report *wire.FailoverReport) error {
 	request := &epochvolv1.ListLostWritesRequest{Name: volume.Name, NewEpoch: report.NewEpoch, IncludeData: true}
-	oldOwner := s.findNode(report.OldOwner.Node)
+	oldOwner, holder := s.findNode(report.OldOwner.Node), s.findNode(report.FindArchiveHolder().Node)
 	missing := slices.DeleteFunc(old.listLostWrites(), func(o *operation) bool { return o.connection.volume != volume.Id })
 	for isFirst := true; isFirst || request.AfterSequence != 0; isFirst = false {
 		response, err := callAdmin(s, task, (*coordinator.Coordinator).ListLostWrites, request)
-		if code := connect.CodeOf(err); (code == connect.CodeFailedPrecondition || code == connect.CodeDataLoss) && oldOwner.hasLostDisk {
+		if code := connect.CodeOf(err); (code == connect.CodeFailedPrecondition || code == connect.CodeDataLoss) && holder.hasLostDisk {
 			return nil
 		} else if err != nil {
 			return err
@@ -242,7 +242,7 @@ func (s *simulation) checkLostWrites(task *eventloop.Task, old *epochModel, volu
 			if lost.Sequence > report.Fork && lost.Sequence <= uint64(len(old.log)) {
 				o = old.log[lost.Sequence-1].operation
 			}
-			isCorrupt := lost.Kind == "corrupt" && oldOwner.hasFlippedBit && lost.Data == nil
+			isCorrupt := lost.Kind == "corrupt" && (oldOwner.hasFlippedBit || holder.hasFlippedBit) && lost.Data == nil
 			if o == nil || lost.Epoch != o.connection.epoch.number || lost.Offset != o.request.Offset || lost.Length != uint64(o.request.Length) ||
 				!isCorrupt && (!slices.Equal(lost.Data, o.request.Data) || lost.Checksum != store.ComputeChecksum(o.request.Data)) {
 				s.reportFailure("the report of %s lists sequence %d of epoch %d, which differs from the lost write %v", old, lost.Sequence, lost.Epoch, o)

@@ -17,6 +17,7 @@ func (c *scenario) rebuildOnWitness(outage time.Duration) {
 	volumes := c.useLargeGroup(30)
 	c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
 	c.task.SleepFor(lossWindow)
+	// The filler overshoots by up to 8%, and no copy starts that would exceed capacity.CopyStartLimit.
 	c.fillNodeUntil(c.witness, 47)
 	c.cutRegionPower(north, outage)
 	c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_FAILED)
@@ -36,6 +37,7 @@ func TestRebuiltCopyGivesItsSpaceToWrites(t *testing.T) {
 				})
 				c.rebuildOnWitness(100 * time.Second)
 				c.applyToVolumes(growing, nbd.CommandWrite, growing.record.Volumes)
+				c.requirePath("log: writes need the space of a rebuilt standby, which becomes a witness again")
 
 				// The former standby and the log that the witness's node has kept rebuild the group.
 				c.blockBackfills()

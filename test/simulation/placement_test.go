@@ -38,6 +38,7 @@ func (c *scenario) hasMirrorCopy() bool {
 }
 
 // requireStableRecord permits only that the mirror gets its copy once, and loses it once.
+// The record must then stay unchanged for a whole period.
 func (c *scenario) requireStableRecord() {
 	version, hadMirrorCopy := c.group.record.Version, c.hasMirrorCopy()
 	var copyChangeCount uint64
@@ -46,6 +47,9 @@ func (c *scenario) requireStableRecord() {
 			hadMirrorCopy = !hadMirrorCopy
 			copyChangeCount++
 		}
+	}
+	if copyChangeCount > 0 {
+		c.task.SleepFor(20 * time.Second)
 	}
 	if c.group.record.Version != version+min(copyChangeCount, 2) {
 		c.reportFailure("the record changed after version %d: %s", version, describeRecord(c.group.record))
