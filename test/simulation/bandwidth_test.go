@@ -9,6 +9,7 @@ import (
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/store"
 )
 
@@ -132,7 +133,7 @@ func TestStalledSessionFirstGetsAnotherStripe(t *testing.T) {
 
 // A new session would send the backlog again in slow start, and the window, which the stall shrinks, would hold it back.
 func TestLargeBacklogIsSentOnItsSessionThroughAStall(t *testing.T) {
-	const minBacklogBytes = 2 << 20
+	const minBacklogBytes = flow.MinBudgetBytes + 1 // The session of a smaller backlog is reopened.
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		c.restartWithCapacity(256 << 20)
 		c.network.wanBytesPerSecond, c.maxDiskLatency = fastBytesPerSecond, time.Millisecond
