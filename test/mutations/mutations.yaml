@@ -110,7 +110,7 @@
   rule: Every replica is cut when it adopts a committed epoch
   edits:
     - file: internal/replication/group.go
-      old: "g.cutToHistory(store.Epoch(previous.Epoch), record)"
+      old: "g.cutToHistory(store.Epoch(previous.GetEpoch()), record)"
       new: ""
 - name: report-omits-earlier-epochs
   rule: The lost range covers every earlier epoch
@@ -673,8 +673,8 @@
   rule: An owner's restart waits for a follower that is starting
   edits:
     - file: internal/coordinator/planner.go
-      old: "!c.hasStartingFollower(g, now)"
-      new: "true"
+      old: "c.hasStartingFollower(g, now)"
+      new: "false"
 - name: session-outlives-incarnation
   rule: A follower's new process confirms its ranges again
   edits:
@@ -726,7 +726,7 @@
 - name: stalled-session-kept
   rule: A stalled log session is reopened within the loss window
   edits:
-    - file: internal/replication/owner.go
+    - file: internal/replication/routing.go
       old: "s.peer.sender.reopenIfStalled(now)"
       new: "_ = s"
 - name: no-added-stripe
@@ -924,8 +924,8 @@
   rule: An old owner below its mirror's saved position completes no report
   edits:
     - file: internal/coordinator/itemization.go
-      old: "heard.Position > *cut.StartPosition"
-      new: "heard.Position == 0"
+      old: "return cut.StartPosition != nil &&"
+      new: "return false &&"
 - name: report-ignores-client-sequence
   rule: An old owner that lacks a client's write completes no report
   edits:
