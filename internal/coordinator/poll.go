@@ -208,6 +208,9 @@ func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
 		} else {
 			assignment.RemovedGroupIds = append(assignment.RemovedGroupIds, id)
 		}
+		if c.groups[id] == nil {
+			assignment.DeletedGroupIds = append(assignment.DeletedGroupIds, id)
+		}
 	}
 	if assignment.BaseRevision < c.directoryRevision {
 		assignment.Nodes = c.listNodeRecords()

@@ -84,6 +84,7 @@ func (c *Coordinator) RebuildQuorum(task *eventloop.Task, request *epochvolv1.Re
 	if !cluster.IsRebuilding && !slices.ContainsFunc(dumps, func(dump nodeDump) bool { return c.holdsForeignRecords(dump.status) }) {
 		return nil, createError(connect.CodeFailedPrecondition, "none of the %d nodes that answered holds the records of an earlier quorum", len(dumps))
 	}
+	discardDeletedGroups(dumps)
 	plan := newRebuildPlan(c.nodeList, dumps)
 	if obstacles := c.listRebuildObstacles(plan, dumps); len(obstacles) > 0 && !request.Force {
 		return nil, createError(connect.CodeFailedPrecondition, "%s", strings.Join(obstacles, "; "))
@@ -124,6 +125,21 @@ func (c *Coordinator) fetchDumps(task *eventloop.Task) []nodeDump {
 		}
 	})
 	return slices.DeleteFunc(dumps, func(dump nodeDump) bool { return dump.DumpResult == nil })
+}
+
+// discardDeletedGroups removes from dumps each replica for whose group any node has a tombstone.
+func discardDeletedGroups(dumps []nodeDump) {
+	isDeleted := map[uint64]bool{}
+	for _, dump := range dumps {
+		for _, id := range dump.Node.DeletedGroupIds {
+			isDeleted[id] = true
+		}
+	}
+	for _, dump := range dumps {
+		dump.Replicas = slices.DeleteFunc(dump.Replicas, func(replica *wire.ReplicaMetadata) bool {
+			return isDeleted[replica.Record.GetId()]
+		})
+	}
 }
 
 // listRebuildObstacles returns why the dumps may lack a group or an epoch. Every epoch that has served is stored

@@ -148,6 +148,7 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment) error {
 	e.revision = assignment.Revision
 	e.identity.QuorumId, e.identity.QuorumGeneration, e.identity.QuorumRevision = assignment.QuorumId, assignment.QuorumGeneration, assignment.Revision
 	e.identity.QuorumTermId = assignment.TermId
+	e.addTombstones(assignment.DeletedGroupIds)
 	e.saveIdentity()
 	e.callWhenDurable(e.stateChanged.NotifyWaiters)
 	if !wasReady {

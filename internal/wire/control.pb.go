@@ -630,9 +630,11 @@ type Assignment struct {
 	// Every node of the cluster, or empty if none changed.
 	Nodes []*NodeRecord `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The CoordinatorTerm of `revision`.
-	TermId        uint64 `protobuf:"fixed64,8,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TermId uint64 `protobuf:"fixed64,8,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	// Those of removed_group_ids that the quorum has deleted.
+	DeletedGroupIds []uint64 `protobuf:"fixed64,9,rep,packed,name=deleted_group_ids,json=deletedGroupIds,proto3" json:"deleted_group_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -719,6 +721,13 @@ func (x *Assignment) GetTermId() uint64 {
 		return x.TermId
 	}
 	return 0
+}
+
+func (x *Assignment) GetDeletedGroupIds() []uint64 {
+	if x != nil {
+		return x.DeletedGroupIds
+	}
+	return nil
 }
 
 type NodeStatus struct {
@@ -3148,7 +3157,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xc1\x02\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xed\x02\n" +
 	"\n" +
 	"Assignment\x12\x1b\n" +
 	"\tquorum_id\x18\x01 \x01(\x06R\bquorumId\x12+\n" +
@@ -3158,7 +3167,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x1a.epochvol.wire.GroupRecordR\x06groups\x12*\n" +
 	"\x11removed_group_ids\x18\x06 \x03(\x06R\x0fremovedGroupIds\x12/\n" +
 	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\x12\x17\n" +
-	"\aterm_id\x18\b \x01(\x06R\x06termId\"\xa2\n" +
+	"\aterm_id\x18\b \x01(\x06R\x06termId\x12*\n" +
+	"\x11deleted_group_ids\x18\t \x03(\x06R\x0fdeletedGroupIds\"\xa2\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +

@@ -2582,8 +2582,10 @@ type NodeMetadata struct {
 	PositionBeforeRegistration uint64 `protobuf:"varint,11,opt,name=position_before_registration,json=positionBeforeRegistration,proto3" json:"position_before_registration,omitempty"`
 	// Of the owners whose mirror this node has been, oldest first.
 	OwnerPositions []*OwnerPosition `protobuf:"bytes,12,rep,name=owner_positions,json=ownerPositions,proto3" json:"owner_positions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The latest groups that the quorum deleted while their record named this node, oldest first.
+	DeletedGroupIds []uint64 `protobuf:"fixed64,13,rep,packed,name=deleted_group_ids,json=deletedGroupIds,proto3" json:"deleted_group_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeMetadata) Reset() {
@@ -2696,6 +2698,13 @@ func (x *NodeMetadata) GetPositionBeforeRegistration() uint64 {
 func (x *NodeMetadata) GetOwnerPositions() []*OwnerPosition {
 	if x != nil {
 		return x.OwnerPositions
+	}
+	return nil
+}
+
+func (x *NodeMetadata) GetDeletedGroupIds() []uint64 {
+	if x != nil {
+		return x.DeletedGroupIds
 	}
 	return nil
 }
@@ -3062,7 +3071,7 @@ const file_records_proto_rawDesc = "" +
 	"\tReplyMark\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fage_nanoseconds\x18\x03 \x01(\x03R\x0eageNanoseconds\"\x85\x04\n" +
+	"\x0fage_nanoseconds\x18\x03 \x01(\x03R\x0eageNanoseconds\"\xb1\x04\n" +
 	"\fNodeMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3077,7 +3086,8 @@ const file_records_proto_rawDesc = "" +
 	"\x15registration_position\x18\n" +
 	" \x01(\x04R\x14registrationPosition\x12@\n" +
 	"\x1cposition_before_registration\x18\v \x01(\x04R\x1apositionBeforeRegistration\x12E\n" +
-	"\x0fowner_positions\x18\f \x03(\v2\x1c.epochvol.wire.OwnerPositionR\x0eownerPositions\"k\n" +
+	"\x0fowner_positions\x18\f \x03(\v2\x1c.epochvol.wire.OwnerPositionR\x0eownerPositions\x12*\n" +
+	"\x11deleted_group_ids\x18\r \x03(\x06R\x0fdeletedGroupIds\"k\n" +
 	"\rExportCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
