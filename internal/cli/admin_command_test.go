@@ -101,6 +101,7 @@ func TestNodeAdministration(t *testing.T) {
 	answerCall[epochvolv1.AddNodeRequest](mock, &epochvolv1.AddNodeResponse{})
 	mock.expectSuccess("node add west-1")
 	expected := &epochvolv1.AddNodeRequest{Name: "west-1", Region: "west", NbdAddress: "127.0.0.1:12", PeerAddress: "127.0.0.1:13", ControlAddress: "127.0.0.1:14"}
+	expected.FailureDomain = "127.0.0.1"
 	request := getRequests[*epochvolv1.AddNodeRequest](mock)[0]
 	expected.RequestId = max(request.GetRequestId(), 1)
 	if !proto.Equal(request, expected) {

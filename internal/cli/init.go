@@ -28,6 +28,7 @@ const (
 type initOptions struct {
 	outputDirectory                string
 	nodeHosts, controllerHosts     []string
+	failureDomains                 []string
 	nodesPerHost                   int
 	capacity                       config.ByteSize
 	dataDirectory, listenHost      string
@@ -62,6 +63,8 @@ func newInitCommand(app *application) *cobra.Command {
 	flags.StringArrayVar(&options.nodeHosts, "nodes", nil, "the storage hosts of one region, as `REGION=HOST,...`")
 	flags.StringArrayVar(&options.controllerHosts, "controllers", nil, "one or three controller hosts of one region, as `REGION=HOST,...` (default: its first storage host)")
 	flags.IntVar(&options.nodesPerHost, "nodes-per-host", 1, "`count` of node processes on each storage host")
+	flags.StringArrayVar(&options.failureDomains, "failure-domain", nil,
+		"storage hosts that can fail together, as `DOMAIN=HOST,...` (default: each host is its own domain)")
 	flags.Var(&options.capacity, "capacity", "disk space of each node, such as 2TiB")
 	flags.StringVar(&options.dataDirectory, "data-dir", "/var/lib/epochvol", "`directory` on each host under which each process keeps its data")
 	flags.StringVar(&options.listenHost, "listen-host", "", "IP `address` to listen on (default: a host's IP address, or 0.0.0.0 for a host given by name)")
@@ -111,6 +114,10 @@ func (o *initOptions) buildCluster() (*config.Cluster, error) {
 			return nil, fmt.Errorf("--controllers names region %q, which --nodes does not name", region)
 		}
 	}
+	domainsByHost, err := parseFailureDomains(o.failureDomains, nodeHosts)
+	if err != nil {
+		return nil, err
+	}
 	if o.nodesPerHost < 1 || o.nodesPerHost > maxInitNodesPerHost {
 		return nil, fmt.Errorf("--nodes-per-host is %d: expected 1 to %d", o.nodesPerHost, maxInitNodesPerHost)
 	}
@@ -149,6 +156,7 @@ func (o *initOptions) buildCluster() (*config.Cluster, error) {
 			cluster.Nodes = append(cluster.Nodes, config.Node{
 				Name: name, Region: region, ListenHost: o.chooseListenHost(host), DataDirectory: filepath.Join(o.dataDirectory, name), Capacity: o.capacity,
 				NBDAddress: allocateAddress(host, o.nbdPort), PeerAddress: allocateAddress(host, o.peerPort), ControlAddress: allocateAddress(host, o.controlPort),
+				FailureDomain: domainsByHost[host],
 			})
 		}
 	}

@@ -29,12 +29,12 @@ func newNodeListCommand(app *application) *cobra.Command {
 }
 
 func (a *application) printNodes(nodes []*epochvolv1.Node) error {
-	return a.printTable([]string{"NODE", "REGION", "STATE", "LIVE", "CAPACITY", "OWNER", "STANDBY", "WITNESS", "MIRROR", "NBD ADDRESS"},
+	return a.printTable([]string{"NODE", "REGION", "STATE", "LIVE", "CAPACITY", "OWNER", "STANDBY", "WITNESS", "MIRROR", "NBD ADDRESS", "FAILURE DOMAIN"},
 		formatRows(nodes, func(node *epochvolv1.Node) []string {
 			return []string{
 				node.GetName(), node.GetRegion(), node.GetState(), humanize.IBytes(node.GetLiveBytes()), humanize.IBytes(node.GetCapacityBytes()),
 				formatInteger(node.GetOwnerCount()), formatInteger(node.GetStandbyCount()), formatInteger(node.GetWitnessCount()),
-				formatInteger(node.GetMirrorCount()), node.GetNbdAddress(),
+				formatInteger(node.GetMirrorCount()), node.GetNbdAddress(), node.GetFailureDomain(),
 			}
 		}))
 }
@@ -42,7 +42,7 @@ func (a *application) printNodes(nodes []*epochvolv1.Node) error {
 func newNodeAddCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use: "add NAME", Short: "Add a node of the configuration file to the running cluster",
-		Long: "Records the region and addresses that the configuration file gives for NAME in the quorum.\n" +
+		Long: "Records the region, addresses and failure domain that the configuration file gives for NAME in the quorum.\n" +
 			"The node receives volumes once its process is running.",
 		Args: requireNames("node", 1, 1), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
@@ -56,6 +56,7 @@ func newNodeAddCommand(app *application) *cobra.Command {
 			}
 			_, err = admin.AddNode(ctx, &epochvolv1.AddNodeRequest{
 				Name: node.Name, Region: node.Region, ControlAddress: node.ControlAddress, PeerAddress: node.PeerAddress, NbdAddress: node.NBDAddress,
+				FailureDomain: cluster.GetFailureDomain(node),
 			})
 			if err != nil {
 				return fmt.Errorf("add node %s: %w", node.Name, err)

@@ -51,6 +51,8 @@ type Node struct {
 	DataDirectory string `yaml:"data_directory"`
 	// Capacity bounds the disk space of the node's store.
 	Capacity ByteSize `yaml:"capacity"`
+	// FailureDomain names the nodes of a region that can fail together. See Cluster.GetFailureDomain.
+	FailureDomain string `yaml:"failure_domain,omitempty"`
 }
 
 // Timeouts holds the failure detector's delays.

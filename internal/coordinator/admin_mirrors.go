@@ -16,10 +16,11 @@ func (c *Coordinator) describeMirrorCopies(response *epochvolv1.GetStatusRespons
 	if !c.options.Cluster.Replication.Mirror {
 		return
 	}
+	response.Warnings = append(response.Warnings, c.listFailureDomainWarnings()...)
 	mirrorBytes := map[*region]int64{}
 	for _, g := range c.groups {
 		home := c.regions[g.record.Owner.Region]
-		if !g.record.NeedsMirrorCopy() || len(home.nodes) < 2 {
+		if !g.record.NeedsMirrorCopy() || !c.fleet.HasSeveralDomains(home.name) {
 			continue
 		}
 		mirrorBytes[home] += c.getGroupLoad(g).DataBytes

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -19,13 +20,17 @@ func listAddresses(record *wire.NodeRecord) []string {
 	return []string{record.ControlAddress, record.PeerAddress, record.NbdAddress}
 }
 
-// AddNode implements AdminService. For an existing node of the same region, it changes the addresses.
+// AddNode implements AdminService. For an existing node of the same region, it changes the addresses
+// and the failure domain.
 func (c *Coordinator) AddNode(task *eventloop.Task, request *epochvolv1.AddNodeRequest) (*epochvolv1.AddNodeResponse, error) {
 	if err := validateName("node", request.Name); err != nil {
 		return nil, err
 	}
 	if _, err := c.findRegion(request.Region); err != nil {
 		return nil, err
+	}
+	if err := config.ValidateFailureDomain(request.FailureDomain); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	return &epochvolv1.AddNodeResponse{}, c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		removed := c.names[quorum.TableRemovedNodes.GetKey(request.Name)].record
@@ -40,6 +45,7 @@ func (c *Coordinator) AddNode(task *eventloop.Task, request *epochvolv1.AddNodeR
 			return nil, createError(connect.CodeAlreadyExists, "node %s already exists in region %s", next.Name, next.Region)
 		}
 		next.ControlAddress, next.PeerAddress, next.NbdAddress = request.ControlAddress, request.PeerAddress, request.NbdAddress
+		next.FailureDomain = request.FailureDomain
 		for _, address := range listAddresses(next) {
 			if _, _, err := net.SplitHostPort(address); err != nil {
 				return nil, createError(connect.CodeInvalidArgument, "invalid address %q of node %s: %w", address, next.Name, err)

@@ -186,7 +186,8 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 			BlockedReason: cmp.Or(blockedReasons[n.record.Name], archiveReason), LostWriteListCount: listCount,
 			CapacityBytes: n.record.CapacityBytes, LiveBytes: n.status.GetLiveBytes() + n.status.GetMirrorCopyBytes(),
 			NbdAddress: n.record.NbdAddress, ControlAddress: n.record.ControlAddress,
-			OwnerCount: uint32(n.roleCounts[roleOwner]), StandbyCount: uint32(n.roleCounts[wire.Role_ROLE_STANDBY]),
+			FailureDomain: n.record.FailureDomain,
+			OwnerCount:    uint32(n.roleCounts[roleOwner]), StandbyCount: uint32(n.roleCounts[wire.Role_ROLE_STANDBY]),
 			WitnessCount: uint32(n.roleCounts[wire.Role_ROLE_WITNESS]), MirrorCount: uint32(n.roleCounts[wire.Role_ROLE_MIRROR]),
 		})
 		response.LagBreachCount += n.status.GetLagBreachCount()

@@ -24,7 +24,9 @@ func (c *Coordinator) planVacating(edit *recordEdit, selected *node, p *placemen
 	if n != nil {
 		role, exists := placement.FindRole(record, n.record.Name)
 		isCopying := role == wire.Role_ROLE_STANDBY && record.FindLearner(wire.Role_ROLE_STANDBY) != nil
-		if exists && (isCopying || p.FindDestination(record, n.record.Name, role) != "") || !exists && record.FindFollower(n.record.Name) != nil && placement.RequiresCopy(role) {
+		canLeave := exists && (isCopying || p.MustLeaveDomain(record, n.record.Name) ||
+			p.FindDestination(record, n.record.Name, role) != "")
+		if canLeave || !exists && record.FindFollower(n.record.Name) != nil && placement.RequiresCopy(role) {
 			name = n.record.Name
 		}
 	}

@@ -263,6 +263,7 @@ func (c *Coordinator) applyNode(name string, event quorum.Event) error {
 	if err := proto.Unmarshal(event.Value, record); err != nil {
 		return err
 	}
+	record.FailureDomain = c.resolveFailureDomain(record)
 	c.directoryRevision = c.revision
 	switch {
 	case event.IsDelete && n != nil:

@@ -132,7 +132,7 @@ type modelCopy struct {
 
 type modelNode struct {
 	name, region             string
-	index                    int
+	partners                 []string
 	identity                 *wire.Registration
 	assignment               *wire.Assignment
 	copies                   map[uint64]modelCopy
@@ -153,7 +153,6 @@ type fleetModel struct {
 	coordinator *Coordinator
 	memory      memoryQuorum
 	nodes       map[string]*modelNode
-	nodeCount   int
 	volumes     map[string]*modelVolume
 	pauses      []modelPause
 	commitTime  time.Duration
@@ -162,10 +161,10 @@ type fleetModel struct {
 }
 
 // newFleetModel starts nodeCount nodes in each of the regions east, west and north.
-func newFleetModel(t testing.TB, nodeCount int) *fleetModel {
+func newFleetModel(t testing.TB, nodeCount int, edits ...func(*config.Cluster)) *fleetModel {
 	m := &fleetModel{
 		modelLoop: &modelLoop{now: time.Minute}, t: t, memory: newMemoryQuorum(),
-		nodes: map[string]*modelNode{}, nodeCount: nodeCount, volumes: map[string]*modelVolume{}, commitTime: modelRoundTrip,
+		nodes: map[string]*modelNode{}, volumes: map[string]*modelVolume{}, commitTime: modelRoundTrip,
 	}
 	cluster := config.NewCluster()
 	cluster.ClusterID, cluster.Regions = "test", []string{"east", "west", "north"}
@@ -173,8 +172,11 @@ func newFleetModel(t testing.TB, nodeCount int) *fleetModel {
 		for index := range nodeCount {
 			name := formatModelNode(region, index)
 			cluster.Nodes = append(cluster.Nodes, config.Node{Name: name, Region: region})
-			m.nodes[name] = &modelNode{name: name, region: region, index: index, capacityBytes: modelCapacityBytes, copies: map[uint64]modelCopy{}}
+			m.nodes[name] = &modelNode{name: name, region: region, capacityBytes: modelCapacityBytes, copies: map[uint64]modelCopy{}}
 		}
+	}
+	for _, editCluster := range edits {
+		editCluster(cluster)
 	}
 	m.coordinator = NewCoordinator(Options{
 		Loop: m, Logger: slog.New(slog.DiscardHandler), Cluster: cluster, Random: rand.New(rand.NewPCG(1, 2)), Commit: m.commitTransactions, CallNode: m.callNode,
@@ -237,12 +239,25 @@ func (m *fleetModel) sealReplica(n *modelNode, record *wire.GroupRecord) *wire.S
 		held.End, v.sealedEpoch, v.pauseTime = record.GetFork()+1, record.Epoch, m.now
 	} else if record.FindFollower(n.name).Role == wire.Role_ROLE_STANDBY {
 		held.End = record.GetFork()
+	} else if record.FindFollower(n.name).HoldsCopy {
+		held.End = record.GetFork() + 1
+		return &wire.SealResult{Ranges: []*wire.SequenceRange{held}, IsMirrorComplete: true, IsMirrorSynchronized: true}
 	}
 	return &wire.SealResult{Ranges: []*wire.SequenceRange{held}}
 }
 
 func (m *fleetModel) applyAssignment(n *modelNode, assignment *wire.Assignment) {
 	n.assignment = assignment
+	if index := slices.IndexFunc(assignment.Nodes, func(r *wire.NodeRecord) bool { return r.Name == n.name }); index >= 0 {
+		for _, region := range m.coordinator.options.Cluster.Regions {
+			for _, name := range wire.ListPartners(assignment.Nodes, assignment.Nodes[index], region) {
+				if !slices.Contains(n.partners, name) { // Heartbeats are a contact for both nodes.
+					n.partners = append(n.partners, name)
+					m.nodes[name].partners = append(m.nodes[name].partners, n.name)
+				}
+			}
+		}
+	}
 	for _, id := range assignment.RemovedGroupIds {
 		delete(n.copies, id)
 	}
@@ -271,14 +286,12 @@ func (m *fleetModel) synchronizeNode(n *modelNode, request *wire.SynchronizeRequ
 		Revision: n.assignment.GetRevision(), QuorumId: n.assignment.GetQuorumId(), CapacityBytes: uint64(n.capacityBytes),
 		UptimeNanoseconds: int64(m.now), ConnectedNanoseconds: int64(m.now), StorePosition: uint64(m.now),
 	}
-	for _, region := range m.coordinator.options.Cluster.Regions {
-		for _, index := range wire.ListPartners(n.index, m.nodeCount, m.nodeCount, region == n.region) {
-			contact := &wire.PeerContact{Node: formatModelNode(region, index)}
-			if downTime := m.nodes[contact.Node].downTime; downTime != 0 {
-				contact.SilenceNanoseconds = int64(m.now - downTime)
-			}
-			status.Contacts = append(status.Contacts, contact)
+	for _, name := range n.partners {
+		contact := &wire.PeerContact{Node: name}
+		if downTime := m.nodes[contact.Node].downTime; downTime != 0 {
+			contact.SilenceNanoseconds = int64(m.now - downTime)
 		}
+		status.Contacts = append(status.Contacts, contact)
 	}
 	ids := request.GroupIds
 	if request.IncludeGroups {
@@ -313,7 +326,11 @@ func (m *fleetModel) describeGroup(record *wire.GroupRecord, v *modelVolume) *wi
 		Load: &wire.GroupLoad{DataBytes: uint64(v.load.DataBytes), LogBytes: uint64(v.load.WriteBytesPerSecond) * uint64(second/time.Second), MonotonicNanoseconds: int64(second)},
 	}
 	status.LearnerNumber, status.IsLearnerReady = v.learnerNumber, v.learnerNumber != 0 && m.now-v.learnerTime >= modelBackfillTime
-	status.IsMirrorReleased = record.VacatedNode != ""
+	mirror := record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+	status.IsMirrorUnresponsive = mirror != nil && m.nodes[mirror.Member.Node].downTime != 0
+	status.IsMirrorComplete = mirror.GetHoldsCopy() && !status.IsMirrorUnresponsive
+	status.IsMirrorLearnerReady = record.FindLearner(wire.Role_ROLE_MIRROR) != nil
+	status.IsMirrorReleased = record.VacatedNode != "" && !mirror.GetHoldsCopy()
 	if status.IsWitnessNeeded = !status.IsStandbyComplete; status.IsStandbyComplete {
 		status.Protection = wire.Protection_PROTECTION_PROTECTED
 	}

@@ -41,9 +41,9 @@ type fleetSpread struct {
 func (m *fleetModel) measureSpread() (spread fleetSpread) {
 	loads, peers := map[string]placement.Load{}, map[string]map[string]bool{}
 	for _, g := range m.coordinator.listGroups() {
-		owner, standby := g.record.Owner.Node, g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).Member.Node
+		owner, standby := g.record.Owner.Node, g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetNode()
 		volumeLoad, witnessLoad := m.volumes[g.record.Volumes[0].Name].load, placement.Load{GroupCount: 1}
-		if m.nodes[standby].downTime != 0 {
+		if standby == "" || m.nodes[standby].downTime != 0 {
 			witnessLoad.WriteBytesPerSecond = volumeLoad.WriteBytesPerSecond
 		}
 		witness := g.record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetNode()
@@ -88,13 +88,13 @@ func TestFleetStaysEvenThroughFailoverAndFailback(t *testing.T) {
 		m.createVolumes(region, createSkewedLoads(random, 1332, 2<<30, 75*4096))
 	}
 	m.runFor(10 * time.Second)
-	steady := fleetSpread{replicaCount: 1.1, dataBytes: 1.25, writeRate: 1.3, maxPeerCount: 6}
+	steady := fleetSpread{replicaCount: 1.1, dataBytes: 1.25, writeRate: 1.3, maxPeerCount: 16}
 	m.expectSpread("steady", steady)
 	m.loseRegion("east")
-	m.expectSpread("failover", fleetSpread{replicaCount: 1.1, dataBytes: 1.25, writeRate: 1.17, maxPeerCount: 8})
+	m.expectSpread("failover", fleetSpread{replicaCount: 1.1, dataBytes: 1.25, writeRate: 1.17, maxPeerCount: 22})
 	m.restoreRegion("east", time.Second)
 	m.runFor(10 * time.Second)
-	m.expectSpread("return", fleetSpread{replicaCount: 1.1, dataBytes: 1.25, writeRate: 1.3, maxPeerCount: 8})
+	m.expectSpread("return", fleetSpread{replicaCount: 1.1, dataBytes: 1.25, writeRate: 1.3, maxPeerCount: 22})
 	duration := m.failBackRegion("east")
 	share, longest := m.measurePauses()
 	if t.Logf("failback: duration=%s pausedShare=%.4f longestPause=%s", duration, share, longest); share > 0.005 || len(m.pauses) != 1332 {
@@ -154,8 +154,8 @@ func TestOverfullNodeShedsStandbysToFewPeers(t *testing.T) {
 	if fill := float64(overfull.status.LiveBytes) / modelCapacityBytes; fill < minFillLimit-0.1 {
 		t.Errorf("the node's fill is %.2f, expected about %.2f", fill, minFillLimit)
 	}
-	if count := m.measureSpread().maxPeerCount; count > 6 {
-		t.Errorf("an owner has %d peers, expected only its 6 partners", count)
+	if count := m.measureSpread().maxPeerCount; count > 15 {
+		t.Errorf("an owner has %d peers, expected only its 15 partners", count)
 	}
 }
 

@@ -101,6 +101,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, vacated *no
 	c.planStandbyReturn(&edit, p.now)
 	c.planRoles(g, status, &edit, p)
 	c.planReplacement(g, status, &edit, p)
+	c.planMirrorMove(&edit, status, p)
 	p.addMissingFollowers(&edit, owner, replaced)
 	c.planMirrorCopies(&edit, status, p.now)
 	c.planTarget(&edit, owner)

@@ -45,7 +45,8 @@ func (c *Coordinator) reserveMirrorSpace(n *node, record *wire.GroupRecord, now 
 			return false
 		}
 	}
-	if !n.isUp(now) || isLeaving(record, n) {
+	owner := c.nodes[record.Owner.Node]
+	if !n.isUp(now) || isLeaving(record, n) || n.record.SharesFailureDomain(owner.record) {
 		return false
 	}
 	assignedBytes := c.sumMirrorCopyBytes(n, now)

@@ -108,7 +108,8 @@ func (p *placementBatch) addMissingFollowers(edit *recordEdit, owner, preferred 
 			}
 		}
 	}
-	if p.coordinator.options.Cluster.Replication.Mirror && len(owner.region.nodes) > 1 && edit.record.FindCountedFollower(wire.Role_ROLE_MIRROR) == nil {
+	if p.coordinator.options.Cluster.Replication.Mirror && edit.record.FindCountedFollower(wire.Role_ROLE_MIRROR) == nil &&
+		p.coordinator.fleet.HasSeveralDomains(owner.region.name) {
 		edit.addFollower(p.chooseNode(owner, owner.region, wire.Role_ROLE_MIRROR, edit.record), wire.Role_ROLE_MIRROR)
 	}
 }

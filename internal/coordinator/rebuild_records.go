@@ -39,7 +39,7 @@ func newRebuildPlan(nodes []*node, dumps []nodeDump) *rebuildPlan {
 	plan := &rebuildPlan{nodes: map[string]*wire.NodeRecord{}, groups: selectNewestRecords(dumps)}
 	for _, n := range nodes {
 		plan.nodes[n.record.Name] = &wire.NodeRecord{
-			Name: n.record.Name, Region: n.record.Region,
+			Name: n.record.Name, Region: n.record.Region, FailureDomain: n.record.FailureDomain,
 			ControlAddress: n.record.ControlAddress, PeerAddress: n.record.PeerAddress, NbdAddress: n.record.NbdAddress,
 		}
 	}

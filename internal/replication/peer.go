@@ -65,16 +65,16 @@ func (p *peer) isRemote() bool { return p.record.GetRegion() != p.engine.region 
 
 // applyDirectory applies the quorum's list of nodes, which is sorted by name.
 func (e *Engine) applyDirectory(nodes []*wire.NodeRecord) {
-	byRegion := map[string][]*wire.NodeRecord{}
+	var own *wire.NodeRecord
 	isListed := map[string]bool{}
 	for _, node := range nodes {
-		byRegion[node.Region] = append(byRegion[node.Region], node)
 		isListed[node.Name] = true
 		if node.Name == e.options.NodeName {
+			own = node
 			e.region, e.health.slowCause = node.Region, node.SlowCause
 		}
 	}
-	ownIndex := slices.IndexFunc(byRegion[e.region], func(node *wire.NodeRecord) bool { return node.Name == e.options.NodeName })
+	partnersByRegion := map[string][]string{}
 	for _, node := range nodes {
 		if node.Name == e.options.NodeName {
 			continue
@@ -82,9 +82,10 @@ func (e *Engine) applyDirectory(nodes []*wire.NodeRecord) {
 		p := e.getPeer(node.Name)
 		p.record = node
 		p.raiseIncarnation(node.Incarnation)
-		regionNodes := byRegion[node.Region]
-		partners := wire.ListPartners(ownIndex, len(byRegion[e.region]), len(regionNodes), node.Region == e.region)
-		p.isPartner = slices.Contains(partners, slices.Index(regionNodes, node))
+		if _, isKnown := partnersByRegion[node.Region]; !isKnown && own != nil {
+			partnersByRegion[node.Region] = wire.ListPartners(nodes, own, node.Region)
+		}
+		p.isPartner = slices.Contains(partnersByRegion[node.Region], node.Name)
 	}
 	for _, p := range e.peerList {
 		if p.record != nil && !isListed[p.name] {

@@ -12,7 +12,8 @@ import (
 
 // updateStreams decides which followers receive the log.
 func (o *owner) updateStreams(now time.Duration) {
-	o.isMirrorLeaving = o.mirror != nil && (o.mirror.peer.record.GetIsDraining() || o.group.metadata.Record.VacatedNode == o.mirror.peer.name)
+	o.isMirrorLeaving = o.mirror != nil && !o.mirror.follower.HoldsCopy &&
+		(o.mirror.peer.record.GetIsDraining() || o.group.metadata.Record.VacatedNode == o.mirror.peer.name)
 	standby, witness := o.standby, o.witness
 	if witness != nil {
 		isNeeded := !standby.isCurrent(now) || standby.isOutOfSpace() || o.getLag(now) >= flow.BudgetTime+flow.SilenceTimeout ||

@@ -121,25 +121,6 @@ func GetChainEnd(ranges []*SequenceRange) uint64 {
 	return end
 }
 
-// ListPartners returns the indexes of a node's partners among the nodeCount nodes of a region, given its own
-// index among the ownCount of its region. A node exchanges heartbeats with its partners, and placement prefers
-// them as its followers, which keeps batches large and the number of connections flat.
-func ListPartners(ownIndex, ownCount, nodeCount int, isSameRegion bool) []int {
-	const minPartnerCount = 2
-	if ownIndex < 0 {
-		return nil
-	}
-	first, count := ownIndex*nodeCount/ownCount, min(max(minPartnerCount, (nodeCount+ownCount-1)/ownCount), nodeCount)
-	if isSameRegion {
-		first, count = ownIndex+1, min(count, nodeCount-1)
-	}
-	partners := make([]int, count)
-	for index := range partners {
-		partners[index] = (first + index) % nodeCount
-	}
-	return partners
-}
-
 // DrillPrefix begins the suffix of a drill's export name. No snapshot's name begins with it.
 const DrillPrefix = "drill."
 

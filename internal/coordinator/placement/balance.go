@@ -33,6 +33,8 @@ type balanceState struct {
 type departures struct {
 	// departing is the groups that vacate the node and whose copy it still has.
 	departing Load
+	// departingMirrorCount is the number of mirrors that vacate the node.
+	departingMirrorCount int64
 	// releasingBytes is the highest departing.DataBytes since releaseTime.
 	releasingBytes int64
 	releaseTime    time.Duration
@@ -42,6 +44,8 @@ type departures struct {
 type departureSearch struct {
 	*Batch
 	selected map[uint64]string
+	// mirrorCounts holds the number of selected mirrors of each node.
+	mirrorCounts map[*candidate]int64
 }
 
 // SelectDepartures returns, by group ID, the node that the group should vacate now.
@@ -50,7 +54,7 @@ func (f *Fleet) SelectDepartures(now time.Duration, observer Observer) map[uint6
 		return nil
 	}
 	f.balance.nextTime = now + balanceInterval
-	s := departureSearch{Batch: f.NewBatch(observer), selected: map[uint64]string{}}
+	s := departureSearch{Batch: f.NewBatch(observer), selected: map[uint64]string{}, mirrorCounts: map[*candidate]int64{}}
 	for _, region := range f.regionNames {
 		for _, n := range f.regionNodes[region] {
 			if n.departing.DataBytes >= n.releasingBytes || now-n.releaseTime >= ReleaseTimeout {
@@ -59,10 +63,7 @@ func (f *Fleet) SelectDepartures(now time.Duration, observer Observer) map[uint6
 			s.relieveNode(s.candidates[n.record.Name])
 		}
 	}
-	isInactive := func(region string) bool { return !observer.ObserveRegion(region).IsActive }
-	if !slices.ContainsFunc(f.regionNames, isInactive) {
-		s.reviewGroups()
-	}
+	s.reviewGroups()
 	return s.selected
 }
 

@@ -83,7 +83,7 @@ func (b *Batch) isWithinFillLimit(n *candidate, request Request) bool {
 	limit := b.fillLimits[n.record.Region]
 	switch request.Role {
 	case wire.Role_ROLE_MIRROR:
-		return true // A mirror without room keeps only the tail.
+		return request.Record != nil && !request.Record.NeedsMirrorCopy() || b.canStoreMirrorCopy(n, request.Record)
 	case wire.Role_ROLE_WITNESS:
 		return !n.Status.IsFull && b.getFill(n, nil) <= limit
 	}

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/wire"
@@ -59,15 +58,6 @@ func (b *Batch) IsEligible(name string, request Request) bool {
 	return isUnused && (!n.Status.IsFull || request.Role == wire.Role_ROLE_WITNESS)
 }
 
-func (n *candidate) canMirror(owner *candidate) bool {
-	if n.Silence >= MirrorSilenceTimeout {
-		return false
-	}
-	return slices.ContainsFunc(owner.Status.GetContacts(), func(contact *wire.PeerContact) bool {
-		return contact.Node == n.record.Name && time.Duration(contact.SilenceNanoseconds) < MirrorSilenceTimeout
-	})
-}
-
 // getCost returns what the replica of request on n adds to the sum of the squares of the nodes'
 // loads, so that a busy group goes where few writes are and a large one where little data is.
 // A witness counts with its writes, which it receives after the loss of a region.
@@ -78,7 +68,7 @@ func (b *Batch) getCost(n *candidate, request Request, extraCount int) float64 {
 		carried = carried.AddLoad(own)
 	}
 	sizeWeight, rateWeight := b.scale.normalizeLoad(b.fleet.GetGroupLoad(request.Record.GetId()))
-	if !RequiresCopy(request.Role) {
+	if request.Role == wire.Role_ROLE_WITNESS {
 		sizeWeight = 0
 	}
 	size, rate := b.scale.normalizeLoad(carried)

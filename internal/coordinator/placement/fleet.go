@@ -6,8 +6,6 @@
 package placement
 
 import (
-	"slices"
-
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -20,6 +18,7 @@ const (
 // Fleet is the load that the group records assign to each node and region.
 type Fleet struct {
 	regionNames []string
+	directory   []*wire.NodeRecord
 	// regionNodes holds the nodes of each region, sorted by name.
 	regionNodes map[string][]*node
 	nodes       map[string]*node
@@ -69,6 +68,7 @@ func NewFleet(regionNames []string) *Fleet {
 // SetNodes replaces the list of nodes. records is sorted by name.
 func (f *Fleet) SetNodes(records []*wire.NodeRecord) {
 	previous := f.nodes
+	f.directory = records
 	f.nodes = make(map[string]*node, len(records))
 	f.regionNodes = map[string][]*node{}
 	for _, record := range records {
@@ -87,10 +87,7 @@ func (f *Fleet) SetNodes(records []*wire.NodeRecord) {
 func (f *Fleet) listPartners(owner *node, region string) []string {
 	names, isCached := owner.partners[region]
 	if !isCached {
-		own, nodes := f.regionNodes[owner.record.Region], f.regionNodes[region]
-		for _, index := range wire.ListPartners(slices.Index(own, owner), len(own), len(nodes), region == owner.record.Region) {
-			names = append(names, nodes[index].record.Name)
-		}
+		names = wire.ListPartners(f.directory, owner.record, region)
 		owner.partners[region] = names
 	}
 	return names
@@ -179,6 +176,8 @@ func (f *Fleet) indexLoad(record *wire.GroupRecord, change Load) {
 		case n == nil:
 		case name == record.VacatedNode && RequiresCopy(role):
 			n.departing = n.departing.AddLoad(change)
+		case name == record.VacatedNode && role == wire.Role_ROLE_MIRROR:
+			n.departingMirrorCount += change.GroupCount
 		case isStaying:
 			n.roleLoads[role] = n.roleLoads[role].AddLoad(change)
 		}

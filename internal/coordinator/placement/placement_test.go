@@ -19,10 +19,9 @@ func TestPlacementUsesEveryPartner(t *testing.T) {
 		standby := chooseNode(batch, placement.Request{Owner: owner, Region: "west", Role: wire.Role_ROLE_STANDBY})
 		groupCounts[[2]string{owner, standby}]++
 	}
-	for ownerIndex, owner := range f.records[:nodeCount] {
-		partners := wire.ListPartners(ownerIndex, nodeCount, nodeCount, false)
-		for _, index := range partners {
-			partner := fmt.Sprint("west", index)
+	for _, owner := range f.records[:nodeCount] {
+		partners := wire.ListPartners(f.records, owner, "west")
+		for _, partner := range partners {
 			actual, expected := groupCounts[[2]string{owner.Name, partner}], groupsPerOwner/len(partners)
 			if actual < expected-1 || actual > expected+1 {
 				t.Errorf("owner %s has %d standbys on %s, expected about %d", owner.Name, actual, partner, expected)
@@ -78,5 +77,26 @@ func TestDeparturesFromOneNodeAreBounded(t *testing.T) {
 	}
 	if selected := f.SelectDepartures(0, f); len(selected) != placement.MaxDepartureCount || selected[1] != "west0" {
 		t.Errorf("the departures are %v, expected %d from west0", selected, placement.MaxDepartureCount)
+	}
+}
+
+// The owner is in contact with every node, so only the domain rules out east1.
+func TestMirrorAvoidsItsOwnersDomainWithoutAnAlternative(t *testing.T) {
+	f := newFixture(3)
+	f.records[0].FailureDomain, f.records[1].FailureDomain = "host", "host"
+	f.SetNodes(f.records)
+	f.nodes["east2"].IsAvailable = false
+	request := placement.Request{Owner: "east0", Region: "east", Role: wire.Role_ROLE_MIRROR}
+	if name := f.NewBatch(f).FindNode(request); name != "" {
+		t.Errorf("the mirror is %s, expected none", name)
+	}
+	record := f.addGroup("east0", "east1", wire.Role_ROLE_MIRROR, 0)
+	if selected := f.SelectDepartures(0, f); len(selected) != 0 {
+		t.Errorf("the departures are %v, expected none while no other domain is available", selected)
+	}
+	f.nodes["east2"].IsAvailable = true
+	f.regions["west"] = placement.RegionState{}
+	if selected := f.SelectDepartures(time.Second, f); selected[record.Id] != "east1" {
+		t.Errorf("the departures are %v, expected east1 although west is failed", selected)
 	}
 }

@@ -15,9 +15,15 @@ const (
 	minGainCount       = 4
 )
 
+// maxCopyImbalance is the tolerated ratio between the numbers of one owner's mirror copies on two nodes.
+const maxCopyImbalance = 1.25
+
 // reviewGroups selects the misplaced mirrors and idle witnesses among the next groups.
 func (s *departureSearch) reviewGroups() {
 	groups, state := s.fleet.groups, &s.fleet.balance
+	isDegraded := slices.ContainsFunc(s.fleet.regionNames, func(region string) bool {
+		return !s.observer.ObserveRegion(region).IsActive
+	})
 	for range min(reviewedGroupCount, len(groups)) {
 		if len(state.unreviewedIDs) == 0 {
 			state.unreviewedIDs = slices.Sorted(maps.Keys(groups))
@@ -25,21 +31,29 @@ func (s *departureSearch) reviewGroups() {
 		g := groups[state.unreviewedIDs[0]]
 		state.unreviewedIDs = state.unreviewedIDs[1:]
 		if g != nil && g.record.TargetRegion == "" && s.canDepart(g) {
-			s.reviewGroup(g)
+			s.reviewGroup(g, isDegraded)
 		}
 	}
 }
 
-func (s *departureSearch) reviewGroup(g *group) {
+// reviewGroup corrects a shared failure domain at any time, and the balance only if nothing is degraded.
+func (s *departureSearch) reviewGroup(g *group, isFleetDegraded bool) {
 	status := s.observer.ObserveGroup(g.record.Id).Status
-	if status.IsWitnessNeeded || !status.IsStandbyCurrent || status.Protection != wire.Protection_PROTECTION_PROTECTED {
-		return
-	}
-	for _, role := range [...]wire.Role{wire.Role_ROLE_WITNESS, wire.Role_ROLE_MIRROR} {
-		if n := s.findAvailableFollower(g.record, role); n != nil && s.moveToPartner(g, n, role) {
-			s.selected[g.record.Id] = n.record.Name
+	canBalance := !isFleetDegraded && !status.IsWitnessNeeded && status.IsStandbyCurrent &&
+		status.Protection == wire.Protection_PROTECTION_PROTECTED
+	mirror := s.findAvailableFollower(g.record, wire.Role_ROLE_MIRROR)
+	if mirror != nil && mirror.departingMirrorCount+s.mirrorCounts[mirror] < MaxDepartureCount {
+		name := mirror.record.Name
+		isMovable := canBalance && g.record.PreferredOwner != name
+		if s.MustLeaveDomain(g.record, name) || isMovable && s.moveToPartner(g, mirror, wire.Role_ROLE_MIRROR) {
+			s.selected[g.record.Id] = name
+			s.mirrorCounts[mirror]++
 			return
 		}
+	}
+	witness := s.findAvailableFollower(g.record, wire.Role_ROLE_WITNESS)
+	if witness != nil && canBalance && s.moveToPartner(g, witness, wire.Role_ROLE_WITNESS) {
+		s.selected[g.record.Id] = witness.record.Name
 	}
 }
 
@@ -57,10 +71,16 @@ func (s *departureSearch) moveToPartner(g *group, n *candidate, role wire.Role) 
 		return false
 	}
 	destination := s.candidates[name]
+	sharedCount := float64(s.countShared(n, request))
 	s.addLoad(n, request, g.load.negateLoad())
 	presentCost := s.getCost(n, request, s.countShared(n, request)-minGainCount)
 	nextCost := s.getCost(destination, request, s.countShared(destination, request))
-	if isOnPartner && nextCost >= (1-minGainShare)*presentCost {
+	isGain := !isOnPartner || nextCost < (1-minGainShare)*presentCost
+	if g.record.FindFollower(n.record.Name).HoldsCopy {
+		// A copy moves only if n would take over too many of the owner's groups, and never for load.
+		isGain = sharedCount > maxCopyImbalance*float64(s.countShared(destination, request))+minGainCount
+	}
+	if !isGain {
 		destination = n
 	}
 	s.addLoad(destination, request, g.load)

@@ -1,0 +1,43 @@
+package coordinator
+
+import "github.com/epochvol/epochvol/internal/wire"
+
+// planMirrorMove replaces a complete mirror that the group is leaving through a learner, so that the
+// group keeps a mirror that can be promoted. Any other leaving mirror gives up its copy, after which
+// the owner releases it.
+func (c *Coordinator) planMirrorMove(edit *recordEdit, status *wire.GroupStatus, p *placementBatch) {
+	c.endMirrorMove(edit, status, p)
+	mirror := edit.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+	n := c.findStore(mirror.GetMember())
+	if n == nil || !mirror.HoldsCopy || !isLeaving(edit.record, n) || !status.IsServing {
+		return
+	}
+	learner := edit.record.FindLearner(wire.Role_ROLE_MIRROR)
+	if learner.GetHoldsCopy() {
+		return
+	}
+	destination := c.nodes[p.FindDestination(edit.record, n.record.Name, wire.Role_ROLE_MIRROR)]
+	if learner != nil || !status.IsMirrorComplete || !c.reserveMirrorSpace(destination, edit.record, p.now) {
+		edit.editFollower(mirror).HoldsCopy = false
+		return
+	}
+	p.countChoice(c.nodes[edit.record.Owner.Node], destination, wire.Role_ROLE_MIRROR, edit.record)
+	edit.addFollower(destination, wire.Role_ROLE_MIRROR)
+	learner = edit.record.FindFollower(destination.record.Name)
+	learner.State = wire.FollowerState_FOLLOWER_STATE_LEARNER
+	learner.HoldsCopy = true
+}
+
+// endMirrorMove swaps a ready learner for the counted mirror, and drops one that cannot become ready.
+func (c *Coordinator) endMirrorMove(edit *recordEdit, status *wire.GroupStatus, p *placementBatch) {
+	learner := edit.record.FindLearner(wire.Role_ROLE_MIRROR)
+	mirror := edit.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+	switch n := c.findStore(learner.GetMember()); {
+	case learner == nil:
+	case n == nil || !p.isAvailable(n) || !learner.HoldsCopy:
+		edit.dropFollower(learner.Member.Node)
+	case mirror == nil || status.IsMirrorLearnerReady:
+		edit.dropFollower(mirror.GetMember().GetNode())
+		edit.editFollower(learner).State = wire.FollowerState_FOLLOWER_STATE_COUNTED
+	}
+}

@@ -1,0 +1,65 @@
+package wire
+
+import (
+	"cmp"
+	"slices"
+)
+
+// More partners spread a lost node's groups and copies further. Fewer keep batches large and
+// connections few, which matters most between regions. journal/failure-domains.md has the figures.
+const (
+	localPartnerCount  = 8
+	remotePartnerCount = 4
+)
+
+// SharesFailureDomain reports whether two nodes of one region can fail together.
+// A node without a FailureDomain shares it with no other.
+func (r *NodeRecord) SharesFailureDomain(other *NodeRecord) bool {
+	return r.Name == other.Name || r.FailureDomain != "" && r.FailureDomain == other.FailureDomain
+}
+
+// ListPartners returns the names of the partners of own in region. directory lists every node,
+// including own, sorted by name. A node exchanges heartbeats with its partners, and placement
+// prefers them as its followers. Those of its own region are in other failure domains.
+func ListPartners(directory []*NodeRecord, own *NodeRecord, region string) (names []string) {
+	ownRing, ring := buildRing(directory, own.Region), buildRing(directory, region)
+	firstIndex := slices.Index(ownRing, own) * len(ring) / len(ownRing)
+	count := localPartnerCount
+	if region != own.Region {
+		// Each node of a larger region must be the partner of some node.
+		count = max(remotePartnerCount, (len(ring)+len(ownRing)-1)/len(ownRing))
+	}
+	for offset := 0; offset < len(ring) && len(names) < count; offset++ {
+		node := ring[(firstIndex+offset)%len(ring)]
+		if region != own.Region || !own.SharesFailureDomain(node) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// buildRing orders the nodes of region so that those of each failure domain are evenly spaced.
+// Consecutive nodes are then in as many domains as possible, whatever their names.
+func buildRing(directory []*NodeRecord, region string) (ring []*NodeRecord) {
+	var domains []string
+	members := map[string][]*NodeRecord{}
+	for _, node := range directory {
+		if node.Region != region {
+			continue
+		}
+		if members[node.FailureDomain] == nil {
+			domains = append(domains, node.FailureDomain)
+		}
+		members[node.FailureDomain] = append(members[node.FailureDomain], node)
+	}
+	positions := map[*NodeRecord]float64{}
+	for domainIndex, domain := range domains {
+		phase := float64(domainIndex) / float64(len(domains))
+		for rank, node := range members[domain] {
+			positions[node] = (float64(rank) + phase) / float64(len(members[domain]))
+			ring = append(ring, node)
+		}
+	}
+	slices.SortStableFunc(ring, func(a, b *NodeRecord) int { return cmp.Compare(positions[a], positions[b]) })
+	return ring
+}
