@@ -1208,3 +1208,19 @@
     - file: internal/replication/peer.go
       old: "if l.lane == LaneLease {\n\t\tp.noteContact"
       new: "if l.lane <= LaneBulk {\n\t\tp.noteContact"
+
+# Failure domains.
+- name: mirror-in-owner-domain
+  rule: A mirror is never placed in its owner's failure domain
+  package: ./internal/coordinator/placement
+  edits:
+    - file: internal/coordinator/placement/mirrors.go
+      old: " || n.record.SharesFailureDomain(owner.record)"
+      new: ""
+- name: mirror-stays-in-owner-domain
+  rule: A mirror that shares its owner's failure domain moves
+  package: ./internal/coordinator/placement
+  edits:
+    - file: internal/coordinator/placement/mirrors.go
+      old: 'b.FindNode(request) != ""'
+      new: 'b.FindNode(request) == name'
