@@ -96,6 +96,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A failover may have lost writes that are not yet itemized; see `epochvol failover list`."
+      - alert: EpochvolVolumesDisplaced
+        expr: max(epochvol_displaced_volumes and on (instance) epochvol_controller_active == 1) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Volumes are served from another region after a node failure; see `epochvol status`."
       - alert: EpochvolNodesDown
         expr: max(epochvol_nodes{state="down"} and on (instance) epochvol_controller_active == 1) > 0
         for: 2m

@@ -29,6 +29,7 @@ tests:
       - {series: 'epochvol_blocked_groups{instance="east"}', values: 1x70}
       - {series: 'epochvol_estimated_recovery_seconds{instance="east"}', values: 100x70}
       - {series: 'epochvol_open_failovers{instance="east"}', values: 1x70}
+      - {series: 'epochvol_displaced_volumes{instance="east"}', values: 1x70}
       - {series: 'epochvol_nodes{instance="east",state="down"}', values: 2x70}
       - {series: 'up{instance="north-1",job="epochvol-nodes"}', values: 0x70}
       - {series: 'epochvol_lag_seconds{instance="east-1"}', values: 3x70}
@@ -42,7 +43,7 @@ tests:
       # Every rule except EpochvolNoActiveController.
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 65m
-        exp_samples: [{labels: "{}", value: 16}]
+        exp_samples: [{labels: "{}", value: 17}]
 
   - name: the loss of the quorum raises an alert
     interval: 1m

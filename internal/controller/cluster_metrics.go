@@ -44,6 +44,8 @@ func (c clusterCollector) Collect(output chan<- prometheus.Metric) {
 	addGauge("epochvol_open_failovers", "Failover reports whose lost writes are not yet itemized.", float64(values.OpenFailoverCount), nil)
 	addGauge("epochvol_incomplete_mirrors", "Volumes that lack their second copy in the home region.",
 		float64(values.IncompleteMirrorCount), nil)
+	addGauge("epochvol_displaced_volumes", "Volumes outside their region after a node failure.",
+		float64(values.DisplacedVolumeCount), nil)
 	addGauge("epochvol_blocked_groups", "Groups whose recovery or move cannot proceed.", float64(values.BlockedGroupCount), nil)
 	addGauge("epochvol_throttled_volumes", "Volumes whose writes are being delayed.", float64(values.ThrottledVolumeCount), nil)
 	addGauge("epochvol_estimated_recovery_seconds",
@@ -51,4 +53,9 @@ func (c clusterCollector) Collect(output chan<- prometheus.Metric) {
 	addGauge("epochvol_max_lag_seconds", "The worst lag of the volumes whose lag is known.", values.MaxLag.Seconds(), nil)
 	output <- prometheus.MustNewConstMetric(prometheus.NewDesc("epochvol_recoveries_total", "Epochs committed since this controller became active.", nil, nil),
 		prometheus.CounterValue, float64(values.RecoveryCount))
+	moves := prometheus.NewDesc("epochvol_moves_total",
+		"Changes of a group's owner since this controller became active.", []string{"cause"}, nil)
+	for cause, count := range values.MoveCounts {
+		output <- prometheus.MustNewConstMetric(moves, prometheus.CounterValue, float64(count), cause)
+	}
 }

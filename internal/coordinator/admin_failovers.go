@@ -23,7 +23,7 @@ func (c *Coordinator) MoveVolumes(task *eventloop.Task, request *epochvolv1.Move
 		if err != nil {
 			return nil, err
 		}
-		var transactions []quorum.Transaction
+		transactions := c.cancelReturns(request.EvacuateRegion)
 		for _, g := range groups {
 			if g.record.MoveRequestId != request.RequestId {
 				next := proto.CloneOf(g.record)
@@ -31,8 +31,9 @@ func (c *Coordinator) MoveVolumes(task *eventloop.Task, request *epochvolv1.Move
 					return nil, err
 				}
 				if next.MoveRequestId = request.RequestId; next.VacatedNode == next.Owner.Node {
-					next.VacatedNode = "" // The group would return from the operator's target.
+					next.VacatedNode = "" // The move relieves the node too.
 				}
+				next.ReturnRegion = "" // The operator has decided where the group belongs.
 				// A changed record would restart a move that is under way, and an explicit target is idempotent without its ID.
 				if isRepeated := target != "" && target == g.record.TargetRegion && next.VacatedNode == g.record.VacatedNode; !isRepeated {
 					transactions = append(transactions, createGroupPut(next))

@@ -138,6 +138,7 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 	if unmirroredCount > 0 {
 		response.Warnings = append(response.Warnings, fmt.Sprintf("volumes without a mirror: %d. The loss of their owner's disk can cost the loss window (5 s)", unmirroredCount))
 	}
+	c.describeDisplacedVolumes(response)
 	c.describeMirrorCopies(response, now)
 	c.describeNodes(response, blockedReasons, now)
 	return response, blockedGroupCount

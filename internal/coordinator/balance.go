@@ -8,7 +8,7 @@ import (
 )
 
 // Rebalancing is a drain of single groups: the record names the node that its group vacates, and followers.go
-// and moves.go treat that node as draining. The old copy stays until the new one is complete.
+// and handover.go treat that node as draining. The old copy stays until the new one is complete.
 
 // isLeaving reports whether the group of record must give up its role on n.
 func isLeaving(record *wire.GroupRecord, n *node) bool {
@@ -24,6 +24,7 @@ func (c *Coordinator) planVacating(edit *recordEdit, selected *node, p *placemen
 	if n != nil {
 		role, exists := placement.FindRole(record, n.record.Name)
 		isCopying := role == wire.Role_ROLE_STANDBY && record.FindLearner(wire.Role_ROLE_STANDBY) != nil
+		isCopying = isCopying || role == roleOwner && record.FindSuccessor() != nil
 		canLeave := exists && (isCopying || p.MustLeaveDomain(record, n.record.Name) ||
 			p.FindDestination(record, n.record.Name, role) != "")
 		if canLeave || !exists && record.FindFollower(n.record.Name) != nil && placement.RequiresCopy(role) {
@@ -32,9 +33,6 @@ func (c *Coordinator) planVacating(edit *recordEdit, selected *node, p *placemen
 	}
 	if name == record.VacatedNode {
 		return
-	}
-	if record.VacatedNode == record.Owner.Node {
-		edit.editRecord().TargetRegion = ""
 	}
 	edit.editRecord().VacatedNode = name
 }

@@ -86,6 +86,8 @@ type node struct {
 type group struct {
 	record    *wire.GroupRecord
 	isDeleted bool
+	// epochTime is when this coordinator saw the epoch begin, or 0 if it did not.
+	epochTime time.Duration
 	// floor is the highest `confirmed` that is known of the record's epoch.
 	floor uint64
 	// volumesVersion is the earliest version of the record that is known to have its present volumes and sizes.
@@ -352,6 +354,9 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 		return nil
 	}
 	if record.Epoch != g.record.GetEpoch() {
+		if g.record != nil {
+			g.epochTime = c.getTime()
+		}
 		g.floor, g.status, g.standbyFailTime, g.mirrorFailTime = 0, nil, 0, 0
 		g.blockedReason, g.completedCandidate = "", nil
 	}

@@ -40,9 +40,7 @@ func (r *recovery) createNextRecord(owner *node, p *placementBatch) *wire.GroupR
 	} else if next.TargetRegion == owner.region.name {
 		next.TargetRegion = ""
 	}
-	if oldOwner := p.coordinator.nodes[r.record.Owner.Node]; r.cause == causeMove && !isRestart && oldOwner != nil && isLeaving(next, oldOwner) {
-		next.TargetRegion = oldOwner.region.name // A drain ends on another node of the same region.
-	}
+	p.coordinator.noteDisplacement(r, next, p.now)
 
 	if !choice.isLossless {
 		for _, volume := range next.Volumes {

@@ -112,7 +112,8 @@ func (l *modelLoop) runFor(duration time.Duration) {
 }
 
 type modelVolume struct {
-	load placement.Load
+	load      placement.Load
+	readBytes uint64
 	// pauseTime is when the owner was sealed, or 0 once the next owner has its record.
 	pauseTime, serveTime time.Duration
 	epoch, sealedEpoch   uint64
@@ -325,6 +326,7 @@ func (m *fleetModel) describeGroup(record *wire.GroupRecord, v *modelVolume) *wi
 		IsServing: v.sealedEpoch != record.Epoch && m.now >= v.serveTime, IsStandbyCurrent: isCurrent, IsStandbyComplete: m.now-v.standbyTime >= modelBackfillTime,
 		Load: &wire.GroupLoad{DataBytes: uint64(v.load.DataBytes), LogBytes: uint64(v.load.WriteBytesPerSecond) * uint64(second/time.Second), MonotonicNanoseconds: int64(second)},
 	}
+	status.Load.ReadBytes = v.readBytes
 	status.LearnerNumber, status.IsLearnerReady = v.learnerNumber, v.learnerNumber != 0 && m.now-v.learnerTime >= modelBackfillTime
 	mirror := record.FindCountedFollower(wire.Role_ROLE_MIRROR)
 	status.IsMirrorUnresponsive = mirror != nil && m.nodes[mirror.Member.Node].downTime != 0

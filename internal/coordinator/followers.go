@@ -60,15 +60,14 @@ func (e *recordEdit) addMember(member *wire.Member, role wire.Role) {
 }
 
 // planRecord returns the next record of a group whose owner is reachable, or nil if it needs no change.
-// vacated is a node that the group should begin to leave, or nil.
-func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, vacated *node, p *placementBatch) *wire.GroupRecord {
+func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planPass, p *placementBatch) *wire.GroupRecord {
 	// The owner's report describes the followers of the version that it has read.
 	if status.Version != g.record.Version {
 		return nil
 	}
 	edit := recordEdit{record: g.record}
 	owner := c.nodes[g.record.Owner.Node]
-	c.planVacating(&edit, vacated, p)
+	c.planVacating(&edit, c.nodes[pass.departures[g.record.Id]], p)
 	var replaced *node
 	for _, follower := range g.record.Followers {
 		n := c.findStore(follower.Member)
@@ -105,6 +104,9 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, vacated *no
 	p.addMissingFollowers(&edit, owner, replaced)
 	c.planMirrorCopies(&edit, status, p.now)
 	c.planTarget(&edit, owner)
+	c.planRegionReturn(&edit, p.now)
+	c.planSuccessor(g, &edit, p)
+	c.planPreferredOwner(&edit, pass.hotGroups[g.record.Id])
 	for _, pin := range status.ConfirmedSnapshots {
 		snapshot := edit.editRecord().FindSnapshotByID(pin.SnapshotId)
 		snapshot.Sequence, edit.record.Floor = pin.Sequence, g.floor
@@ -124,8 +126,13 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, vacated *no
 func (c *Coordinator) planRemoval(g *group, status *wire.GroupStatus, follower *wire.Follower, edit *recordEdit, p *placementBatch) {
 	n, now := c.findStore(follower.Member), p.now
 	if follower.Role == wire.Role_ROLE_MIRROR {
+		if n != nil && n.record.IsStopping() && status.IsMirrorReleased {
+			edit.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_RETIRED
+			return
+		}
 		// No lease or confirmation depends on a mirror, so the record drops a useless one without the owner's help.
-		if n == nil || isLeaving(edit.record, n) && status.IsMirrorReleased || !c.options.Cluster.Replication.Mirror ||
+		if n == nil || isLeaving(edit.record, n) && status.IsMirrorReleased ||
+			!c.options.Cluster.Replication.Mirror && !follower.IsSuccessor ||
 			status.IsMirrorUnresponsive && c.isMirrorFaulty(g, n, now) {
 			edit.dropFollower(follower.Member.Node)
 			g.mirrorFailTime = 0

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"maps"
 	"time"
 )
 
@@ -11,11 +12,13 @@ type Metrics struct {
 	RegionStates                                               map[string]string
 	OpenFailoverCount, BlockedGroupCount, ThrottledVolumeCount int
 	MaxLag                                                     time.Duration
-	IncompleteMirrorCount                                      int
+	IncompleteMirrorCount, DisplacedVolumeCount                int
 	// MaxRecoveryTime is the longest estimate of the groups that have one.
 	MaxRecoveryTime time.Duration
 	// RecoveryCount is the number of epochs that this coordinator has committed.
 	RecoveryCount uint64
+	// MoveCounts holds, by cause, how many of them changed the owner.
+	MoveCounts map[string]uint64
 }
 
 // GetMetrics returns the present values.
@@ -27,6 +30,8 @@ func (c *Coordinator) GetMetrics() Metrics {
 		OpenFailoverCount: int(status.OpenFailoverCount), BlockedGroupCount: summary.blockedGroupCount, ThrottledVolumeCount: int(status.ThrottledVolumeCount),
 		MaxLag: time.Duration(status.MaxLagSeconds * float64(time.Second)), RecoveryCount: c.recoveryCount,
 	}
+	metrics.MoveCounts = maps.Clone(c.moves.counts)
+	metrics.DisplacedVolumeCount = int(status.DisplacedVolumeCount)
 	metrics.IncompleteMirrorCount = int(status.IncompleteMirrorCount)
 	for name, count := range status.ProtectionCounts {
 		metrics.VolumeCounts[name] = int(count)

@@ -24,10 +24,9 @@ func (c *Coordinator) planMirrorCopies(edit *recordEdit, status *wire.GroupStatu
 		n := c.findStore(mirror.GetMember())
 		isEvicted := mirror == cmp.Or(learner, counted) && status.GetMirrorBackfill().GetIsOutOfSpace()
 		switch {
-		case n == nil:
+		case n == nil || mirror.IsSuccessor:
 		case mirror.HoldsCopy:
-			// An owner that is leaving may hand the group over to the copy.
-			if isEvicted || !record.NeedsMirrorCopy() && !isLeaving(record, c.nodes[record.Owner.Node]) {
+			if isEvicted || !record.NeedsMirrorCopy() {
 				edit.editFollower(mirror).HoldsCopy = false
 			}
 		case record.NeedsMirrorCopy() && !isEvicted && c.reserveMirrorSpace(n, record, now):
@@ -69,7 +68,7 @@ func (c *Coordinator) sumMirrorCopyBytes(n *node, now time.Duration) int64 {
 		return sum
 	}
 	for _, g := range n.groups {
-		if g.record.FindFollower(n.record.Name).GetHoldsCopy() {
+		if entry := g.record.FindFollower(n.record.Name); entry.GetHoldsCopy() && !entry.IsSuccessor {
 			sum += c.getGroupLoad(g).DataBytes
 		}
 	}

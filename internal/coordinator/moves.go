@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,12 +26,34 @@ const (
 	maxMoveLag = 1500 * time.Millisecond
 )
 
+// movePurpose is why a planned move runs. The values are causes in epochvol_moves_total.
+type movePurpose string
+
+const (
+	purposeSwitchover   movePurpose = "switchover"
+	purposeRegionReturn movePurpose = "region_return"
+	purposeDrain        movePurpose = "drain"
+	purposeSpace        movePurpose = "space"
+	purposeShutdown     movePurpose = "shutdown"
+	purposeNodeReturn   movePurpose = "node_return"
+	purposeHotNode      movePurpose = "hot_node"
+)
+
+// move is a planned change of a group's owner.
+type move struct {
+	destination *node
+	cause       recoveryCause
+	purpose     movePurpose
+}
+
 // moveQueue paces the planned moves.
 type moveQueue struct {
 	// waiting is the groups that a plan has found ready.
 	waiting   []*group
 	paused    []pausedGroup
 	isRunning bool
+	// counts holds the committed changes of an owner by cause, planned or not.
+	counts map[string]uint64
 }
 
 type pausedGroup struct {
@@ -39,6 +62,17 @@ type pausedGroup struct {
 	nodeNames [2]string
 	epoch     uint64
 	deadline  time.Duration
+}
+
+// countMove counts the committed recovery r if it has changed the owner.
+func (q *moveQueue) countMove(r *recovery) {
+	if r.isPreview || r.report.NewOwner.Node == r.record.Owner.Node {
+		return
+	}
+	if q.counts == nil {
+		q.counts = map[string]uint64{}
+	}
+	q.counts[cmp.Or(string(r.purpose), r.report.Reason)]++
 }
 
 // isAwaitingOwner reports whether a move to n is committed, and n has not reported yet that it serves the group.
@@ -53,16 +87,24 @@ func (c *Coordinator) isMoveAbandoned(record *wire.GroupRecord) bool {
 	return record.TargetRegion != "" && !c.regions[record.TargetRegion].isActive()
 }
 
-// planTarget ends a move that is done or abandoned, and begins one for a group that is leaving its owner.
+// planTarget ends a move that is done or abandoned.
 func (c *Coordinator) planTarget(edit *recordEdit, owner *node) {
 	record := edit.record
 	if record.TargetRegion == owner.region.name || c.isMoveAbandoned(record) {
 		edit.editRecord().TargetRegion = ""
-	} else if record.TargetRegion == "" && isLeaving(record, owner) {
-		if standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY); standby != nil && c.regions[standby.Member.Region].isActive() {
-			edit.editRecord().TargetRegion = standby.Member.Region
-		}
 	}
+}
+
+// findMove returns the move that g needs and that can start now, or nil.
+func (c *Coordinator) findMove(g *group, now time.Duration) *move {
+	if !c.isReadyToMove(g, now) {
+		return c.findHandover(g, now)
+	}
+	standby := c.findStore(g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).Member)
+	if g.record.TargetRegion == g.record.ReturnRegion {
+		return &move{destination: standby, cause: causeMove, purpose: purposeRegionReturn}
+	}
+	return &move{destination: standby, cause: causeMove, purpose: purposeSwitchover}
 }
 
 // isReadyToMove reports whether the standby can take over now with a short pause.
@@ -75,7 +117,7 @@ func (c *Coordinator) isReadyToMove(g *group, now time.Duration) bool {
 		return false
 	}
 	standby := c.findStore(g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember())
-	if !standby.isUp(now) || standby.region.name != g.record.TargetRegion || isLeaving(g.record, standby) {
+	if !standby.isUp(now) || standby.isStopping() || standby.region.name != g.record.TargetRegion || isLeaving(g.record, standby) {
 		if g.blockedReason == "" && g.record.FindLearner(wire.Role_ROLE_STANDBY) == nil {
 			g.blockedReason = "the move waits for a standby in region " + g.record.TargetRegion
 		}
@@ -117,13 +159,19 @@ func (c *Coordinator) admitMoves(now time.Duration) (batches nodeBatches[*recove
 	for ; len(q.waiting) > 0 && rateBudget > 0 && len(q.paused) < maxPausedGroupCount; q.waiting = q.waiting[1:] {
 		g := q.waiting[0]
 		g.isMoveQueued = false
-		nodeNames := [2]string{g.record.Owner.Node, g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetNode()}
 		// A group that is skipped returns with the next plan.
-		if max(pausedCounts[nodeNames[0]], pausedCounts[nodeNames[1]]) < maxPausedCountPerNode && c.isReadyToMove(g, now) {
+		m := c.findMove(g, now)
+		if m == nil {
+			continue
+		}
+		nodeNames := [2]string{g.record.Owner.Node, m.destination.record.Name}
+		if max(pausedCounts[nodeNames[0]], pausedCounts[nodeNames[1]]) < maxPausedCountPerNode {
 			paused := pausedGroup{g, nodeNames, g.record.Epoch, now + pauseTimeout}
 			countPause(paused)
 			q.paused = append(q.paused, paused)
-			batches.addItem(c.nodes[nodeNames[0]], c.newRecovery(g, causeMove))
+			r := c.newRecovery(g, m.cause)
+			r.purpose = m.purpose
+			batches.addItem(c.nodes[nodeNames[0]], r)
 		}
 	}
 	return batches

@@ -19,13 +19,16 @@ type nodeHealth struct {
 	// sampleEndNanoseconds, on the node's clock, identifies sample. Several polls return each.
 	sampleEndNanoseconds int64
 	isCommitting         bool
+	lastUnhealthyTime    time.Duration
 }
 
 // isSlow reports whether the record of n, which may be nil, says that it is slow.
 func (n *node) isSlow() bool { return n != nil && n.record.SlowCause != "" }
 
-// isHealthy reports whether n, which may be nil, is up and not slow.
-func (n *node) isHealthy(now time.Duration) bool { return n.isUp(now) && !n.isSlow() }
+// isHealthy reports whether n, which may be nil, is up, and neither slow nor stopping.
+func (n *node) isHealthy(now time.Duration) bool {
+	return n.isUp(now) && !n.isSlow() && !n.isStopping()
+}
 
 // getHealth returns what is wrong with n, or health.Healthy.
 func (n *node) getHealth(now time.Duration) health.Cause {

@@ -15,7 +15,7 @@ type placementObserver struct {
 }
 
 func (p placementObserver) isAvailable(n *node) bool {
-	return n.isUp(p.now) && !n.record.IsDraining && !n.region.isFailed()
+	return n.isHealthy(p.now) && !n.record.IsDraining && !n.region.isFailed()
 }
 
 func (p placementObserver) ObserveNode(name string) placement.NodeState {

@@ -21,6 +21,7 @@ const (
 type planPass struct {
 	remaining            []*group
 	departures           map[uint64]string
+	hotGroups            map[uint64]bool
 	pendingReplicaCounts map[*region]int
 }
 
@@ -54,9 +55,12 @@ func (c *Coordinator) runPlanner(task *eventloop.Task) {
 // planChanges plans the next maxGroupCount groups of the pass, and then the regions.
 func (c *Coordinator) planChanges(maxGroupCount int) {
 	now := c.getTime()
+	c.trackStability(now)
 	if c.pass == nil {
-		departures := c.fleet.SelectDepartures(now, placementObserver{coordinator: c, now: now})
+		observer := placementObserver{coordinator: c, now: now}
+		departures := c.fleet.SelectDepartures(now, observer)
 		c.pass = &planPass{remaining: c.listGroups(), departures: departures, pendingReplicaCounts: map[*region]int{}}
+		c.pass.hotGroups = c.fleet.SelectHotGroups(now, observer)
 	}
 	pass := c.pass
 	count := min(maxGroupCount, len(pass.remaining))
@@ -109,9 +113,9 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			continue
 		}
 		g.blockedReason = ""
-		if next := c.planRecord(g, status, c.nodes[pass.departures[g.record.Id]], placement); next != nil {
+		if next := c.planRecord(g, status, pass, placement); next != nil {
 			changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
-		} else if c.isReadyToMove(g, now) && !g.isMoveQueued {
+		} else if !g.isMoveQueued && c.findMove(g, now) != nil {
 			c.moves.waiting, g.isMoveQueued = append(c.moves.waiting, g), true
 		}
 	}

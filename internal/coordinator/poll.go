@@ -134,6 +134,7 @@ func (c *Coordinator) hasChangesFor(n *node) bool {
 
 func (c *Coordinator) createPollRequest(n *node, now time.Duration) *wire.SynchronizeRequest {
 	request := &wire.SynchronizeRequest{Registration: c.createRegistration(n), Assignment: c.createAssignment(n)}
+	request.MayStop = c.canStop(n, now)
 	request.ReadLease, n.readLease = n.readLease, nil
 	maps.DeleteFunc(n.eagerPollEnds, func(_ uint64, end time.Duration) bool { return now >= end })
 	for _, record := range request.Assignment.GetGroups() {
@@ -168,6 +169,7 @@ func (c *Coordinator) pollNode(task *eventloop.Task, n *node) {
 			n.clock.addSample(response.Status.ProcessId, sample)
 			c.applyStatus(n, response.Status, request.IncludeGroups, startTime)
 			c.registerNode(task, n)
+			c.announceStop(task, n)
 		}
 		c.publishFloors(n, request.IncludeGroups && response.GetStatus() != nil)
 		if err != nil {

@@ -109,7 +109,7 @@ func (r *recovery) replaceMirror(edit *recordEdit, owner *node, p *placementBatc
 		edit.addFollower(oldOwner, wire.Role_ROLE_MIRROR)
 		follower := edit.record.FindFollower(oldOwner.record.Name)
 		follower.HoldsCopy = true
-		if r.cause != causeHandover || r.choice.intactOwner == nil {
+		if r.cause != causeHandover || r.choice.intactOwner == nil || oldOwner.isStopping() {
 			follower.State = wire.FollowerState_FOLLOWER_STATE_RETIRED
 		}
 	}

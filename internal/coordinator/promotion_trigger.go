@@ -64,6 +64,10 @@ func (c *Coordinator) findPromotionTarget(g *group, now time.Duration) *node {
 	if now < g.promotionRetryTime || c.getStatus(g, now).GetIsServing() {
 		return nil
 	}
+	// The silence of a node from before it became the owner is no failure.
+	if now-g.epochTime < ownerSilenceTimeout {
+		return nil
+	}
 	owner, mirror := c.findStore(g.record.Owner), c.findMirrorCandidate(g.record, now)
 	if owner == nil || mirror == nil || !c.hasRemoteStore(g.record) {
 		return nil

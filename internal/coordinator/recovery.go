@@ -38,6 +38,8 @@ type recovery struct {
 	record *wire.GroupRecord
 	floor  uint64
 	cause  recoveryCause
+	// purpose is empty unless the queue of planned moves started the recovery.
+	purpose movePurpose
 	// isForced accepts void guarantees. isPreview seals and commits nothing.
 	isForced, isPreview bool
 	hasSentSeals        bool
@@ -108,6 +110,7 @@ func (c *Coordinator) finishRecoveries(recoveries []*recovery) {
 		switch {
 		case r.err == nil:
 			committed = append(committed, r)
+			c.moves.countMove(r)
 		case r.cause == causePromote || r.group.record.Epoch != r.record.Epoch:
 		default:
 			if _, isBlocked := errors.AsType[*blockedError](r.err); isBlocked {

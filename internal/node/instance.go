@@ -134,11 +134,21 @@ func (i *instance) serveListeners(ctx context.Context, storeFailures <-chan erro
 	case <-serverContext.Done():
 		err = i.shutDownEngine(storeFailures)
 	case <-ctx.Done():
+		i.handOverRoles(serverContext)
 		err = i.shutDownEngine(storeFailures)
 	}
 	stopServers()
 	i.transport.Close()
 	return errors.Join(err, servers.Wait())
+}
+
+// handOverRoles returns once the node may stop, or ctx is done.
+func (i *instance) handOverRoles(ctx context.Context) {
+	i.Logger.Info("node is handing its roles over; a second signal ends it at once")
+	ctx, cancel := context.WithTimeout(ctx, replication.HandoverTimeout)
+	defer cancel()
+	i.loop.PostCallback(func() { i.engine.HandOverRoles(cancel) })
+	<-ctx.Done()
 }
 
 func (i *instance) shutDownEngine(storeFailures <-chan error) error {

@@ -95,6 +95,7 @@ func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, reply func(*w
 		}
 	}
 	e.applyReadLease(request.ReadLease)
+	e.stop.isPermitted, e.stop.lastPollTime = request.MayStop, e.getTime()
 	response.Status = e.getStatus(request)
 	response.Status.ReadLeaseRequest = e.createReadLeaseRequest(e.getTime())
 	reply(response)

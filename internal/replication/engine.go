@@ -63,6 +63,7 @@ type Engine struct {
 	hasIdentity bool
 	// revision is that of the last applied assignment. The node serves once it is not 0.
 	revision                         int64
+	stop                             stopState
 	isShuttingDown, isStopped        bool
 	startTime, readyTime             time.Duration
 	lastTickTime                     time.Duration

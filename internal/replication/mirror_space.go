@@ -37,7 +37,9 @@ func (e *Engine) maintainMirrors(now time.Duration) {
 		if g.mirror != nil && !g.isSealed() {
 			g.advanceMirror(0)
 		}
-		e.mirrors.copyBytes += g.mirrorCopy.sizeBytes
+		if !g.isSuccessor() {
+			e.mirrors.copyBytes += g.mirrorCopy.sizeBytes
+		}
 	}
 	e.measureMirrorCopies(mirrors, now)
 }
@@ -69,7 +71,7 @@ func (e *Engine) evictMirrorCopies(mirrors []*group, now time.Duration) {
 	}
 	limitBytes := capacity.Usage{UsableBytes: usage.UsableBytes}.GetLimitBytes(capacity.ClassMirrorCopy)
 	for _, g := range mirrors {
-		if usage.LiveBytes > limitBytes+s.freeingBytes && g.canEvictMirrorCopy() {
+		if usage.LiveBytes > limitBytes+s.freeingBytes && !g.isSuccessor() && g.canEvictMirrorCopy() {
 			e.logger.Warn("dropped a mirror's full copy, because other data needs the space", "group", g.id)
 			e.metrics.MirrorFallbackCount++
 			s.freeingBytes += g.mirrorCopy.sizeBytes
@@ -80,6 +82,11 @@ func (e *Engine) evictMirrorCopies(mirrors []*group, now time.Duration) {
 			g.scheduleConfirmation()
 		}
 	}
+}
+
+// isSuccessor reports whether the copy is about to become an owner's, and so gives way to nothing.
+func (g *group) isSuccessor() bool {
+	return g.metadata.Record.FindFollower(g.engine.options.NodeName).GetIsSuccessor()
 }
 
 // canEvictMirrorCopy reports whether each record of the copy is confirmed or also in the tail.

@@ -42,6 +42,8 @@ type owner struct {
 	mirrorLearner *stream
 	// formerStreams are the closed streams of the remote followers that the record still names. Those keep their ranges, as sources for recovery.
 	formerStreams []*stream
+	// readBytes is what clients have read in this epoch.
+	readBytes uint64
 	// While isMirrorLeaving is true, only confirmed writes are acknowledged, so that the record can drop the mirror without risk.
 	isMirrorLeaving   bool
 	witnessNeededTime time.Duration

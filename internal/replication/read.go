@@ -98,6 +98,7 @@ func (x *Export) finishRead(request *nbd.Request, err error) {
 	case x.owner == nil:
 		x.replyUnderReadLease(request)
 	default:
+		x.owner.readBytes += uint64(len(request.Data))
 		x.owner.replyWhenServing(request, 0)
 	}
 }

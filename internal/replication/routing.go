@@ -14,6 +14,9 @@ import (
 func (o *owner) updateStreams(now time.Duration) {
 	o.isMirrorLeaving = o.mirror != nil && !o.mirror.follower.HoldsCopy &&
 		(o.mirror.peer.record.GetIsDraining() || o.group.metadata.Record.VacatedNode == o.mirror.peer.name)
+	if o.mirror != nil && o.mirror.peer.record.IsStopping() {
+		o.isMirrorLeaving = true
+	}
 	standby, witness := o.standby, o.witness
 	if witness != nil {
 		isNeeded := !standby.isCurrent(now) || standby.isOutOfSpace() || o.getLag(now) >= flow.BudgetTime+flow.SilenceTimeout ||

@@ -33,6 +33,7 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 	status.MirrorCopyBytes = min(e.mirrors.copyBytes, status.LiveBytes)
 	status.LiveBytes -= status.MirrorCopyBytes
 	status.HealthSample, status.IsProbeStalled = e.health.sample, e.isProbeStalled(now)
+	status.IsStopping = e.stop.isRequested
 	status.AreFilesMissing = e.health.filesError != nil
 	if !e.IsReady() {
 		return status
@@ -75,6 +76,7 @@ func (e *Engine) startLoadMeasurement(now time.Duration) {
 	groups, loads := make([]*group, len(owners)), make([]*wire.GroupLoad, len(owners))
 	for index, o := range owners {
 		groups[index], loads[index] = o.group, &wire.GroupLoad{LogBytes: o.getEndBytes(o.appended), MonotonicNanoseconds: int64(now)}
+		loads[index].ReadBytes = o.readBytes
 	}
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
 		dataBytes, err := e.estimateDataBytes(task, groups)

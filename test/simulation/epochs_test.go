@@ -179,10 +179,15 @@ func (s *simulation) countRecovery(old *epochModel) {
 	default:
 		s.countPath("switchover")
 	}
+	previous, next := old.record.Owner, old.next.record.Owner
+	isHandover := old.report == nil && next.Region == previous.Region && next.Node != previous.Node
 	for name, isReached := range map[string]bool{
+		"return to the region":                old.report == nil && next.Region == old.record.ReturnRegion,
+		"return to the node":                  isHandover && next.Node == old.record.PreferredOwner,
 		"failover lost acknowledged writes":   len(old.listLostWrites()) > 0,
 		"lossless failover through a mirror":  old.report != nil && !old.report.IsLossPossible && !slices.Contains(old.sealedStores, old.record.Owner.StoreId),
 		"forced promotion voided a guarantee": old.isVoid(),
+		"handover from a stopping node":       isHandover && s.quorum.nodes[old.record.Owner.Node].IsStopping(),
 		"fork decreased":                      old.next.getFork() < old.getFork(),
 		"repeated failover":                   len(old.next.record.Reports) > 1 && old.report != nil,
 	} {
@@ -222,6 +227,9 @@ func (s *simulation) checkFollowers(g *groupModel, previous *wire.GroupRecord) {
 
 // checkRetirement requires that the owner has stopped counting a follower before recovery stops sealing it.
 func (s *simulation) checkRetirement(g *groupModel, follower *wire.Follower) {
+	if follower.Role == wire.Role_ROLE_MIRROR {
+		return // It grants no lease and confirms nothing, so it leaves in one step.
+	}
 	i := s.findNode(g.record.Owner.Node).instance
 	if follower.State != wire.FollowerState_FOLLOWER_STATE_RETIRED || i == nil || !i.engine.IsReady() || !i.isOwner(g.getCurrentEpoch()) {
 		return

@@ -54,6 +54,7 @@ var faultKinds = []faultKind{
 		s.changeInstance(n, func(i *instance) { i.errorCountdown = 1 + s.random.IntN(12) })
 	}},
 	{"shutdown", (*simulation).shutDownNode},
+	{"termination", (*simulation).terminateNode},
 	{"region power loss", func(s *simulation, n *node, duration time.Duration) { s.cutRegionPower(n.region, duration) }},
 	{"region power loss", func(s *simulation, n *node, duration time.Duration) {
 		s.cutRegionPower(n.region, duration+s.timeouts.RegionTimeout)

@@ -114,7 +114,7 @@ func (s *simulation) checkRepaired(task *eventloop.Task) error {
 		}
 	}
 	for _, n := range s.nodes {
-		if n.instance == nil || !n.instance.engine.IsReady() {
+		if n.instance == nil || !n.instance.engine.IsReady() || n.instance.isTerminating {
 			return fmt.Errorf("node %s does not serve", n.name)
 		}
 	}
@@ -158,6 +158,8 @@ func (s *simulation) checkRecordSettled(record *wire.GroupRecord) error {
 		return errors.New("lacks a follower")
 	case record.TargetRegion != "" || record.VacatedNode != "":
 		return errors.New("has not finished its move")
+	case record.ReturnRegion != "" || record.PreferredOwner != "":
+		return errors.New("has not returned")
 	case slices.ContainsFunc(record.Snapshots, func(snapshot *wire.SnapshotRecord) bool { return snapshot.Sequence == 0 }):
 		return errors.New("has a snapshot that is not ready")
 	case slices.ContainsFunc(record.Reports, func(report *wire.FailoverReport) bool { return !report.IsComplete && report.ItemizationNote == "" }):

@@ -63,6 +63,8 @@ type instance struct {
 	engine    *replication.Engine
 	endpoints []*endpoint
 	hasServed bool
+	// isTerminating is true once the process has received SIGTERM.
+	isTerminating bool
 
 	// The disk operation at which a countdown reaches 0 is a power loss, or fails with EIO.
 	crashCountdown, errorCountdown int

@@ -127,8 +127,7 @@ func TestResentWriteThatWasCutTakesEffect(t *testing.T) {
 		c.waitUntilPromoted()
 		c.blockSessions(nil)
 		c.network.isCallLost = nil
-		c.waitUntilRepaired()
-		c.switchOverToRegion(east)
+		c.waitUntilRepaired() // The volume returns to east by itself.
 		if record := c.group.record; first.sequence <= record.GetFork() || record.Owner.Node != c.owner.name {
 			c.reportFailure("the scenario needs node %s to have cut sequence %d: %v", c.owner.name, first.sequence, record)
 		}

@@ -44,6 +44,7 @@ var requiredPaths = []string{
 	"garbage collection relocated data", "durability probe", "synchronous reply", "snapshot read", "drill read", "group deleted", "node removed",
 	"deletion sealed on a follower", "deleted name reused", "listing checked", "delayed copy of a request answered",
 	"quorum rebuilt",
+	"handover from a stopping node", "return to the node", "return to the region",
 	"mirror promoted: node_loss", "mirror promoted: handover", "owner fenced in memory",
 	"resent write waited for its first attempt", "resent write had lost its reply",
 	"resent write inherited by the same node", "resent write inherited by another node",

@@ -140,18 +140,10 @@ func (b *Batch) FindDestination(record *wire.GroupRecord, name string, role wire
 	if role != RoleOwner {
 		return b.findSpareNode(Request{Record: record, Owner: record.Owner.Node, Region: region, Role: role})
 	}
-	// An owner leaves through its standby, which then builds a standby in the owner's region.
-	standby := b.findAvailableFollower(record, wire.Role_ROLE_STANDBY)
-	if standby == nil || standby.Status.IsFull || record.TargetRegion != "" && record.VacatedNode == "" {
+	if record.TargetRegion != "" {
 		return ""
 	}
-	if !b.observer.ObserveRegion(standby.record.Region).IsActive || !b.observer.ObserveRegion(region).IsActive {
-		return ""
-	}
-	return b.findSpareNode(Request{
-		Record: &wire.GroupRecord{Id: record.Id}, Owner: standby.record.Name,
-		Region: region, Role: wire.Role_ROLE_STANDBY,
-	})
+	return b.FindSuccessor(record, false)
 }
 
 // findAvailableFollower returns the counted follower with role if its store is available, or nil.

@@ -28,6 +28,7 @@ type Fleet struct {
 	standbyLoads map[regionPair]Load
 	totalLoad    Load
 	balance      balanceState
+	hotNodes     hotNodeState
 }
 
 type nodePair struct {
@@ -187,6 +188,9 @@ func (f *Fleet) indexLoad(record *wire.GroupRecord, change Load) {
 		isCounted := follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED
 		isLearner := follower.State == wire.FollowerState_FOLLOWER_STATE_LEARNER
 		addToNode(follower.Member.Node, follower.Role, isCounted || isLearner)
+		if follower.IsSuccessor {
+			addToNode(follower.Member.Node, RoleOwner, true)
+		}
 		if isCounted && follower.Role == wire.Role_ROLE_STANDBY {
 			regions := regionPair{record.Owner.Region, follower.Member.Region}
 			f.standbyLoads[regions] = f.standbyLoads[regions].AddLoad(change)

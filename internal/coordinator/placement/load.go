@@ -64,7 +64,8 @@ func (s loadScale) normalizeLoad(l Load) (size, rate float64) {
 
 // loadMeter holds one group's load, which outlasts a change of its owner.
 type loadMeter struct {
-	load Load
+	load               Load
+	readBytesPerSecond int64
 	// lastMeasurement is of the present epoch, or nil.
 	lastMeasurement *wire.GroupLoad
 	measuredTime    time.Duration
@@ -82,12 +83,15 @@ func (m *loadMeter) applyMeasurement(measurement *wire.GroupLoad) Load {
 		return Load{}
 	}
 	m.measuredTime = min(m.measuredTime+interval, max(interval, rateAveragingTime))
-	rate := float64(measurement.LogBytes-previous.LogBytes) / interval.Seconds()
-	rateError := rate - float64(m.load.WriteBytesPerSecond)
+	computeRateChange := func(addedBytes uint64, bytesPerSecond int64) int64 {
+		rateError := float64(addedBytes)/interval.Seconds() - float64(bytesPerSecond)
+		return int64(math.Floor(rateError * interval.Seconds() / m.measuredTime.Seconds()))
+	}
+	m.readBytesPerSecond += computeRateChange(measurement.ReadBytes-previous.ReadBytes, m.readBytesPerSecond)
 	change := Load{
 		MeasuredCount:       1 - m.load.MeasuredCount,
 		DataBytes:           int64(measurement.DataBytes) - m.load.DataBytes,
-		WriteBytesPerSecond: int64(math.Floor(rateError * interval.Seconds() / m.measuredTime.Seconds())),
+		WriteBytesPerSecond: computeRateChange(measurement.LogBytes-previous.LogBytes, m.load.WriteBytesPerSecond),
 	}
 	m.load = m.load.AddLoad(change)
 	return change

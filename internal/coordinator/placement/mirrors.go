@@ -36,7 +36,8 @@ func (b *Batch) canStoreMirrorCopy(n *candidate, record *wire.GroupRecord) bool 
 func (b *Batch) MustLeaveDomain(record *wire.GroupRecord, name string) bool {
 	mirror := record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember()
 	owner := b.candidates[record.Owner.Node].record
-	if mirror.GetNode() != name || !b.candidates[name].record.SharesFailureDomain(owner) {
+	if mirror.GetNode() != name || record.FindSuccessor() != nil ||
+		!b.candidates[name].record.SharesFailureDomain(owner) {
 		return false
 	}
 	request := Request{Record: record, Owner: owner.Name, Region: owner.Region, Role: wire.Role_ROLE_MIRROR}

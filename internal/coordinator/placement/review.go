@@ -30,7 +30,7 @@ func (s *departureSearch) reviewGroups() {
 		}
 		g := groups[state.unreviewedIDs[0]]
 		state.unreviewedIDs = state.unreviewedIDs[1:]
-		if g != nil && g.record.TargetRegion == "" && s.canDepart(g) {
+		if g != nil && g.record.TargetRegion == "" && g.record.PreferredOwner == "" && s.canDepart(g) {
 			s.reviewGroup(g, isDegraded)
 		}
 	}

@@ -1,0 +1,139 @@
+package coordinator
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A group that a node's failure or restart has displaced returns by itself: to that node through
+// preferred_owner, or to its region through return_region.
+
+// trackStability notes which nodes are not healthy now.
+func (c *Coordinator) trackStability(now time.Duration) {
+	for _, n := range c.nodeList {
+		if !n.isHealthy(now) {
+			n.health.lastUnhealthyTime = now
+		}
+	}
+}
+
+// isStable reports whether the process of n, which may be nil, has been healthy for node_timeout.
+// Groups return only to such a node, so that one that fails repeatedly stays without them.
+func (c *Coordinator) isStable(n *node, now time.Duration) bool {
+	return n.isHealthy(now) &&
+		now-max(n.health.lastUnhealthyTime, n.processTime) >= c.options.Cluster.Timeouts.NodeTimeout
+}
+
+// noteDisplacement records in next, the record of the new epoch, where the group is to return.
+func (c *Coordinator) noteDisplacement(r *recovery, next *wire.GroupRecord, now time.Duration) {
+	previous := r.record.Owner
+	switch {
+	case next.Owner.Node == previous.Node:
+	case next.Owner.Region != previous.Region:
+		next.PreferredOwner, next.IsPreferredForLoad = "", false
+		if next.ReturnRegion == next.Owner.Region {
+			next.ReturnRegion = ""
+		} else if next.ReturnRegion == "" && r.record.TargetRegion == "" && c.isNodeFailure(r, now) {
+			next.ReturnRegion = previous.Region
+		}
+	case next.Owner.Node == next.PreferredOwner:
+		next.PreferredOwner, next.IsPreferredForLoad = "", false
+	case next.PreferredOwner == "" && (r.cause != causeHandover || r.purpose == purposeShutdown):
+		next.PreferredOwner = previous.Node
+	}
+}
+
+// isNodeFailure reports whether r replaces a failed owner in a region that has not failed.
+// That includes an operator's promotion of a volume that was waiting for its node.
+func (c *Coordinator) isNodeFailure(r *recovery, now time.Duration) bool {
+	if recoveryCause(r.report.Reason).isPlanned() || !c.regions[r.record.Owner.Region].isActive() {
+		return false
+	}
+	return r.cause != causePromote || !c.findStore(r.record.Owner).isUp(now)
+}
+
+// planRegionReturn begins the move to return_region once the follower there is stable.
+// After the loss of that region, the operator decides.
+func (c *Coordinator) planRegionReturn(edit *recordEdit, now time.Duration) {
+	record := edit.record
+	if record.ReturnRegion == "" {
+		return
+	}
+	if !c.regions[record.ReturnRegion].isActive() {
+		edit.editRecord().ReturnRegion = ""
+		return
+	}
+	for _, role := range [...]wire.Role{wire.Role_ROLE_STANDBY, wire.Role_ROLE_WITNESS} {
+		n := c.findStore(record.FindCountedFollower(role).GetMember())
+		if record.TargetRegion == "" && c.isStable(n, now) && n.region.name == record.ReturnRegion {
+			edit.editRecord().TargetRegion = record.ReturnRegion
+		}
+	}
+}
+
+// cancelReturns returns the transactions that keep displaced groups out of an evacuated region.
+func (c *Coordinator) cancelReturns(regionName string) (transactions []quorum.Transaction) {
+	if regionName == "" {
+		return nil
+	}
+	for _, g := range c.listGroups() {
+		if g.record.ReturnRegion == regionName {
+			next := proto.CloneOf(g.record)
+			next.ReturnRegion, next.TargetRegion = "", ""
+			transactions = append(transactions, createGroupPut(next))
+		}
+	}
+	return transactions
+}
+
+// planPreferredOwner prefers the mirror of a group that is to leave a hot node, and drops a
+// preference that no handover can meet.
+func (c *Coordinator) planPreferredOwner(edit *recordEdit, isHot bool) {
+	mirror := edit.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+	switch {
+	case edit.record.PreferredOwner != "" && !c.isPreferenceUseful(edit.record):
+		edit.editRecord().PreferredOwner = ""
+		edit.record.IsPreferredForLoad = false
+	case edit.record.PreferredOwner == "" && isHot && mirror.GetHoldsCopy():
+		edit.editRecord().PreferredOwner = mirror.Member.Node
+		edit.record.IsPreferredForLoad = true
+	}
+}
+
+func (c *Coordinator) isPreferenceUseful(record *wire.GroupRecord) bool {
+	n, mirror := c.nodes[record.PreferredOwner], record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+	switch {
+	case n == nil || isLeaving(record, n):
+		return false
+	case !record.NeedsMirrorCopy() || !c.options.Cluster.Replication.Mirror:
+		return false
+	case mirror.GetMember().GetNode() == record.PreferredOwner:
+		// The move of a node's only group would even nothing out.
+		return mirror.HoldsCopy && len(c.nodes[record.Owner.Node].ownedGroups) > 1
+	}
+	canBecomeMirror := mirror == nil || record.FindFollower(record.PreferredOwner) != nil
+	return canBecomeMirror && !record.IsPreferredForLoad
+}
+
+// describeDisplacedVolumes counts the volumes that have yet to return to their region.
+func (c *Coordinator) describeDisplacedVolumes(response *epochvolv1.GetStatusResponse) {
+	var example *wire.GroupRecord
+	for _, g := range c.listGroups() {
+		if g.record.ReturnRegion != "" {
+			response.DisplacedVolumeCount += uint32(len(g.record.Volumes))
+			example = g.record
+		}
+	}
+	if example != nil {
+		response.Warnings = append(response.Warnings, fmt.Sprintf(
+			"volumes outside their region after a node failure: %d. Volume %s is served from %s, "+
+				"and returns by itself once a healthy node of %s has a complete copy",
+			response.DisplacedVolumeCount, example.Volumes[0].Name, example.Owner.Region, example.ReturnRegion))
+	}
+}

@@ -1,0 +1,59 @@
+package coordinator
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A node that gets SIGTERM reports that it is stopping, and serves until a poll permits its exit.
+// Meanwhile its groups are handed to their mirrors, and its mirrors are retired with their data.
+// Unlike a drain, this copies nothing.
+
+func (n *node) isStopping() bool { return n.status.GetIsStopping() }
+
+// announceStop tells the owners, through the record of n, to release their mirrors on it.
+func (c *Coordinator) announceStop(task *eventloop.Task, n *node) {
+	if !n.isStopping() || n.record.IsStopping() || c.canStop(n, c.getTime()) {
+		return
+	}
+	next := proto.CloneOf(n.record)
+	next.StoppingIncarnation = next.Incarnation
+	c.commitTransactions(task, createPut(quorum.TableNodes.GetKey(next.Name), n.revision, next))
+}
+
+// canStop reports whether n is stopping, and no client would gain from a further wait.
+func (c *Coordinator) canStop(n *node, now time.Duration) bool {
+	if !n.isStopping() {
+		return false
+	}
+	if !n.isUp(now) || c.checkQuorum() != nil {
+		return true
+	}
+	for _, g := range n.groups {
+		if c.isDelayingStop(g, n, now) {
+			return false
+		}
+	}
+	return true
+}
+
+// isDelayingStop reports whether n has a role in g that it can give up.
+func (c *Coordinator) isDelayingStop(g *group, n *node, now time.Duration) bool {
+	owner := c.findStore(g.record.Owner)
+	if owner != n {
+		mirror := c.findStore(g.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember())
+		// Until the new owner serves, the last writes of n are in no other region.
+		isHandingOver := g.record.PreferredOwner == n.record.Name && !g.status.GetIsServing()
+		return (mirror == n || isHandingOver) && owner.isUp(now) && !owner.isStopping()
+	}
+	if !c.findMirrorCandidate(g.record, now).isHealthy(now) {
+		return false
+	}
+	status := c.getStatus(g, now)
+	return g.isBusy || status == nil || status.IsServing && status.IsMirrorComplete
+}

@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/vfs"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// terminateNode is SIGTERM.
+func (s *simulation) terminateNode(n *node, duration time.Duration) {
+	s.changeInstance(n, func(i *instance) {
+		i.isTerminating = true
+		i.PostCallback(func() {
+			i.engine.HandOverRoles(func() {
+				if n.instance == i {
+					s.shutDownNode(n, duration)
+				}
+			})
+		})
+	})
+}
+
+// restartUnderLoad terminates n, and writes until its next process serves.
+func (c *scenario) restartUnderLoad(n *node) {
+	stopped := n.instance
+	c.terminateNode(n, 2*time.Second)
+	startTime := c.now
+	c.writeUntil("the process exits", func() bool { return stopped.isDead })
+	if elapsed := c.now - startTime; elapsed > 5*time.Second {
+		c.reportFailure("node %s stopped after %s, expected at most 5s", n.name, elapsed)
+	}
+	c.writeUntil("the node serves", func() bool { return n.instance != nil && n.instance.engine.IsReady() })
+}
+
+func TestStoppingOwnerHandsOverFirst(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		mirror := c.waitForMirrorCopy()
+		c.restartUnderLoad(c.owner)
+		if c.requireOnlyHandovers(2); !c.isOwnedBy(mirror) {
+			c.reportFailure("expected the owner %s: %s", mirror.name, describeRecord(c.group.record))
+		}
+	})
+}
+
+func TestStoppingMirrorIsRetiredBeforeItExits(t *testing.T) {
+	runScenario(t, 3, time.Minute, func(c *scenario) {
+		mirror := c.waitForMirrorCopy()
+		c.terminateNode(mirror, 2*time.Second)
+		c.waitUntilTrue("the process exits", func() bool { return mirror.instance == nil })
+		if c.findFollower(wire.Role_ROLE_MIRROR) == mirror {
+			c.reportFailure("the record still counts node %s: %s", mirror.name, describeRecord(c.group.record))
+		}
+	})
+}
+
+// Only the owner and the mirror hold the last write when the mirror gets the signal.
+func TestStoppingMirrorStaysUntilItsWritesAreConfirmed(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		mirror := c.waitForMirrorCopy()
+		c.blockRemoteLog()
+		c.writeBlocks(2)
+		c.terminateNode(mirror, 0)
+		c.task.SleepFor(1500 * time.Millisecond)
+		c.faults.maxDiskLossCount = 1
+		c.loseDisk(c.owner, vfs.NewMemory(), 0)
+		c.waitUntilEpoch(2)
+		c.requireLostWriteCount(1, 0)
+	})
+}
+
+func TestStopTakesABoundedTime(t *testing.T) {
+	t.Parallel()
+	for name, prepareStop := range map[string]func(*scenario) (limit time.Duration){
+		"no controller": func(c *scenario) time.Duration {
+			c.network.isCallLost = func(*node, *wire.NodeRequest) bool { return true }
+			return 3 * time.Second
+		},
+		"no copy on the mirror": func(c *scenario) time.Duration {
+			c.commitLocalCopies(1)
+			c.waitUntilMirrorCompleteIs(false)
+			return 2 * time.Second
+		},
+		"the mirror stops too": func(c *scenario) time.Duration {
+			c.terminateNode(c.findFollower(wire.Role_ROLE_MIRROR), time.Second)
+			return 3 * time.Second
+		},
+		"no seal arrives": func(c *scenario) time.Duration {
+			c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool { return request.GetSeal() != nil }
+			return 61 * time.Second
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 2, time.Minute, func(c *scenario) {
+				c.waitForMirrorCopy()
+				limit, stopped := prepareStop(c), c.owner.instance
+				c.terminateNode(c.owner, time.Second)
+				if c.task.SleepFor(limit); !stopped.isDead {
+					c.reportFailure("node %s still runs after %s", c.owner.name, limit)
+				}
+				c.network.isCallLost = nil
+			})
+		})
+	}
+}
