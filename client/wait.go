@@ -186,10 +186,8 @@ func findNode(status *epochvolv1.GetStatusResponse, name string) (*epochvolv1.No
 }
 
 // WaitUntilDrained waits until the node name has no role in any group and its volumes have finished moving, or ctx ends.
-// They return from their standby region, so it also waits for the volumes that are moving to the node's region when it is called.
 func (c *Client) WaitUntilDrained(ctx context.Context, name string, reportProgress ProgressFunc) error {
-	node, err := c.GetNode(ctx, name)
-	if err != nil {
+	if _, err := c.GetNode(ctx, name); err != nil {
 		return err
 	}
 	response, err := c.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{})
@@ -198,7 +196,7 @@ func (c *Client) WaitUntilDrained(ctx context.Context, name string, reportProgre
 	}
 	var movingNames []string
 	for _, volume := range response.GetVolumes() {
-		if volume.GetNode() == name || volume.GetTargetRegion() == node.GetRegion() {
+		if volume.GetNode() == name {
 			movingNames = append(movingNames, volume.GetName())
 		}
 	}

@@ -111,9 +111,9 @@ func TestNodeAdministration(t *testing.T) {
 	answerCall[epochvolv1.DrainNodeRequest](mock, &epochvolv1.DrainNodeResponse{})
 	busyStatus := &epochvolv1.GetStatusResponse{Nodes: []*epochvolv1.Node{{Name: "west-1", Region: "west", WitnessCount: 2}}}
 	drainedStatus := &epochvolv1.GetStatusResponse{Nodes: []*epochvolv1.Node{{Name: "west-1", Region: "west"}}}
-	answerCall[epochvolv1.ListVolumesRequest](mock, &epochvolv1.ListVolumesResponse{Volumes: []*epochvolv1.Volume{{Name: "db", Node: "east-1", TargetRegion: "west"}}})
+	answerCall[epochvolv1.ListVolumesRequest](mock, &epochvolv1.ListVolumesResponse{Volumes: []*epochvolv1.Volume{{Name: "db", Node: "west-1", TargetRegion: "east"}}})
 	answerCall[epochvolv1.GetStatusRequest](mock, drainedStatus)
-	mock.expectFailure("node drain west-1 --wait-timeout 1s", "db is moving to west")
+	mock.expectFailure("node drain west-1 --wait-timeout 1s", "db is moving to east")
 	answerCall[epochvolv1.ListVolumesRequest](mock, &epochvolv1.ListVolumesResponse{Volumes: []*epochvolv1.Volume{{Name: "db", Node: "east-1", TargetRegion: "north"}}})
 	answerCall[epochvolv1.GetStatusRequest](mock, busyStatus)
 	mock.expectFailure("node drain west-1 --wait-timeout 1s", "2 witness")

@@ -326,8 +326,8 @@
   rule: A leaving mirror stays until no acknowledged write depends on it
   edits:
     - file: internal/coordinator/followers.go
-      old: " && status.IsMirrorReleased"
-      new: ""
+      old: "n) && status.IsMirrorReleased"
+      new: "n)"
 - name: serve-before-fork-confirmed
   rule: A new owner answers nothing until a remote follower has confirmed the fork
   edits:
@@ -1224,3 +1224,64 @@
     - file: internal/coordinator/placement/mirrors.go
       old: 'b.FindNode(request) != ""'
       new: 'b.FindNode(request) == name'
+
+# Handovers and returns.
+- name: stopping-mirror-retired-early
+  rule: A stopping mirror stays counted until no acknowledged write depends on it
+  test: TestStoppingMirrorStaysUntilItsWritesAreConfirmed
+  edits:
+    - file: internal/coordinator/followers.go
+      old: "n.record.IsStopping() && status.IsMirrorReleased"
+      new: "n.record.IsStopping()"
+- name: stop-without-handover
+  rule: A node exits only once its roles have moved
+  test: TestStoppingOwnerHandsOverFirst
+  edits:
+    - file: internal/coordinator/stopping.go
+      old: "if c.isDelayingStop(g, n, now) {"
+      new: "if c.isDelayingStop(g, n, now) && now == 0 {"
+- name: successor-copy-evicted
+  rule: The copy for a drain is not evicted like that of a mirror
+  test: TestOwnerLeavesItsNodeThroughTheMirror
+  edits:
+    - file: internal/replication/mirror_space.go
+      old: " && !g.isSuccessor()"
+      new: ""
+- name: return-after-region-loss
+  rule: The operator decides on the return to a region that has failed
+  test: TestVolumeStaysAwayForTheOperator
+  edits:
+    - file: internal/coordinator/returns.go
+      old: "!c.regions[record.ReturnRegion].isActive()"
+      new: "now == 0"
+- name: return-to-evacuated-region
+  rule: No volume returns by itself to an evacuated region
+  test: TestVolumeStaysAwayForTheOperator
+  edits:
+    - file: internal/coordinator/admin_failovers.go
+      old: "c.cancelReturns(request.EvacuateRegion)"
+      new: "c.cancelReturns(\"\")"
+- name: handover-makes-mirror-hot
+  rule: A mirror takes a hot group only if it stays near its share
+  package: ./internal/coordinator
+  test: TestGroupThatWouldMakeAnyNodeHotStays
+  edits:
+    - file: internal/coordinator/placement/hot_nodes.go
+      old: "s.traffic[mirror]+g.getTraffic() >"
+      new: "s.traffic[mirror] >"
+- name: short-burst-moves-groups
+  rule: A node is hot only after a minute
+  package: ./internal/coordinator
+  test: TestLoadThatNoHandoverHelpsMovesNothing
+  edits:
+    - file: internal/coordinator/placement/hot_nodes.go
+      old: "now-startTime >= minHotDuration"
+      new: "now-startTime >= 0"
+- name: earlier-silence-promotes-mirror
+  rule: The silence of a node from before it became the owner is no failure
+  package: ./internal/coordinator
+  test: TestDrainIsPacedAndStaysInTheRegion
+  edits:
+    - file: internal/coordinator/promotion_trigger.go
+      old: "now-g.epochTime < ownerSilenceTimeout"
+      new: "now < g.epochTime"
