@@ -9,6 +9,7 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/nbd"
 )
 
@@ -39,6 +40,8 @@ const (
 	MaxPayloadBytes = nbd.MaxPayloadBytes
 	// MaxPendingRequestCount bounds the incomplete requests of one Device.
 	MaxPendingRequestCount = nbd.MaxPendingRequestCount / 2
+	// DefaultOwnerTimeout bounds the wait of OpenDevice for an owner. It is the promised recovery time.
+	DefaultOwnerTimeout = 2 * time.Minute
 )
 
 var (
@@ -88,6 +91,8 @@ type Device struct {
 	// outageTime is when the last connection ended, or when the owner changed after that.
 	outageTime    time.Time
 	lastDialError error
+	// lastUnservedTime is when the cluster last reported that no owner serves the volume.
+	lastUnservedTime time.Time
 	// pending holds each incomplete *deviceRequest, in the order of submission.
 	pending       list.List
 	window        writeWindow
@@ -107,29 +112,58 @@ type deviceRequest struct {
 	minSequence uint64
 }
 
-// OpenDevice connects to the present generation of the volume name. ctx, or the client's retry
-// timeout if ctx has no deadline, bounds only the opening.
+// OpenDevice connects to the volume name. If a failover or a move is under way, it waits for the new
+// owner and opens the generation that this owner serves. ctx bounds only the opening. If ctx has no
+// deadline, the wait for an owner ends after DefaultOwnerTimeout, and the attempts to connect to a
+// serving owner end after the retry timeout.
 func (c *Client) OpenDevice(ctx context.Context, name string) (*Device, error) {
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, c.retryTimeout)
-		defer cancel()
+	for {
+		device, err := c.openPresentGeneration(ctx, name)
+		if err == nil {
+			return device, nil
+		}
+		// The caller has seen no data of a generation that ended before the first connection.
+		if !errors.Is(err, ErrGenerationChanged) {
+			return nil, fmt.Errorf("open volume %q: %w", name, err)
+		}
 	}
+}
+
+func (c *Client) openPresentGeneration(ctx context.Context, name string) (*Device, error) {
 	volume, err := c.GetVolume(ctx, name)
 	if err != nil {
-		return nil, fmt.Errorf("open volume %q: %w", name, err)
+		return nil, err
 	}
 	device := newDevice(c, volume)
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, DefaultOwnerTimeout)
+		defer cancel()
+		go func() {
+			device.waitForRetryTimeout(ctx)
+			cancel()
+		}()
+	}
 	watchDevice(device)
 	go device.followOwner()
 	select {
 	case <-device.connected:
 		return device, nil
 	case <-device.done:
-		return nil, fmt.Errorf("open volume %q: %w", name, device.GetError())
+		return nil, device.GetError()
 	case <-ctx.Done():
 		_ = device.Close()
-		return nil, fmt.Errorf("open volume %q: %w", name, errors.Join(context.Cause(ctx), device.lastDialError))
+		return nil, errors.Join(context.Cause(ctx), device.lastDialError)
+	}
+}
+
+// waitForRetryTimeout returns once ctx ends, or the retry timeout has passed without a listing in
+// which no owner serves the volume. A failure to connect then has another cause than a failover.
+func (d *Device) waitForRetryTimeout(ctx context.Context) {
+	for remaining := d.client.retryTimeout; remaining > 0 && clock.SleepFor(ctx, remaining); {
+		d.mutex.Lock()
+		remaining = time.Until(d.lastUnservedTime.Add(d.client.retryTimeout))
+		d.mutex.Unlock()
 	}
 }
 

@@ -15,6 +15,9 @@ const (
 	// The delay between attempts to find the owner is a tenth of the outage so far, within these bounds.
 	minReconnectDelay = 25 * time.Millisecond
 	maxReconnectDelay = 500 * time.Millisecond
+	// A mirror replaces a failed owner within promotionTime. Until then the upper bound is lower.
+	promotionTime           = 10 * time.Second
+	promotionReconnectDelay = 100 * time.Millisecond
 	// handshakeTimeout exceeds the time for which an owner may hold a handshake.
 	handshakeTimeout = 15 * time.Second
 	// silenceTimeout replaces a connection that answers nothing although its owner is unchanged.
@@ -23,7 +26,11 @@ const (
 )
 
 func getReconnectDelay(outage time.Duration) time.Duration {
-	return min(max(outage/10, minReconnectDelay), maxReconnectDelay)
+	delay := max(outage/10, minReconnectDelay)
+	if outage < promotionTime {
+		return min(delay, promotionReconnectDelay)
+	}
+	return min(delay, maxReconnectDelay)
 }
 
 // followOwner connects to the last known URI, again and again, until the device ends. It never
@@ -182,6 +189,9 @@ func (d *Device) applyVolume(volume *epochvolv1.Volume) {
 	case volume.GetEpoch() >= d.epoch:
 		d.journal.pruneConfirmed(volume.GetConfirmedSequence())
 		d.window.observeSequence(volume.GetConfirmedSequence())
+		if !volume.GetIsServing() {
+			d.lastUnservedTime = time.Now()
+		}
 		hasMoved := volume.GetEpoch() != d.epoch || volume.GetUri() != d.uri
 		// A server fixes a connection's size in the handshake.
 		hasGrown := d.connection != nil && volume.GetIsServing() && volume.GetSizeBytes() > d.sizeBytes

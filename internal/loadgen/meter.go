@@ -111,3 +111,22 @@ func (r *Run) takeSample() sample {
 	}
 	return total
 }
+
+// MeasureCommitLatencies returns, by volume name, the latencies of the commits that complete within
+// the next duration. Calls must not overlap.
+func (r *Run) MeasureCommitLatencies(duration time.Duration) map[string]Distribution {
+	for _, v := range r.volumes {
+		v.mutex.Lock()
+		v.commitLatencies = new(newHistogram())
+		v.mutex.Unlock()
+	}
+	time.Sleep(duration)
+	distributions := map[string]Distribution{}
+	for _, v := range r.volumes {
+		v.mutex.Lock()
+		distributions[v.name] = v.commitLatencies.getDistribution()
+		v.commitLatencies = nil
+		v.mutex.Unlock()
+	}
+	return distributions
+}

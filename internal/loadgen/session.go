@@ -79,9 +79,10 @@ func (v *volume) superviseSessions(ctx context.Context) {
 			select {
 			case <-ctx.Done():
 			case <-v.listingSignal:
+				redialDelay = minRedialDelay
 			case <-time.After(redialDelay):
+				redialDelay = min(2*redialDelay, maxRedialDelay)
 			}
-			redialDelay = min(2*redialDelay, maxRedialDelay)
 			continue
 		}
 		if current.listing.GetGeneration() != previous.GetGeneration() {

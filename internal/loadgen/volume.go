@@ -85,6 +85,8 @@ type volume struct {
 	isRecovering                      bool
 	outageStartTime, lastRecoveryTime time.Duration
 	statistics                        VolumeStatistics
+	// commitLatencies is nil except during MeasureCommitLatencies.
+	commitLatencies *histogram
 }
 
 func (v *volume) setLimits(burstFactor float64) {
@@ -300,6 +302,9 @@ func (v *volume) applyReply(o *operation, now time.Duration) {
 	if isCommitted {
 		v.statistics.CommitCount++
 		v.statistics.MaxCommitLatency = max(v.statistics.MaxCommitLatency, latency)
+		if v.commitLatencies != nil {
+			v.commitLatencies.addDuration(latency)
+		}
 	}
 }
 

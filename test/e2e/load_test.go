@@ -79,9 +79,15 @@ type testLoad struct {
 // startLoad returns once every volume is protected and has committed a write. The load ends with the test.
 func (c *testCluster) startLoad(sets ...loadgen.VolumeSet) *testLoad {
 	c.t.Helper()
-	run, err := loadgen.StartRun(c.t.Context(), loadgen.Options{
-		Cluster: c.config, Sets: sets, Seed: 1, Keep: true, HistoryPath: filepath.Join(c.t.TempDir(), "load.history"),
-	})
+	return c.startLoadWithOptions(loadgen.Options{Sets: sets})
+}
+
+// startLoadWithOptions is startLoad. It sets the cluster, the seed and the history of options.
+func (c *testCluster) startLoadWithOptions(options loadgen.Options) *testLoad {
+	c.t.Helper()
+	options.Cluster, options.Seed, options.Keep = c.config, 1, true
+	options.HistoryPath = filepath.Join(c.t.TempDir(), "load.history")
+	run, err := loadgen.StartRun(c.t.Context(), options)
 	requireSuccess(c.t, err)
 	c.t.Cleanup(func() {
 		if err := run.Close(); err != nil {
