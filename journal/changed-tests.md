@@ -38,3 +38,8 @@ A node gets tombstones only in incremental assignments. If every node of a group
 
 A relay round begins an empty range at its end, so the standby looked incomplete and refused a drill. The drill now pins the end of
 the first range. Its time is then unknown. Otherwise the standby converts the time to its own clock, through the last lease request.
+
+## Unchanged tests that stopped testing
+
+The mutations showed two. The mirror's copy repaired the block of `TestBackfillWaitsForAbsentCopyOfCorruptBlock`, and the relay filled
+the hole of `TestBackfillOfIdleGroupResumesAfterPowerLoss`. Each now excludes that source, and fails again under its mutation.

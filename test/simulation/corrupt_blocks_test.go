@@ -11,6 +11,7 @@ import (
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/vfs"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 const corruptBlock = 2
@@ -144,6 +145,7 @@ func TestBackfillWaitsForAbsentCopyOfCorruptBlock(t *testing.T) {
 		c.standby.killProcess()
 		c.beginOutage(c.standby, 20*time.Second)
 		c.restartWithCorruptData(c.owner, data)
+		c.restartWithCorruptData(c.findFollower(wire.Role_ROLE_MIRROR), data)
 		c.drainNode(c.standby)
 		c.task.SleepFor(25 * time.Second)
 		c.waitUntilRepaired()

@@ -192,7 +192,8 @@ func TestBackfillOfIdleGroupResumesAfterPowerLoss(t *testing.T) {
 		c.task.SleepFor(10 * time.Second)
 		c.standby.cutPower()
 		c.beginOutage(c.standby, 0)
-		c.blockSessions(nil)
+		// The relay must not fill the hole instead.
+		c.blockSessions(func(from *endpoint) bool { return c.isRelayRequest(from) && from.remote.node == c.witness })
 		c.waitUntilTrue("the standby is complete", func() bool {
 			return c.standby.instance != nil && c.standby.instance.getReplica(c.group).Ranges[0].End == 4
 		})
