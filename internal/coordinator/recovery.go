@@ -98,6 +98,9 @@ func (c *Coordinator) recoverGroups(task *eventloop.Task, recoveries []*recovery
 }
 
 func (r *recovery) needsFetch() bool {
+	if r.candidate.IsMirrorTailStored {
+		return r.candidate.getCompleteEnd() < r.choice.fork
+	}
 	// The fetch also makes a mirror's tail durable.
 	return !r.isPreview && (r.isMirrorPromotion() || r.candidate.getCompleteEnd() < r.choice.fork)
 }
@@ -228,6 +231,7 @@ func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {
 		member, request := n.getMember(), &wire.SealRequest{IsPreview: items[0].isPreview}
 		for _, r := range items {
 			request.Records = append(request.Records, r.record)
+			request.StoresMirrorTail = request.StoresMirrorTail || r.cause == causeHandover
 		}
 		for index, result := range c.callSeal(task, n, request, getSealTimeout(request)) {
 			if result.IsSuperseded || len(result.Ranges) == 0 {

@@ -34,6 +34,10 @@ func (e *Engine) sealGroups(request *wire.SealRequest, reply func(*wire.NodeResp
 			g.sealEpoch()
 		}
 		results[index] = g.describeReplica(now)
+		if request.StoresMirrorTail && results[index].IsMirrorComplete {
+			g.storeMirrorTail()
+			results[index].IsMirrorTailStored = g.end >= g.mirror.getEnd()
+		}
 	}
 	e.replyWithSeals(results, reply)
 }

@@ -1725,9 +1725,11 @@ type SealRequest struct {
 	IsPreview bool `protobuf:"varint,2,opt,name=is_preview,json=isPreview,proto3" json:"is_preview,omitempty"`
 	// The owner only stops serving, and answers from memory. The results have no ranges.
 	// A node that does not know this field seals, which stops it too.
-	IsFence       bool `protobuf:"varint,3,opt,name=is_fence,json=isFence,proto3" json:"is_fence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFence bool `protobuf:"varint,3,opt,name=is_fence,json=isFence,proto3" json:"is_fence,omitempty"`
+	// A complete mirror also stores its tail, because it is expected to become the owner.
+	StoresMirrorTail bool `protobuf:"varint,4,opt,name=stores_mirror_tail,json=storesMirrorTail,proto3" json:"stores_mirror_tail,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SealRequest) Reset() {
@@ -1781,6 +1783,13 @@ func (x *SealRequest) GetIsFence() bool {
 	return false
 }
 
+func (x *SealRequest) GetStoresMirrorTail() bool {
+	if x != nil {
+		return x.StoresMirrorTail
+	}
+	return false
+}
+
 type SealResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node has adopted a later record, so that this recovery cannot commit.
@@ -1799,10 +1808,13 @@ type SealResult struct {
 	// Every range but the last is unpinned: it is valid only in a chain that reaches the horizon.
 	HasUnpinnedRanges bool `protobuf:"varint,9,opt,name=has_unpinned_ranges,json=hasUnpinnedRanges,proto3" json:"has_unpinned_ranges,omitempty"`
 	// The node is a mirror whose store holds one range from 0, which its tail continues.
-	// A FetchRequest makes the tail durable, and is required even if `ranges` reach the fork.
+	// A FetchRequest makes the tail durable, and is required even if `ranges` reach the fork,
+	// unless is_mirror_tail_stored.
 	IsMirrorComplete bool `protobuf:"varint,10,opt,name=is_mirror_complete,json=isMirrorComplete,proto3" json:"is_mirror_complete,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The mirror has stored all of `ranges` durably, for SealRequest.stores_mirror_tail.
+	IsMirrorTailStored bool `protobuf:"varint,11,opt,name=is_mirror_tail_stored,json=isMirrorTailStored,proto3" json:"is_mirror_tail_stored,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SealResult) Reset() {
@@ -1901,6 +1913,13 @@ func (x *SealResult) GetHasUnpinnedRanges() bool {
 func (x *SealResult) GetIsMirrorComplete() bool {
 	if x != nil {
 		return x.IsMirrorComplete
+	}
+	return false
+}
+
+func (x *SealResult) GetIsMirrorTailStored() bool {
+	if x != nil {
+		return x.IsMirrorTailStored
 	}
 	return false
 }
@@ -3278,12 +3297,13 @@ const file_control_proto_rawDesc = "" +
 	"\x15estimated_total_bytes\x18\x03 \x01(\x04R\x13estimatedTotalBytes\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\x12%\n" +
 	"\x0fis_out_of_space\x18\x05 \x01(\bR\fisOutOfSpace\x12@\n" +
-	"\roptional_copy\x18\x06 \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\"}\n" +
+	"\roptional_copy\x18\x06 \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\"\xab\x01\n" +
 	"\vSealRequest\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.epochvol.wire.GroupRecordR\arecords\x12\x1d\n" +
 	"\n" +
 	"is_preview\x18\x02 \x01(\bR\tisPreview\x12\x19\n" +
-	"\bis_fence\x18\x03 \x01(\bR\aisFence\"\xe9\x03\n" +
+	"\bis_fence\x18\x03 \x01(\bR\aisFence\x12,\n" +
+	"\x12stores_mirror_tail\x18\x04 \x01(\bR\x10storesMirrorTail\"\x9c\x04\n" +
 	"\n" +
 	"SealResult\x12#\n" +
 	"\ris_superseded\x18\x01 \x01(\bR\fisSuperseded\x124\n" +
@@ -3296,7 +3316,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05times\x18\b \x01(\v2\x18.epochvol.wire.SealTimesR\x05times\x12.\n" +
 	"\x13has_unpinned_ranges\x18\t \x01(\bR\x11hasUnpinnedRanges\x12,\n" +
 	"\x12is_mirror_complete\x18\n" +
-	" \x01(\bR\x10isMirrorComplete\"\xfa\x02\n" +
+	" \x01(\bR\x10isMirrorComplete\x121\n" +
+	"\x15is_mirror_tail_stored\x18\v \x01(\bR\x12isMirrorTailStored\"\xfa\x02\n" +
 	"\tSealTimes\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12'\n" +

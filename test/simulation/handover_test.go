@@ -165,3 +165,23 @@ func TestVolumeStaysAwayForTheOperator(t *testing.T) {
 		})
 	}
 }
+
+// The fetch would add a round trip to the pause. The mirror's disk lacks the last write at the seal.
+func TestHandoverStoresTheTailWithoutAFetch(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		mirror := c.waitForMirrorCopy()
+		c.blockRemoteLog()
+		c.incrementFor(&mirror.instance.diskStallCount, 600*time.Millisecond)
+		c.writeBlocks(2, 3)
+		c.requireSuccess(c.handOver(false))
+		if count := c.pathCounts["fetch"]; count != 0 {
+			c.reportFailure("the handover made %d fetches, expected none", count)
+		}
+		c.stopNode(c.owner)
+		mirror.cutPower()
+		c.beginOutage(mirror, 0)
+		c.blockSessions(nil)
+		c.waitUntilEpoch(3)
+		c.requireLostWriteCount(2, 0)
+	})
+}
