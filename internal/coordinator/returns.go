@@ -114,8 +114,10 @@ func (c *Coordinator) isPreferenceUseful(record *wire.GroupRecord) bool {
 	case !record.NeedsMirrorCopy() || !c.options.Cluster.Replication.Mirror:
 		return false
 	case mirror.GetMember().GetNode() == record.PreferredOwner:
+		// A mirror gets its copy only once the group is measured.
+		mayHaveRoom := mirror.HoldsCopy || c.fleet.GetGroupLoad(record.Id).MeasuredCount == 0
 		// The move of a node's only group would even nothing out.
-		return mirror.HoldsCopy && len(c.nodes[record.Owner.Node].ownedGroups) > 1
+		return mayHaveRoom && len(c.nodes[record.Owner.Node].ownedGroups) > 1
 	}
 	canBecomeMirror := mirror == nil || record.FindFollower(record.PreferredOwner) != nil
 	return canBecomeMirror && !record.IsPreferredForLoad
