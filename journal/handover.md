@@ -1,0 +1,59 @@
+# Planned work as handovers to the mirror
+
+## Problem
+At d70e919 a drain moved each volume to its standby's region, built a standby at home across the WAN, and moved it back.
+The database was 40 ms from its disk for the whole copy. A restart paused a node's volumes until it served again. A volume
+that left for a node's failure never returned. Five drain scenarios failed before the change, each with three epochs instead
+of two, and the scenario of the return timed out.
+
+## Drains
+| Option | Result |
+|---|---|
+| Hand over where a complete mirror exists, and keep the detour for the rest | Not built: two mechanisms, and the volumes with the fewest copies would get the worse one |
+| Give every leaving owner a *successor*: a mirror with a full copy, whatever `local_copies` or `replication.mirror` say | Chosen. The detour is deleted |
+
+An ordinary mirror's copy starts only below 70% and is evicted at 78%, but a drain may fill a node to 88%. With eviction, a drain
+in a region that is 80% full never ended. So the record marks the successor, and its copy has a standby's space.
+A successor shares the owner's failure domain only if no other node can take the group.
+
+In the fleet model (8 nodes a region, 1,332 volumes, 60 ms), a node with 167 volumes was drained in 10 s, without the time
+for copies. At most 0.73% of the writes were paused, for up to 340 ms.
+
+That test first counted 14 failovers. The remote followers had never heard the new owner, and the trigger of promotions took
+that for 3 s of silence. Silence now counts only from the start of the epoch.
+
+## The pause
+A handover had five round trips: seal, fetch, commit, the record's delivery, and the confirmation of the fork.
+- A stopping owner first became the counted mirror. Being about to leave, it made the first write wait for the standby too:
+  540 ms in the simulation, with round trips of up to 100 ms. It is now retired by the same transaction.
+- The fetch usually transferred nothing, and only made the mirror's tail durable. A handover's seal now does that, so the
+  fetch runs only if the mirror lacks a write.
+
+MEASURED
+
+## Stopping
+The node reports that it is stopping, and serves until a poll permits its exit. Only the controller knows whether a handover
+is possible, so the node does not decide. Treating the node as draining was rejected, since that would copy its standbys.
+The node's record holds the stopping *incarnation*, not a flag, so nobody needs to clear it.
+The bound is 60 s, six times the drain above. Without a controller it is 2 s, which `local down` now takes longer.
+
+## Evening out afterwards
+| Option | Result |
+|---|---|
+| Balance the owners' counts by handovers | Not built. It would compete with the rule for hot nodes, and end in another assignment, whose followers are not the owners' partners |
+| Record the node that lost the group, and hand it back | Chosen. It restores the earlier assignment |
+
+A node must be healthy for `node_timeout` first, so one that fails repeatedly gets nothing back. The same holds for the return to
+a region. The first version forgot the node if it became the mirror without a copy. On real processes that happened to new volumes,
+whose copy waits for their first measurement, and a rolling restart left five of six on one node.
+
+A node that returns with an empty disk, after its groups have other mirrors, gets none of them back.
+
+## Hot nodes
+A full mirror writes what its owner writes, so a handover moves only reads, NBD and the sending. The owners did not report reads; now
+they do. The thresholds come from reasoning, not from a search. Placement leaves nodes at up to 1.3 times the mean write rate, so
+1.5 is hot. Both nodes end at or below 1.2, so a receiver is never hot. A group counts at its preferred owner, or else a restart
+would make the mirrors' nodes hot.
+
+In the fleet model, one of four nodes tripled its traffic. Eight of its 20 groups moved, and none in the next eight minutes, in which
+the load also ended. A burst of 45 s on one node, and one of 3 minutes on all, moved nothing.
