@@ -47,6 +47,9 @@ A node must be healthy for `node_timeout` first, so one that fails repeatedly ge
 a region. The first version forgot the node if it became the mirror without a copy. On real processes that happened to new volumes,
 whose copy waits for their first measurement, and a rolling restart left five of six on one node.
 
+The wait first applied to planned restarts too. The existing test of rolling restarts then took 30 s for each node: its plain NBD
+clients have a fixed URI, which was not served until the return. After a planned restart, groups now return at once.
+
 A node that returns with an empty disk, after its groups have other mirrors, gets none of them back.
 
 ## Hot nodes

@@ -26,8 +26,8 @@ func (c *Coordinator) findHandover(g *group, now time.Duration) *move {
 	}
 	owner := c.nodes[record.Owner.Node]
 	isSuccessor := needsSuccessor(record, owner) && record.FindFollower(mirror.record.Name).IsSuccessor
-	isPreferred := record.PreferredOwner == mirror.record.Name && c.isStable(mirror, now) &&
-		lag < maxOptionalHandoverLag
+	isPreferred := record.PreferredOwner == mirror.record.Name && lag < maxOptionalHandoverLag &&
+		(c.isStable(mirror, now) || mirror.isBackFromPlannedRestart())
 	var purpose movePurpose
 	switch {
 	case owner.isStopping():

@@ -30,6 +30,15 @@ func (c *Coordinator) isStable(n *node, now time.Duration) bool {
 		now-max(n.health.lastUnhealthyTime, n.processTime) >= c.options.Cluster.Timeouts.NodeTimeout
 }
 
+// isBackFromPlannedRestart reports whether the previous process of n handed its roles over, and the
+// present one has been healthy since it connected. Its groups then return at once, since clients
+// with a fixed URI wait for them.
+func (n *node) isBackFromPlannedRestart() bool {
+	stopped := n.record.StoppingIncarnation
+	return stopped != 0 && stopped+1 == n.record.Incarnation &&
+		n.health.lastUnhealthyTime < n.processTime+connectTimeout
+}
+
 // noteDisplacement records in next, the record of the new epoch, where the group is to return.
 func (c *Coordinator) noteDisplacement(r *recovery, next *wire.GroupRecord, now time.Duration) {
 	previous := r.record.Owner
@@ -117,7 +126,8 @@ func (c *Coordinator) isPreferenceUseful(record *wire.GroupRecord) bool {
 		// A mirror gets its copy only once the group is measured.
 		mayHaveRoom := mirror.HoldsCopy || c.fleet.GetGroupLoad(record.Id).MeasuredCount == 0
 		// The move of a node's only group would even nothing out.
-		return mayHaveRoom && len(c.nodes[record.Owner.Node].ownedGroups) > 1
+		isAlone := len(c.nodes[record.Owner.Node].ownedGroups) == 1
+		return mayHaveRoom && (!isAlone || n.isBackFromPlannedRestart())
 	}
 	canBecomeMirror := mirror == nil || record.FindFollower(record.PreferredOwner) != nil
 	return canBecomeMirror && !record.IsPreferredForLoad

@@ -41,6 +41,11 @@ func TestStoppingOwnerHandsOverFirst(t *testing.T) {
 		if c.requireOnlyHandovers(2); !c.isOwnedBy(mirror) {
 			c.reportFailure("expected the owner %s: %s", mirror.name, describeRecord(c.group.record))
 		}
+		startTime := c.now
+		c.writeUntil("the group has returned", func() bool { return c.isOwnedBy(c.owner) })
+		if elapsed := c.now - startTime; elapsed > 5*time.Second {
+			c.reportFailure("the first URI was served again after %s, expected at most 5s", elapsed)
+		}
 	})
 }
 
