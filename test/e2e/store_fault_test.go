@@ -257,7 +257,7 @@ func TestOwnerWithCorruptMetadataIsRebuiltWithoutLoss(t *testing.T) {
 	v := c.createFilledVolume(chunkCount)
 	c.waitForVolumes("a complete mirror", (*volume).GetIsMirrorComplete)
 	mirrorNode := c.getVolume("db").GetMirrorNode()
-	c.terminateProcess(v.GetNode())
+	c.runLocal("kill", v.GetNode()) // After SIGTERM, the node would no longer be the owner.
 	// Every block, and so every header, index page and superblock.
 	c.flipBits(v.GetNode(), func(content []byte) (offsets []int) {
 		for offset := 20; offset < len(content); offset += 4096 {
