@@ -47,9 +47,13 @@ func (c *Coordinator) isDelayingStop(g *group, n *node, now time.Duration) bool 
 	owner := c.findStore(g.record.Owner)
 	if owner != n {
 		mirror := c.findStore(g.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember())
+		if mirror == n {
+			// If the owner has failed, only this process can make the recovery lossless.
+			return owner == nil || !owner.isStopping()
+		}
 		// Until the new owner serves, the last writes of n are in no other region.
 		isHandingOver := g.record.PreferredOwner == n.record.Name && !g.status.GetIsServing()
-		return (mirror == n || isHandingOver) && owner.isUp(now) && !owner.isStopping()
+		return isHandingOver && owner.isUp(now) && !owner.isStopping()
 	}
 	if !c.findMirrorCandidate(g.record, now).isHealthy(now) {
 		return false

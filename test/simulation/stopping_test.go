@@ -66,12 +66,15 @@ func TestStoppingMirrorStaysUntilItsWritesAreConfirmed(t *testing.T) {
 		mirror := c.waitForMirrorCopy()
 		c.blockRemoteLog()
 		c.writeBlocks(2)
-		c.terminateNode(mirror, 0)
+		c.terminateNode(mirror, 3*time.Second)
 		c.task.SleepFor(1500 * time.Millisecond)
 		c.faults.maxDiskLossCount = 1
 		c.loseDisk(c.owner, vfs.NewMemory(), 0)
 		c.waitUntilEpoch(2)
 		c.requireLostWriteCount(1, 0)
+		if generation := c.group.record.Volumes[0].Generation; generation != 1 {
+			c.reportFailure("the generation is %d, expected 1", generation)
+		}
 	})
 }
 
