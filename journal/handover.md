@@ -29,12 +29,16 @@ A handover had five round trips: seal, fetch, commit, the record's delivery, and
 - The fetch usually transferred nothing, and only made the mirror's tail durable. A handover's seal now does that, so the
   fetch runs only if the mirror lacks a write.
 
-MEASURED
+On real processes (a local cluster with round trips of 40 to 80 ms, on a heavily loaded machine, one light writer through `attach`, one run
+each), the longest write of a drain took 532 ms before the second change. After it, and after changes to `attach`, the longest of a rolling
+restart took 188 ms. The two gains were not measured separately.
 
 ## Stopping
 The node reports that it is stopping, and serves until a poll permits its exit. Only the controller knows whether a handover
 is possible, so the node does not decide. Treating the node as draining was rejected, since that would copy its standbys.
 The node's record holds the stopping *incarnation*, not a flag, so nobody needs to clear it.
+The first version let a mirror exit if its owner was down. A scenario in which the owner lost its disk just then got a new
+generation, since a restarted mirror is not synchronized. The mirror now stays for the recovery.
 The bound is 60 s, six times the drain above. Without a controller it is 2 s, which `local down` now takes longer.
 
 ## Evening out afterwards

@@ -30,7 +30,8 @@ func TestReplicasLeaveAFillingNode(t *testing.T) {
 			c := startCluster(t, "--capacity", "512MiB")
 			c.resizeNode("west-1", 128<<20)
 			c.runCommand("node", "drain", "west-2")
-			c.runCommand("volume", "create", "db", "--count", strconv.Itoa(volumeCount), "--size", "1GiB", "--region", regions[0], "--standby", regions[1])
+			c.runCommand("volume", "create", "db", "--count", strconv.Itoa(volumeCount), "--size", "1GiB", "--region", regions[0], "--standby", regions[1],
+				"--local-copies", "1") // The live bytes below are those of two copies.
 			c.runCommand("node", "drain", "west-2", "--cancel")
 			for index := range volumeCount {
 				name := fmt.Sprint("db-", index+1)

@@ -1,9 +1,12 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -111,4 +114,37 @@ func TestStopTakesABoundedTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (c *scenario) waitForAllMirrorCopies() {
+	c.waitUntil(c.task, recoveryTimeout, func() error {
+		status, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).GetStatus, &epochvolv1.GetStatusRequest{})
+		if count := status.GetIncompleteMirrorCount(); count > 0 {
+			return fmt.Errorf("%d mirrors are incomplete", count)
+		}
+		return err
+	})
+}
+
+func TestRollingRestartRestoresEveryOwner(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		for index := range 5 {
+			c.requireSuccess(c.createVolume(fmt.Sprint("volume-", index)))
+		}
+		for _, n := range c.nodes[:c.nodesPerRegion] {
+			c.waitForAllMirrorCopies()
+			c.waitUntilRepaired()
+			c.connectToOwner()
+			c.restartUnderLoad(n)
+		}
+		c.waitUntilRepaired()
+		for _, g := range c.groups {
+			if expected := g.epochs[0].record.Owner.Node; g.record.Owner.Node != expected {
+				c.reportFailure("%s has not returned to node %s: %s", g.name, expected, describeRecord(g.record))
+			}
+		}
+		if count := c.pathCounts["recovery to the same owner"]; count > 0 {
+			c.reportFailure("%d groups stayed on a node during its restart", count)
+		}
+	})
 }
