@@ -108,6 +108,8 @@ type group struct {
 	completedCandidate *wire.Member
 	// The times since which the owner has reported the follower as unusable, or 0.
 	standbyFailTime, mirrorFailTime time.Duration
+	// mirrorAbsenceTime is since when the record has had an uncounted mirror with a copy, or 0.
+	mirrorAbsenceTime time.Duration
 	// verifiedFollower is the number of the standby whose digest matched since its region returned.
 	verifiedFollower uint64
 	// isInspecting is true while the standby is verified or lost writes are counted.
@@ -359,6 +361,7 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 		}
 		g.floor, g.status, g.standbyFailTime, g.mirrorFailTime = 0, nil, 0, 0
 		g.blockedReason, g.completedCandidate = "", nil
+		g.mirrorAbsenceTime = 0
 	}
 	if !slices.EqualFunc(record.Volumes, g.record.GetVolumes(), func(a, b *wire.VolumeRecord) bool { return proto.Equal(a, b) }) {
 		g.volumesVersion = record.Version

@@ -75,7 +75,7 @@ func (r *recovery) reassignFollowers(edit *recordEdit, owner *node, p *placement
 	for _, follower := range slices.Clone(edit.record.Followers) {
 		switch region := follower.Member.Region; {
 		case follower.Role == wire.Role_ROLE_MIRROR:
-			edit.dropFollower(follower.Member.Node)
+			edit.retireMirror(follower)
 		case follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED && region != owner.region.name && c.findStore(follower.Member) != nil:
 			follower.Role = wire.Role_ROLE_WITNESS
 		default:

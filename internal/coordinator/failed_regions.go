@@ -7,15 +7,16 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// Without the owner, a recovery must seal every remote follower. A standby in a failed region would
-// therefore block the promotion of the mirror. It is retired until its region returns.
+// Without the owner, a recovery must seal every remote follower. A standby in a failed region or
+// on a node that has timed out would block the promotion of the mirror. It is retired until it returns.
 
-// isStandbyBlockingPromotion reports whether the standby on n is in a failed region, and both the
+// isStandbyBlockingPromotion reports whether the standby on n is absent in that way, and both the
 // mirror and the witness are current.
 func (c *Coordinator) isStandbyBlockingPromotion(
 	record *wire.GroupRecord, status *wire.GroupStatus, n *node, now time.Duration,
 ) bool {
-	if !n.region.isFailed() || !status.IsMirrorComplete || !status.IsServing {
+	isAbsent := n.region.isFailed() || c.isTimedOut(n, now) && !c.needsStandbyRebuild(record, n, now)
+	if !isAbsent || !status.IsMirrorComplete || !status.IsServing {
 		return false
 	}
 	witness := c.findStore(record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember())
@@ -33,7 +34,7 @@ func (c *Coordinator) findSuspendedStandby(record *wire.GroupRecord, now time.Du
 		switch n := c.findStore(follower.Member); {
 		case n == nil || follower.Role != wire.Role_ROLE_STANDBY:
 		case n.region.name == witnessRegion || n.region.name == record.Owner.Region:
-		case !c.isTimedOut(n, now):
+		case !c.needsStandbyRebuild(record, n, now):
 			return n
 		}
 	}

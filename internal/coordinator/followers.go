@@ -59,6 +59,12 @@ func (e *recordEdit) addMember(member *wire.Member, role wire.Role) {
 	e.record.Followers = append(e.record.Followers, &wire.Follower{Member: member, Role: role, Number: e.record.LastFollowerNumber})
 }
 
+// addLearner names n as a follower that receives the log and a backfill, and is not counted.
+func (e *recordEdit) addLearner(n *node, role wire.Role) {
+	e.addFollower(n, role)
+	e.record.FindFollower(n.record.Name).State = wire.FollowerState_FOLLOWER_STATE_LEARNER
+}
+
 // planRecord returns the next record of a group whose owner is reachable, or nil if it needs no change.
 func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planPass, p *placementBatch) *wire.GroupRecord {
 	// The owner's report describes the followers of the version that it has read.
@@ -74,6 +80,10 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 		switch {
 		case follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED:
 			c.planRemoval(g, status, follower, &edit, p)
+		case follower.State == wire.FollowerState_FOLLOWER_STATE_RETIRED && follower.HoldsCopy:
+			if !c.isMirrorReusable(edit.record, status, follower) {
+				edit.dropFollower(follower.Member.Node)
+			}
 		case follower.State == wire.FollowerState_FOLLOWER_STATE_RETIRED:
 			isReplaced := status.IsStandbyComplete && status.Protection == wire.Protection_PROTECTION_PROTECTED
 			if n == nil || isReplaced && !hasOptionalCopy(g.record, status) {
@@ -102,6 +112,8 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 	c.planReplacement(g, status, &edit, p)
 	c.planMirrorMove(&edit, status, p)
 	p.addMissingFollowers(&edit, owner, replaced)
+	c.planStandbyReuse(g, status, &edit, p)
+	c.planMirrorReturn(&edit, owner, p)
 	c.planMirrorCopies(&edit, status, p.now)
 	c.planTarget(&edit, owner)
 	c.planRegionReturn(&edit, p.now)
@@ -132,9 +144,11 @@ func (c *Coordinator) planRemoval(g *group, status *wire.GroupStatus, follower *
 		}
 		// No lease or confirmation depends on a mirror, so the record drops a useless one without the owner's help.
 		if n == nil || isLeaving(edit.record, n) && status.IsMirrorReleased ||
-			!c.options.Cluster.Replication.Mirror && !follower.IsSuccessor ||
-			status.IsMirrorUnresponsive && c.isMirrorFaulty(g, n, now) {
+			!c.options.Cluster.Replication.Mirror && !follower.IsSuccessor {
 			edit.dropFollower(follower.Member.Node)
+			g.mirrorFailTime = 0
+		} else if status.IsMirrorUnresponsive && c.isMirrorFaulty(g, n, now) {
+			edit.retireMirror(follower)
 			g.mirrorFailTime = 0
 		}
 		return

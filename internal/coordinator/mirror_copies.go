@@ -20,6 +20,7 @@ func (c *Coordinator) planMirrorCopies(edit *recordEdit, status *wire.GroupStatu
 	record := edit.record
 	learner := record.FindLearner(wire.Role_ROLE_MIRROR)
 	counted := record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+	isAwaitingCopy := c.isAwaitingMirrorCopy(record, now)
 	for _, mirror := range [...]*wire.Follower{learner, counted} {
 		n := c.findStore(mirror.GetMember())
 		isEvicted := mirror == cmp.Or(learner, counted) && status.GetMirrorBackfill().GetIsOutOfSpace()
@@ -29,6 +30,7 @@ func (c *Coordinator) planMirrorCopies(edit *recordEdit, status *wire.GroupStatu
 			if isEvicted || !record.NeedsMirrorCopy() {
 				edit.editFollower(mirror).HoldsCopy = false
 			}
+		case mirror == counted && isAwaitingCopy:
 		case record.NeedsMirrorCopy() && !isEvicted && c.reserveMirrorSpace(n, record, now):
 			edit.editFollower(mirror).HoldsCopy = true
 		}

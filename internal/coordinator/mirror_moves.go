@@ -22,22 +22,22 @@ func (c *Coordinator) planMirrorMove(edit *recordEdit, status *wire.GroupStatus,
 		return
 	}
 	p.countChoice(c.nodes[edit.record.Owner.Node], destination, wire.Role_ROLE_MIRROR, edit.record)
-	edit.addFollower(destination, wire.Role_ROLE_MIRROR)
-	learner = edit.record.FindFollower(destination.record.Name)
-	learner.State = wire.FollowerState_FOLLOWER_STATE_LEARNER
-	learner.HoldsCopy = true
+	edit.addLearner(destination, wire.Role_ROLE_MIRROR)
+	edit.record.FindFollower(destination.record.Name).HoldsCopy = true
 }
 
-// endMirrorMove swaps a ready learner for the counted mirror, and drops one that cannot become ready.
+// endMirrorMove swaps a ready learner for the counted mirror, and ends one that is unusable or unneeded.
 func (c *Coordinator) endMirrorMove(edit *recordEdit, status *wire.GroupStatus, p *placementBatch) {
 	learner := edit.record.FindLearner(wire.Role_ROLE_MIRROR)
 	mirror := edit.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
 	switch n := c.findStore(learner.GetMember()); {
 	case learner == nil:
 	case n == nil || !p.isAvailable(n) || !learner.HoldsCopy:
-		edit.dropFollower(learner.Member.Node)
+		edit.retireMirror(learner)
 	case mirror == nil || status.IsMirrorLearnerReady:
 		edit.dropFollower(mirror.GetMember().GetNode())
 		edit.editFollower(learner).State = wire.FollowerState_FOLLOWER_STATE_COUNTED
+	case status.IsMirrorComplete && !learner.IsSuccessor && !isLeaving(edit.record, c.nodes[mirror.Member.Node]):
+		edit.dropFollower(learner.Member.Node) // The replacement of a returning mirror has finished first.
 	}
 }

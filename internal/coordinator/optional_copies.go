@@ -33,8 +33,8 @@ func hasOptionalCopy(record *wire.GroupRecord, status *wire.GroupStatus) bool {
 	return standby.GetReplacedNode() != "" || status.OptionalCopy != nil
 }
 
-// planOptionalCopy undoes a rebuild whose copy is evicted, and makes a copy permanent once the
-// former standby is no longer away or a move needs the copy.
+// planOptionalCopy undoes a rebuild whose copy is evicted, or lacks more than the returning former
+// standby. It makes a copy permanent once that is no longer away or a move needs the copy.
 func (c *Coordinator) planOptionalCopy(g *group, status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
 	standby := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
 	if standby.GetReplacedNode() == "" {
@@ -43,11 +43,12 @@ func (c *Coordinator) planOptionalCopy(g *group, status *wire.GroupStatus, edit 
 	former := edit.record.FindFollower(standby.ReplacedNode)
 	n := c.findStore(former.GetMember())
 	isNeeded := n == nil || isLeaving(edit.record, n) || edit.record.TargetRegion == standby.Member.Region
+	isAway := c.isAway(edit.record, former, p)
 	switch {
-	case !isNeeded && status.OptionalCopy.GetIsEvicted():
+	case !isNeeded && (status.OptionalCopy.GetIsEvicted() || !isAway && isFormerStandbyAhead(status)):
 		edit.restoreStandby(standby, former)
 		g.standbyFailTime = 0
-	case isNeeded || !c.isAway(edit.record, former, p):
+	case isNeeded || !isAway:
 		edit.editFollower(standby).ReplacedNode = ""
 	}
 }

@@ -124,8 +124,9 @@ func getOtherRemoteRole(role wire.Role) wire.Role {
 func (p *placementBatch) isAwaitingReplacement(record *wire.GroupRecord, r *region, role wire.Role) bool {
 	c := p.coordinator
 	other := c.findStore(record.FindCountedFollower(getOtherRemoteRole(role)).GetMember())
-	if other.isUp(p.now) && !r.isActive() && c.findSuspendedStandby(record, p.now) != nil {
-		return true // Another node of the returning region would need a whole copy.
+	suspended := c.findSuspendedStandby(record, p.now)
+	if other.isUp(p.now) && suspended != nil && (!r.isActive() || !suspended.isUp(p.now)) {
+		return true // Another node would need a whole copy.
 	}
 	return other.isUp(p.now) && slices.ContainsFunc(record.Followers, func(follower *wire.Follower) bool {
 		n := c.nodes[follower.Member.Node]

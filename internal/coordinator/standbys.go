@@ -20,7 +20,8 @@ func (c *Coordinator) planReplacement(g *group, status *wire.GroupStatus, edit *
 	standby, learner := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY), edit.record.FindLearner(wire.Role_ROLE_STANDBY)
 	n, destination := c.findStore(standby.GetMember()), c.findStore(learner.GetMember())
 	isGone := func(n *node) bool { return n == nil || c.isTimedOut(n, p.now) }
-	needsReplacement := isGone(n) || isLeaving(edit.record, n)
+	needsReplacement := n == nil || c.needsStandbyRebuild(edit.record, n, p.now) || isLeaving(edit.record, n) ||
+		learner != nil && (!status.IsStandbyComplete || isGone(n))
 	switch {
 	case learner == nil && n != nil && needsReplacement:
 		owner := c.nodes[g.record.Owner.Node]
@@ -35,11 +36,11 @@ func (c *Coordinator) planReplacement(g *group, status *wire.GroupStatus, edit *
 		if destination == nil {
 			return
 		}
-		edit.addFollower(destination, wire.Role_ROLE_STANDBY)
 		if isGone(n) {
+			edit.addFollower(destination, wire.Role_ROLE_STANDBY)
 			edit.beginRemoval(standby)
 		} else {
-			edit.record.FindFollower(destination.record.Name).State = wire.FollowerState_FOLLOWER_STATE_LEARNER
+			edit.addLearner(destination, wire.Role_ROLE_STANDBY)
 		}
 	case learner == nil:
 		if n.isUp(p.now) && n.status.IsFirstCopyPaused && status.MissingBytes > 0 {
@@ -88,7 +89,8 @@ func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *record
 	if !n.isUp(p.now) || !n.region.isActive() || n.status.IsFull {
 		return
 	}
-	isOverdue := g.standbyFailTime != 0 && p.now-g.standbyFailTime >= c.options.Cluster.Timeouts.RebuildDelay
+	isOverdue := g.standbyFailTime != 0 && p.now-g.standbyFailTime >= c.options.Cluster.Timeouts.RebuildDelay &&
+		!c.canRebuildStandbyInRegion(edit.record, p)
 	isReverted := status.IsWitnessComplete && c.isMoveAbandoned(edit.record) && edit.record.TargetRegion == standby.GetMember().GetRegion()
 	if !isOverdue && !isReverted && edit.record.TargetRegion != n.region.name {
 		return

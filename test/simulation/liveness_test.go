@@ -145,7 +145,12 @@ func (s *simulation) checkRecordSettled(record *wire.GroupRecord) error {
 	}
 	members := []*wire.Member{record.Owner}
 	for _, follower := range record.Followers {
-		if members = append(members, follower.Member); follower.State != wire.FollowerState_FOLLOWER_STATE_COUNTED {
+		members = append(members, follower.Member)
+		isRetired := follower.State == wire.FollowerState_FOLLOWER_STATE_RETIRED
+		awaitsFailback := follower.Member.Region == record.HomeRegion && record.Owner.Region != record.HomeRegion
+		if isRetired && follower.HoldsCopy && awaitsFailback {
+			expectedCount++
+		} else if follower.State != wire.FollowerState_FOLLOWER_STATE_COUNTED {
 			return errors.New("has a follower that is not counted")
 		}
 	}
@@ -278,6 +283,9 @@ func (s *simulation) checkStores() error {
 						return fmt.Errorf("node %s has not pinned snapshot %d of %s", n.name, snapshot.Id, g.name)
 					}
 				}
+			}
+			if isNamed && !isMirror && g.record.FindFollower(n.name).GetHoldsCopy() {
+				expected = replica.Ranges // A former mirror keeps its ranges for the failback.
 			}
 			if !slices.Equal(replica.Ranges, expected) {
 				return fmt.Errorf("node %s holds ranges %v of %s, expected %v", n.name, replica.Ranges, g.name, expected)
