@@ -124,6 +124,9 @@ func getOtherRemoteRole(role wire.Role) wire.Role {
 func (p *placementBatch) isAwaitingReplacement(record *wire.GroupRecord, r *region, role wire.Role) bool {
 	c := p.coordinator
 	other := c.findStore(record.FindCountedFollower(getOtherRemoteRole(role)).GetMember())
+	if role == wire.Role_ROLE_STANDBY && other.isUp(p.now) && c.lacksRoomForRebuild(record, r, p) {
+		return true
+	}
 	suspended := c.findSuspendedStandby(record, p.now)
 	if other.isUp(p.now) && suspended != nil && (!r.isActive() || !suspended.isUp(p.now)) {
 		return true // Another node would need a whole copy.

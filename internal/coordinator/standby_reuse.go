@@ -38,6 +38,15 @@ func (c *Coordinator) canRebuildStandbyInRegion(record *wire.GroupRecord, p *pla
 	})
 }
 
+// lacksRoomForRebuild reports whether a retired copy in r has timed out, and no node of r has room
+// for a new one. It then sets the group's blockedReason.
+func (c *Coordinator) lacksRoomForRebuild(record *wire.GroupRecord, r *region, p *placementBatch) bool {
+	isAbsent := func(n *node) bool { return n.region == r && c.needsStandbyRebuild(record, n, p.now) }
+	request := p.createRequest(c.nodes[record.Owner.Node], r, wire.Role_ROLE_STANDBY, record)
+	return c.findRetiredCopy(record, isAbsent) != nil && p.FindCopyNode(request) == "" &&
+		c.chooseCopyNode(c.groups[record.Id], r, p) == nil
+}
+
 // findRetiredCopy returns the accepted node of the most recently named retired follower that was
 // to hold a full copy, or nil.
 func (c *Coordinator) findRetiredCopy(record *wire.GroupRecord, isAccepted func(*node) bool) *node {

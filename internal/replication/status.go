@@ -153,6 +153,7 @@ func (o *owner) getProtection(now time.Duration) wire.Protection {
 			reachable = append(reachable, ranges...)
 		}
 	}
+	all = append(all, o.learner.listRanges()...) // It may be a former standby.
 	for _, s := range o.formerStreams {
 		if s.peer.record.GetStoreId() == s.follower.Member.StoreId {
 			all = append(all, s.listRanges()...)

@@ -123,6 +123,7 @@ func TestSecondCopyOnSlowLinkKeepsUpWithTheLog(t *testing.T) {
 // The old standby returns after its replacement has begun, and has the only remote copy of the earlier writes.
 func TestRetiredStandbyCompletesFailover(t *testing.T) {
 	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.cluster.Timeouts.RebuildDelay = c.timeouts.NodeTimeout
 		c.blockBackfills()
 		c.standby.cutPower()
 		c.beginOutage(c.standby, c.timeouts.NodeTimeout+10*time.Second)
@@ -174,6 +175,7 @@ func TestStandbyIsNotRebuiltWhereItDoesNotFit(t *testing.T) {
 				for _, n := range others {
 					c.fillNodeUntil(n, 74)
 				}
+				c.cluster.Timeouts.RebuildDelay = c.timeouts.NodeTimeout + 10*time.Second
 				removeStandby(c)
 				c.task.SleepFor(c.timeouts.NodeTimeout + 30*time.Second)
 				for _, n := range others {
