@@ -33,3 +33,4 @@ The node had complete copies again 3 s after its start, and every history passed
 
 - A retired standby was replaced as a missing follower, which ignores whether the copy fits. It now waits for room, as a counted one does.
 - The first test of the third region blocked only the owner's backfill. The rebuilt standby still received all 32 blocks, over its sessions with the returning node.
+- With `rebuild_delay` near `node_timeout`, the move to the third region came before the rebuild in the standby's own region. It now yields whenever that region has room.

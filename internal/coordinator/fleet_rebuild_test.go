@@ -40,6 +40,8 @@ func newLoadedFleetModel(t testing.TB, nodeCount, volumesPerRegion int) *fleetMo
 
 // measureNodeLoss stops a node until its copies are replaced. Each group must stay in its region.
 func (m *fleetModel) measureNodeLoss(name string) (loss nodeLoss) {
+	timeouts := &m.coordinator.options.Cluster.Timeouts
+	timeouts.RebuildDelay = timeouts.NodeTimeout + 5*time.Second
 	previous := map[*group]*wire.GroupRecord{}
 	for _, g := range m.coordinator.nodes[name].groups {
 		previous[g] = g.record

@@ -52,7 +52,10 @@ func (m *fleetModel) measureSpread() (spread fleetSpread) {
 			peers[owner] = map[string]bool{}
 		}
 		for _, follower := range g.record.Followers {
-			peers[owner][follower.Member.Node] = true
+			// The owner has no session with a retired mirror.
+			if !follower.HoldsCopy || follower.State != wire.FollowerState_FOLLOWER_STATE_RETIRED {
+				peers[owner][follower.Member.Node] = true
+			}
 		}
 		spread.maxPeerCount = max(spread.maxPeerCount, len(peers[owner]))
 	}

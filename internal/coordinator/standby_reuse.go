@@ -25,7 +25,7 @@ func (c *Coordinator) canWitnessTakeTail(record *wire.GroupRecord, now time.Dura
 		witness.getPeerSilence(record.Owner.Node) < witnessTimeout
 }
 
-// canRebuildStandbyInRegion reports whether the standby's node has timed out, and another node of
+// canRebuildStandbyInRegion reports whether the standby's node is down, and another node of
 // its region has room for the copy.
 func (c *Coordinator) canRebuildStandbyInRegion(record *wire.GroupRecord, p *placementBatch) bool {
 	const role = wire.Role_ROLE_STANDBY
@@ -33,7 +33,7 @@ func (c *Coordinator) canRebuildStandbyInRegion(record *wire.GroupRecord, p *pla
 	return slices.ContainsFunc(record.Followers, func(follower *wire.Follower) bool {
 		n := c.findStore(follower.Member)
 		isStandby := follower == counted || counted == nil && follower.Role == role
-		return isStandby && n != nil && c.isTimedOut(n, p.now) &&
+		return isStandby && n != nil && !n.isUp(p.now) &&
 			p.FindCopyNode(p.createRequest(owner, n.region, role, record)) != ""
 	})
 }
