@@ -98,7 +98,7 @@ func TestNodeWithAnEmptyOrOldDiskCatchesUpBeforeItCounts(t *testing.T) {
 }
 
 func TestFollowerNodesThatStayAwayAreReplaced(t *testing.T) {
-	c := startCluster(t, "--node-timeout", "10s")
+	c := startCluster(t, "--node-timeout", "10s", "--rebuild-delay", "10s")
 	load := c.startEastLoad()
 	load.runFor(2 * time.Second)
 	for _, node := range []string{"west-1", "north-1"} {
