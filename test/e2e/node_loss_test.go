@@ -39,7 +39,7 @@ func (c *testCluster) waitForRegistration(name string) {
 func TestOwnerNodeDestroyedWithItsDiskLosesNothing(t *testing.T) {
 	for name, returnsEmpty := range map[string]bool{"gone": false, "replaced": true} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t)
+			c := startCluster(t, "--rebuild-delay", "30s")
 			load := c.startEastLoad()
 			attached := c.createAttachment("--local-copies", "1")
 			writer, owner := attached.startWriter(), c.getVolume("attached").GetNode()
