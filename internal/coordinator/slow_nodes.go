@@ -1,0 +1,43 @@
+package coordinator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/coordinator/health"
+)
+
+// This file holds what follows from the verdicts of node_health.go. followers.go retires the
+// mirrors of a slow node.
+
+// canLeaveSlowOwner reports whether the owner of g is slow and a healthy mirror can take over now.
+func (c *Coordinator) canLeaveSlowOwner(g *group, now time.Duration) bool {
+	if !c.findStore(g.record.Owner).isSlow() || !c.findHandoverTarget(g, now).isHealthy(now) {
+		return false
+	}
+	// A seal is irreversible, and without the owner's own seal every remote follower must answer.
+	for _, follower := range g.record.Followers {
+		if isRemote(follower) && !c.findStore(follower.Member).isReachable(now) {
+			return false
+		}
+	}
+	return true
+}
+
+var healthExplanations = map[health.Cause]string{
+	health.DiskHung:     "its disk finishes no write",
+	health.FilesMissing: "its data directory was deleted or unmounted; repair that, and restart the node",
+	health.DiskSlow:     "its disk is much slower than the others of its region",
+	health.NetworkSlow:  "its round trips are much longer than the others of its region",
+	health.CPUStarved:   "its process gets little CPU time",
+}
+
+// listHealthWarnings returns nothing for a silent node, whose state already says that it is down.
+func (n *node) listHealthWarnings(now time.Duration) []string {
+	cause := n.getHealth(now)
+	explanation, exists := healthExplanations[cause]
+	if !exists {
+		return nil
+	}
+	return []string{fmt.Sprintf("node %s is not healthy (%s): %s", n.record.Name, cause, explanation)}
+}

@@ -1,0 +1,166 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/coordinator/health"
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// The promised bounds, in virtual time.
+const (
+	maxSlowNodeTime    = 15 * time.Second
+	maxMirrorStallTime = 200 * time.Millisecond
+)
+
+var slowFaults = map[health.Cause]func(c *scenario, n *node){
+	health.DiskSlow: func(c *scenario, n *node) {
+		c.addDelayFor(&n.instance.diskDelay, 9*c.maxDiskLatency/2, untilEnd)
+	},
+	health.NetworkSlow: func(c *scenario, n *node) {
+		c.addDelayFor(&n.instance.sendDelay, 50*time.Millisecond, untilEnd)
+	},
+	health.CPUStarved: func(c *scenario, n *node) {
+		c.limitCPU(n.instance.process, 10*time.Millisecond, 100*time.Millisecond, untilEnd)
+	},
+}
+
+// measureCommits writes with FUA for duration, follows the owner, and returns the worst latency.
+func (c *scenario) measureCommits(duration time.Duration) (worst time.Duration) {
+	for deadline := c.now + duration; c.now < deadline; c.task.SleepFor(37 * time.Millisecond) {
+		if !c.connection.isUsable() {
+			c.waitUntilEpoch(c.connection.epoch.record.Epoch + 1)
+			c.task.SleepFor(time.Second)
+			c.connectToOwner()
+		}
+		startTime := c.now
+		o := c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Length: 4096, IsFUA: true})
+		c.waitUntilTrue("the write completes", func() bool { return o.isCompleted })
+		worst = max(worst, o.acknowledgeTime-startTime)
+	}
+	return worst
+}
+
+func (c *scenario) requireCommitsWithin(limit time.Duration) {
+	if actual := c.measureCommits(5 * time.Second); actual > limit {
+		c.reportFailure("a commit took %s, expected at most %s", actual, limit)
+	}
+}
+
+func (c *scenario) requireCause(n *node, cause health.Cause) {
+	c.waitUntilWarning(fmt.Sprintf("node %s is not healthy (%s)", n.name, cause))
+	if err := n.instance.engine.CheckReadiness(); err == nil || !strings.Contains(err.Error(), string(cause)) {
+		c.reportFailure("the readiness of node %s is %v, expected %s", n.name, err, cause)
+	}
+}
+
+func TestSlowNodeIsRelievedAndUsedAgain(t *testing.T) {
+	for cause, inject := range slowFaults {
+		for _, role := range []string{"owner", "mirror"} {
+			t.Run(fmt.Sprint(role, " ", cause), func(t *testing.T) {
+				runScenario(t, 2, 5*time.Second, func(c *scenario) {
+					c.preemptionPercent = 0
+					slow := c.waitUntilMirrorComplete()
+					if role == "owner" {
+						slow = c.owner
+					}
+					usual := c.measureCommits(5 * time.Second)
+					inject(c, slow)
+					c.measureCommits(maxSlowNodeTime)
+					c.requireCommitsWithin(2 * usual)
+					c.requireCause(slow, cause)
+					record := c.group.record
+					state := record.FindFollower(slow.name).GetState()
+					if state != wire.FollowerState_FOLLOWER_STATE_RETIRED || record.Owner.Region != record.HomeRegion ||
+						record.Volumes[0].Generation != 1 || slow.instance.getReplica(c.group).Ranges[0].End == 0 {
+						c.reportFailure("node %s is not an uncounted replica with its data: %v", slow.name, record)
+					}
+					c.endAllFaults()
+					c.requireSuccess(c.waitUntilMirrorComplete().instance.engine.CheckReadiness())
+				})
+			})
+		}
+	}
+}
+
+// Without a quorum the record keeps counting the mirror. The model checks each acknowledgement.
+func TestOwnerWaitsForSlowMirrorUntilRecordRetiresIt(t *testing.T) {
+	runScenario(t, 2, 5*time.Second, func(c *scenario) {
+		mirror := c.waitUntilMirrorComplete()
+		c.incrementFor(&c.quorum.outageCount, untilEnd)
+		c.addDelayFor(&mirror.instance.sendDelay, 1500*time.Millisecond, untilEnd)
+		c.requireCommitsWithin(maxMirrorStallTime)
+	})
+}
+
+func TestFailedMirrorStallsCommitsBriefly(t *testing.T) {
+	for name, inject := range map[string]func(*scenario, *node){
+		"kill":  (*scenario).stopNode,
+		"pause": func(c *scenario, n *node) { c.pauseProcess(n.instance.process, untilEnd) },
+		"partition": func(c *scenario, n *node) {
+			c.blockTraffic(untilEnd, func(from, to host) bool { return from == n.host || to == n.host })
+		},
+		"0.1 s in 5 s": func(c *scenario, n *node) {
+			c.limitCPU(n.instance.process, 100*time.Millisecond, 5*time.Second, untilEnd)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 2, 5*time.Second, func(c *scenario) {
+				inject(c, c.waitUntilMirrorComplete())
+				c.requireCommitsWithin(maxMirrorStallTime)
+				c.requireCommitsWithin(maxMirrorStallTime)
+			})
+		})
+	}
+}
+
+func TestMirrorWithoutFilesConfirmsNothing(t *testing.T) {
+	runScenario(t, 2, 5*time.Second, func(c *scenario) {
+		mirror := c.waitUntilMirrorComplete()
+		mirror.instance.areFilesMissing = true
+		c.requireCause(mirror, health.FilesMissing)
+		expected := c.group.getCurrentEpoch().mirrored
+		c.requireCommitsWithin(maxMirrorStallTime)
+		if actual := c.group.getCurrentEpoch().mirrored; actual != expected {
+			c.reportFailure("the mirror confirmed sequence %d, expected none after %d", actual, expected)
+		}
+		c.restartNode(mirror)
+	})
+}
+
+func TestWitnessConfirmsInPlaceOfSlowStandby(t *testing.T) {
+	runScenarioInMode(t, "sync", 2, 5*time.Second, func(c *scenario) {
+		usual := c.measureCommits(5 * time.Second)
+		c.addDelayFor(&c.standby.instance.diskDelay, 250*time.Millisecond, untilEnd)
+		c.measureCommits(maxSlowNodeTime)
+		c.requireCommitsWithin(2 * usual)
+		c.requireCause(c.standby, health.DiskSlow)
+	})
+}
+
+func TestGeneralSlownessMovesNothing(t *testing.T) {
+	for cause, inject := range slowFaults {
+		t.Run(string(cause), func(t *testing.T) {
+			runScenario(t, 2, 5*time.Second, func(c *scenario) {
+				c.waitUntilMirrorComplete()
+				for _, n := range c.nodes {
+					inject(c, n)
+				}
+				epoch := c.group.record.Epoch
+				for range 6 {
+					c.measureCommits(10 * time.Second)
+					for _, n := range c.nodes {
+						c.requireSuccess(n.instance.engine.CheckReadiness())
+					}
+				}
+				if c.group.record.Epoch != epoch {
+					c.reportFailure("the group moved: %v", c.group.record)
+				}
+			})
+		})
+	}
+}
