@@ -40,7 +40,7 @@ func (c *testCluster) waitForHealthCause(nodeName, cause string) {
 
 func (c *testCluster) waitUntilEastOwner(nodeName string) {
 	c.t.Helper()
-	c.waitForVolumes("owned by "+nodeName, func(v *volume) bool { return v.GetOwner().GetNode() == nodeName })
+	c.waitForVolumes("owned by "+nodeName, func(v *volume) bool { return v.GetOwnerNode() == nodeName })
 }
 
 func TestSlowNodeIsNamedAndLosesItsVolumes(t *testing.T) {

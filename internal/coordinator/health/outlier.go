@@ -44,9 +44,9 @@ const (
 	minRoundTripExcess = 10 * time.Millisecond
 
 	// A starved process runs for less than maxStarvedShare of the time, and its peers for
-	// runShareFactor times as long.
+	// minShareExcess more.
 	maxStarvedShare = 0.25
-	runShareFactor  = 2
+	minShareExcess  = 0.25
 )
 
 // Sample is what one node measured during about one second.
@@ -99,11 +99,12 @@ func getMedian[Value time.Duration | float64](peers []*Sample, getValue func(*Sa
 func isCPUStarved(sample *Sample, peers []*Sample) bool {
 	getShare := func(s *Sample) float64 { return s.RunShare }
 	return sample.RunShare < maxStarvedShare &&
-		sample.RunShare*runShareFactor < getMedian(peers, getShare)
+		sample.RunShare+minShareExcess < getMedian(peers, getShare)
 }
 
 // isNetworkSlow requires a long round trip within the region. If the peers have one too, as the
-// only peer of a delayed node does, the round trips to the other regions show whose delay it is.
+// only peer of a delayed node does, the round trips to the other regions show whose delay it is:
+// each must exceed the peers' by at least half of the local round trip.
 func isNetworkSlow(sample *Sample, peers []*Sample) bool {
 	if sample.LocalRoundTrip < minRoundTripExcess {
 		return false
@@ -115,7 +116,7 @@ func isNetworkSlow(sample *Sample, peers []*Sample) bool {
 	isDelayed := false
 	for region, roundTrip := range sample.RemoteRoundTrips {
 		usual := getMedian(peers, func(s *Sample) time.Duration { return s.RemoteRoundTrips[region] })
-		if usual > 0 && roundTrip-usual < minRoundTripExcess {
+		if usual > 0 && roundTrip-usual < sample.LocalRoundTrip/2 {
 			return false
 		}
 		isDelayed = isDelayed || usual > 0
