@@ -40,7 +40,7 @@ func (c *testCluster) waitForHealthCause(nodeName, cause string) {
 
 func (c *testCluster) waitUntilEastOwner(nodeName string) {
 	c.t.Helper()
-	c.waitForVolumes("owned by "+nodeName, func(v *volume) bool { return v.GetOwnerNode() == nodeName })
+	c.waitForVolumes("owned by "+nodeName, func(v *volume) bool { return v.GetNode() == nodeName })
 }
 
 func TestSlowNodeIsNamedAndLosesItsVolumes(t *testing.T) {
