@@ -109,8 +109,8 @@ func TestSlowDiskStaysSlowWithoutLoad(t *testing.T) {
 func TestOnePauseIsNotSlowButRepeatedPausesAre(t *testing.T) {
 	paused := createSample(setRunShare(0.02))
 	paused.Duration = 5 * time.Second
-	if count := countSamplesUntilChange(&Tracker{}, paused); count != 3 {
-		t.Errorf("the node is slow after %d pauses, expected 3", count)
+	if count := countSamplesUntilChange(&Tracker{}, paused); count != 2 {
+		t.Errorf("the node is slow after %d pauses, expected 2", count)
 	}
 }
 

@@ -8,7 +8,7 @@ const (
 	detectionTime      = 5 * time.Second
 	normalSampleWeight = 2
 	// maxSampleDuration keeps one long pause from counting as a lasting fault.
-	maxSampleDuration = 2 * time.Second
+	maxSampleDuration = detectionTime / 2
 
 	// A slow node is healthy again after minRecoveryTime of normal samples. An outlier cancels
 	// outlierSampleWeight times its duration. Each relapse within backoffResetTime doubles the time,
