@@ -15,7 +15,7 @@ With one disk capped at 60 operations/s, a region's commit p99 was 103 s while `
 **Missing files.** One `stat` of the superblock follows each commit and probe. The first draft resumed when the files returned. That is unsafe: the store may have created a segment under the mount point meanwhile. Exiting was rejected because nothing would then name the cause. The deletion of single segment files is not covered.
 
 ## Wrong guesses
-The first rules asked for 10 ms more than the peer's remote round trip, and for half of the peer's CPU share. With every node slowed alike and clock rates that differ by 20%, both declared one node slow. The remote excess must now be half of the local round trip, and the shares must differ by 0.25.
+The first rules asked for 10 ms more than the peer's remote round trip, and for half of the peer's CPU share. With every node slowed alike and clock rates that differ by 20%, both declared one node slow. The remote excess must now be half of the local round trip, and the shares must differ by 0.25. With every node starved, one was then declared `disk_slow`, so the timings of a starved process are ignored.
 
 A dead mirror needed no new mechanism: a write already completes when a remote follower confirms it.
 

@@ -73,6 +73,8 @@ func FindOutlierCause(sample *Sample, peers []*Sample, verdict Cause) Cause {
 		return Healthy
 	case isCPUStarved(sample, peers): // First, since it also prolongs commits and round trips.
 		return CPUStarved
+	case sample.RunShare < maxStarvedShare: // Its timings say nothing about its disk or network.
+		return Healthy
 	case isNetworkSlow(sample, peers):
 		return NetworkSlow
 	case isDiskSlow(sample, peers), verdict == DiskSlow && isProbeSlow(sample, peers, commitTimeFactor):
