@@ -107,6 +107,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Storage nodes are down; see `epochvol node list`."
+      - alert: EpochvolNodesUnhealthy
+        expr: max by (cause) (epochvol_unhealthy_nodes{cause!="silent"} and on (instance) epochvol_controller_active == 1) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Storage nodes are not healthy ({{ $labels.cause }}); see `epochvol node list`."
       - alert: EpochvolProcessUnreachable
         expr: up{job=~"epochvol.*"} == 0
         for: 5m

@@ -31,6 +31,7 @@ tests:
       - {series: 'epochvol_open_failovers{instance="east"}', values: 1x70}
       - {series: 'epochvol_displaced_volumes{instance="east"}', values: 1x70}
       - {series: 'epochvol_nodes{instance="east",state="down"}', values: 2x70}
+      - {series: 'epochvol_unhealthy_nodes{instance="east",cause="disk_slow"}', values: 1x70}
       - {series: 'up{instance="north-1",job="epochvol-nodes"}', values: 0x70}
       - {series: 'epochvol_lag_seconds{instance="east-1"}', values: 3x70}
       - {series: 'epochvol_lag_breaches_total{instance="east-1"}', values: 0+1x70}
@@ -43,7 +44,7 @@ tests:
       # Every rule except EpochvolNoActiveController.
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 65m
-        exp_samples: [{labels: "{}", value: 17}]
+        exp_samples: [{labels: "{}", value: 18}]
 
   - name: the loss of the quorum raises an alert
     interval: 1m

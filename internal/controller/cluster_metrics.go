@@ -36,6 +36,10 @@ func (c clusterCollector) Collect(output chan<- prometheus.Metric) {
 	for state, count := range values.NodeCounts {
 		addGauge("epochvol_nodes", "Nodes by state.", float64(count), prometheus.Labels{"state": state})
 	}
+	for cause, count := range values.UnhealthyNodeCounts {
+		addGauge("epochvol_unhealthy_nodes", "Nodes that are not healthy, by cause.",
+			float64(count), prometheus.Labels{"cause": cause})
+	}
 	for region, actualState := range values.RegionStates {
 		for _, state := range regionStates {
 			addGauge("epochvol_region_state", "1 for the region's present state.", convertBoolean(state == actualState), prometheus.Labels{"region": region, "state": state})

@@ -185,6 +185,7 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 		response.Nodes = append(response.Nodes, &epochvolv1.Node{
 			Name: n.record.Name, Region: n.record.Region, State: state, Incarnation: n.record.Incarnation,
 			BlockedReason: cmp.Or(blockedReasons[n.record.Name], archiveReason), LostWriteListCount: listCount,
+			HealthCause:   string(n.getHealth(now)),
 			CapacityBytes: n.record.CapacityBytes, LiveBytes: n.status.GetLiveBytes() + n.status.GetMirrorCopyBytes(),
 			NbdAddress: n.record.NbdAddress, ControlAddress: n.record.ControlAddress,
 			FailureDomain: n.record.FailureDomain,
@@ -193,6 +194,7 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 		})
 		response.LagBreachCount += n.status.GetLagBreachCount()
 		liveBytes += n.status.GetLiveBytes()
+		response.Warnings = append(response.Warnings, n.listHealthWarnings(now)...)
 		if n.lastError != "" {
 			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s refuses its records: %s", n.record.Name, n.lastError))
 		}

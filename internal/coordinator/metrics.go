@@ -3,6 +3,8 @@ package coordinator
 import (
 	"maps"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/coordinator/health"
 )
 
 // Metrics describe the cluster as the active controller sees it.
@@ -17,6 +19,8 @@ type Metrics struct {
 	MaxRecoveryTime time.Duration
 	// RecoveryCount is the number of epochs that this coordinator has committed.
 	RecoveryCount uint64
+	// UnhealthyNodeCounts is by health.Cause.
+	UnhealthyNodeCounts map[string]int
 	// MoveCounts holds, by cause, how many of them changed the owner.
 	MoveCounts map[string]uint64
 }
@@ -36,7 +40,14 @@ func (c *Coordinator) GetMetrics() Metrics {
 	for name, count := range status.ProtectionCounts {
 		metrics.VolumeCounts[name] = int(count)
 	}
+	metrics.UnhealthyNodeCounts = map[string]int{}
+	for _, cause := range health.ListCauses() {
+		metrics.UnhealthyNodeCounts[string(cause)] = 0
+	}
 	for _, n := range status.Nodes {
+		if n.HealthCause != "" {
+			metrics.UnhealthyNodeCounts[n.HealthCause]++
+		}
 		metrics.NodeCounts[n.State]++
 	}
 	for _, r := range status.Regions {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -85,10 +86,20 @@ func (c *Coordinator) updateHealth(n *node, now time.Duration) {
 	previous := health.Cause(n.record.SlowCause)
 	h.tracker.SetVerdict(previous)
 	verdict := h.tracker.AddSample(h.sample, peers)
+	if !n.hasAlternative(now) {
+		verdict = health.Healthy // A slow node is better than none.
+	}
 	isAllowed := verdict == health.Healthy || health.CanAddSlowNode(slowCount, len(n.region.nodes))
 	if verdict != previous && isAllowed && !h.isCommitting {
 		c.commitVerdict(n, verdict)
 	}
+}
+
+// hasAlternative reports whether another node of the region has been up recently and is not draining.
+func (n *node) hasAlternative(now time.Duration) bool {
+	return slices.ContainsFunc(n.region.nodes, func(other *node) bool {
+		return other != n && !other.record.IsDraining && now-other.lastUpTime < connectTimeout
+	})
 }
 
 func (c *Coordinator) commitVerdict(n *node, verdict health.Cause) {

@@ -113,6 +113,10 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			continue
 		}
 		g.blockedReason = ""
+		if c.canLeaveSlowOwner(g, now) {
+			recoveries = append(recoveries, c.newRecovery(g, causeSlowOwner))
+			continue
+		}
 		if next := c.planRecord(g, status, pass, placement); next != nil {
 			changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
 		} else if !g.isMoveQueued && c.findMove(g, now) != nil {

@@ -234,6 +234,7 @@ func (c *Coordinator) applyStatus(n *node, status *wire.NodeStatus, hasGroups bo
 	n.noteStorePosition(n.record.StoreId, status.StorePosition)
 	maps.DeleteFunc(n.changedGroups, func(_ uint64, revision int64) bool { return revision <= status.Revision })
 	c.grantReadLease(n, status.ReadLeaseRequest)
+	c.updateHealth(n, now)
 	if n.isUp(now) {
 		n.lastUpTime = now
 	}

@@ -7,7 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"sync/atomic"
+	"sync"
 	"syscall"
 	"time"
 
@@ -35,7 +35,10 @@ type machine struct {
 	probeFile     vfs.File
 	probeWarnings rate.Sometimes
 
-	stalledNanoseconds atomic.Int64
+	stallMutex  sync.Mutex
+	stalledTime time.Duration
+	// dueTime is when the timer of measureStalls should fire next.
+	dueTime time.Time
 }
 
 // newMachine is called once the store is open.
@@ -46,7 +49,7 @@ func (p *process) newMachine() (*machine, error) {
 		return nil, err
 	}
 	return &machine{
-		filesystem: vfs.NewThrottled(p.slowdown), logger: p.Logger,
+		filesystem: vfs.NewThrottled(p.slowdown), logger: p.Logger, dueTime: time.Now(),
 		superblockPath: superblockPath, superblock: superblock,
 		probePath:     filepath.Join(p.directory.path, probeFileName),
 		probeWarnings: rate.Sometimes{Interval: time.Minute},
@@ -90,15 +93,21 @@ func (m *machine) closeProbe() {
 	}
 }
 
-func (m *machine) GetStalledTime() time.Duration { return time.Duration(m.stalledNanoseconds.Load()) }
+// GetStalledTime includes a stall that has just ended, since the loop may run before the timer.
+func (m *machine) GetStalledTime() time.Duration {
+	m.stallMutex.Lock()
+	defer m.stallMutex.Unlock()
+	return m.stalledTime + max(0, time.Since(m.dueTime))
+}
 
 // measureStalls sums how late a timer fires, until ctx is done. Unlike the kernel's counters, that
 // covers a quota, steal, other processes and signals alike.
 func (m *machine) measureStalls(ctx context.Context) {
-	for lastTime := time.Now(); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		time.Sleep(stallSampleInterval)
-		now := time.Now()
-		m.stalledNanoseconds.Add(int64(now.Sub(lastTime) - stallSampleInterval))
-		lastTime = now
+		m.stallMutex.Lock()
+		m.stalledTime += max(0, time.Since(m.dueTime))
+		m.dueTime = time.Now().Add(stallSampleInterval)
+		m.stallMutex.Unlock()
 	}
 }

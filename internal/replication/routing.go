@@ -8,7 +8,7 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// The standby, the mirror and the learner always receive the log. The witness receives it only while the standby lags or is incomplete.
+// The standby, the mirror and the learner always receive the log. The witness receives it only while the standby lags, is slow or is incomplete.
 
 // updateStreams decides which followers receive the log.
 func (o *owner) updateStreams(now time.Duration) {
@@ -21,6 +21,7 @@ func (o *owner) updateStreams(now time.Duration) {
 	if witness != nil {
 		isNeeded := !standby.isCurrent(now) || standby.isOutOfSpace() || o.getLag(now) >= flow.BudgetTime+flow.SilenceTimeout ||
 			standby.hasConfirmation && !standby.isComplete() && !witness.peer.isWitnessFull() && (o.hasFormerStandby() || !o.areHolesCovered())
+		isNeeded = isNeeded || o.isStandbyBypassed()
 		if isNeeded {
 			o.witnessNeededTime = now
 		}
@@ -83,7 +84,7 @@ func (o *owner) findSecondCopy(now time.Duration) *stream {
 	if s == nil && o.hasFormerStandby() {
 		s = o.witness
 	}
-	if !s.isReceiving(now) {
+	if !s.isReceiving(now) || s.isSlow() {
 		return nil
 	}
 	return s

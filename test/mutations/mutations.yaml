@@ -322,6 +322,19 @@
     - file: internal/replication/owner.go
       old: "limit = min(limit, max(o.confirmed, o.mirror.end))"
       new: ""
+- name: skip-slow-mirror-before-record
+  rule: An owner stops waiting for a slow mirror only once the group's record says so
+  edits:
+    - file: internal/replication/owner.go
+      old: "limit = min(limit, max(o.confirmed, o.mirror.end))"
+      new: "if o.mirror.isResponsive(now) && !o.mirror.isSlow() { limit = min(limit, max(o.confirmed, o.mirror.end)) }"
+- name: commit-to-missing-files
+  rule: A commit counts only if the store's files are still in the data directory
+  package: ./internal/node
+  edits:
+    - file: internal/replication/commit.go
+      old: "e.runDiskWork("
+      new: "e.scheduler.RunBlocking("
 - name: drop-needed-mirror
   rule: A leaving mirror stays until no acknowledged write depends on it
   edits:

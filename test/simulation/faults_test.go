@@ -110,6 +110,7 @@ var faultKinds = []faultKind{
 		s.markRegionImpaired(n.region, duration)
 		s.changeInstance(n, func(i *instance) { s.incrementFor(&i.diskStallCount, duration) })
 	}},
+	{"slow node", (*simulation).slowDownNode},
 	{"clock drift", func(s *simulation, n *node, _ time.Duration) {
 		s.changeInstance(n, func(i *instance) {
 			i.setClockRate(chooseItem(s, 0.9, 1.1))
