@@ -33,6 +33,6 @@ Real processes on one shared machine of 32 cores (load average 20 to 58), two no
 | Standby at 60 operations/s | 11-31 | 140 | 1 | 5-54 | 0 |
 | Standby at 10% of the CPU | 10-33 | 219 | 9 | 6-49 | 0 |
 
-A node that runs for 0.1 s in every 5 s misses the target of 15 s. It loses its groups after 5 s, but commits took one WAN round trip in single seconds until the 21st. The likely reason is that it reports one sample in 5 s, and becomes a mirror again each time that it answers, until the verdict.
+A node that runs for 0.1 s in every 5 s missed the target of 15 s in that run. It lost its groups after 5 s, but commits took one WAN round trip in single seconds until the 21st. The likely reason is that it reports one sample in 5 s, and becomes a mirror again each time that it answers, until the verdict. Two pauses in a row now suffice instead of three, and in one more run the last such second was the 11th. That run named the wrong cause, `network_slow`, probably because the loop read the stall counter before the timer had updated it. The counter now includes a stall in progress.
 
 Noise was tested only on synthetic samples: 4 hours with up to 60% steal and a disk spike in one second of 20 gave no verdict.

@@ -113,6 +113,10 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			continue
 		}
 		g.blockedReason = ""
+		if next := c.planSlowMirror(g.record); next != nil {
+			changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
+			continue
+		}
 		if c.canLeaveSlowOwner(g, now) {
 			recoveries = append(recoveries, c.newRecovery(g, causeSlowOwner))
 			continue

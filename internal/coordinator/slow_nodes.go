@@ -5,10 +5,22 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/coordinator/health"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// This file holds what follows from the verdicts of node_health.go. followers.go retires the
-// mirrors of a slow node.
+// This file holds what follows from the verdicts of node_health.go.
+
+// planSlowMirror returns record with its counted mirror retired if that is slow, and otherwise nil.
+// The owner waits for the mirror until it has read that record.
+func (c *Coordinator) planSlowMirror(record *wire.GroupRecord) *wire.GroupRecord {
+	mirror := record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+	if !c.findStore(mirror.GetMember()).isSlow() {
+		return nil
+	}
+	edit := recordEdit{record: record}
+	edit.editFollower(mirror).State = wire.FollowerState_FOLLOWER_STATE_RETIRED
+	return edit.record
+}
 
 // canLeaveSlowOwner reports whether the owner of g is slow and a healthy mirror can take over now.
 func (c *Coordinator) canLeaveSlowOwner(g *group, now time.Duration) bool {
