@@ -17,6 +17,8 @@ With one disk capped at 60 operations/s, a region's commit p99 was 103 s while `
 ## Wrong guesses
 The first rules asked for 10 ms more than the peer's remote round trip, and for half of the peer's CPU share. With every node slowed alike and clock rates that differ by 20%, both declared one node slow. The remote excess must now be half of the local round trip, and the shares must differ by 0.25. With every node starved, one was then declared `disk_slow`, so the timings of a starved process are ignored.
 
+In a region of two nodes, the healthy peer of a starved node was declared `network_slow`: it measured 78 ms, and the starved node, which sends only while it runs, 0.4 ms. Local round trips alone now decide only with two peers or more.
+
 A dead mirror needed no new mechanism: a write already completes when a remote follower confirms it.
 
 ## Measurements

@@ -112,7 +112,9 @@ func isNetworkSlow(sample *Sample, peers []*Sample) bool {
 		return false
 	}
 	local := getMedian(peers, func(s *Sample) time.Duration { return s.LocalRoundTrip })
-	if local > 0 && local < minRoundTripExcess && sample.LocalRoundTrip-local >= minRoundTripExcess {
+	// A single peer measures the same path, and if it is starved it sends only while it runs.
+	arePeersFast := len(peers) > 1 && local > 0 && local < minRoundTripExcess
+	if arePeersFast && sample.LocalRoundTrip-local >= minRoundTripExcess {
 		return true
 	}
 	isDelayed := false
