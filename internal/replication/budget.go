@@ -32,7 +32,7 @@ func (s *stream) hasBudgetFor(sequence store.Sequence, now time.Duration) bool {
 	if sequence <= s.end {
 		return true
 	}
-	if sequence > o.confirmed && (!p.isReachable(now) || !p.isWithinSpaceShare()) {
+	if sequence > o.confirmed && (!p.isReachable(now) || p.sender.isYielding || !p.isWithinSpaceShare()) {
 		return false
 	}
 	otherBytes := o.countBytesBetween(o.confirmed, sequence-1) + o.countBytesBetween(sequence, o.appended)

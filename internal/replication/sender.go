@@ -18,6 +18,10 @@ type sender struct {
 	ready queue[*stream]
 	// overdue holds the ready streams whose acknowledged writes were overdue at the last tick, oldest first.
 	overdue []*stream
+	// overdueAge was the lag of the first of them, or 0.
+	overdueAge time.Duration
+	// isYielding means that the link leaves its bandwidth to another link to the same region.
+	isYielding bool
 	// isUrgent means that a client may be waiting for the ready streams.
 	isUrgent, isScheduled, isTimerSet bool
 	lastSendTime                      time.Duration
@@ -80,6 +84,7 @@ func (s *sender) runTick(now time.Duration) {
 		}
 	}
 	s.collectOverdueStreams(now)
+	s.isYielding = s.link != nil && s.shouldYield(now)
 	if s.ready.count > 0 {
 		s.scheduleSend()
 	}
@@ -96,6 +101,18 @@ func (s *sender) collectOverdueStreams(now time.Duration) {
 		}
 	}
 	slices.SortStableFunc(s.overdue, func(a, b *stream) int { return cmp.Compare(getAge(b), getAge(a)) })
+	s.overdueAge = 0
+	if len(s.overdue) > 0 {
+		s.overdueAge = getAge(s.overdue[0])
+	}
+}
+
+// shouldYield compares the link with the node's other responsive links to the same region.
+func (s *sender) shouldYield(now time.Duration) bool {
+	return slices.ContainsFunc(s.peer.engine.peerList, func(other *peer) bool {
+		return flow.ShouldYield(s.overdueAge, other.sender.overdueAge) &&
+			other.record.GetRegion() == s.peer.record.GetRegion() && other.sender.isResponsive(now)
+	})
 }
 
 // appendOverdueEntries fills b to about limitBytes with the acknowledged writes of the overdue streams.
@@ -124,7 +141,7 @@ func (s *sender) resetSession() {
 }
 
 func (s *sender) sendBatches(now time.Duration) {
-	if s.ready.count == 0 {
+	if s.ready.count == 0 || s.isYielding {
 		return
 	}
 	if s.link == nil {
