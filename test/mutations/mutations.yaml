@@ -3,48 +3,56 @@
 # The rules for which a model of the protocol has a counterexample.
 - name: sealed-owner-answers
   rule: A sealed owner answers nothing
+  test: TestSeeds
   edits:
     - file: internal/replication/seal.go
       old: "g.changeCount++\n\tg.stopOwner()"
       new: "g.changeCount++"
 - name: seal-of-unknown-epoch
   rule: A follower stores the seal of a group or epoch that it does not know yet
+  test: TestSeeds
   edits:
     - file: internal/replication/seal.go
       old: "\t\tg := e.adoptRecord(record)\n"
       new: "\t\tif known := e.groups[store.GroupID(record.Id)]; known == nil || known.getEpoch() < store.Epoch(record.Epoch) {\n\t\t\tresults[index] = &wire.SealResult{Ranges: []*wire.SequenceRange{{}}}\n\t\t\tcontinue\n\t\t}\n\t\tg := e.adoptRecord(record)\n"
 - name: discard-above-confirmed
   rule: Only versions overwritten at or below `confirmed` are discarded
+  test: TestSeeds
   edits:
     - file: internal/replication/owner.go
       old: "o.group.raiseHorizon(newStart)"
       new: "o.group.raiseHorizon(o.acknowledged)"
 - name: sealed-replica-discards
   rule: A sealed replica discards nothing, because its stream has ended
+  test: TestSeeds
   edits:
     - file: internal/replication/seal.go
       old: "\tg.inbound = inboundStream{}\n"
       new: ""
 - name: trim-is-no-version
   rule: A trim is a version, which backfill sends
+  test: TestSeeds
   edits:
     - file: internal/replication/source_server.go
       old: "for _, version := range result.versions {\n"
       new: "for _, version := range result.versions {\n\t\t\tif version.Data == nil {\n\t\t\t\tcontinue\n\t\t\t}\n"
 - name: backfill-newest-only
   rule: Backfill sends every retained version of a hole, not only each block's newest
+  test: TestSeeds
   edits:
     - file: internal/replication/source_server.go
       old: "for _, version := range result.versions {\n"
       new: "for _, version := range result.versions {\n\t\t\tisOverwritten := false\n\t\t\tfor _, other := range result.versions {\n\t\t\t\tisOverwritten = isOverwritten || other.Volume == version.Volume && other.Sequence > version.Sequence &&\n\t\t\t\t\tother.Block <= version.Block && other.Block+other.BlockCount >= version.Block+version.BlockCount\n\t\t\t}\n\t\t\tif isOverwritten {\n\t\t\t\tcontinue\n\t\t\t}\n"
 - name: hole-closes-early
   rule: A hole closes only when the follower holds what overwrote its versions during the scan
+  test: TestHoleStaysOpenUntilOverwritesArrive
   edits:
     - file: internal/replication/backfill.go
       old: "hole.RequiredEnd = max(hole.RequiredEnd, result.Horizon)"
       new: ""
 - name: witness-drops-early
   rule: The witness drops only what the standby has reported complete and durable
+  test: TestSeeds
   edits:
     - file: internal/replication/routing.go
       old: "standby.getCompleteEnd() >= witness.end && "
@@ -54,66 +62,77 @@
       new: "ReleaseThrough: uint64(witness.end)"
 - name: retire-while-counted
   rule: The owner has stopped counting a follower before the record retires it
+  test: TestSeeds
   edits:
     - file: internal/coordinator/followers.go
       old: "e.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_REMOVING"
       new: "e.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_RETIRED"
 - name: retired-follower-dropped
   rule: A removed follower stays named until its replacement is complete
+  test: TestSeeds
   edits:
     - file: internal/coordinator/followers.go
       old: "if n == nil || isReplaced &&"
       new: "if n == nil || (true || isReplaced) &&"
 - name: retired-follower-discards
   rule: A removed follower keeps its ranges
+  test: TestSeeds
   edits:
     - file: internal/replication/group.go
       old: "entry != nil && !g.isMirrorCopyObsolete(entry)"
       new: "membership != nil && !g.isMirrorCopyObsolete(entry)"
 - name: cut-to-last-fork-only
   rule: A write is invalid beyond the fork of any later epoch
+  test: TestSeeds
   edits:
     - file: internal/replication/group.go
       old: "if store.Epoch(entry.Epoch) <= adoptedEpoch {"
       new: "if entry.Epoch != record.Epoch {"
 - name: fetch-discards-versions
   rule: A fetch only adds data; it does not treat its fork as final
+  test: TestSeeds
   edits:
     - file: internal/replication/fetch.go
       old: "\t\t\treturn err\n\t\t}\n\t}\n\treturn nil\n}\n\n// fetchNextRange"
       new: "\t\t\treturn err\n\t\t}\n\t}\n\tg.raiseHorizon(store.Sequence(fetch.Fork))\n\treturn nil\n}\n\n// fetchNextRange"
 - name: floor-not-raised
   rule: A new epoch raises the floor to the initial `confirmed`
+  test: TestSeeds
   edits:
     - file: internal/coordinator/epoch.go
       old: "next.Floor = choice.fork; isRestart"
       new: "next.Floor = min(r.floor, choice.fork); isRestart"
 - name: restart-confirms-fork
   rule: An owner that recovers to itself keeps its stored `confirmed`
+  test: TestSeeds
   edits:
     - file: internal/coordinator/epoch.go
       old: "next.Floor = max(r.floor, r.candidate.Horizon)"
       new: ""
 - name: unsynchronized-mirror
   rule: Only a synchronized mirror keeps the generation
+  test: TestRandomFaultsDuringRebalancing
   edits:
     - file: internal/coordinator/fork.go
       old: "mirror.IsMirrorSynchronized && "
       new: ""
 - name: cut-before-commit
   rule: A replica is cut when it adopts a committed epoch, never earlier
+  test: TestSeeds
   edits:
     - file: internal/replication/seal.go
       old: "g.changeCount++\n\tg.stopOwner()"
       new: "g.changeCount++\n\tif o := g.owner; o != nil {\n\t\tg.stopOwner()\n\t\tg.cutAfter(o.confirmed, 0)\n\t}"
 - name: no-cut
   rule: Every replica is cut when it adopts a committed epoch
+  test: TestSeeds
   edits:
     - file: internal/replication/group.go
       old: "g.cutToHistory(store.Epoch(previous.GetEpoch()), record)"
       new: ""
 - name: report-omits-earlier-epochs
   rule: The lost range covers every earlier epoch
+  test: TestReportListsWritesOfEarlierEpoch
   edits:
     - file: internal/coordinator/admin_reports.go
       old: "if record.VolumeId == volume.Id && "
@@ -122,36 +141,42 @@
 # The seal.
 - name: no-seal
   rule: A follower seals the epoch before it describes its replica
+  test: TestSeeds
   edits:
     - file: internal/replication/seal.go
       old: "if !request.IsPreview {"
       new: "if !request.IsPreview && g.isNamedOwner() {"
 - name: sealed-follower-restarts-stream
   rule: A sealed follower refuses a new stream
+  test: TestSeeds
   edits:
     - file: internal/replication/receiver.go
       old: " && !g.isSealed()"
       new: ""
 - name: grant-without-seal
   rule: A lease grant carries every unacknowledged seal
+  test: TestSeeds
   edits:
     - file: internal/replication/lease.go
       old: "e.applySeal(store.GroupID(seal.GroupId), store.Epoch(seal.Epoch))"
       new: "_ = store.Epoch(seal.Epoch)"
 - name: seal-not-durable
   rule: A seal is durable before it is answered
+  test: TestSeeds
   edits:
     - file: internal/replication/seal.go
       old: "e.callWhenDurable(func() { reply(&wire.NodeResponse{Seals: results, StorePosition: uint64(e.commit.durablePosition)}) })"
       new: "reply(&wire.NodeResponse{Seals: results})"
 - name: seal-dies-with-replica
   rule: A seal outlives its replica
+  test: TestSealOutlivesDeletedReplica
   edits:
     - file: internal/replication/group.go
       old: "\tg.unregisterVolumes(g.metadata.Record)\n"
       new: "\tg.unregisterVolumes(g.metadata.Record)\n\tg.metadata.PendingSeals = nil\n\tfor _, p := range e.peerList {\n\t\tp.seals = slices.DeleteFunc(p.seals, func(pending pendingSeal) bool { return pending.group == g })\n\t}\n"
 - name: one-follower-sealed
   rule: Without the owner, every remote follower must be sealed
+  test: TestOwnerWithWitnessLeaseIsNotReplaced
   edits:
     - file: internal/coordinator/recovery.go
       old: "case len(unreachable) > 0 && ("
@@ -164,6 +189,7 @@
 - name: restarted-mirror-synchronized
   rule: A restarted mirror is not synchronized until it reaches the owner's end
   package: ./internal/replication
+  test: TestRestartedMirrorKeepsItsCopyAndIsNotSynchronized
   edits:
     - file: internal/replication/mirror.go
       old: " && g.mirror.getEnd() >= target.ownerEnd"
@@ -171,12 +197,14 @@
 - name: mirror-synchronized-without-start
   rule: A restarted mirror is not synchronized before its owner starts the stream
   package: ./internal/replication
+  test: TestRestartedMirrorKeepsItsCopyAndIsNotSynchronized
   edits:
     - file: internal/replication/mirror.go
       old: "target.epoch == g.getEpoch() && target.followerNumber == g.membership.Number &&"
       new: "true &&"
 - name: mirror-target-is-acknowledged
   rule: A mirror synchronizes to the owner's last assigned sequence
+  test: TestSeeds
   edits:
     - file: internal/replication/stream.go
       old: "OwnerEnd: uint64(o.appended)"
@@ -184,6 +212,7 @@
 - name: mirror-learner-stays-synchronized
   rule: A learner that becomes the mirror synchronizes again
   package: ./internal/replication
+  test: TestMirrorLearnerIsSynchronizedOnlyOnceTheOwnerCountsIt
   edits:
     - file: internal/replication/mirror.go
       old: "target.state == g.membership.State && "
@@ -191,6 +220,7 @@
 - name: mirror-drops-unconfirmed
   rule: A mirror short of memory drops only confirmed records
   package: ./internal/replication
+  test: TestMirrorWithHungDiskKeepsItsPrefixAndBoundsItsMemory
   edits:
     - file: internal/replication/mirror_copy.go
       old: "newStart := m.horizon"
@@ -198,6 +228,7 @@
 - name: mirror-evicts-unconfirmed
   rule: A mirror short of space drops only confirmed records
   package: ./internal/replication
+  test: TestMirrorDoesNotEvictUnconfirmedRecords
   edits:
     - file: internal/replication/mirror_space.go
       old: "g.end <= coveredEnd"
@@ -205,6 +236,7 @@
 - name: sealed-mirror-evicts
   rule: A sealed mirror does not drop its copy for space
   package: ./internal/replication
+  test: TestSealedMirrorKeepsItsCopy
   edits:
     - file: internal/replication/mirror_space.go
       old: "coveredEnd && !g.isSealed()"
@@ -212,6 +244,7 @@
 - name: sealed-mirror-follows-record
   rule: A sealed mirror does not drop its copy for a change of the record
   package: ./internal/replication
+  test: TestSealedMirrorKeepsItsCopy
   edits:
     - file: internal/replication/mirror_copy.go
       old: "!record.NeedsMirrorCopy() && !g.isSealed()"
@@ -219,6 +252,7 @@
 - name: mirror-compacts-against-volatile
   rule: Only a stored record advances a mirror's horizon
   package: ./internal/replication
+  test: TestMirrorHorizonFollowsStoredRecords
   edits:
     - file: internal/replication/group.go
       old: "horizon = min(horizon, g.end); horizon > g.horizon"
@@ -226,6 +260,7 @@
 - name: mirror-closes-hole-against-volatile
   rule: Only stored records count toward closing a mirror's hole
   package: ./internal/replication
+  test: TestMirrorClosesHoleOnlyWithStoredRecords
   edits:
     - file: internal/replication/backfill.go
       old: "g.end < requiredEnd"
@@ -233,6 +268,7 @@
 - name: fetch-omits-mirror-tail
   rule: A fetch stores the tail of a mirror
   package: ./internal/replication
+  test: TestFetchStoresTheTailOfAMirror
   edits:
     - file: internal/replication/fetch.go
       old: "g.storeMirrorTail()"
@@ -240,6 +276,7 @@
 - name: mirror-tail-unbounded
   rule: A node bounds the memory of its mirrors
   package: ./internal/replication
+  test: TestMirrorWithHungDiskKeepsItsPrefixAndBoundsItsMemory
   edits:
     - file: internal/replication/mirror.go
       old: ">= e.options.MaxRetainedBytes &&"
@@ -248,30 +285,35 @@
 # The lease.
 - name: no-lease-wait
   rule: Recovery waits until the old owner's leases have expired
+  test: TestSeeds
   edits:
     - file: internal/coordinator/recovery.go
       old: "r.choice.leaseRemaining == 0"
       new: "r.choice.leaseRemaining >= 0"
 - name: no-drift-margin
   rule: The lease wait is 1.25 times the lease
+  test: TestSlowOwnerStopsBeforeFastFollowersFenceIt
   edits:
     - file: internal/replication/limits.go
       old: "LeaseDuration * 5 / 4"
       new: "LeaseDuration"
 - name: no-wait-after-start
   rule: A restarted follower assumes that it granted a lease until its start
+  test: TestRestartedFollowersWaitForTheirEarlierGrants
   edits:
     - file: internal/replication/peer.go
       old: "grantState{lastGrantTime: e.startTime, earlierGrantTime: e.startTime}"
       new: "grantState{}"
 - name: no-lease-check
   rule: An owner answers only under a lease
+  test: TestSeeds
   edits:
     - file: internal/replication/stream.go
       old: "now < s.peer.leaseExpiry && "
       new: ""
 - name: lease-from-receipt
   rule: A lease counts from the sending of its request
+  test: TestGrantThatWaitedThroughPauseGivesNoLease
   edits:
     - file: internal/replication/lease.go
       old: "min(sendTime, now)+LeaseDuration"
@@ -280,12 +322,14 @@
 # The throttle.
 - name: no-throttle
   rule: An acknowledgement waits for room in the loss window
+  test: TestSeeds
   edits:
     - file: internal/replication/owner.go
       old: "if !o.isWithinLossWindow(sequence, now) ||"
       new: "if false ||"
 - name: no-lag-limit
   rule: A group acknowledges nothing at a lag of 3 s
+  test: TestSeeds
   edits:
     - file: internal/replication/budget.go
       old: "case o.getLag(now) >= flow.StallTimeout:"
@@ -294,30 +338,35 @@
 # The waits for a disk or a follower.
 - name: acknowledge-before-durable
   rule: A write is durable on the owner before it is acknowledged or shipped
+  test: TestSeeds
   edits:
     - file: internal/replication/commit.go
       old: "o.isAwaitingCommit, o.committing = false, o.appended"
       new: "o.isAwaitingCommit, o.committing = false, o.appended\n\t\to.finishCommit()"
 - name: confirm-before-durable
   rule: A remote follower confirms only what is durable
+  test: TestSeeds
   edits:
     - file: internal/replication/receiver.go
       old: "\tif r.link.peer.isRemote() {\n\t\te.commit.receivers"
       new: "\tif e.callWhenDurable(func() {}); false {\n\t\te.commit.receivers"
 - name: fetch-not-durable
   rule: The candidate's fetched records are durable before the commit
+  test: TestSeeds
   edits:
     - file: internal/replication/fetch.go
       old: "\te.awaitDurable(task)\n"
       new: ""
 - name: flush-before-confirmed
   rule: A synchronous flush waits for a remote follower
+  test: TestSeeds
   edits:
     - file: internal/replication/export.go
       old: "o.replyWhenServing(request, o.acknowledged)"
       new: "o.replyWhenServing(request, 0)"
 - name: acknowledge-before-mirror
   rule: A write waits for the mirror
+  test: TestSeeds
   edits:
     - file: internal/replication/owner.go
       old: "limit = min(limit, max(o.confirmed, o.mirror.end))"
@@ -337,18 +386,21 @@
       new: "e.scheduler.RunBlocking("
 - name: drop-needed-mirror
   rule: A leaving mirror stays until no acknowledged write depends on it
+  test: TestLeavingMirrorStaysUntilItsWritesAreConfirmed
   edits:
     - file: internal/coordinator/followers.go
       old: "n) && status.IsMirrorReleased"
       new: "n)"
 - name: serve-before-fork-confirmed
   rule: A new owner answers nothing until a remote follower has confirmed the fork
+  test: TestSeeds
   edits:
     - file: internal/replication/stream.go
       old: "!o.isForkConfirmed && end >= o.fork"
       new: "!o.isForkConfirmed"
 - name: restored-disk-trusted
   rule: A restored disk gets a new store ID
+  test: TestSeeds
   edits:
     - file: internal/coordinator/registration.go
       old: " && !n.isRestored())"
@@ -357,48 +409,56 @@
 # The fixes of defects that only a few seeds in 100,000 showed.
 - name: start-advances-position
   rule: A start does not advance the store's position
+  test: TestRestoredDiskIsDetectedAfterManyStarts
   edits:
     - file: internal/replication/group.go
       old: "return nil // A start mutates nothing,"
       new: "g.applyPins(); return nil //"
 - name: fetch-without-pin
   rule: A fetch pins the end of the range that it fills
+  test: TestRandomFaultsOnFullNodes
   edits:
     - file: internal/replication/fetch.go
       old: "return pin, g.addTemporaryPin(pin)"
       new: "return pin, nil"
 - name: mirror-seal-not-delivered
   rule: A mirror's seal reaches the owner
+  test: TestMirrorSealedAloneEndsTheEpoch
   edits:
     - file: internal/replication/seal.go
       old: "record.Owner.Node != e.options.NodeName"
       new: "record.Owner.Region != e.region"
 - name: rebuilt-record-starts-no-stream
   rule: A follower accepts a stream with a record of a rebuilt quorum
+  test: TestOwnerShipsToWitnessBetweenRebuildAndNextEpoch
   edits:
     - file: internal/replication/receiver.go
       old: " || record.OwnerIncarnation == 0"
       new: ""
 - name: region-ignores-blocked-group
   rule: A region waits for a standby whose group has no owner
+  test: TestRegionWaitsForGroupThatNeedsPromotion
   edits:
     - file: internal/coordinator/inspection.go
       old: "n != nil && n.region == target {"
       new: "n != nil && n.region == target || g.blockedReason != \"\" {"
 - name: region-waits-for-completed-candidate
   rule: A region does not wait for a replica that a recovery has completed
+  test: TestSeeds
   edits:
     - file: internal/coordinator/recovery.go
       old: "r.group.completedCandidate = r.candidate.member"
       new: ""
 - name: promotion-refused-before-fetch
   rule: The promotion of a group without an owner completes its standby in a resyncing region
+  test: TestRegionWaitsForGroupThatNeedsPromotion
   edits:
     - file: internal/coordinator/recovery.go
       old: " && c.findRecoveryCause(r.group, now) == causeNone:"
       new: ":"
 - name: witness-awaits-its-region
   rule: A recovery that must wait for a region completes the standby
+  test: TestTwoResyncingRegionsDoNotWaitForEachOther
   edits:
     - file: internal/coordinator/recovery.go
       old: "standby != nil && getRank(standby) > 0 &&"
@@ -407,42 +467,49 @@
 # Each fsync of the store.
 - name: no-commit-fsync
   rule: fdatasync of a commit
+  test: TestPowerLossAfterKillKeepsWhatTheRestartFound
   edits:
     - file: internal/store/commit.go
       old: "err = extents[index].segment.syncData()"
       new: ""
 - name: no-checkpoint-fsync
   rule: fdatasync of a checkpoint's pages and relocated blocks
+  test: TestPowerLossAfterKillKeepsWhatTheRestartFound
   edits:
     - file: internal/store/checkpoint.go
       old: "if written.needsSync {"
       new: "if false {"
 - name: no-replayed-log-fsync
   rule: fdatasync of the log that a killed process wrote
+  test: TestPowerLossAfterKillKeepsWhatTheRestartFound
   edits:
     - file: internal/store/recovery.go
       old: "commit.end.segment.needsSync = true"
       new: ""
 - name: no-superblock-fsync
   rule: fdatasync of a superblock slot
+  test: TestPowerLossAfterKillKeepsWhatTheRestartFound
   edits:
     - file: internal/store/superblock.go
       old: "return s.superblockFile.SyncData()"
       new: "return nil"
 - name: no-superblock-fsync-at-open
   rule: fdatasync of the superblock that a killed process wrote
+  test: TestPowerLossAfterKillKeepsWhatTheRestartFound
   edits:
     - file: internal/store/superblock.go
       old: "err = s.superblockFile.SyncData()"
       new: ""
 - name: no-segment-directory-fsync
   rule: fsync of the directory after a segment is created
+  test: TestPowerLossAfterKillKeepsWhatTheRestartFound
   edits:
     - file: internal/store/segment_pool.go
       old: "err = p.filesystem.SyncDirectory(p.directory)"
       new: ""
 - name: no-directory-fsync-at-open
   rule: fsync of the directory when the store opens
+  test: TestPowerLossAfterKillKeepsWhatTheRestartFound
   edits:
     - file: internal/store/recovery.go
       old: "err := filesystem.SyncDirectory(directory); err != nil"
@@ -450,6 +517,7 @@
 - name: no-fdatasync-call
   rule: The system call behind SyncData
   package: ./internal/vfs
+  test: TestSyncReachesKernel
   edits:
     - file: internal/vfs/os.go
       old: "\"fdatasync\", unix.Fdatasync"
@@ -457,6 +525,7 @@
 - name: no-fsync-call
   rule: The system call behind SyncDirectory
   package: ./internal/vfs
+  test: TestSyncReachesKernel
   edits:
     - file: internal/vfs/os.go
       old: "errors.Join(file.Sync(), file.Close())"
@@ -466,6 +535,7 @@
 - name: marker-not-compared
   rule: A run marker in another file than it was written to shows a copy
   package: ./internal/node
+  test: TestRunMarkerExposesOnlyCopiesOfOpenStores
   edits:
     - file: internal/node/run_marker.go
       old: "return string(content) != expected, err"
@@ -473,6 +543,7 @@
 - name: one-read-confirms-corruption
   rule: Data is invalid only after repeated reads
   package: ./internal/store
+  test: TestOneFaultyReadHasNoEffect
   edits:
     - file: internal/store/read_retry.go
       old: "identicalCount == confirmingReadCount"
@@ -480,6 +551,7 @@
 - name: differing-reads-confirm-corruption
   rule: Reads that return different bytes do not show corruption
   package: ./internal/store
+  test: TestFailingDiskIsNotCorruption
   edits:
     - file: internal/store/read_retry.go
       old: "identicalCount, lastChecksum = 0, checksum"
@@ -487,6 +559,7 @@
 - name: one-read-ends-the-log
   rule: The log ends only at a header that repeated reads find invalid
   package: ./internal/store
+  test: TestOneFaultyReadHasNoEffect
   edits:
     - file: internal/store/log_reader.go
       old: "r.readConfirmedFrame(r.currentFile"
@@ -494,6 +567,7 @@
 - name: relocated-copy-unverified
   rule: A copy that fails its checksum does not replace the original
   package: ./internal/store
+  test: TestOneFaultyReadHasNoEffect
   edits:
     - file: internal/store/relocation.go
       old: "return stored.checksum == copiedChecksum"
@@ -501,6 +575,7 @@
 - name: unreadable-block-relocated
   rule: Garbage collection keeps an unreadable block
   package: ./internal/store
+  test: TestCollectionKeepsAnUnreadableBlock
   edits:
     - file: internal/store/relocation.go
       old: "{ return read.isUnreadable }"
@@ -508,6 +583,7 @@
 - name: store-replaced-without-reread
   rule: A store is replaced only if a later read fails its checksum too
   package: ./internal/node
+  test: TestStoreIsKeptUnlessItsChecksumFailsAgain
   edits:
     - file: internal/node/read_failure.go
       old: "if errors.Is(err, store.ErrCorrupt)"
@@ -515,6 +591,7 @@
 - name: saved-store-deleted
   rule: A replacement keeps every saved store
   package: ./internal/node
+  test: TestEveryCorruptStoreIsReplacedAndSaved
   edits:
     - file: internal/node/saved_stores.go
       old: "usedNames, err := d.listSavedStores()"
@@ -522,6 +599,7 @@
 - name: saved-store-space-offered
   rule: A store beside a saved one offers only the free space
   package: ./internal/node
+  test: TestReplacementStoreOffersOnlyTheFreeSpace
   edits:
     - file: internal/node/saved_stores.go
       old: "p.savedStoreCount == 0"
@@ -529,6 +607,7 @@
 - name: quorum-record-unverified
   rule: A record that fails its checksum is not read
   package: ./internal/quorum
+  test: TestCorruptDatabaseIsNotReadAndIsReplaced
   edits:
     - file: internal/quorum/checksum.go
       old: "if !isValid && !isFirstFormat && !isDelete {"
@@ -536,6 +615,7 @@
 - name: quorum-trailer-optional
   rule: A record without a checksum is read only if it is older than every record with one
   package: ./internal/quorum
+  test: TestCorruptDatabaseIsNotReadAndIsReplaced
   edits:
     - file: internal/quorum/checksum.go
       old: "entry.ModRevision < firstCheckedRevision && "
@@ -543,6 +623,7 @@
 - name: entries-repeated
   rule: A stream of the quorum carries each entry once
   package: ./internal/quorum
+  test: TestStaleRejectionsDoNotRepeatTheBacklog
   edits:
     - file: internal/quorum/append_filter.go
       old: "repeatTimeout = 3 * time.Second"
@@ -550,6 +631,7 @@
 - name: entries-beside-heartbeats
   rule: The quorum's stream of heartbeats carries no backlog
   package: ./internal/quorum
+  test: TestBacklogStaysOffTheStreamOfHeartbeats
   edits:
     - file: internal/quorum/append_filter.go
       old: "isHeartbeatStream := stream == nil"
@@ -557,6 +639,7 @@
 - name: lagging-member-votes
   rule: A region is not active while its quorum member has a backlog
   package: ./internal/quorum
+  test: TestRegionIsNotVotingWhileItsMemberHasABacklog
   edits:
     - file: internal/quorum/member.go
       old: " || m.isPeerLagging(controller.Name)"
@@ -564,18 +647,21 @@
 - name: retry-behind-backlog
   rule: A proposal that timed out is not retried while it is in the leader's log
   package: ./internal/quorum
+  test: TestSlowEntryIsSentOnce
   edits:
     - file: internal/quorum/commit.go
       old: "server.AppliedIndex() >= lastIndex"
       new: "lastIndex > 0"
 - name: concurrent-floors
   rule: One floor record of a node is in flight at a time
+  test: TestSlowQuorumGetsOneFloorOfANodeAtATime
   edits:
     - file: internal/coordinator/poll.go
       old: "n.nextFloorTime = math.MaxInt64"
       new: "n.nextFloorTime = min(now+groupPollInterval, math.MaxInt64)"
 - name: fetch-awaits-lost-node
   rule: A recovery stops waiting for a fetch on a lost node
+  test: TestMoveEndsWhenItsTargetIsLostDuringTheFetch
   edits:
     - file: internal/coordinator/fetch.go
       old: "isAnswered || !n.isReachable(c.getTime())"
@@ -583,6 +669,7 @@
 - name: unreachable-link-exposes
   rule: The link to an unreachable follower exposes nothing
   package: ./internal/replication
+  test: TestUnreachableFollowerHasNoBudget
   edits:
     - file: internal/replication/budget.go
       old: "!p.isReachable(now) || "
@@ -590,12 +677,14 @@
 - name: exposure-behind-backlog
   rule: Unacknowledged bytes in flight count against the budget
   package: ./internal/replication/flow
+  test: TestBacklogLeavesWithinTheLossWindowAtASixteenthOfTheBandwidth
   edits:
     - file: internal/replication/flow/budget.go
       old: "l.GetInFlightBytes() + l.load.UnsentBytes"
       new: "l.load.ExposedBytes"
 - name: long-budget
   rule: The budget survives a fall of the bandwidth to a sixteenth
+  test: TestLossWindowHoldsWhenTheRemainingLinkIsTwelveTimesSlower
   edits:
     - file: internal/replication/flow/limits.go
       old: "BudgetTime = "
@@ -603,18 +692,21 @@
 - name: minimum-budget-for-each-link
   rule: The links of a node share the minimum budget
   package: ./internal/replication/flow
+  test: TestLinksOfANodeShareTheMinimumBudget
   edits:
     - file: internal/replication/flow/budget.go
       old: "max(budgetBytes, l.getMinBudgetBytes())"
       new: "max(budgetBytes, MinBudgetBytes)"
 - name: unanswered-write-is-lag
   rule: An inherited write counts as lag only if it was answered
+  test: TestInheritedWriteIsABreachOnlyIfItWasAcknowledged
   edits:
     - file: internal/replication/lag.go
       old: "min(o.inheritedMark.sequence, o.acknowledged)"
       new: "o.acknowledged"
 - name: restart-hides-breach
   rule: A restarted owner knows which of its overdue writes were answered
+  test: TestInheritedWriteIsABreachOnlyIfItWasAcknowledged
   edits:
     - file: internal/replication/lag.go
       old: "o.saveReplyMark(now)"
@@ -622,6 +714,7 @@
 - name: no-stream-read-timeout
   rule: A quorum member replaces a silent stream
   package: ./internal/quorum
+  test: TestHalfOpenStreamsAreReplaced
   edits:
     - file: internal/quorum/etcd_internals.go
       old: "corrected.DialContext, *roundTripper = nil, corrected"
@@ -629,6 +722,7 @@
 - name: server-name-unchecked
   rule: A dialer accepts only the certificate of the process that it expects
   package: ./internal/node
+  test: TestOwnerRefusesAnotherNodeAtItsFollowersAddress
   edits:
     - file: internal/security/credentials.go
       old: "CheckIdentity(certificate, server)"
@@ -636,138 +730,161 @@
 - name: etcd-peer-name-unchecked
   rule: etcd accepts only the certificate of the controller that it expects
   package: ./internal/controller
+  test: TestControllerRefusesAnotherProcessAtAnAddress
   edits:
     - file: internal/quorum/peer_identity.go
       old: "transport.RegisterProtocol(\"https\", named)"
       new: ""
 - name: leader-restarts-node-timeout
   rule: A node's downtime outlasts a change of leader
+  test: TestChangesOfLeaderDoNotRestartNodeTimeout
   edits:
     - file: internal/coordinator/poll.go
       old: "n.status == nil && downtime >= replyTimeout"
       new: "false"
 - name: downtime-ignores-other-regions
   rule: A node that another region has heard was not down then
+  test: TestNewLeaderKeepsANodeThatOtherRegionsHeardRecently
   edits:
     - file: internal/coordinator/poll.go
       old: ", now-n.remoteContactTime)"
       new: ")"
 - name: position-not-from-peers
   rule: The positions that peers heard count against a starting store
+  test: TestRestoredOwnerReportsUnshippedWrites
   edits:
     - file: internal/coordinator/poll.go
       old: "\t\tother.noteStorePosition(contact.StoreId, contact.StorePosition)\n"
       new: ""
 - name: position-not-from-seal
   rule: The position of a seal counts against a starting store
+  test: TestWitnessRestoredToBeforeItsSealGrantsNoLease
   edits:
     - file: internal/coordinator/recovery.go
       old: "n.noteStorePosition(storeID, response.StorePosition)"
       new: "_ = storeID"
 - name: position-of-silent-node
   rule: The quorum stores what peers heard of a silent node
+  test: TestRestoredOwnerOfLostRegionDoesNotCompleteReport
   edits:
     - file: internal/coordinator/poll.go
       old: "isDue = n.storePosition > n.getPublishedPosition()"
       new: "isDue = false"
 - name: registration-before-peers
   rule: A store keeps its ID only after its peers have reported
+  test: TestUncommittedRegistrationsDoNotHideRestore
   edits:
     - file: internal/coordinator/registration.go
       old: "c.isAwaitingPeers(n)"
       new: "false"
 - name: registration-advances-position
   rule: A registration does not advance the position that a node reports
+  test: TestUncommittedRegistrationsDoNotHideRestore
   edits:
     - file: internal/replication/engine.go
       old: "position <= store.Position(e.identity.RegistrationPosition)"
       new: "false"
 - name: restart-before-followers
   rule: An owner's restart waits for a follower that is starting
+  test: TestRegionDoesNotWaitForGroupWhoseRecoveryWaitsForIt
   edits:
     - file: internal/coordinator/planner.go
       old: "c.hasStartingFollower(g, now)"
       new: "false"
 - name: session-outlives-incarnation
   rule: A follower's new process confirms its ranges again
+  test: TestBackfillOfIdleGroupResumesAfterPowerLoss
   edits:
     - file: internal/replication/lease.go
       old: "\t\tp.engine.closeLink(p.sender.link)\n"
       new: ""
 - name: rebuild-advised-without-proof
   rule: A rebuild is advised only if a majority confirms that the quorum lacks a node's revision
+  test: TestStaleCoordinatorDoesNotAdviseQuorumRebuild
   edits:
     - file: internal/coordinator/advice.go
       old: "outcome.Err == nil && outcome.Revision < nodeRevision"
       new: "outcome.Err == nil"
 - name: promotion-advised-after-timeout
   rule: A promotion is advised only if every absent replica is known to be lost
+  test: TestSealTimeoutOfWitnessDoesNotAdviseForcedPromotion
   edits:
     - file: internal/coordinator/advice.go
       old: "len(awaited) > 0"
       new: "false"
 - name: serving-before-resize
   rule: A resized volume is listed as serving only once its owner has the size
+  test: TestResizedVolumeIsListedAsServingOnlyOnceItsOwnerHasTheSize
   edits:
     - file: internal/coordinator/admin_listing.go
       old: " && status.Version >= g.volumesVersion"
       new: ""
 - name: term-not-recorded
   rule: A coordinator records its term before its first change
+  test: TestRestoredQuorumIsDetectedAfterItsRevisionCatchesUp
   edits:
     - file: internal/coordinator/restore.go
       old: "c.cluster == nil || isRecorded()"
       new: "true || isRecorded()"
 - name: placeholder-without-wait
   rule: A copy waits for a silent replica that may hold a corrupt block
+  test: TestBackfillWaitsForAbsentCopyOfCorruptBlock
   edits:
     - file: internal/replication/repair.go
       old: "return now-w.startTime >= repairTimeout"
       new: "return true"
 - name: repair-stops-at-first-block
   rule: A read repairs every corrupt block that it meets
+  test: TestReadRepairsTheBlocksAfterAnUnrepairableOne
   edits:
     - file: internal/replication/repair.go
       old: "slices.Clone(corruptions), func"
       new: "slices.Clone(corruptions[:1]), func"
 - name: placeholder-as-edge
   rule: A partial write does not complete a placeholder
+  test: TestPartialWriteDoesNotCompletePlaceholder
   edits:
     - file: internal/replication/partial.go
       old: "record.Sequence <= o.fork"
       new: "false"
 - name: stalled-session-kept
   rule: A stalled log session is reopened within the loss window
+  test: TestStalledSessionIsReopenedWithinLossWindow
   edits:
     - file: internal/replication/routing.go
       old: "s.peer.sender.reopenIfStalled(now)"
       new: "_ = s"
 - name: no-added-stripe
   rule: A stalled log session first gets another stripe
+  test: TestStalledSessionFirstGetsAnotherStripe
   edits:
     - file: internal/replication/sender.go
       old: "s.link.session.AddStripe()"
       new: ""
 - name: fetch-ignores-horizon
   rule: A fetch refuses a source that no longer has the state at the end of the scan
+  test: TestRelayRefusesWitnessThatHasLostTheOfferedState
   edits:
     - file: internal/replication/fetch_versions.go
       old: "case !g.canCloseHole(hole, result.Horizon):"
       new: "case false:"
 - name: relay-beside-stream
   rule: A relayed record is dropped if the owner's stream has delivered it
+  test: TestRelayedRecordArrivesAfterTheOwnersStream
   edits:
     - file: internal/replication/fetch.go
       old: "case end > g.horizon:"
       new: "case false:"
 - name: relay-without-pin
   rule: A witness keeps the state that it has offered
+  test: TestRelayReadsTheOfferedStateWhileItIsOverwritten
   edits:
     - file: internal/replication/relay_witness.go
       old: "_ = g.addTemporaryPin(r.pin)"
       new: "g.temporaryPins = append(g.temporaryPins, r.pin)"
 - name: relay-discards-unreported
   rule: A witness discards only what the standby has reported
+  test: TestWitnessKeepsWhatTheStandbyHasNotReported
   edits:
     - file: internal/replication/relay_witness.go
       old: "end := min(store.Sequence(progress.GetCompleteEnd()), g.horizon)"
@@ -775,102 +892,122 @@
 - name: relay-report-of-other-record
   rule: A witness ignores what a standby reported under another record
   package: ./internal/replication
+  test: TestRelayProgressCountsOnlyUnderItsRecord
   edits:
     - file: internal/replication/relay_witness.go
       old: "progress.GetVersion() == g.metadata.Record.Version"
       new: "progress != nil"
 - name: relay-report-not-durable
   rule: A standby reports only what is durable to its witness
+  test: TestRelayReportWaitsForTheStandbysDisk
   edits:
     - file: internal/replication/relay_standby.go
       old: "e.callWhenDurable(func() { l.sendMessage(message, nil) })"
       new: "l.sendMessage(message, nil)"
 - name: empty-range-confirms-inherited-log
   rule: Only an owner without unconfirmed records asks for its fork on the lease session
+  test: TestRestartedOwnerServesOnlyAfterShippingItsInheritedLog
   edits:
     - file: internal/replication/fork_confirmation.go
       old: " || o.logStart < o.fork"
       new: ""
 - name: fork-reply-before-durable
   rule: A follower confirms a fork on the lease session only once it is durable
+  test: TestRandomFaultsOnFullNodes
   edits:
     - file: internal/replication/fork_confirmation.go
       old: "e.callWhenDurable(func()"
       new: "e.scheduler.PostCallback(func()"
 - name: learner-confirms
   rule: A write that only a learner holds is not confirmed
+  test: TestSeeds
   edits:
     - file: internal/replication/stream.go
       old: " && s != s.owner.learner"
       new: ""
 - name: no-standby-without-room
   rule: A group without a witness gets a new standby even if its copy does not fit
+  test: TestStandbyWithoutRoomIsNamedIfNoWitnessRemains
   edits:
     - file: internal/coordinator/standbys.go
       old: "destination == nil && isGone(n) &&"
       new: "false &&"
 - name: first-copy-resumes-at-once
   rule: A paused first copy resumes only when a whole reply fits
+  test: TestPausedFirstCopyStaysPausedWhileNoReplyFits
   edits:
     - file: internal/replication/space_classes.go
       old: " || *isPaused && freeBytes < backfillCommitBytes"
       new: ""
 - name: witness-fills-its-node
   rule: An owner admits no write that would take the witness's node past its limit
+  test: TestWitnessLeavesSpaceForTheStandbysOfItsNode
   edits:
     - file: internal/replication/space.go
       old: "return s.peer.getWitnessFreeBytes()"
       new: "return s.peer.space.GetFreeBytes()"
 - name: full-witness-gets-log
   rule: A witness at its limit gets no log that the standby confirms
+  test: TestWitnessLeavesSpaceDuringFirstCopy
   edits:
     - file: internal/replication/routing.go
       old: " && !witness.peer.isWitnessFull()"
       new: ""
 - name: witness-without-minimum
   rule: A witness may take a minimum of a node that other data has filled
+  test: TestWitnessOnNodeFullOfOtherDataCoversAnOutage
   edits:
     - file: internal/capacity/classes.go
       old: "u.OwnerBytes+u.StandbyBytes+reserveBytes"
       new: "0"
 - name: large-backlog-reopened
   rule: A session with a large backlog stays open through a stall
+  test: TestLargeBacklogIsSentOnItsSessionThroughAStall
   edits:
     - file: internal/replication/sender.go
       old: "s.flow.GetExposedBytes() <= flow.MinBudgetBytes && "
       new: ""
 - name: unreliable-link-exposes
   rule: A link that has stalled has no minimum budget
+  test: TestOverloadedLinkThatHasStalledExposesNothing
   edits:
     - file: internal/replication/flow/budget.go
       old: "!l.IsSuspended(now) && "
       new: ""
 - name: suspension-ends-with-stall
   rule: A link that has stalled has no minimum budget in the next burst either
+  test: TestBurstAfterAnOverloadExposesNothingOnEitherLink
   edits:
     - file: internal/replication/flow/budget.go
       old: "contactTime+suspensionTime"
       new: "contactTime+StallTimeout"
 - name: witness-exposes-overload
   rule: The witness's link has no minimum budget for a load that stalls the standby's
+  test: TestBurstAfterAnOverloadExposesNothingOnEitherLink
   edits:
     - file: internal/replication/flow/budget.go
       old: " && !write.IsStandbySuspended"
       new: ""
 - name: witness-stops-with-backlog
   rule: The witness gets the log until the writes on its budget are confirmed
+  test: TestWitnessGetsTheLogUntilTheWritesOnItsBudgetAreConfirmed
   edits:
     - file: internal/replication/routing.go
       old: " && o.confirmed >= o.witnessBudgetEnd"
       new: ""
+    - file: internal/replication/routing.go
+      old: " || o.getLag(now) >= flow.BudgetTime+flow.SilenceTimeout"
+      new: ""
 - name: second-copy-loses-backlog
   rule: The log is retained for a second copy that slows the writers
+  test: TestSecondCopyOnSlowLinkKeepsUpWithTheLog
   edits:
     - file: internal/replication/owner.go
       old: " || s == o.findSecondCopy(now)"
       new: ""
 - name: window-holds-exposed-bytes
   rule: Overdue writes may follow a late batch
+  test: TestLargeBacklogIsSentOnItsSessionThroughAStall
   edits:
     - file: internal/replication/flow/link.go
       old: " || l.GetInFlightBytes() < MinWindowBytes+l.measuredBudgetBytes"
@@ -878,6 +1015,7 @@
 - name: send-behind-late-batch
   rule: Only overdue writes follow a late batch while a write is exposed
   package: ./internal/replication/flow
+  test: TestOnlyOverdueWritesFollowALateBatchWhileAWriteIsExposed
   edits:
     - file: internal/replication/flow/link.go
       old: "l.load.ExposedBytes > 0 && "
@@ -885,24 +1023,28 @@
 - name: resend-on-slow-link
   rule: A link that is slow as a whole gets no duplicates
   package: ./internal/transport
+  test: TestLargeLateBacklogIsResentOnlyByASilentSession
   edits:
     - file: internal/transport/resend.go
       old: "creditBytes && !isSilent"
       new: "creditBytes && !isSilent && false"
 - name: released-ranges-counted
   rule: A witness counts as empty from the sending of its release on
+  test: TestReleasedWitnessCountsAsEmptyBeforeItAnswers
   edits:
     - file: internal/replication/stream.go
       old: "\t\t\ts.forgetRanges()\n"
       new: "\t\t\t_ = s\n"
 - name: former-follower-not-counted
   rule: The ranges of a follower that the record still names count for the protection state
+  test: TestRetiredWitnessProtectsTheWritesThatTheStandbyLacks
   edits:
     - file: internal/replication/status.go
       old: "range o.formerStreams {"
       new: "range o.formerStreams[:0] {"
 - name: lost-former-follower-counted
   rule: A lost store does not count for the protection state
+  test: TestLostWitnessStoreExposesTheWritesThatTheStandbyLacks
   edits:
     - file: internal/replication/status.go
       old: "if s.peer.record.GetStoreId() == s.follower.Member.StoreId {"
@@ -911,42 +1053,49 @@
 # Failover reports.
 - name: bound-ignores-lag
   rule: A report's lower time bound precedes the oldest unconfirmed write
+  test: TestTimeBoundsAreTightForEachVolume
   edits:
     - file: internal/replication/confirmation_bound.go
       old: "int64(float64(lag)*wire.MaxClockRateRatio)"
       new: "int64(0*lag)"
 - name: bound-ignores-lease
   rule: A report's upper time bound follows the expiry of every lease
+  test: TestSeeds
   edits:
     - file: internal/coordinator/report_bounds.go
       old: "bound = max(bound, latest)"
       new: "bound = max(bound, latest-3e9)"
 - name: flush-claim-after-force
   rule: A promotion that voids guarantees claims nothing about flushed writes
+  test: TestSeeds
   edits:
     - file: internal/coordinator/report_bounds.go
       old: "volume.IsSynchronous && keepsConfirmedWrites"
       new: "volume.IsSynchronous"
 - name: report-ignores-followers-end
   rule: An old owner that lacks confirmed writes completes no report
+  test: TestOwnerRestoredToBeforeForkDoesNotCompleteReport
   edits:
     - file: internal/coordinator/itemization.go
       old: "max(report.MinOwnerEnd, "
       new: "max(0, "
 - name: report-ignores-mirror-position
   rule: An old owner below its mirror's saved position completes no report
+  test: TestOwnerRestoredBehindPartitionDoesNotCompleteReport
   edits:
     - file: internal/coordinator/itemization.go
       old: "return cut.StartPosition != nil &&"
       new: "return false &&"
 - name: report-ignores-client-sequence
   rule: An old owner that lacks a client's write completes no report
+  test: TestClientListExposesRestoredOwner
   edits:
     - file: internal/coordinator/itemization.go
       old: "c.clientLosses.findLastSequence(g.record, report)"
       new: "0"
 - name: removal-destroys-lost-writes
   rule: A node that keeps lost writes is not removed
+  test: TestRemovalOfStoppedNodeWithLostWritesIsRefused
   edits:
     - file: internal/coordinator/archive_moves.go
       old: "\t\t\theldCount++\n"
@@ -954,36 +1103,42 @@
 - name: tenant-adds-to-foreign-volume
   rule: A tenant adds lost writes only to the volume whose ownership was checked
   package: ./internal/controller
+  test: TestTenantSeesOnlyItsOwnVolumes
   edits:
     - file: internal/controller/tenant.go
       old: " || volumes[0].Id != request.VolumeId"
       new: ""
 - name: resent-write-applied-again
   rule: A resent write that the log has is answered from its receipt
+  test: TestResentWritesTakeEffectOnce
   edits:
     - file: internal/replication/resend.go
       old: "if isInLog {"
       new: "if isInLog && false {"
 - name: resent-write-answered-early
   rule: A resent write is answered no earlier than its first attempt would be
+  test: TestSeeds
   edits:
     - file: internal/replication/resend.go
       old: "max(o.acknowledged, o.fork)"
       new: "max(o.appended, o.fork)"
 - name: evicted-session-accepted
   rule: A session whose receipts may have been evicted cannot resend
+  test: TestSessionWithEvictedReceiptsIsRefused
   edits:
     - file: internal/replication/resend.go
       old: "if !isComplete {"
       new: "if !isComplete && false {"
 - name: cut-keeps-receipts
   rule: A cut removes the receipts of the writes that it removes
+  test: TestResentWriteThatWasCutTakesEffect
   edits:
     - file: internal/store/replica.go
       old: "CopyRange(0, uint64(r.getEnd()))"
       new: "CopyRange(0, uint64(maxSequence))"
 - name: scan-without-receipts
   rule: A scan copies the receipts of its hole
+  test: TestResentWritesThatOnlyTheWitnessHoldsTakeEffectOnce
   edits:
     - file: internal/replication/backfill.go
       old: "g.engine.store.MergeReceipts(g.id, new(receipts.CopyRange(hole.Start, hole.End)))"
@@ -996,144 +1151,168 @@
       new: "_ = receipts"
 - name: command-reads-stale-cache
   rule: A command waits until the cache has every earlier commit
+  test: TestStaleCoordinatorDoesNotAnswerFromItsCache
   edits:
     - file: internal/coordinator/read_barrier.go
       old: "\treturn c.awaitRevision(task, revision)"
       new: "\treturn c.awaitRevision(task, min(revision, 0))"
 - name: request-outcome-not-recorded
   rule: A copy of a finished request has no effect
+  test: TestDelayedCreationDoesNotRestoreDeletedVolume
   edits:
     - file: internal/coordinator/requests.go
       old: "\tif request.GetRequestId() == 0 {\n\t\treturn c.applyChanges(task, plan)"
       new: "\tif request != nil {\n\t\treturn c.applyChanges(task, plan)"
 - name: refusal-not-recorded
   rule: A copy of a refused request is refused
+  test: TestDelayedCopyOfRefusedCreationIsRefused
   edits:
     - file: internal/coordinator/requests.go
       old: "refusal.Code() == connect.CodeUnavailable"
       new: "refusal.Code() != 0"
 - name: transaction-outlives-request
   rule: No transaction of a request commits after its outcome
+  test: TestLateTransactionOfFinishedRequestHasNoEffect
   edits:
     - file: internal/coordinator/requests.go
       old: "joinTransactions(transactions[index], guard)"
       new: "joinTransactions(transactions[index], quorum.Transaction{Changes: guard.Changes})"
 - name: deletion-skips-owner
   rule: A deletion waits until the owner has applied it or is sealed
+  test: TestDeletionFencesOwnerThatHearsNoController
   edits:
     - file: internal/coordinator/deletion.go
       old: "\t\tc.fenceOwners(task, deletions)\n"
       new: ""
 - name: deletion-skips-lease-wait
   rule: A deletion waits until the leases without its seal have expired
+  test: TestDeletionWaitsForLeaseOfOwner
   edits:
     - file: internal/coordinator/deletion.go
       old: "if leaseRemaining == 0 {"
       new: "if leaseRemaining >= 0 {"
 - name: deletion-skips-unreachable-follower
   rule: Without its owner, a deletion needs the seal of every remote follower
+  test: TestBlockedDeletionFinishesUnderAnotherCoordinator
   edits:
     - file: internal/coordinator/deletion.go
       old: "case !isRemote(follower):"
       new: "case !isRemote(follower) || !n.isReachable(c.getTime()):"
 - name: deletion-skips-readers
   rule: A deletion waits for the read lease of each node that lacks it
+  test: TestDeletionFencesDrillOnFormerStandby
   edits:
     - file: internal/coordinator/deletion.go
       old: "c.getTime() + wire.ReadLeaseWait"
       new: "c.getTime()"
 - name: deletion-forgets-dropped-nodes
   rule: A new coordinator assumes that any node may hold a read lease
+  test: TestDeletionFencesDrillOnFormerStandby
   edits:
     - file: internal/coordinator/deletion.go
       old: "c.getTime()-c.snapshotTime < wire.ReadLeaseWait"
       new: "false"
 - name: removed-node-keeps-read-lease
   rule: A node is removed only once it serves no snapshot or drill
+  test: TestDeletionFencesDrillOnFormerStandby
   edits:
     - file: internal/coordinator/read_lease.go
       old: ">= wire.ReadLeaseWait"
       new: ">= 0"
 - name: stale-coordinator-grants-read-lease
   rule: A read lease follows a linearizable read of the quorum
+  test: TestStaleCoordinatorGrantsNoReadLease
   edits:
     - file: internal/coordinator/read_lease.go
       old: "c.awaitCurrentCache(task) != nil || "
       new: ""
 - name: pinned-read-without-lease
   rule: A snapshot or a drill is read only under a lease
+  test: TestDeletionFencesDrill
   edits:
     - file: internal/replication/read_lease.go
       old: "return now < e.readLease.expiry"
       new: "return true"
 - name: deletion-seal-ends-group
   rule: The seal of a deletion spares the rest of the group
+  test: TestDeletionOfOneVolumeSparesItsGroup
   edits:
     - file: internal/replication/deletion.go
       old: "g.addPendingSeal(record.CreateCatalog())"
       new: "g.addPendingSeal(nil)"
 - name: read-lease-ahead-of-records
   rule: A read lease counts only for a node that has the records before it
+  test: TestReadLeaseNeedsCurrentRecords
   edits:
     - file: internal/replication/read_lease.go
       old: " || lease.RequiredRevision > e.revision"
       new: ""
 - name: standby-fills-its-node
   rule: A standby refuses records at its limit
+  test: TestFullStandbyLeavesSpaceForTheWritesOfItsNode
   edits:
     - file: internal/replication/space_classes.go
       old: "case g.isStandby() && record.Sequence > g.inbound.requiredThrough:"
       new: "case false:"
 - name: only-follower-refuses
   rule: A standby stores an admitted write that no witness can take
+  test: TestOnlyFollowerStoresAdmittedWritesBeyondItsLimit
   edits:
     - file: internal/replication/receiver.go
       old: "store.Sequence(start.RequiredThrough)"
       new: "0"
 - name: trim-not-sent-to-full-standby
   rule: A trim restarts the stream of a full follower
+  test: TestTrimRestartsTheStreamOfAFullStandby
   edits:
     - file: internal/replication/space.go
       old: "s.owner.lastTrim > s.end || "
       new: ""
 - name: full-standby-keeps-pins
   rule: A standby without space for its holes unpins its ranges
+  test: TestFreedSpaceReachesAFullStandby
   edits:
     - file: internal/replication/unpinning.go
       old: "g.engine.store.UnpinRanges(g.id)"
       new: ""
 - name: fork-in-unpinned-range
   rule: An unpinned range counts only in a chain that reaches its horizon
+  test: TestForcedPromotionDoesNotServeAnUnpinnedRange
   edits:
     - file: internal/coordinator/fork.go
       old: "replica.HasUnpinnedRanges && replica.Horizon > fork"
       new: "false"
 - name: exposed-standby-unpins
   rule: The only remote state of a group stays pinned
+  test: TestFullStandbyKeepsTheOnlyRemoteState
   edits:
     - file: internal/replication/unpinning.go
       old: "case protection == wire.Protection_PROTECTION_EXPOSED && g.getCompleteEnd() > 0:"
       new: "case false:"
 - name: unused-relay-pin
   rule: A witness pins no state that its standby does not fetch
+  test: TestTrimFreesTheWitnessOfAFullStandby
   edits:
     - file: internal/replication/relay_witness.go
       old: " || r.progress != nil && !r.progress.IsRelayed"
       new: ""
 - name: optional-copy-kept
   rule: A node evicts optional copies before writes fail
+  test: TestRebuiltCopyGivesItsSpaceToWrites
   edits:
     - file: internal/replication/space_classes.go
       old: "e.startEviction()"
       new: ""
 - name: former-standby-released
   rule: An optional copy releases no witness
+  test: TestFormerStandbyIsKeptWhileTheCopyCanBeEvicted
   edits:
     - file: internal/replication/routing.go
       old: "case standby.backfill.GetOptionalCopy() != nil:"
       new: "case false:"
 - name: former-standby-dropped
   rule: The record keeps its retired followers while a copy is optional
+  test: TestRebuiltCopyGivesItsSpaceToWrites
   edits:
     - file: internal/coordinator/followers.go
       old: " && !hasOptionalCopy(g.record, status)"
@@ -1142,36 +1321,42 @@
 # The recovery within the region.
 - name: mirror-seal-replaces-owner-seal
   rule: The mirror's seal and one remote follower's do not end an epoch
+  test: TestMirrorSealDoesNotReplaceOwnerSeal
   edits:
     - file: internal/coordinator/fork.go
       old: "\tchoice.isLossless = mirror != nil"
       new: "\tif mirror != nil && mirror.IsMirrorSynchronized && sealedRemoteCount > 0 {\n\t\tchoice.unsealedNodes = nil\n\t}\n\tchoice.isLossless = mirror != nil"
 - name: promoted-mirror-skips-persist
   rule: A promoted mirror's tail is made durable even if it lacks nothing
+  test: TestPromotedMirrorPersistsAndShipsItsTail
   edits:
     - file: internal/coordinator/recovery.go
       old: "r.isMirrorPromotion() || "
       new: ""
 - name: promotion-floor-at-fork
   rule: A mirror's promotion raises the floor to the remote followers' ends, not to the fork
+  test: TestSeeds
   edits:
     - file: internal/coordinator/promotion.go
       old: "return min(floor, r.choice.fork)"
       new: "return max(floor, r.choice.fork)"
 - name: promotion-lowers-floor
   rule: A mirror's promotion never lowers the floor
+  test: TestPromotionFloorCoversUnsealedStandby
   edits:
     - file: internal/coordinator/promotion.go
       old: "\treturn min(floor, r.choice.fork)"
       new: "\treturn min(floor, chooseFork(r.record, 0, r.replicas).lastKnownSequence)"
 - name: promotion-floor-below-horizon
   rule: A promoted mirror's `confirmed` starts at or above the horizon of its data
+  test: TestPromotionFloorCoversUnsealedStandby
   edits:
     - file: internal/coordinator/promotion.go
       old: "floor = max(floor, replica.Horizon)"
       new: "_ = replica"
 - name: transfer-omits-horizon
   rule: A fetch carries the source's horizon
+  test: TestSeeds
   edits:
     - file: internal/replication/fetch_versions.go
       old: "\tg.raiseHorizon(span.End)\n"
@@ -1181,24 +1366,28 @@
       new: ""
 - name: backfill-omits-horizon
   rule: A backfill carries the source's horizon
+  test: TestBackfillCarriesHorizonToMirror
   edits:
     - file: internal/replication/backfill.go
       old: "\tg.raiseHorizon(requiredEnd)\n"
       new: ""
 - name: recovery-drops-lost-follower
   rule: A recovery within the region keeps every remote follower, also a lost one
+  test: TestRestartKeepsLostRemoteFollower
   edits:
     - file: internal/coordinator/epoch.go
       old: "\tif r.isMirrorPromotion() {\n"
       new: "\tif owner.region.name == r.record.Owner.Region {\n\t\tnext.Followers = slices.DeleteFunc(next.Followers, func(f *wire.Follower) bool { return p.coordinator.findStore(f.Member) == nil })\n\t}\n\tif r.isMirrorPromotion() {\n"
 - name: removal-before-fork-confirmed
   rule: No remote follower is retired before another has confirmed the fork
+  test: TestRemoteFollowerStaysUntilForkIsConfirmed
   edits:
     - file: internal/coordinator/followers.go
       old: "case status.IsServing:"
       new: "case !status.IsSealed:"
 - name: fence-before-remote-seals
   rule: An owner is fenced in memory only once every remote follower is sealed
+  test: TestSeeds
   edits:
     - file: internal/coordinator/recovery.go
       old: "\t\tc.sendSeals(task, pending)\n"
@@ -1211,12 +1400,14 @@
       new: "0)"
 - name: trust-former-owner
   rule: The store of an earlier epoch's owner does not preserve the generation
+  test: TestFormerOwnerDoesNotPreserveGeneration
   edits:
     - file: internal/coordinator/fork.go
       old: "len(choice.unsealedNodes) == 0\n"
       new: "len(choice.unsealedNodes) == 0\n\tfor _, f := range record.Followers {\n\t\tif f.Role == wire.Role_ROLE_MIRROR && f.State == wire.FollowerState_FOLLOWER_STATE_RETIRED && findReplica(replicas, f.Member) != nil {\n\t\t\tchoice.isLossless = true\n\t\t}\n\t}\n"
 - name: any-session-is-a-heartbeat
   rule: Only the lease session shows that a node works
+  test: TestStandbyReplacesHungOwnerWithoutMirrorCopy
   edits:
     - file: internal/replication/peer.go
       old: "if l.lane == LaneLease {\n\t\tp.noteContact"
@@ -1226,6 +1417,7 @@
 - name: mirror-in-owner-domain
   rule: A mirror is never placed in its owner's failure domain
   package: ./internal/coordinator/placement
+  test: TestMirrorAvoidsItsOwnersDomainWithoutAnAlternative
   edits:
     - file: internal/coordinator/placement/mirrors.go
       old: " || n.record.SharesFailureDomain(owner.record)"
@@ -1233,6 +1425,7 @@
 - name: mirror-stays-in-owner-domain
   rule: A mirror that shares its owner's failure domain moves
   package: ./internal/coordinator/placement
+  test: TestMirrorAvoidsItsOwnersDomainWithoutAnAlternative
   edits:
     - file: internal/coordinator/placement/mirrors.go
       old: 'b.FindNode(request) != ""'
@@ -1298,3 +1491,12 @@
     - file: internal/coordinator/promotion_trigger.go
       old: "now-g.epochTime < ownerSilenceTimeout"
       new: "now < g.epochTime"
+
+# The rebuild of the quorum.
+- name: rebuild-ignores-tombstones
+  rule: A quorum rebuild omits a group for which any node has a tombstone
+  test: TestRebuiltQuorumDoesNotRestoreDeletedVolume
+  edits:
+    - file: internal/coordinator/rebuild.go
+      old: "\tdiscardDeletedGroups(dumps)\n"
+      new: ""
