@@ -328,7 +328,7 @@
       old: "if !o.isWithinLossWindow(sequence, now) ||"
       new: "if false ||"
 - name: no-lag-limit
-  rule: A group acknowledges nothing at a lag of 3 s
+  rule: A group acknowledges nothing at a lag of 1 s
   test: TestSeeds
   edits:
     - file: internal/replication/budget.go
@@ -682,6 +682,13 @@
     - file: internal/replication/flow/budget.go
       old: "l.GetInFlightBytes() + l.load.UnsentBytes"
       new: "l.load.ExposedBytes"
+- name: link-never-yields
+  rule: A link pauses for an older backlog to the same region
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/flow/priority.go
+      old: "return otherAge"
+      new: "return false && otherAge"
 - name: long-budget
   rule: The budget survives a fall of the bandwidth to a sixteenth
   test: TestLossWindowHoldsWhenTheRemainingLinkIsTwelveTimesSlower
@@ -983,6 +990,7 @@
       new: "contactTime+StallTimeout"
 - name: witness-exposes-overload
   rule: The witness's link has no minimum budget for a load that stalls the standby's
+  package: ./internal/replication/flow
   test: TestBurstAfterAnOverloadExposesNothingOnEitherLink
   edits:
     - file: internal/replication/flow/budget.go
