@@ -15,6 +15,8 @@ func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) b
 	switch {
 	case o.getLag(now) >= flow.StallTimeout:
 		return false
+	case o.isStandbyBypassed() && o.witness.hasBudgetFor(sequence, now):
+		return true
 	case o.witness == nil || !o.witness.isActive || o.standby.isCurrent(now):
 		return o.standby.hasBudgetFor(sequence, now)
 	case !o.standby.isReceiving(now):
