@@ -74,9 +74,10 @@ func TestSlowNodeIsRelievedAndUsedAgain(t *testing.T) {
 					c.requireCommitsWithin(2 * usual)
 					c.requireCause(slow, cause)
 					record := c.group.record
-					isCounted := record.FindCountedFollower(wire.Role_ROLE_MIRROR) != nil
-					if isCounted || record.Owner.Region != record.HomeRegion || record.Volumes[0].Generation != 1 {
-						c.reportFailure("expected generation 1 at home without a counted mirror: %v", record)
+					state := record.FindFollower(slow.name).GetState()
+					if state != wire.FollowerState_FOLLOWER_STATE_RETIRED || record.Owner.Region != record.HomeRegion ||
+						record.Volumes[0].Generation != 1 || slow.instance.getReplica(c.group).Ranges[0].End == 0 {
+						c.reportFailure("node %s is not an uncounted replica with its data: %v", slow.name, record)
 					}
 					c.endAllFaults()
 					c.requireSuccess(c.waitUntilMirrorComplete().instance.engine.CheckReadiness())
