@@ -14,7 +14,8 @@ func TestLinkYieldsOnlyToAnOlderBacklogOfAResponsiveLinkToItsRegion(t *testing.T
 		hasFailed, isYielding bool
 	}{
 		{0, "west", false, true},
-		{1500 * time.Millisecond, "west", false, false},
+		{1599 * time.Millisecond, "west", false, true},
+		{1600 * time.Millisecond, "west", false, false},
 		{0, "north", false, false},
 		{0, "west", true, false},
 	} {
