@@ -1508,3 +1508,27 @@
     - file: internal/coordinator/rebuild.go
       old: "\tdiscardDeletedGroups(dumps)\n"
       new: ""
+- name: restart-ignores-mirror-position
+  rule: An owner below its mirror's stored position is not intact
+  edits:
+    - file: internal/coordinator/fork.go
+      old: "!owner.isRestored && "
+      new: ""
+- name: restart-precedes-mirror-report
+  rule: A restarted owner waits for its mirror's report
+  edits:
+    - file: internal/coordinator/restored_owner.go
+      old: "mirror.groupRequestTime < owner.processTime"
+      new: "false"
+- name: registration-ignores-mirror-position
+  rule: A store below a mirror's stored position gets a new ID
+  edits:
+    - file: internal/coordinator/poll.go
+      old: "c.noteOwnerPositions(status)"
+      new: ""
+- name: temporary-mirror-copies-at-once
+  rule: A temporary mirror holds only the tail until rebuild_delay
+  edits:
+    - file: internal/coordinator/mirror_reuse.go
+      old: "return hasCopy && "
+      new: "return false && "
