@@ -1532,3 +1532,10 @@
     - file: internal/coordinator/mirror_reuse.go
       old: "return hasCopy && "
       new: "return false && "
+- name: stopping-mirror-leaves-failed-owner
+  rule: A stopping mirror stays for the recovery of its failed owner
+  test: TestStoppingMirrorStaysUntilItsWritesAreConfirmed
+  edits:
+    - file: internal/coordinator/stopping.go
+      old: "owner == nil || !owner.isStopping()"
+      new: "owner.isUp(now) && !owner.isStopping()"
