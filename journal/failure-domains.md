@@ -67,3 +67,8 @@ before it moves, so an upgrade copies each volume once.
 ## What failed
 Once the model's mirrors could be promoted, owners had 22 peers instead of 16. A model node reported contact only with its own partners, so to the
 coordinator a follower never heard its owner, which is the condition for a promotion. A heartbeat now counts for both nodes, as it does in a real one.
+
+## A region with one domain
+The first version gave such a region no mirrors, and removed existing ones at the upgrade. That was wrong: on one host with
+several disks, a mirror still makes the loss of a disk lossless, and the loss of the host is the loss of the region with or
+without one. The region now keeps its mirrors, and `status` warns.

@@ -20,7 +20,7 @@ func (c *Coordinator) describeMirrorCopies(response *epochvolv1.GetStatusRespons
 	mirrorBytes := map[*region]int64{}
 	for _, g := range c.groups {
 		home := c.regions[g.record.Owner.Region]
-		if !g.record.NeedsMirrorCopy() || !c.fleet.HasSeveralDomains(home.name) {
+		if !g.record.NeedsMirrorCopy() || len(home.nodes) < 2 {
 			continue
 		}
 		mirrorBytes[home] += c.getGroupLoad(g).DataBytes

@@ -17,12 +17,12 @@ func (c *Coordinator) resolveFailureDomain(record *wire.NodeRecord) string {
 	return c.options.Cluster.GetFailureDomain(settings)
 }
 
-// listFailureDomainWarnings names each region that has several nodes and still can have no mirror.
+// listFailureDomainWarnings names each region that has several nodes in one failure domain.
 func (c *Coordinator) listFailureDomainWarnings() (warnings []string) {
 	for _, r := range c.regionList {
 		if len(r.nodes) > 1 && !c.fleet.HasSeveralDomains(r.name) {
 			warnings = append(warnings, fmt.Sprintf(
-				"region %s has one failure domain, %s, so its volumes have no mirror. "+
+				"region %s has one failure domain, %s, so an owner and its mirror can fail together. "+
 					"Add a node in another domain, or set failure_domain and repeat `epochvol node add`",
 				r.name, r.nodes[0].record.FailureDomain))
 		}

@@ -65,9 +65,9 @@ func TestRegionWithOneFailureDomainIsReported(t *testing.T) {
 	t.Parallel()
 	m := newFleetModel(t, 2, assignHosts(1))
 	m.createVolumes("east", make([]placement.Load, 4))
-	m.expectMirrors(0, 0)
+	m.expectMirrors(4, 0)
 	status := m.coordinator.getSummary().response
-	for _, expected := range []string{"region east has one failure domain, east-host-0", "volumes without a mirror: 4"} {
+	for _, expected := range []string{"region east has one failure domain, east-host-0", "can fail together"} {
 		if !slices.ContainsFunc(status.Warnings, func(warning string) bool { return strings.Contains(warning, expected) }) {
 			t.Errorf("the warnings are %q, expected %q", status.Warnings, expected)
 		}
@@ -79,7 +79,7 @@ func TestMirrorsLeaveTheirOwnersFailureDomain(t *testing.T) {
 	m := newFleetModel(t, 4, assignHosts(4))
 	m.createVolumes("east", make([]placement.Load, 120))
 	// The nodes move to two hosts, and then to one.
-	for _, stage := range []struct{ hostCount, mirrorCount int }{{2, 120}, {1, 0}} {
+	for _, stage := range []struct{ hostCount, otherHostCount int }{{2, 120}, {1, 0}} {
 		for index, n := range m.listNodes("east") {
 			prefix := fmt.Sprintf("shared-%d:%d", index%stage.hostCount, index+1)
 			runModelCommand(m, (*Coordinator).AddNode, &epochvolv1.AddNodeRequest{
@@ -87,7 +87,7 @@ func TestMirrorsLeaveTheirOwnersFailureDomain(t *testing.T) {
 			})
 		}
 		m.runFor(time.Minute)
-		m.expectMirrors(0, stage.mirrorCount)
+		m.expectMirrors(120-stage.otherHostCount, stage.otherHostCount)
 		m.expectNoChange()
 	}
 }

@@ -109,7 +109,7 @@ func (p *placementBatch) addMissingFollowers(edit *recordEdit, owner, preferred 
 		}
 	}
 	if p.coordinator.options.Cluster.Replication.Mirror && edit.record.FindCountedFollower(wire.Role_ROLE_MIRROR) == nil &&
-		p.coordinator.fleet.HasSeveralDomains(owner.region.name) {
+		len(owner.region.nodes) > 1 {
 		edit.addFollower(p.chooseNode(owner, owner.region, wire.Role_ROLE_MIRROR, edit.record), wire.Role_ROLE_MIRROR)
 	}
 }

@@ -20,7 +20,7 @@ func (r *NodeRecord) SharesFailureDomain(other *NodeRecord) bool {
 
 // ListPartners returns the names of the partners of own in region. directory lists every node,
 // including own, sorted by name. A node exchanges heartbeats with its partners, and placement
-// prefers them as its followers. Those of its own region are in other failure domains.
+// prefers them as its followers. Those of its own region are in other failure domains, if any exists.
 func ListPartners(directory []*NodeRecord, own *NodeRecord, region string) (names []string) {
 	ownRing, ring := buildRing(directory, own.Region), buildRing(directory, region)
 	firstIndex := slices.Index(ownRing, own) * len(ring) / len(ownRing)
@@ -29,9 +29,12 @@ func ListPartners(directory []*NodeRecord, own *NodeRecord, region string) (name
 		// Each node of a larger region must be the partner of some node.
 		count = max(remotePartnerCount, (len(ring)+len(ownRing)-1)/len(ownRing))
 	}
+	hasOtherDomain := slices.ContainsFunc(ownRing, func(node *NodeRecord) bool {
+		return !own.SharesFailureDomain(node)
+	})
 	for offset := 0; offset < len(ring) && len(names) < count; offset++ {
 		node := ring[(firstIndex+offset)%len(ring)]
-		if region != own.Region || !own.SharesFailureDomain(node) {
+		if region != own.Region || !own.SharesFailureDomain(node) || !hasOtherDomain && node != own {
 			names = append(names, node.Name)
 		}
 	}

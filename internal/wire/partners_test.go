@@ -2,11 +2,12 @@ package wire
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 )
 
 func TestPartnersSpanOtherFailureDomainsEvenly(t *testing.T) {
-	for _, layout := range []struct{ hostCount, nodesPerHost int }{{1, 4}, {2, 2}, {2, 16}, {3, 4}, {8, 8}, {100, 1}} {
+	for _, layout := range []struct{ hostCount, nodesPerHost int }{{2, 2}, {2, 16}, {3, 4}, {8, 8}, {100, 1}} {
 		nodeCount := layout.hostCount * layout.nodesPerHost
 		var directory []*NodeRecord
 		domains := map[string]string{}
@@ -32,5 +33,16 @@ func TestPartnersSpanOtherFailureDomainsEvenly(t *testing.T) {
 				t.Errorf("%+v: node %s is the partner of %d nodes, expected %d", layout, name, ownerCounts[name], expected)
 			}
 		}
+	}
+}
+
+func TestPartnersShareTheOnlyFailureDomain(t *testing.T) {
+	var directory []*NodeRecord
+	for _, name := range []string{"east-1", "east-2", "east-3"} {
+		directory = append(directory, &NodeRecord{Name: name, Region: "east", FailureDomain: "host"})
+	}
+	expected := []string{"east-3", "east-1"}
+	if actual := ListPartners(directory, directory[1], "east"); !slices.Equal(actual, expected) {
+		t.Errorf("the partners of east-2 are %v, expected %v", actual, expected)
 	}
 }

@@ -1428,7 +1428,7 @@
   test: TestMirrorAvoidsItsOwnersDomainWithoutAnAlternative
   edits:
     - file: internal/coordinator/placement/mirrors.go
-      old: " || n.record.SharesFailureDomain(owner.record)"
+      old: " || !b.fleet.PermitsMirror(owner.record, n.record)"
       new: ""
 - name: mirror-stays-in-owner-domain
   rule: A mirror that shares its owner's failure domain moves

@@ -8,15 +8,21 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// HasSeveralDomains reports whether the groups of region can have mirrors.
+// HasSeveralDomains reports whether the nodes of region are in more than one failure domain.
 func (f *Fleet) HasSeveralDomains(region string) bool {
 	nodes := f.regionNodes[region]
 	return slices.ContainsFunc(nodes, func(n *node) bool { return !n.record.SharesFailureDomain(nodes[0].record) })
 }
 
-// canMirror reports whether n is in another failure domain than owner, and in contact with it.
-func (n *candidate) canMirror(owner *candidate) bool {
-	if n.Silence >= MirrorSilenceTimeout || n.record.SharesFailureDomain(owner.record) {
+// PermitsMirror reports whether the failure domains let mirror follow owner. In a region with one
+// domain they do, since a mirror there still covers the loss of a disk or a process.
+func (f *Fleet) PermitsMirror(owner, mirror *wire.NodeRecord) bool {
+	return !mirror.SharesFailureDomain(owner) || !f.HasSeveralDomains(owner.Region)
+}
+
+// canMirror reports whether n is permitted as a mirror of owner, and in contact with it.
+func (b *Batch) canMirror(n, owner *candidate) bool {
+	if n.Silence >= MirrorSilenceTimeout || !b.fleet.PermitsMirror(owner.record, n.record) {
 		return false
 	}
 	return slices.ContainsFunc(owner.Status.GetContacts(), func(contact *wire.PeerContact) bool {
@@ -32,14 +38,14 @@ func (b *Batch) canStoreMirrorCopy(n *candidate, record *wire.GroupRecord) bool 
 }
 
 // MustLeaveDomain reports whether the node called name is a mirror in its owner's failure domain that
-// can go now. It stays only while the region has other domains and none of their nodes is eligible.
+// can go now. It stays while no node of another domain is eligible.
 func (b *Batch) MustLeaveDomain(record *wire.GroupRecord, name string) bool {
 	mirror := record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember()
 	owner := b.candidates[record.Owner.Node].record
 	if mirror.GetNode() != name || record.FindSuccessor() != nil ||
-		!b.candidates[name].record.SharesFailureDomain(owner) {
+		b.fleet.PermitsMirror(owner, b.candidates[name].record) {
 		return false
 	}
 	request := Request{Record: record, Owner: owner.Name, Region: owner.Region, Role: wire.Role_ROLE_MIRROR}
-	return !b.fleet.HasSeveralDomains(owner.Region) || b.FindNode(request) != ""
+	return b.FindNode(request) != ""
 }
