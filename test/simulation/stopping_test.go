@@ -127,7 +127,7 @@ func (c *scenario) waitForAllMirrorCopies() {
 }
 
 func TestRollingRestartRestoresEveryOwner(t *testing.T) {
-	runScenario(t, 2, time.Minute, func(c *scenario) {
+	runScenario(t, 3, time.Minute, func(c *scenario) {
 		for index := range 5 {
 			c.requireSuccess(c.createVolume(fmt.Sprint("volume-", index)))
 		}
