@@ -1153,6 +1153,8 @@
       new: "_ = receipts"
 - name: fetch-without-receipts
   rule: Records that are fetched into a hole keep their receipts
+  package: ./internal/replication
+  test: TestRecordsFetchedIntoAHoleKeepTheirReceipts
   edits:
     - file: internal/replication/fetch.go
       old: "g.engine.store.MergeReceipts(g.id, &receipts)"
@@ -1402,6 +1404,7 @@
       new: "\t\tc.fenceOldOwners(task, slices.Clone(pending), sealTimeout)\n\t\tc.sendSeals(task, pending)\n"
 - name: fenced-owner-answers
   rule: An owner that is fenced in memory answers nothing
+  test: TestSlowOwnerHandoverWaitsForNeitherDiskNorLease
   edits:
     - file: internal/replication/promotion.go
       old: "store.Epoch(record.Epoch))"
