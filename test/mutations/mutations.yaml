@@ -991,7 +991,7 @@
 - name: witness-exposes-overload
   rule: The witness's link has no minimum budget for a load that stalls the standby's
   package: ./internal/replication/flow
-  test: TestBurstAfterAnOverloadExposesNothingOnEitherLink
+  test: TestSuspensionLeavesTheMeasuredBudget
   edits:
     - file: internal/replication/flow/budget.go
       old: " && !write.IsStandbySuspended"
