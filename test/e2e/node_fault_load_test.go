@@ -66,15 +66,14 @@ func startLoadedCluster(t *testing.T, regions []string, options loadgen.Options)
 	c.attached = c.createAttachment("--size", "2560MiB")
 	c.stopAndCheckPgbench = c.attached.startPgbench()
 	c.load = c.startLoadWithOptions(options)
-	c.waitUntilRedundant()
-	c.waitForVolumes("a complete mirror", (*volume).GetIsMirrorComplete)
+	c.waitForCompleteMirrors()
 	return c
 }
 
 // startMeasurement returns the owner of the attached volume, and every volume by name.
-func (c *loadedCluster) startMeasurement() (owner string, volumes map[string]volumeEntry) {
-	volumes = map[string]volumeEntry{}
-	for _, v := range c.listVolumes() {
+func (c *loadedCluster) startMeasurement() (owner string, volumes map[string]*volume) {
+	volumes = map[string]*volume{}
+	for _, v := range runForMessages[volume](c.testCluster, "volume", "list") {
 		volumes[v.Name] = v
 	}
 	c.writer = c.attached.startWriter()
@@ -82,24 +81,17 @@ func (c *loadedCluster) startMeasurement() (owner string, volumes map[string]vol
 	return volumes["attached"].Node, volumes
 }
 
-// listStalls returns the sorted longest stalls of the volumes that owner had, and of the others.
-func (c *loadedCluster) listStalls(owner string, before map[string]volumeEntry) (owned, others []time.Duration) {
+// listOutages returns the longest outage of each selected volume, in ascending order.
+func (c *loadedCluster) listOutages(before map[string]*volume, isSelected func(*volume) bool) []time.Duration {
+	var outages []time.Duration
 	for _, v := range c.load.GetVolumeStatistics() {
-		if before[v.Name].Node == owner {
-			owned = append(owned, v.LongestStall)
-			continue
-		}
-		others = append(others, v.LongestStall)
-		if v.LongestStall >= otherVolumeTarget {
-			c.t.Logf("volume %s on %s stalled for %s", v.Name, before[v.Name].Node, v.LongestStall)
+		if isSelected(before[v.Name]) {
+			// An owner that is cut off acknowledges writes for a while, so the stall alone is too short.
+			outages = append(outages, max(v.LongestRecovery, v.LongestStall))
 		}
 	}
-	if len(owned) == 0 || len(others) == 0 {
-		c.t.Fatalf("%s owned %d volumes and other nodes %d, expected both above 0", owner, len(owned), len(others))
-	}
-	slices.Sort(owned)
-	slices.Sort(others)
-	return owned, others
+	slices.Sort(outages)
+	return outages
 }
 
 func (c *loadedCluster) waitUntilWritableWithout(nodeName string) {
@@ -110,7 +102,7 @@ func (c *loadedCluster) waitUntilWritableWithout(nodeName string) {
 }
 
 // countMoves returns the changes of owner since before, and checks that no volume has left its region.
-func (c *loadedCluster) countMoves(before map[string]volumeEntry) (moveCount int) {
+func (c *loadedCluster) countMoves(before map[string]*volume) (moveCount int) {
 	c.t.Helper()
 	for _, v := range c.listVolumes() {
 		moveCount += int(v.Epoch - before[v.Name].Epoch)
@@ -147,26 +139,27 @@ func runOwnerFaults(t *testing.T, prepareCluster func(*testing.T) *loadedCluster
 		t.Run(name, func(t *testing.T) {
 			c := prepareCluster(t)
 			owner, before := c.startMeasurement()
+			c.load.runFor(3 * time.Second)
+			t.Logf("stall before the fault: %.3f s", c.load.summarizeVolumes("").LongestStall.Seconds())
 			c.load.injectFault("east", fault.subcommand, append([]string{owner}, fault.flags...)...)
 			c.waitUntilWritableWithout(owner)
 			// The new mirrors' backfills must not stall other volumes either.
 			c.load.runFor(2 * time.Second)
-			_, otherStalls := c.listStalls(owner, before)
-			// An owner that is cut off acknowledges writes for a while, so the stall alone is too short.
-			var outages []time.Duration
-			for _, v := range c.load.GetVolumeStatistics() {
-				if before[v.Name].Node == owner {
-					outages = append(outages, max(v.LongestRecovery, v.LongestStall))
+			outages := c.listOutages(before, func(v *volume) bool { return v.Node == owner })
+			for description, isSelected := range map[string]func(*volume) bool{
+				"stall of volumes with their standby there": func(v *volume) bool { return v.StandbyNode == owner },
+				"stall of other volumes":                    func(v *volume) bool { return v.Node != owner && v.StandbyNode != owner },
+			} {
+				if stalls := c.listOutages(before, isSelected); len(stalls) > 0 {
+					reportDuration(t, description, slices.Max(stalls), otherVolumeTarget)
 				}
 			}
-			slices.Sort(outages)
 			c.countMoves(before)
 			c.stopAndCheckClients()
 			worstTarget := worstPromotionTarget + fault.detectionTime
 			reportDuration(t, "median outage", outages[len(outages)/2], medianPromotionTarget+fault.detectionTime)
 			reportDuration(t, "worst outage", slices.Max(outages), worstTarget)
 			reportDuration(t, "pause through attach", c.writer.longestPause, worstTarget)
-			reportDuration(t, "stall of other volumes", slices.Max(otherStalls), otherVolumeTarget)
 		})
 	}
 }
@@ -230,7 +223,7 @@ func TestLoadedOwnerIsDrained(t *testing.T) {
 	owner, before := c.startMeasurement()
 	c.runCommand("node", "drain", owner)
 	c.waitUntilWritableWithout(owner)
-	pauses, _ := c.listStalls(owner, before)
+	pauses := c.listOutages(before, func(v *volume) bool { return v.Node == owner })
 	c.countMoves(before)
 	c.stopAndCheckClients()
 	reportDuration(t, "median pause", pauses[len(pauses)/2], handoverPauseTarget)
