@@ -101,7 +101,7 @@ func (i *instance) collectStoreMetrics(s metricSink) {
 	s.addGauge("store_live_bytes", "Retained blocks and their index.", float64(usage.LiveBytes))
 	s.addGauge("store_disk_bytes", "The size of the store's files.", float64(usage.DiskBytes))
 	s.addGauge("store_index_bytes", "Index pages and metadata on disk.", float64(usage.IndexBytes))
-	s.addGauge("store_index_cache_bytes", "Index pages in memory.", float64(usage.IndexCacheBytes))
+	s.addGauge("store_index_cache_bytes", "Index pages in memory.", float64(usage.IndexMemoryBytes))
 }
 
 func (i *instance) collectNetworkMetrics(s metricSink) {

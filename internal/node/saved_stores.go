@@ -77,8 +77,8 @@ func (d *dataDirectory) measureAvailableBytes() (uint64, error) {
 func (p *process) openStore() (*store.Store, error) {
 	options := store.Options{
 		Filesystem: vfs.NewThrottled(p.slowdown), Directory: p.directory.getStorePath(),
-		CapacityBytes: uint64(p.settings.Capacity),
-		MaxCacheBytes: scaleToMemoryLimit(store.DefaultMaxCacheBytes),
+		CapacityBytes:     uint64(p.settings.Capacity),
+		MaxTailCacheBytes: scaleToMemoryLimit(store.DefaultMaxTailCacheBytes),
 	}
 	savedNames, err := p.directory.listSavedStores()
 	if err != nil {

@@ -98,7 +98,7 @@ func (p *pageCache) evictNodes(limitBytes int64) {
 
 // isCacheOverfull means that eviction is behind, so readers must not add nodes.
 func (s *Store) isCacheOverfull() bool {
-	return s.cache.sizeBytes.Load() > int64(s.options.IndexCacheBytes+s.options.IndexCacheBytes/4)
+	return s.cache.sizeBytes.Load() > int64(s.options.IndexMemoryBytes+s.options.IndexMemoryBytes/4)
 }
 
 // loadNode returns the node's content, which stays attached to the node if isForWriting.
@@ -140,13 +140,13 @@ func (s *Store) loadNodes(nodes []*node) error {
 // nodes if the cache is full. The caller must not hold a path.
 func (s *Store) limitIndexMemory() error {
 	// Pages that are written now free their predecessors only at the next checkpoint.
-	if s.applied.dirtyBytes > s.options.IndexCacheBytes/2 && s.pool.freeCount.Load() > s.countReservedSegments() {
+	if s.applied.dirtyBytes > s.options.IndexMemoryBytes/2 && s.pool.freeCount.Load() > s.countReservedSegments() {
 		if err := s.writeDirtyNodes(); err != nil {
 			return err
 		}
 	}
-	if s.cache.sizeBytes.Load() > int64(s.options.IndexCacheBytes) {
-		s.cache.evictNodes(int64(s.options.IndexCacheBytes))
+	if s.cache.sizeBytes.Load() > int64(s.options.IndexMemoryBytes) {
+		s.cache.evictNodes(int64(s.options.IndexMemoryBytes))
 	}
 	return nil
 }

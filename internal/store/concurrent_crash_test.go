@@ -35,7 +35,7 @@ func TestCrashDuringConcurrentCollection(t *testing.T) {
 	runSeeds(t, max(*seedCount/4, 1), func(t *testing.T, seed uint64) {
 		filesystem, random := vfs.NewMemory(), rand.New(rand.NewPCG(seed, 1))
 		options := makeTestOptions(filesystem)
-		options.CapacityBytes, options.SegmentBytes, options.IndexCacheBytes = 24<<20, minSummarizedSegmentBytes>>(seed%2*2), 64<<10
+		options.CapacityBytes, options.SegmentBytes, options.IndexMemoryBytes = 24<<20, minSummarizedSegmentBytes>>(seed%2*2), 64<<10
 		s := openStore(t, options)
 		blockCount := s.limits.usableBytes / 100 * 90 / BlockSizeBytes
 		writtenBlocks := make([]uint64, 3*blockCount)

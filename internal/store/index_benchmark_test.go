@@ -13,7 +13,7 @@ import (
 var (
 	indexBlockCount  = flag.Uint64("index-blocks", 3<<20, "blocks in BenchmarkIndex, a multiple of 256 times -index-volumes")
 	indexVolumeCount = flag.Uint64("index-volumes", 96, "volumes in BenchmarkIndex")
-	indexCacheBytes  = flag.Uint64("index-cache-bytes", 0, "IndexCacheBytes in BenchmarkIndex")
+	indexCacheBytes  = flag.Uint64("index-cache-bytes", 0, "IndexMemoryBytes in BenchmarkIndex")
 	indexInsertCount = flag.Uint64("index-inserts", 1<<20, "overwrites of each distribution in BenchmarkIndex")
 )
 
@@ -68,7 +68,7 @@ func (w *indexWorkload) insertRecord(b *testing.B, group GroupID, block, blockCo
 // BenchmarkIndex loads -index-blocks sequentially. It then overwrites and looks up single
 // blocks, whose rank is a uniform variate or its fourth power. journal/index.md has the results.
 func BenchmarkIndex(b *testing.B) {
-	s := openStore(b, Options{Filesystem: vfs.NewOS(), Directory: b.TempDir(), CapacityBytes: 8 << 40, IndexCacheBytes: *indexCacheBytes})
+	s := openStore(b, Options{Filesystem: vfs.NewOS(), Directory: b.TempDir(), CapacityBytes: 8 << 40, IndexMemoryBytes: *indexCacheBytes})
 	w, volumeBlockCount := &indexWorkload{store: s}, *indexBlockCount / *indexVolumeCount
 	start := time.Now()
 	for group := range GroupID(*indexVolumeCount) {

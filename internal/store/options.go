@@ -21,8 +21,10 @@ const (
 	// defaultNodeEntryCount is the size at which an index node splits.
 	defaultNodeEntryCount = 64
 	defaultGarbagePercent = 200
-	// DefaultMaxCacheBytes is the default of Options.MaxCacheBytes.
-	DefaultMaxCacheBytes = 320 << 20
+	// maxDerivedIndexMemoryBytes bounds the default of Options.IndexMemoryBytes.
+	maxDerivedIndexMemoryBytes = 256 << 20
+	// DefaultMaxTailCacheBytes is the default of Options.MaxTailCacheBytes.
+	DefaultMaxTailCacheBytes = 64 << 20
 )
 
 // Options configures OpenStore. A size of 0 is derived from CapacityBytes.
@@ -37,10 +39,10 @@ type Options struct {
 	// SegmentBytes is the size of each file: a multiple of 4 KiB from 64 KiB to 1 GiB.
 	// An existing store keeps the value that it was created with.
 	SegmentBytes uint64
-	// MaxCacheBytes bounds the derived sizes of the two caches together. The index gets four fifths.
-	MaxCacheBytes uint64
-	// IndexCacheBytes limits the index pages in memory.
-	IndexCacheBytes uint64
+	// IndexMemoryBytes bounds the sum of all structures that cache or buffer the index.
+	IndexMemoryBytes uint64
+	// MaxTailCacheBytes bounds the derived value of TailCacheBytes.
+	MaxTailCacheBytes uint64
 	// TailCacheBytes limits the data of committed tail records that stays in memory.
 	TailCacheBytes uint64
 	// CheckpointIntervalBytes is the amount of log between checkpoints. It bounds the restart time.
@@ -59,9 +61,9 @@ func (o Options) applyDefaults() Options {
 	segmentBytes := max(min(o.CapacityBytes/256, 16<<20), o.CapacityBytes/32768, minSegmentBytes)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, min(uint64(1)<<(bits.Len64(segmentBytes)-1), maxSegmentBytes))
 	o.CapacityBytes = min(o.CapacityBytes, cmp.Or(o.AvailableBytes, o.CapacityBytes))
-	o.MaxCacheBytes = cmp.Or(o.MaxCacheBytes, DefaultMaxCacheBytes)
-	o.IndexCacheBytes = cmp.Or(o.IndexCacheBytes, min(o.CapacityBytes/32, o.MaxCacheBytes/5*4))
-	o.TailCacheBytes = cmp.Or(o.TailCacheBytes, min(o.CapacityBytes/64, o.MaxCacheBytes/5))
+	o.MaxTailCacheBytes = cmp.Or(o.MaxTailCacheBytes, DefaultMaxTailCacheBytes)
+	o.IndexMemoryBytes = cmp.Or(o.IndexMemoryBytes, min(o.CapacityBytes/32, maxDerivedIndexMemoryBytes))
+	o.TailCacheBytes = cmp.Or(o.TailCacheBytes, min(o.CapacityBytes/64, o.MaxTailCacheBytes))
 	o.CheckpointIntervalBytes = cmp.Or(o.CheckpointIntervalBytes, min(o.CapacityBytes/16, 512<<20))
 	o.nodeEntryCount = cmp.Or(o.nodeEntryCount, defaultNodeEntryCount)
 	o.garbagePercent = cmp.Or(o.garbagePercent, defaultGarbagePercent)

@@ -127,18 +127,18 @@ func (s *Store) CanFit(dataBytes uint64) bool {
 // GetUsage returns the gauges and counters. LiveBytes omits the mutations that are not yet applied.
 func (s *Store) GetUsage() Usage {
 	return Usage{
-		CapacityBytes:   s.options.CapacityBytes,
-		UsableBytes:     s.limits.usableBytes,
-		LiveBytes:       s.space.liveBytes.Load(),
-		UnappliedBytes:  uint64(max(s.space.unappliedBytes.Load(), 0)),
-		DiskBytes:       uint64(s.pool.fileCount.Load())*s.options.SegmentBytes + superblockFileBytes,
-		IndexBytes:      s.space.indexBytes.Load(),
-		IndexCacheBytes: uint64(max(s.cache.sizeBytes.Load(), 0)),
-		WrittenBytes:    s.counters.writtenBytes.Load() + s.pool.zeroedBytes.Load(),
-		RelocatedBytes:  s.counters.relocatedBytes.Load(),
-		CheckpointBytes: s.counters.checkpointBytes.Load(),
-		CommitCount:     s.counters.commitCount.Load(),
-		CheckpointCount: s.counters.checkpointCount.Load(),
+		CapacityBytes:    s.options.CapacityBytes,
+		UsableBytes:      s.limits.usableBytes,
+		LiveBytes:        s.space.liveBytes.Load(),
+		UnappliedBytes:   uint64(max(s.space.unappliedBytes.Load(), 0)),
+		DiskBytes:        uint64(s.pool.fileCount.Load())*s.options.SegmentBytes + superblockFileBytes,
+		IndexBytes:       s.space.indexBytes.Load(),
+		IndexMemoryBytes: uint64(max(s.cache.sizeBytes.Load(), 0)),
+		WrittenBytes:     s.counters.writtenBytes.Load() + s.pool.zeroedBytes.Load(),
+		RelocatedBytes:   s.counters.relocatedBytes.Load(),
+		CheckpointBytes:  s.counters.checkpointBytes.Load(),
+		CommitCount:      s.counters.commitCount.Load(),
+		CheckpointCount:  s.counters.checkpointCount.Load(),
 	}
 }
 

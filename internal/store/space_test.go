@@ -40,13 +40,13 @@ func TestWritingTenTimesCapacityStaysFlat(t *testing.T) {
 			t.Parallel()
 			filesystem := vfs.NewMemory()
 			options := makeTestOptions(filesystem)
-			options.IndexCacheBytes = 256 << 10
+			options.IndexMemoryBytes = 256 << 10
 			s := openStore(t, options)
 			blockCount := options.CapacityBytes * livePercent / 100 / BlockSizeBytes
 			fillStore(t, s, blockCount)
 			overwriteRandomly(t, s, blockCount, 10*options.CapacityBytes/BlockSizeBytes/workloadDivisor, func(usage Usage) {
 				maxDiskBytes := min(options.CapacityBytes, 2*usage.LiveBytes+5*s.options.CheckpointIntervalBytes)
-				if filesystem.GetAllocatedBytes() != usage.DiskBytes || usage.DiskBytes > maxDiskBytes || usage.IndexCacheBytes > 4*options.IndexCacheBytes {
+				if filesystem.GetAllocatedBytes() != usage.DiskBytes || usage.DiskBytes > maxDiskBytes || usage.IndexMemoryBytes > 4*options.IndexMemoryBytes {
 					t.Fatalf("allocatedBytes=%d usage=%+v, expected at most %d bytes on disk", filesystem.GetAllocatedBytes(), usage, maxDiskBytes)
 				}
 			})

@@ -176,7 +176,7 @@ func TestDigestStepsDoNotDependOnHorizon(t *testing.T) {
 func TestConcurrentUse(t *testing.T) {
 	const blockCount, writeCount = 1500, 12000 / min(workloadDivisor, 4)
 	options := makeTestOptions(vfs.NewMemory())
-	options.CapacityBytes, options.IndexCacheBytes, options.nodeEntryCount = 16<<20, 32<<10, 8
+	options.CapacityBytes, options.IndexMemoryBytes, options.nodeEntryCount = 16<<20, 32<<10, 8
 	s := openStore(t, options)
 	var end atomic.Uint64
 	var lastSequences [blockCount]atomic.Uint64

@@ -43,8 +43,9 @@ type Usage struct {
 	LiveBytes, DiskBytes uint64
 	// UnappliedBytes is the size of the mutations that LiveBytes does not reflect yet.
 	UnappliedBytes uint64
-	// IndexBytes is the live index pages and metadata on disk; IndexCacheBytes is the pages in memory.
-	IndexBytes, IndexCacheBytes uint64
+	// IndexBytes is the live index pages and metadata on disk. IndexMemoryBytes is the sum of all
+	// structures that cache or buffer the index.
+	IndexBytes, IndexMemoryBytes uint64
 	// WrittenBytes counts all disk writes. It includes RelocatedBytes, the blocks that garbage
 	// collection copied, and CheckpointBytes, the index pages and metadata.
 	WrittenBytes, RelocatedBytes, CheckpointBytes uint64
