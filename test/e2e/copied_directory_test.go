@@ -30,6 +30,7 @@ func (c *testCluster) removeRunMarker(name string) {
 
 // The owner has no mirror, and acknowledges a write that no other process hears of. Then its files are replaced by a copy.
 func TestCopiedOwnerDirectoryLosesNoWriteSilently(t *testing.T) {
+	markParallel(t)
 	requirePrograms(t, "qemu-io")
 	for name, test := range map[string]struct {
 		isCopiedBeforeWrite, isStoppedCleanly bool

@@ -7,6 +7,7 @@ import (
 )
 
 func TestRebootCopiesOnlyChangedBlocks(t *testing.T) {
+	markParallel(t)
 	const (
 		changedBytes, dataBytes = 2 * mebibyte, 40 * mebibyte
 		maxCopyFactor           = 1.2

@@ -92,6 +92,7 @@ func TestStoredDataOfEveryFormatOpensWhole(t *testing.T) {
 		writeFixture(t, *fixturePath)
 		return
 	}
+	markParallel(t)
 	for _, name := range []string{"formats-1", "formats-2"} {
 		// The fixtures have the same ports. The outer subtest waits for its parallel inner one.
 		t.Run(name, func(t *testing.T) {

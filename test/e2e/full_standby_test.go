@@ -8,6 +8,7 @@ import (
 
 // A west node stores 95 MiB. The volume grows to 150 MiB, and then shrinks to 50 MiB.
 func TestFreedSpaceReachesAFullStandby(t *testing.T) {
+	markParallel(t)
 	requirePrograms(t, "qemu-io")
 	for _, test := range []struct {
 		name, nodesPerRegion string

@@ -28,7 +28,7 @@ const (
 	// defaultTimeout bounds each command and each wait. It detects a hang, and measures no speed.
 	defaultTimeout  = 2 * time.Minute
 	pollInterval    = 100 * time.Millisecond
-	coresPerCluster = 4
+	coresPerCluster = 2
 	// logDirectoryVariable selects where the logs of failed tests are kept. The default is the temporary directory.
 	logDirectoryVariable = "EPOCHVOL_TEST_LOG_DIRECTORY"
 	logTailLineCount     = 15
@@ -130,11 +130,17 @@ type testCluster struct {
 	config     *config.Cluster
 }
 
-// acquireClusterSlot makes the test parallel, and waits for free cores. With -targets, tests run one at a time.
-func acquireClusterSlot(t *testing.T) {
+// markParallel makes the test parallel. With -targets, tests run one at a time.
+// A test whose subtests start clusters must call it, or it delays every other test until they end.
+func markParallel(t *testing.T) {
 	if !*checksTargets {
 		t.Parallel()
 	}
+}
+
+// acquireClusterSlot makes the test parallel, and waits for free cores.
+func acquireClusterSlot(t *testing.T) {
+	markParallel(t)
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
 }

@@ -109,12 +109,16 @@ func (c *testCluster) startEastLoad() *testLoad {
 // startFleetLoad starts the same load in each region. The parameters are totals.
 func (c *testCluster) startFleetLoad(volumeCount int, blocksPerSecond float64) *testLoad {
 	c.t.Helper()
+	return c.startLoad(c.buildFleetSets(volumeCount, blocksPerSecond)...)
+}
+
+func (c *testCluster) buildFleetSets(volumeCount int, blocksPerSecond float64) []loadgen.VolumeSet {
 	var sets []loadgen.VolumeSet
 	for index, region := range c.config.Regions {
 		regionCount := len(c.config.Regions)
 		sets = append(sets, buildVolumeSets(region, "", (volumeCount+index)/regionCount, blocksPerSecond/float64(regionCount))...)
 	}
-	return c.startLoad(sets...)
+	return sets
 }
 
 // runFor lets the load run for duration, and fails the test if any request has failed.

@@ -21,6 +21,7 @@ var (
 
 // Each page is one bash script, on its own cluster. testdata/manual/PAGE.sh creates what the page presupposes.
 func TestManualCommandsRunUnderTLS(t *testing.T) {
+	markParallel(t)
 	requirePrograms(t, "bash", "timeout", "qemu-io", "qemu-img", "nbdcopy", "nbdinfo", "curl", "openssl")
 	for _, page := range loadManualPages(t) {
 		if len(page.runnable) == 0 {

@@ -6,6 +6,7 @@ import (
 )
 
 func TestMirrorReplacesDestroyedOwnerInItsRegion(t *testing.T) {
+	markParallel(t)
 	for name, returnsEmpty := range map[string]bool{"gone": false, "replaced": true} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)

@@ -126,6 +126,7 @@ func (c *loadedCluster) stopAndCheckClients() {
 }
 
 func runOwnerFaults(t *testing.T, prepareCluster func(*testing.T) *loadedCluster) {
+	markParallel(t)
 	for name, fault := range map[string]struct {
 		subcommand    string
 		flags         []string
@@ -187,6 +188,7 @@ func TestLoadedOwnerFailsAfterRegion(t *testing.T) {
 }
 
 func TestLoadedOwnerBecomesSlow(t *testing.T) {
+	markParallel(t)
 	const sampleDuration = 6 * time.Second
 	for name, flag := range map[string]string{
 		"disk": "--disk-factor=10", "network": "--delay=50ms", "cpu": "--cpu=10",

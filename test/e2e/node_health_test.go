@@ -44,6 +44,7 @@ func (c *testCluster) waitUntilEastOwner(nodeName string) {
 }
 
 func TestSlowNodeIsNamedAndLosesItsVolumes(t *testing.T) {
+	markParallel(t)
 	for cause, flag := range map[string]string{
 		"disk_slow": "--disk-iops=20", "network_slow": "--delay=50ms", "cpu_starved": "--cpu=10",
 	} {

@@ -37,6 +37,7 @@ func (c *testCluster) waitForRegistration(name string) {
 }
 
 func TestOwnerNodeDestroyedWithItsDiskLosesNothing(t *testing.T) {
+	markParallel(t)
 	for name, returnsEmpty := range map[string]bool{"gone": false, "replaced": true} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, "--rebuild-delay", "30s")
@@ -73,6 +74,7 @@ func TestOwnerNodeDestroyedWithItsDiskLosesNothing(t *testing.T) {
 }
 
 func TestNodeWithAnEmptyOrOldDiskCatchesUpBeforeItCounts(t *testing.T) {
+	markParallel(t)
 	// The node of east is an owner and a mirror, that of west a standby, and that of north a witness.
 	for name, nodeName := range map[string]string{"owner": "east-1", "standby": "west-1", "witness": "north-1"} {
 		t.Run(name, func(t *testing.T) {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/loadgen"
 )
 
 const (
@@ -12,9 +14,13 @@ const (
 	replacedController = "west-controller"
 )
 
+func (c *testCluster) buildModerateFleetSets() []loadgen.VolumeSet {
+	return c.buildFleetSets(selectSize(12, 24, 120), selectSize(300.0, 600, 6000))
+}
+
 func (c *testCluster) startModerateFleetLoad() *testLoad {
 	c.t.Helper()
-	return c.startFleetLoad(selectSize(12, 24, 120), selectSize(300.0, 600, 6000))
+	return c.startLoad(c.buildModerateFleetSets()...)
 }
 
 // expectUndisturbed waits out any failover that the faults so far could start, and checks that there was none.
@@ -51,20 +57,67 @@ func TestQuorumOutageNeitherStopsIONorCausesAFailover(t *testing.T) {
 	writer.stopAndCheckLossless(attached.uri)
 }
 
+// stallProcesses pauses targets for stallDuration, and waits until the cluster has recovered.
+func (l *testLoad) stallProcesses(targets ...string) {
+	l.t.Helper()
+	l.cluster.runLocal("pause", targets...)
+	l.runFor(stallDuration)
+	l.cluster.runLocal("resume", targets...)
+	l.waitUntilWritable()
+	l.cluster.waitUntilNodesAreUp()
+}
+
 func TestStallsCauseNoFailover(t *testing.T) {
+	markParallel(t)
+	for _, localCopies := range []uint32{1, 2} {
+		t.Run(fmt.Sprint("localCopies=", localCopies), func(t *testing.T) {
+			c := startCluster(t)
+			sets := c.buildModerateFleetSets()
+			for index := range sets {
+				sets[index].LocalCopies = localCopies
+			}
+			load := c.startLoad(sets...)
+			if localCopies == 1 {
+				load.stallProcesses("east-1") // With two copies, the mirrors are promoted.
+			}
+			load.stallProcesses(c.getStatus().GetActiveController())
+			load.stallProcesses("west")
+			load.stallProcesses("east", "north")
+			load.stallProcesses(c.config.Regions...)
+			c.runLocal("partition", "north")
+			load.runFor(stallDuration)
+			c.runLocal("heal")
+			load.expectUndisturbed()
+		})
+	}
+}
+
+func TestStalledNodeDisturbsOnlyItsOwnVolumes(t *testing.T) {
+	const nodeName = "east-1"
 	c := startCluster(t)
 	load := c.startModerateFleetLoad()
-	for _, targets := range [][]string{{"east-1"}, {c.getStatus().GetActiveController()}, {"west"}, {"east", "north"}, c.config.Regions} {
-		c.runLocal("pause", targets...)
-		load.runFor(stallDuration)
-		c.runLocal("resume", targets...)
-		load.waitUntilWritable()
-		c.waitUntilNodesAreUp()
+	c.waitForVolumes("a complete mirror", (*volume).GetIsMirrorComplete)
+	isOwned := map[string]bool{}
+	for _, v := range c.listVolumes() {
+		isOwned[v.Name] = v.Node == nodeName
 	}
-	c.runLocal("partition", "north")
-	load.runFor(stallDuration)
-	c.runLocal("heal")
-	load.expectUndisturbed()
+	load.stallProcesses(nodeName)
+	load.runPastRegionTimeout()
+	c.expectRegionState("active", c.config.Regions...)
+	c.expectVolumes("its home region, and epoch 1 unless its owner stalled", func(v *volume) bool {
+		return v.GetRegion() == v.GetHomeRegion() && (isOwned[v.GetName()] || v.GetEpoch() == 1)
+	})
+	for _, report := range c.listFailovers() {
+		if report.GetIsLossPossible() || report.GetNewRegion() != "east" {
+			t.Errorf("the report is {%v}, expected a lossless one with the new region east", report)
+		}
+	}
+	for _, v := range load.GetVolumeStatistics() {
+		if !isOwned[v.Name] && v.RefusalCount != 0 {
+			t.Errorf("volume %s has refusalCount=%d, expected 0", v.Name, v.RefusalCount)
+		}
+	}
+	load.stopAndCheckLossless()
 }
 
 func TestPacketLossAndClockStepsCauseNoFailover(t *testing.T) {

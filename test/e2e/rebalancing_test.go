@@ -23,15 +23,24 @@ func (c *testCluster) resizeNode(name string, capacityBytes config.ByteSize) {
 
 // Every volume starts with a copy on the small node, whose store cannot hold them all. No write may fail.
 func TestReplicasLeaveAFillingNode(t *testing.T) {
+	markParallel(t)
 	const volumeCount, totalChunkCount = 32, 128
 	requirePrograms(t, "qemu-io")
-	for role, regions := range map[string][2]string{"standby": {"east", "west"}, "owner": {"west", "east"}} {
-		t.Run(role, func(t *testing.T) {
+	for name, test := range map[string]struct {
+		region, standbyRegion, localCopies string
+		minCopyCount, maxCopyCount         uint64
+	}{
+		"standby": {"east", "west", "2", 3, 3},
+		"owner":   {"west", "east", "1", 2, 2},
+		// The small node has room for only some of the mirrors' copies.
+		"owner and mirror": {"west", "east", "2", 2, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, "--capacity", "512MiB")
 			c.resizeNode("west-1", 128<<20)
 			c.runCommand("node", "drain", "west-2")
-			c.runCommand("volume", "create", "db", "--count", strconv.Itoa(volumeCount), "--size", "1GiB", "--region", regions[0], "--standby", regions[1],
-				"--local-copies", "1") // The live bytes below are those of two copies.
+			c.runCommand("volume", "create", "db", "--count", strconv.Itoa(volumeCount), "--size", "1GiB", "--region", test.region, "--standby", test.standbyRegion,
+				"--local-copies", test.localCopies)
 			c.runCommand("node", "drain", "west-2", "--cancel")
 			for index := range volumeCount {
 				name := fmt.Sprint("db-", index+1)
@@ -41,9 +50,9 @@ func TestReplicasLeaveAFillingNode(t *testing.T) {
 			}
 			waitUntil(t, "west-1 has room", func() error { return c.checkFill("west-1", 0.85) })
 			c.waitForVolumes("its regions and a complete standby", func(v *volume) bool {
-				return v.GetRegion() == regions[0] && v.GetStandbyRegion() == regions[1] && v.GetTargetRegion() == "" && hasCompleteStandby(v)
+				return v.GetRegion() == test.region && v.GetStandbyRegion() == test.standbyRegion && v.GetTargetRegion() == "" && hasCompleteStandby(v)
 			})
-			c.waitForLiveBytes(2*totalChunkCount*chunkBytes, 2*(totalChunkCount+8)*chunkBytes)
+			c.waitForLiveBytes(test.minCopyCount*totalChunkCount*chunkBytes, test.maxCopyCount*(totalChunkCount+8)*chunkBytes)
 			for index := range volumeCount {
 				c.expectChunks(fmt.Sprint("db-", index+1), totalChunkCount/volumeCount)
 			}

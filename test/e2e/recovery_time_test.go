@@ -37,6 +37,7 @@ func visitChunks(t *testing.T, chunkCount int, visit func(ctx context.Context, i
 // The link from the owner to the standby is cut, and the data needs over two minutes on the limited
 // link from the witness. The limit begins before the writes, or just before the owner's region dies.
 func TestRecoveryTimeIsBoundedAfterWritesThatOnlyTheWitnessReceives(t *testing.T) {
+	markParallel(t)
 	t.Run("link slows down", func(t *testing.T) {
 		checkBoundedRecovery(t, selectSize(64, 256, 3072), selectSize("500KB", "2MB", "25MB"), false)
 	})

@@ -9,6 +9,7 @@ import (
 // Only the mirror hears of the last write. Then every process is killed, and the owner returns
 // with its disk of 0.5 s earlier.
 func TestOwnerRestoredAfterRegionCrashLosesNoWriteSilently(t *testing.T) {
+	markParallel(t)
 	for localCopies, expectedByte := range map[string]byte{"1": 1, "2": 2} {
 		t.Run(localCopies+" local copies", func(t *testing.T) {
 			c := startCluster(t, "--nodes-per-region", "2", "--capacity", "64MiB", "--region-timeout", "1m")

@@ -61,6 +61,7 @@ func TestWritesContinueWhenTheLinkToTheStandbyIsCut(t *testing.T) {
 
 // Only the witness has the last 30 s of the log, and only the standby has what came before.
 func TestPromisesHoldWhenTheHomeRegionDiesAfterAStandbyOutage(t *testing.T) {
+	markParallel(t)
 	for name, partitionedRegions := range map[string][]string{"link": {"east", "west"}, "region": {"west"}} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)

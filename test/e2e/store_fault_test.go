@@ -214,9 +214,9 @@ func (c *testCluster) flipBits(nodeName string, selectOffsets func(content []byt
 }
 
 // createFilledVolume writes chunkCount chunks to the new volume db, and waits until every replica has them.
-func (c *testCluster) createFilledVolume(chunkCount int) *volume {
+func (c *testCluster) createFilledVolume(chunkCount int, volumeFlags ...string) *volume {
 	c.t.Helper()
-	c.createVolume("db", "1GiB", "east", "--standby", "west")
+	c.createVolume("db", "1GiB", "east", append([]string{"--standby", "west"}, volumeFlags...)...)
 	_, err := c.writeChunks("db", chunkCount)
 	requireSuccess(c.t, err)
 	c.waitUntilRedundant()
@@ -252,28 +252,40 @@ func TestFlippedDataBitsAreRepairedFromTheOtherReplica(t *testing.T) {
 }
 
 func TestOwnerWithCorruptMetadataIsRebuiltWithoutLoss(t *testing.T) {
+	markParallel(t)
+	t.Run("standby", func(t *testing.T) { checkCorruptOwner(t, "1", (*volume).GetStandbyNode) })
+	t.Run("mirror", func(t *testing.T) { checkCorruptOwner(t, "2", (*volume).GetMirrorNode) })
+}
+
+func checkCorruptOwner(t *testing.T, localCopies string, getSuccessor func(*volume) string) {
 	const chunkCount = 8
 	c := startCluster(t, "--capacity", "256MiB")
-	v := c.createFilledVolume(chunkCount)
-	c.waitForVolumes("a complete mirror", (*volume).GetIsMirrorComplete)
-	mirrorNode := c.getVolume("db").GetMirrorNode()
-	c.runLocal("kill", v.GetNode()) // After SIGTERM, the node would no longer be the owner.
+	c.createFilledVolume(chunkCount, "--local-copies", localCopies)
+	before := c.waitForVolume("db", "all of its local copies", func(v *volume) bool {
+		return localCopies == "1" || v.GetIsMirrorComplete()
+	})
+	c.runLocal("kill", before.GetNode()) // After SIGTERM, the node would no longer be the owner.
 	// Every block, and so every header, index page and superblock.
-	c.flipBits(v.GetNode(), func(content []byte) (offsets []int) {
+	c.flipBits(before.GetNode(), func(content []byte) (offsets []int) {
 		for offset := 20; offset < len(content); offset += 4096 {
 			offsets = append(offsets, offset)
 		}
 		return offsets
 	})
-	c.runLocal("start", v.GetNode())
-	c.waitForVolume("db", "its mirror as the owner", func(v *volume) bool {
-		return v.GetNode() == mirrorNode && hasCompleteStandby(v)
+	c.runLocal("start", before.GetNode())
+	c.waitForVolume("db", "the owner "+getSuccessor(before), func(v *volume) bool {
+		return v.GetNode() == getSuccessor(before) && v.GetIsServing()
 	})
 	c.expectChunks("db", chunkCount)
 	c.waitUntilNodesAreUp()
 	c.verifyVolumes()
-	c.runCommand("region", "evacuate", "east")
 	c.runCommand("region", "failback", "east")
+	c.expectChunks("db", chunkCount)
+	// The drain leaves only the rebuilt node in east, so its copy answers the last reads.
+	c.runCommand("node", "drain", before.GetMirrorNode())
+	c.waitForVolume("db", "the rebuilt node as its owner", func(v *volume) bool {
+		return v.GetNode() == before.GetNode() && v.GetIsServing()
+	})
 	c.expectChunks("db", chunkCount)
 	c.expectVolumes("generation 1", func(v *volume) bool { return v.GetGeneration() == 1 })
 }
