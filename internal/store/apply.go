@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/epochvol/epochvol/internal/store/log"
+	"github.com/epochvol/epochvol/internal/store/segment"
 )
 
 const (
@@ -22,11 +25,11 @@ const (
 type appliedState struct {
 	replicas map[GroupID]*replica
 	// logEnd is the cursor after the last applied commit.
-	logEnd logCursor
+	logEnd log.Cursor
 	// coldSegment is the segment that receives relocated blocks.
-	coldSegment *segment
+	coldSegment *segment.Segment
 	// victim is that of garbage collection, which has finished its first collectedBytes.
-	victim         *segment
+	victim         *segment.Segment
 	collectedBytes uint64
 	// queuedTrees have deferred work: freeing, a sweep or zeroed runs.
 	queuedTrees []*tree
@@ -47,7 +50,7 @@ type appliedState struct {
 	victimCount int64
 
 	// bitmapSegments is the newest segments, oldest first. Only they can have a bitmap.
-	bitmapSegments []*segment
+	bitmapSegments []*segment.Segment
 
 	summaryBuffer []byte
 	editor        leafEditor
@@ -92,7 +95,7 @@ func (s *Store) applyBatches() (hasMoreBatches bool, err error) {
 
 	sizeBytes := uint64(0)
 	for _, batch := range batches {
-		addedBytes, err := s.recordExtents(s.applied.logEnd.segment, batch.extents)
+		addedBytes, err := s.recordExtents(s.applied.logEnd.Segment, batch.extents)
 		if err != nil {
 			return false, err
 		}
@@ -182,12 +185,12 @@ func (s *Store) updateIndex(r *replica, m *mutation) error {
 		delete(s.applied.replicas, r.group)
 	case mutationRepairBlock:
 		repaired := m.entry.blocks[0]
-		identity := blockIdentity{r.group, m.entry.volume, m.entry.getLayout().start, m.entry.sequence}
-		s.addLiveBytes(repaired.location, -BlockSizeBytes)
-		if index, isInTail := searchEntries(r.tail, identity.sequence); isInTail {
+		identity := log.BlockIdentity{Group: r.group, Volume: m.entry.volume, Block: m.entry.getLayout().start, Sequence: m.entry.sequence}
+		s.addLiveBytes(repaired.Location, -BlockSizeBytes)
+		if index, isInTail := searchEntries(r.tail, identity.Sequence); isInTail {
 			r.tail[index].record.Store(nil) // The cached data can be a placeholder.
 		}
-		return s.relocateBlock(identity, repaired.location, func(stored blockReference) bool { return stored.checksum == repaired.checksum })
+		return s.relocateBlock(identity, repaired.Location, func(stored log.BlockReference) bool { return stored.Checksum == repaired.Checksum })
 	default:
 		s.updateRetentionPins(r)
 	}

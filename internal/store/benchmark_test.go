@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -107,7 +108,7 @@ func (w *workload) writeBlocks(b *testing.B, writeCount int, pickIndex func(int)
 func (w *workload) readBlocks(b *testing.B, index, blockCount uint64) {
 	group, block := w.locateBlock(index)
 	data, err := w.store.ReadBlocks(group, 1, block, blockCount, maxSequence)
-	if err != nil || byteOrder.Uint64(data) != index%uint64(len(w.blocks)) {
+	if err != nil || codec.ByteOrder.Uint64(data) != index%uint64(len(w.blocks)) {
 		b.Errorf("group=%d block=%d: wrong data, or error %v", group, block, err)
 	}
 }

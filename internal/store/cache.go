@@ -140,7 +140,7 @@ func (s *Store) loadNodes(nodes []*node) error {
 // nodes if the cache is full. The caller must not hold a path.
 func (s *Store) limitIndexMemory() error {
 	// Pages that are written now free their predecessors only at the next checkpoint.
-	if s.applied.dirtyBytes > s.options.IndexMemoryBytes/2 && s.pool.freeCount.Load() > s.countReservedSegments() {
+	if s.applied.dirtyBytes > s.options.IndexMemoryBytes/2 && s.pool.GetFreeCount() > s.countReservedSegments() {
 		if err := s.writeDirtyNodes(); err != nil {
 			return err
 		}

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/log"
+	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -31,27 +34,27 @@ func (s *Store) writeCheckpoint() error {
 	s.counters.checkpointCount.Add(1)
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
-	for candidate := range s.pool.iterateSegments {
-		if candidate.isEmpty() {
-			s.pool.releaseSegment(candidate)
+	for candidate := range s.pool.IterateSegments {
+		if candidate.IsEmpty() {
+			s.pool.ReleaseSegment(candidate)
 			s.applied.sealedCount--
 			s.applied.emptyCount--
 		}
 	}
-	s.pool.lowerFileLimit(s.limits.segmentCount, s.getLowFreeCount())
+	s.pool.LowerFileLimit(s.limits.segmentCount, s.getLowFreeCount())
 	return nil
 }
 
 // syncSegments makes the relocated blocks and the pages durable.
 func (s *Store) syncSegments() error {
 	var files []vfs.File
-	for written := range s.pool.iterateSegments {
-		if written.needsSync {
+	for written := range s.pool.IterateSegments {
+		if written.NeedsSync {
 			file, err := written.GetFile()
 			if err != nil {
 				return err
 			}
-			files, written.needsSync = append(files, file), false
+			files, written.NeedsSync = append(files, file), false
 		}
 	}
 	return s.options.Filesystem.SyncFiles(files)
@@ -80,22 +83,22 @@ func (s *Store) writeManifest() error {
 func (s *Store) captureManifest() *manifest {
 	applied := &s.applied
 	m := &manifest{
-		position: Position(s.appliedPosition.Load()), frameNumber: applied.logEnd.frameNumber, commitNumber: applied.logEnd.commitNumber,
+		position: Position(s.appliedPosition.Load()), frameNumber: applied.logEnd.FrameNumber, commitNumber: applied.logEnd.CommitNumber,
 		lastSealNumber: applied.lastSealNumber, replicas: s.listAppliedReplicas(), deletedTrees: s.listDeletedTrees(),
 	}
-	for listed := range s.pool.iterateSegments {
+	for listed := range s.pool.IterateSegments {
 		role := roleFrames
 		switch {
-		case listed == applied.logEnd.segment:
+		case listed == applied.logEnd.Segment:
 			role = roleOpenLog
 		case listed == applied.coldSegment:
 			role = roleOpenCold
-		case listed.liveBytes == 0: // It is about to be released, or the applied state has not reached it.
+		case listed.LiveBytes == 0: // It is about to be released, or the applied state has not reached it.
 			continue
-		case listed.holdsPages:
+		case listed.HoldsPages:
 			role = rolePages
 		}
-		m.segments = append(m.segments, manifestSegment{uint64(listed.number), role, listed.lengthBytes, listed.liveBytes, listed.sealNumber, listed.summary})
+		m.segments = append(m.segments, manifestSegment{uint64(listed.Number), role, listed.LengthBytes, listed.LiveBytes, listed.SealNumber, listed.Summary})
 	}
 	return m
 }
@@ -103,9 +106,9 @@ func (s *Store) captureManifest() *manifest {
 // readManifestPages returns the chain of pages that ends at lastPage, and the manifest in them.
 func (s *Store) readManifestPages(lastPage pageReference) (pages []pageReference, data []byte, err error) {
 	var chunks [][]byte
-	maxPageCount := uint64(s.pool.fileCount.Load()) * s.options.SegmentBytes / manifestChunkBytes
+	maxPageCount := uint64(s.pool.GetFileCount()) * s.options.SegmentBytes / manifestChunkBytes
 	for page := lastPage; page.location != 0; {
-		if _, err := s.pool.claimSegment(uint64(page.location.getSegmentNumber()), true); err != nil {
+		if _, err := s.pool.ClaimSegment(uint64(page.location.GetSegmentNumber()), true); err != nil {
 			return nil, nil, err
 		}
 		pages = append(pages, page)
@@ -137,7 +140,7 @@ func (s *Store) loadCheckpoint() error {
 		return err
 	}
 	s.appliedPosition.Store(uint64(m.position))
-	applied.logEnd.frameNumber, applied.logEnd.commitNumber = m.frameNumber, m.commitNumber
+	applied.logEnd.FrameNumber, applied.logEnd.CommitNumber = m.frameNumber, m.commitNumber
 	applied.lastSealNumber, applied.manifestPages = m.lastSealNumber, pages
 	for _, listed := range m.segments {
 		if err := s.restoreSegment(listed); err != nil {
@@ -146,11 +149,11 @@ func (s *Store) loadCheckpoint() error {
 	}
 	for _, page := range pages {
 		s.addLiveBytes(page.location, int64(page.length))
-		applied.pages.segment = s.pool.segments[page.location.getSegmentNumber()].Load()
-		applied.pages.segment.lengthBytes = roundUp(page.location.getOffset()+uint64(page.length), BlockSizeBytes)
+		applied.pages.segment = s.pool.GetSegment(page.location.GetSegmentNumber())
+		applied.pages.segment.LengthBytes = codec.RoundUp(page.location.GetOffset()+uint64(page.length), BlockSizeBytes)
 	}
-	for restored := range s.pool.iterateSegments {
-		if restored.holdsPages && restored.sealNumber == 0 && restored != applied.pages.segment {
+	for restored := range s.pool.IterateSegments {
+		if restored.HoldsPages && restored.SealNumber == 0 && restored != applied.pages.segment {
 			s.sealSegment(restored) // The manifest itself filled it.
 		}
 	}
@@ -171,21 +174,21 @@ func (s *Store) loadCheckpoint() error {
 
 func (s *Store) restoreSegment(listed manifestSegment) error {
 	if listed.lengthBytes > s.options.SegmentBytes || listed.lengthBytes%BlockSizeBytes != 0 ||
-		uint64(listed.summary.length) > s.options.SegmentBytes-s.limits.frameAreaBytes {
-		return fmt.Errorf("%w: segment %d has lengthBytes=%d summaryBytes=%d", ErrInconsistent, listed.number, listed.lengthBytes, listed.summary.length)
+		uint64(listed.summary.Length) > s.options.SegmentBytes-s.limits.frameAreaBytes {
+		return fmt.Errorf("%w: segment %d has lengthBytes=%d summaryBytes=%d", ErrInconsistent, listed.number, listed.lengthBytes, listed.summary.Length)
 	}
-	restored, err := s.pool.claimSegment(listed.number, listed.role == rolePages)
+	restored, err := s.pool.ClaimSegment(listed.number, listed.role == rolePages)
 	if err != nil {
 		return err
 	}
-	restored.lengthBytes, restored.summary = listed.lengthBytes, listed.summary
-	s.addLiveBytes(makeLocation(restored.number, 0), int64(listed.liveBytes))
+	restored.LengthBytes, restored.Summary = listed.lengthBytes, listed.summary
+	s.addLiveBytes(segment.MakeLocation(restored.Number, 0), int64(listed.liveBytes))
 	switch {
 	case listed.role == roleOpenLog:
-		s.applied.logEnd.segment, s.applied.logEnd.offset = restored, listed.lengthBytes
+		s.applied.logEnd.Segment, s.applied.logEnd.Offset = restored, listed.lengthBytes
 	case listed.role == roleOpenCold:
 		s.applied.coldSegment = restored
-		s.collection.writer.logCursor = logCursor{segment: restored, offset: listed.lengthBytes}
+		s.collection.writer.Cursor = log.Cursor{Segment: restored, Offset: listed.lengthBytes}
 	case listed.sealNumber != 0:
 		s.setSealNumber(restored, listed.sealNumber)
 	}

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/log"
+	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -17,21 +20,21 @@ const (
 
 // collectionState is guarded by Store.collectionMutex.
 type collectionState struct {
-	victim *segment
+	victim *segment.Segment
 	// candidates is the blocks of a victim with frames that are not yet examined.
-	candidates, candidateBuffer []storedBlock
+	candidates, candidateBuffer []log.StoredBlock
 	// misreadBlocks are those of the last step whose copies failed their checksums.
 	misreadBlocks []blockRead
 	// unreadableSegments are the victims that stay allocated for an unreadable block.
-	unreadableSegments []*segment
+	unreadableSegments []*segment.Segment
 	// pageOffset is where the examination of a victim with pages continues.
 	pageOffset uint64
 	// writer appends to the cold segments, apart from the log, whose blocks are mostly short-lived.
-	writer frameWriter
+	writer log.Writer
 	buffer []byte
 	reads  []blockRead
-	copies []blockReference
-	runs   []blockRun
+	copies []log.BlockReference
+	runs   []log.BlockRun
 }
 
 // RunGarbageCollectionStep copies live blocks out of a segment with much garbage, and creates or
@@ -62,12 +65,12 @@ func (s *Store) adjustSpareFiles() (hasMoreWork bool, err error) {
 	if !s.space.isIdle.Load() {
 		maxSpareCount += int64(2 * s.options.CheckpointIntervalBytes / s.options.SegmentBytes)
 	}
-	switch spareCount := s.pool.spareCount.Load(); {
-	case spareCount > maxSpareCount || spareCount > 0 && s.pool.fileCount.Load() > s.limits.segmentCount:
-		return true, s.pool.removeSpareFile()
+	switch spareCount := s.pool.GetSpareCount(); {
+	case spareCount > maxSpareCount || spareCount > 0 && s.pool.GetFileCount() > s.limits.segmentCount:
+		return true, s.pool.RemoveSpareFile()
 	case spareCount < minSpareFileCount && s.space.isLogSegmentHalfFull.Load():
 		// Zero-filling halves the latency of small commits, and would halve the throughput of large ones.
-		return false, s.pool.createSpareFile(s.space.hasSmallCommits.Load())
+		return false, s.pool.CreateSpareFile(s.space.hasSmallCommits.Load())
 	}
 	return false, nil
 }
@@ -76,11 +79,11 @@ func (s *Store) collectGarbage() (hasMoreWork bool, err error) {
 	c := &s.collection
 	isNewVictim, canProceed := false, false
 	err = s.runMaintenance(func() error {
-		if c.victim == nil || c.victim.isEmpty() {
+		if c.victim == nil || c.victim.IsEmpty() {
 			s.setVictim(s.selectVictim())
 			isNewVictim = true
 		}
-		canProceed = c.victim != nil && s.pool.freeCount.Load() > s.countCheckpointSegments(0)
+		canProceed = c.victim != nil && s.pool.GetFreeCount() > s.countCheckpointSegments(0)
 		if hasMoreWork = canProceed; s.isCheckpointDue(!canProceed) {
 			hasMoreWork = true
 			if err := s.writeCheckpoint(); err != nil {
@@ -96,12 +99,12 @@ func (s *Store) collectGarbage() (hasMoreWork bool, err error) {
 	switch {
 	case err != nil || !canProceed:
 		return hasMoreWork, err
-	case c.victim.holdsPages:
+	case c.victim.HoldsPages:
 		return true, s.collectPages()
 	case isNewVictim:
 		return true, s.listCandidates()
 	case s.space.isIdle.Load() && s.getFreeDeficit() <= 0:
-		err = s.relocateCandidates(idleStepBytes, backgroundRequestBytes)
+		err = s.relocateCandidates(idleStepBytes, segment.BackgroundRequestBytes)
 		return c.victim == nil, err
 	}
 	requestBytes := s.getMaintenanceRequestBytes()
@@ -109,7 +112,7 @@ func (s *Store) collectGarbage() (hasMoreWork bool, err error) {
 }
 
 // setVictim needs maintenanceMutex. victim can be nil.
-func (s *Store) setVictim(victim *segment) {
+func (s *Store) setVictim(victim *segment.Segment) {
 	s.collection.victim, s.collection.candidates, s.collection.pageOffset = victim, nil, 0
 	s.collection.misreadBlocks = nil
 	s.applied.victim, s.applied.collectedBytes = victim, 0
@@ -117,24 +120,24 @@ func (s *Store) setVictim(victim *segment) {
 
 // selectVictim returns the segment that frees the most space for each byte copied, weighted by
 // its age: garbage in an old segment grows slowly, so waiting gains little.
-func (s *Store) selectVictim() (victim *segment) {
+func (s *Store) selectVictim() (victim *segment.Segment) {
 	if s.applied.victimCount > 2*s.limits.segmentCount {
 		return nil // Only the garbage that collection itself creates is left.
 	}
 	segmentBytes, bestScore := s.options.SegmentBytes, 0.0
-	for candidate := range s.pool.iterateSegments {
+	for candidate := range s.pool.IterateSegments {
 		maxLiveBytes := segmentBytes - s.limits.minGainBytes
-		if candidate.holdsPages {
+		if candidate.HoldsPages {
 			maxLiveBytes = segmentBytes / 2
 		}
-		if candidate.sealNumber == 0 || candidate.isCollected || candidate.liveBytes == 0 || candidate.liveBytes > maxLiveBytes {
+		if candidate.SealNumber == 0 || candidate.IsCollected || candidate.LiveBytes == 0 || candidate.LiveBytes > maxLiveBytes {
 			continue
 		}
-		age := float64(s.applied.lastSealNumber - candidate.sealNumber + 1)
+		age := float64(s.applied.lastSealNumber - candidate.SealNumber + 1)
 		if s.options.usesGreedySelection {
 			age = 1
 		}
-		if score := float64(segmentBytes-candidate.liveBytes) / float64(candidate.liveBytes) * math.Sqrt(age); score > bestScore {
+		if score := float64(segmentBytes-candidate.LiveBytes) / float64(candidate.LiveBytes) * math.Sqrt(age); score > bestScore {
 			victim, bestScore = candidate, score
 		}
 	}
@@ -144,7 +147,7 @@ func (s *Store) selectVictim() (victim *segment) {
 // finishVictim needs maintenanceMutex. What is still live in the victim belongs to deleted trees
 // or to the manifest, and is freed without being copied.
 func (s *Store) finishVictim() {
-	s.collection.victim.isCollected = true
+	s.collection.victim.IsCollected = true
 	s.setVictim(nil)
 	s.applied.victimCount++
 }
@@ -154,11 +157,11 @@ func (s *Store) finishVictim() {
 func (s *Store) collectPages() error {
 	c := &s.collection
 	windowStart := c.pageOffset - c.pageOffset%BlockSizeBytes
-	windowEnd := min(windowStart+uint64(min(s.getMaintenanceRequestBytes(), minStepBytes)), c.victim.lengthBytes)
-	window := vfs.AllocateBuffer(int(min(windowEnd+maxPageBytes, c.victim.lengthBytes) - windowStart))
-	readErr := c.victim.readValidRange(window, windowStart, acceptAnyData)
+	windowEnd := min(windowStart+uint64(min(s.getMaintenanceRequestBytes(), minStepBytes)), c.victim.LengthBytes)
+	window := vfs.AllocateBuffer(int(min(windowEnd+maxPageBytes, c.victim.LengthBytes) - windowStart))
+	readErr := c.victim.ReadValidRange(window, windowStart, segment.AcceptAnyData)
 	return s.runMaintenance(func() error {
-		if c.victim.isReleased.Load() {
+		if c.victim.IsReleased.Load() {
 			return nil
 		}
 		if readErr != nil {
@@ -171,12 +174,12 @@ func (s *Store) collectPages() error {
 				c.pageOffset += pageAlignmentBytes
 				continue
 			}
-			if err := s.markPageDirty(header, makeLocation(c.victim.number, c.pageOffset)); err != nil {
+			if err := s.markPageDirty(header, segment.MakeLocation(c.victim.Number, c.pageOffset)); err != nil {
 				return err
 			}
-			c.pageOffset += roundUp(uint64(pageHeaderBytes+len(body)), pageAlignmentBytes)
+			c.pageOffset += codec.RoundUp(uint64(pageHeaderBytes+len(body)), pageAlignmentBytes)
 		}
-		if s.applied.collectedBytes = c.pageOffset; c.pageOffset >= c.victim.lengthBytes {
+		if s.applied.collectedBytes = c.pageOffset; c.pageOffset >= c.victim.LengthBytes {
 			s.finishVictim()
 		}
 		return s.limitIndexMemory()
@@ -184,7 +187,7 @@ func (s *Store) collectPages() error {
 }
 
 // markPageDirty does nothing unless the page at address is live.
-func (s *Store) markPageDirty(header pageHeader, address location) error {
+func (s *Store) markPageDirty(header pageHeader, address segment.Location) error {
 	t := s.applied.replicas[header.group].findTree(header.volume)
 	if t == nil || header.level > maxTreeLevel {
 		return nil

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -58,7 +59,7 @@ func (g *requestGenerator) drawDatabaseRequest() (group int, block, blockCount u
 		}
 		end := min(start+recordBytes, logBlockCount*BlockSizeBytes)
 		g.logPositions[group] = end % (logBlockCount * BlockSizeBytes)
-		return group, start / BlockSizeBytes, divideRoundingUp(end, BlockSizeBytes) - start/BlockSizeBytes
+		return group, start / BlockSizeBytes, codec.DivideRoundingUp(end, BlockSizeBytes) - start/BlockSizeBytes
 	case choice < 685:
 		pageCount := (groupBlockCount - logBlockCount) / 4
 		block = logBlockCount + uint64(math.Pow(g.random.Float64(), 4)*float64(pageCount))*2654435761%pageCount*4

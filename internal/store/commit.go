@@ -3,15 +3,18 @@ package store
 import (
 	"errors"
 	"fmt"
+
+	"github.com/epochvol/epochvol/internal/store/log"
+	"github.com/epochvol/epochvol/internal/store/segment"
 )
 
 // logState is guarded by Store.commitMutex.
 type logState struct {
-	writer frameWriter
+	writer log.Writer
 	// needsTrailer means that the last commit has mutations. See writeTrailer.
 	needsTrailer bool
 	payload      []byte
-	runs         []blockRun
+	runs         []log.BlockRun
 	// cachedEntries is the committed records that keep their data in memory, oldest first.
 	cachedEntries []*entry
 	cachedBytes   uint64
@@ -21,9 +24,9 @@ type logState struct {
 type commitBatch struct {
 	mutations    []mutation
 	payloadBytes uint64
-	extents      []segmentExtent
+	extents      []log.Extent
 	// end is the cursor after the commit.
-	end logCursor
+	end log.Cursor
 }
 
 // CommitMutations makes every earlier mutation durable, and returns the position of the last durable one.
@@ -70,83 +73,83 @@ func (s *Store) writeTrailer() error {
 }
 
 func (s *Store) writeCommit(mutations []mutation) error {
-	log := &s.log
-	log.payload, log.runs = log.payload[:0], log.runs[:0]
+	state := &s.log
+	state.payload, state.runs = state.payload[:0], state.runs[:0]
 	for index := range mutations {
 		m := &mutations[index]
 		for e := range m.iterateEntries {
-			log.runs = appendBlockRuns(log.runs, m.group, e)
+			state.runs = appendBlockRuns(state.runs, m.group, e)
 		}
-		log.payload = appendMutation(log.payload, m)
+		state.payload = appendMutation(state.payload, m)
 	}
-	sizeBytes := uint64(len(log.payload))
-	for _, run := range log.runs {
-		sizeBytes += uint64(len(run.data))
+	sizeBytes := uint64(len(state.payload))
+	for _, run := range state.runs {
+		sizeBytes += uint64(len(run.Data))
 	}
-	extents, err := s.writeFrames(&log.writer, log.payload, log.runs, maxWriteBytes, s.allocateLogSegment)
-	clear(log.runs)
+	extents, err := state.writer.WriteFrames(state.payload, state.runs, log.MaxWriteBytes, s.allocateLogSegment)
+	clear(state.runs)
 	for index := 0; index < len(extents) && err == nil; index++ {
-		err = extents[index].segment.syncData()
+		err = extents[index].Segment.SyncData()
 	}
 	if err != nil {
 		return s.failStore(fmt.Errorf("commit mutationCount=%d: %w", len(mutations), err))
 	}
-	log.needsTrailer = len(mutations) > 0
+	state.needsTrailer = len(mutations) > 0
 	s.cacheCommittedEntries(mutations)
 	s.counters.commitCount.Add(1)
 	s.counters.logBytes.Add(sizeBytes)
-	s.space.isLogSegmentHalfFull.Store(log.writer.offset > s.options.SegmentBytes/2)
+	s.space.isLogSegmentHalfFull.Store(state.writer.Offset > s.options.SegmentBytes/2)
 	s.mutex.Lock()
-	s.committedBatches = append(s.committedBatches, commitBatch{mutations, uint64(len(log.payload)), extents, log.writer.logCursor})
+	s.committedBatches = append(s.committedBatches, commitBatch{mutations, uint64(len(state.payload)), extents, state.writer.Cursor})
 	s.durablePosition.Add(uint64(len(mutations)))
 	s.mutex.Unlock()
 	return nil
 }
 
 // appendBlockRuns allocates e.blocks, and appends the at most two runs of e's data.
-func appendBlockRuns(runs []blockRun, group GroupID, e *entry) []blockRun {
+func appendBlockRuns(runs []log.BlockRun, group GroupID, e *entry) []log.BlockRun {
 	record, layout := e.record.Load(), e.getLayout()
 	e.allocateBlocks(uint64(len(record.Checksums)))
 	for index, checksum := range record.Checksums {
-		e.blocks[index].checksum = checksum
+		e.blocks[index].Checksum = checksum
 	}
 	headCount := layout.zeroStart - layout.start
 	if headCount > 0 {
-		runs = append(runs, blockRun{blockIdentity{group, e.volume, layout.start, e.sequence}, record.Data[:headCount*BlockSizeBytes], e.blocks[:headCount]})
+		runs = append(runs, log.BlockRun{BlockIdentity: log.BlockIdentity{Group: group, Volume: e.volume, Block: layout.start, Sequence: e.sequence}, Data: record.Data[:headCount*BlockSizeBytes], References: e.blocks[:headCount]})
 	}
 	if layout.zeroEnd < layout.end {
-		runs = append(runs, blockRun{blockIdentity{group, e.volume, layout.zeroEnd, e.sequence}, record.Data[headCount*BlockSizeBytes:], e.blocks[headCount:]})
+		runs = append(runs, log.BlockRun{BlockIdentity: log.BlockIdentity{Group: group, Volume: e.volume, Block: layout.zeroEnd, Sequence: e.sequence}, Data: record.Data[headCount*BlockSizeBytes:], References: e.blocks[headCount:]})
 	}
 	return runs
 }
 
 // cacheCommittedEntries keeps the data of the newest TailCacheBytes of records, and drops the rest.
 func (s *Store) cacheCommittedEntries(mutations []mutation) {
-	log := &s.log
+	state := &s.log
 	getCostBytes := func(e *entry) uint64 { return max(uint64(len(e.blocks))*BlockSizeBytes, 4*mutationOverheadBytes) }
 	for index := range mutations {
 		if m := &mutations[index]; m.kind == mutationAppend {
-			log.cachedEntries = append(log.cachedEntries, m.entry)
-			log.cachedBytes += getCostBytes(m.entry)
+			state.cachedEntries = append(state.cachedEntries, m.entry)
+			state.cachedBytes += getCostBytes(m.entry)
 		} else {
 			for e := range m.iterateEntries {
 				e.record.Store(nil)
 			}
 		}
 	}
-	for log.cachedBytes > s.options.TailCacheBytes {
-		oldest := log.cachedEntries[0]
-		log.cachedEntries = log.cachedEntries[1:]
-		log.cachedBytes -= getCostBytes(oldest)
+	for state.cachedBytes > s.options.TailCacheBytes {
+		oldest := state.cachedEntries[0]
+		state.cachedEntries = state.cachedEntries[1:]
+		state.cachedBytes -= getCostBytes(oldest)
 		oldest.record.Store(nil)
 	}
 }
 
 // allocateLogSegment leaves the segments that maintenance needs. If only those are free, which
 // takes a caller that ignores SpaceThrottled, it runs maintenance itself.
-func (s *Store) allocateLogSegment() (*segment, error) {
+func (s *Store) allocateLogSegment() (*segment.Segment, error) {
 	for {
-		allocated, err := s.pool.allocateSegment(false, s.space.reservedCount.Load())
+		allocated, err := s.pool.AllocateSegment(false, s.space.reservedCount.Load())
 		if !errors.Is(err, ErrNoSpace) {
 			return allocated, err
 		}
@@ -160,7 +163,7 @@ func (s *Store) allocateLogSegment() (*segment, error) {
 			return nil, err
 		}
 		if !hasIndexWork && !hasCollectionWork && checkpointCount == s.counters.checkpointCount.Load() {
-			return s.pool.allocateSegment(false, s.space.checkpointSegmentCount.Load())
+			return s.pool.AllocateSegment(false, s.space.checkpointSegmentCount.Load())
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -23,7 +25,7 @@ func checkPrefix(s *Store, writtenBlocks []uint64, minCount, blockCount uint64) 
 	}
 	data, err := s.ReadBlocks(1, 1, 0, blockCount, maxSequence)
 	for block := 0; block < len(expected) && err == nil; block++ {
-		if actual := byteOrder.Uint64(getBlockData(data, block)); actual != expected[block] {
+		if actual := codec.ByteOrder.Uint64(getBlockData(data, block)); actual != expected[block] {
 			err = fmt.Errorf("block=%d has sequence %d, expected %d", block, actual, expected[block])
 		}
 	}
@@ -35,7 +37,7 @@ func TestCrashDuringConcurrentCollection(t *testing.T) {
 	runSeeds(t, max(*seedCount/4, 1), func(t *testing.T, seed uint64) {
 		filesystem, random := vfs.NewMemory(), rand.New(rand.NewPCG(seed, 1))
 		options := makeTestOptions(filesystem)
-		options.CapacityBytes, options.SegmentBytes, options.IndexMemoryBytes = 24<<20, minSummarizedSegmentBytes>>(seed%2*2), 64<<10
+		options.CapacityBytes, options.SegmentBytes, options.IndexMemoryBytes = 24<<20, log.MinSummarizedSegmentBytes>>(seed%2*2), 64<<10
 		s := openStore(t, options)
 		blockCount := s.limits.usableBytes / 100 * 90 / BlockSizeBytes
 		writtenBlocks := make([]uint64, 3*blockCount)

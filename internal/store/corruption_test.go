@@ -4,6 +4,9 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/log"
+	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -21,12 +24,12 @@ func requireCorruption(t *testing.T, s *Store, expected CorruptionError) {
 }
 
 // collectSegment empties a segment in which only block 3 is to stay live.
-func collectSegment(t *testing.T, s *Store, address location) {
+func collectSegment(t *testing.T, s *Store, address segment.Location) {
 	t.Helper()
-	victim := s.pool.segments[address.getSegmentNumber()].Load()
+	victim := s.pool.GetSegment(address.GetSegmentNumber())
 	foldRecord(s, KindZero, 4, 1000)
-	if pollUntilIdle(t, s); !victim.isReleased.Load() {
-		t.Fatalf("segment %d was not collected, usage=%+v", victim.number, s.GetUsage())
+	if pollUntilIdle(t, s); !victim.IsReleased.Load() {
+		t.Fatalf("segment %d was not collected, usage=%+v", victim.Number, s.GetUsage())
 	}
 }
 
@@ -61,7 +64,7 @@ func TestCorruptSummaryDoesNotStopCollection(t *testing.T) {
 	s, record := createSparseSegments(t, vfs.NewMemory())
 	s = reopenStore(t, s)
 	address := findBlockLocation(t, s, 3)
-	flipBit(t, s, makeLocation(address.getSegmentNumber(), frameFixedBytes))
+	flipBit(t, s, segment.MakeLocation(address.GetSegmentNumber(), log.FrameFixedBytes))
 	collectSegment(t, s, address)
 	requireBlocks(t, s, 3, record.Data)
 }
@@ -74,7 +77,7 @@ func TestRepairDistinguishesArchiveFromTail(t *testing.T) {
 	s.AppendRecord(1, current)
 	s = reopenStore(t, s)
 	for _, e := range s.applied.replicas[1].listEntries() {
-		flipBit(t, s, e.blocks[0].location)
+		flipBit(t, s, e.blocks[0].Location)
 	}
 	s.RepairBlock(1, archived.AppendVersions(nil)[0])
 	checkRecords(t, []*Record{archived}, 0, nil, func(after Sequence) ([]*Record, error) { return s.ReadArchive(1, 7, after, 1) })
@@ -90,14 +93,14 @@ func TestCorruptLogIsDistinguishedFromTornWrite(t *testing.T) {
 		for corruptIndex := range commitCount {
 			filesystem := vfs.NewMemory()
 			s := openStore(t, makeTestOptions(filesystem))
-			var header location
+			var header segment.Location
 			for index := range commitCount {
 				appendRecord(s, 1, KindWrite, 0, 1)
 				if commitStore(t, s); index == corruptIndex {
-					header = makeLocation(s.log.writer.segment.number, s.log.writer.offset-2*BlockSizeBytes)
+					header = segment.MakeLocation(s.log.writer.Segment.Number, s.log.writer.Offset-2*BlockSizeBytes)
 				}
 			}
-			for range 2 * convertToInteger(hasTrailer) {
+			for range 2 * codec.ConvertToInteger(hasTrailer) {
 				requireNoError(t, runMaintenanceSteps(s))
 			}
 			flipBit(t, s, header+20)
@@ -123,7 +126,7 @@ func TestCorruptDataOfEarlierCommitIsNotALoss(t *testing.T) {
 		appendRecord(s, 1, KindWrite, block, 1)
 		commitStore(t, s)
 	}
-	flipBit(t, s, s.replicas[1].tail[0].blocks[0].location)
+	flipBit(t, s, s.replicas[1].tail[0].blocks[0].Location)
 	if s = openStore(t, makeTestOptions(filesystem.Clone())); s.HasLostData() || getEnd(s, 1) != 2 {
 		t.Fatalf("hasLostData=%t end=%d", s.HasLostData(), getEnd(s, 1))
 	}
@@ -134,7 +137,7 @@ func TestPlaceholderIsCopiedAndNeverRead(t *testing.T) {
 	source := openStore(t, makeTestOptions(vfs.NewMemory()))
 	original := appendRecord(source, 1, KindWrite, 0, 2)
 	commitStore(t, source)
-	flipBit(t, source, source.replicas[1].tail[0].blocks[1].location)
+	flipBit(t, source, source.replicas[1].tail[0].blocks[1].Location)
 	source.replicas[1].tail[0].record.Store(nil)
 	records, err := source.ReadRecords(1, 0, 1, 1)
 	if len(records) != 1 || len(ListCorruptions(err)) != 1 {
@@ -202,12 +205,12 @@ func TestCorruptMetadata(t *testing.T) {
 			requireNoError(t, err)
 		}, nil},
 		"missing segment": {func(t *testing.T, s *Store, filesystem *vfs.Memory) {
-			requireNoError(t, filesystem.RemoveFile(s.pool.files[1].getPath()))
+			requireNoError(t, filesystem.RemoveFile(s.pool.GetFile(1).GetPath()))
 		}, ErrInconsistent},
 		"newer format": {func(t *testing.T, s *Store, _ *vfs.Memory) {
 			slot := s.applied.superblock.encodeSlot()
-			byteOrder.PutUint32(slot[12:], formatVersion+1)
-			byteOrder.PutUint32(slot, ComputeChecksum(slot[4:]))
+			codec.ByteOrder.PutUint32(slot[12:], formatVersion+1)
+			codec.ByteOrder.PutUint32(slot, ComputeChecksum(slot[4:]))
 			requireNoError(t, s.writeSuperblockSlot(slot, 0))
 		}, ErrUnsupportedFormat},
 	} {

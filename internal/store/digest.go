@@ -1,5 +1,7 @@
 package store
 
+import "github.com/epochvol/epochvol/internal/store/log"
+
 const (
 	// stepBlockCount and stepReadBlockCount bound the blocks with data in one step.
 	stepBlockCount     = 8192
@@ -18,9 +20,9 @@ func (s *Store) ComputeDigest(group GroupID, at Sequence, cursor Cursor, readsDa
 		visible, end, err := s.listVisibleBlocks(view, cursor.Volume, blockRange{cursor.Block, maxBlockCount}, at, maxCount)
 		digest = Digest{BlockCount: uint64(len(visible)), Next: Cursor{cursor.Volume, end}, IsDone: end == maxBlockCount}
 		for _, found := range visible {
-			digest.Sum += hashBlock(cursor.Volume, found.block, found.sequence, found.checksum)
+			digest.Sum += hashBlock(cursor.Volume, found.block, found.sequence, found.Checksum)
 			if readsData && found.data == nil {
-				plan.addBlock(blockIdentity{group, cursor.Volume, found.block, found.sequence}, found.blockSource, len(plan.reads))
+				plan.addBlock(log.BlockIdentity{Group: group, Volume: cursor.Volume, Block: found.block, Sequence: found.sequence}, found.blockSource, len(plan.reads))
 			}
 		}
 		plan.allocateBuffer(len(plan.reads))

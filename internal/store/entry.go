@@ -5,21 +5,10 @@ import (
 	"sync/atomic"
 
 	"github.com/epochvol/epochvol/internal/receipt"
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/log"
+	"github.com/epochvol/epochvol/internal/store/segment"
 )
-
-// blockReference is the address and the checksum of one stored block.
-type blockReference struct {
-	location location
-	checksum uint32
-}
-
-// blockIdentity names one version of one block.
-type blockIdentity struct {
-	group    GroupID
-	volume   VolumeID
-	block    uint64
-	sequence Sequence
-}
 
 // entry is a record in the log. The current and the applied state share it.
 type entry struct {
@@ -33,9 +22,9 @@ type entry struct {
 	// record holds the data until it is committed, and then as a cache.
 	record atomic.Pointer[Record]
 	// blocks has one element for each block of data. A reader may use it once record is nil.
-	blocks []blockReference
+	blocks []log.BlockReference
 	// inlineBlocks is the array of blocks for a small record, which saves an allocation and a cache miss.
-	inlineBlocks [2]blockReference
+	inlineBlocks [2]log.BlockReference
 }
 
 func newEntry(record *Record) *entry {
@@ -59,7 +48,7 @@ func (e *entry) allocateBlocks(blockCount uint64) {
 	if blockCount <= uint64(len(e.inlineBlocks)) {
 		e.blocks = e.inlineBlocks[:blockCount]
 	} else {
-		e.blocks = make([]blockReference, blockCount)
+		e.blocks = make([]log.BlockReference, blockCount)
 	}
 }
 
@@ -73,8 +62,8 @@ func computeLayout(kind RecordKind, offset, length uint64) entryLayout {
 	if kind == KindMarker || length == 0 {
 		return entryLayout{}
 	}
-	start, end := offset/BlockSizeBytes, divideRoundingUp(offset+length, BlockSizeBytes)
-	zeroStart, zeroEnd := divideRoundingUp(offset, BlockSizeBytes), (offset+length)/BlockSizeBytes
+	start, end := offset/BlockSizeBytes, codec.DivideRoundingUp(offset+length, BlockSizeBytes)
+	zeroStart, zeroEnd := codec.DivideRoundingUp(offset, BlockSizeBytes), (offset+length)/BlockSizeBytes
 	if kind == KindWrite || zeroStart >= zeroEnd {
 		return entryLayout{start, end, end, end}
 	}
@@ -127,56 +116,56 @@ func appendEntry(buffer []byte, e *entry, hasLocations bool) []byte {
 	if e.origin.SessionID != 0 {
 		kind |= flagHasOrigin
 	}
-	buffer = appendIntegers(buffer, kind, uint64(e.sequence), uint64(e.epoch), uint64(e.volume),
+	buffer = codec.AppendIntegers(buffer, kind, uint64(e.sequence), uint64(e.epoch), uint64(e.volume),
 		e.offset, e.length, uint64(e.unixNanoseconds))
 	if origin := e.origin; origin.SessionID != 0 {
-		buffer = appendIntegers(buffer, origin.SessionID, origin.Number, origin.Number-origin.OldestUnanswered)
+		buffer = codec.AppendIntegers(buffer, origin.SessionID, origin.Number, origin.Number-origin.OldestUnanswered)
 	}
 	for _, block := range e.blocks {
-		buffer = byteOrder.AppendUint32(buffer, block.checksum)
+		buffer = codec.ByteOrder.AppendUint32(buffer, block.Checksum)
 		if hasLocations {
-			buffer = binary.AppendUvarint(buffer, uint64(block.location))
+			buffer = binary.AppendUvarint(buffer, uint64(block.Location))
 		}
 	}
 	return buffer
 }
 
-func (d *decoder) readEntry(hasLocations bool) *entry {
+func readEntry(d *codec.Decoder, hasLocations bool) *entry {
 	e := &entry{
-		kind: RecordKind(d.readInteger()), sequence: Sequence(d.readInteger()), epoch: Epoch(d.readInteger()),
-		volume: VolumeID(d.readInteger()), offset: d.readInteger(), length: d.readInteger(), unixNanoseconds: int64(d.readInteger()),
+		kind: RecordKind(d.ReadInteger()), sequence: Sequence(d.ReadInteger()), epoch: Epoch(d.ReadInteger()),
+		volume: VolumeID(d.ReadInteger()), offset: d.ReadInteger(), length: d.ReadInteger(), unixNanoseconds: int64(d.ReadInteger()),
 	}
 	if e.kind&flagHasOrigin != 0 {
 		e.kind &^= flagHasOrigin
-		e.origin = receipt.Origin{SessionID: d.readInteger(), Number: d.readInteger()}
-		e.origin.OldestUnanswered = e.origin.Number - d.readInteger()
+		e.origin = receipt.Origin{SessionID: d.ReadInteger(), Number: d.ReadInteger()}
+		e.origin.OldestUnanswered = e.origin.Number - d.ReadInteger()
 	}
 	blockCount := e.getLayout().countDataBlocks()
-	if d.requireCondition(e.isAddressable() && blockCount <= uint64(len(d.data)/4), "record"); d.err != nil {
+	if d.RequireCondition(e.isAddressable() && blockCount <= uint64(len(d.Data)/4), "record"); d.Err != nil {
 		return e
 	}
 	e.allocateBlocks(blockCount)
 	for index := range e.blocks {
-		e.blocks[index].checksum = d.readChecksum()
+		e.blocks[index].Checksum = d.ReadChecksum()
 		if hasLocations {
-			e.blocks[index].location = location(d.readInteger())
+			e.blocks[index].Location = segment.Location(d.ReadInteger())
 		}
 	}
 	return e
 }
 
 func appendEntryList(buffer []byte, entries []*entry, hasLocations bool) []byte {
-	buffer = appendIntegers(buffer, uint64(len(entries)))
+	buffer = codec.AppendIntegers(buffer, uint64(len(entries)))
 	for _, e := range entries {
 		buffer = appendEntry(buffer, e, hasLocations)
 	}
 	return buffer
 }
 
-func (d *decoder) readEntryList(hasLocations bool) []*entry {
+func readEntryList(d *codec.Decoder, hasLocations bool) []*entry {
 	var entries []*entry
-	for count := d.readCount(minEncodedEntryBytes); count > 0 && d.err == nil; count-- {
-		entries = append(entries, d.readEntry(hasLocations))
+	for count := d.ReadCount(minEncodedEntryBytes); count > 0 && d.Err == nil; count-- {
+		entries = append(entries, readEntry(d, hasLocations))
 	}
 	return entries
 }

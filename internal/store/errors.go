@@ -6,25 +6,13 @@ import (
 )
 
 var (
-	// ErrCorrupt reports that repeated reads of the index or the metadata returned the same bytes, and
-	// that these fail their checksum. It always comes in a *ReadError.
-	ErrCorrupt = errors.New("store is corrupt")
-	// ErrUnreadable reports that repeated reads failed or disagreed. The data may be intact.
-	ErrUnreadable = errors.New("disk is unreadable")
-	// ErrInconsistent reports that data with valid checksums violates an invariant or names a missing
-	// file. The cause is a bug or a change to the directory, and not the disk.
-	ErrInconsistent = errors.New("store is inconsistent")
 	// ErrFailed reports that a write, a sync or an index update failed. The store refuses all
 	// blocking calls until it is opened again.
 	ErrFailed = errors.New("store has failed")
-	// ErrClosed reports a call after Close.
-	ErrClosed = errors.New("store is closed")
 	// ErrNotRetained reports that the store does not hold the requested record or version.
 	ErrNotRetained = errors.New("not retained")
 	// ErrUnsupportedFormat reports a directory that another version of the program wrote.
 	ErrUnsupportedFormat = errors.New("unsupported store format")
-	// ErrNoSpace accompanies ErrFailed if a caller ignored SpaceFull until the capacity was exhausted.
-	ErrNoSpace = errors.New("store capacity is exhausted")
 )
 
 // CorruptionError reports one block that is unreadable or does not match its checksum in repeated reads.

@@ -2,9 +2,10 @@ package store
 
 import (
 	"bytes"
-	"reflect"
 	"testing"
 
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -13,7 +14,7 @@ import (
 func withChecksum(data []byte) []byte {
 	data = bytes.Clone(data)
 	if len(data) >= 8 {
-		byteOrder.PutUint32(data, ComputeChecksum(data[4:max(4, min(len(data), int(byteOrder.Uint32(data[4:]))))]))
+		codec.ByteOrder.PutUint32(data, ComputeChecksum(data[4:max(4, min(len(data), int(codec.ByteOrder.Uint32(data[4:]))))]))
 	}
 	return data
 }
@@ -25,26 +26,6 @@ func createFuzzStore(f *testing.F) *history {
 		requireNoError(f, h.runStep())
 	}
 	return h
-}
-
-func FuzzDecodeFrame(f *testing.F) {
-	header := make([]byte, BlockSizeBytes)
-	(&frame{nonce: 1, endsCommit: true, blockCount: 2, summary: []byte{1, 1, 5, 9, 2}, payload: []byte("payload")}).encodeHeader(header)
-	f.Add(header[:64])
-	f.Fuzz(func(t *testing.T, data []byte) {
-		decoded, err := decodeFrame(withChecksum(data))
-		if err != nil {
-			return
-		}
-		if blocks, err := decoded.appendStoredBlocks(nil, 0); err == nil && uint64(len(blocks)) != decoded.blockCount {
-			t.Fatalf("summary has %d blocks, expected %d", len(blocks), decoded.blockCount)
-		}
-		encoded := make([]byte, decoded.getHeaderBytes())
-		decoded.encodeHeader(encoded)
-		if again, err := decodeFrame(encoded); err != nil || !reflect.DeepEqual(again, decoded) {
-			t.Fatalf("frame %+v became %+v, %v", decoded, again, err)
-		}
-	})
 }
 
 func FuzzDecodeMutations(f *testing.F) {
@@ -59,7 +40,7 @@ func FuzzDecodeMutations(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, payload []byte, blockCount uint8) {
 		encodeAgain := func(payload []byte) (encoded []byte, err error) {
-			mutations, err := decodeMutations(payload, make([]location, blockCount))
+			mutations, err := decodeMutations(payload, make([]segment.Location, blockCount))
 			for index := 0; index < len(mutations) && err == nil; index++ {
 				encoded = appendMutation(encoded, &mutations[index])
 			}
@@ -116,7 +97,7 @@ func FuzzDecodeSuperblock(f *testing.F) {
 	f.Fuzz(func(t *testing.T, fields []byte) {
 		file := (*[superblockFileBytes]byte)(vfs.AllocateBuffer(superblockFileBytes))
 		copy(file[:64], fields)
-		byteOrder.PutUint32(file[:], ComputeChecksum(file[4:BlockSizeBytes]))
+		codec.ByteOrder.PutUint32(file[:], ComputeChecksum(file[4:BlockSizeBytes]))
 		if decoded, err := decodeSuperblock(file); err == nil && decoded.generation != 0 && !bytes.Equal(decoded.encodeSlot(), file[:BlockSizeBytes]) {
 			t.Fatalf("superblock %+v changed in a round trip", decoded)
 		}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"testing"
 
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -72,7 +74,7 @@ func pollUntilIdle(t testing.TB, s *Store) {
 func makeData(firstValue, blockCount uint64) []byte {
 	var data []byte
 	for index := range blockCount {
-		data = append(data, bytes.Repeat(byteOrder.AppendUint64(nil, firstValue+index), BlockSizeBytes/8)...)
+		data = append(data, bytes.Repeat(codec.ByteOrder.AppendUint64(nil, firstValue+index), BlockSizeBytes/8)...)
 	}
 	return data
 }
@@ -138,7 +140,7 @@ func checkAccounting(t testing.TB, s *Store) (indexedBlockCount uint64) {
 	checkNode = func(n *node, bounds blockRange, isDeleted bool) {
 		content, err := s.loadNode(n, false)
 		requireNoError(t, err)
-		liveBytes[n.page.location.getSegmentNumber()] += uint64(n.page.length)
+		liveBytes[n.page.location.GetSegmentNumber()] += uint64(n.page.length)
 		if actual := content.computeSummary(); !isDeleted &&
 			(actual.maxSequence > n.maxSequence || actual.dataCount != n.dataCount || actual.shadowedCount != n.shadowedCount) {
 			t.Fatalf("node has summary %+v, expected %+v", n.nodeSummary, actual)
@@ -148,7 +150,7 @@ func checkAccounting(t testing.TB, s *Store) (indexedBlockCount uint64) {
 				t.Fatalf("version %+v is outside its leaf %+v", version, bounds)
 			}
 			if version.hasData() {
-				liveBytes[location(version.address).getSegmentNumber()] += BlockSizeBytes
+				liveBytes[segment.Location(version.address).GetSegmentNumber()] += BlockSizeBytes
 				indexedBlockCount++
 			}
 		}
@@ -162,23 +164,23 @@ func checkAccounting(t testing.TB, s *Store) (indexedBlockCount uint64) {
 	for _, r := range s.applied.replicas {
 		for _, e := range r.listEntries() {
 			for _, block := range e.blocks {
-				liveBytes[block.location.getSegmentNumber()] += BlockSizeBytes
+				liveBytes[block.Location.GetSegmentNumber()] += BlockSizeBytes
 			}
 		}
 	}
 	for _, page := range s.applied.manifestPages {
-		liveBytes[page.location.getSegmentNumber()] += uint64(page.length)
+		liveBytes[page.location.GetSegmentNumber()] += uint64(page.length)
 	}
 	delete(liveBytes, 0)
 	checkCache(t, s)
 	var emptyCount, sealedCount int64
-	for listed := range s.pool.iterateSegments {
-		if listed.liveBytes != liveBytes[listed.number] {
-			t.Fatalf("segment %d has liveBytes=%d, expected %d", listed.number, listed.liveBytes, liveBytes[listed.number])
+	for listed := range s.pool.IterateSegments {
+		if listed.LiveBytes != liveBytes[listed.Number] {
+			t.Fatalf("segment %d has liveBytes=%d, expected %d", listed.Number, listed.LiveBytes, liveBytes[listed.Number])
 		}
-		delete(liveBytes, listed.number)
-		emptyCount += int64(convertToInteger(listed.isEmpty()))
-		sealedCount += int64(convertToInteger(listed.sealNumber != 0))
+		delete(liveBytes, listed.Number)
+		emptyCount += int64(codec.ConvertToInteger(listed.IsEmpty()))
+		sealedCount += int64(codec.ConvertToInteger(listed.SealNumber != 0))
 	}
 	if len(liveBytes) > 0 || emptyCount != s.applied.emptyCount || sealedCount != s.applied.sealedCount {
 		t.Fatalf("live bytes in released segments: %v; emptyCount=%d, expected %d; sealedCount=%d, expected %d",
@@ -208,7 +210,7 @@ func checkCache(t testing.TB, s *Store) {
 		if int(content.cacheIndex) != index || int64(content.chargedBytes) < content.getCachedBytes() {
 			t.Fatalf("node %d has cacheIndex=%d chargedBytes=%d cachedBytes=%d", index, content.cacheIndex, content.chargedBytes, content.getCachedBytes())
 		}
-		dirtyCount, sizeBytes = dirtyCount-int(convertToInteger(n.isDirty())), sizeBytes+int64(content.chargedBytes)
+		dirtyCount, sizeBytes = dirtyCount-int(codec.ConvertToInteger(n.isDirty())), sizeBytes+int64(content.chargedBytes)
 	}
 	if dirtyCount != 0 || sizeBytes != s.cache.sizeBytes.Load() {
 		t.Fatalf("the trees have %d more dirty nodes than the cache; sizeBytes=%d, expected %d", dirtyCount, s.cache.sizeBytes.Load(), sizeBytes)
@@ -216,15 +218,15 @@ func checkCache(t testing.TB, s *Store) {
 }
 
 // findBlockLocation returns where the newest version of a block of volume 1 of group 1 is in the index.
-func findBlockLocation(t testing.TB, s *Store, block uint64) location {
+func findBlockLocation(t testing.TB, s *Store, block uint64) segment.Location {
 	t.Helper()
 	window := blockWindow{volume: 1, blocks: blockRange{block, block + 1}, sources: make([]blockSource, 1)}
 	requireNoError(t, s.mergeIndex(&window, s.applied.replicas[1].findTree(1), math.MaxUint64))
-	return window.sources[0].location
+	return window.sources[0].Location
 }
 
-func flipBit(t testing.TB, s *Store, address location) {
+func flipBit(t testing.TB, s *Store, address segment.Location) {
 	t.Helper()
-	path := s.pool.files[address.getSegmentNumber()].getPath()
-	requireNoError(t, s.options.Filesystem.(*vfs.Memory).FlipBit(path, int64(address.getOffset()), 3))
+	path := s.pool.GetFile(address.GetSegmentNumber()).GetPath()
+	requireNoError(t, s.options.Filesystem.(*vfs.Memory).FlipBit(path, int64(address.GetOffset()), 3))
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/store/log"
+	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -46,9 +48,9 @@ func (w *indexWorkload) queueRecord(group GroupID, block, blockCount uint64) {
 		logOffset := w.insertedCount * BlockSizeBytes
 		number, offset := uint32(firstDataSegmentNumber+logOffset/s.options.SegmentBytes), logOffset%s.options.SegmentBytes
 		if offset == 0 {
-			s.pool.segments[number].Store(&segment{segmentFile: &segmentFile{number: number}})
+			s.pool.AddSyntheticSegment(number)
 		}
-		e.blocks[index] = blockReference{makeLocation(number, offset), computeExpectedChecksum(group, block+uint64(index), w.sequence)}
+		e.blocks[index] = log.BlockReference{Location: segment.MakeLocation(number, offset), Checksum: computeExpectedChecksum(group, block+uint64(index), w.sequence)}
 		w.insertedCount++
 	}
 	s.addEntryLiveBytes(e, BlockSizeBytes)
@@ -148,7 +150,7 @@ func (w *indexWorkload) measureOperations(b *testing.B, drawBlock func() (GroupI
 		group, block := drawBlock()
 		window := blockWindow{volume: 1, blocks: blockRange{block, block + 1}, sources: make([]blockSource, 1)}
 		err := s.mergeIndex(&window, s.applied.replicas[group].findTree(1), maxSequence)
-		if found := window.sources[0]; err != nil || found.checksum != computeExpectedChecksum(group, block, found.sequence) {
+		if found := window.sources[0]; err != nil || found.Checksum != computeExpectedChecksum(group, block, found.sequence) {
 			b.Fatalf("group=%d block=%d: found %+v, %v", group, block, found, err)
 		}
 		if index%foldChunkBlockCount == 0 {

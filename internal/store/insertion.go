@@ -1,6 +1,10 @@
 package store
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/store/segment"
+)
 
 func (s *Store) insertEntry(r *replica, e *entry) error {
 	layout := e.getLayout()
@@ -40,7 +44,7 @@ func (s *Store) insertEntry(r *replica, e *entry) error {
 func (s *Store) insertBlocks(t *tree, e *entry, dataIndex int, pins []Sequence) (count int, err error) {
 	layout := e.getLayout()
 	getVersion := func(index int) indexVersion {
-		return indexVersion{layout.getBlock(index), e.sequence, uint64(e.blocks[index].location), e.blocks[index].checksum}
+		return indexVersion{layout.getBlock(index), e.sequence, uint64(e.blocks[index].Location), e.blocks[index].Checksum}
 	}
 	first, maxCount := getVersion(dataIndex), min(len(e.blocks)-dataIndex, foldChunkBlockCount)
 	path, bounds, err := s.loadPath(t, first.block, 0)
@@ -66,7 +70,7 @@ func (s *Store) insertBlocks(t *tree, e *entry, dataIndex int, pins []Sequence) 
 			len(getFirstExtent(versions[count:])) > 1 || findNextPin(pins, old.sequence) < e.sequence {
 			break
 		}
-		s.addLiveBytes(location(old.address), -BlockSizeBytes)
+		s.addLiveBytes(segment.Location(old.address), -BlockSizeBytes)
 		*old = added
 	}
 	if count == 0 {

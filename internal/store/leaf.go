@@ -4,6 +4,9 @@ import (
 	"math"
 	"slices"
 	"sort"
+
+	"github.com/epochvol/epochvol/internal/store/log"
+	"github.com/epochvol/epochvol/internal/store/segment"
 )
 
 const (
@@ -38,8 +41,8 @@ func (v *indexVersion) getEnd() uint64 {
 	return v.block + v.address&^zeroRunFlag
 }
 
-func (v *indexVersion) getReference() blockReference {
-	return blockReference{location(v.address), v.checksum}
+func (v *indexVersion) getReference() log.BlockReference {
+	return log.BlockReference{Location: segment.Location(v.address), Checksum: v.checksum}
 }
 
 // clipVersion returns the part of v in [start, end), which must be within v.
@@ -84,12 +87,12 @@ type leafEditor struct {
 	// lastExtentIndex is where the last extent of output starts.
 	lastExtentIndex int
 	// discardedLocations accumulates the data that the edits discarded.
-	discardedLocations []location
+	discardedLocations []segment.Location
 }
 
 func (e *leafEditor) discardVersion(version *indexVersion) {
 	if version.hasData() {
-		e.discardedLocations = append(e.discardedLocations, location(version.address))
+		e.discardedLocations = append(e.discardedLocations, segment.Location(version.address))
 	}
 }
 

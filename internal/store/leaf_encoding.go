@@ -2,6 +2,9 @@ package store
 
 import (
 	"encoding/binary"
+
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/segment"
 )
 
 const (
@@ -20,16 +23,16 @@ func appendLeafBody(buffer []byte, versions []indexVersion) []byte {
 	var block, sequence, slot uint64
 	for index := range versions {
 		version := &versions[index]
-		buffer = binary.AppendUvarint(buffer, 2*(version.block-block)+convertToInteger(!version.hasData()))
+		buffer = binary.AppendUvarint(buffer, 2*(version.block-block)+codec.ConvertToInteger(!version.hasData()))
 		buffer = binary.AppendVarint(buffer, int64(uint64(version.sequence)-sequence))
 		block, sequence = version.block, uint64(version.sequence)
 		if !version.hasData() {
 			buffer = binary.AppendUvarint(buffer, version.getEnd()-block)
 			continue
 		}
-		address := location(version.address)
-		nextSlot := uint64(address.getSegmentNumber())<<blockIndexBits | address.getOffset()/BlockSizeBytes
-		buffer = byteOrder.AppendUint32(binary.AppendVarint(buffer, int64(nextSlot-slot)), version.checksum)
+		address := segment.Location(version.address)
+		nextSlot := uint64(address.GetSegmentNumber())<<blockIndexBits | address.GetOffset()/BlockSizeBytes
+		buffer = codec.ByteOrder.AppendUint32(binary.AppendVarint(buffer, int64(nextSlot-slot)), version.checksum)
 		slot = nextSlot
 	}
 	return buffer
@@ -37,29 +40,29 @@ func appendLeafBody(buffer []byte, versions []indexVersion) []byte {
 
 func decodeLeafBody(body []byte) ([]indexVersion, error) {
 	var stackVersions [2 * defaultNodeEntryCount]indexVersion
-	d, versions := decoder{data: body}, stackVersions[:0]
+	d, versions := codec.Decoder{Data: body}, stackVersions[:0]
 	var block, sequence, slot uint64
-	for len(d.data) > 0 {
-		first := d.readInteger()
+	for len(d.Data) > 0 {
+		first := d.ReadInteger()
 		block += first / 2
-		sequence += d.readDifference()
-		d.requireCondition(block < maxBlockCount, "block")
+		sequence += readDifference(&d)
+		d.RequireCondition(block < maxBlockCount, "block")
 		if first%2 == 1 {
-			blockCount := d.readInteger()
-			d.requireCondition(blockCount > 0 && blockCount <= maxBlockCount-block, "zeroed run")
+			blockCount := d.ReadInteger()
+			d.RequireCondition(blockCount > 0 && blockCount <= maxBlockCount-block, "zeroed run")
 			versions = append(versions, makeZeroRun(block, block+blockCount, Sequence(sequence)))
 			continue
 		}
-		slot += d.readDifference()
-		d.requireCondition(slot>>blockIndexBits <= maxSegmentCount, "segment number")
-		address := makeLocation(uint32(slot>>blockIndexBits), slot%(1<<blockIndexBits)*BlockSizeBytes)
-		versions = append(versions, indexVersion{block, Sequence(sequence), uint64(address), d.readChecksum()})
+		slot += readDifference(&d)
+		d.RequireCondition(slot>>blockIndexBits <= segment.MaxCount, "segment number")
+		address := segment.MakeLocation(uint32(slot>>blockIndexBits), slot%(1<<blockIndexBits)*BlockSizeBytes)
+		versions = append(versions, indexVersion{block, Sequence(sequence), uint64(address), d.ReadChecksum()})
 	}
-	return append(make([]indexVersion, 0, len(versions)+leafSpareCount), versions...), d.err
+	return append(make([]indexVersion, 0, len(versions)+leafSpareCount), versions...), d.Err
 }
 
 // readDifference reads a signed integer in zigzag encoding, modulo 2^64.
-func (d *decoder) readDifference() uint64 {
-	value := d.readInteger()
+func readDifference(d *codec.Decoder) uint64 {
+	value := d.ReadInteger()
 	return value>>1 ^ -(value & 1)
 }

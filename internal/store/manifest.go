@@ -1,5 +1,10 @@
 package store
 
+import (
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/segment"
+)
+
 // manifest is the applied state without the index pages. It is encoded as integers in the order
 // of the fields, with the length before each list. The receipts of the replicas follow, and then
 // their reclamation state.
@@ -26,16 +31,16 @@ type manifestSegment struct {
 	number                             uint64
 	role                               segmentRole
 	lengthBytes, liveBytes, sealNumber uint64
-	summary                            summaryReference
+	summary                            segment.SummaryReference
 }
 
 func (m *manifest) encodeManifest() []byte {
-	buffer := appendIntegers(nil, uint64(m.position), m.frameNumber, m.commitNumber, m.lastSealNumber, uint64(len(m.segments)))
+	buffer := codec.AppendIntegers(nil, uint64(m.position), m.frameNumber, m.commitNumber, m.lastSealNumber, uint64(len(m.segments)))
 	for _, listed := range m.segments {
-		buffer = appendIntegers(buffer, listed.number, uint64(listed.role), listed.lengthBytes, listed.liveBytes, listed.sealNumber,
-			uint64(listed.summary.length), uint64(listed.summary.checksum))
+		buffer = codec.AppendIntegers(buffer, listed.number, uint64(listed.role), listed.lengthBytes, listed.liveBytes, listed.sealNumber,
+			uint64(listed.summary.Length), uint64(listed.summary.Checksum))
 	}
-	buffer = appendIntegers(appendTreeList(buffer, m.deletedTrees), uint64(len(m.replicas)))
+	buffer = codec.AppendIntegers(appendTreeList(buffer, m.deletedTrees), uint64(len(m.replicas)))
 	for _, r := range m.replicas {
 		buffer = appendReplica(buffer, r)
 	}
@@ -43,84 +48,84 @@ func (m *manifest) encodeManifest() []byte {
 }
 
 func decodeManifest(data []byte) (*manifest, error) {
-	d := &decoder{data: data}
-	m := &manifest{position: Position(d.readInteger()), frameNumber: d.readInteger(), commitNumber: d.readInteger(), lastSealNumber: d.readInteger()}
-	for range d.readCount(7) {
+	d := &codec.Decoder{Data: data}
+	m := &manifest{position: Position(d.ReadInteger()), frameNumber: d.ReadInteger(), commitNumber: d.ReadInteger(), lastSealNumber: d.ReadInteger()}
+	for range d.ReadCount(7) {
 		m.segments = append(m.segments, manifestSegment{
-			d.readInteger(), segmentRole(d.readInteger()), d.readInteger(), d.readInteger(), d.readInteger(),
-			summaryReference{uint32(d.readInteger()), uint32(d.readInteger())},
+			d.ReadInteger(), segmentRole(d.ReadInteger()), d.ReadInteger(), d.ReadInteger(), d.ReadInteger(),
+			segment.SummaryReference{Length: uint32(d.ReadInteger()), Checksum: uint32(d.ReadInteger())},
 		})
 	}
-	m.deletedTrees = d.readTreeList()
-	for count := d.readCount(1); count > 0 && d.err == nil; count-- {
-		m.replicas = append(m.replicas, d.readReplica())
+	m.deletedTrees = readTreeList(d)
+	for count := d.ReadCount(1); count > 0 && d.Err == nil; count-- {
+		m.replicas = append(m.replicas, readReplica(d))
 	}
-	d.readManifestReceipts(m.replicas)
-	d.readManifestReclamation(m.replicas)
-	d.requireCondition(len(d.data) == 0, "manifest length")
-	return m, d.err
+	readManifestReceipts(d, m.replicas)
+	readManifestReclamation(d, m.replicas)
+	d.RequireCondition(len(d.Data) == 0, "manifest length")
+	return m, d.Err
 }
 
 func appendReplica(buffer []byte, r *replica) []byte {
-	buffer = appendIntegers(buffer, uint64(r.group), uint64(r.horizon), uint64(r.horizonUnixNanoseconds), uint64(len(r.ranges)))
+	buffer = codec.AppendIntegers(buffer, uint64(r.group), uint64(r.horizon), uint64(r.horizonUnixNanoseconds), uint64(len(r.ranges)))
 	for _, covered := range r.ranges {
-		buffer = appendIntegers(buffer, uint64(covered.Start), uint64(covered.End))
+		buffer = codec.AppendIntegers(buffer, uint64(covered.Start), uint64(covered.End))
 	}
-	buffer = appendByteString(appendIntegerList(appendIntegerList(buffer, r.pins), r.deletedVolumes), r.metadata)
-	buffer = appendIntegers(appendEntryList(buffer, r.tail, true), uint64(len(r.archives)))
+	buffer = codec.AppendByteString(codec.AppendIntegerList(codec.AppendIntegerList(buffer, r.pins), r.deletedVolumes), r.metadata)
+	buffer = codec.AppendIntegers(appendEntryList(buffer, r.tail, true), uint64(len(r.archives)))
 	for _, archive := range r.archives {
-		buffer = appendEntryList(appendIntegers(buffer, uint64(archive.Epoch)), archive.entries, true)
+		buffer = appendEntryList(codec.AppendIntegers(buffer, uint64(archive.Epoch)), archive.entries, true)
 	}
 	return appendTreeList(buffer, r.trees)
 }
 
-func (d *decoder) readReplica() *replica {
-	r := &replica{group: GroupID(d.readInteger()), horizon: Sequence(d.readInteger()), horizonUnixNanoseconds: int64(d.readInteger())}
-	for range d.readCount(2) {
-		r.ranges = append(r.ranges, Range{Sequence(d.readInteger()), Sequence(d.readInteger())})
+func readReplica(d *codec.Decoder) *replica {
+	r := &replica{group: GroupID(d.ReadInteger()), horizon: Sequence(d.ReadInteger()), horizonUnixNanoseconds: int64(d.ReadInteger())}
+	for range d.ReadCount(2) {
+		r.ranges = append(r.ranges, Range{Sequence(d.ReadInteger()), Sequence(d.ReadInteger())})
 	}
 	r.setRanges(r.ranges)
-	r.pins, r.deletedVolumes, r.metadata = readIntegerList[Sequence](d), readIntegerList[VolumeID](d), d.readByteString()
-	r.tail = d.readEntryList(true)
-	d.requireCondition(len(r.ranges) > 0 && r.ranges[0].Start == 0 && r.getEnd() == r.horizon+Sequence(len(r.tail)), "ranges")
+	r.pins, r.deletedVolumes, r.metadata = codec.ReadIntegerList[Sequence](d), codec.ReadIntegerList[VolumeID](d), d.ReadByteString()
+	r.tail = readEntryList(d, true)
+	d.RequireCondition(len(r.ranges) > 0 && r.ranges[0].Start == 0 && r.getEnd() == r.horizon+Sequence(len(r.tail)), "ranges")
 	for index, e := range r.tail {
-		d.requireCondition(e.sequence == r.horizon+Sequence(index+1), "tail sequence")
+		d.RequireCondition(e.sequence == r.horizon+Sequence(index+1), "tail sequence")
 	}
-	for range d.readCount(2) {
-		epoch, entries := Epoch(d.readInteger()), d.readEntryList(true)
-		if d.requireCondition(len(entries) > 0, "archive length"); d.err == nil {
+	for range d.ReadCount(2) {
+		epoch, entries := Epoch(d.ReadInteger()), readEntryList(d, true)
+		if d.RequireCondition(len(entries) > 0, "archive length"); d.Err == nil {
 			r.archives = append(r.archives, newArchive(epoch, entries))
 		}
 	}
-	r.trees = d.readTreeList()
+	r.trees = readTreeList(d)
 	return r
 }
 
 func appendTreeList(buffer []byte, trees []*tree) []byte {
-	buffer = appendIntegers(buffer, uint64(len(trees)))
+	buffer = codec.AppendIntegers(buffer, uint64(len(trees)))
 	for _, t := range trees {
 		root := t.root
-		buffer = appendIntegers(buffer, uint64(t.group), uint64(t.volume), convertToInteger(t.needsSweep), t.sweepBlock,
+		buffer = codec.AppendIntegers(buffer, uint64(t.group), uint64(t.volume), codec.ConvertToInteger(t.needsSweep), t.sweepBlock,
 			uint64(root.page.location), uint64(root.page.length), uint64(root.page.checksum),
 			uint64(root.maxSequence), root.dataCount, root.shadowedCount, uint64(len(t.pendingZeroRuns)))
 		for _, run := range t.pendingZeroRuns {
-			buffer = appendIntegers(buffer, run.block, run.getEnd(), uint64(run.sequence))
+			buffer = codec.AppendIntegers(buffer, run.block, run.getEnd(), uint64(run.sequence))
 		}
 	}
 	return buffer
 }
 
-func (d *decoder) readTreeList() (trees []*tree) {
-	for range d.readCount(11) {
-		t := &tree{group: GroupID(d.readInteger()), volume: VolumeID(d.readInteger()), needsSweep: d.readInteger() != 0, sweepBlock: d.readInteger()}
+func readTreeList(d *codec.Decoder) (trees []*tree) {
+	for range d.ReadCount(11) {
+		t := &tree{group: GroupID(d.ReadInteger()), volume: VolumeID(d.ReadInteger()), needsSweep: d.ReadInteger() != 0, sweepBlock: d.ReadInteger()}
 		t.root = &node{
-			page:        pageReference{location(d.readInteger()), uint32(d.readInteger()), uint32(d.readInteger())},
-			nodeSummary: nodeSummary{Sequence(d.readInteger()), d.readInteger(), d.readInteger()},
+			page:        pageReference{segment.Location(d.ReadInteger()), uint32(d.ReadInteger()), uint32(d.ReadInteger())},
+			nodeSummary: nodeSummary{Sequence(d.ReadInteger()), d.ReadInteger(), d.ReadInteger()},
 		}
-		d.requireCondition(!t.root.isDirty(), "root page")
-		for range d.readCount(3) {
-			start, end, sequence := d.readInteger(), d.readInteger(), Sequence(d.readInteger())
-			d.requireCondition(start < end && end <= maxBlockCount, "zeroed run")
+		d.RequireCondition(!t.root.isDirty(), "root page")
+		for range d.ReadCount(3) {
+			start, end, sequence := d.ReadInteger(), d.ReadInteger(), Sequence(d.ReadInteger())
+			d.RequireCondition(start < end && end <= maxBlockCount, "zeroed run")
 			t.pendingZeroRuns = append(t.pendingZeroRuns, makeZeroRun(start, end, sequence))
 		}
 		trees = append(trees, t)

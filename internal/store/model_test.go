@@ -8,6 +8,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/epochvol/epochvol/internal/store/codec"
 )
 
 const (
@@ -90,7 +92,7 @@ func splitVersion(version Version) (blocks []blockVersion) {
 	for index := range min(version.BlockCount, modelBlockCount-min(version.Block, modelBlockCount)) {
 		block := blockVersion{volume: version.Volume, block: version.Block + index, sequence: version.Sequence}
 		if version.Data != nil {
-			block.value, block.checksum = byteOrder.Uint64(version.Data[index*BlockSizeBytes:]), version.Checksums[index]
+			block.value, block.checksum = codec.ByteOrder.Uint64(version.Data[index*BlockSizeBytes:]), version.Checksums[index]
 		}
 		blocks = append(blocks, block)
 	}
@@ -263,7 +265,7 @@ func (r *modelReplica) checkReads(t testing.TB, s *Store, group GroupID, random 
 		records := r.archives[epoch]
 		state := ArchiveState{Epoch: epoch, Range: Range{records[0].Sequence - 1, records[len(records)-1].Sequence}}
 		for _, record := range records {
-			state.WriteCount += convertToInteger(record.Kind != KindMarker)
+			state.WriteCount += codec.ConvertToInteger(record.Kind != KindMarker)
 			state.ByteCount += record.Length
 		}
 		expected.Archives = append(expected.Archives, state)
@@ -288,10 +290,10 @@ func (r *modelReplica) checkReads(t testing.TB, s *Store, group GroupID, random 
 	at, block := Sequence(random.Uint64N(uint64(r.horizon+1))), random.Uint64N(modelBlockCount)
 	data, err := s.ReadBlocks(group, 0, block, 1, at)
 	requireNoError(t, err)
-	isPermitted := r.readVolume(0, at)[block].value == byteOrder.Uint64(data)
+	isPermitted := r.readVolume(0, at)[block].value == codec.ByteOrder.Uint64(data)
 	for _, version := range r.versions {
 		if version.Volume == 0 && version.Sequence > at && version.Sequence <= r.horizon && block >= version.Block && block < version.Block+version.BlockCount {
-			isPermitted = isPermitted || splitVersion(version)[block-version.Block].value == byteOrder.Uint64(data)
+			isPermitted = isPermitted || splitVersion(version)[block-version.Block].value == codec.ByteOrder.Uint64(data)
 		}
 	}
 	if !isPermitted {
@@ -342,7 +344,7 @@ func (r *modelReplica) checkVolume(t testing.TB, s *Store, group GroupID, volume
 	}
 	for index, block := range expected[start:] {
 		actual := getBlockData(data, index)
-		if byteOrder.Uint64(actual) != block.value || !bytes.Equal(actual[8:], actual[:BlockSizeBytes-8]) || hasData[index] != (block.value != 0) {
+		if codec.ByteOrder.Uint64(actual) != block.value || !bytes.Equal(actual[8:], actual[:BlockSizeBytes-8]) || hasData[index] != (block.value != 0) {
 			t.Fatalf("group=%d volume=%d block=%d at=%d: value=%x hasData=%t, expected %+v", group, volume, start+uint64(index), at, actual[:8], hasData[index], block)
 		}
 	}
@@ -406,7 +408,7 @@ func (m model) checkRetention(t testing.TB, s *Store) {
 	expected := uint64(0)
 	for _, r := range m {
 		for block := range r.listRetainedVersions() {
-			expected += convertToInteger(block.value != 0)
+			expected += codec.ConvertToInteger(block.value != 0)
 		}
 	}
 	if actual := checkAccounting(t, s); actual != expected {

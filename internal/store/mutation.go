@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/epochvol/epochvol/internal/receipt"
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/segment"
 )
 
 // Mutations never block and do no I/O. Readers see them at once. A crash keeps a prefix of them
@@ -215,56 +217,56 @@ func (m *mutation) getSizeBytes() uint64 {
 // appendMutation encodes the integers kind and group, then the arguments of that kind.
 // Entries have no locations: their blocks are the commit's blocks, in order.
 func appendMutation(buffer []byte, m *mutation) []byte {
-	buffer = appendIntegers(buffer, uint64(m.kind), uint64(m.group))
+	buffer = codec.AppendIntegers(buffer, uint64(m.kind), uint64(m.group))
 	switch m.kind {
 	case mutationAppend, mutationRepairBlock:
 		return appendEntry(buffer, m.entry, false)
 	case mutationInsertVersions:
 		return appendEntryList(buffer, m.details.entries, false)
 	case mutationSetPins:
-		return appendIntegerList(buffer, m.details.pins)
+		return codec.AppendIntegerList(buffer, m.details.pins)
 	case mutationSetMetadata:
-		return appendByteString(buffer, m.details.metadata)
+		return codec.AppendByteString(buffer, m.details.metadata)
 	case mutationMergeReceipts:
-		return appendIntegerList(buffer, m.details.receipts.EncodeTable())
+		return codec.AppendIntegerList(buffer, m.details.receipts.EncodeTable())
 	default:
-		return appendIntegers(buffer, uint64(m.sequence), m.argument)
+		return codec.AppendIntegers(buffer, uint64(m.sequence), m.argument)
 	}
 }
 
 // decodeMutations decodes the payload of a commit whose blocks are at locations.
-func decodeMutations(payload []byte, locations []location) ([]mutation, error) {
-	d := &decoder{data: payload}
+func decodeMutations(payload []byte, locations []segment.Location) ([]mutation, error) {
+	d := &codec.Decoder{Data: payload}
 	var mutations []mutation
-	for len(d.data) > 0 {
-		m := mutation{kind: mutationKind(d.readInteger()), group: GroupID(d.readInteger())}
+	for len(d.Data) > 0 {
+		m := mutation{kind: mutationKind(d.ReadInteger()), group: GroupID(d.ReadInteger())}
 		switch m.kind {
 		case mutationAppend, mutationRepairBlock:
-			m.entry = d.readEntry(false)
-			d.requireCondition(m.kind == mutationAppend || len(m.entry.blocks) == 1, "repaired block count")
+			m.entry = readEntry(d, false)
+			d.RequireCondition(m.kind == mutationAppend || len(m.entry.blocks) == 1, "repaired block count")
 		case mutationInsertVersions:
-			m.details = &mutationDetails{entries: d.readEntryList(false)}
+			m.details = &mutationDetails{entries: readEntryList(d, false)}
 		case mutationSetPins:
-			m.details = &mutationDetails{pins: readIntegerList[Sequence](d)}
+			m.details = &mutationDetails{pins: codec.ReadIntegerList[Sequence](d)}
 		case mutationSetMetadata:
-			m.details = &mutationDetails{metadata: d.readByteString()}
+			m.details = &mutationDetails{metadata: d.ReadByteString()}
 		case mutationMergeReceipts:
-			m.details = &mutationDetails{receipts: new(d.readReceipts())}
+			m.details = &mutationDetails{receipts: new(readReceipts(d))}
 		default:
-			d.requireCondition(m.kind >= mutationAppend && m.kind <= mutationDropPrefix, "mutation kind")
-			m.sequence, m.argument = Sequence(d.readInteger()), d.readInteger()
+			d.RequireCondition(m.kind >= mutationAppend && m.kind <= mutationDropPrefix, "mutation kind")
+			m.sequence, m.argument = Sequence(d.ReadInteger()), d.ReadInteger()
 		}
 		for e := range m.iterateEntries {
-			if d.requireCondition(len(e.blocks) <= len(locations), "block count"); d.err != nil {
+			if d.RequireCondition(len(e.blocks) <= len(locations), "block count"); d.Err != nil {
 				break
 			}
 			for index := range e.blocks {
-				e.blocks[index].location = locations[index]
+				e.blocks[index].Location = locations[index]
 			}
 			locations = locations[len(e.blocks):]
 		}
 		mutations = append(mutations, m)
 	}
-	d.requireCondition(len(locations) == 0, "block count")
-	return mutations, d.err
+	d.RequireCondition(len(locations) == 0, "block count")
+	return mutations, d.Err
 }

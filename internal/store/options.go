@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/bits"
 
+	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -78,8 +79,8 @@ func (o Options) validateSizes() error {
 		return fmt.Errorf("segmentBytes=%d is not a multiple of %d from %d to %d", o.SegmentBytes, BlockSizeBytes, minSegmentBytes, maxSegmentBytes)
 	case o.CapacityBytes/o.SegmentBytes < minSegmentCount:
 		return fmt.Errorf("capacityBytes=%d is less than %d segments of segmentBytes=%d", o.CapacityBytes, minSegmentCount, o.SegmentBytes)
-	case o.CapacityBytes/o.SegmentBytes > maxSegmentCount:
-		return fmt.Errorf("capacityBytes=%d is more than %d segments of segmentBytes=%d", o.CapacityBytes, maxSegmentCount, o.SegmentBytes)
+	case o.CapacityBytes/o.SegmentBytes > segment.MaxCount:
+		return fmt.Errorf("capacityBytes=%d is more than %d segments of segmentBytes=%d", o.CapacityBytes, segment.MaxCount, o.SegmentBytes)
 	}
 	return nil
 }

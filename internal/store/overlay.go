@@ -1,6 +1,10 @@
 package store
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/epochvol/epochvol/internal/store/codec"
+)
 
 const (
 	// maxLinearSearchCount is the length up to which a tail is searched without an overlay.
@@ -53,7 +57,7 @@ func (o *overlay) updateOverlay(tail []*entry) {
 			o.largeSequences = append(o.largeSequences, e.sequence)
 			continue
 		}
-		for block := layout.start; block < layout.end; block = roundUp(block+1, bucketBlockCount) {
+		for block := layout.start; block < layout.end; block = codec.RoundUp(block+1, bucketBlockCount) {
 			bucket := makeBucket(e.volume, block)
 			o.links = append(o.links, overlayLink{bucket, o.newestLinks[bucket], e.sequence})
 			o.newestLinks[bucket] = o.droppedCount + uint64(len(o.links))
@@ -79,7 +83,7 @@ func (w *blockWindow) mergeEntry(e *entry, blocks blockRange) (resolvedCount uin
 	layout := e.getLayout()
 	for block := max(layout.start, blocks.start); block < min(layout.end, blocks.end); block++ {
 		if source := &w.sources[block-w.blocks.start]; source.sequence < e.sequence {
-			resolvedCount += convertToInteger(source.sequence == 0)
+			resolvedCount += codec.ConvertToInteger(source.sequence == 0)
 			*source = blockSource{sequence: e.sequence}
 			if dataIndex, hasData := layout.findDataIndex(block); hasData {
 				*source = e.getBlockSource(dataIndex)
@@ -103,8 +107,8 @@ func (w *blockWindow) mergeTail(view *replicaView, at Sequence) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.updateOverlay(view.tail)
-	for block := w.blocks.start; block < w.blocks.end; block = roundUp(block+1, bucketBlockCount) {
-		blocks := blockRange{block, min(roundUp(block+1, bucketBlockCount), w.blocks.end)}
+	for block := w.blocks.start; block < w.blocks.end; block = codec.RoundUp(block+1, bucketBlockCount) {
+		blocks := blockRange{block, min(codec.RoundUp(block+1, bucketBlockCount), w.blocks.end)}
 		unresolvedCount := blocks.end - blocks.start
 		for number := o.newestLinks[makeBucket(w.volume, block)]; number > o.droppedCount && unresolvedCount > 0; {
 			link := &o.links[number-o.droppedCount-1]

@@ -3,6 +3,8 @@ package store
 import (
 	"fmt"
 
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -34,7 +36,7 @@ const (
 
 // pageReference is the zero value if there is no page.
 type pageReference struct {
-	location         location
+	location         segment.Location
 	length, checksum uint32
 }
 
@@ -46,12 +48,12 @@ type pageHeader struct {
 }
 
 func appendPageReference(buffer []byte, reference pageReference) []byte {
-	buffer = byteOrder.AppendUint64(buffer, uint64(reference.location))
-	return byteOrder.AppendUint32(byteOrder.AppendUint32(buffer, reference.length), reference.checksum)
+	buffer = codec.ByteOrder.AppendUint64(buffer, uint64(reference.location))
+	return codec.ByteOrder.AppendUint32(codec.ByteOrder.AppendUint32(buffer, reference.length), reference.checksum)
 }
 
 func decodePageReference(data []byte) pageReference {
-	return pageReference{location(byteOrder.Uint64(data)), byteOrder.Uint32(data[8:]), byteOrder.Uint32(data[12:])}
+	return pageReference{segment.Location(codec.ByteOrder.Uint64(data)), codec.ByteOrder.Uint32(data[8:]), codec.ByteOrder.Uint32(data[12:])}
 }
 
 // decodePage decodes the page at the start of data. The body refers to data.
@@ -59,20 +61,20 @@ func decodePage(data []byte) (header pageHeader, body []byte, isValid bool) {
 	if len(data) < pageHeaderBytes {
 		return header, nil, false
 	}
-	length := int(byteOrder.Uint32(data[4:]))
-	if length < pageHeaderBytes || length > min(len(data), maxPageBytes) || byteOrder.Uint32(data) != ComputeChecksum(data[4:length]) {
+	length := int(codec.ByteOrder.Uint32(data[4:]))
+	if length < pageHeaderBytes || length > min(len(data), maxPageBytes) || codec.ByteOrder.Uint32(data) != ComputeChecksum(data[4:length]) {
 		return header, nil, false
 	}
-	header = pageHeader{GroupID(byteOrder.Uint64(data[8:])), byteOrder.Uint64(data[16:]), VolumeID(byteOrder.Uint32(data[24:])), byteOrder.Uint32(data[28:])}
+	header = pageHeader{GroupID(codec.ByteOrder.Uint64(data[8:])), codec.ByteOrder.Uint64(data[16:]), VolumeID(codec.ByteOrder.Uint32(data[24:])), codec.ByteOrder.Uint32(data[28:])}
 	return header, data[pageHeaderBytes:length], true
 }
 
 func appendNodeBody(buffer []byte, content *nodeContent) []byte {
 	buffer = appendLeafBody(buffer, content.versions)
 	for index, child := range content.children {
-		buffer = appendPageReference(byteOrder.AppendUint64(buffer, content.firstBlocks[index]), child.page)
+		buffer = appendPageReference(codec.ByteOrder.AppendUint64(buffer, content.firstBlocks[index]), child.page)
 		for _, value := range [...]uint64{uint64(child.maxSequence), child.dataCount, child.shadowedCount} {
-			buffer = byteOrder.AppendUint64(buffer, value)
+			buffer = codec.ByteOrder.AppendUint64(buffer, value)
 		}
 	}
 	return buffer
@@ -91,9 +93,9 @@ func decodeNodeBody(level uint32, body []byte) (*nodeContent, error) {
 		nodes := make([]node, childCount) // One array saves a cache miss for each child in an eviction pass.
 		for index := range childCount {
 			data := body[index*encodedChildBytes:][:encodedChildBytes]
-			content.firstBlocks[index] = byteOrder.Uint64(data)
+			content.firstBlocks[index] = codec.ByteOrder.Uint64(data)
 			content.children[index], nodes[index].page = &nodes[index], decodePageReference(data[8:])
-			nodes[index].nodeSummary = nodeSummary{Sequence(byteOrder.Uint64(data[24:])), byteOrder.Uint64(data[32:]), byteOrder.Uint64(data[40:])}
+			nodes[index].nodeSummary = nodeSummary{Sequence(codec.ByteOrder.Uint64(data[24:])), codec.ByteOrder.Uint64(data[32:]), codec.ByteOrder.Uint64(data[40:])}
 		}
 	default:
 		return nil, fmt.Errorf("%w: index page has level=%d and bodyBytes=%d", ErrInconsistent, level, len(body))
@@ -103,18 +105,18 @@ func decodeNodeBody(level uint32, body []byte) (*nodeContent, error) {
 
 // pageRequest is one read, from start to end, for the next pageCount references.
 type pageRequest struct {
-	start, end location
+	start, end segment.Location
 	pageCount  int
 }
 
 // planPageRequest covers the first references that are close on disk, as siblings usually are.
 func planPageRequest(references []pageReference) pageRequest {
-	getEnd := func(reference pageReference) location {
-		return location(roundUp(uint64(reference.location)+uint64(min(max(reference.length, 1), maxPageBytes)), BlockSizeBytes))
+	getEnd := func(reference pageReference) segment.Location {
+		return segment.Location(codec.RoundUp(uint64(reference.location)+uint64(min(max(reference.length, 1), maxPageBytes)), BlockSizeBytes))
 	}
 	r := pageRequest{references[0].location / BlockSizeBytes * BlockSizeBytes, getEnd(references[0]), 1}
 	for _, next := range references[1:] {
-		if next.location < r.start || next.location > r.end+maxReadGapBytes || getEnd(next) > r.start+backgroundRequestBytes {
+		if next.location < r.start || next.location > r.end+maxReadGapBytes || getEnd(next) > r.start+segment.BackgroundRequestBytes {
 			break
 		}
 		r.end, r.pageCount = max(r.end, getEnd(next)), r.pageCount+1
@@ -165,11 +167,11 @@ func (s *Store) planPageReads(references []pageReference, scratch []byte) (reque
 		} else if length > len(scratch) {
 			break
 		}
-		source, err := s.pool.findSegment(planned.start)
+		source, err := s.pool.FindSegment(planned.start)
 		if err != nil {
 			return nil, nil, err
 		}
-		requests = append(requests, vfs.Request{Source: source.segmentFile, Buffer: scratch[:length], Offset: int64(planned.start.getOffset())})
+		requests = append(requests, vfs.Request{Source: source.File, Buffer: scratch[:length], Offset: int64(planned.start.GetOffset())})
 		references, scratch, pageCounts = references[planned.pageCount:], scratch[length:], append(pageCounts, planned.pageCount)
 	}
 	return requests, pageCounts, nil
@@ -177,14 +179,14 @@ func (s *Store) planPageReads(references []pageReference, scratch []byte) (reque
 
 // extractPage finds a page in buffer, which was read at offset of its segment.
 func extractPage(buffer []byte, offset uint64, reference pageReference) (pageHeader, []byte, bool) {
-	data := buffer[reference.location.getOffset()-offset:]
+	data := buffer[reference.location.GetOffset()-offset:]
 	header, body, isValid := decodePage(data)
-	return header, body, isValid && byteOrder.Uint32(data) == reference.checksum
+	return header, body, isValid && codec.ByteOrder.Uint32(data) == reference.checksum
 }
 
 // pageWriter appends pages to index segments. It belongs to the applied state.
 type pageWriter struct {
-	segment *segment
+	segment *segment.Segment
 	// buffer holds the pages that will be written at segment.lengthBytes.
 	buffer, body []byte
 }
@@ -196,13 +198,13 @@ func (s *Store) writePage(header pageHeader, body []byte) (pageReference, error)
 	if length > maxPageBytes {
 		return pageReference{}, fmt.Errorf("write page: group=%d block=%d length=%d exceeds %d", header.group, header.firstBlock, length, maxPageBytes)
 	}
-	if w.segment != nil && (len(w.buffer) >= max(s.getMaintenanceRequestBytes(), minStepBytes) || w.segment.lengthBytes+uint64(len(w.buffer))+length > s.options.SegmentBytes) {
+	if w.segment != nil && (len(w.buffer) >= max(s.getMaintenanceRequestBytes(), minStepBytes) || w.segment.LengthBytes+uint64(len(w.buffer))+length > s.options.SegmentBytes) {
 		if err := s.flushPages(); err != nil {
 			return pageReference{}, err
 		}
 	}
-	if w.segment == nil || w.segment.lengthBytes+length > s.options.SegmentBytes {
-		allocated, err := s.pool.allocateSegment(true, 0)
+	if w.segment == nil || w.segment.LengthBytes+length > s.options.SegmentBytes {
+		allocated, err := s.pool.AllocateSegment(true, 0)
 		if err != nil {
 			return pageReference{}, fmt.Errorf("allocate index segment: %w", err)
 		}
@@ -210,13 +212,13 @@ func (s *Store) writePage(header pageHeader, body []byte) (pageReference, error)
 		w.segment = allocated
 	}
 	start := len(w.buffer)
-	w.buffer = extendBuffer(w.buffer, int(roundUp(length, pageAlignmentBytes)))
-	page := byteOrder.AppendUint32(w.buffer[start:start+4], uint32(length))
-	page = byteOrder.AppendUint64(byteOrder.AppendUint64(page, uint64(header.group)), header.firstBlock)
-	page = append(byteOrder.AppendUint32(byteOrder.AppendUint32(page, uint32(header.volume)), header.level), body...)
+	w.buffer = segment.ExtendBuffer(w.buffer, int(codec.RoundUp(length, pageAlignmentBytes)))
+	page := codec.ByteOrder.AppendUint32(w.buffer[start:start+4], uint32(length))
+	page = codec.ByteOrder.AppendUint64(codec.ByteOrder.AppendUint64(page, uint64(header.group)), header.firstBlock)
+	page = append(codec.ByteOrder.AppendUint32(codec.ByteOrder.AppendUint32(page, uint32(header.volume)), header.level), body...)
 	clear(w.buffer[start+len(page):])
-	reference := pageReference{makeLocation(w.segment.number, w.segment.lengthBytes+uint64(start)), uint32(length), ComputeChecksum(page[4:])}
-	byteOrder.PutUint32(page, reference.checksum)
+	reference := pageReference{segment.MakeLocation(w.segment.Number, w.segment.LengthBytes+uint64(start)), uint32(length), ComputeChecksum(page[4:])}
+	codec.ByteOrder.PutUint32(page, reference.checksum)
 	s.addLiveBytes(reference.location, int64(length))
 	return reference, nil
 }
@@ -228,13 +230,13 @@ func (s *Store) flushPages() error {
 	if length == 0 {
 		return nil
 	}
-	buffer := extendBuffer(w.buffer, int(roundUp(length, BlockSizeBytes)-length))
+	buffer := segment.ExtendBuffer(w.buffer, int(codec.RoundUp(length, BlockSizeBytes)-length))
 	clear(buffer[length:])
 	w.buffer = buffer[:0]
-	offset := w.segment.lengthBytes
-	w.segment.lengthBytes += uint64(len(buffer))
-	w.segment.needsSync = true
+	offset := w.segment.LengthBytes
+	w.segment.LengthBytes += uint64(len(buffer))
+	w.segment.NeedsSync = true
 	s.applied.uncheckpointedBytes += uint64(len(buffer))
 	s.counters.checkpointBytes.Add(uint64(len(buffer)))
-	return s.writeSegment(w.segment, buffer, offset, s.getMaintenanceRequestBytes())
+	return w.segment.WriteRange(buffer, offset, s.getMaintenanceRequestBytes())
 }

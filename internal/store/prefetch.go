@@ -97,7 +97,7 @@ func (s *Store) prefetchMutations(mutations []mutation) {
 	for index := range mutations {
 		replicas[index] = s.applied.replicas[mutations[index].group]
 		if e := mutations[index].entry; e != nil {
-			sum += uint64(e.sequence) + uint64(e.inlineBlocks[0].location)
+			sum += uint64(e.sequence) + uint64(e.inlineBlocks[0].Location)
 		}
 	}
 	for _, r := range replicas[:len(mutations)] {

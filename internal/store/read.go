@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/epochvol/epochvol/internal/store/log"
 )
 
 // ReadBlocks returns the newest version at or below at of each block, committed or not, or zeros.
@@ -47,7 +49,7 @@ func (s *Store) planBlocks(view *replicaView, window blockWindow, at Sequence, p
 		plan.reads = make([]blockRead, 0, len(window.sources))
 	}
 	for index, source := range window.sources {
-		plan.addBlock(blockIdentity{view.group, window.volume, window.blocks.start + uint64(index), source.sequence}, source, index)
+		plan.addBlock(log.BlockIdentity{Group: view.group, Volume: window.volume, Block: window.blocks.start + uint64(index), Sequence: source.sequence}, source, index)
 	}
 	return nil
 }
@@ -93,8 +95,8 @@ func (s *Store) ReadVersion(group GroupID, volume VolumeID, block uint64, sequen
 		version = Version{Volume: volume, Block: block, BlockCount: 1, Sequence: sequence}
 		if source.hasData() {
 			plan.allocateBuffer(1)
-			plan.addBlock(blockIdentity{group, volume, block, sequence}, source, 0)
-			version.Data, version.Checksums = plan.buffer, []uint32{source.checksum}
+			plan.addBlock(log.BlockIdentity{Group: group, Volume: volume, Block: block, Sequence: sequence}, source, 0)
+			version.Data, version.Checksums = plan.buffer, []uint32{source.Checksum}
 		}
 		return nil
 	})
@@ -163,8 +165,8 @@ func (p *readPlan) addRecords(group GroupID, entries []*entry, deletedVolumes []
 	for _, index := range uncachedIndexes {
 		e, record, start := entries[index], records[index], len(p.reads)*BlockSizeBytes
 		for dataIndex, block := range e.blocks {
-			p.addBlock(blockIdentity{group, e.volume, e.getLayout().getBlock(dataIndex), e.sequence}, blockSource{blockReference: block}, len(p.reads))
-			record.Checksums = append(record.Checksums, block.checksum)
+			p.addBlock(log.BlockIdentity{Group: group, Volume: e.volume, Block: e.getLayout().getBlock(dataIndex), Sequence: e.sequence}, blockSource{BlockReference: block}, len(p.reads))
+			record.Checksums = append(record.Checksums, block.Checksum)
 			record.Data = slices.Clip(p.buffer[start : len(p.reads)*BlockSizeBytes])
 		}
 	}

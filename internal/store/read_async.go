@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -27,11 +28,11 @@ func (s *Store) StartRead(group GroupID, volume VolumeID, block, blockCount uint
 	requests := make([]vfs.Request, 0, 1)
 	for start, end := 0, 1; start < len(reads); end++ {
 		first := &reads[start]
-		if end < len(reads) && reads[end].location == first.location+location((end-start)*BlockSizeBytes) && reads[end].bufferIndex == first.bufferIndex+end-start {
+		if end < len(reads) && reads[end].Location == first.Location+segment.Location((end-start)*BlockSizeBytes) && reads[end].bufferIndex == first.bufferIndex+end-start {
 			continue
 		}
 		requests = append(requests, vfs.Request{
-			Source: first.segment.segmentFile, Offset: int64(first.location.getOffset()),
+			Source: first.segment.File, Offset: int64(first.Location.GetOffset()),
 			Buffer: buffer[first.bufferIndex*BlockSizeBytes:][:(end-start)*BlockSizeBytes],
 		})
 		start = end
@@ -40,7 +41,7 @@ func (s *Store) StartRead(group GroupID, volume VolumeID, block, blockCount uint
 		isValid := !slices.ContainsFunc(requests, func(request vfs.Request) bool { return request.Err != nil })
 		for index := range reads {
 			read := &reads[index]
-			isValid = isValid && !read.segment.isReleased.Load() && ComputeChecksum(getBlockData(buffer, read.bufferIndex)) == read.checksum
+			isValid = isValid && !read.segment.IsReleased.Load() && ComputeChecksum(getBlockData(buffer, read.bufferIndex)) == read.Checksum
 		}
 		if isValid {
 			done(buffer)

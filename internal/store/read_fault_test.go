@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -54,8 +55,8 @@ func (f faultyFile) ReadRange(buffer []byte, offset int64) error {
 }
 
 // failReadsAt makes every read that includes address fail with EIO.
-func failReadsAt(s *Store, filesystem *vfs.Memory, address location) {
-	path, offset := s.pool.files[address.getSegmentNumber()].getPath(), int64(address.getOffset())
+func failReadsAt(s *Store, filesystem *vfs.Memory, address segment.Location) {
+	path, offset := s.pool.GetFile(address.GetSegmentNumber()).GetPath(), int64(address.GetOffset())
 	filesystem.SetFaultInjector(func(o vfs.Operation) error {
 		isIncluded := o.Path == path && o.Offset <= offset && offset < o.Offset+int64(o.Length)
 		if o.Kind == vfs.OperationRead && isIncluded {
@@ -142,14 +143,14 @@ func TestCollectionKeepsAnUnreadableBlock(t *testing.T) {
 	filesystem := vfs.NewMemory()
 	s, record := createSparseSegments(t, filesystem)
 	address := findBlockLocation(t, s, 3)
-	victim := s.pool.segments[address.getSegmentNumber()].Load()
+	victim := s.pool.GetSegment(address.GetSegmentNumber())
 	failReadsAt(s, filesystem, address)
 	expected := CorruptionError{1, 1, 3, record.Sequence}
 	requireCorruption(t, s, expected)
 	foldRecord(s, KindZero, 4, 1000)
 	pollUntilIdle(t, s)
-	if !victim.isCollected {
-		t.Fatalf("segment %d was not collected", victim.number)
+	if !victim.IsCollected {
+		t.Fatalf("segment %d was not collected", victim.Number)
 	}
 	requireCorruption(t, s, expected)
 
@@ -160,8 +161,8 @@ func TestCollectionKeepsAnUnreadableBlock(t *testing.T) {
 	s.RepairBlock(1, record.AppendVersions(nil)[0])
 	requireBlocks(t, s, 3, record.Data)
 	pollUntilIdle(t, s)
-	if !victim.isReleased.Load() {
-		t.Fatalf("segment %d was not released after the repair", victim.number)
+	if !victim.IsReleased.Load() {
+		t.Fatalf("segment %d was not released after the repair", victim.Number)
 	}
 	requireBlocks(t, openStore(t, makeTestOptions(filesystem.CloneAfterCrash(0, 0))), 3, record.Data)
 }

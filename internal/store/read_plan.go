@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/store/log"
+	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -41,9 +43,9 @@ func releaseScratchBuffer(buffer []byte) {
 
 // blockRead is one block to read into block bufferIndex of a buffer.
 type blockRead struct {
-	blockIdentity
-	blockReference
-	segment     *segment
+	log.BlockIdentity
+	log.BlockReference
+	segment     *segment.Segment
 	bufferIndex int
 	// The outcome of the read.
 	isUnreadable, wasPlaceholder bool
@@ -56,7 +58,7 @@ func getBlockData(buffer []byte, index int) []byte {
 // resolveSegments sets the segment of each read. It must run under the lock that covered the lookups.
 func (s *Store) resolveSegments(reads []blockRead) (err error) {
 	for index := 0; index < len(reads) && err == nil; index++ {
-		reads[index].segment, err = s.pool.findSegment(reads[index].location)
+		reads[index].segment, err = s.pool.FindSegment(reads[index].Location)
 	}
 	if err != nil {
 		return s.failStore(err)
@@ -72,10 +74,10 @@ func (s *Store) readVerifiedBlocks(plan *readPlan) (corruptions []*CorruptionErr
 	}
 	invalid, err := rereadInvalidBlocks(plan)
 	for _, read := range invalid {
-		corruptions = append(corruptions, &CorruptionError{read.group, read.volume, read.block, read.sequence})
+		corruptions = append(corruptions, &CorruptionError{read.Group, read.Volume, read.Block, read.Sequence})
 		data := getBlockData(plan.buffer, read.bufferIndex)
-		read.wasPlaceholder = IsPlaceholder(data, read.checksum)
-		fillPlaceholder(data, read.checksum)
+		read.wasPlaceholder = IsPlaceholder(data, read.Checksum)
+		fillPlaceholder(data, read.Checksum)
 	}
 	return corruptions, err
 }
@@ -85,14 +87,14 @@ func (s *Store) performReads(plan *readPlan, reads []blockRead) error {
 	for remaining := reads; len(remaining) > 0; {
 		remaining = s.performBatch(plan, remaining)
 	}
-	if slices.ContainsFunc(reads, func(read blockRead) bool { return read.segment.isReleased.Load() }) {
+	if slices.ContainsFunc(reads, func(read blockRead) bool { return read.segment.IsReleased.Load() }) {
 		return errSegmentReleased
 	}
 	return nil
 }
 
 func sortReads(reads []blockRead) {
-	slices.SortFunc(reads, func(a, b blockRead) int { return cmp.Compare(a.location, b.location) })
+	slices.SortFunc(reads, func(a, b blockRead) int { return cmp.Compare(a.Location, b.Location) })
 }
 
 // executePlan sorts the plan's reads by location, and fills its buffer. It holds no lock, and returns
@@ -104,8 +106,8 @@ func (s *Store) executePlan(plan *readPlan) error {
 	}
 	for reads := plan.reads; len(reads) > 0; {
 		count := 1
-		for costBytes := location(BlockSizeBytes); count < len(reads) && costBytes < location(plan.queueBytes); count++ {
-			costBytes += min(reads[count].location-reads[count-1].location, maxReadGapBytes+2*BlockSizeBytes)
+		for costBytes := segment.Location(BlockSizeBytes); count < len(reads) && costBytes < segment.Location(plan.queueBytes); count++ {
+			costBytes += min(reads[count].Location-reads[count-1].Location, maxReadGapBytes+2*BlockSizeBytes)
 		}
 		if err := s.performReads(plan, reads[:count]); err != nil {
 			return err
@@ -119,7 +121,7 @@ func (s *Store) executePlan(plan *readPlan) error {
 // needs a copy. It returns the size of the buffer in blocks.
 func assignSparseBuffer(reads []blockRead) (blockCount int) {
 	for index := range reads {
-		if gapBytes := reads[index].location - reads[max(index-1, 0)].location - BlockSizeBytes; gapBytes <= maxReadGapBytes {
+		if gapBytes := reads[index].Location - reads[max(index-1, 0)].Location - BlockSizeBytes; gapBytes <= maxReadGapBytes {
 			blockCount += int(gapBytes / BlockSizeBytes)
 		}
 		reads[index].bufferIndex = blockCount
@@ -139,10 +141,10 @@ func findSpan(reads []blockRead) readSpan {
 	count, isDirect := 1, true
 	for ; count < len(reads); count++ {
 		previous, next := &reads[count-1], &reads[count]
-		if next.location-previous.location > maxReadGapBytes+BlockSizeBytes || next.location-reads[0].location >= maxReadBytes {
+		if next.Location-previous.Location > maxReadGapBytes+BlockSizeBytes || next.Location-reads[0].Location >= maxReadBytes {
 			break
 		}
-		isDirect = isDirect && next.location == previous.location+BlockSizeBytes && next.bufferIndex == previous.bufferIndex+1
+		isDirect = isDirect && next.Location == previous.Location+BlockSizeBytes && next.bufferIndex == previous.bufferIndex+1
 	}
 	return readSpan{reads[:count], isDirect}
 }
@@ -157,7 +159,7 @@ func (s *Store) performBatch(plan *readPlan, reads []blockRead) []blockRead {
 		span := findSpan(reads)
 		reads = reads[len(span.reads):]
 		first := &span.reads[0]
-		length := int(span.reads[len(span.reads)-1].location-first.location) + BlockSizeBytes
+		length := int(span.reads[len(span.reads)-1].Location-first.Location) + BlockSizeBytes
 		destination := buffer[first.bufferIndex*BlockSizeBytes:]
 		if span.isDirect = span.isDirect || plan.isSparse; !span.isDirect {
 			if scratch == nil {
@@ -167,7 +169,7 @@ func (s *Store) performBatch(plan *readPlan, reads []blockRead) []blockRead {
 			usedBytes += length
 		}
 		spans = append(spans, span)
-		requests = append(requests, vfs.Request{Source: first.segment.segmentFile, Buffer: destination[:length], Offset: int64(first.location.getOffset())})
+		requests = append(requests, vfs.Request{Source: first.segment.File, Buffer: destination[:length], Offset: int64(first.Location.GetOffset())})
 	}
 	if scratch != nil {
 		defer releaseScratchBuffer(scratch)
@@ -189,7 +191,7 @@ func (p readSpan) completeSpan(request *vfs.Request, buffer []byte) {
 		read := &p.reads[index]
 		read.isUnreadable = request.Err != nil
 		if !read.isUnreadable && !p.isDirect {
-			copy(getBlockData(buffer, read.bufferIndex), request.Buffer[read.location-p.reads[0].location:])
+			copy(getBlockData(buffer, read.bufferIndex), request.Buffer[read.Location-p.reads[0].Location:])
 		}
 	}
 }
@@ -207,14 +209,14 @@ type readPlan struct {
 }
 
 // addBlock arranges for the data of source, if it has any, to reach block bufferIndex of p.buffer.
-func (p *readPlan) addBlock(identity blockIdentity, source blockSource, bufferIndex int) {
+func (p *readPlan) addBlock(identity log.BlockIdentity, source blockSource, bufferIndex int) {
 	if source.data != nil {
 		copy(getBlockData(p.buffer, bufferIndex), source.data)
-		if IsPlaceholder(source.data, source.checksum) {
-			p.cachedPlaceholders = append(p.cachedPlaceholders, &CorruptionError{identity.group, identity.volume, identity.block, identity.sequence})
+		if IsPlaceholder(source.data, source.Checksum) {
+			p.cachedPlaceholders = append(p.cachedPlaceholders, &CorruptionError{identity.Group, identity.Volume, identity.Block, identity.Sequence})
 		}
-	} else if source.location != 0 {
-		p.reads = append(p.reads, blockRead{blockIdentity: identity, blockReference: source.blockReference, bufferIndex: bufferIndex})
+	} else if source.Location != 0 {
+		p.reads = append(p.reads, blockRead{BlockIdentity: identity, BlockReference: source.BlockReference, bufferIndex: bufferIndex})
 	}
 }
 

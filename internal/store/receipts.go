@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/epochvol/epochvol/internal/receipt"
+	"github.com/epochvol/epochvol/internal/store/codec"
 )
 
 // A replica's receipts outlive the records that they were derived from, and are no part of the index.
@@ -38,24 +39,24 @@ func (s *Store) MergeReceipts(group GroupID, receipts *receipt.Table) {
 	}
 }
 
-func (d *decoder) readReceipts() receipt.Table {
-	receipts, err := receipt.DecodeTable(readIntegerList[uint64](d))
-	d.requireCondition(err == nil, "receipts")
+func readReceipts(d *codec.Decoder) receipt.Table {
+	receipts, err := receipt.DecodeTable(codec.ReadIntegerList[uint64](d))
+	d.RequireCondition(err == nil, "receipts")
 	return receipts
 }
 
 // appendManifestReceipts adds each replica's table. A manifest of format version 1 has none.
 func appendManifestReceipts(buffer []byte, replicas []*replica) []byte {
 	for _, r := range replicas {
-		buffer = appendIntegerList(buffer, r.receipts.EncodeTable())
+		buffer = codec.AppendIntegerList(buffer, r.receipts.EncodeTable())
 	}
 	return buffer
 }
 
-func (d *decoder) readManifestReceipts(replicas []*replica) {
-	if len(d.data) > 0 {
+func readManifestReceipts(d *codec.Decoder, replicas []*replica) {
+	if len(d.Data) > 0 {
 		for _, r := range replicas {
-			r.receipts = d.readReceipts()
+			r.receipts = readReceipts(d)
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package store
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/store/codec"
+)
 
 // Two mutations free space in a replica that stays. Each gives up a property of its ranges.
 
@@ -130,17 +134,17 @@ func (e *leafEditor) dropVersions(leaf *nodeContent, end Sequence) {
 // appendManifestReclamation encodes unpinnedThrough and droppedThrough of each replica, as integers.
 func appendManifestReclamation(buffer []byte, replicas []*replica) []byte {
 	for _, r := range replicas {
-		buffer = appendIntegers(buffer, uint64(r.unpinnedThrough), uint64(r.droppedThrough))
+		buffer = codec.AppendIntegers(buffer, uint64(r.unpinnedThrough), uint64(r.droppedThrough))
 	}
 	return buffer
 }
 
 // readManifestReclamation reads nothing from a manifest of format version 1.
-func (d *decoder) readManifestReclamation(replicas []*replica) {
-	if len(d.data) == 0 {
+func readManifestReclamation(d *codec.Decoder, replicas []*replica) {
+	if len(d.Data) == 0 {
 		return
 	}
 	for _, r := range replicas {
-		r.unpinnedThrough, r.droppedThrough = Sequence(d.readInteger()), Sequence(d.readInteger())
+		r.unpinnedThrough, r.droppedThrough = Sequence(d.ReadInteger()), Sequence(d.ReadInteger())
 	}
 }

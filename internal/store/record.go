@@ -1,21 +1,10 @@
 package store
 
 import (
-	"hash/crc32"
-
 	"github.com/epochvol/epochvol/internal/receipt"
 )
 
-// BlockSizeBytes is the unit of storage, of checksums and of the index.
-const BlockSizeBytes = 4096
-
 type (
-	// GroupID identifies a group, and so the one replica of it that a store holds.
-	GroupID uint64
-	// VolumeID identifies a volume within its group. An ID is never reused.
-	VolumeID uint32
-	// Sequence is an index in one group's write order; the first write is 1.
-	Sequence uint64
 	// Epoch is one group's ownership number; each recovery increments it.
 	Epoch uint64
 	// Position counts the mutations of a store. It increases across restarts.
@@ -105,11 +94,6 @@ func (r *Record) AppendVersions(versions []Version) []Version {
 func (r *Record) CountDataBlocks() uint64 {
 	return computeLayout(r.Kind, r.Offset, r.Length).countDataBlocks()
 }
-
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-
-// ComputeChecksum returns the CRC-32C of data.
-func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
 
 // ComputeBlockChecksums returns the CRC-32C of each block of data.
 func ComputeBlockChecksums(data []byte) []uint32 {

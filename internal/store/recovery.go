@@ -6,12 +6,12 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/store/log"
+	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
 const (
-	// searchAheadBytes is how far past the last valid header recovery looks for a later one.
-	searchAheadBytes = 4 * maxFrameBytes
 	// lostPositionCount is skipped after a loss, so that positions still increase across restarts.
 	lostPositionCount = 1 << 32
 )
@@ -36,16 +36,16 @@ func (s *Store) recoverState() error {
 			return err
 		}
 	}
-	s.pool.collectSpareFiles()
+	s.pool.CollectSpareFiles()
 	s.committedBatches = batches
 	for hasMoreBatches := true; hasMoreBatches; {
 		if hasMoreBatches, err = s.applyBatches(); err != nil {
 			return err
 		}
 	}
-	if s.pool.freeCount.Load() <= s.countCheckpointSegments(0) {
+	if s.pool.GetFreeCount() <= s.countCheckpointSegments(0) {
 		// The capacity was lowered, and garbage collection needs free segments to shrink the store to it.
-		s.pool.raiseFileLimit(s.getLowFreeCount())
+		s.pool.RaiseFileLimit(s.getLowFreeCount())
 	}
 	hasNewLoss := applied.superblock.lossPosition > Position(s.appliedPosition.Load())
 	s.position = max(Position(s.appliedPosition.Load()), applied.superblock.lossPosition)
@@ -61,7 +61,7 @@ func (s *Store) recoverState() error {
 		s.replicas[group] = &current
 	}
 	applied.superblock.nonce = max(s.options.Filesystem.GenerateNonce(), 1)
-	s.log.writer.logCursor, s.log.writer.nonce = applied.logEnd, applied.superblock.nonce
+	s.log.writer.Cursor, s.log.writer.Nonce = applied.logEnd, applied.superblock.nonce
 	if len(batches) > 0 || hasNewLoss {
 		return s.runMaintenance(s.writeCheckpoint)
 	}
@@ -84,7 +84,7 @@ func (s *Store) openFiles() error {
 	if err != nil {
 		return err
 	}
-	numbers := parseSegmentNumbers(names)
+	numbers := segment.ParseNumbers(names)
 	if s.superblockFile, err = filesystem.OpenFile(filepath.Join(directory, superblockFileName)); err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (s *Store) openFiles() error {
 		return err
 	}
 	s.limits = computeSpaceLimits(s.options)
-	s.pool.initializePool(s.options, s.limits.segmentCount, numbers)
+	s.pool.InitializePool(filesystem, directory, s.options.SegmentBytes, s.limits.segmentCount, numbers)
 	return nil
 }
 
@@ -111,24 +111,24 @@ func (s *Store) openFiles() error {
 // is durable. So an invalid commit is corrupt if a frame of a later commit exists, and is otherwise
 // a torn write, which only the last commit can be.
 func (s *Store) readLog() (batches []commitBatch, hasLostCommits bool, err error) {
-	reader, err := s.newLogReader()
+	reader, err := log.NewReader(s.applied.logEnd, s.applied.superblock.nonce, s.limits.frameAreaBytes, s.pool.ListUnclaimedFiles())
 	if err != nil {
 		return nil, false, err
 	}
 	var commits []recoveredCommit
 	hasFrameOfNextCommit := false
 	for {
-		frameNumber := reader.frameNumber
-		commit, err := reader.readCommit()
-		if errors.Is(err, errInvalidFrame) {
-			hasFrameOfNextCommit = reader.frameNumber > frameNumber
+		frameNumber := reader.FrameNumber
+		commit, err := recoverCommit(reader)
+		if errors.Is(err, log.ErrInvalidFrame) {
+			hasFrameOfNextCommit = reader.FrameNumber > frameNumber
 			break
 		} else if err != nil {
 			return nil, false, err
 		}
 		commits = append(commits, commit)
 	}
-	laterCommitNumber, hasLaterFrame, err := reader.searchLaterFrames()
+	laterCommitNumber, hasLaterFrame, err := reader.SearchLaterFrames()
 	if err != nil {
 		return nil, false, err
 	}
@@ -141,29 +141,29 @@ func (s *Store) readLog() (batches []commitBatch, hasLostCommits bool, err error
 	}
 	for _, commit := range commits {
 		for _, end := range commit.fileEnds {
-			if commit.end.segment, err = s.pool.claimSegment(uint64(end.getSegmentNumber()), false); err != nil {
+			if commit.end.Segment, err = s.pool.ClaimSegment(uint64(end.GetSegmentNumber()), false); err != nil {
 				return nil, false, err
 			}
-			commit.end.segment.needsSync = true // The process may have been killed before its sync.
-			commit.extents = append(commit.extents, segmentExtent{segment: commit.end.segment, endOffset: end.getOffset()})
+			commit.end.Segment.NeedsSync = true // The process may have been killed before its sync.
+			commit.extents = append(commit.extents, log.Extent{Segment: commit.end.Segment, EndOffset: end.GetOffset()})
 		}
 		batches = append(batches, commit.commitBatch)
 	}
-	return batches, hasLaterFrame && laterCommitNumber > reader.commitNumber, nil
+	return batches, hasLaterFrame && laterCommitNumber > reader.CommitNumber, nil
 }
 
 // verifyCommitData reports whether all blocks of a commit were written.
 func (s *Store) verifyCommitData(mutations []mutation) (isComplete bool, err error) {
 	var reads []blockRead
-	segments := map[uint32]*segment{}
+	segments := map[uint32]*segment.Segment{}
 	for index := range mutations {
 		for e := range mutations[index].iterateEntries {
 			for _, block := range e.blocks {
-				number := block.location.getSegmentNumber()
+				number := block.Location.GetSegmentNumber()
 				if segments[number] == nil {
-					segments[number] = &segment{segmentFile: s.pool.files[number]}
+					segments[number] = &segment.Segment{File: s.pool.GetFile(number)}
 				}
-				reads = append(reads, blockRead{blockReference: block, segment: segments[number], bufferIndex: len(reads)})
+				reads = append(reads, blockRead{BlockReference: block, segment: segments[number], bufferIndex: len(reads)})
 			}
 		}
 	}
@@ -174,4 +174,22 @@ func (s *Store) verifyCommitData(mutations []mutation) (isComplete bool, err err
 	}
 	// A placeholder was written as such, and is no sign of a torn write.
 	return len(corruptions) == len(slices.DeleteFunc(reads, func(read blockRead) bool { return !read.wasPlaceholder })), err
+}
+
+// recoveredCommit is a commit whose frame headers are all valid.
+type recoveredCommit struct {
+	commitBatch
+	// fileEnds has the end of the commit's frames in each file.
+	fileEnds []segment.Location
+}
+
+// recoverCommit reads and decodes the next commit.
+func recoverCommit(reader *log.Reader) (recoveredCommit, error) {
+	commit, err := reader.ReadCommit()
+	if err != nil {
+		return recoveredCommit{}, err
+	}
+	batch := commitBatch{payloadBytes: uint64(len(commit.Payload)), end: commit.End}
+	batch.mutations, err = decodeMutations(commit.Payload, commit.Locations)
+	return recoveredCommit{batch, commit.FileEnds}, err
 }

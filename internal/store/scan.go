@@ -3,6 +3,9 @@ package store
 import (
 	"fmt"
 	"slices"
+
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/log"
 )
 
 const (
@@ -149,7 +152,7 @@ func (v *versionScan) addVersion(found indexVersion) {
 	last.BlockCount += found.getEnd() - found.block
 	if found.hasData() {
 		last.Checksums = append(last.Checksums, found.checksum)
-		v.plan.addBlock(blockIdentity{v.group, last.Volume, found.block, found.sequence}, found.getBlockSource(), len(v.plan.reads))
+		v.plan.addBlock(log.BlockIdentity{Group: v.group, Volume: last.Volume, Block: found.block, Sequence: found.sequence}, found.getBlockSource(), len(v.plan.reads))
 		v.remainingBytes -= BlockSizeBytes
 	}
 }
@@ -195,7 +198,7 @@ func (s *Store) estimateBlockCount(n *node, r Range, nodeBudget *int) (blockCoun
 		return 0, err
 	}
 	for _, version := range content.versions {
-		blockCount += convertToInteger(version.hasData() && version.sequence > r.Start && version.sequence <= r.End)
+		blockCount += codec.ConvertToInteger(version.hasData() && version.sequence > r.Start && version.sequence <= r.End)
 	}
 	for _, child := range content.children {
 		childBlockCount, err := s.estimateBlockCount(child, r, nodeBudget)

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"maps"
 	"slices"
+
+	"github.com/epochvol/epochvol/internal/store/log"
+	"github.com/epochvol/epochvol/internal/store/segment"
 )
 
 const (
@@ -34,7 +37,7 @@ type scrubStep struct {
 func (s *Store) RunScrubStep() (ScrubResult, error) {
 	s.scrubMutex.Lock()
 	defer s.scrubMutex.Unlock()
-	step := scrubStep{scrubCursor: s.scrub, readPlan: readPlan{queueBytes: backgroundRequestBytes}}
+	step := scrubStep{scrubCursor: s.scrub, readPlan: readPlan{queueBytes: segment.BackgroundRequestBytes}}
 	if err := s.runMaintenance(func() error { return s.planScrubStep(&step) }); err != nil {
 		return ScrubResult{}, err
 	}
@@ -111,7 +114,7 @@ func (p *scrubStep) addEntries(r *replica) bool {
 				continue
 			}
 			for dataIndex, block := range e.blocks {
-				p.addBlock(blockIdentity{r.group, e.volume, e.getLayout().getBlock(dataIndex), e.sequence}, blockSource{blockReference: block}, len(p.reads))
+				p.addBlock(log.BlockIdentity{Group: r.group, Volume: e.volume, Block: e.getLayout().getBlock(dataIndex), Sequence: e.sequence}, blockSource{BlockReference: block}, len(p.reads))
 			}
 		}
 	}
@@ -133,7 +136,7 @@ func (s *Store) addTrees(step *scrubStep, r *replica, walk *leafWalk) (isDone bo
 		}
 		for index := range versions {
 			version := &versions[index]
-			step.addBlock(blockIdentity{r.group, step.Volume, version.block, version.sequence}, version.getBlockSource(), len(step.reads))
+			step.addBlock(log.BlockIdentity{Group: r.group, Volume: step.Volume, Block: version.block, Sequence: version.sequence}, version.getBlockSource(), len(step.reads))
 		}
 		return bounds.end
 	}

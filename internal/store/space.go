@@ -4,6 +4,9 @@ import (
 	"sync/atomic"
 
 	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/log"
+	"github.com/epochvol/epochvol/internal/store/segment"
 )
 
 const (
@@ -47,7 +50,7 @@ func computeSpaceLimits(options Options) spaceLimits {
 	capacityBytes, segmentBytes := options.CapacityBytes, options.SegmentBytes
 	limits := spaceLimits{
 		segmentCount:      int64((capacityBytes - superblockFileBytes) / segmentBytes),
-		frameAreaBytes:    computeFrameAreaBytes(segmentBytes),
+		frameAreaBytes:    log.ComputeFrameAreaBytes(segmentBytes),
 		indexReserveBytes: min(capacityBytes/64, 256<<20),
 		minGainBytes:      segmentBytes/16 + 2*BlockSizeBytes,
 		commitBytes:       min(capacityBytes/32, 32<<20),
@@ -58,8 +61,8 @@ func computeSpaceLimits(options Options) spaceLimits {
 	limits.maxDeficitBytes = max(limits.burstBytes, int64(min(capacityBytes/16, 16<<20)))
 	limits.releaseBatchCount = max(1, min(limits.segmentCount/32, int64(options.CheckpointIntervalBytes/segmentBytes)))
 	// Three segments are open for writing, and two more keep a full store clear of the throttle.
-	reservedCount := int64(divideRoundingUp(limits.indexReserveBytes, segmentBytes)) + 1 + relocationSegmentCount
-	overshootCount := int64(divideRoundingUp(min(capacityBytes/32, maxOvershootBytes), segmentBytes)) + 1
+	reservedCount := int64(codec.DivideRoundingUp(limits.indexReserveBytes, segmentBytes)) + 1 + relocationSegmentCount
+	overshootCount := int64(codec.DivideRoundingUp(min(capacityBytes/32, maxOvershootBytes), segmentBytes)) + 1
 	dataSegmentCount := limits.segmentCount - reservedCount - overshootCount - 5
 	limits.usableBytes = min(capacity.Usable.GetBytes(capacityBytes), uint64(dataSegmentCount)*(segmentBytes-limits.minGainBytes))
 	return limits
@@ -96,7 +99,7 @@ func (s *Store) GetSpaceState() SpaceState {
 }
 
 func (s *Store) isShortOfSegments() bool {
-	return s.pool.freeCount.Load() < s.space.reservedCount.Load()+minLogSegmentCount
+	return s.pool.GetFreeCount() < s.space.reservedCount.Load()+minLogSegmentCount
 }
 
 // getFreeDeficit returns how many bytes garbage collection is behind in keeping space free. Each write
@@ -114,7 +117,7 @@ func (s *Store) getCollectionDeficit() int64 {
 // A busy disk serves its users in proportion to what they have queued, so this grows with the deficit.
 func (s *Store) getMaintenanceRequestBytes() int {
 	doublingCount := max(s.getFreeDeficit(), 0) * (maxRequestDoublingCount + 2) / s.limits.maxDeficitBytes
-	return backgroundRequestBytes << min(max(doublingCount-1, 0), maxRequestDoublingCount)
+	return segment.BackgroundRequestBytes << min(max(doublingCount-1, 0), maxRequestDoublingCount)
 }
 
 // CanFit reports whether dataBytes more would stay within the overshoot that the store tolerates:
@@ -131,10 +134,10 @@ func (s *Store) GetUsage() Usage {
 		UsableBytes:      s.limits.usableBytes,
 		LiveBytes:        s.space.liveBytes.Load(),
 		UnappliedBytes:   uint64(max(s.space.unappliedBytes.Load(), 0)),
-		DiskBytes:        uint64(s.pool.fileCount.Load())*s.options.SegmentBytes + superblockFileBytes,
+		DiskBytes:        uint64(s.pool.GetFileCount())*s.options.SegmentBytes + superblockFileBytes,
 		IndexBytes:       s.space.indexBytes.Load(),
 		IndexMemoryBytes: uint64(max(s.cache.sizeBytes.Load(), 0)),
-		WrittenBytes:     s.counters.writtenBytes.Load() + s.pool.zeroedBytes.Load(),
+		WrittenBytes:     s.counters.writtenBytes.Load() + s.pool.GetWrittenBytes(),
 		RelocatedBytes:   s.counters.relocatedBytes.Load(),
 		CheckpointBytes:  s.counters.checkpointBytes.Load(),
 		CommitCount:      s.counters.commitCount.Load(),
@@ -155,16 +158,16 @@ func (s *Store) publishSpaceGauges() {
 func (s *Store) publishDeficits() {
 	applied, segmentBytes := &s.applied, int64(s.options.SegmentBytes)
 	sealedBytes, openBytes := applied.sealedCount*segmentBytes, int64(0)
-	for _, open := range [...]*segment{applied.logEnd.segment, applied.coldSegment, applied.pages.segment} {
+	for _, open := range [...]*segment.Segment{applied.logEnd.Segment, applied.coldSegment, applied.pages.segment} {
 		if open != nil {
-			openBytes += int64(open.lengthBytes)
+			openBytes += int64(open.LengthBytes)
 		}
 	}
 	unreservedBytes := (s.limits.segmentCount-s.countReservedSegments())*segmentBytes - sealedBytes - openBytes
 	s.space.unreservedBytes.Store(max(unreservedBytes-2*segmentBytes, segmentBytes))
 
 	reclaimedBytes := applied.emptyCount * segmentBytes
-	if applied.victim != nil && !applied.victim.isEmpty() {
+	if applied.victim != nil && !applied.victim.IsEmpty() {
 		reclaimedBytes += int64(applied.collectedBytes)
 	}
 	// A checkpoint should release a whole batch when the free segments are low. The unwritten parts
@@ -182,7 +185,7 @@ func (s *Store) publishDeficits() {
 // countCheckpointSegments returns how many segments a checkpoint of at least minPageBytes can open.
 func (s *Store) countCheckpointSegments(minPageBytes uint64) int64 {
 	manifestBytes := uint64(max(len(s.applied.manifestPages)-1, 0))*manifestChunkBytes + s.applied.payloadBytes
-	return int64(divideRoundingUp(max(s.applied.dirtyBytes+manifestBytes, minPageBytes), s.options.SegmentBytes)) + 1
+	return int64(codec.DivideRoundingUp(max(s.applied.dirtyBytes+manifestBytes, minPageBytes), s.options.SegmentBytes)) + 1
 }
 
 // countReservedSegments returns how many segments the log must leave free.
@@ -197,7 +200,7 @@ func (s *Store) getLowFreeCount() int64 {
 
 // isCheckpointDue takes isCollectionBlocked if no more segments will be emptied before a checkpoint.
 func (s *Store) isCheckpointDue(isCollectionBlocked bool) bool {
-	applied, freeCount := &s.applied, s.pool.freeCount.Load()
+	applied, freeCount := &s.applied, s.pool.GetFreeCount()
 	if max(applied.uncheckpointedBytes, uint64(applied.emptyCount)*s.options.SegmentBytes) >= s.options.CheckpointIntervalBytes ||
 		applied.dirtiedPageCount >= maxDirtiedPageCount {
 		return true

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -166,7 +167,7 @@ func TestThrottledCallerWaitsForOneVictim(t *testing.T) {
 		filesystem.SetFaultInjector(nil)
 		stallCount++
 	}
-	if checkAccounting(t, s); stallCount < 50 || maxWrittenBytes <= backgroundRequestBytes {
+	if checkAccounting(t, s); stallCount < 50 || maxWrittenBytes <= segment.BackgroundRequestBytes {
 		t.Fatalf("stallCount=%d maxWrittenBytes=%d, expected many stalls and large requests", stallCount, maxWrittenBytes)
 	}
 }

@@ -7,10 +7,10 @@
 // also owns the index and the accounting of live blocks. A checkpoint is the applied state, and
 // recovery replays the log after it with the same code.
 //
-// A write passes through mutation.go and replica.go (the current state), commit.go and frame.go (the log),
+// A write passes through mutation.go and replica.go (the current state), commit.go and the package log,
 // index_step.go, apply.go and insertion.go (the index) and checkpoint.go. A read passes through read.go or
 // read_async.go, view.go (a consistent state), overlay.go (the tail), tree_walk.go (the index) and read_plan.go
-// (the disk). Space is accounting.go, space.go (the thresholds), collection.go, relocation.go and segment_pool.go.
+// (the disk). Space is accounting.go, space.go (the thresholds), collection.go, relocation.go and the package segment.
 //
 // Locks are acquired in the order of their declaration in Store. Mutations and non-blocking
 // queries take only Store.mutex, which is never held during I/O.
@@ -25,6 +25,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -39,7 +40,7 @@ type Store struct {
 	counters       counters
 	space          spaceGauges
 	cache          pageCache
-	pool           segmentPool
+	pool           segment.Pool
 
 	durablePosition, appliedPosition atomic.Uint64
 
@@ -125,7 +126,7 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) closeFiles() error {
-	err := s.pool.closeFiles()
+	err := s.pool.CloseFiles()
 	if s.superblockFile != nil {
 		err = errors.Join(err, s.superblockFile.Close())
 	}

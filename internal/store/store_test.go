@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -201,7 +202,7 @@ func TestConcurrentUse(t *testing.T) {
 			minSequence := lastSequences[block].Load()
 			data, err := s.ReadBlocks(1, 1, block, 1, maxSequence)
 			if err == nil {
-				if value := byteOrder.Uint64(data); value>>16 < minSequence || value != 0 && value&0xffff != block {
+				if value := codec.ByteOrder.Uint64(data); value>>16 < minSequence || value != 0 && value&0xffff != block {
 					return fmt.Errorf("block=%d has value=%#x, expected sequence %d or later", block, value, minSequence)
 				}
 			}

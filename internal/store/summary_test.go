@@ -5,6 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/log"
+	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -27,11 +30,11 @@ func TestCollectionUsesSegmentSummary(t *testing.T) {
 			if settleStore(t, s); condition != "intact" {
 				s = reopenStore(t, s)
 			}
-			address := makeLocation(1, 0) // The first segment holds block 3.
+			address := segment.MakeLocation(1, 0) // The first segment holds block 3.
 			if condition == "corrupt" {
-				flipBit(t, s, makeLocation(address.getSegmentNumber(), s.limits.frameAreaBytes+2))
+				flipBit(t, s, segment.MakeLocation(address.GetSegmentNumber(), s.limits.frameAreaBytes+2))
 			}
-			path, readBytes := s.pool.files[address.getSegmentNumber()].getPath(), 0
+			path, readBytes := s.pool.GetFile(address.GetSegmentNumber()).GetPath(), 0
 			filesystem.SetFaultInjector(func(o vfs.Operation) error {
 				if o.Kind == vfs.OperationRead && o.Path == path {
 					readBytes += o.Length
@@ -52,7 +55,7 @@ func TestCollectionUsesSegmentSummary(t *testing.T) {
 func TestSummarizedSegmentsMatchModel(t *testing.T) {
 	runSeeds(t, max(*seedCount/2, 1), func(t *testing.T, seed uint64) {
 		h := newBusyHistory(seed)
-		h.options.SegmentBytes, h.options.CapacityBytes, h.options.garbagePercent = minSummarizedSegmentBytes, 32<<20, 1
+		h.options.SegmentBytes, h.options.CapacityBytes, h.options.garbagePercent = log.MinSummarizedSegmentBytes, 32<<20, 1
 		h.store = openStore(t, h.options)
 		relocatedBytes := uint64(0)
 		for round := 0; round < 6 || relocatedBytes == 0; round++ {
@@ -70,13 +73,13 @@ func TestSummarizedSegmentsMatchModel(t *testing.T) {
 func checkBitmaps(t *testing.T, s *Store) {
 	t.Helper()
 	checkAccounting(t, s)
-	for listed := range s.pool.iterateSegments {
+	for listed := range s.pool.IterateSegments {
 		liveBytes := uint64(0)
-		for offset := uint64(0); offset < listed.lengthBytes; offset += BlockSizeBytes {
-			liveBytes += BlockSizeBytes * convertToInteger(listed.canBeLive(makeLocation(listed.number, offset)))
+		for offset := uint64(0); offset < listed.LengthBytes; offset += BlockSizeBytes {
+			liveBytes += BlockSizeBytes * codec.ConvertToInteger(listed.CanBeLive(segment.MakeLocation(listed.Number, offset)))
 		}
-		if listed.liveBlocks != nil && liveBytes != listed.liveBytes {
-			t.Fatalf("the bitmap of segment %d has liveBytes=%d, expected %d", listed.number, liveBytes, listed.liveBytes)
+		if listed.LiveBlocks != nil && liveBytes != listed.LiveBytes {
+			t.Fatalf("the bitmap of segment %d has liveBytes=%d, expected %d", listed.Number, liveBytes, listed.LiveBytes)
 		}
 	}
 }
@@ -93,7 +96,7 @@ func TestMaintenanceRequestsAreSmallAndFilesAreRecycled(t *testing.T) {
 			fillStore(t, s, blockCount)
 			filesystem.SetFaultInjector(func(o vfs.Operation) error {
 				isTransfer := o.Kind == vfs.OperationRead || o.Kind == vfs.OperationWrite
-				if o.Kind == vfs.OperationRemove || isTransfer && o.Length > backgroundRequestBytes+maxPageBytes && s.getMaintenanceRequestBytes() == backgroundRequestBytes {
+				if o.Kind == vfs.OperationRemove || isTransfer && o.Length > segment.BackgroundRequestBytes+maxPageBytes && s.getMaintenanceRequestBytes() == segment.BackgroundRequestBytes {
 					t.Errorf("unexpected operation %+v", o)
 				}
 				return nil
@@ -131,19 +134,4 @@ func TestAllocationOfDenseVolumeReadsFewPages(t *testing.T) {
 	s.SetHorizon(1, trim.Sequence)
 	settleStore(t, s)
 	requireRuns(trim.Sequence, AllocationRun{3995, true}, AllocationRun{3, false})
-}
-
-func FuzzDecodeSummary(f *testing.F) {
-	f.Add([]byte{1, 3, 7, 1, 5, 9, 2, 7, 1, 20, 10, 1, 5, 1, 7, 1, 0, 11, 1})
-	f.Fuzz(func(t *testing.T, summary []byte) {
-		const segmentBlockCount = 256
-		blocks, err := decodeSummary(nil, summary, 1, segmentBlockCount)
-		previous := makeLocation(1, 0)
-		for index := 0; index < len(blocks) && err == nil; index++ {
-			if blocks[index].location <= previous || blocks[index].location >= makeLocation(1, segmentBlockCount*BlockSizeBytes) {
-				t.Fatalf("block %d has location=%#x after %#x", index, blocks[index].location, previous)
-			}
-			previous = blocks[index].location
-		}
-	})
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -36,27 +38,27 @@ type superblock struct {
 
 func (b superblock) encodeSlot() []byte {
 	slot := vfs.AllocateBuffer(BlockSizeBytes)
-	fields := byteOrder.AppendUint32(append(slot[:4], superblockMagic...), formatVersion)
+	fields := codec.ByteOrder.AppendUint32(append(slot[:4], superblockMagic...), formatVersion)
 	for _, value := range [...]uint64{b.generation, b.nonce, b.segmentBytes, uint64(b.lossPosition)} {
-		fields = byteOrder.AppendUint64(fields, value)
+		fields = codec.ByteOrder.AppendUint64(fields, value)
 	}
 	appendPageReference(fields, b.manifest)
-	byteOrder.PutUint32(slot, ComputeChecksum(slot[4:]))
+	codec.ByteOrder.PutUint32(slot, ComputeChecksum(slot[4:]))
 	return slot
 }
 
 // decodeSuperblock returns the newest valid slot of a superblock file. Its generation is 0 if there is none.
 func decodeSuperblock(file *[superblockFileBytes]byte) (newest superblock, err error) {
 	for _, slot := range [][]byte{file[:BlockSizeBytes], file[BlockSizeBytes:]} {
-		if byteOrder.Uint32(slot) != ComputeChecksum(slot[4:]) || string(slot[4:12]) != superblockMagic {
+		if codec.ByteOrder.Uint32(slot) != ComputeChecksum(slot[4:]) || string(slot[4:12]) != superblockMagic {
 			continue
 		}
-		if version := byteOrder.Uint32(slot[12:]); version < minFormatVersion || version > formatVersion {
+		if version := codec.ByteOrder.Uint32(slot[12:]); version < minFormatVersion || version > formatVersion {
 			return superblock{}, fmt.Errorf("%w: the directory has formatVersion=%d, and this program supports %d to %d",
 				ErrUnsupportedFormat, version, minFormatVersion, formatVersion)
 		}
-		if generation := byteOrder.Uint64(slot[16:]); generation > newest.generation {
-			newest = superblock{generation, byteOrder.Uint64(slot[24:]), byteOrder.Uint64(slot[32:]), Position(byteOrder.Uint64(slot[40:])), decodePageReference(slot[48:])}
+		if generation := codec.ByteOrder.Uint64(slot[16:]); generation > newest.generation {
+			newest = superblock{generation, codec.ByteOrder.Uint64(slot[24:]), codec.ByteOrder.Uint64(slot[32:]), Position(codec.ByteOrder.Uint64(slot[40:])), decodePageReference(slot[48:])}
 		}
 	}
 	return newest, nil
@@ -70,8 +72,8 @@ func hasValidSlot(file []byte) bool {
 // readSuperblock also completes an interrupted update, before any segment is reused on its account.
 func (s *Store) readSuperblock() (superblock, error) {
 	file := vfs.AllocateBuffer(superblockFileBytes)
-	slots := checkedRange{filepath.Join(s.options.Directory, superblockFileName), 0, hasValidSlot}
-	if err := slots.readInto(file, s.superblockFile); err != nil {
+	slots := segment.CheckedRange{Path: filepath.Join(s.options.Directory, superblockFileName), Offset: 0, IsValid: hasValidSlot}
+	if err := slots.ReadInto(file, s.superblockFile); err != nil {
 		return superblock{}, err
 	}
 	newest, err := decodeSuperblock((*[superblockFileBytes]byte)(file))

@@ -1,6 +1,10 @@
 package store
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/store/segment"
+)
 
 // stepLeafCount is how many leaves one step of deferred work, or one scan, visits.
 const stepLeafCount = 128
@@ -95,7 +99,7 @@ func (s *Store) freeSubtree(n *node, leafBudget *int) (isFreed bool, err error) 
 	}
 	for index := range content.versions {
 		if version := &content.versions[index]; version.hasData() {
-			s.addLiveBytes(location(version.address), -BlockSizeBytes)
+			s.addLiveBytes(segment.Location(version.address), -BlockSizeBytes)
 		}
 	}
 	*leafBudget--

@@ -3,6 +3,8 @@ package store
 import (
 	"slices"
 	"sync/atomic"
+
+	"github.com/epochvol/epochvol/internal/store/codec"
 )
 
 // tree is the index of one volume: a B+tree keyed by block, updated in place in memory and
@@ -81,8 +83,8 @@ func (c *nodeContent) computeSummary() (summary nodeSummary) {
 	for index := range c.versions {
 		version := &c.versions[index]
 		summary.maxSequence = max(summary.maxSequence, version.sequence)
-		summary.dataCount += convertToInteger(version.hasData())
-		summary.shadowedCount += convertToInteger(version.block == previousBlock)
+		summary.dataCount += codec.ConvertToInteger(version.hasData())
+		summary.shadowedCount += codec.ConvertToInteger(version.block == previousBlock)
 		previousBlock = version.block
 	}
 	for _, child := range c.children {

@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+
+	"github.com/epochvol/epochvol/internal/store/log"
 )
 
 // replicaView is a snapshot of a replica's current state, with the index that its tail continues.
@@ -27,23 +29,23 @@ type viewRequirement struct {
 
 // blockSource is where one block's data is: in memory if data is not nil, else on disk.
 type blockSource struct {
-	blockReference
+	log.BlockReference
 	sequence Sequence
 	data     []byte
 }
 
-func (b *blockSource) hasData() bool { return b.data != nil || b.location != 0 }
+func (b *blockSource) hasData() bool { return b.data != nil || b.Location != 0 }
 
 func (e *entry) getBlockSource(dataIndex int) blockSource {
 	if record := e.record.Load(); record != nil {
-		return blockSource{blockReference{checksum: record.Checksums[dataIndex]}, e.sequence, getBlockData(record.Data, dataIndex)}
+		return blockSource{log.BlockReference{Checksum: record.Checksums[dataIndex]}, e.sequence, getBlockData(record.Data, dataIndex)}
 	}
 	return blockSource{e.blocks[dataIndex], e.sequence, nil}
 }
 
 func (v *indexVersion) getBlockSource() blockSource {
 	if v.hasData() {
-		return blockSource{blockReference: v.getReference(), sequence: v.sequence}
+		return blockSource{BlockReference: v.getReference(), sequence: v.sequence}
 	}
 	return blockSource{sequence: v.sequence}
 }

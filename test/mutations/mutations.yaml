@@ -470,21 +470,21 @@
   test: TestPowerLossAfterKillKeepsWhatTheRestartFound
   edits:
     - file: internal/store/commit.go
-      old: "err = extents[index].segment.syncData()"
+      old: "err = extents[index].Segment.SyncData()"
       new: ""
 - name: no-checkpoint-fsync
   rule: fdatasync of a checkpoint's pages and relocated blocks
   test: TestPowerLossAfterKillKeepsWhatTheRestartFound
   edits:
     - file: internal/store/checkpoint.go
-      old: "if written.needsSync {"
+      old: "if written.NeedsSync {"
       new: "if false {"
 - name: no-replayed-log-fsync
   rule: fdatasync of the log that a killed process wrote
   test: TestPowerLossAfterKillKeepsWhatTheRestartFound
   edits:
     - file: internal/store/recovery.go
-      old: "commit.end.segment.needsSync = true"
+      old: "commit.end.Segment.NeedsSync = true"
       new: ""
 - name: no-superblock-fsync
   rule: fdatasync of a superblock slot
@@ -504,7 +504,7 @@
   rule: fsync of the directory after a segment is created
   test: TestPowerLossAfterKillKeepsWhatTheRestartFound
   edits:
-    - file: internal/store/segment_pool.go
+    - file: internal/store/segment/pool.go
       old: "err = p.filesystem.SyncDirectory(p.directory)"
       new: ""
 - name: no-directory-fsync-at-open
@@ -545,7 +545,7 @@
   package: ./internal/store
   test: TestOneFaultyReadHasNoEffect
   edits:
-    - file: internal/store/read_retry.go
+    - file: internal/store/segment/read_retry.go
       old: "identicalCount == confirmingReadCount"
       new: "identicalCount == 1"
 - name: differing-reads-confirm-corruption
@@ -553,7 +553,7 @@
   package: ./internal/store
   test: TestFailingDiskIsNotCorruption
   edits:
-    - file: internal/store/read_retry.go
+    - file: internal/store/segment/read_retry.go
       old: "identicalCount, lastChecksum = 0, checksum"
       new: "lastChecksum = checksum"
 - name: one-read-ends-the-log
@@ -561,8 +561,8 @@
   package: ./internal/store
   test: TestOneFaultyReadHasNoEffect
   edits:
-    - file: internal/store/log_reader.go
-      old: "r.readConfirmedFrame(r.currentFile"
+    - file: internal/store/log/reader.go
+      old: "r.ReadConfirmedFrame(r.currentFile"
       new: "r.readFrame(r.currentFile"
 - name: relocated-copy-unverified
   rule: A copy that fails its checksum does not replace the original
@@ -570,7 +570,7 @@
   test: TestOneFaultyReadHasNoEffect
   edits:
     - file: internal/store/relocation.go
-      old: "return stored.checksum == copiedChecksum"
+      old: "return stored.Checksum == copiedChecksum"
       new: "return true"
 - name: unreadable-block-relocated
   rule: Garbage collection keeps an unreadable block

@@ -1,0 +1,114 @@
+// Package codec has the integer encoding and the checksum that all formats of the store share.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+)
+
+// All formats are little-endian. "Integer" means an unsigned varint. formatVersion covers them all.
+var ByteOrder = binary.LittleEndian
+
+func AppendIntegers(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+func AppendIntegerList[T ~uint32 | ~uint64](buffer []byte, values []T) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(values)))
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, uint64(value))
+	}
+	return buffer
+}
+
+func AppendByteString(buffer, value []byte) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
+}
+
+func ConvertToInteger(value bool) uint64 {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+// Decoder reads values from data. It accepts only the shortest encoding of an integer.
+// After the first error, every read returns zero.
+type Decoder struct {
+	Data []byte
+	Err  error
+}
+
+// RequireCondition records that the field with the given name is invalid unless isValid.
+func (d *Decoder) RequireCondition(isValid bool, field string) {
+	if !isValid && d.Err == nil {
+		d.Data, d.Err = nil, fmt.Errorf("%w: invalid %s", ErrInconsistent, field)
+	}
+}
+
+func (d *Decoder) ReadInteger() uint64 {
+	value, length := binary.Uvarint(d.Data)
+	if d.RequireCondition(length == 1 || length > 1 && d.Data[length-1] != 0, "integer"); d.Err != nil {
+		return 0
+	}
+	d.Data = d.Data[length:]
+	return value
+}
+
+// ReadCount reads the length of a list, which the remaining data must be able to hold.
+func (d *Decoder) ReadCount(minItemBytes int) int {
+	count := d.ReadInteger()
+	if d.RequireCondition(count <= uint64(len(d.Data)/minItemBytes), "list length"); d.Err != nil {
+		return 0
+	}
+	return int(count)
+}
+
+func (d *Decoder) ReadChecksum() uint32 {
+	if d.RequireCondition(len(d.Data) >= 4, "checksum"); d.Err != nil {
+		return 0
+	}
+	value := ByteOrder.Uint32(d.Data)
+	d.Data = d.Data[4:]
+	return value
+}
+
+func (d *Decoder) ReadByteString() []byte {
+	length := d.ReadCount(1)
+	if length == 0 {
+		return nil
+	}
+	value := slices.Clone(d.Data[:length])
+	d.Data = d.Data[length:]
+	return value
+}
+
+func ReadIntegerList[T ~uint32 | ~uint64](d *Decoder) []T {
+	var values []T
+	for range d.ReadCount(1) {
+		values = append(values, T(d.ReadInteger()))
+	}
+	return values
+}
+
+func RoundUp(value, multiple uint64) uint64 { return DivideRoundingUp(value, multiple) * multiple }
+
+func DivideRoundingUp(value, divisor uint64) uint64 { return (value + divisor - 1) / divisor }
+
+// BlockSizeBytes is the unit of storage, of checksums and of the index.
+const BlockSizeBytes = 4096
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// ComputeChecksum returns the CRC-32C of data.
+func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
+
+// ErrInconsistent reports that data with valid checksums violates an invariant or names a missing
+// file. The cause is a bug or a change to the directory, and not the disk.
+var ErrInconsistent = errors.New("store is inconsistent")

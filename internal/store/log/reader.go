@@ -1,0 +1,124 @@
+package log
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/segment"
+)
+
+// Reader follows the frames after the checkpoint.
+type Reader struct {
+	FrameReader
+	nonce uint64
+	// laterFiles are those that the checkpoint does not use, and that the log has not reached.
+	laterFiles []*segment.File
+	// firstFrameNumbers has the files that start with a frame of this log.
+	firstFrameNumbers map[*segment.File]uint64
+	// The next frame to read.
+	currentFile                       *segment.File
+	offset, FrameNumber, CommitNumber uint64
+}
+
+// Commit is a commit whose frame headers are all valid.
+type Commit struct {
+	Payload []byte
+	// Locations has the location of each data block.
+	Locations []segment.Location
+	// FileEnds has the end of the commit's frames in each file.
+	FileEnds []segment.Location
+	// End is the cursor after the commit, without its segment.
+	End Cursor
+}
+
+// NewReader returns a reader of the log that continues at start, and then in any of laterFiles.
+func NewReader(start Cursor, nonce, frameAreaBytes uint64, laterFiles []*segment.File) (*Reader, error) {
+	r := &Reader{
+		FrameReader: FrameReader{FrameAreaBytes: frameAreaBytes}, nonce: nonce,
+		laterFiles: laterFiles, firstFrameNumbers: map[*segment.File]uint64{},
+		offset: start.Offset, FrameNumber: start.FrameNumber, CommitNumber: start.CommitNumber,
+	}
+	if start.Segment != nil {
+		r.currentFile = start.Segment.File
+	}
+	for _, file := range r.laterFiles {
+		r.readAheadBytes = 0
+		if first, err := r.ReadConfirmedFrame(file, 0, r.nonce); err == nil && first.frameNumber >= r.FrameNumber {
+			r.firstFrameNumbers[file] = first.frameNumber
+		} else if err != nil && !errors.Is(err, ErrInvalidFrame) {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+func (r *Reader) isAtFileEnd() bool {
+	return r.currentFile == nil || r.offset+minFrameBytes > r.FrameAreaBytes
+}
+
+// ReadCommit returns errInvalidFrame at the end of the log.
+func (r *Reader) ReadCommit() (commit Commit, err error) {
+	for endsCommit := false; !endsCommit; {
+		if r.isAtFileEnd() {
+			index := slices.IndexFunc(r.laterFiles, func(file *segment.File) bool {
+				frameNumber, isLog := r.firstFrameNumbers[file]
+				return isLog && frameNumber == r.FrameNumber
+			})
+			if index < 0 {
+				return commit, ErrInvalidFrame
+			}
+			r.currentFile, r.offset = r.laterFiles[index], 0
+			r.laterFiles = slices.Delete(r.laterFiles, index, index+1)
+		}
+		header, err := r.ReadConfirmedFrame(r.currentFile, r.offset, r.nonce)
+		if err != nil {
+			return commit, err
+		}
+		if header.frameNumber != r.FrameNumber || header.commitNumber != r.CommitNumber {
+			return commit, ErrInvalidFrame
+		}
+		commit.Payload, endsCommit = append(commit.Payload, header.payload...), header.endsCommit
+		r.offset += header.getHeaderBytes()
+		for range header.blockCount {
+			commit.Locations = append(commit.Locations, segment.MakeLocation(r.currentFile.Number, r.offset))
+			r.offset += codec.BlockSizeBytes
+		}
+		r.FrameNumber++
+		if endsCommit || r.isAtFileEnd() {
+			commit.FileEnds = append(commit.FileEnds, segment.MakeLocation(r.currentFile.Number, r.offset))
+		}
+	}
+	r.CommitNumber++
+	commit.End = Cursor{Offset: r.offset, FrameNumber: r.FrameNumber, CommitNumber: r.CommitNumber}
+	return commit, nil
+}
+
+// SearchLaterFrames returns the highest commit number among the frames after the end of the chain.
+func (r *Reader) SearchLaterFrames() (commitNumber uint64, isFound bool, err error) {
+	searchFile := func(file *segment.File, offset uint64) error {
+		for limit := offset + searchAheadBytes; offset < min(limit, r.FrameAreaBytes); offset += codec.BlockSizeBytes {
+			r.readAheadBytes = frameReadAheadBytes
+			header, err := r.readFrame(file, offset, r.nonce)
+			if err == nil && header.frameNumber >= r.FrameNumber {
+				commitNumber, isFound, limit = max(commitNumber, header.commitNumber), true, offset+searchAheadBytes
+			} else if err != nil && !errors.Is(err, ErrInvalidFrame) {
+				return err
+			}
+		}
+		return nil
+	}
+	if !r.isAtFileEnd() {
+		err = searchFile(r.currentFile, r.offset)
+	}
+	for _, file := range r.laterFiles {
+		// At the end of a file, the invalid header can be the first one of any other file.
+		if _, isLog := r.firstFrameNumbers[file]; err == nil && (isLog || r.isAtFileEnd()) {
+			err = searchFile(file, 0)
+		}
+	}
+	return commitNumber, isFound, err
+}
+
+// searchAheadBytes is how far past the last valid header recovery looks for a later one.
+const searchAheadBytes = 4 * maxFrameBytes

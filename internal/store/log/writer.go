@@ -1,0 +1,110 @@
+package log
+
+import (
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/segment"
+)
+
+// Extent says that a segment has been written up to endOffset.
+type Extent struct {
+	Segment   *segment.Segment
+	EndOffset uint64
+	// Summary is not nil if the segment is full and the writer has seen all its frames.
+	Summary []byte
+}
+
+// Cursor is where the next frame goes, and the numbers that it carries.
+type Cursor struct {
+	Segment                           *segment.Segment
+	Offset, FrameNumber, CommitNumber uint64
+}
+
+func (c *Cursor) needsSegment() bool {
+	return c.Segment == nil || c.Offset+minFrameBytes > getFrameAreaBytes(c.Segment)
+}
+
+type Writer struct {
+	Cursor
+	Nonce uint64
+	// buffer holds the frames that end at offset and are not yet written.
+	buffer, summary []byte
+	// segmentSummary is nil unless it covers all frames of the segment.
+	segmentSummary []byte
+}
+
+// WriteFrames writes payload and runs as one commit, with one write for each segment and each
+// requestBytes. It does not sync. It consumes runs, and returns the segments that it wrote.
+func (w *Writer) WriteFrames(payload []byte, runs []BlockRun, requestBytes int, allocateSegment func() (*segment.Segment, error)) ([]Extent, error) {
+	var extents []Extent
+	for endsCommit := false; !endsCommit; {
+		if w.needsSegment() {
+			allocated, err := allocateSegment()
+			if err != nil {
+				return nil, err
+			}
+			w.Segment, w.Offset = allocated, 0
+			if areaBytes := getSummaryAreaBytes(allocated); areaBytes > 0 {
+				w.segmentSummary = make([]byte, 0, areaBytes)
+			}
+		}
+		payload, runs = w.bufferFrame(payload, runs, min(getFrameAreaBytes(w.Segment)-w.Offset, maxFrameBytes))
+		endsCommit = len(payload) == 0 && len(runs) == 0
+		endsExtent := endsCommit || w.needsSegment()
+		if endsExtent || len(w.buffer)+maxFrameBytes > MaxWriteBytes {
+			if err := w.Segment.WriteRange(w.buffer, w.Offset-uint64(len(w.buffer)), requestBytes); err != nil {
+				return nil, err
+			}
+			w.buffer = w.buffer[:0]
+		}
+		if w.needsSegment() {
+			extents = append(extents, Extent{w.Segment, w.Offset, w.segmentSummary})
+		} else if endsCommit {
+			extents = append(extents, Extent{Segment: w.Segment, EndOffset: w.Offset})
+		}
+	}
+	w.CommitNumber++
+	return extents, nil
+}
+
+// bufferFrame appends a frame of at most limitBytes to w.buffer, and returns what did not fit.
+func (w *Writer) bufferFrame(payload []byte, runs []BlockRun, limitBytes uint64) ([]byte, []BlockRun) {
+	f := Frame{nonce: w.Nonce, frameNumber: w.FrameNumber, commitNumber: w.CommitNumber, summary: w.summary[:0]}
+	f.payload = payload[:min(uint64(len(payload)), limitBytes-FrameFixedBytes)]
+	remainingCount := uint64(0)
+	for _, run := range runs {
+		headerBytes := codec.RoundUp(uint64(FrameFixedBytes+len(f.payload)+len(f.summary)+maxSummaryRunBytes), codec.BlockSizeBytes)
+		usedBytes := min(headerBytes+f.blockCount*codec.BlockSizeBytes, limitBytes)
+		count := min(uint64(len(run.References)), (limitBytes-usedBytes)/codec.BlockSizeBytes)
+		if count > 0 {
+			f.summary = codec.AppendIntegers(f.summary, uint64(run.Group), uint64(run.Volume), run.Block, uint64(run.Sequence), count)
+			f.blockCount += count
+		}
+		if remainingCount = uint64(len(run.References)) - count; remainingCount > 0 {
+			break
+		}
+	}
+	f.endsCommit = remainingCount == 0 && len(f.payload) == len(payload)
+	start := len(w.buffer)
+	w.buffer = segment.ExtendBuffer(w.buffer, int(f.GetSizeBytes()))
+	f.encodeHeader(w.buffer[start:])
+	w.Offset += f.getHeaderBytes()
+	if w.segmentSummary != nil && f.blockCount > 0 {
+		w.segmentSummary = append(codec.AppendIntegers(w.segmentSummary, w.Offset/codec.BlockSizeBytes, f.blockCount), f.summary...)
+	}
+	for data := w.buffer[start+int(f.getHeaderBytes()):]; len(data) > 0; {
+		run := &runs[0]
+		copiedBytes := copy(data, run.Data)
+		count := copiedBytes / codec.BlockSizeBytes
+		for index := range count {
+			run.References[index].Location = segment.MakeLocation(w.Segment.Number, w.Offset)
+			w.Offset += codec.BlockSizeBytes
+		}
+		data, run.Data, run.References = data[copiedBytes:], run.Data[copiedBytes:], run.References[count:]
+		if run.Block += uint64(count); len(run.Data) == 0 {
+			runs = runs[1:]
+		}
+	}
+	w.summary = f.summary
+	w.FrameNumber++
+	return payload[len(f.payload):], runs
+}

@@ -1,0 +1,276 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+// Pool creates, recycles and removes segment files.
+type Pool struct {
+	filesystem   vfs.Filesystem
+	directory    string
+	segmentBytes uint64
+	// segments is indexed by number, and is nil where no segment is allocated.
+	segments []atomic.Pointer[Segment]
+	// freeCount is how many more segments the capacity permits. spareCount is len(spareFiles).
+	freeCount, fileCount, spareCount atomic.Int64
+	// writtenBytes includes the writes that filled new files.
+	writtenBytes atomic.Uint64
+
+	mutex sync.Mutex
+	// files is indexed by number. It includes files that are being created or removed.
+	files        []*File
+	spareFiles   []*File
+	maxFileCount int64
+	filesChanged sync.Cond
+}
+
+// ParseNumbers returns the numbers of the segment files among names.
+func ParseNumbers(names []string) []uint32 {
+	var numbers []uint32
+	for _, name := range names {
+		digits, isSegment := strings.CutPrefix(name, segmentFilePrefix)
+		if number, err := strconv.ParseUint(digits, 10, 32); isSegment && err == nil && number > 0 && number <= MaxCount {
+			numbers = append(numbers, uint32(number))
+		}
+	}
+	return numbers
+}
+
+// InitializePool registers the existing files. None is spare until collectSpareFiles.
+func (p *Pool) InitializePool(filesystem vfs.Filesystem, directory string, segmentBytes uint64, maxFileCount int64, numbers []uint32) {
+	p.filesystem, p.directory, p.segmentBytes = filesystem, directory, segmentBytes
+	p.filesChanged.L, p.maxFileCount = &p.mutex, maxFileCount
+	// A store whose capacity was reduced has numbers above maxFileCount.
+	highestNumber := slices.Max(append(numbers, uint32(maxFileCount)))
+	p.segments, p.files = make([]atomic.Pointer[Segment], highestNumber+1), make([]*File, highestNumber+1)
+	for _, number := range numbers {
+		p.files[number] = &File{pool: p, Number: number}
+	}
+	p.freeCount.Store(maxFileCount)
+	p.fileCount.Store(int64(len(numbers)))
+}
+
+// ClaimSegment returns the segment of an existing file during recovery, allocating it if necessary.
+func (p *Pool) ClaimSegment(number uint64, holdsPages bool) (*Segment, error) {
+	if number >= uint64(len(p.files)) || p.files[number] == nil {
+		return nil, fmt.Errorf("%w: the file of segment %d is missing", codec.ErrInconsistent, number)
+	}
+	if p.segments[number].CompareAndSwap(nil, &Segment{File: p.files[number], HoldsPages: holdsPages}) {
+		p.freeCount.Add(-1)
+	}
+	return p.segments[number].Load(), nil
+}
+
+// RaiseFileLimit permits freeCount more segments, even beyond the capacity. Only recovery may call it.
+func (p *Pool) RaiseFileLimit(freeCount int64) {
+	addedCount := freeCount - p.freeCount.Swap(freeCount)
+	p.maxFileCount += addedCount
+	p.segments = append(p.segments, make([]atomic.Pointer[Segment], addedCount)...)
+	p.files = append(p.files, make([]*File, addedCount)...)
+}
+
+// LowerFileLimit reduces a raised limit towards minFileCount, while more than freeCount segments are free.
+func (p *Pool) LowerFileLimit(minFileCount, freeCount int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if removedCount := min(p.maxFileCount-minFileCount, p.freeCount.Load()-freeCount); removedCount > 0 {
+		p.maxFileCount -= removedCount
+		p.freeCount.Add(-removedCount)
+	}
+}
+
+func (p *Pool) ListUnclaimedFiles() []*File {
+	var files []*File
+	for number, file := range p.files {
+		if file != nil && p.segments[number].Load() == nil {
+			files = append(files, file)
+		}
+	}
+	return files
+}
+
+func (p *Pool) CollectSpareFiles() {
+	p.spareFiles = p.ListUnclaimedFiles()
+	p.spareCount.Store(int64(len(p.spareFiles)))
+}
+
+// FindSegment returns the allocated segment that contains address.
+func (p *Pool) FindSegment(address Location) (*Segment, error) {
+	if number := int(address.GetSegmentNumber()); number < len(p.segments) {
+		if found := p.segments[number].Load(); found != nil {
+			return found, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: location=%#x is in no allocated segment", codec.ErrInconsistent, address)
+}
+
+// IterateSegments yields the allocated segments in the order of their numbers.
+func (p *Pool) IterateSegments(yield func(*Segment) bool) {
+	for number := range p.segments {
+		if found := p.segments[number].Load(); found != nil && !yield(found) {
+			return
+		}
+	}
+}
+
+// AllocateSegment returns ErrNoSpace unless more than reservedCount segments are free.
+func (p *Pool) AllocateSegment(holdsPages bool, reservedCount int64) (*Segment, error) {
+	p.mutex.Lock()
+	if p.freeCount.Load() <= reservedCount {
+		p.mutex.Unlock()
+		return nil, ErrNoSpace
+	}
+	p.freeCount.Add(-1)
+	for len(p.spareFiles) == 0 && p.fileCount.Load() >= p.maxFileCount {
+		p.filesChanged.Wait() // The last permitted file is being created or removed.
+	}
+	file := p.popSpareFile()
+	isNew := file == nil
+	if isNew {
+		file = p.reserveFile()
+	}
+	p.mutex.Unlock()
+	if isNew {
+		if err := p.createFile(file, false); err != nil {
+			return nil, err
+		}
+	}
+	allocated := &Segment{File: file, HoldsPages: holdsPages}
+	p.segments[file.Number].Store(allocated)
+	return allocated, nil
+}
+
+func (p *Pool) popSpareFile() *File {
+	if len(p.spareFiles) == 0 {
+		return nil
+	}
+	file := p.spareFiles[len(p.spareFiles)-1]
+	p.spareFiles = p.spareFiles[:len(p.spareFiles)-1]
+	p.spareCount.Add(-1)
+	return file
+}
+
+func (p *Pool) pushSpareFile(file *File) {
+	p.spareFiles = append(p.spareFiles, file)
+	p.spareCount.Add(1)
+	p.filesChanged.Broadcast()
+}
+
+func (p *Pool) reserveFile() *File {
+	number := 1 + slices.Index(p.files[1:], nil)
+	p.files[number] = &File{pool: p, Number: uint32(number)}
+	p.fileCount.Add(1)
+	return p.files[number]
+}
+
+func (p *Pool) forgetFile(file *File) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.files[file.Number] = nil
+	p.fileCount.Add(-1)
+	p.filesChanged.Broadcast()
+}
+
+func (p *Pool) createFile(reserved *File, writesZeros bool) error {
+	file, err := reserved.GetFile()
+	if err == nil {
+		err = file.AllocateSpace(int64(p.segmentBytes), writesZeros)
+	}
+	if err == nil {
+		err = p.filesystem.SyncDirectory(p.directory)
+	}
+	if err != nil {
+		err = errors.Join(fmt.Errorf("create segment %d: %w", reserved.Number, err), reserved.closeFile())
+		p.forgetFile(reserved)
+	}
+	return err
+}
+
+// CreateSpareFile adds one spare file if the capacity permits.
+func (p *Pool) CreateSpareFile(writesZeros bool) error {
+	p.mutex.Lock()
+	if p.fileCount.Load() >= p.maxFileCount {
+		p.mutex.Unlock()
+		return nil
+	}
+	file := p.reserveFile()
+	p.mutex.Unlock()
+	if err := p.createFile(file, writesZeros); err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pushSpareFile(file)
+	p.writtenBytes.Add(codec.ConvertToInteger(writesZeros) * p.segmentBytes)
+	return nil
+}
+
+// RemoveSpareFile returns the space of one spare file to the filesystem.
+func (p *Pool) RemoveSpareFile() error {
+	p.mutex.Lock()
+	file := p.popSpareFile()
+	p.mutex.Unlock()
+	if file == nil {
+		return nil
+	}
+	defer p.forgetFile(file)
+	return errors.Join(file.closeFile(), p.filesystem.RemoveFile(file.GetPath()))
+}
+
+func (p *Pool) ReleaseSegment(released *Segment) {
+	released.IsReleased.Store(true)
+	released.LiveBlocks = nil
+	p.segments[released.Number].Store(nil)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pushSpareFile(released.File)
+	p.freeCount.Add(1)
+}
+
+func (p *Pool) CloseFiles() (err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, file := range p.files {
+		if file != nil {
+			err = errors.Join(err, file.closeFile())
+		}
+	}
+	return err
+}
+
+// GetFreeCount returns how many more segments the capacity permits.
+func (p *Pool) GetFreeCount() int64 { return p.freeCount.Load() }
+
+// GetFileCount returns the number of files, the spare ones included.
+func (p *Pool) GetFileCount() int64 { return p.fileCount.Load() }
+
+// GetSpareCount returns the number of files that hold no segment.
+func (p *Pool) GetSpareCount() int64 { return p.spareCount.Load() }
+
+// GetWrittenBytes returns the size of all writes to the files.
+func (p *Pool) GetWrittenBytes() uint64 { return p.writtenBytes.Load() }
+
+// GetSegment returns nil unless the segment is allocated.
+func (p *Pool) GetSegment(number uint32) *Segment { return p.segments[number].Load() }
+
+// GetFile returns nil unless the file exists.
+func (p *Pool) GetFile(number uint32) *File {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.files[number]
+}
+
+// AddSyntheticSegment allocates a segment that has no file and takes no capacity. A benchmark
+// builds an index with it that is larger than the data that its disk could hold.
+func (p *Pool) AddSyntheticSegment(number uint32) {
+	p.segments[number].Store(&Segment{File: &File{pool: p, Number: number}})
+}

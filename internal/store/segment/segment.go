@@ -1,0 +1,67 @@
+// Package segment creates, recycles, reads and writes the store's files, which all have one size.
+package segment
+
+import (
+	"sync/atomic"
+
+	"github.com/epochvol/epochvol/internal/store/codec"
+)
+
+const (
+	segmentFilePrefix = "segment-"
+	MaxCount          = 1 << 22
+	// BackgroundRequestBytes bounds what maintenance has in the disk's queue, and so how long a
+	// commit or a read waits behind it.
+	BackgroundRequestBytes = 256 << 10
+)
+
+// Location is a segment number, from 1, in the upper 32 bits, and a byte offset in the lower 32.
+type Location uint64
+
+func MakeLocation(segmentNumber uint32, offset uint64) Location {
+	return Location(uint64(segmentNumber)<<32 | offset)
+}
+
+func (l Location) GetSegmentNumber() uint32 { return uint32(l >> 32) }
+func (l Location) GetOffset() uint64        { return uint64(uint32(l)) }
+
+// Segment is one use of a segment file, from its allocation to its release by a checkpoint.
+type Segment struct {
+	*File
+	// HoldsPages is true for index pages, and false for frames.
+	HoldsPages bool
+	// IsReleased tells a reader that what it has just read may belong to a later use of the file.
+	IsReleased atomic.Bool
+
+	// The following fields belong to the applied state.
+
+	// LengthBytes is 0 until the applied state refers to the segment.
+	LengthBytes, LiveBytes uint64
+	// SealNumber orders the segments that are no longer written; it is 0 for the others.
+	SealNumber             uint64
+	IsCollected, NeedsSync bool
+	Summary                SummaryReference
+	// LiveBlocks has one bit for each block, or is nil.
+	LiveBlocks []uint64
+}
+
+func (g *Segment) IsEmpty() bool { return g.SealNumber != 0 && g.LiveBytes == 0 }
+
+// CanBeLive is false if the segment's bitmap proves that nothing refers to the block at address.
+func (g *Segment) CanBeLive(address Location) bool {
+	index := address.GetOffset() / codec.BlockSizeBytes
+	return index/64 >= uint64(len(g.LiveBlocks)) || g.LiveBlocks[index/64]>>(index%64)&1 != 0
+}
+
+// SetBlockLive discards the bitmap if a block gets a second reference, which a repair can cause.
+func (g *Segment) SetBlockLive(address Location, isLive bool) {
+	index := address.GetOffset() / codec.BlockSizeBytes
+	if index/64 >= uint64(len(g.LiveBlocks)) || g.CanBeLive(address) == isLive {
+		g.LiveBlocks = nil
+		return
+	}
+	g.LiveBlocks[index/64] ^= 1 << (index % 64)
+}
+
+// SummaryReference is the zero value if a segment has no summary.
+type SummaryReference struct{ Length, Checksum uint32 }
