@@ -13,6 +13,8 @@ import (
 )
 
 var (
+	collectionVolumeCount   = flag.Int("collection-volumes", 500, "volumes in BenchmarkCollection")
+	maxLogBlockCount        = flag.Uint64("log-blocks", 16384, "largest circular log of a volume in the database mix")
 	benchmarkGarbagePercent = flag.Uint64("garbage-percent", 0, "tolerated garbage in BenchmarkCollection, relative to the live data")
 	isBenchmarkGreedy       = flag.Bool("greedy", false, "select victims regardless of their age in BenchmarkCollection")
 )
@@ -50,7 +52,7 @@ func (g *requestGenerator) drawUniformRequest() (group int, block, blockCount ui
 func (g *requestGenerator) drawDatabaseRequest() (group int, block, blockCount uint64) {
 	group, block, _ = g.drawUniformRequest()
 	groupBlockCount := g.firstIndexes[group+1] - g.firstIndexes[group]
-	logBlockCount := groupBlockCount / 8
+	logBlockCount := min(groupBlockCount/8, *maxLogBlockCount)
 	switch choice := g.random.IntN(690); {
 	case choice < 300:
 		start, recordBytes := g.logPositions[group], 64+g.random.Uint64N(2<<10)
@@ -76,7 +78,7 @@ func (g *requestGenerator) drawDatabaseRequest() (group int, block, blockCount u
 // BenchmarkCollection counts the disk operations of a store in steady state. It runs in one
 // goroutine on the memory filesystem, so its counts are reproducible. A commit has about 32 blocks.
 func BenchmarkCollection(b *testing.B) {
-	for _, livePercent := range []uint64{6, 25, 50, 75} {
+	for _, livePercent := range []uint64{6, 25, 50, 70, 75} {
 		for _, distribution := range []string{"database", "uniform"} {
 			b.Run(fmt.Sprintf("live=%d/%s", livePercent, distribution), func(b *testing.B) {
 				g := newRequestGenerator(*benchmarkCapacityBytes*livePercent/100/BlockSizeBytes, 500)
