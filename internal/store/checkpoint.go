@@ -7,7 +7,6 @@ import (
 	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
-	"github.com/epochvol/epochvol/internal/vfs"
 )
 
 const manifestChunkBytes = 32 << 10
@@ -32,14 +31,18 @@ func (s *Store) writeCheckpoint() error {
 	}
 	s.applied.uncheckpointedBytes, s.applied.payloadBytes, s.applied.dirtiedPageCount = 0, 0, 0
 	s.counters.checkpointCount.Add(1)
-	s.indexMutex.Lock()
-	defer s.indexMutex.Unlock()
+	var emptySegments []*segment.Segment // Readers do not wait for the search.
 	for candidate := range s.pool.IterateSegments {
 		if candidate.IsEmpty() {
-			s.pool.ReleaseSegment(candidate)
-			s.applied.sealedCount--
-			s.applied.emptyCount--
+			emptySegments = append(emptySegments, candidate)
 		}
+	}
+	s.indexMutex.Lock()
+	defer s.indexMutex.Unlock()
+	for _, candidate := range emptySegments {
+		s.pool.ReleaseSegment(candidate)
+		s.applied.sealedCount--
+		s.applied.emptyCount--
 	}
 	s.pool.LowerFileLimit(s.limits.segmentCount, s.getLowFreeCount())
 	return nil
@@ -47,17 +50,13 @@ func (s *Store) writeCheckpoint() error {
 
 // syncSegments makes the relocated blocks and the pages durable.
 func (s *Store) syncSegments() error {
-	var files []vfs.File
+	var files []*segment.File
 	for written := range s.pool.IterateSegments {
 		if written.NeedsSync {
-			file, err := written.GetFile()
-			if err != nil {
-				return err
-			}
-			files, written.NeedsSync = append(files, file), false
+			files, written.NeedsSync = append(files, written.File), false
 		}
 	}
-	return s.options.Filesystem.SyncFiles(files)
+	return s.pool.SyncFiles(files)
 }
 
 // writeManifest writes the manifest as a chain of pages. The live bytes that it lists omit those pages.

@@ -24,6 +24,9 @@ func (s *Store) RunIndexStep() (hasMoreWork bool, err error) {
 	if hasMoreWork, err = s.runIndexWork(); hasMoreWork || err != nil {
 		return hasMoreWork, err
 	}
+	if err := s.pool.CheckNextFiles(); err != nil {
+		return false, s.failStore(err)
+	}
 	s.measureActivity()
 	hasUncommittedMutations := Position(s.durablePosition.Load()) < s.poll.position
 	isLogIdle := s.counters.commitCount.Load() == s.poll.commitCount

@@ -51,6 +51,8 @@ type Options struct {
 
 	// nodeEntryCount lets a test build deep trees from few blocks.
 	nodeEntryCount int
+	// maxDescriptorCount lets a test evict descriptors with few segments.
+	maxDescriptorCount int
 	// garbagePercent is the garbage that a busy store tolerates, relative to its live data.
 	garbagePercent uint64
 	// usesGreedySelection ignores the age of victims. It gains nothing, and copies up to 4% more of

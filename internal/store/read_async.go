@@ -15,8 +15,8 @@ const maxStartedBlockCount = 64
 var errNotCached = errors.New("the index page is not in the cache")
 
 // StartRead is ReadBlocks for an event loop: it never blocks. It calls done once, on any goroutine or
-// before it returns. data is nil if the read is large, needs a lock or an index page, or meets any
-// error; ReadBlocks then gives the result.
+// before it returns. data is nil if the read is large, needs a lock, an index page or a descriptor,
+// or meets any error; ReadBlocks then gives the result.
 func (s *Store) StartRead(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence, done func(data []byte)) {
 	plan, isPlanned := s.planCachedRead(group, volume, block, blockCount, at)
 	if !isPlanned || len(plan.reads) == 0 {
@@ -30,6 +30,10 @@ func (s *Store) StartRead(group GroupID, volume VolumeID, block, blockCount uint
 		first := &reads[start]
 		if end < len(reads) && reads[end].Location == first.Location+segment.Location((end-start)*BlockSizeBytes) && reads[end].bufferIndex == first.bufferIndex+end-start {
 			continue
+		}
+		if !first.segment.KeepOpen() {
+			done(nil)
+			return
 		}
 		requests = append(requests, vfs.Request{
 			Source: first.segment.File, Offset: int64(first.Location.GetOffset()),

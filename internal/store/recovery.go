@@ -103,7 +103,10 @@ func (s *Store) openFiles() error {
 		return err
 	}
 	s.limits = computeSpaceLimits(s.options)
-	s.pool.InitializePool(filesystem, directory, s.options.SegmentBytes, s.limits.segmentCount, numbers)
+	s.pool.InitializePool(segment.Options{
+		Filesystem: filesystem, Directory: directory, SegmentBytes: s.options.SegmentBytes,
+		MaxFileCount: s.limits.segmentCount, MaxDescriptorCount: s.options.maxDescriptorCount,
+	}, numbers)
 	return nil
 }
 

@@ -65,8 +65,9 @@ func (d *modelledDisk) ReadBatch(requests []vfs.Request) {
 	for index := range requests {
 		request := &requests[index]
 		var file vfs.File
-		if file, request.Err = request.Source.GetFile(); request.Err == nil {
+		if file, request.Err = request.Source.AcquireFile(); request.Err == nil {
 			request.Err = file.(modelledFile).File.ReadRange(request.Buffer, request.Offset)
+			request.Source.ReleaseFile()
 		}
 	}
 }

@@ -108,6 +108,16 @@ func (m *Memory) OpenFile(path string) (File, error) {
 	return file, nil
 }
 
+// CheckExistence implements Filesystem. It is not an Operation.
+func (m *Memory) CheckExistence(path string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.files[filepath.Clean(path)] == nil {
+		return &fs.PathError{Op: "stat", Path: path, Err: fs.ErrNotExist}
+	}
+	return nil
+}
+
 // RemoveFile implements Filesystem.
 func (m *Memory) RemoveFile(path string) error {
 	path = filepath.Clean(path)

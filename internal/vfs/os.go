@@ -99,6 +99,12 @@ func (*OS) OpenFile(path string) (File, error) {
 	return &osFile{File: file, descriptor: int(file.Fd())}, nil
 }
 
+// CheckExistence implements Filesystem.
+func (*OS) CheckExistence(path string) error {
+	_, err := os.Stat(path)
+	return err
+}
+
 // RemoveFile implements Filesystem.
 func (*OS) RemoveFile(path string) error { return os.Remove(path) }
 
@@ -125,15 +131,10 @@ func (*OS) GenerateNonce() uint64 {
 type osFile struct {
 	*os.File
 	descriptor int
-	isClosed   bool // Guarded by closeMutex, and by batchCloseMutex.
 }
 
 func (f *osFile) Close() error {
-	batchCloseMutex.Lock()
-	closeMutex.Lock()
-	f.isClosed = true
-	closeMutex.Unlock()
-	batchCloseMutex.Unlock()
+	f.descriptor = -1
 	return f.File.Close()
 }
 

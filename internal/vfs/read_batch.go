@@ -31,9 +31,6 @@ var getBatchReaders = sync.OnceValue(func() chan *batchReader {
 	return readers
 })
 
-// batchCloseMutex is closeMutex for submissions that can block, which must not hold up the reactor's.
-var batchCloseMutex sync.RWMutex
-
 // ReadBatch implements Filesystem.
 func (o *OS) ReadBatch(requests []Request) {
 	if len(requests) == 1 {
@@ -59,21 +56,12 @@ func (o *OS) ReadBatch(requests []Request) {
 
 // submitReads returns how many of requests[startIndex:endIndex] the kernel took. It completes the others.
 func (r *batchReader) submitReads(requests []Request, startIndex, endIndex int) (inFlightCount int) {
-	var files [batchDepth]File // GetFile can wait for a Close, so it runs before the lock.
-	for index := startIndex; index < endIndex; index++ {
-		files[index-startIndex], requests[index].Err = requests[index].Source.GetFile()
-	}
-	batchCloseMutex.RLock()
-	defer batchCloseMutex.RUnlock()
 	pointers := r.pointers[:0]
 	for index := startIndex; index < endIndex; index++ {
-		if requests[index].Err != nil {
-			continue
-		}
-		if file := getOSFile(files[index-startIndex]); file.isClosed {
-			requests[index].Err = file.ReadRange(requests[index].Buffer, requests[index].Offset)
-		} else {
-			r.blocks[len(pointers)] = makeReadBlock(uint64(index), file, &requests[index])
+		var file File
+		file, requests[index].Err = requests[index].Source.AcquireFile()
+		if requests[index].Err == nil {
+			r.blocks[len(pointers)] = makeReadBlock(uint64(index), getOSFile(file), &requests[index])
 			pointers = append(pointers, &r.blocks[len(pointers)])
 		}
 	}
@@ -84,7 +72,9 @@ func (r *batchReader) submitReads(requests []Request, startIndex, endIndex int) 
 			continue
 		}
 		index := int(pointers[0].data) // The error is that of the first read, and a plain read confirms it.
-		requests[index].Err, pointers = files[index-startIndex].ReadRange(requests[index].Buffer, requests[index].Offset), pointers[1:]
+		requests[index].performRead()
+		requests[index].Source.ReleaseFile()
+		pointers = pointers[1:]
 	}
 	return inFlightCount
 }
@@ -99,9 +89,11 @@ func (r *batchReader) reapCompletions(requests []Request, minCount int) int {
 		return 0
 	}
 	for _, event := range r.events[:count] {
-		if request := &requests[event.data]; event.result != int64(len(request.Buffer)) {
+		request := &requests[event.data]
+		if event.result != int64(len(request.Buffer)) {
 			request.performRead() // It is at the end of the file, or has an error.
 		}
+		request.Source.ReleaseFile()
 	}
 	return int(count)
 }

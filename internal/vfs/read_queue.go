@@ -46,9 +46,6 @@ type readBatch struct {
 	done         func()
 }
 
-// closeMutex keeps every descriptor open while reads are submitted. After that the kernel holds the file.
-var closeMutex sync.RWMutex
-
 var getReadQueue = sync.OnceValues(func() (q *readQueue, err error) {
 	defer func() {
 		if err != nil {
@@ -83,7 +80,7 @@ func (*OS) StartReads(requests []Request, done func()) {
 	for index := range requests {
 		read := queuedRead{request: &requests[index], batch: batch}
 		var file File
-		if file, read.request.Err = read.request.Source.GetFile(); read.request.Err != nil {
+		if file, read.request.Err = read.request.Source.AcquireFile(); read.request.Err != nil {
 			batch.completeRead()
 			continue
 		}
@@ -107,12 +104,17 @@ func (b *readBatch) completeRead() {
 	}
 }
 
+func (r queuedRead) finishRead() {
+	r.request.Source.ReleaseFile()
+	r.batch.completeRead()
+}
+
 // repeatBlocking handles whatever is not a plain, whole read: one without an AIO context, one that would have
 // blocked in io_submit, the end of the file, or an error, which it thereby confirms.
 func (r queuedRead) repeatBlocking() {
 	go func() {
 		r.request.Err = r.file.ReadRange(r.request.Buffer, r.request.Offset)
-		r.batch.completeRead()
+		r.finishRead()
 	}()
 }
 
@@ -134,7 +136,7 @@ func (q *readQueue) reapCompletions() {
 	}
 	for _, event := range q.events[:count] {
 		if read := q.releaseSlot(event.data); event.result == int64(len(read.request.Buffer)) {
-			read.batch.completeRead()
+			read.finishRead()
 		} else {
 			read.repeatBlocking()
 		}
@@ -142,16 +144,10 @@ func (q *readQueue) reapCompletions() {
 }
 
 func (q *readQueue) submitReads() {
-	closeMutex.RLock()
-	defer closeMutex.RUnlock()
 	q.mutex.Lock()
 	count := 0
 	for ; len(q.waiting) > 0 && len(q.freeIndexes) > 0 && count < maxSubmitCount; q.waiting[0], q.waiting = (queuedRead{}), q.waiting[1:] {
 		read, index := q.waiting[0], q.freeIndexes[len(q.freeIndexes)-1]
-		if read.file.isClosed {
-			read.repeatBlocking()
-			continue
-		}
 		q.slots[index], q.freeIndexes = read, q.freeIndexes[:len(q.freeIndexes)-1]
 		block := makeReadBlock(index, read.file, read.request)
 		block.flagsOfRead, block.flags, block.eventFD = unix.RWF_NOWAIT, aioFlagEventFD, uint32(q.eventFD)

@@ -27,6 +27,8 @@ type Filesystem interface {
 	SyncDirectory(directory string) error
 	// OpenFile opens path for reading and writing, and creates it if it does not exist.
 	OpenFile(path string) (File, error)
+	// CheckExistence returns an error that wraps fs.ErrNotExist if path does not exist.
+	CheckExistence(path string) error
 	// RemoveFile removes path.
 	RemoveFile(path string) error
 	// StartReads performs the requests, possibly in parallel, sets the Err of each and then calls done, on
@@ -48,9 +50,11 @@ func AwaitReads(filesystem Filesystem, requests []Request) {
 	<-done
 }
 
-// FileSource is the source of a read. It may open its file on first use.
+// FileSource is the source of a read. It may close its file between uses.
 type FileSource interface {
-	GetFile() (File, error)
+	// AcquireFile returns a file that stays open until the matching ReleaseFile.
+	AcquireFile() (File, error)
+	ReleaseFile()
 }
 
 // File is safe for concurrent use.
@@ -78,8 +82,9 @@ type Request struct {
 
 func (r *Request) performRead() {
 	var file File
-	if file, r.Err = r.Source.GetFile(); r.Err == nil {
+	if file, r.Err = r.Source.AcquireFile(); r.Err == nil {
 		r.Err = file.ReadRange(r.Buffer, r.Offset)
+		r.Source.ReleaseFile()
 	}
 }
 

@@ -126,7 +126,9 @@ func TestInjectedFaults(t *testing.T) {
 
 type openedFile struct{ file File }
 
-func (f openedFile) GetFile() (File, error) {
+func (openedFile) ReleaseFile() {}
+
+func (f openedFile) AcquireFile() (File, error) {
 	if f.file == nil {
 		return nil, fs.ErrNotExist
 	}

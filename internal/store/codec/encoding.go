@@ -9,9 +9,10 @@ import (
 	"slices"
 )
 
-// All formats are little-endian. "Integer" means an unsigned varint. formatVersion covers them all.
+// ByteOrder is that of all formats. In their descriptions, "integer" means an unsigned varint.
 var ByteOrder = binary.LittleEndian
 
+// AppendIntegers appends each value as an integer.
 func AppendIntegers(buffer []byte, values ...uint64) []byte {
 	for _, value := range values {
 		buffer = binary.AppendUvarint(buffer, value)
@@ -19,6 +20,7 @@ func AppendIntegers(buffer []byte, values ...uint64) []byte {
 	return buffer
 }
 
+// AppendIntegerList appends the number of values, and then the values.
 func AppendIntegerList[T ~uint32 | ~uint64](buffer []byte, values []T) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(values)))
 	for _, value := range values {
@@ -27,10 +29,12 @@ func AppendIntegerList[T ~uint32 | ~uint64](buffer []byte, values []T) []byte {
 	return buffer
 }
 
+// AppendByteString appends the length of value, and then value.
 func AppendByteString(buffer, value []byte) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
 }
 
+// ConvertToInteger returns 1 for true and 0 for false.
 func ConvertToInteger(value bool) uint64 {
 	if value {
 		return 1
@@ -89,6 +93,7 @@ func (d *Decoder) ReadByteString() []byte {
 	return value
 }
 
+// ReadIntegerList reverses AppendIntegerList.
 func ReadIntegerList[T ~uint32 | ~uint64](d *Decoder) []T {
 	var values []T
 	for range d.ReadCount(1) {
@@ -97,8 +102,10 @@ func ReadIntegerList[T ~uint32 | ~uint64](d *Decoder) []T {
 	return values
 }
 
+// RoundUp returns the least multiple of multiple that is at least value.
 func RoundUp(value, multiple uint64) uint64 { return DivideRoundingUp(value, multiple) * multiple }
 
+// DivideRoundingUp returns the ceiling of value / divisor.
 func DivideRoundingUp(value, divisor uint64) uint64 { return (value + divisor - 1) / divisor }
 
 // BlockSizeBytes is the unit of storage, of checksums and of the index.

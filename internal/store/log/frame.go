@@ -31,8 +31,10 @@ const (
 	frameReadAheadBytes = 256 << 10
 )
 
+// ErrInvalidFrame reports bytes that are not the expected frame, as at the end of the log.
 var ErrInvalidFrame = errors.New("invalid frame header")
 
+// Frame is a decoded frame header.
 type Frame struct {
 	nonce, frameNumber, commitNumber uint64
 	endsCommit                       bool

@@ -23,6 +23,7 @@ func (c *Cursor) needsSegment() bool {
 	return c.Segment == nil || c.Offset+minFrameBytes > getFrameAreaBytes(c.Segment)
 }
 
+// Writer appends commits to a chain of segments. It is not safe for concurrent use.
 type Writer struct {
 	Cursor
 	Nonce uint64

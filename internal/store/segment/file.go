@@ -3,70 +3,40 @@ package segment
 import (
 	"fmt"
 	"path/filepath"
-	"sync"
 
 	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
-// File is opened on first use, so that a restart does not open every file.
+// File is a segment file. It is open only while the descriptorCache holds it.
 type File struct {
-	pool     *Pool
-	Number   uint32
-	mutex    sync.Mutex
-	file     vfs.File
-	isClosed bool
+	pool   *Pool
+	Number uint32
+	descriptor
 }
 
 func (f *File) GetPath() string {
 	return filepath.Join(f.pool.directory, fmt.Sprintf("%s%07d", segmentFilePrefix, f.Number))
 }
 
-// GetFile implements vfs.FileSource.
-func (f *File) GetFile() (vfs.File, error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.isClosed {
-		return nil, ErrClosed
-	}
-	var err error
-	if f.file == nil {
-		f.file, err = f.pool.filesystem.OpenFile(f.GetPath())
-	}
-	return f.file, err
-}
-
 // ReadRange is vfs.File.ReadRange.
 func (f *File) ReadRange(buffer []byte, offset int64) error {
-	file, err := f.GetFile()
+	file, err := f.AcquireFile()
 	if err != nil {
 		return err
 	}
+	defer f.ReleaseFile()
 	return file.ReadRange(buffer, offset)
-}
-
-func (f *File) SyncData() error {
-	file, err := f.GetFile()
-	if err != nil {
-		return err
-	}
-	return file.SyncData()
-}
-
-func (f *File) closeFile() error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	wasOpen := f.file != nil && !f.isClosed
-	f.isClosed = true
-	if wasOpen {
-		return f.file.Close()
-	}
-	return nil
 }
 
 // WriteRange writes at most requestBytes at a time.
 func (f *File) WriteRange(buffer []byte, offset uint64, requestBytes int) error {
-	file, err := f.GetFile()
+	file, err := f.AcquireFile()
+	if err != nil {
+		return err
+	}
+	defer f.ReleaseFile()
+	defer f.recordWrite()
 	for start := 0; start < len(buffer) && err == nil; start += requestBytes {
 		request := buffer[start:min(start+requestBytes, len(buffer))]
 		f.pool.writtenBytes.Add(uint64(len(request)))
@@ -91,3 +61,37 @@ func ExtendBuffer(buffer []byte, addedBytes int) []byte {
 
 // GetSizeBytes returns the size of every file of the pool.
 func (f *File) GetSizeBytes() uint64 { return f.pool.segmentBytes }
+
+// SyncData is vfs.File.SyncData.
+func (f *File) SyncData() error {
+	file, err := f.AcquireFile()
+	if err != nil {
+		return err
+	}
+	defer f.ReleaseFile()
+	if err := f.beginSync(); err != nil {
+		return err
+	}
+	return file.SyncData()
+}
+
+// SyncFiles calls SyncData of each file, possibly in parallel.
+func (p *Pool) SyncFiles(files []*File) error {
+	var acquired []vfs.File
+	defer func() {
+		for _, f := range files[:len(acquired)] {
+			f.ReleaseFile()
+		}
+	}()
+	for _, f := range files {
+		file, err := f.AcquireFile()
+		if err != nil {
+			return err
+		}
+		acquired = append(acquired, file)
+		if err := f.beginSync(); err != nil {
+			return err
+		}
+	}
+	return p.filesystem.SyncFiles(acquired)
+}

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,6 +25,9 @@ type Pool struct {
 	freeCount, fileCount, spareCount atomic.Int64
 	// writtenBytes includes the writes that filled new files.
 	writtenBytes atomic.Uint64
+	descriptors  descriptorCache
+	// checkedNumber is the cursor of CheckNextFiles.
+	checkedNumber int
 
 	mutex sync.Mutex
 	// files is indexed by number. It includes files that are being created or removed.
@@ -45,9 +49,21 @@ func ParseNumbers(names []string) []uint32 {
 	return numbers
 }
 
-// InitializePool registers the existing files. None is spare until collectSpareFiles.
-func (p *Pool) InitializePool(filesystem vfs.Filesystem, directory string, segmentBytes uint64, maxFileCount int64, numbers []uint32) {
-	p.filesystem, p.directory, p.segmentBytes = filesystem, directory, segmentBytes
+// Options configures a Pool.
+type Options struct {
+	Filesystem   vfs.Filesystem
+	Directory    string
+	SegmentBytes uint64
+	MaxFileCount int64
+	// MaxDescriptorCount bounds the files that stay open between uses. 0 selects the default.
+	MaxDescriptorCount int
+}
+
+// InitializePool registers the existing files. None is spare until CollectSpareFiles.
+func (p *Pool) InitializePool(options Options, numbers []uint32) {
+	p.filesystem, p.directory, p.segmentBytes = options.Filesystem, options.Directory, options.SegmentBytes
+	p.descriptors.maxCount = cmp.Or(options.MaxDescriptorCount, DefaultMaxDescriptorCount)
+	maxFileCount := options.MaxFileCount
 	p.filesChanged.L, p.maxFileCount = &p.mutex, maxFileCount
 	// A store whose capacity was reduced has numbers above maxFileCount.
 	highestNumber := slices.Max(append(numbers, uint32(maxFileCount)))
@@ -181,15 +197,15 @@ func (p *Pool) forgetFile(file *File) {
 }
 
 func (p *Pool) createFile(reserved *File, writesZeros bool) error {
-	file, err := reserved.GetFile()
+	file, err := p.filesystem.OpenFile(reserved.GetPath())
 	if err == nil {
-		err = file.AllocateSpace(int64(p.segmentBytes), writesZeros)
+		err = errors.Join(file.AllocateSpace(int64(p.segmentBytes), writesZeros), file.Close())
 	}
 	if err == nil {
 		err = p.filesystem.SyncDirectory(p.directory)
 	}
 	if err != nil {
-		err = errors.Join(fmt.Errorf("create segment %d: %w", reserved.Number, err), reserved.closeFile())
+		err = fmt.Errorf("create segment %d: %w", reserved.Number, err)
 		p.forgetFile(reserved)
 	}
 	return err

@@ -9,7 +9,7 @@ import (
 )
 
 // One failed read says nothing about the bytes on the disk, so every conclusion that data is
-// invalid passes through repeatRead.
+// invalid passes through RepeatRead.
 const (
 	// confirmingReadCount consecutive reads must return the same invalid bytes.
 	confirmingReadCount = 3
@@ -50,6 +50,7 @@ type CheckedRange struct {
 	IsValid func(data []byte) bool
 }
 
+// AcceptAnyData is the test for data that has no checksum of its own.
 func AcceptAnyData([]byte) bool { return true }
 
 // ReadInto fills buffer with valid data from file, or returns a *ReadError.
@@ -64,13 +65,14 @@ func (r CheckedRange) ReadInto(buffer []byte, file vfs.File) error {
 	return nil
 }
 
-// ReadValidRange is checkedRange.readInto. A failure to open the file, such as EMFILE, says nothing
+// ReadValidRange is CheckedRange.ReadInto. A failure to open the file, such as EMFILE, says nothing
 // about the disk and is not a *ReadError.
 func (f *File) ReadValidRange(buffer []byte, offset uint64, isValid func([]byte) bool) error {
-	file, err := f.GetFile()
+	file, err := f.AcquireFile()
 	if err != nil {
 		return err
 	}
+	defer f.ReleaseFile()
 	return CheckedRange{f.GetPath(), int64(offset), isValid}.ReadInto(buffer, file)
 }
 

@@ -9,7 +9,8 @@ import (
 
 const (
 	segmentFilePrefix = "segment-"
-	MaxCount          = 1 << 22
+	// MaxCount bounds the segment numbers.
+	MaxCount = 1 << 22
 	// BackgroundRequestBytes bounds what maintenance has in the disk's queue, and so how long a
 	// commit or a read waits behind it.
 	BackgroundRequestBytes = 256 << 10
@@ -18,6 +19,7 @@ const (
 // Location is a segment number, from 1, in the upper 32 bits, and a byte offset in the lower 32.
 type Location uint64
 
+// MakeLocation requires an offset below 4 GiB.
 func MakeLocation(segmentNumber uint32, offset uint64) Location {
 	return Location(uint64(segmentNumber)<<32 | offset)
 }
