@@ -11,7 +11,13 @@ const (
 // ComputeDigest hashes the next blocks of cursor.Volume that have data at the sequence at, which
 // must be pinned or stay at or above the horizon. The sums of all steps add up to the same value
 // on every replica. If readsData is true, it also reads the blocks and verifies their checksums.
-func (s *Store) ComputeDigest(group GroupID, at Sequence, cursor Cursor, readsData bool) (digest Digest, err error) {
+func (s *Store) ComputeDigest(group GroupID, at Sequence, cursor Cursor, readsData bool) (Digest, error) {
+	return s.ComputeDigestAfter(group, 0, at, cursor, readsData)
+}
+
+// ComputeDigestAfter is ComputeDigest for a caller that has read the state at the earlier sequence
+// after. It gives the same digest, and does not read the blocks that both states share.
+func (s *Store) ComputeDigestAfter(group GroupID, after, at Sequence, cursor Cursor, readsData bool) (digest Digest, err error) {
 	maxCount := stepBlockCount
 	if readsData {
 		maxCount = stepReadBlockCount
@@ -21,7 +27,7 @@ func (s *Store) ComputeDigest(group GroupID, at Sequence, cursor Cursor, readsDa
 		digest = Digest{BlockCount: uint64(len(visible)), Next: Cursor{cursor.Volume, end}, IsDone: end == maxBlockCount}
 		for _, found := range visible {
 			digest.Sum += hashBlock(cursor.Volume, found.block, found.sequence, found.Checksum)
-			if readsData && found.data == nil {
+			if readsData && found.data == nil && found.sequence > after {
 				plan.addBlock(log.BlockIdentity{Group: group, Volume: cursor.Volume, Block: found.block, Sequence: found.sequence}, found.blockSource, len(plan.reads))
 			}
 		}

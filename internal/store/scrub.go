@@ -21,6 +21,8 @@ type scrubCursor struct {
 	groups []GroupID
 	// archiveIndex selects an archive, or the tail after the last one, or the trees after that.
 	archiveIndex int
+	// archiveCount is how many archives the replica had at the previous step.
+	archiveCount int
 	sequence     Sequence
 	Cursor
 }
@@ -100,6 +102,9 @@ func (s *Store) scrubCheckpoint() error {
 
 // addEntries plans the reads of the replica's records, and reports whether it has planned them all.
 func (p *scrubStep) addEntries(r *replica) bool {
+	if len(r.archives) != p.archiveCount { // archiveIndex may select another archive now.
+		p.archiveCount, p.archiveIndex, p.sequence = len(r.archives), 0, 0
+	}
 	for ; p.archiveIndex <= len(r.archives); p.archiveIndex, p.sequence = p.archiveIndex+1, 0 {
 		entries := r.tail
 		if p.archiveIndex < len(r.archives) {
