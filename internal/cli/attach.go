@@ -39,7 +39,7 @@ func newAttachCommand(app *application) *cobra.Command {
 		if *address == "" {
 			return fmt.Errorf("missing --listen; usage: %s", command.UseLine())
 		}
-		node.ConfigureRuntime()
+		node.ConfigureRuntime(0)
 		return app.attachVolume(command.Context(), arguments[0], *address, *isJSON)
 	}
 	return command

@@ -23,6 +23,9 @@ const (
 	initConfigFileName           = "cluster.yaml"
 	initCertificateDirectoryName = "certificates"
 	maxInitNodesPerHost          = 100
+
+	indexMemoryUsage = "memory for the index of each node, at least 1MiB; allow 256MiB for each TiB " +
+		"stored (default: from the machine's memory)"
 )
 
 type initOptions struct {
@@ -31,6 +34,7 @@ type initOptions struct {
 	failureDomains                 []string
 	nodesPerHost                   int
 	capacity                       config.ByteSize
+	indexMemory                    *config.ByteSize
 	dataDirectory, listenHost      string
 	nbdPort, peerPort, controlPort uint16
 	apiPort, quorumPort            uint16
@@ -39,6 +43,7 @@ type initOptions struct {
 
 func newInitCommand(app *application) *cobra.Command {
 	var options initOptions
+	var indexMemory config.ByteSize
 	command := &cobra.Command{
 		Use:   "init --dir DIRECTORY --capacity SIZE --nodes REGION=HOST,... (once per region)",
 		Short: "Write the configuration and certificates of a new cluster",
@@ -47,7 +52,8 @@ func newInitCommand(app *application) *cobra.Command {
 		Example: "  epochvol init --dir production --capacity 2TiB \\\n" +
 			"    --nodes east=10.0.1.1,10.0.1.2 --nodes west=10.0.2.1,10.0.2.2 --nodes north=10.0.3.1,10.0.3.2",
 		Args: requireArguments(0),
-		RunE: func(*cobra.Command, []string) error {
+		RunE: func(command *cobra.Command, _ []string) error {
+			options.indexMemory = getIfChanged(command, "index-memory", &indexMemory)
 			cluster, err := options.buildCluster()
 			if err != nil {
 				return err
@@ -66,6 +72,7 @@ func newInitCommand(app *application) *cobra.Command {
 	flags.StringArrayVar(&options.failureDomains, "failure-domain", nil,
 		"storage hosts that can fail together, as `DOMAIN=HOST,...` (default: each host is its own domain)")
 	flags.Var(&options.capacity, "capacity", "disk space of each node, such as 2TiB")
+	flags.Var(&indexMemory, "index-memory", indexMemoryUsage)
 	flags.StringVar(&options.dataDirectory, "data-dir", "/var/lib/epochvol", "`directory` on each host under which each process keeps its data")
 	flags.StringVar(&options.listenHost, "listen-host", "", "IP `address` to listen on (default: a host's IP address, or 0.0.0.0 for a host given by name)")
 	flags.Uint16Var(&options.nbdPort, "nbd-port", 10809, "first NBD `port` of each host")
@@ -156,7 +163,7 @@ func (o *initOptions) buildCluster() (*config.Cluster, error) {
 			cluster.Nodes = append(cluster.Nodes, config.Node{
 				Name: name, Region: region, ListenHost: o.chooseListenHost(host), DataDirectory: filepath.Join(o.dataDirectory, name), Capacity: o.capacity,
 				NBDAddress: allocateAddress(host, o.nbdPort), PeerAddress: allocateAddress(host, o.peerPort), ControlAddress: allocateAddress(host, o.controlPort),
-				FailureDomain: domainsByHost[host],
+				FailureDomain: domainsByHost[host], IndexMemory: o.indexMemory,
 			})
 		}
 	}

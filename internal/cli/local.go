@@ -117,6 +117,7 @@ func (p *percentValue) Type() string   { return "percent" }
 func newLocalUpCommand(app *application) *cobra.Command {
 	var options localcluster.Options
 	var lossPercent float64
+	var indexMemory config.ByteSize
 	command := &cobra.Command{
 		Use:   "up --dir DIRECTORY",
 		Short: "Create or reopen a cluster, and wait until it is ready",
@@ -128,6 +129,7 @@ func newLocalUpCommand(app *application) *cobra.Command {
 					return fmt.Errorf("invalid --%s %s: expected a positive value", name, flag.Value)
 				}
 			}
+			options.IndexMemory = getIfChanged(command, "index-memory", &indexMemory)
 			options.LossPercent = getIfChanged(command, "loss", &lossPercent)
 			startTime := time.Now()
 			cluster, err := localcluster.StartCluster(command.Context(), options)
@@ -142,6 +144,7 @@ func newLocalUpCommand(app *application) *cobra.Command {
 	flags, timeouts := command.Flags(), config.NewCluster().Timeouts
 	flags.IntVar(&options.NodesPerRegion, "nodes-per-region", 0, fmt.Sprintf("number of storage nodes in each region (default %d)", localcluster.DefaultNodesPerRegion))
 	flags.Var(&options.Capacity, "capacity", fmt.Sprintf("disk space that each node may use (default %s)", localcluster.DefaultCapacity))
+	flags.Var(&indexMemory, "index-memory", indexMemoryUsage)
 	flags.DurationSliceVar(&options.RoundTrips, "rtt", nil, "round-trip `times` east-west,east-north,west-north")
 	flags.Lookup("rtt").DefValue = "40ms,60ms,80ms" // Only for the help: nil keeps the links of an existing cluster.
 	flags.Var((*percentValue)(&lossPercent), "loss", "packet loss on every link, each way")

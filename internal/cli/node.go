@@ -25,8 +25,12 @@ func newNodeCommand(app *application) *cobra.Command {
 			}
 			options.Logger = slog.New(slog.NewJSONHandler(app.stderr, nil)).With("node", options.Name)
 			slog.SetDefault(options.Logger)
+			options.IndexMemoryBytes, err = node.ChooseIndexMemory(options.Cluster, options.Name)
+			if err != nil {
+				return fmt.Errorf("run node %s: %w", options.Name, err)
+			}
 			// The Go runtime has already raised the limit of open files to its hard limit.
-			node.ConfigureRuntime()
+			node.ConfigureRuntime(options.IndexMemoryBytes)
 			if err := node.RunNode(command.Context(), options); err != nil {
 				return fmt.Errorf("run node %s: %w", options.Name, err)
 			}

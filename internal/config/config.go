@@ -51,6 +51,8 @@ type Node struct {
 	DataDirectory string `yaml:"data_directory"`
 	// Capacity bounds the disk space of the node's store.
 	Capacity ByteSize `yaml:"capacity"`
+	// IndexMemory bounds the memory of the store's index. If it is nil, it follows the machine's memory.
+	IndexMemory *ByteSize `yaml:"index_memory,omitempty"`
 	// FailureDomain names the nodes of a region that can fail together. See Cluster.GetFailureDomain.
 	FailureDomain string `yaml:"failure_domain,omitempty"`
 }

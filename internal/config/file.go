@@ -134,6 +134,20 @@ func (c *Cluster) resolvePaths(directory string) {
 	}
 }
 
+// UpdateFile applies change to the file at path. Relative paths stay relative; comments are lost.
+func UpdateFile(path string, change func(*Cluster)) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	cluster, err := decodeCluster(content)
+	if err != nil {
+		return fmt.Errorf("update configuration %s: %w", path, err)
+	}
+	change(cluster)
+	return cluster.SaveFile(path)
+}
+
 // SaveFile replaces the file at path atomically.
 func (c *Cluster) SaveFile(path string) error {
 	var content bytes.Buffer

@@ -229,6 +229,9 @@ func (v validator) checkNodes() error {
 		if err := checkMinSize("capacity of node "+node.Name, node.Capacity, minCapacity); err != nil {
 			return err
 		}
+		if err := validateIndexMemory(node); err != nil {
+			return err
+		}
 		if err := ValidateFailureDomain(node.FailureDomain); err != nil {
 			return fmt.Errorf("node %s: %w", node.Name, err)
 		}

@@ -195,6 +195,7 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 		response.LagBreachCount += n.status.GetLagBreachCount()
 		liveBytes += n.status.GetLiveBytes()
 		response.Warnings = append(response.Warnings, n.listHealthWarnings(now)...)
+		response.Warnings = append(response.Warnings, n.listIndexMemoryWarnings()...)
 		if n.lastError != "" {
 			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s refuses its records: %s", n.record.Name, n.lastError))
 		}

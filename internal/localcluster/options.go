@@ -28,7 +28,7 @@ const (
 )
 
 // Options configures StartCluster. A zero field selects the default for a new cluster, and the present
-// value for an existing one. Only the links and the owner of an existing cluster can be changed.
+// value for an existing one. Only the links, the index memory and the owner can be changed later.
 type Options struct {
 	Directory string
 	// ExecutablePath is the epochvol binary. The default is the running executable.
@@ -39,6 +39,8 @@ type Options struct {
 	NodesPerRegion int
 	// Capacity is the capacity of each node.
 	Capacity config.ByteSize
+	// IndexMemory is the index memory of each node.
+	IndexMemory *config.ByteSize
 	// RoundTrips holds east-west, east-north and west-north. The default is 40, 60 and 80 ms.
 	RoundTrips  []time.Duration
 	LossPercent *float64
@@ -116,6 +118,7 @@ func (o Options) buildConfig(addresses []string) *config.Cluster {
 			cluster.Nodes = append(cluster.Nodes, config.Node{
 				Name: name, Region: region, NBDAddress: takeAddress(), PeerAddress: takeAddress(), ControlAddress: takeAddress(),
 				DataDirectory: filepath.Join(dataDirectoryName, name), Capacity: cmp.Or(o.Capacity, DefaultCapacity),
+				IndexMemory: o.IndexMemory,
 			})
 		}
 	}

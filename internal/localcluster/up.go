@@ -100,6 +100,9 @@ func (c *Cluster) reopenAndStart(ctx context.Context, s *state, options Options,
 	if err := options.checkCompatibility(c.config); err != nil {
 		return err
 	}
+	if err := c.changeIndexMemory(s, options.IndexMemory); err != nil {
+		return err
+	}
 	if owner != nil {
 		s.Owner = owner
 	}

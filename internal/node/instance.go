@@ -85,7 +85,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 	}
 	i.nbdServer = nbd.NewServer(nbd.ServerOptions{
 		Backend: backend{i}, TLSConfig: nbdTLSConfig, Logger: p.Logger,
-		Limits: nbd.Limits{MaxClientBytes: int64(scaleToMemoryLimit(nbd.DefaultMaxClientBytes))},
+		Limits: nbd.Limits{MaxClientBytes: int64(i.scaleToMemoryLimit(nbd.DefaultMaxClientBytes))},
 	})
 	i.transport = transport.NewTransport(transport.Options{
 		Dial: dataNetwork.DialAddress, Accept: i.acceptSession, Region: settings.Region, Compression: p.Compression, Logger: p.Logger,
@@ -95,7 +95,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		Loop: i.loop, Network: i, Machine: i.machine, Store: i.store, IsStoreCopied: isStoreCopied, Logger: p.Logger,
 		ClusterID: p.Cluster.ClusterID, NodeName: p.Name, ProcessID: max(rand.Uint64(), 1),
 		BackfillBytesPerSecond: uint64(p.Cluster.Replication.BackfillRate), ScrubBytesPerSecond: uint64(p.Cluster.Replication.ScrubRate),
-		MaxRetainedBytes: scaleToMemoryLimit(replication.DefaultMaxRetainedBytes),
+		MaxRetainedBytes: i.scaleToMemoryLimit(replication.DefaultMaxRetainedBytes),
 		OnFailure:        func(err error) { storeFailures <- err },
 	}); err != nil {
 		return fmt.Errorf("load %s: %w", p.directory.getStorePath(), err)

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/vfs"
 )
 
 func (i *instance) newMetricsHandler() http.Handler {
@@ -88,6 +89,9 @@ func (i *instance) collectEngineMetrics(s metricSink) {
 
 func (i *instance) collectStoreMetrics(s metricSink) {
 	usage := i.store.GetUsage()
+	readCount, readBytes := vfs.GetReadTotals()
+	s.addCounter("disk_reads_total", "Read requests of the store to the disk.", readCount)
+	s.addCounter("disk_read_bytes_total", "All bytes that the store read.", readBytes)
 	s.addCounter("disk_written_bytes_total", "All bytes that the store wrote.", usage.WrittenBytes)
 	s.addCounter("store_relocated_bytes_total", "Bytes that garbage collection copied.", usage.RelocatedBytes)
 	s.addCounter("store_checkpoint_bytes_total", "Bytes of index pages and metadata written.", usage.CheckpointBytes)
@@ -101,7 +105,10 @@ func (i *instance) collectStoreMetrics(s metricSink) {
 	s.addGauge("store_live_bytes", "Retained blocks and their index.", float64(usage.LiveBytes))
 	s.addGauge("store_disk_bytes", "The size of the store's files.", float64(usage.DiskBytes))
 	s.addGauge("store_index_bytes", "Index pages and metadata on disk.", float64(usage.IndexBytes))
-	s.addGauge("store_index_cache_bytes", "Index pages in memory.", float64(usage.IndexMemoryBytes))
+	s.addGauge("store_index_cache_bytes", "Memory of all structures that cache or buffer the index.",
+		float64(usage.IndexMemoryBytes))
+	s.addGauge("store_index_memory_limit_bytes", "index_memory: the limit of epochvol_store_index_cache_bytes.",
+		float64(i.store.GetIndexMemoryLimit()))
 }
 
 func (i *instance) collectNetworkMetrics(s metricSink) {

@@ -22,6 +22,8 @@ type Options struct {
 	Name        string
 	Compression transport.Compression
 	Logger      *slog.Logger
+	// IndexMemoryBytes is the result of ChooseIndexMemory. 0 selects the store's default.
+	IndexMemoryBytes uint64
 }
 
 // process holds what outlives the replacement of a corrupt store.

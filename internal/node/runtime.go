@@ -14,8 +14,8 @@ import (
 const (
 	// A node allocates up to 1 GB/s of short-lived buffers over a small live heap.
 	gcPercent = 200
-	// memoryLimitBytes keeps the process under 2 GiB when the live heap is large.
-	memoryLimitBytes = 1792 << 20
+	// bufferMemoryBytes is the part of Go's memory limit for everything but the index.
+	bufferMemoryBytes = 1792 << 20
 	// memoryCapMarginBytes stays below a cap, because Go's limit is soft and requests allocate faster than it collects.
 	memoryCapMarginBytes = 512 << 20
 	// The reactor needs a few processors even on a small machine, and each one beyond these only adds wakeups.
@@ -23,7 +23,7 @@ const (
 )
 
 // ConfigureRuntime tunes Go's runtime for a process that runs one node or one attach proxy. GOGC, GOMEMLIMIT and GOMAXPROCS take precedence.
-func ConfigureRuntime() {
+func ConfigureRuntime(indexMemoryBytes uint64) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(max(runtime.GOMAXPROCS(0), minProcessorCount), maxProcessorCount))
 	}
@@ -31,28 +31,47 @@ func ConfigureRuntime() {
 		debug.SetGCPercent(gcPercent)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(computeMemoryLimit(findMemoryCap()))
+		debug.SetMemoryLimit(computeMemoryLimit(findMemoryCaps(), indexMemoryBytes))
 	}
 }
 
-// findMemoryCap returns the lower of the cgroup's memory limit and RLIMIT_DATA.
-func findMemoryCap() uint64 {
-	capBytes := uint64(math.MaxUint64)
-	if cgroupBytes, err := memlimit.FromCgroup(); err == nil { // An error means that no cgroup sets a limit.
-		capBytes = cgroupBytes
+// memoryCaps holds the limits of the machine and of the operating system.
+type memoryCaps struct {
+	// hostBytes is the lower of the machine's memory and the cgroup's limit. Nodes may share both.
+	hostBytes uint64
+	// processBytes applies to this process alone.
+	processBytes uint64
+}
+
+func findMemoryCaps() memoryCaps {
+	caps := memoryCaps{hostBytes: math.MaxUint64, processBytes: math.MaxUint64}
+	for _, readLimit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
+		if limitBytes, err := readLimit(); err == nil { // An error means that there is no such limit.
+			caps.hostBytes = min(caps.hostBytes, limitBytes)
+		}
 	}
 	var dataLimit unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_DATA, &dataLimit) == nil {
-		capBytes = min(capBytes, dataLimit.Cur)
+		caps.processBytes = dataLimit.Cur
 	}
-	return capBytes
+	return caps
 }
 
-func computeMemoryLimit(capBytes uint64) int64 {
-	return int64(min(capBytes-min(memoryCapMarginBytes, capBytes/2), memoryLimitBytes))
+// getMaxLimitBytes returns the highest memory limit of Go that stays within both caps.
+func (c memoryCaps) getMaxLimitBytes() uint64 {
+	capBytes := min(c.hostBytes, c.processBytes)
+	return capBytes - min(memoryCapMarginBytes, capBytes/2)
 }
 
-// scaleToMemoryLimit reduces a buffer's default size in proportion, if Go's memory limit is below memoryLimitBytes.
-func scaleToMemoryLimit(defaultBytes uint64) uint64 {
-	return defaultBytes * uint64(min(debug.SetMemoryLimit(-1), memoryLimitBytes)) / memoryLimitBytes
+func computeMemoryLimit(caps memoryCaps, indexMemoryBytes uint64) int64 {
+	limitBytes := bufferMemoryBytes + computeIndexHeapBytes(indexMemoryBytes)
+	return int64(min(limitBytes, caps.getMaxLimitBytes()))
+}
+
+// scaleToMemoryLimit reduces a buffer's default size in proportion, if Go's memory limit leaves
+// less than bufferMemoryBytes beside the index.
+func (p *process) scaleToMemoryLimit(defaultBytes uint64) uint64 {
+	availableBytes := debug.SetMemoryLimit(-1) - int64(computeIndexHeapBytes(p.IndexMemoryBytes))
+	availableBytes = min(max(availableBytes, minBufferMemoryBytes), bufferMemoryBytes)
+	return defaultBytes * uint64(availableBytes) / bufferMemoryBytes
 }

@@ -78,7 +78,8 @@ func (p *process) openStore() (*store.Store, error) {
 	options := store.Options{
 		Filesystem: vfs.NewThrottled(p.slowdown), Directory: p.directory.getStorePath(),
 		CapacityBytes:     uint64(p.settings.Capacity),
-		MaxTailCacheBytes: scaleToMemoryLimit(store.DefaultMaxTailCacheBytes),
+		IndexMemoryBytes:  p.IndexMemoryBytes,
+		MaxTailCacheBytes: p.scaleToMemoryLimit(store.DefaultMaxTailCacheBytes),
 	}
 	savedNames, err := p.directory.listSavedStores()
 	if err != nil {

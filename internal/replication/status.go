@@ -33,6 +33,7 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 	status.MirrorCopyBytes = min(e.mirrors.copyBytes, status.LiveBytes)
 	status.LiveBytes -= status.MirrorCopyBytes
 	status.HealthSample, status.IsProbeStalled = e.health.sample, e.isProbeStalled(now)
+	status.IndexMemoryLimitBytes = e.store.GetIndexMemoryLimit()
 	status.IsStopping = e.stop.isRequested
 	status.AreFilesMissing = e.health.filesError != nil
 	if !e.IsReady() {

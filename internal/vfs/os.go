@@ -140,6 +140,7 @@ func (f *osFile) Close() error {
 
 func (f *osFile) ReadRange(buffer []byte, offset int64) error {
 	readBytes, err := f.ReadAt(buffer, offset)
+	countRead(readBytes)
 	if errors.Is(err, io.EOF) {
 		clear(buffer[readBytes:])
 		return nil

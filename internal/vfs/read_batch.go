@@ -92,6 +92,8 @@ func (r *batchReader) reapCompletions(requests []Request, minCount int) int {
 		request := &requests[event.data]
 		if event.result != int64(len(request.Buffer)) {
 			request.performRead() // It is at the end of the file, or has an error.
+		} else {
+			countRead(len(request.Buffer))
 		}
 		request.Source.ReleaseFile()
 	}

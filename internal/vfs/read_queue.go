@@ -136,6 +136,7 @@ func (q *readQueue) reapCompletions() {
 	}
 	for _, event := range q.events[:count] {
 		if read := q.releaseSlot(event.data); event.result == int64(len(read.request.Buffer)) {
+			countRead(len(read.request.Buffer))
 			read.finishRead()
 		} else {
 			read.repeatBlocking()

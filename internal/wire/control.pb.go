@@ -779,9 +779,11 @@ type NodeStatus struct {
 	// A probe of the disk has not finished for as long as a stalled commit.
 	IsProbeStalled bool `protobuf:"varint,29,opt,name=is_probe_stalled,json=isProbeStalled,proto3" json:"is_probe_stalled,omitempty"`
 	// The process was asked to exit, and serves until SynchronizeRequest.may_stop.
-	IsStopping    bool `protobuf:"varint,30,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStopping bool `protobuf:"varint,30,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// The node's index_memory, or 0 if it is unknown.
+	IndexMemoryLimitBytes uint64 `protobuf:"varint,31,opt,name=index_memory_limit_bytes,json=indexMemoryLimitBytes,proto3" json:"index_memory_limit_bytes,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1022,6 +1024,13 @@ func (x *NodeStatus) GetIsStopping() bool {
 		return x.IsStopping
 	}
 	return false
+}
+
+func (x *NodeStatus) GetIndexMemoryLimitBytes() uint64 {
+	if x != nil {
+		return x.IndexMemoryLimitBytes
+	}
+	return 0
 }
 
 // What a node measured of its own speed during about one second.
@@ -3187,7 +3196,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11removed_group_ids\x18\x06 \x03(\x06R\x0fremovedGroupIds\x12/\n" +
 	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\x12\x17\n" +
 	"\aterm_id\x18\b \x01(\x06R\x06termId\x12*\n" +
-	"\x11deleted_group_ids\x18\t \x03(\x06R\x0fdeletedGroupIds\"\xa2\n" +
+	"\x11deleted_group_ids\x18\t \x03(\x06R\x0fdeletedGroupIds\"\xdb\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
@@ -3224,7 +3233,8 @@ const file_control_proto_rawDesc = "" +
 	"\x11are_files_missing\x18\x1c \x01(\bR\x0fareFilesMissing\x12(\n" +
 	"\x10is_probe_stalled\x18\x1d \x01(\bR\x0eisProbeStalled\x12\x1f\n" +
 	"\vis_stopping\x18\x1e \x01(\bR\n" +
-	"isStopping\"\xcc\x03\n" +
+	"isStopping\x127\n" +
+	"\x18index_memory_limit_bytes\x18\x1f \x01(\x04R\x15indexMemoryLimitBytes\"\xcc\x03\n" +
 	"\fHealthSample\x12'\n" +
 	"\x0fend_nanoseconds\x18\x01 \x01(\x03R\x0eendNanoseconds\x121\n" +
 	"\x14duration_nanoseconds\x18\x02 \x01(\x03R\x13durationNanoseconds\x12-\n" +
