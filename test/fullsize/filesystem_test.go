@@ -68,8 +68,8 @@ type datalessFile struct {
 // diskSource is the source of the part of a read that is on disk.
 type diskSource struct{ vfs.FileSource }
 
-func (s diskSource) GetFile() (vfs.File, error) {
-	file, err := s.FileSource.GetFile()
+func (s diskSource) AcquireFile() (vfs.File, error) {
+	file, err := s.FileSource.AcquireFile()
 	if err != nil {
 		return nil, err
 	}
@@ -104,12 +104,13 @@ func (d *datalessFilesystem) ReadBatch(requests []vfs.Request) {
 	var diskRequests []vfs.Request
 	var diskIndexes []int
 	for index, request := range requests {
-		opened, err := request.Source.GetFile()
+		opened, err := request.Source.AcquireFile()
 		requests[index].Err = err
 		if err != nil {
 			continue
 		}
 		file := opened.(*datalessFile)
+		request.Source.ReleaseFile() // Its tags stay valid when it is closed.
 		defer file.restoreBlocks(request.Buffer, request.Offset) // After the disk's part.
 		if file.countRead(request.Buffer, request.Offset) {
 			request.Source = diskSource{request.Source}
