@@ -47,9 +47,7 @@ type owner struct {
 	// While isMirrorLeaving is true, only confirmed writes are acknowledged, so that the record can drop the mirror without risk.
 	isMirrorLeaving   bool
 	witnessNeededTime time.Duration
-	// witnessBudgetEnd bounds the writes that were acknowledged on the witness's budget. The standby's link may be too slow for them.
-	witnessBudgetEnd store.Sequence
-	relay            ownerRelay
+	relay             ownerRelay
 
 	waitingWrites queue[*write]
 	edgeBlocks    map[blockAddress]*edgeBlock

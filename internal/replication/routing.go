@@ -26,14 +26,11 @@ func (o *owner) updateStreams(now time.Duration) {
 			o.witnessNeededTime = now
 		}
 		wasNeededRecently := now-o.witnessNeededTime < flow.StallTimeout
-		if wasNeededRecently {
-			o.witnessBudgetEnd = o.acknowledged
-		}
 		switch {
 		case isNeeded && !witness.isActive:
 			witness.setActive(true)
 		case isNeeded:
-		case witness.isActive && standby.hasConfirmation && !wasNeededRecently && o.confirmed >= o.witnessBudgetEnd:
+		case witness.isActive && standby.hasConfirmation && !wasNeededRecently:
 			witness.setActive(false)
 		case standby.backfill.GetOptionalCopy() != nil: // Its node may still evict it.
 		case !witness.isActive && witness.end > 0 && standby.getCompleteEnd() >= witness.end && now-witness.releaseTime > flow.StallTimeout:

@@ -20,7 +20,7 @@ func TestRebootCopiesOnlyChangedBlocks(t *testing.T) {
 			c := startCluster(t, "--nodes-per-region", "3", "--node-timeout", nodeTimeout.String())
 			isComplete := func(v *volume) bool { return hasCompleteStandby(v) && v.GetIsMirrorComplete() }
 			c.createVolume("db", "200GiB", "east", "--standby", "west")
-			c.writeRandomData("db", mebibyte, rand.Perm(dataBytes/mebibyte))
+			c.writeRandomData(mebibyte, rand.Perm(dataBytes/mebibyte))
 			rebooted := getNode(c.waitForVolume("db", "complete copies", isComplete))
 			sumOtherNodes := func(series string) float64 {
 				sum := -c.readMetric(rebooted, series)
@@ -36,7 +36,7 @@ func TestRebootCopiesOnlyChangedBlocks(t *testing.T) {
 			// Each block changes twice, so that a replay of the log would exceed the limit.
 			changedBlocks := rand.Perm(dataBytes / blockBytes)[:changedBytes/blockBytes]
 			for range 2 {
-				c.writeRandomData("db", blockBytes, changedBlocks)
+				c.writeRandomData(blockBytes, changedBlocks)
 			}
 			time.Sleep(nodeTimeout)
 			c.runLocal("start", rebooted)

@@ -11,9 +11,11 @@ import (
 	"github.com/epochvol/epochvol/internal/history"
 )
 
-// writeRandomData writes incompressible requests of requestBytes at the given indexes, and waits until they are confirmed.
-func (c *testCluster) writeRandomData(name string, requestBytes int, indexes []int) {
+// writeRandomData writes incompressible requests of requestBytes at the given indexes of volume db,
+// and waits until they are confirmed.
+func (c *testCluster) writeRandomData(requestBytes int, indexes []int) {
 	c.t.Helper()
+	const name = "db"
 	connection := c.dialExport(c.waitForVolume(name, "is_serving", (*volume).GetIsServing).GetUri())
 	var workers errgroup.Group
 	workers.SetLimit(16)
@@ -37,13 +39,13 @@ func TestResynchronizationTransfersOnlyWhatChanged(t *testing.T) {
 	// East is only the witness of this load, so it receives none of its data.
 	load := c.startLoad(buildVolumeSets("north", "west", 4, 200)...)
 	c.createVolume("db", "200GiB", "east", "--standby", "west")
-	c.writeRandomData("db", mebibyte, rand.Perm(sizeFactor*changedBytes/mebibyte))
+	c.writeRandomData(mebibyte, rand.Perm(sizeFactor*changedBytes/mebibyte))
 	c.runLocal("kill", "east")
 	c.waitForVolume("db", "an owner in west", func(v *volume) bool { return v.GetRegion() == "west" })
 	// Each block changes twice, so that a replay of the log would exceed the limit.
 	changedBlocks := rand.Perm(sizeFactor * changedBytes / blockBytes)[:changedBytes/blockBytes]
 	for range 2 {
-		c.writeRandomData("db", blockBytes, changedBlocks)
+		c.writeRandomData(blockBytes, changedBlocks)
 	}
 	load.runPastLossWindow()
 
@@ -72,7 +74,7 @@ func TestResynchronizationSurvivesAKillAtEveryStep(t *testing.T) {
 	load.waitForFailover("east")
 	c.runLocal("kill", "east")
 	c.runLocal("heal")
-	c.writeRandomData("db", mebibyte, rand.Perm(changedBytes/mebibyte))
+	c.writeRandomData(mebibyte, rand.Perm(changedBytes/mebibyte))
 	load.runPastLossWindow()
 	c.config.Replication.BackfillRate = backfillRate
 	requireSuccess(t, c.config.SaveFile(c.configPath))

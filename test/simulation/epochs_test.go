@@ -137,7 +137,7 @@ func (s *simulation) checkNewEpoch(g *groupModel, previous *wire.GroupRecord) {
 	case record.Floor < fork && record.Owner.Region != previous.Owner.Region:
 		s.reportFailure("%s starts in another region with floor %d, below its fork %d", e, record.Floor, fork)
 	case record.Floor > old.getMaxNextFloor() && record.Owner.Region == previous.Owner.Region && !old.isVoid():
-		s.reportFailure("%s starts with floor %d, and no other region was known to hold more than sequence %d", e, record.Floor, old.getRemoteEnd())
+		s.reportFailure("%s starts with floor %d, and no other region was known to hold more than sequence %d", e, record.Floor, old.getMaxNextFloor())
 	}
 	for _, volume := range record.Volumes {
 		if isIncremented := volume.Generation > previous.FindVolumeByID(volume.Id).Generation; isIncremented != report.GetIsLossPossible() {

@@ -87,11 +87,16 @@ func checkInterruptedMove(t *testing.T, loseTarget func(*scenario)) {
 	})
 }
 
+// removeMirrorCopy returns once the mirror holds only the tail.
+func (c *scenario) removeMirrorCopy() {
+	c.commitLocalCopies(1)
+	c.waitUntilMirrorCompleteIs(false)
+}
+
 func TestChangesOfLeaderDoNotRestartNodeTimeout(t *testing.T) {
 	runScenario(t, 2, 10*time.Second, func(c *scenario) {
 		const termTime = 10 * time.Second
-		// Without its preview, the mirror is not promoted before node_timeout.
-		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool { return request.GetSeal().GetIsPreview() }
+		c.removeMirrorCopy() // A complete mirror is promoted before node_timeout.
 		c.owner.cutPower()
 		c.beginOutage(c.owner, untilEnd)
 		for elapsed := termTime; elapsed < c.timeouts.NodeTimeout; elapsed += termTime {

@@ -10,7 +10,6 @@ import (
 	"github.com/epochvol/epochvol/internal/receipt"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/vfs"
-	"github.com/epochvol/epochvol/internal/wire"
 )
 
 func (c *scenario) connectSession() *clientSession {
@@ -159,11 +158,9 @@ func TestReplacedConnectionAddsNoWrite(t *testing.T) {
 // Two replies wait for the same lease: one from a receipt, and one to the following write.
 func TestResentWriteIsAnsweredBeforeLaterWrites(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
+		c.removeMirrorCopy() // A complete mirror would be promoted.
 		session := c.loseReplies()[0]
 		c.loseOwnerCalls()
-		c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool {
-			return to == c.owner || request.GetSeal() != nil // The mirror is not promoted.
-		}
 		c.blockSessions(c.isOwnerSession)
 		later := c.submitWrite(session.connection, 0)
 		c.waitUntilTrue("the write has a sequence", func() bool { return later.sequence != 0 })
@@ -178,6 +175,7 @@ func TestResentWriteIsAnsweredBeforeLaterWrites(t *testing.T) {
 		c.task.SleepFor(time.Second)
 		c.blockSessions(nil)
 		c.requireSuccess(c.awaitOperation(c.task, later))
+		c.requireEpochAfter(0, 1)
 	})
 }
 
