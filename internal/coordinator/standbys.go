@@ -46,7 +46,8 @@ func (c *Coordinator) planReplacement(g *group, status *wire.GroupStatus, edit *
 		if n.isUp(p.now) && n.status.IsFirstCopyPaused && status.MissingBytes > 0 {
 			g.blockedReason = fmt.Sprintf("the copy to node %s waits, because that node needs its remaining space for writes. %s", n.record.Name, spaceAdvice)
 		}
-	case !needsReplacement || isGone(destination) || isLeaving(edit.record, destination) || destination.status.GetIsFirstCopyPaused():
+	case !needsReplacement || isGone(destination) || isLeaving(edit.record, destination) || destination.status.GetIsFirstCopyPaused(),
+		!isStandbyRegion(edit.record, learner.Member.Region):
 		edit.retireLearner()
 	case status.IsLearnerReady || isGone(n) || n.status.GetIsFull() && !status.IsStandbyCurrent:
 		if standby != nil {
@@ -54,6 +55,15 @@ func (c *Coordinator) planReplacement(g *group, status *wire.GroupStatus, edit *
 		}
 		edit.editFollower(learner).State = wire.FollowerState_FOLLOWER_STATE_COUNTED
 	}
+}
+
+// isStandbyRegion reports whether regionName is that of the counted standby.
+// If record counts none, every region but the witness's is accepted.
+func isStandbyRegion(record *wire.GroupRecord, regionName string) bool {
+	if standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY); standby != nil {
+		return standby.Member.Region == regionName
+	}
+	return record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetRegion() != regionName
 }
 
 // retireLearner takes one step, since the owner has never counted a learner. It may have been a standby before, so it keeps its data.
@@ -112,6 +122,5 @@ func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *record
 		former := edit.editFollower(standby)
 		former.Role, former.ReplacedNode = wire.Role_ROLE_WITNESS, ""
 	}
-	edit.retireLearner()
 	g.standbyFailTime = 0
 }

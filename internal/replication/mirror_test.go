@@ -304,3 +304,51 @@ func TestEvictionCountsTheBytesThatAreBeingFreed(t *testing.T) {
 		t.Errorf("the large copy ends at %d and the small one at %d, expected 0 and 5", large.end, m.end)
 	}
 }
+
+func TestSealedMirrorShortOfMemoryKeepsItsTail(t *testing.T) {
+	m := startTestMirror(t)
+	m.engine.commit.mirrorBytes = maxMirrorCommitBytes
+	m.receiveWrites(5, 3)
+	m.sealEpoch()
+	m.engine.options.MaxRetainedBytes = m.engine.mirrors.tailBytes
+	m.engine.maintainMirrors(0)
+	m.expectRanges(0, 5)
+}
+
+// sealForHandover returns the seal's result, after the commit for which its reply waits.
+func (m *testMirror) sealForHandover() *wire.SealResult {
+	m.t.Helper()
+	var response *wire.NodeResponse
+	request := &wire.SealRequest{Records: []*wire.GroupRecord{m.record}, StoresMirrorTail: true}
+	m.engine.sealGroups(request, func(reply *wire.NodeResponse) { response = reply })
+	if response != nil {
+		m.t.Fatal("the seal is answered before a commit")
+	}
+	callbacks := m.engine.commit.callbacks
+	m.commitStore()
+	for _, callback := range callbacks {
+		callback()
+	}
+	return response.Seals[0]
+}
+
+func TestSealReportsStoredTailOnlyIfItSurvivesPowerLoss(t *testing.T) {
+	const end = testTailBlockCount / 2
+	for _, hasSpace := range []bool{true, false} {
+		m := startTestMirror(t)
+		m.engine.commit.mirrorBytes = maxMirrorCommitBytes
+		m.receiveWrites(end, 0)
+		s := m.engine.store
+		for sequence := store.Sequence(1); !hasSpace && s.CanFit(end/2*store.BlockSizeBytes); sequence++ {
+			s.AppendRecord(testMirrorGroup+1, createTestWrite(sequence))
+			if sequence%128 == 0 {
+				m.commitStore()
+			}
+		}
+		result := m.sealForHandover()
+		m.restartAfterPowerLoss()
+		if !result.IsMirrorComplete || result.IsMirrorTailStored != hasSpace || (m.end == end) != hasSpace {
+			t.Errorf("hasSpace=%t durableEnd=%d result={%v}, expected a stored tail only with space", hasSpace, m.end, result)
+		}
+	}
+}
