@@ -241,6 +241,30 @@
     - file: internal/replication/mirror_space.go
       old: "coveredEnd && !g.isSealed()"
       new: "coveredEnd"
+- name: sealed-mirror-drops-tail
+  rule: A sealed mirror does not drop records for memory
+  package: ./internal/replication
+  test: TestSealedMirrorShortOfMemoryKeepsItsTail
+  edits:
+    - file: internal/replication/mirror_space.go
+      old: "g.mirror != nil && !g.isSealed() {"
+      new: "g.mirror != nil {"
+- name: seal-claims-unstored-tail
+  rule: A seal reports a stored tail only if all of it fitted in the store
+  package: ./internal/replication
+  test: TestSealReportsStoredTailOnlyIfItSurvivesPowerLoss
+  edits:
+    - file: internal/replication/seal.go
+      old: "IsMirrorTailStored = g.end >= g.mirror.getEnd()"
+      new: "IsMirrorTailStored = true"
+- name: learner-in-witness-region
+  rule: A learner becomes the standby only in the standby's region
+  package: ./internal/coordinator
+  test: TestLearnerIsRetiredWhenTheStandbyChangesRegion
+  edits:
+    - file: internal/coordinator/standbys.go
+      old: "!isStandbyRegion(edit.record, learner.Member.Region)"
+      new: "false"
 - name: sealed-mirror-follows-record
   rule: A sealed mirror does not drop its copy for a change of the record
   package: ./internal/replication
@@ -373,6 +397,7 @@
       new: ""
 - name: skip-slow-mirror-before-record
   rule: An owner stops waiting for a slow mirror only once the group's record says so
+  test: TestOwnerWaitsForSlowMirrorUntilRecordRetiresIt
   edits:
     - file: internal/replication/owner.go
       old: "limit = min(limit, max(o.confirmed, o.mirror.end))"
@@ -1001,9 +1026,6 @@
   test: TestWitnessGetsTheLogUntilTheWritesOnItsBudgetAreConfirmed
   edits:
     - file: internal/replication/routing.go
-      old: " && o.confirmed >= o.witnessBudgetEnd"
-      new: ""
-    - file: internal/replication/routing.go
       old: " || o.getLag(now) >= flow.BudgetTime+flow.SilenceTimeout"
       new: ""
 - name: second-copy-loses-backlog
@@ -1513,24 +1535,28 @@
       new: ""
 - name: restart-ignores-mirror-position
   rule: An owner below its mirror's stored position is not intact
+  test: TestOwnerRestoredAfterRegionCrashIsReported
   edits:
     - file: internal/coordinator/fork.go
       old: "!owner.isRestored && "
       new: ""
 - name: restart-precedes-mirror-report
   rule: A restarted owner waits for its mirror's report
+  test: TestOwnerRestoredAfterRegionCrashIsReported
   edits:
     - file: internal/coordinator/restored_owner.go
       old: "mirror.groupRequestTime < owner.processTime"
       new: "false"
 - name: registration-ignores-mirror-position
   rule: A store below a mirror's stored position gets a new ID
+  test: TestOwnerRestoredAfterRegionCrashIsReported
   edits:
     - file: internal/coordinator/poll.go
       old: "c.noteOwnerPositions(status)"
       new: ""
 - name: temporary-mirror-copies-at-once
   rule: A temporary mirror holds only the tail until rebuild_delay
+  test: TestRebootCopiesOnlyChangedBlocks
   edits:
     - file: internal/coordinator/mirror_reuse.go
       old: "return hasCopy && "
