@@ -299,10 +299,15 @@ func (e *Engine) StopEngine() {
 	e.scheduler.StopTasks()
 }
 
-// failStore stops the engine after an error that leaves the store unusable.
+// failStore stops the engine after an error that leaves the store unusable. If its files are
+// missing, the engine goes on reporting that: a restart would create a store under the mount point.
 func (e *Engine) failStore(err error) {
 	e.scheduler.PostCallback(func() {
-		if !e.isStopped {
+		switch {
+		case e.isStopped || e.health.filesError != nil:
+		case e.options.Machine.CheckFiles() != nil: // It may block, since the node serves nothing more.
+			e.runDiskWork(func() {}, func() { e.failStore(err) }) // Sets filesError.
+		default:
 			e.StopEngine()
 			e.options.OnFailure(err)
 		}
