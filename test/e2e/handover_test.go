@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -82,6 +83,9 @@ func TestVolumeReturnsToItsRegionAfterNodeFailure(t *testing.T) {
 		t.Helper()
 		if actual := c.readMetric(c.getStatus().GetActiveController(), "epochvol_displaced_volumes"); actual != expected {
 			t.Errorf("epochvol_displaced_volumes is %v, expected %v", actual, expected)
+		}
+		if awayNames := c.getStatus().GetAwayVolumes(); slices.Contains(awayNames, "attached") != (expected > 0) {
+			t.Errorf("away_volumes is %v, expected %v of them", awayNames, expected)
 		}
 		if output := c.runCommand("status"); strings.Contains(output, "outside their region") != (expected > 0) {
 			t.Errorf("the warnings do not match %v displaced volumes:\n%s", expected, output)

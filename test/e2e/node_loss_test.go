@@ -1,9 +1,9 @@
 package e2e_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -59,12 +59,14 @@ func TestOwnerNodeDestroyedWithItsDiskLosesNothing(t *testing.T) {
 			if report := c.getFailover("attached"); report.GetIsLossPossible() || report.GetState() != "complete" || report.GetNewRegion() != "west" {
 				t.Errorf("the report is {%v}, expected a complete and lossless one with the new region west", report)
 			}
-			c.waitForVolume("attached", "a complete standby in its home region", func(v *volume) bool { return v.GetStandbyRegion() == "east" && hasCompleteStandby(v) })
-			if awayNames := c.getStatus().GetAwayVolumes(); !slices.Contains(awayNames, "attached") {
-				t.Errorf("the volumes away from home are %v, expected them to include `attached`", awayNames)
-			}
-
-			c.runCommand("region", "failback", "east")
+			// No command is needed. TestVolumeReturnsToItsRegionAfterNodeFailure checks the status meanwhile.
+			c.waitUntilServedIn("east")
+			waitUntil(t, "no volume is away from home", func() error {
+				if awayNames := c.getStatus().GetAwayVolumes(); len(awayNames) != 0 {
+					return fmt.Errorf("away_volumes is %v", awayNames)
+				}
+				return nil
+			})
 			c.expectVolumes("an owner in east", func(v *volume) bool { return v.GetRegion() == "east" })
 			writer.stopAndCheckLossless(attached.uri)
 			t.Logf("the client of attach saw a pause of %.3f s, with node_timeout %s", writer.longestPause.Seconds(), c.config.Timeouts.NodeTimeout)
