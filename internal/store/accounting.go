@@ -10,7 +10,8 @@ import (
 
 // The functions of this file keep the live bytes and the seal of each segment, and need maintenanceMutex.
 
-func (s *Store) addLiveBytes(address segment.Location, deltaBytes int64) {
+// addLiveBytes returns the segment of address.
+func (s *Store) addLiveBytes(address segment.Location, deltaBytes int64) *segment.Segment {
 	target, err := s.pool.FindSegment(address)
 	if err != nil || int64(target.LiveBytes)+deltaBytes < 0 {
 		// Until the process ends, the failure keeps other goroutines from writing a checkpoint.
@@ -23,8 +24,14 @@ func (s *Store) addLiveBytes(address segment.Location, deltaBytes int64) {
 	s.applied.liveBytes += uint64(deltaBytes)
 	if target.HoldsPages {
 		s.applied.indexBytes += uint64(deltaBytes)
-	} else if target.LiveBlocks != nil {
-		target.SetBlockLive(address, deltaBytes > 0)
+	}
+	return target
+}
+
+// addBlockLiveBytes adds or removes one reference to a block.
+func (s *Store) addBlockLiveBytes(block log.BlockReference, deltaBytes int64) {
+	if bitmap := s.addLiveBytes(block.Location, deltaBytes).LiveBlocks; bitmap != nil {
+		bitmap.SetLive(block.Location, block.Checksum, deltaBytes > 0)
 	}
 }
 
@@ -63,6 +70,6 @@ func (s *Store) recordExtents(previous *segment.Segment, extents []log.Extent) (
 
 func (s *Store) addEntryLiveBytes(e *entry, bytesPerBlock int64) {
 	for _, block := range e.blocks {
-		s.addLiveBytes(block.Location, bytesPerBlock)
+		s.addBlockLiveBytes(block, bytesPerBlock)
 	}
 }

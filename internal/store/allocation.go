@@ -2,27 +2,29 @@ package store
 
 import (
 	"fmt"
+
+	"github.com/epochvol/epochvol/internal/store/index"
 )
 
 // findDenseEnd returns the end of a prefix of blocks that all have data at the sequence at. It uses
 // only the summaries of subtrees, so it crosses a fully written volume without reading its leaves.
-func (s *Store) findDenseEnd(view *replicaView, volume VolumeID, blocks blockRange, at Sequence) (uint64, error) {
+func findDenseEnd(view *replicaView, volume VolumeID, blocks index.Range, at Sequence) (uint64, error) {
 	t, limit := view.applied.findTree(volume), view.getIndexLimit(at)
-	if t == nil || blocks.start == blocks.end || len(t.pendingZeroRuns) > 0 || containsVolume(view.deletedVolumes, volume) {
-		return blocks.start, nil
+	if t == nil || containsVolume(view.deletedVolumes, volume) {
+		return blocks.Start, nil
 	}
-	walk := leafWalk{
-		blocks: blocks, maxLeafCount: 1,
-		includesNode: func(n *node, bounds blockRange) bool {
-			return n.dataCount != bounds.end-bounds.start || n.shadowedCount > 0 || n.maxSequence > limit
+	walk := index.Walk{
+		Blocks: blocks, MaxLeafCount: 1, After: maxSequence,
+		IncludesSubtree: func(summary index.Summary, bounds index.Range) bool {
+			return summary.VisibleCount != bounds.End-bounds.Start || summary.HasPendingZeroRun || summary.MaxSequence > limit
 		},
-		visitLeaf: func(_ []indexVersion, bounds blockRange) uint64 { return bounds.start },
+		VisitLeaf: func(_ []index.Version, bounds index.Range) uint64 { return bounds.Start },
 	}
-	err := s.walkTree(t, &walk)
-	end := walk.blocks.start
-	for tail := view.tail[:countThrough(view.tail, at)]; len(tail) > 0 && end > blocks.start; tail = tail[1:] {
-		if layout := tail[0].getLayout(); tail[0].volume == volume && layout.zeroStart < layout.zeroEnd && layout.zeroEnd > blocks.start {
-			end = min(end, max(layout.zeroStart, blocks.start))
+	err := view.reader.WalkTree(t, &walk)
+	end := walk.Blocks.Start
+	for tail := view.tail[:countThrough(view.tail, at)]; len(tail) > 0 && end > blocks.Start; tail = tail[1:] {
+		if layout := tail[0].getLayout(); tail[0].volume == volume && layout.zeroStart < layout.zeroEnd && layout.zeroEnd > blocks.Start {
+			end = min(end, max(layout.zeroStart, blocks.Start))
 		}
 	}
 	return end, err
@@ -46,11 +48,13 @@ func (s *Store) GetAllocation(group GroupID, volume VolumeID, block, blockCount 
 		block = end
 	}
 	err = s.readReplica(group, viewRequirement{usesIndex: true}, func(view *replicaView, _ *readPlan) error {
-		denseEnd, err := s.findDenseEnd(view, volume, blocks, at)
+		denseEnd, err := findDenseEnd(view, volume, blocks, at)
 		if err != nil {
 			return err
 		}
-		visible, end, err := s.listVisibleBlocks(view, volume, blockRange{denseEnd, blocks.end}, at, stepBlockCount)
+		visible, end, err := listVisibleBlocks(view, visibleQuery{
+			volume: volume, blocks: index.MakeRange(denseEnd, blocks.End), at: at, maxCount: stepBlockCount,
+		})
 		if err != nil {
 			return err
 		}

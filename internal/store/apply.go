@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
 )
@@ -16,9 +17,6 @@ const (
 	// foldChunkBlockCount bounds how long the writer keeps readers out of the index.
 	foldChunkBlockCount   = 256
 	prefetchMutationCount = 64
-	// maxInlineLeafCount is how many leaves a zeroed run changes before the rest is deferred.
-	maxInlineLeafCount     = 8
-	maxPendingZeroRunCount = 256
 )
 
 // appliedState is guarded by Store.maintenanceMutex.
@@ -31,32 +29,26 @@ type appliedState struct {
 	// victim is that of garbage collection, which has finished its first collectedBytes.
 	victim         *segment.Segment
 	collectedBytes uint64
-	// queuedTrees have deferred work: freeing, a sweep or zeroed runs.
-	queuedTrees []*tree
+	// isCollectionBlocked means that the last step of garbage collection could do nothing.
+	isCollectionBlocked bool
 
 	superblock    superblock
-	manifestPages []pageReference
+	manifestPages []index.PageReference
 	pages         pageWriter
 
-	liveBytes, indexBytes, dirtyBytes uint64
+	liveBytes, indexBytes uint64
 	// uncheckpointedBytes counts the log and the pages since the checkpoint; payloadBytes, its mutations.
 	uncheckpointedBytes, payloadBytes uint64
-	// dirtiedPageCount counts the pages replaced since the checkpoint, which a restart may have to read.
-	dirtiedPageCount uint64
-	lastSealNumber   uint64
+	lastSealNumber                    uint64
 	// sealedCount includes the emptyCount segments without live bytes, which a checkpoint releases.
 	sealedCount, emptyCount int64
 	// victimCount counts the segments collected since the last change of live data.
 	victimCount int64
 
-	// bitmapSegments is the newest segments, oldest first. Only they can have a bitmap.
-	bitmapSegments []*segment.Segment
+	rebuild bitmapRebuild
 
 	summaryBuffer []byte
-	editor        leafEditor
-	path          []pathStep
 	foldQueue     []foldedEntry
-	prefetchKeys  []prefetchKey
 	// prefetchSum only keeps the compiler from removing the reads that prefetch.
 	prefetchSum uint64
 }
@@ -163,16 +155,20 @@ func (s *Store) applyLoggedMutation(m *mutation) error {
 	if isBatched {
 		return nil
 	}
+	if m.kind == mutationRepairBlock {
+		return s.applyRepair(r, m.entry)
+	}
 	if m.kind == mutationCut && effect.isTailReset {
 		if err := s.cutIndex(r); err != nil {
 			return err
 		}
 	}
-	return s.updateIndex(r, m)
+	s.updateIndex(r, m)
+	return nil
 }
 
 // updateIndex performs the rest of a mutation that is not batched.
-func (s *Store) updateIndex(r *replica, m *mutation) error {
+func (s *Store) updateIndex(r *replica, m *mutation) {
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
 	switch m.kind {
@@ -183,18 +179,29 @@ func (s *Store) updateIndex(r *replica, m *mutation) error {
 	case mutationDeleteReplica:
 		s.deleteTrees(r, 0, len(r.trees))
 		delete(s.applied.replicas, r.group)
-	case mutationRepairBlock:
-		repaired := m.entry.blocks[0]
-		identity := log.BlockIdentity{Group: r.group, Volume: m.entry.volume, Block: m.entry.getLayout().start, Sequence: m.entry.sequence}
-		s.addLiveBytes(repaired.Location, -BlockSizeBytes)
-		if index, isInTail := searchEntries(r.tail, identity.Sequence); isInTail {
-			r.tail[index].record.Store(nil) // The cached data can be a placeholder.
-		}
-		return s.relocateBlock(identity, repaired.Location, func(stored log.BlockReference) bool { return stored.Checksum == repaired.Checksum })
 	default:
 		s.updateRetentionPins(r)
 	}
-	return nil
+}
+
+// applyRepair points the references to a version that have the checksum of repair at its block.
+func (s *Store) applyRepair(r *replica, repair *entry) error {
+	repaired := repair.blocks[0]
+	identity := log.BlockIdentity{Group: r.group, Volume: repair.volume, Block: repair.getLayout().start, Sequence: repair.sequence}
+	s.addBlockLiveBytes(repaired, -BlockSizeBytes)
+	if index, isInTail := searchEntries(r.tail, identity.Sequence); isInTail {
+		r.tail[index].record.Store(nil) // The cached data can be a placeholder.
+	}
+	var moves []referenceMove
+	err := s.findReferences([]log.StoredBlock{{BlockIdentity: identity}}, func(_ int, found heldReference) {
+		if found.Checksum == repaired.Checksum {
+			moves = append(moves, referenceMove{found, repaired.Location})
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return s.moveReferences(moves)
 }
 
 // listAppliedReplicas returns the replicas of the applied state in the order of their groups.
@@ -204,17 +211,4 @@ func (s *Store) listAppliedReplicas() []*replica {
 		replicas = append(replicas, s.applied.replicas[group])
 	}
 	return replicas
-}
-
-// listTrees includes the deleted trees that are not yet freed.
-func (s *Store) listTrees() []*tree {
-	trees := s.listDeletedTrees()
-	for _, r := range s.listAppliedReplicas() {
-		trees = append(trees, r.trees...)
-	}
-	return trees
-}
-
-func (s *Store) listDeletedTrees() []*tree {
-	return slices.DeleteFunc(slices.Clone(s.applied.queuedTrees), func(t *tree) bool { return !t.isDeleted })
 }

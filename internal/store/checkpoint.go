@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
 )
@@ -14,7 +15,7 @@ const manifestChunkBytes = 32 << 10
 // writeCheckpoint makes the applied state durable, then releases the segments that it does not need.
 // It runs between commits of the log, and delays neither CommitMutations nor readers.
 func (s *Store) writeCheckpoint() error {
-	if err := s.writeDirtyNodes(); err != nil {
+	if err := s.index.WriteDirtyNodes(); err != nil {
 		return fmt.Errorf("write index pages: %w", err)
 	}
 	if err := s.writeManifest(); err != nil {
@@ -29,7 +30,7 @@ func (s *Store) writeCheckpoint() error {
 	if err := s.writeSuperblock(); err != nil {
 		return fmt.Errorf("write superblock: %w", err)
 	}
-	s.applied.uncheckpointedBytes, s.applied.payloadBytes, s.applied.dirtiedPageCount = 0, 0, 0
+	s.applied.uncheckpointedBytes, s.applied.payloadBytes = 0, 0
 	s.counters.checkpointCount.Add(1)
 	var emptySegments []*segment.Segment // Readers do not wait for the search.
 	for candidate := range s.pool.IterateSegments {
@@ -40,6 +41,7 @@ func (s *Store) writeCheckpoint() error {
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
 	for _, candidate := range emptySegments {
+		s.deleteBitmap(candidate)
 		s.pool.ReleaseSegment(candidate)
 		s.applied.sealedCount--
 		s.applied.emptyCount--
@@ -59,18 +61,19 @@ func (s *Store) syncSegments() error {
 	return s.pool.SyncFiles(files)
 }
 
-// writeManifest writes the manifest as a chain of pages. The live bytes that it lists omit those pages.
+// writeManifest writes the manifest as a chain of pages. A body is the reference to the previous page,
+// and then a chunk. The live bytes that it lists omit those pages.
 func (s *Store) writeManifest() error {
 	applied := &s.applied
 	for _, page := range applied.manifestPages {
-		s.addLiveBytes(page.location, -int64(page.length))
+		s.addLiveBytes(page.Location, -int64(page.Length))
 	}
 	applied.manifestPages = applied.manifestPages[:0]
-	var lastPage pageReference
+	var lastPage index.PageReference
 	for chunk := range slices.Chunk(s.captureManifest().encodeManifest(), manifestChunkBytes) {
 		var err error
-		applied.pages.body = append(appendPageReference(applied.pages.body[:0], lastPage), chunk...)
-		if lastPage, err = s.writePage(pageHeader{level: manifestLevel}, applied.pages.body); err != nil {
+		applied.pages.body = append(index.AppendPageReference(applied.pages.body[:0], lastPage), chunk...)
+		if lastPage, err = s.writePage(index.Page{Kind: index.KindManifest, Body: applied.pages.body}); err != nil {
 			return err
 		}
 		applied.manifestPages = append(applied.manifestPages, lastPage)
@@ -83,7 +86,7 @@ func (s *Store) captureManifest() *manifest {
 	applied := &s.applied
 	m := &manifest{
 		position: Position(s.appliedPosition.Load()), frameNumber: applied.logEnd.FrameNumber, commitNumber: applied.logEnd.CommitNumber,
-		lastSealNumber: applied.lastSealNumber, replicas: s.listAppliedReplicas(), deletedTrees: s.listDeletedTrees(),
+		lastSealNumber: applied.lastSealNumber, replicas: s.listAppliedReplicas(), deletedTrees: s.index.ListDeletedTrees(),
 	}
 	for listed := range s.pool.IterateSegments {
 		role := roleFrames
@@ -103,19 +106,20 @@ func (s *Store) captureManifest() *manifest {
 }
 
 // readManifestPages returns the chain of pages that ends at lastPage, and the manifest in them.
-func (s *Store) readManifestPages(lastPage pageReference) (pages []pageReference, data []byte, err error) {
+func (s *Store) readManifestPages(lastPage index.PageReference) (pages []index.PageReference, data []byte, err error) {
 	var chunks [][]byte
 	maxPageCount := uint64(s.pool.GetFileCount()) * s.options.SegmentBytes / manifestChunkBytes
-	for page := lastPage; page.location != 0; {
-		if _, err := s.pool.ClaimSegment(uint64(page.location.GetSegmentNumber()), true); err != nil {
+	for page := lastPage; page.Location != 0; {
+		if _, err := s.pool.ClaimSegment(uint64(page.Location.GetSegmentNumber()), true); err != nil {
 			return nil, nil, err
 		}
 		pages = append(pages, page)
-		err := s.readPages([]pageReference{page}, func(_ int, header pageHeader, body []byte) error {
-			if header.level != manifestLevel || len(body) < pageReferenceBytes || uint64(len(pages)) > maxPageCount {
-				return fmt.Errorf("%w: page at location=%#x is not a manifest chunk", ErrInconsistent, page.location)
+		err := s.readPages([]index.PageReference{page}, func(_ int, chunk index.Page) error {
+			body := chunk.Body
+			if chunk.Kind != index.KindManifest || len(body) < index.PageReferenceBytes || uint64(len(pages)) > maxPageCount {
+				return fmt.Errorf("%w: page at location=%#x is not a manifest chunk", ErrInconsistent, page.Location)
 			}
-			page, chunks = decodePageReference(body), append(chunks, slices.Clone(body[pageReferenceBytes:]))
+			page, chunks = index.DecodePageReference(body), append(chunks, slices.Clone(body[index.PageReferenceBytes:]))
 			return nil
 		})
 		if err != nil {
@@ -127,7 +131,7 @@ func (s *Store) readManifestPages(lastPage pageReference) (pages []pageReference
 	return pages, slices.Concat(chunks...), nil
 }
 
-// loadCheckpoint restores the applied state. It reads no index page.
+// loadCheckpoint restores the applied state.
 func (s *Store) loadCheckpoint() error {
 	applied := &s.applied
 	pages, data, err := s.readManifestPages(applied.superblock.manifest)
@@ -147,27 +151,36 @@ func (s *Store) loadCheckpoint() error {
 		}
 	}
 	for _, page := range pages {
-		s.addLiveBytes(page.location, int64(page.length))
-		applied.pages.segment = s.pool.GetSegment(page.location.GetSegmentNumber())
-		applied.pages.segment.LengthBytes = codec.RoundUp(page.location.GetOffset()+uint64(page.length), BlockSizeBytes)
+		s.addLiveBytes(page.Location, int64(page.Length))
+		applied.pages.segment = s.pool.GetSegment(page.Location.GetSegmentNumber())
+		applied.pages.segment.LengthBytes = codec.RoundUp(page.Location.GetOffset()+uint64(page.Length), BlockSizeBytes)
 	}
 	for restored := range s.pool.IterateSegments {
 		if restored.HoldsPages && restored.SealNumber == 0 && restored != applied.pages.segment {
 			s.sealSegment(restored) // The manifest itself filled it.
 		}
 	}
+	return s.restoreReplicas(m)
+}
+
+// restoreReplicas reads no index page, except for the zeroed runs of format version 1.
+func (s *Store) restoreReplicas(m *manifest) error {
 	for _, t := range m.deletedTrees {
-		t.isDeleted = true
-		s.queueTree(t)
+		s.index.AddTree(t, nil)
 	}
 	for _, r := range m.replicas {
-		applied.replicas[r.group], r.retentionPins = r, r.computeRetentionPins()
+		s.applied.replicas[r.group], r.retentionPins = r, r.computeRetentionPins()
 		for _, t := range r.trees {
-			if t.needsSweep || len(t.pendingZeroRuns) > 0 {
-				s.queueTree(t)
+			s.index.AddTree(t, r)
+			for _, run := range m.legacyZeroRuns[t] {
+				if err := s.index.LoadRoots(t); err != nil {
+					return err
+				}
+				s.index.InsertZeroRun(t, run)
 			}
 		}
 	}
+	s.startBitmapRebuild()
 	return nil
 }
 
@@ -192,31 +205,4 @@ func (s *Store) restoreSegment(listed manifestSegment) error {
 		s.setSealNumber(restored, listed.sealNumber)
 	}
 	return nil
-}
-
-// writeDirtyNodes needs no indexMutex, because readers use a node's page only after its eviction.
-func (s *Store) writeDirtyNodes() error {
-	for _, t := range s.listTrees() {
-		if err := s.writeSubtree(t, t.root, allBlocks); err != nil {
-			return err
-		}
-	}
-	s.applied.dirtyBytes = 0
-	return s.flushPages()
-}
-
-func (s *Store) writeSubtree(t *tree, n *node, bounds blockRange) (err error) {
-	if !n.isDirty() {
-		return nil
-	}
-	content := n.content.Load()
-	for index, child := range content.children {
-		if err := s.writeSubtree(t, child, content.getChildRange(index, bounds)); err != nil {
-			return err
-		}
-	}
-	w := &s.applied.pages
-	w.body = appendNodeBody(w.body[:0], content)
-	n.page, err = s.writePage(pageHeader{t.group, bounds.start, t.volume, content.level}, w.body)
-	return err
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
@@ -35,6 +36,7 @@ type collectionState struct {
 	reads  []blockRead
 	copies []log.BlockReference
 	runs   []log.BlockRun
+	moves  []referenceMove
 }
 
 // RunGarbageCollectionStep copies live blocks out of a segment with much garbage, and creates or
@@ -93,7 +95,8 @@ func (s *Store) collectGarbage() (hasMoreWork bool, err error) {
 		if isNewVictim && !canProceed {
 			s.setVictim(nil)
 		}
-		s.space.isExhausted.Store(!hasMoreWork && len(s.applied.queuedTrees) == 0)
+		s.applied.isCollectionBlocked = !hasMoreWork
+		s.space.isExhausted.Store(!hasMoreWork && !s.hasDeferredIndexWork())
 		return nil
 	})
 	switch {
@@ -152,13 +155,12 @@ func (s *Store) finishVictim() {
 	s.applied.victimCount++
 }
 
-// collectPages marks the live pages in the next part of the victim dirty, so that the next
-// checkpoint writes them elsewhere.
+// collectPages relocates the live pages in the next part of the victim, as one batch.
 func (s *Store) collectPages() error {
 	c := &s.collection
 	windowStart := c.pageOffset - c.pageOffset%BlockSizeBytes
 	windowEnd := min(windowStart+uint64(min(s.getMaintenanceRequestBytes(), minStepBytes)), c.victim.LengthBytes)
-	window := vfs.AllocateBuffer(int(min(windowEnd+maxPageBytes, c.victim.LengthBytes) - windowStart))
+	window := vfs.AllocateBuffer(int(min(windowEnd+index.MaxPageBytes, c.victim.LengthBytes) - windowStart))
 	readErr := c.victim.ReadValidRange(window, windowStart, segment.AcceptAnyData)
 	return s.runMaintenance(func() error {
 		if c.victim.IsReleased.Load() {
@@ -167,52 +169,25 @@ func (s *Store) collectPages() error {
 		if readErr != nil {
 			return readErr
 		}
+		var pages []index.StoredPage
 		for c.pageOffset < windowEnd {
 			// An invalid page is padding or is corrupt. If it is live, reading it reports that.
-			header, body, isValid := decodePage(window[c.pageOffset-windowStart:])
+			page, isValid := index.DecodePage(window[c.pageOffset-windowStart:])
 			if !isValid {
-				c.pageOffset += pageAlignmentBytes
+				c.pageOffset += index.PageAlignmentBytes
 				continue
 			}
-			if err := s.markPageDirty(header, segment.MakeLocation(c.victim.Number, c.pageOffset)); err != nil {
-				return err
+			if t := s.applied.replicas[page.Group].findTree(page.Volume); t != nil && page.Kind != index.KindManifest {
+				pages = append(pages, index.StoredPage{Page: page, Tree: t, Location: segment.MakeLocation(c.victim.Number, c.pageOffset)})
 			}
-			c.pageOffset += codec.RoundUp(uint64(pageHeaderBytes+len(body)), pageAlignmentBytes)
+			c.pageOffset += codec.RoundUp(uint64(index.PageHeaderBytes+len(page.Body)), index.PageAlignmentBytes)
+		}
+		if err := s.index.RelocatePages(pages); err != nil {
+			return err
 		}
 		if s.applied.collectedBytes = c.pageOffset; c.pageOffset >= c.victim.LengthBytes {
 			s.finishVictim()
 		}
 		return s.limitIndexMemory()
 	})
-}
-
-// markPageDirty does nothing unless the page at address is live.
-func (s *Store) markPageDirty(header pageHeader, address segment.Location) error {
-	t := s.applied.replicas[header.group].findTree(header.volume)
-	if t == nil || header.level > maxTreeLevel {
-		return nil
-	}
-	// The parent says whether the page is live, so a dead page costs no read of its successor.
-	path, _, err := s.loadPath(t, header.firstBlock, header.level+1)
-	if err != nil {
-		return err
-	}
-	last := path[len(path)-1]
-	target := last.node
-	if last.content.level > header.level {
-		target = last.content.children[last.content.findChildIndex(header.firstBlock)]
-	}
-	if target.page.location != address {
-		return nil
-	}
-	if _, err := s.loadNode(target, true); err != nil {
-		return err
-	}
-	s.indexMutex.Lock()
-	defer s.indexMutex.Unlock()
-	for _, step := range path {
-		s.markDirty(step.node)
-	}
-	s.markDirty(target)
-	return nil
 }

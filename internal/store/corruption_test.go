@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
@@ -176,7 +177,7 @@ func TestCorruptIndexPageIsNeverUsed(t *testing.T) {
 	s, _ := createSparseSegments(t, vfs.NewMemory())
 	s = reopenStore(t, s)
 	findBlockLocation(t, s, 3) // The scrub must check a page that is cached, too.
-	flipBit(t, s, s.applied.replicas[1].trees[0].root.content.Load().children[0].page.location+pageHeaderBytes)
+	flipBit(t, s, findLeafPage(t, s).Location+index.PageHeaderBytes)
 	if _, err := scrubStore(s); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("scrub returned %v, expected ErrCorrupt", err)
 	}
@@ -197,10 +198,10 @@ func TestCorruptMetadata(t *testing.T) {
 			requireNoError(t, errors.Join(filesystem.FlipBit(superblockPath, 16, 0), filesystem.FlipBit(superblockPath, 5000, 0)))
 		}, ErrCorrupt},
 		"manifest": {func(t *testing.T, s *Store, _ *vfs.Memory) {
-			flipBit(t, s, s.applied.superblock.manifest.location+50)
+			flipBit(t, s, s.applied.superblock.manifest.Location+50)
 		}, ErrCorrupt},
 		"manifest that a scrub has rewritten": {func(t *testing.T, s *Store, _ *vfs.Memory) {
-			flipBit(t, s, s.applied.superblock.manifest.location+50)
+			flipBit(t, s, s.applied.superblock.manifest.Location+50)
 			_, err := scrubStore(s)
 			requireNoError(t, err)
 		}, nil},

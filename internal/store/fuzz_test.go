@@ -9,16 +9,6 @@ import (
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
-// withChecksum returns data with a valid checksum over its declared length, so that the fuzzer
-// reaches the fields behind the checksum.
-func withChecksum(data []byte) []byte {
-	data = bytes.Clone(data)
-	if len(data) >= 8 {
-		codec.ByteOrder.PutUint32(data, ComputeChecksum(data[4:max(4, min(len(data), int(codec.ByteOrder.Uint32(data[4:]))))]))
-	}
-	return data
-}
-
 func createFuzzStore(f *testing.F) *history {
 	h := newBusyHistory(1)
 	h.store = openStore(f, h.options)
@@ -75,20 +65,6 @@ func FuzzDecodeManifest(f *testing.F) {
 			}
 			return decoded.encodeManifest(), nil
 		})
-	})
-}
-
-func FuzzDecodePage(f *testing.F) {
-	for level, bodyBytes := range []int{encodedVersionBytes, encodedChildBytes} {
-		page := make([]byte, pageHeaderBytes+2*bodyBytes)
-		page[4], page[28] = byte(len(page)), byte(level)
-		f.Add(page)
-	}
-	f.Fuzz(func(t *testing.T, data []byte) {
-		header, body, isValid := decodePage(withChecksum(data))
-		if content, err := decodeNodeBody(header.level, body); isValid && err == nil && !bytes.Equal(appendNodeBody(nil, content), body) {
-			t.Fatalf("body %x changed in a round trip", body)
-		}
 	})
 }
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/index"
+	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
@@ -129,50 +131,39 @@ func scrubStore(s *Store) (corruptions []*CorruptionError, err error) {
 	}
 }
 
-// checkAccounting recomputes the summaries of the nodes and the live bytes of the segments.
-// It returns the number of blocks of data in the index.
+// checkAccounting recomputes the live bytes of the segments, and checks the exact bitmaps. It returns
+// the number of blocks of data in the index, with those that buffered updates overwrite.
 func checkAccounting(t testing.TB, s *Store) (indexedBlockCount uint64) {
 	t.Helper()
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	liveBytes := map[uint32]uint64{}
-	var checkNode func(n *node, bounds blockRange, isDeleted bool)
-	checkNode = func(n *node, bounds blockRange, isDeleted bool) {
-		content, err := s.loadNode(n, false)
-		requireNoError(t, err)
-		liveBytes[n.page.location.GetSegmentNumber()] += uint64(n.page.length)
-		if actual := content.computeSummary(); !isDeleted &&
-			(actual.maxSequence > n.maxSequence || actual.dataCount != n.dataCount || actual.shadowedCount != n.shadowedCount) {
-			t.Fatalf("node has summary %+v, expected %+v", n.nodeSummary, actual)
-		}
-		for _, version := range content.versions {
-			if version.block < bounds.start || version.getEnd() > bounds.end {
-				t.Fatalf("version %+v is outside its leaf %+v", version, bounds)
-			}
-			if version.hasData() {
-				liveBytes[segment.Location(version.address).GetSegmentNumber()] += BlockSizeBytes
-				indexedBlockCount++
-			}
-		}
-		for index, child := range content.children {
-			checkNode(child, content.getChildRange(index, bounds), isDeleted)
+	addBlock := func(block log.BlockReference) {
+		number := block.Location.GetSegmentNumber()
+		liveBytes[number] += BlockSizeBytes
+		if found := s.pool.GetSegment(number); found != nil && found.HasExactBitmap() && !found.LiveBlocks.IsLive(block.Location) {
+			t.Fatalf("the bitmap lacks location=%#x", block.Location)
 		}
 	}
-	for _, listed := range s.listTrees() {
-		checkNode(listed.root, allBlocks, listed.isDeleted)
+	for _, listed := range s.index.ListTrees() {
+		walk := makeLiveBlockWalk(func(version *index.Version) {
+			addBlock(version.GetReference())
+			indexedBlockCount++
+		})
+		walk.MaxLeafCount = math.MaxInt
+		walk.VisitPage = func(page index.PageReference) { liveBytes[page.Location.GetSegmentNumber()] += uint64(page.Length) }
+		requireNoError(t, s.index.WalkTree(listed, &walk))
 	}
 	for _, r := range s.applied.replicas {
 		for _, e := range r.listEntries() {
 			for _, block := range e.blocks {
-				liveBytes[block.Location.GetSegmentNumber()] += BlockSizeBytes
+				addBlock(block)
 			}
 		}
 	}
 	for _, page := range s.applied.manifestPages {
-		liveBytes[page.location.GetSegmentNumber()] += uint64(page.length)
+		liveBytes[page.Location.GetSegmentNumber()] += uint64(page.Length)
 	}
-	delete(liveBytes, 0)
-	checkCache(t, s)
 	var emptyCount, sealedCount int64
 	for listed := range s.pool.IterateSegments {
 		if listed.LiveBytes != liveBytes[listed.Number] {
@@ -189,40 +180,38 @@ func checkAccounting(t testing.TB, s *Store) (indexedBlockCount uint64) {
 	return indexedBlockCount
 }
 
-// checkCache verifies that the cache charges each node's size, and holds no dirty node that has left its tree.
-func checkCache(t testing.TB, s *Store) {
+// countMergedBlocks merges the buffered writes and trims, as an idle store does, and then calls checkAccounting.
+func countMergedBlocks(t testing.TB, s *Store) uint64 {
 	t.Helper()
-	dirtyCount, sizeBytes := 0, int64(0)
-	var countDirtyNodes func(n *node)
-	countDirtyNodes = func(n *node) {
-		if n.isDirty() {
-			dirtyCount++
-			for _, child := range n.content.Load().children {
-				countDirtyNodes(child)
-			}
-		}
+	checkAccounting(t, s)
+	for s.index.GetCounts().PendingBlockCount > 0 {
+		requireNoError(t, s.runMaintenance(s.index.MergePendingBlocks))
 	}
-	for _, listed := range s.listTrees() {
-		countDirtyNodes(listed.root)
-	}
-	for index, n := range s.cache.nodes {
-		content := n.content.Load()
-		if int(content.cacheIndex) != index || int64(content.chargedBytes) < content.getCachedBytes() {
-			t.Fatalf("node %d has cacheIndex=%d chargedBytes=%d cachedBytes=%d", index, content.cacheIndex, content.chargedBytes, content.getCachedBytes())
-		}
-		dirtyCount, sizeBytes = dirtyCount-int(codec.ConvertToInteger(n.isDirty())), sizeBytes+int64(content.chargedBytes)
-	}
-	if dirtyCount != 0 || sizeBytes != s.cache.sizeBytes.Load() {
-		t.Fatalf("the trees have %d more dirty nodes than the cache; sizeBytes=%d, expected %d", dirtyCount, s.cache.sizeBytes.Load(), sizeBytes)
-	}
+	return checkAccounting(t, s)
+}
+
+// findLeafPage returns the leaf of the first blocks of volume 1 of group 1.
+func findLeafPage(t testing.TB, s *Store) (leaf index.PageReference) {
+	t.Helper()
+	walk := makeLiveBlockWalk(func(*index.Version) {})
+	walk.MaxLeafCount, walk.VisitPage = 1, func(page index.PageReference) { leaf = page }
+	requireNoError(t, s.index.WalkTree(s.applied.replicas[1].findTree(1), &walk))
+	return leaf
+}
+
+// findIndexedBlock returns the newest version of a block of volume 1 in the index.
+func findIndexedBlock(t testing.TB, s *Store, group GroupID, block uint64) blockSource {
+	window := blockWindow{volume: 1, blocks: index.MakeRange(block, block+1), sources: make([]blockSource, 1)}
+	reader := s.index.NewReader()
+	reader.IsBlocking = true
+	requireNoError(t, window.mergeIndex(reader, s.applied.replicas[group].findTree(1), maxSequence))
+	return window.sources[0]
 }
 
 // findBlockLocation returns where the newest version of a block of volume 1 of group 1 is in the index.
 func findBlockLocation(t testing.TB, s *Store, block uint64) segment.Location {
 	t.Helper()
-	window := blockWindow{volume: 1, blocks: blockRange{block, block + 1}, sources: make([]blockSource, 1)}
-	requireNoError(t, s.mergeIndex(&window, s.applied.replicas[1].findTree(1), math.MaxUint64))
-	return window.sources[0].Location
+	return findIndexedBlock(t, s, 1, block).Location
 }
 
 func flipBit(t testing.TB, s *Store, address segment.Location) {

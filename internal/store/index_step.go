@@ -64,18 +64,22 @@ func (s *Store) runIndexWork() (hasMoreWork bool, err error) {
 		if hasMoreWork, err = s.applyBatches(); err != nil {
 			return err
 		}
-		if len(s.applied.queuedTrees) > 0 {
-			if err := s.runDeferredTreeWork(); err != nil {
-				return err
-			}
-			hasMoreWork = hasMoreWork || len(s.applied.queuedTrees) > 0
+		if err := s.runDeferredIndexWork(); err != nil {
+			return err
+		}
+		if err := s.rebuildBitmaps(); err != nil {
+			return err
 		}
 		if s.isCheckpointDue(false) {
 			if err := s.writeCheckpoint(); err != nil {
 				return err
 			}
 		}
-		return s.limitIndexMemory()
+		err = s.limitIndexMemory()
+		// The rebuild takes one step for each poll, unless garbage collection needs the bitmaps.
+		isRebuildUrgent := len(s.applied.rebuild.trees) > 0 && s.getCollectionDeficit() > 0
+		hasMoreWork = hasMoreWork || s.hasDeferredIndexWork() || isRebuildUrgent
+		return err
 	})
 	return hasMoreWork && err == nil, err
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/segment"
 )
 
@@ -14,8 +15,10 @@ type manifest struct {
 	frameNumber, commitNumber uint64
 	lastSealNumber            uint64
 	segments                  []manifestSegment
-	deletedTrees              []*tree
+	deletedTrees              []*index.Tree
 	replicas                  []*replica
+	// legacyZeroRuns is the second result of index.ReadTree. It is never encoded.
+	legacyZeroRuns map[*index.Tree][]index.Version
 }
 
 type segmentRole uint64
@@ -56,9 +59,10 @@ func decodeManifest(data []byte) (*manifest, error) {
 			segment.SummaryReference{Length: uint32(d.ReadInteger()), Checksum: uint32(d.ReadInteger())},
 		})
 	}
-	m.deletedTrees = readTreeList(d)
+	m.legacyZeroRuns = map[*index.Tree][]index.Version{}
+	m.deletedTrees = m.readTreeList(d)
 	for count := d.ReadCount(1); count > 0 && d.Err == nil; count-- {
-		m.replicas = append(m.replicas, readReplica(d))
+		m.replicas = append(m.replicas, m.readReplica(d))
 	}
 	readManifestReceipts(d, m.replicas)
 	readManifestReclamation(d, m.replicas)
@@ -79,7 +83,7 @@ func appendReplica(buffer []byte, r *replica) []byte {
 	return appendTreeList(buffer, r.trees)
 }
 
-func readReplica(d *codec.Decoder) *replica {
+func (m *manifest) readReplica(d *codec.Decoder) *replica {
 	r := &replica{group: GroupID(d.ReadInteger()), horizon: Sequence(d.ReadInteger()), horizonUnixNanoseconds: int64(d.ReadInteger())}
 	for range d.ReadCount(2) {
 		r.ranges = append(r.ranges, Range{Sequence(d.ReadInteger()), Sequence(d.ReadInteger())})
@@ -97,38 +101,22 @@ func readReplica(d *codec.Decoder) *replica {
 			r.archives = append(r.archives, newArchive(epoch, entries))
 		}
 	}
-	r.trees = readTreeList(d)
+	r.trees = m.readTreeList(d)
 	return r
 }
 
-func appendTreeList(buffer []byte, trees []*tree) []byte {
+func appendTreeList(buffer []byte, trees []*index.Tree) []byte {
 	buffer = codec.AppendIntegers(buffer, uint64(len(trees)))
 	for _, t := range trees {
-		root := t.root
-		buffer = codec.AppendIntegers(buffer, uint64(t.group), uint64(t.volume), codec.ConvertToInteger(t.needsSweep), t.sweepBlock,
-			uint64(root.page.location), uint64(root.page.length), uint64(root.page.checksum),
-			uint64(root.maxSequence), root.dataCount, root.shadowedCount, uint64(len(t.pendingZeroRuns)))
-		for _, run := range t.pendingZeroRuns {
-			buffer = codec.AppendIntegers(buffer, run.block, run.getEnd(), uint64(run.sequence))
-		}
+		buffer = index.AppendTree(buffer, t)
 	}
 	return buffer
 }
 
-func readTreeList(d *codec.Decoder) (trees []*tree) {
+func (m *manifest) readTreeList(d *codec.Decoder) (trees []*index.Tree) {
 	for range d.ReadCount(11) {
-		t := &tree{group: GroupID(d.ReadInteger()), volume: VolumeID(d.ReadInteger()), needsSweep: d.ReadInteger() != 0, sweepBlock: d.ReadInteger()}
-		t.root = &node{
-			page:        pageReference{segment.Location(d.ReadInteger()), uint32(d.ReadInteger()), uint32(d.ReadInteger())},
-			nodeSummary: nodeSummary{Sequence(d.ReadInteger()), d.ReadInteger(), d.ReadInteger()},
-		}
-		d.RequireCondition(!t.root.isDirty(), "root page")
-		for range d.ReadCount(3) {
-			start, end, sequence := d.ReadInteger(), d.ReadInteger(), Sequence(d.ReadInteger())
-			d.RequireCondition(start < end && end <= maxBlockCount, "zeroed run")
-			t.pendingZeroRuns = append(t.pendingZeroRuns, makeZeroRun(start, end, sequence))
-		}
-		trees = append(trees, t)
+		t, zeroRuns := index.ReadTree(d)
+		trees, m.legacyZeroRuns[t] = append(trees, t), zeroRuns
 	}
 	return trees
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/index"
 )
 
 const (
@@ -351,7 +352,7 @@ func (r *modelReplica) checkVolume(t testing.TB, s *Store, group GroupID, volume
 	var actualSum, expectedSum uint64
 	for _, block := range expected {
 		if block.value != 0 {
-			expectedSum += hashBlock(volume, block.block, block.sequence, block.checksum)
+			expectedSum += index.HashBlock(volume, block.block, block.sequence, block.checksum)
 		}
 	}
 	for digest := (Digest{Next: Cursor{Volume: volume}}); !digest.IsDone; actualSum += digest.Sum {
@@ -380,8 +381,6 @@ func (r *modelReplica) checkScan(t testing.TB, s *Store, group GroupID, random *
 	})
 	commitStore(t, s) // Otherwise the scan can return versions that pending mutations make discardable.
 	requireNoError(t, s.waitUntilApplied(s.GetPosition()))
-	// A pending zeroed run outside the range has not yet made the versions under it discardable.
-	hasPendingZeroRuns := slices.ContainsFunc(s.applied.replicas[group].trees, func(listed *tree) bool { return len(listed.pendingZeroRuns) > 0 })
 	for cursor, isDone := (Cursor{}), false; !isDone; {
 		var versions []Version
 		var err error
@@ -389,7 +388,7 @@ func (r *modelReplica) checkScan(t testing.TB, s *Store, group GroupID, random *
 		requireNoError(t, err)
 		for _, version := range versions {
 			for _, block := range splitVersion(version) {
-				if !expected[block] && !hasPendingZeroRuns {
+				if !expected[block] {
 					t.Fatalf("group=%d range=%v: scan returned %+v, which is discardable, repeated or wrong", group, sequences, block)
 				}
 				delete(expected, block)
@@ -411,7 +410,7 @@ func (m model) checkRetention(t testing.TB, s *Store) {
 			expected += codec.ConvertToInteger(block.value != 0)
 		}
 	}
-	if actual := checkAccounting(t, s); actual != expected {
+	if actual := countMergedBlocks(t, s); actual != expected {
 		t.Fatalf("the index holds %d blocks, expected %d", actual, expected)
 	}
 }

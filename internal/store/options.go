@@ -6,21 +6,20 @@ import (
 	"fmt"
 	"math/bits"
 
+	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
 const (
-	minSegmentBytes = 64 << 10
-	maxSegmentBytes = 1 << 30
-	minSegmentCount = 32
-	// maxBlockCount bounds block numbers: a volume has at most 256 TiB.
-	maxBlockCount    = 1 << 36
-	maxRecordBytes   = 64 << 20
-	maxMetadataBytes = 1 << 20
-	maxPinCount      = 1024
-	// defaultNodeEntryCount is the size at which an index node splits.
-	defaultNodeEntryCount = 64
+	minSegmentBytes       = 64 << 10
+	maxSegmentBytes       = 1 << 30
+	minSegmentCount       = 32
+	maxBlockCount         = index.MaxBlockCount
+	maxSequence           = index.MaxSequence
+	maxRecordBytes        = 64 << 20
+	maxMetadataBytes      = 1 << 20
+	maxPinCount           = 1024
 	defaultGarbagePercent = 200
 	// maxDerivedIndexMemoryBytes bounds the default of Options.IndexMemoryBytes.
 	maxDerivedIndexMemoryBytes = 256 << 20
@@ -49,7 +48,7 @@ type Options struct {
 	// CheckpointIntervalBytes is the amount of log between checkpoints. It bounds the restart time.
 	CheckpointIntervalBytes uint64
 
-	// nodeEntryCount lets a test build deep trees from few blocks.
+	// nodeEntryCount is the size of a leaf. It lets a test build deep trees from few blocks.
 	nodeEntryCount int
 	// maxDescriptorCount lets a test evict descriptors with few segments.
 	maxDescriptorCount int
@@ -68,7 +67,7 @@ func (o Options) applyDefaults() Options {
 	o.IndexMemoryBytes = cmp.Or(o.IndexMemoryBytes, min(o.CapacityBytes/32, maxDerivedIndexMemoryBytes))
 	o.TailCacheBytes = cmp.Or(o.TailCacheBytes, min(o.CapacityBytes/64, o.MaxTailCacheBytes))
 	o.CheckpointIntervalBytes = cmp.Or(o.CheckpointIntervalBytes, min(o.CapacityBytes/16, 512<<20))
-	o.nodeEntryCount = cmp.Or(o.nodeEntryCount, defaultNodeEntryCount)
+	o.nodeEntryCount = cmp.Or(o.nodeEntryCount, index.DefaultLeafVersionCount)
 	o.garbagePercent = cmp.Or(o.garbagePercent, defaultGarbagePercent)
 	return o
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/index"
 )
 
 const (
@@ -68,21 +69,19 @@ func (o *overlay) updateOverlay(tail []*entry) {
 // blockWindow is the newest known version of each of a range of blocks.
 type blockWindow struct {
 	volume  VolumeID
-	blocks  blockRange
+	blocks  index.Range
 	sources []blockSource
-	// isCacheOnly makes a lookup fail with errNotCached instead of reading an index page.
-	isCacheOnly bool
 }
 
 // mergeEntry takes the versions of e within blocks that are newer than the known ones,
 // and returns how many blocks had none.
-func (w *blockWindow) mergeEntry(e *entry, blocks blockRange) (resolvedCount uint64) {
+func (w *blockWindow) mergeEntry(e *entry, blocks index.Range) (resolvedCount uint64) {
 	if e.volume != w.volume {
 		return 0
 	}
 	layout := e.getLayout()
-	for block := max(layout.start, blocks.start); block < min(layout.end, blocks.end); block++ {
-		if source := &w.sources[block-w.blocks.start]; source.sequence < e.sequence {
+	for block := max(layout.start, blocks.Start); block < min(layout.end, blocks.End); block++ {
+		if source := &w.sources[block-w.blocks.Start]; source.sequence < e.sequence {
 			resolvedCount += codec.ConvertToInteger(source.sequence == 0)
 			*source = blockSource{sequence: e.sequence}
 			if dataIndex, hasData := layout.findDataIndex(block); hasData {
@@ -107,9 +106,9 @@ func (w *blockWindow) mergeTail(view *replicaView, at Sequence) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.updateOverlay(view.tail)
-	for block := w.blocks.start; block < w.blocks.end; block = codec.RoundUp(block+1, bucketBlockCount) {
-		blocks := blockRange{block, min(codec.RoundUp(block+1, bucketBlockCount), w.blocks.end)}
-		unresolvedCount := blocks.end - blocks.start
+	for block := w.blocks.Start; block < w.blocks.End; block = codec.RoundUp(block+1, bucketBlockCount) {
+		blocks := index.MakeRange(block, min(codec.RoundUp(block+1, bucketBlockCount), w.blocks.End))
+		unresolvedCount := blocks.End - blocks.Start
 		for number := o.newestLinks[makeBucket(w.volume, block)]; number > o.droppedCount && unresolvedCount > 0; {
 			link := &o.links[number-o.droppedCount-1]
 			if number = link.previousNumber; link.sequence <= lastSequence {
@@ -124,11 +123,11 @@ func (w *blockWindow) mergeTail(view *replicaView, at Sequence) {
 	}
 }
 
-// mergeVersion takes a version of the index, or a pending zeroed run, where it is newer.
-func (w *blockWindow) mergeVersion(version *indexVersion) {
-	for block := max(version.block, w.blocks.start); block < min(version.getEnd(), w.blocks.end); block++ {
-		if source := &w.sources[block-w.blocks.start]; source.sequence < version.sequence {
-			*source = version.getBlockSource()
+// mergeVersion takes a version of the index where it is newer.
+func (w *blockWindow) mergeVersion(version *index.Version) {
+	for block := max(version.Block, w.blocks.Start); block < min(version.GetEnd(), w.blocks.End); block++ {
+		if source := &w.sources[block-w.blocks.Start]; source.sequence < version.Sequence {
+			*source = getVersionSource(version)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
 )
 
@@ -37,40 +38,35 @@ func (s *Store) ReadBlocks(group GroupID, volume VolumeID, block, blockCount uin
 
 // planBlocks looks up the blocks of an empty window, and adds them to plan.
 func (s *Store) planBlocks(view *replicaView, window blockWindow, at Sequence, plan *readPlan) error {
-	if window.blocks.start == window.blocks.end || containsVolume(view.deletedVolumes, window.volume) {
+	if window.blocks.Start == window.blocks.End || containsVolume(view.deletedVolumes, window.volume) {
 		return nil
 	}
-	window.sources = make([]blockSource, window.blocks.end-window.blocks.start)
+	window.sources = make([]blockSource, window.blocks.End-window.blocks.Start)
 	window.mergeTail(view, at)
 	if slices.ContainsFunc(window.sources, func(source blockSource) bool { return source.sequence == 0 }) {
-		if err := s.mergeIndex(&window, view.applied.findTree(window.volume), view.getIndexLimit(at)); err != nil {
+		if err := window.mergeIndex(view.reader, view.applied.findTree(window.volume), view.getIndexLimit(at)); err != nil {
 			return err
 		}
 		plan.reads = make([]blockRead, 0, len(window.sources))
 	}
 	for index, source := range window.sources {
-		plan.addBlock(log.BlockIdentity{Group: view.group, Volume: window.volume, Block: window.blocks.start + uint64(index), Sequence: source.sequence}, source, index)
+		plan.addBlock(log.BlockIdentity{Group: view.group, Volume: window.volume, Block: window.blocks.Start + uint64(index), Sequence: source.sequence}, source, index)
 	}
 	return nil
 }
 
-func (s *Store) mergeIndex(window *blockWindow, t *tree, limit Sequence) error {
-	if t == nil {
-		return nil
-	}
-	for index := range t.pendingZeroRuns {
-		if run := &t.pendingZeroRuns[index]; run.sequence <= limit {
-			window.mergeVersion(run)
-		}
-	}
-	return s.walkTree(t, &leafWalk{blocks: window.blocks, isCacheOnly: window.isCacheOnly, maxLeafCount: math.MaxInt, visitLeaf: func(versions []indexVersion, bounds blockRange) uint64 {
-		for index := 0; index < len(versions) && versions[index].block < bounds.end; index++ {
-			if versions[index].sequence <= limit {
-				window.mergeVersion(&versions[index])
+// mergeIndex takes the versions at or below limit of t, which can be nil.
+func (w *blockWindow) mergeIndex(reader *index.Reader, t *index.Tree, limit Sequence) error {
+	walk := index.Walk{Blocks: w.blocks, MaxLeafCount: math.MaxInt}
+	walk.VisitLeaf = func(versions []index.Version, bounds index.Range) uint64 {
+		for _, version := range versions {
+			if version.Sequence <= limit {
+				w.mergeVersion(&version)
 			}
 		}
-		return bounds.end
-	}})
+		return bounds.End
+	}
+	return reader.WalkTree(t, &walk)
 }
 
 // ReadVersion returns the one-block version written at exactly sequence, from the tail or the
@@ -85,7 +81,7 @@ func (s *Store) ReadVersion(group GroupID, volume VolumeID, block uint64, sequen
 		window := blockWindow{volume: volume, blocks: blocks, sources: make([]blockSource, 1)}
 		if index, isInTail := searchEntries(view.tail, sequence); isInTail {
 			window.mergeEntry(view.tail[index], blocks)
-		} else if err := s.mergeIndex(&window, view.applied.findTree(volume), sequence); err != nil {
+		} else if err := window.mergeIndex(view.reader, view.applied.findTree(volume), sequence); err != nil {
 			return err
 		}
 		source := window.sources[0]

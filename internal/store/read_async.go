@@ -4,25 +4,101 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
-// maxStartedBlockCount bounds the work that StartRead does on its caller's thread.
-const maxStartedBlockCount = 64
+const (
+	// maxStartedBlockCount bounds the work that StartRead does on its caller's thread.
+	maxStartedBlockCount = 64
+	// maxStartedLookupCount permits one lookup for each level of a tree that is not in memory.
+	maxStartedLookupCount = 8
+)
 
-// errNotCached ends a walk that may not read pages.
-var errNotCached = errors.New("the index page is not in the cache")
+// errReadWouldBlock leaves a read to ReadBlocks.
+var errReadWouldBlock = errors.New("the read needs a lock or an unapplied mutation")
+
+// startedRead is one call of StartRead.
+type startedRead struct {
+	group       GroupID
+	window      blockWindow
+	at          Sequence
+	done        func(data []byte)
+	buffer      []byte
+	reader      *index.Reader
+	lookupCount int
+}
 
 // StartRead is ReadBlocks for an event loop: it never blocks. It calls done once, on any goroutine or
-// before it returns. data is nil if the read is large, needs a lock, an index page or a descriptor,
-// or meets any error; ReadBlocks then gives the result.
+// before it returns. data is nil if the read is large, needs a lock or a descriptor, or meets any
+// error; ReadBlocks then gives the result.
 func (s *Store) StartRead(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence, done func(data []byte)) {
-	plan, isPlanned := s.planCachedRead(group, volume, block, blockCount, at)
-	if !isPlanned || len(plan.reads) == 0 {
-		done(plan.buffer)
+	blocks, err := checkBlockRange(block, blockCount)
+	if err != nil || blockCount > maxStartedBlockCount {
+		done(nil)
 		return
 	}
+	s.continueRead(&startedRead{
+		group: group, window: blockWindow{volume: volume, blocks: blocks}, at: at, done: done,
+		buffer: vfs.AllocateBuffer(int(blockCount) * BlockSizeBytes), reader: s.index.NewReader(),
+	})
+}
+
+// continueRead looks up the blocks, and starts to read either them or the missing index pages.
+func (s *Store) continueRead(r *startedRead) {
+	plan := readPlan{buffer: r.buffer}
+	r.lookupCount++
+	switch err := s.planStartedRead(r, &plan); {
+	case errors.Is(err, index.ErrPagesMissing) && r.lookupCount < maxStartedLookupCount:
+		s.startPageReads(r)
+	case err != nil || len(plan.cachedPlaceholders) > 0:
+		r.done(nil)
+	case len(plan.reads) == 0:
+		r.done(plan.buffer)
+	default:
+		s.startBlockReads(&plan, r.done)
+	}
+}
+
+func (s *Store) planStartedRead(r *startedRead, plan *readPlan) error {
+	if !s.indexMutex.TryRLock() {
+		return errReadWouldBlock
+	}
+	defer s.indexMutex.RUnlock()
+	view, requiredPosition := s.captureView(r.group, viewRequirement{usesIndex: true}, true)
+	if s.getFailure() != nil || requiredPosition > Position(s.appliedPosition.Load()) {
+		return errReadWouldBlock
+	}
+	view.reader = r.reader
+	if err := s.planBlocks(&view, r.window, r.at, plan); err != nil {
+		return err
+	}
+	return s.resolveSegments(plan.reads)
+}
+
+func (s *Store) startPageReads(r *startedRead) {
+	references := r.reader.ListMissingPages()
+	requests, requestIndexes, err := s.planPageReads(references, nil)
+	isClosed := func(request vfs.Request) bool { return !request.Source.(*segment.File).KeepOpen() }
+	if err != nil || slices.ContainsFunc(requests, isClosed) {
+		r.done(nil)
+		return
+	}
+	s.options.Filesystem.StartReads(requests, func() {
+		for pageIndex, requestIndex := range requestIndexes {
+			page, isValid := extractPage(&requests[requestIndex], references[pageIndex])
+			if !isValid {
+				r.done(nil)
+				return
+			}
+			r.reader.AddPage(references[pageIndex], page)
+		}
+		s.continueRead(r)
+	})
+}
+
+func (s *Store) startBlockReads(plan *readPlan, done func(data []byte)) {
 	reads, buffer := plan.reads, plan.buffer
 	sortReads(reads)
 	requests := make([]vfs.Request, 0, 1)
@@ -53,23 +129,4 @@ func (s *Store) StartRead(group GroupID, volume VolumeID, block, blockCount uint
 			done(nil)
 		}
 	})
-}
-
-func (s *Store) planCachedRead(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) (plan readPlan, isPlanned bool) {
-	blocks, err := checkBlockRange(block, blockCount)
-	if err != nil || blockCount > maxStartedBlockCount {
-		return readPlan{}, false
-	}
-	plan.allocateBuffer(int(blockCount))
-	if !s.indexMutex.TryRLock() {
-		return readPlan{}, false
-	}
-	defer s.indexMutex.RUnlock()
-	view, requiredPosition := s.captureView(group, viewRequirement{usesIndex: true}, true)
-	if s.getFailure() != nil || requiredPosition > Position(s.appliedPosition.Load()) ||
-		s.planBlocks(&view, blockWindow{volume: volume, blocks: blocks, isCacheOnly: true}, at, &plan) != nil || s.resolveSegments(plan.reads) != nil ||
-		len(plan.cachedPlaceholders) > 0 {
-		return readPlan{}, false
-	}
-	return plan, true
 }

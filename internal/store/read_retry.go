@@ -4,26 +4,26 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
 // rereadPage reads by itself a page that a batch did not deliver.
-func (s *Store) rereadPage(reference pageReference) (pageHeader, []byte, error) {
-	source, err := s.pool.FindSegment(reference.location)
+func (s *Store) rereadPage(reference index.PageReference) (page index.Page, err error) {
+	source, err := s.pool.FindSegment(reference.Location)
 	if err != nil {
-		return pageHeader{}, nil, err
+		return index.Page{}, err
 	}
-	planned := planPageRequest([]pageReference{reference})
+	planned := planPageRequest([]index.PageReference{reference})
 	buffer, offset := vfs.AllocateBuffer(int(planned.end-planned.start)), planned.start.GetOffset()
-	err = source.ReadValidRange(buffer, offset, func(data []byte) bool {
-		_, _, isValid := extractPage(data, offset, reference)
+	err = source.ReadValidRange(buffer, offset, func(data []byte) (isValid bool) {
+		page, isValid = extractPage(&vfs.Request{Buffer: data, Offset: int64(offset)}, reference)
 		return isValid
 	})
 	if err != nil {
-		return pageHeader{}, nil, fmt.Errorf("read page: location=%#x: %w", reference.location, err)
+		return index.Page{}, fmt.Errorf("read page: location=%#x: %w", reference.Location, err)
 	}
-	header, body, _ := extractPage(buffer, offset, reference)
-	return header, body, nil
+	return page, nil
 }
 
 // rereadInvalidBlocks follows executePlan. It reads each failed block by itself, and returns those

@@ -41,7 +41,7 @@ func (s *Store) FreeDroppedVersions(group GroupID) (isDone bool, err error) {
 		if isDone {
 			return nil
 		}
-		return s.runDeferredTreeWork()
+		return s.runDeferredIndexWork()
 	})
 	return isDone, err
 }
@@ -106,29 +106,9 @@ func (s *Store) startDropSweep(r *replica) {
 	}
 	r.needsDropSweep = false
 	for _, t := range r.trees {
-		s.startSweep(t)
+		s.index.StartSweep(t)
 	}
-	r.finishDropSweep()
-}
-
-func (r *replica) isSweeping() bool {
-	return slices.ContainsFunc(r.trees, func(t *tree) bool { return t.needsSweep })
-}
-
-func (r *replica) finishDropSweep() {
-	if !r.isSweeping() {
-		r.droppedThrough = 0
-	}
-}
-
-// dropVersions discards the leaf's versions at or below end.
-func (e *leafEditor) dropVersions(leaf *nodeContent, end Sequence) {
-	leaf.versions = slices.DeleteFunc(leaf.versions, func(version indexVersion) bool {
-		if version.sequence <= end {
-			e.discardVersion(&version)
-		}
-		return version.sequence <= end
-	})
+	r.FinishSweep()
 }
 
 // appendManifestReclamation encodes unpinnedThrough and droppedThrough of each replica, as integers.

@@ -10,7 +10,7 @@ import (
 func requireIndexedBlockCount(t *testing.T, s *Store, expected uint64) {
 	t.Helper()
 	settleStore(t, s)
-	if actual := checkAccounting(t, s); actual != expected {
+	if actual := countMergedBlocks(t, s); actual != expected {
 		t.Fatalf("the index has %d blocks, expected %d", actual, expected)
 	}
 }

@@ -22,7 +22,7 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	applied := &s.applied
-	if applied.superblock.manifest.location != 0 {
+	if applied.superblock.manifest.Location != 0 {
 		if err := s.loadCheckpoint(); err != nil {
 			return fmt.Errorf("load checkpoint: %w", err)
 		}

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
 )
@@ -54,16 +54,14 @@ func (s *Store) listCandidatesFromIndex() error {
 			}
 		}
 		for _, t := range r.trees {
-			walk := leafWalk{blocks: allBlocks, maxLeafCount: math.MaxInt, visitLeaf: func(versions []indexVersion, bounds blockRange) uint64 {
-				for _, version := range versions {
-					if version.hasData() {
-						addCandidate(log.BlockIdentity{Group: r.group, Volume: t.volume, Block: version.block, Sequence: version.sequence}, segment.Location(version.address))
-					}
+			walk := makeLiveBlockWalk(func(version *index.Version) {
+				identity := log.BlockIdentity{Group: r.group, Volume: t.Volume, Block: version.Block, Sequence: version.Sequence}
+				addCandidate(identity, version.GetReference().Location)
+			})
+			for ; walk.Blocks.Start < walk.Blocks.End; walk.MaxLeafCount = stepLeafCount {
+				if err := s.index.WalkTree(t, &walk); err != nil {
+					return err
 				}
-				return bounds.end
-			}}
-			if err := s.walkTree(t, &walk); err != nil {
-				return err
 			}
 		}
 	}
@@ -87,6 +85,9 @@ func (s *Store) relocateCandidates(stepBytes, requestBytes int) error {
 	} else if err != nil {
 		return err
 	}
+	if err := s.runMaintenance(s.discardOverwrittenBlocks); err != nil {
+		return err
+	}
 	extents, err := s.writeCopies(requestBytes)
 	if err != nil {
 		return err
@@ -99,9 +100,8 @@ func (s *Store) relocateCandidates(stepBytes, requestBytes int) error {
 			s.applied.coldSegment, extent.Segment.NeedsSync = extent.Segment, true
 		}
 		// If the victim was released meanwhile, its locations can already name other blocks.
-		for start := 0; start < len(c.reads) && !c.victim.IsReleased.Load(); start += foldChunkBlockCount {
-			end := min(start+foldChunkBlockCount, len(c.reads))
-			if err := s.installCopies(c.reads[start:end], c.copies[start:end]); err != nil {
+		if !c.victim.IsReleased.Load() {
+			if err := s.installCopies(); err != nil {
 				return err
 			}
 		}
@@ -118,9 +118,9 @@ func (s *Store) relocateCandidates(stepBytes, requestBytes int) error {
 func (s *Store) selectLiveBlocks(stepBytes int) error {
 	c := &s.collection
 	maxCount := stepBytes/BlockSizeBytes - 1 // With its header, a step of 1 MiB fills one frame.
-	for c.reads = c.reads[:0]; len(c.candidates) > 0 && len(c.reads) < maxCount*3/4; {
-		count := min(maxCount-len(c.reads), foldChunkBlockCount)
-		if err := s.runMaintenance(func() error { return s.examineCandidates(count) }); err != nil {
+	minCount := maxCount - segment.BitmapGroupBlockCount + 1
+	for c.reads = c.reads[:0]; len(c.candidates) > 0 && len(c.reads) < minCount; {
+		if err := s.runMaintenance(func() error { return s.examineCandidates(minCount) }); err != nil {
 			return err
 		}
 	}
@@ -186,138 +186,164 @@ func (s *Store) writeCopies(requestBytes int) ([]log.Extent, error) {
 	return c.writer.WriteFrames(nil, c.runs, requestBytes, func() (*segment.Segment, error) { return s.pool.AllocateSegment(false, 0) })
 }
 
-func (s *Store) prefetchStoredBlocks(candidates []log.StoredBlock) error {
-	keys := s.applied.prefetchKeys[:0]
-	for _, candidate := range candidates {
-		if r := s.applied.replicas[candidate.Group]; r != nil {
-			keys = append(keys, prefetchKey{replica: r, volume: candidate.Volume, block: candidate.Block})
-		}
-	}
-	s.applied.prefetchKeys = keys
-	return s.prefetchLeaves(keys)
-}
-
-// examineCandidates consumes the next candidates, and adds at most maxCount live ones to the reads.
-func (s *Store) examineCandidates(maxCount int) error {
+// examineCandidates consumes whole bitmap groups of candidates, and adds the live ones to the reads.
+// It stops at minCount reads, or after foldChunkBlockCount lookups.
+func (s *Store) examineCandidates(minCount int) error {
 	c := &s.collection
-	selected := c.candidates[:0]
-	for ; len(c.candidates) > 0 && len(selected) < maxCount; c.candidates = c.candidates[1:] {
-		if c.victim.CanBeLive(c.candidates[0].Location) {
-			selected = append(selected, c.candidates[0])
-		}
+	var uncertain []log.StoredBlock
+	addRead := func(block log.StoredBlock) {
+		reference := log.BlockReference{Location: block.Location}
+		c.reads = append(c.reads, blockRead{BlockIdentity: block.BlockIdentity, BlockReference: reference, segment: c.victim})
 	}
-	// A bitmap makes the lookups unnecessary, except that it includes the blocks of deleted trees.
-	needsLookup := c.victim.LiveBlocks == nil || len(s.applied.queuedTrees) > 0
-	if needsLookup {
-		if err := s.prefetchStoredBlocks(selected); err != nil {
-			return err
-		}
-	}
-	for _, candidate := range selected {
-		if needsLookup {
-			if isLive, err := s.isBlockLive(candidate); err != nil {
-				return err
-			} else if !isLive {
-				continue
-			}
-		}
-		c.reads = append(c.reads, blockRead{BlockIdentity: candidate.BlockIdentity, BlockReference: log.BlockReference{Location: candidate.Location}, segment: c.victim})
-	}
-	return s.limitIndexMemory()
-}
-
-func (s *Store) isBlockLive(candidate log.StoredBlock) (bool, error) {
-	r := s.applied.replicas[candidate.Group]
-	if r == nil {
-		return false, nil
-	}
-	version, err := s.findVersion(r.findTree(candidate.Volume), candidate.Block, candidate.Sequence)
-	isLive := version != nil && version.address == uint64(candidate.Location)
-	if !isLive {
-		r.visitEntryBlocks(candidate.BlockIdentity, func(reference *log.BlockReference) { isLive = isLive || reference.Location == candidate.Location })
-	}
-	return isLive, err
-}
-
-// installCopies takes at most foldChunkBlockCount blocks. An original with another checksum than
-// the index is not replaced, but added to collection.misreadBlocks with that of the index.
-func (s *Store) installCopies(originals []blockRead, copies []log.BlockReference) error {
-	var blocks [foldChunkBlockCount]log.StoredBlock
-	for index := range originals {
-		blocks[index].BlockIdentity = originals[index].BlockIdentity
-	}
-	err := s.prefetchStoredBlocks(blocks[:len(originals)])
-	s.indexMutex.Lock()
-	for index := 0; index < len(originals) && err == nil; index++ {
-		original, copiedChecksum := originals[index], originals[index].Checksum
-		isReplaceable := func(stored log.BlockReference) bool {
-			if stored.Location != original.Location {
-				return false
-			}
-			original.Checksum = stored.Checksum
-			return stored.Checksum == copiedChecksum
-		}
-		err = s.relocateBlock(original.BlockIdentity, copies[index].Location, isReplaceable)
-		if original.Checksum != copiedChecksum {
-			s.collection.misreadBlocks = append(s.collection.misreadBlocks, original)
-		}
-	}
-	s.indexMutex.Unlock()
-	if err != nil {
-		return err
-	}
-	return s.limitIndexMemory()
-}
-
-// visitEntryBlocks calls visit with each reference to a version in the applied tail and archives.
-func (r *replica) visitEntryBlocks(identity log.BlockIdentity, visit func(*log.BlockReference)) {
-	visitEntries := func(entries []*entry) {
-		if index, exists := searchEntries(entries, identity.Sequence); exists && entries[index].volume == identity.Volume {
-			if dataIndex, hasData := entries[index].getLayout().findDataIndex(identity.Block); hasData {
-				visit(&entries[index].blocks[dataIndex])
+	hasBitmap, deletedVolumes := c.victim.HasExactBitmap(), s.listDeletedVolumes()
+	for len(c.candidates) > 0 && len(c.reads)+len(uncertain) < minCount && len(uncertain) < foldChunkBlockCount {
+		group := c.candidates[0].Location.GetBitmapGroup()
+		for ; len(c.candidates) > 0 && c.candidates[0].Location.GetBitmapGroup() == group; c.candidates = c.candidates[1:] {
+			switch block := c.candidates[0]; {
+			case hasBitmap && !c.victim.LiveBlocks.IsLive(block.Location):
+			case hasBitmap && !deletedVolumes[volumeKey{block.Group, block.Volume}]:
+				addRead(block)
+			default:
+				uncertain = append(uncertain, block)
 			}
 		}
 	}
-	if identity.Sequence > r.horizon {
-		visitEntries(r.tail)
-	}
-	for _, archive := range r.archives {
-		visitEntries(archive.entries)
-	}
-}
-
-// relocateBlock points the references to a version that satisfy isMatch at destination.
-// The caller holds indexMutex for writing.
-func (s *Store) relocateBlock(identity log.BlockIdentity, destination segment.Location, isMatch func(log.BlockReference) bool) error {
-	r := s.applied.replicas[identity.Group]
-	if r == nil {
+	if len(uncertain) == 0 {
 		return nil
 	}
-	replaceLocation := func(old segment.Location) segment.Location {
-		s.addLiveBytes(destination, BlockSizeBytes)
-		s.addLiveBytes(old, -BlockSizeBytes)
-		return destination
-	}
-	r.visitEntryBlocks(identity, func(reference *log.BlockReference) {
-		if isMatch(*reference) {
-			reference.Location = replaceLocation(reference.Location)
+	err := s.findReferences(uncertain, func(blockIndex int, found heldReference) {
+		if found.Location == uncertain[blockIndex].Location {
+			addRead(uncertain[blockIndex])
 		}
 	})
-	t := r.findTree(identity.Volume)
-	if t == nil {
-		return nil
-	}
-	path, _, err := s.loadPath(t, identity.Block, 0)
 	if err != nil {
 		return err
 	}
-	versions := path[len(path)-1].content.versions
-	version := findVersionInLeaf(versions[searchVersions(versions, identity.Block):], identity.Block, identity.Sequence)
-	if version != nil && version.hasData() && isMatch(version.getReference()) {
-		version.address = uint64(replaceLocation(segment.Location(version.address)))
-		for _, step := range path {
-			s.markDirty(step.node)
+	sortReads(c.reads)
+	c.reads = slices.Compact(c.reads)
+	return s.limitIndexMemory()
+}
+
+type volumeKey struct {
+	group  GroupID
+	volume VolumeID
+}
+
+// listDeletedVolumes returns the volumes whose live blocks may belong to a deleted tree.
+func (s *Store) listDeletedVolumes() map[volumeKey]bool {
+	volumes := map[volumeKey]bool{}
+	for _, t := range s.index.ListDeletedTrees() {
+		volumes[volumeKey{t.Group, t.Volume}] = true
+	}
+	return volumes
+}
+
+// verifyBitmapGroup returns the number of reads in the bitmap group of the first one. isVerified means
+// that they include all live blocks of that group, with the checksums that their references have.
+func verifyBitmapGroup(victim *segment.Segment, reads []blockRead) (count int, isVerified bool) {
+	hasBitmap, first, sum := victim.HasExactBitmap(), reads[0].Location, uint32(0)
+	for ; count < len(reads) && reads[count].Location.GetBitmapGroup() == first.GetBitmapGroup(); count++ {
+		if read := &reads[count]; hasBitmap && victim.LiveBlocks.IsLive(read.Location) {
+			sum += segment.HashChecksum(read.Location, read.Checksum)
 		}
 	}
-	return nil
+	return count, hasBitmap && sum == victim.LiveBlocks.GetSum(first)
+}
+
+// iterateLiveReads yields the index of each of collection.reads that can be live, and whether the bitmap
+// verifies it. A verified block has the checksum that was read, and one reference outside deleted trees.
+func (s *Store) iterateLiveReads(yield func(readIndex int, isVerified bool) bool) {
+	c, deletedVolumes := &s.collection, s.listDeletedVolumes()
+	for readIndex := 0; readIndex < len(c.reads); {
+		count, isGroupVerified := verifyBitmapGroup(c.victim, c.reads[readIndex:])
+		for endIndex := readIndex + count; readIndex < endIndex; readIndex++ {
+			read := &c.reads[readIndex]
+			if isGroupVerified && !c.victim.LiveBlocks.IsLive(read.Location) {
+				continue
+			}
+			if !yield(readIndex, isGroupVerified && !deletedVolumes[volumeKey{read.Group, read.Volume}]) {
+				return
+			}
+		}
+	}
+}
+
+// discardOverwrittenBlocks frees, instead of copying, the reads that buffered updates have overwritten.
+// They had to be read, because the bitmap's sums include their checksums.
+func (s *Store) discardOverwrittenBlocks() error {
+	c := &s.collection
+	c.moves = c.moves[:0]
+	for readIndex, isVerified := range s.iterateLiveReads {
+		if !isVerified {
+			continue
+		}
+		found := s.findOnlyReference(&c.reads[readIndex])
+		if found.tree != nil && found.tree.IsOverwritten(found.Block, found.Sequence) {
+			c.moves = append(c.moves, referenceMove{found, index.DiscardLocation})
+		}
+	}
+	err := s.moveReferences(c.moves)
+	if c.victim.HasExactBitmap() {
+		c.reads = slices.DeleteFunc(c.reads, func(read blockRead) bool { return !c.victim.LiveBlocks.IsLive(read.Location) })
+	}
+	return err
+}
+
+// installCopies replaces the blocks of collection.reads by collection.copies. Only the blocks that
+// the bitmap does not verify need a lookup.
+func (s *Store) installCopies() error {
+	c := &s.collection
+	var uncertainIndexes []int
+	c.moves = c.moves[:0]
+	for readIndex, isVerified := range s.iterateLiveReads {
+		if isVerified {
+			c.moves = append(c.moves, referenceMove{s.findOnlyReference(&c.reads[readIndex]), c.copies[readIndex].Location})
+		} else {
+			uncertainIndexes = append(uncertainIndexes, readIndex)
+		}
+	}
+	if err := s.verifyByLookup(uncertainIndexes); err != nil {
+		return err
+	}
+	return s.moveReferences(c.moves)
+}
+
+// findOnlyReference takes a block that has exactly one reference, which is not in a deleted tree.
+func (s *Store) findOnlyReference(read *blockRead) heldReference {
+	t := s.applied.replicas[read.Group].findTree(read.Volume)
+	reference := heldReference{BlockIdentity: read.BlockIdentity, BlockReference: read.BlockReference, tree: t}
+	s.findEntryReferences(read.BlockIdentity, func(found heldReference) {
+		if found.Location == read.Location {
+			reference = found
+		}
+	})
+	return reference
+}
+
+// verifyByLookup adds some of collection.reads to collection.moves. A block with another checksum
+// than its reference is not replaced, but added to collection.misreadBlocks with the reference's.
+func (s *Store) verifyByLookup(readIndexes []int) error {
+	c := &s.collection
+	blocks := make([]log.StoredBlock, len(readIndexes))
+	for blockIndex, readIndex := range readIndexes {
+		blocks[blockIndex].BlockIdentity = c.reads[readIndex].BlockIdentity
+	}
+	err := s.findReferences(blocks, func(blockIndex int, found heldReference) {
+		readIndex := readIndexes[blockIndex]
+		switch read := c.reads[readIndex]; {
+		case found.Location != read.Location:
+		case isCopyValid(found.BlockReference, read.Checksum):
+			c.moves = append(c.moves, referenceMove{found, c.copies[readIndex].Location})
+		default:
+			read.Checksum = found.Checksum
+			c.misreadBlocks = append(c.misreadBlocks, read)
+		}
+	})
+	sortReads(c.misreadBlocks)
+	c.misreadBlocks = slices.Compact(c.misreadBlocks)
+	return err
+}
+
+func isCopyValid(stored log.BlockReference, copiedChecksum uint32) bool {
+	return stored.Checksum == copiedChecksum
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/epochvol/epochvol/internal/receipt"
+	"github.com/epochvol/epochvol/internal/store/index"
 )
 
 // replica is one group's current or applied state. Elements of tail, pins, deletedVolumes and
@@ -38,7 +39,7 @@ type replica struct {
 	// The following fields belong to the applied state.
 
 	// trees is sorted by volume.
-	trees []*tree
+	trees []*index.Tree
 	// retentionPins is pins and the implicit pins, sorted.
 	retentionPins []Sequence
 }
@@ -270,11 +271,11 @@ func (r *replica) computeRetentionPins() []Sequence {
 
 // searchTrees returns the index of the first tree at or above volume, and whether it is at it.
 func (r *replica) searchTrees(volume VolumeID) (int, bool) {
-	return slices.BinarySearchFunc(r.trees, volume, func(t *tree, volume VolumeID) int { return cmp.Compare(t.volume, volume) })
+	return slices.BinarySearchFunc(r.trees, volume, func(t *index.Tree, volume VolumeID) int { return cmp.Compare(t.Volume, volume) })
 }
 
 // findTree returns nil if r is nil or has no index for volume.
-func (r *replica) findTree(volume VolumeID) *tree {
+func (r *replica) findTree(volume VolumeID) *index.Tree {
 	if r == nil {
 		return nil
 	}

@@ -36,8 +36,7 @@ func BenchmarkScale(b *testing.B) {
 		requireNoError(b, w.store.Close())
 		reportDuration(b, "restart-s", func() { w.store = openStore(b, options) })
 		const roundBlockCount = 2048
-		for applied := &w.store.applied; applied.dirtiedPageCount+2*roundBlockCount < maxDirtiedPageCount &&
-			applied.uncheckpointedBytes+2*roundBlockCount*BlockSizeBytes < w.store.options.CheckpointIntervalBytes; {
+		for applied := &w.store.applied; applied.uncheckpointedBytes+2*roundBlockCount*BlockSizeBytes < w.store.options.CheckpointIntervalBytes; {
 			w.writeBlocks(b, roundBlockCount, func(int) uint64 { return rand.Uint64N(w.blockCount) })
 			settleStore(b, w.store)
 		}

@@ -2,23 +2,21 @@ package store
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
 )
 
 const (
-	// estimateNodeCount bounds the nodes that EstimateScanBytes visits.
-	estimateNodeCount = 256
-	maxScanBytes      = 32 << 20
+	maxScanBytes = 32 << 20
 	// scanQueueBytes is larger than backgroundRequestBytes, because somebody waits for a scan or a digest.
 	scanQueueBytes = 2 << 20
 )
 
 // ScanVersions returns the next retained versions with a sequence in r, in the order of volumes
 // and blocks, with about maxBytes of data. r.End must not exceed the horizon. The work of a call is
-// bounded, so it can return no versions, and even the same cursor, before the scan is done.
+// bounded, so it can return no versions before the scan is done.
 // If ListCorruptions finds blocks in the error, the results are returned too, with placeholders.
 func (s *Store) ScanVersions(group GroupID, r Range, cursor Cursor, maxBytes int) (versions []Version, next Cursor, isDone bool, err error) {
 	return s.runScan(versionScan{group: group, sequences: r, cursor: cursor, remainingBytes: maxBytes})
@@ -41,16 +39,8 @@ func (s *Store) runScan(request versionScan) (versions []Version, next Cursor, i
 		scan = request
 		scan.remainingBytes, scan.plan = min(max(request.remainingBytes, 1), maxScanBytes), plan
 		plan.queueBytes = scanQueueBytes
-		return s.scanReplica(&scan, view)
+		return scan.scanReplica(view)
 	})
-	if err == nil && scan.blockedTree != nil {
-		err = s.runMaintenance(func() error {
-			if len(scan.blockedTree.pendingZeroRuns) == 0 {
-				return nil
-			}
-			return s.insertPendingZeroRun(scan.blockedTree)
-		})
-	}
 	if err != nil && ListCorruptions(err) == nil {
 		return nil, cursor, false, err
 	}
@@ -60,99 +50,91 @@ func (s *Store) runScan(request versionScan) (versions []Version, next Cursor, i
 type versionScan struct {
 	group          GroupID
 	sequences      Range
-	pins           []Sequence
 	cursor         Cursor
 	remainingBytes int
 	omitsData      bool
 	plan           *readPlan
 	versions       []Version
 	isDone         bool
-	// blockedTree has zeroed runs that must be in its leaves before the scan can continue.
-	blockedTree *tree
 }
 
 func (v *versionScan) includesSequence(sequence Sequence) bool {
 	return sequence > v.sequences.Start && sequence <= v.sequences.End
 }
 
-func (s *Store) scanReplica(scan *versionScan, view *replicaView) error {
-	var trees []*tree
-	if view.applied != nil && scan.sequences.Start < scan.sequences.End {
-		index, _ := view.applied.searchTrees(scan.cursor.Volume)
-		trees, scan.pins = view.applied.trees[index:], view.applied.retentionPins
+func (v *versionScan) scanReplica(view *replicaView) error {
+	var trees []*index.Tree
+	if view.applied != nil && v.sequences.Start < v.sequences.End {
+		treeIndex, _ := view.applied.searchTrees(v.cursor.Volume)
+		trees = view.applied.trees[treeIndex:]
 	}
-	walk := leafWalk{
-		maxLeafCount: stepLeafCount, visitLeaf: scan.scanLeaf,
-		includesNode: func(n *node, _ blockRange) bool { return n.maxSequence > scan.sequences.Start },
+	walk := index.Walk{MaxLeafCount: stepLeafCount, After: v.sequences.Start, VisitLeaf: v.scanLeaf}
+	walk.IncludesSubtree = func(summary index.Summary, _ index.Range) bool { return summary.MaxSequence > walk.After }
+	if walk.After == 0 && !v.omitsData {
+		walk.MaxLeafCount = denseStepLeafCount
 	}
-	scan.isDone = true
+	v.isDone = true
 	for _, t := range trees {
-		if t.volume != scan.cursor.Volume {
-			scan.cursor = Cursor{Volume: t.volume}
+		if t.Volume != v.cursor.Volume {
+			v.cursor = Cursor{Volume: t.Volume}
 		}
-		if containsVolume(view.deletedVolumes, t.volume) || scan.cursor.Block >= maxBlockCount {
+		if containsVolume(view.deletedVolumes, t.Volume) || v.cursor.Block >= maxBlockCount {
 			continue
 		}
-		if slices.ContainsFunc(t.pendingZeroRuns, func(run indexVersion) bool { return scan.includesSequence(run.sequence) }) {
-			scan.blockedTree = t
-		} else if walk.maxLeafCount > 0 {
-			walk.blocks = blockRange{scan.cursor.Block, maxBlockCount}
-			if err := s.walkTree(t, &walk); err != nil {
+		if walk.MaxLeafCount > 0 {
+			walk.Blocks = index.MakeRange(v.cursor.Block, maxBlockCount)
+			if err := view.reader.WalkTree(t, &walk); err != nil {
 				return err
 			}
-			scan.cursor.Block = walk.blocks.start
+			v.cursor.Block = walk.Blocks.Start
 		}
-		if scan.cursor.Block < maxBlockCount {
-			scan.isDone = false
+		if v.cursor.Block < maxBlockCount {
+			v.isDone = false
 			break
 		}
 	}
-	scan.plan.allocateBuffer(len(scan.plan.reads))
-	data := scan.plan.buffer
-	for index := range scan.versions {
-		if length := len(scan.versions[index].Checksums) * BlockSizeBytes; length > 0 {
-			scan.versions[index].Data, data = data[:length:length], data[length:]
+	v.plan.allocateBuffer(len(v.plan.reads))
+	data := v.plan.buffer
+	for index := range v.versions {
+		if length := len(v.versions[index].Checksums) * BlockSizeBytes; length > 0 {
+			v.versions[index].Data, data = data[:length:length], data[length:]
 		}
 	}
 	return nil
 }
 
-func (v *versionScan) scanLeaf(versions []indexVersion, bounds blockRange) uint64 {
+func (v *versionScan) scanLeaf(versions []index.Version, bounds index.Range) uint64 {
 	for len(versions) > 0 {
-		extent := getFirstExtent(versions)
+		extent := index.GetFirstExtent(versions)
 		versions = versions[len(extent):]
-		start := max(extent[0].block, bounds.start)
 		if v.remainingBytes <= 0 {
-			return start
+			return max(extent[0].Block, bounds.Start)
 		}
-		for index := range extent {
-			if v.omitsData && extent[index].hasData() {
-				continue
-			}
-			if v.includesSequence(extent[index].sequence) && isRetained(extent, index, v.pins) {
-				v.addVersion(extent[index].clipVersion(start, extent[index].getEnd()))
+		for _, version := range extent {
+			if v.includesSequence(version.Sequence) && (!v.omitsData || !version.HasData()) {
+				v.addVersion(version.ClipVersion(bounds))
 			}
 		}
 	}
-	return bounds.end
+	return bounds.End
 }
 
 // addVersion extends the last version if found continues it.
-func (v *versionScan) addVersion(found indexVersion) {
+func (v *versionScan) addVersion(found index.Version) {
 	var last *Version
 	if len(v.versions) > 0 {
 		last = &v.versions[len(v.versions)-1]
 	}
-	if last == nil || last.Volume != v.cursor.Volume || last.Sequence != found.sequence ||
-		last.Block+last.BlockCount != found.block || (last.Checksums != nil) != found.hasData() {
-		v.versions = append(v.versions, Version{Volume: v.cursor.Volume, Block: found.block, Sequence: found.sequence})
+	if last == nil || last.Volume != v.cursor.Volume || last.Sequence != found.Sequence ||
+		last.Block+last.BlockCount != found.Block || (last.Checksums != nil) != found.HasData() {
+		v.versions = append(v.versions, Version{Volume: v.cursor.Volume, Block: found.Block, Sequence: found.Sequence})
 		last = &v.versions[len(v.versions)-1]
 		v.remainingBytes -= mutationOverheadBytes
 	}
-	last.BlockCount += found.getEnd() - found.block
-	if found.hasData() {
-		last.Checksums = append(last.Checksums, found.checksum)
-		v.plan.addBlock(log.BlockIdentity{Group: v.group, Volume: last.Volume, Block: found.block, Sequence: found.sequence}, found.getBlockSource(), len(v.plan.reads))
+	last.BlockCount += found.GetEnd() - found.Block
+	if found.HasData() {
+		last.Checksums = append(last.Checksums, found.GetReference().Checksum)
+		v.plan.addBlock(log.BlockIdentity{Group: v.group, Volume: last.Volume, Block: found.Block, Sequence: found.Sequence}, getVersionSource(&found), len(v.plan.reads))
 		v.remainingBytes -= BlockSizeBytes
 	}
 }
@@ -161,6 +143,7 @@ func (v *versionScan) addVersion(found indexVersion) {
 // indexes. For large ones it counts whole subtrees that have changed since r.Start.
 func (s *Store) EstimateScanBytes(group GroupID, r Range) (sizeBytes uint64, err error) {
 	err = s.readReplica(group, viewRequirement{usesIndex: true}, func(view *replicaView, _ *readPlan) error {
+		sizeBytes = 0
 		if r.Start >= r.End {
 			return nil
 		}
@@ -170,9 +153,9 @@ func (s *Store) EstimateScanBytes(group GroupID, r Range) (sizeBytes uint64, err
 		if view.applied == nil {
 			return nil
 		}
-		nodeBudget := estimateNodeCount
+		leafBudget := denseStepLeafCount
 		for _, t := range view.applied.trees {
-			blockCount, err := s.estimateBlockCount(t.root, r, &nodeBudget)
+			blockCount, err := estimateBlockCount(view.reader, t, r, &leafBudget)
 			if err != nil {
 				return err
 			}
@@ -183,29 +166,29 @@ func (s *Store) EstimateScanBytes(group GroupID, r Range) (sizeBytes uint64, err
 	return sizeBytes, err
 }
 
-func (s *Store) estimateBlockCount(n *node, r Range, nodeBudget *int) (blockCount uint64, err error) {
-	if n.maxSequence <= r.Start {
-		return 0, nil
+// estimateBlockCount counts the versions in at most leafBudget leaves, and adds the summaries of the rest.
+func estimateBlockCount(reader *index.Reader, t *index.Tree, r Range, leafBudget *int) (blockCount uint64, err error) {
+	walk := index.Walk{Blocks: index.MakeRange(0, maxBlockCount), MaxLeafCount: *leafBudget, After: r.Start}
+	walk.IncludesSubtree = func(summary index.Summary, _ index.Range) bool {
+		isWhole := r.Start == 0 && summary.MaxSequence <= r.End && summary.PendingBlockCount == 0
+		return summary.MaxSequence > r.Start && !isWhole && *leafBudget > 0
 	}
-	if *nodeBudget <= 0 || r.Start == 0 && n.maxSequence <= r.End {
-		return n.dataCount, nil
+	walk.VisitSkipped = func(summary index.Summary) {
+		if summary.MaxSequence > r.Start {
+			blockCount += summary.DataCount
+		}
 	}
-	if *nodeBudget--; n.content.Load() == nil {
-		*nodeBudget -= estimateNodeCount / 16
+	walk.VisitLeaf = func(versions []index.Version, bounds index.Range) uint64 {
+		for _, version := range versions {
+			blockCount += codec.ConvertToInteger(version.HasData() && version.Sequence > r.Start && version.Sequence <= r.End)
+		}
+		return bounds.End
 	}
-	content, err := s.loadNode(n, false)
-	if err != nil {
+	if err := reader.WalkTree(t, &walk); err != nil {
 		return 0, err
 	}
-	for _, version := range content.versions {
-		blockCount += codec.ConvertToInteger(version.hasData() && version.sequence > r.Start && version.sequence <= r.End)
-	}
-	for _, child := range content.children {
-		childBlockCount, err := s.estimateBlockCount(child, r, nodeBudget)
-		if err != nil {
-			return 0, err
-		}
-		blockCount += childBlockCount
-	}
-	return blockCount, nil
+	*leafBudget, walk.MaxLeafCount = walk.MaxLeafCount, 1
+	walk.IncludesSubtree = func(_ index.Summary, bounds index.Range) bool { return bounds.Start < walk.Blocks.Start }
+	err = reader.WalkTree(t, &walk)
+	return blockCount, err
 }

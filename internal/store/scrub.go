@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
 )
@@ -31,7 +32,7 @@ type scrubCursor struct {
 type scrubStep struct {
 	scrubCursor
 	readPlan
-	pages []pageReference
+	pages []index.PageReference
 }
 
 // RunScrubStep reads about 1 MiB of the retained blocks, with the index pages that lead to them,
@@ -53,7 +54,7 @@ func (s *Store) RunScrubStep() (ScrubResult, error) {
 	s.scrub = step.scrubCursor
 	result := ScrubResult{ReadBytes: uint64(len(step.buffer)), Corruptions: corruptions, IsPassComplete: len(step.groups) == 0}
 	for _, page := range step.pages {
-		result.ReadBytes += uint64(page.length)
+		result.ReadBytes += uint64(page.Length)
 	}
 	return result, nil
 }
@@ -68,7 +69,7 @@ func (s *Store) planScrubStep(step *scrubStep) error {
 			return err
 		}
 	}
-	walk := leafWalk{maxLeafCount: scrubLeafCount}
+	walk := index.Walk{MaxLeafCount: scrubLeafCount}
 	for count := 0; len(step.groups) > 0 && count < scrubGroupCount; count++ {
 		if r := s.applied.replicas[step.groups[0]]; r != nil {
 			if !step.addEntries(r) {
@@ -82,7 +83,7 @@ func (s *Store) planScrubStep(step *scrubStep) error {
 		}
 		step.scrubCursor = scrubCursor{groups: step.groups[1:]}
 	}
-	if err := s.readPages(step.pages, func(int, pageHeader, []byte) error { return nil }); err != nil {
+	if err := s.readPages(step.pages, func(int, index.Page) error { return nil }); err != nil {
 		return err
 	}
 	return s.resolveSegments(step.reads)
@@ -127,35 +128,30 @@ func (p *scrubStep) addEntries(r *replica) bool {
 }
 
 // addTrees plans the reads of the replica's index, and reports whether it has planned them all.
-func (s *Store) addTrees(step *scrubStep, r *replica, walk *leafWalk) (isDone bool, err error) {
-	// A node that is not in memory is verified as the walk reads it.
-	walk.includesNode = func(n *node, bounds blockRange) bool {
-		if !n.isDirty() && n.content.Load() != nil && bounds.start >= walk.blocks.start {
-			step.pages = append(step.pages, n.page)
-		}
-		return true
-	}
-	walk.visitLeaf = func(versions []indexVersion, bounds blockRange) uint64 {
+func (s *Store) addTrees(step *scrubStep, r *replica, walk *index.Walk) (isDone bool, err error) {
+	// A page in memory must be verified on disk too.
+	walk.VisitPage = func(reference index.PageReference) { step.pages = append(step.pages, reference) }
+	walk.VisitLeaf = func(versions []index.Version, bounds index.Range) uint64 {
 		if len(step.reads) >= scrubBlockCount {
-			return bounds.start
+			return bounds.Start
 		}
 		for index := range versions {
 			version := &versions[index]
-			step.addBlock(log.BlockIdentity{Group: r.group, Volume: step.Volume, Block: version.block, Sequence: version.sequence}, version.getBlockSource(), len(step.reads))
+			step.addBlock(log.BlockIdentity{Group: r.group, Volume: step.Volume, Block: version.Block, Sequence: version.Sequence}, getVersionSource(version), len(step.reads))
 		}
-		return bounds.end
+		return bounds.End
 	}
 	treeIndex, _ := r.searchTrees(step.Volume)
 	for _, t := range r.trees[treeIndex:] {
-		if t.volume != step.Volume {
-			step.Cursor = Cursor{Volume: t.volume}
+		if t.Volume != step.Volume {
+			step.Cursor = Cursor{Volume: t.Volume}
 		}
-		if walk.maxLeafCount <= 0 {
+		if walk.MaxLeafCount <= 0 {
 			return false, nil
 		}
-		walk.blocks = blockRange{step.Block, maxBlockCount}
-		err := s.walkTree(t, walk)
-		if step.Block = walk.blocks.start; err != nil || step.Block < maxBlockCount {
+		walk.Blocks = index.MakeRange(step.Block, maxBlockCount)
+		err := s.index.WalkTree(t, walk)
+		if step.Block = walk.Blocks.Start; err != nil || step.Block < maxBlockCount {
 			return false, err
 		}
 	}

@@ -16,8 +16,6 @@ const (
 	// minLogSegmentCount is how many segments the log can still fill when callers are throttled.
 	// A commit that needs more runs maintenance itself.
 	minLogSegmentCount = 2
-	// maxDirtiedPageCount forces a checkpoint, and so bounds the random reads of a restart.
-	maxDirtiedPageCount = 65536
 	// maxRequestDoublingCount is how often maintenance can double backgroundRequestBytes, to 8 MiB.
 	maxRequestDoublingCount = 5
 )
@@ -73,6 +71,10 @@ type spaceGauges struct {
 	unappliedBytes                        atomic.Int64
 	liveBytes, indexBytes                 atomic.Uint64
 	reservedCount, checkpointSegmentCount atomic.Int64
+	// pendingBytes of liveBytes may be overwritten blocks that the index has not found yet.
+	pendingBytes atomic.Uint64
+	// bitmapBytes is the memory of the bitmaps of live blocks.
+	bitmapBytes atomic.Uint64
 	// freeDeficit and garbageDeficit are the bytes that garbage collection should free, if positive, to
 	// keep enough space free, and to bound the garbage. Both omit the unapplied mutations.
 	freeDeficit, garbageDeficit atomic.Int64
@@ -88,7 +90,7 @@ func (s *Store) GetSpaceState() SpaceState {
 	unappliedBytes, liveBytes := uint64(s.space.unappliedBytes.Load()), s.space.liveBytes.Load()
 	isShortOfSegments := s.isShortOfSegments()
 	switch {
-	case liveBytes >= s.limits.usableBytes || isShortOfSegments && s.space.isExhausted.Load():
+	case liveBytes >= s.limits.usableBytes+s.space.pendingBytes.Load() || isShortOfSegments && s.space.isExhausted.Load():
 		return SpaceFull
 	case isShortOfSegments || liveBytes+unappliedBytes > s.limits.usableBytes,
 		unappliedBytes > min(s.limits.backlogBytes, uint64(s.space.unreservedBytes.Load())),
@@ -136,7 +138,7 @@ func (s *Store) GetUsage() Usage {
 		UnappliedBytes:   uint64(max(s.space.unappliedBytes.Load(), 0)),
 		DiskBytes:        uint64(s.pool.GetFileCount())*s.options.SegmentBytes + superblockFileBytes,
 		IndexBytes:       s.space.indexBytes.Load(),
-		IndexMemoryBytes: uint64(max(s.cache.sizeBytes.Load(), 0)),
+		IndexMemoryBytes: s.index.GetMemoryBytes() + s.space.bitmapBytes.Load(),
 		WrittenBytes:     s.counters.writtenBytes.Load() + s.pool.GetWrittenBytes(),
 		RelocatedBytes:   s.counters.relocatedBytes.Load(),
 		CheckpointBytes:  s.counters.checkpointBytes.Load(),
@@ -148,8 +150,9 @@ func (s *Store) GetUsage() Usage {
 // The functions below need maintenanceMutex.
 
 func (s *Store) publishSpaceGauges() {
-	s.space.liveBytes.Store(s.applied.liveBytes + s.applied.dirtyBytes)
-	s.space.indexBytes.Store(s.applied.indexBytes + s.applied.dirtyBytes)
+	s.space.liveBytes.Store(s.applied.liveBytes + s.index.GetDirtyBytes())
+	s.space.indexBytes.Store(s.applied.indexBytes + s.index.GetDirtyBytes())
+	s.space.pendingBytes.Store(s.getPendingBytes())
 	s.space.reservedCount.Store(s.countReservedSegments())
 	s.space.checkpointSegmentCount.Store(s.countCheckpointSegments(0))
 	s.publishDeficits()
@@ -185,7 +188,7 @@ func (s *Store) publishDeficits() {
 // countCheckpointSegments returns how many segments a checkpoint of at least minPageBytes can open.
 func (s *Store) countCheckpointSegments(minPageBytes uint64) int64 {
 	manifestBytes := uint64(max(len(s.applied.manifestPages)-1, 0))*manifestChunkBytes + s.applied.payloadBytes
-	return int64(codec.DivideRoundingUp(max(s.applied.dirtyBytes+manifestBytes, minPageBytes), s.options.SegmentBytes)) + 1
+	return int64(codec.DivideRoundingUp(max(s.index.GetDirtyBytes()+manifestBytes, minPageBytes), s.options.SegmentBytes)) + 1
 }
 
 // countReservedSegments returns how many segments the log must leave free.
@@ -201,8 +204,8 @@ func (s *Store) getLowFreeCount() int64 {
 // isCheckpointDue takes isCollectionBlocked if no more segments will be emptied before a checkpoint.
 func (s *Store) isCheckpointDue(isCollectionBlocked bool) bool {
 	applied, freeCount := &s.applied, s.pool.GetFreeCount()
-	if max(applied.uncheckpointedBytes, uint64(applied.emptyCount)*s.options.SegmentBytes) >= s.options.CheckpointIntervalBytes ||
-		applied.dirtiedPageCount >= maxDirtiedPageCount {
+	emptyBytes := uint64(applied.emptyCount) * s.options.SegmentBytes
+	if max(applied.uncheckpointedBytes, emptyBytes, s.index.GetDirtyBytes()) >= s.options.CheckpointIntervalBytes {
 		return true
 	}
 	if freeCount > s.getLowFreeCount() {

@@ -52,7 +52,7 @@ func TestWritingTenTimesCapacityStaysFlat(t *testing.T) {
 				}
 			})
 			settleStore(t, s)
-			if actual := checkAccounting(t, s); actual != blockCount {
+			if actual := countMergedBlocks(t, s); actual != blockCount {
 				t.Fatalf("the index holds %d blocks, expected %d", actual, blockCount)
 			}
 			t.Logf("usage=%+v", s.GetUsage())
@@ -201,7 +201,7 @@ func TestStoreShrinksToALowerCapacity(t *testing.T) {
 				t.Fatalf("usage=%+v, expected at most %d bytes on disk", usage, lowerCapacityBytes)
 			}
 		})
-		if settleStore(t, s); checkAccounting(t, s) != remainingBlockCount {
+		if settleStore(t, s); countMergedBlocks(t, s) != remainingBlockCount {
 			t.Fatalf("the index holds %d blocks, expected %d", checkAccounting(t, s), remainingBlockCount)
 		}
 	}

@@ -9,7 +9,7 @@
 //
 // A write passes through mutation.go and replica.go (the current state), commit.go and the package log,
 // index_step.go, apply.go and insertion.go (the index) and checkpoint.go. A read passes through read.go or
-// read_async.go, view.go (a consistent state), overlay.go (the tail), tree_walk.go (the index) and read_plan.go
+// read_async.go, view.go (a consistent state), overlay.go (the tail), package index and read_plan.go
 // (the disk). Space is accounting.go, space.go (the thresholds), collection.go, relocation.go and the package segment.
 //
 // Locks are acquired in the order of their declaration in Store. Mutations and non-blocking
@@ -25,6 +25,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
@@ -39,7 +40,7 @@ type Store struct {
 	failure        atomic.Pointer[error]
 	counters       counters
 	space          spaceGauges
-	cache          pageCache
+	index          *index.Index
 	pool           segment.Pool
 
 	durablePosition, appliedPosition atomic.Uint64
@@ -62,7 +63,8 @@ type Store struct {
 
 	// indexMutex is held for writing to change what readers see of the applied state: the set of
 	// replicas, their pins and trees, and the locations of blocks. A location that is looked up
-	// under the read lock is in a segment that has not been released.
+	// under the read lock is in a segment that has not been released. It is not held during I/O,
+	// except by the last attempt of lookUpBlocks.
 	indexMutex sync.RWMutex
 
 	mutex              sync.Mutex
@@ -83,6 +85,10 @@ type counters struct {
 func OpenStore(options Options) (*Store, error) {
 	s := &Store{options: options.applyDefaults(), replicas: map[GroupID]*replica{}}
 	s.applied.replicas = map[GroupID]*replica{}
+	s.index = index.NewIndex(index.Options{
+		Storage: indexStorage{s}, Mutex: &s.indexMutex, LeafVersionCount: s.options.nodeEntryCount,
+	})
+	s.setBitmapBytes(0)
 	err := s.options.validateSizes()
 	if err == nil {
 		s.directoryLock, err = options.Filesystem.LockDirectory(options.Directory)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
@@ -76,9 +77,9 @@ func checkBitmaps(t *testing.T, s *Store) {
 	for listed := range s.pool.IterateSegments {
 		liveBytes := uint64(0)
 		for offset := uint64(0); offset < listed.LengthBytes; offset += BlockSizeBytes {
-			liveBytes += BlockSizeBytes * codec.ConvertToInteger(listed.CanBeLive(segment.MakeLocation(listed.Number, offset)))
+			liveBytes += BlockSizeBytes * codec.ConvertToInteger(listed.LiveBlocks != nil && listed.LiveBlocks.IsLive(segment.MakeLocation(listed.Number, offset)))
 		}
-		if listed.LiveBlocks != nil && liveBytes != listed.LiveBytes {
+		if liveBytes > listed.LiveBytes || listed.HasExactBitmap() && liveBytes != listed.LiveBytes {
 			t.Fatalf("the bitmap of segment %d has liveBytes=%d, expected %d", listed.Number, liveBytes, listed.LiveBytes)
 		}
 	}
@@ -96,7 +97,7 @@ func TestMaintenanceRequestsAreSmallAndFilesAreRecycled(t *testing.T) {
 			fillStore(t, s, blockCount)
 			filesystem.SetFaultInjector(func(o vfs.Operation) error {
 				isTransfer := o.Kind == vfs.OperationRead || o.Kind == vfs.OperationWrite
-				if o.Kind == vfs.OperationRemove || isTransfer && o.Length > segment.BackgroundRequestBytes+maxPageBytes && s.getMaintenanceRequestBytes() == segment.BackgroundRequestBytes {
+				if o.Kind == vfs.OperationRemove || isTransfer && o.Length > segment.BackgroundRequestBytes+index.MaxPageBytes && s.getMaintenanceRequestBytes() == segment.BackgroundRequestBytes {
 					t.Errorf("unexpected operation %+v", o)
 				}
 				return nil

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
@@ -33,7 +34,7 @@ type superblock struct {
 	// lossPosition is the position that the store had after it last lost data, or 0.
 	lossPosition Position
 	// manifest is the last chunk of the checkpoint's manifest, if there is a checkpoint.
-	manifest pageReference
+	manifest index.PageReference
 }
 
 func (b superblock) encodeSlot() []byte {
@@ -42,7 +43,7 @@ func (b superblock) encodeSlot() []byte {
 	for _, value := range [...]uint64{b.generation, b.nonce, b.segmentBytes, uint64(b.lossPosition)} {
 		fields = codec.ByteOrder.AppendUint64(fields, value)
 	}
-	appendPageReference(fields, b.manifest)
+	index.AppendPageReference(fields, b.manifest)
 	codec.ByteOrder.PutUint32(slot, ComputeChecksum(slot[4:]))
 	return slot
 }
@@ -58,7 +59,7 @@ func decodeSuperblock(file *[superblockFileBytes]byte) (newest superblock, err e
 				ErrUnsupportedFormat, version, minFormatVersion, formatVersion)
 		}
 		if generation := codec.ByteOrder.Uint64(slot[16:]); generation > newest.generation {
-			newest = superblock{generation, codec.ByteOrder.Uint64(slot[24:]), codec.ByteOrder.Uint64(slot[32:]), Position(codec.ByteOrder.Uint64(slot[40:])), decodePageReference(slot[48:])}
+			newest = superblock{generation, codec.ByteOrder.Uint64(slot[24:]), codec.ByteOrder.Uint64(slot[32:]), Position(codec.ByteOrder.Uint64(slot[40:])), index.DecodePageReference(slot[48:])}
 		}
 	}
 	return newest, nil

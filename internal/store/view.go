@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
 )
 
@@ -17,6 +18,8 @@ type replicaView struct {
 	deletedVolumes []VolumeID
 	// applied is nil if the replica has no index.
 	applied *replica
+	// reader belongs to the request, and keeps its index pages between attempts.
+	reader *index.Reader
 }
 
 // viewRequirement says what a reader needs of the index.
@@ -43,31 +46,47 @@ func (e *entry) getBlockSource(dataIndex int) blockSource {
 	return blockSource{e.blocks[dataIndex], e.sequence, nil}
 }
 
-func (v *indexVersion) getBlockSource() blockSource {
-	if v.hasData() {
-		return blockSource{BlockReference: v.getReference(), sequence: v.sequence}
-	}
-	return blockSource{sequence: v.sequence}
+func getVersionSource(version *index.Version) blockSource {
+	return blockSource{BlockReference: version.GetReference(), sequence: version.Sequence}
 }
 
-// readReplica calls lookUp under the index's read lock, then reads and verifies the blocks that it
-// planned, without a lock. It repeats both if one of the blocks was moved in between.
-func (s *Store) readReplica(group GroupID, requirement viewRequirement, lookUp func(*replicaView, *readPlan) error) error {
-	for range maxAttemptCount {
-		var plan readPlan
+// lookUpBlocks calls lookUp under the index's read lock. It reads the index pages that lookUp misses
+// without the lock, and calls it again. Only under the lock does an invalid page prove corruption, so
+// it reads them there after a failure, or if merges keep replacing the pages.
+func (s *Store) lookUpBlocks(group GroupID, requirement viewRequirement, lookUp func(*replicaView, *readPlan) error) (*readPlan, error) {
+	reader := s.index.NewReader()
+	for attemptCount := 1; ; attemptCount++ {
 		view, err := s.lockView(group, requirement)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if err = lookUp(&view, &plan); err == nil {
+		plan := &readPlan{}
+		view.reader = reader
+		if err = lookUp(&view, plan); err == nil {
 			err = s.resolveSegments(plan.reads)
 		}
 		s.indexMutex.RUnlock()
+		switch {
+		case errors.Is(err, index.ErrPagesMissing):
+			reader.IsBlocking = reader.ReadMissingPages() != nil || attemptCount == maxAttemptCount
+		case errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnreadable) || errors.Is(err, ErrInconsistent):
+			return nil, s.failStore(err) // No replica can repair an index page.
+		default:
+			return plan, err
+		}
+	}
+}
+
+// readReplica calls lookUpBlocks, then reads and verifies the blocks that lookUp planned, without a
+// lock. It repeats both if one of the blocks was moved in between.
+func (s *Store) readReplica(group GroupID, requirement viewRequirement, lookUp func(*replicaView, *readPlan) error) error {
+	for range maxAttemptCount {
+		plan, err := s.lookUpBlocks(group, requirement, lookUp)
 		var corruptions corruptionList
 		if err != nil {
 			return err
 		} else if len(plan.reads) > 0 {
-			corruptions, err = s.readVerifiedBlocks(&plan)
+			corruptions, err = s.readVerifiedBlocks(plan)
 		}
 		if corruptions = append(corruptions, plan.cachedPlaceholders...); err == nil && len(corruptions) > 0 {
 			return corruptions
@@ -110,7 +129,7 @@ func (s *Store) captureView(group GroupID, requirement viewRequirement, isFirstA
 	if r.overlay == nil && len(r.tail) > maxLinearSearchCount {
 		r.overlay = &overlay{}
 	}
-	view := replicaView{group, r.horizon, r.tail, r.overlay, r.archives, r.deletedVolumes, s.applied.replicas[group]}
+	view := replicaView{group, r.horizon, r.tail, r.overlay, r.archives, r.deletedVolumes, s.applied.replicas[group], nil}
 	requiredPosition := Position(0)
 	if isFirstAttempt { // Insertions and repairs that follow the start of the read need not be visible.
 		requiredPosition = r.indexPosition
@@ -130,22 +149,22 @@ func (v *replicaView) getIndexLimit(at Sequence) Sequence {
 	if v.applied == nil {
 		return at
 	}
-	return findNextPin(v.applied.retentionPins, at)
+	return index.FindNextPin(v.applied.retentionPins, at)
 }
 
 // findVisibleVersion returns the newest version of an extent at or below limit, or nil.
-func findVisibleVersion(extent []indexVersion, limit Sequence) *indexVersion {
+func findVisibleVersion(extent []index.Version, limit Sequence) *index.Version {
 	for index := range extent {
-		if extent[index].sequence <= limit {
+		if extent[index].Sequence <= limit {
 			return &extent[index]
 		}
 	}
 	return nil
 }
 
-func checkBlockRange(block, blockCount uint64) (blockRange, error) {
+func checkBlockRange(block, blockCount uint64) (index.Range, error) {
 	if block > maxBlockCount || blockCount > maxBlockCount-block {
-		return blockRange{}, fmt.Errorf("block=%d blockCount=%d exceeds the limit of %d blocks", block, blockCount, uint64(maxBlockCount))
+		return index.Range{}, fmt.Errorf("block=%d blockCount=%d exceeds the limit of %d blocks", block, blockCount, uint64(maxBlockCount))
 	}
-	return blockRange{block, block + blockCount}, nil
+	return index.MakeRange(block, block+blockCount), nil
 }

@@ -97,9 +97,13 @@ func (s *simulation) findNode(name string) *node {
 }
 
 func (s *simulation) openStore(disk *vfs.Memory) (*store.Store, error) {
+	var indexMemoryBytes uint64
+	if s.tailCacheBytes != 0 { // A node without a tail cache has almost no index memory either.
+		indexMemoryBytes = 2 << 10
+	}
 	return store.OpenStore(store.Options{
 		Filesystem: disk, Directory: storeDirectory, CapacityBytes: s.capacityBytes, SegmentBytes: 64 << 10,
-		CheckpointIntervalBytes: s.checkpointBytes, TailCacheBytes: s.tailCacheBytes,
+		CheckpointIntervalBytes: s.checkpointBytes, TailCacheBytes: s.tailCacheBytes, IndexMemoryBytes: indexMemoryBytes,
 	})
 }
 

@@ -3,8 +3,6 @@ package segment
 
 import (
 	"sync/atomic"
-
-	"github.com/epochvol/epochvol/internal/store/codec"
 )
 
 const (
@@ -43,27 +41,11 @@ type Segment struct {
 	SealNumber             uint64
 	IsCollected, NeedsSync bool
 	Summary                SummaryReference
-	// LiveBlocks has one bit for each block, or is nil.
-	LiveBlocks []uint64
+	// LiveBlocks can be nil.
+	LiveBlocks *Bitmap
 }
 
 func (g *Segment) IsEmpty() bool { return g.SealNumber != 0 && g.LiveBytes == 0 }
-
-// CanBeLive is false if the segment's bitmap proves that nothing refers to the block at address.
-func (g *Segment) CanBeLive(address Location) bool {
-	index := address.GetOffset() / codec.BlockSizeBytes
-	return index/64 >= uint64(len(g.LiveBlocks)) || g.LiveBlocks[index/64]>>(index%64)&1 != 0
-}
-
-// SetBlockLive discards the bitmap if a block gets a second reference, which a repair can cause.
-func (g *Segment) SetBlockLive(address Location, isLive bool) {
-	index := address.GetOffset() / codec.BlockSizeBytes
-	if index/64 >= uint64(len(g.LiveBlocks)) || g.CanBeLive(address) == isLive {
-		g.LiveBlocks = nil
-		return
-	}
-	g.LiveBlocks[index/64] ^= 1 << (index % 64)
-}
 
 // SummaryReference is the zero value if a segment has no summary.
 type SummaryReference struct{ Length, Checksum uint32 }

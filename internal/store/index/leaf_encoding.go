@@ -1,0 +1,98 @@
+package index
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+
+	"github.com/epochvol/epochvol/internal/store/codec"
+	"github.com/epochvol/epochvol/internal/store/log"
+)
+
+var errInvalidLeaf = fmt.Errorf("%w: invalid list of versions", codec.ErrInconsistent)
+
+// appendVersions encodes each version relative to the one before it, or to zeros:
+//
+//	data:       2*blockDifference   sequenceDifference slotDifference checksum(4)
+//	zeroed run: 2*blockDifference+1 sequenceDifference blockCount
+//
+// All but the checksum are integers. The differences of sequences and slots are signed, in zigzag
+// encoding. A slot is the result of convertToSlot.
+func appendVersions(output []byte, versions []Version) []byte {
+	var block, sequence, slot uint64
+	for index := range versions {
+		version := &versions[index]
+		output = binary.AppendUvarint(output, 2*(version.Block-block)+codec.ConvertToInteger(!version.HasData()))
+		output = binary.AppendVarint(output, int64(uint64(version.Sequence)-sequence))
+		block, sequence = version.Block, uint64(version.Sequence)
+		if !version.HasData() {
+			output = binary.AppendUvarint(output, version.GetEnd()-block)
+			continue
+		}
+		nextSlot := convertToSlot(version.address)
+		output = binary.AppendVarint(output, int64(nextSlot-slot))
+		output = codec.ByteOrder.AppendUint32(output, version.checksum)
+		slot = nextSlot
+	}
+	return output
+}
+
+// decodeLeaf appends the versions of body that overlap bounds. Every lookup runs it, so it does not
+// use codec.Decoder.
+func decodeLeaf(versions []Version, body []byte, bounds Range) ([]Version, error) {
+	var block, sequence, slot uint64
+	for len(body) > 0 {
+		var fields [3]uint64
+		for index := range fields {
+			length := 0
+			if fields[index], length = decodeInteger(body); length <= 0 {
+				return nil, errInvalidLeaf
+			}
+			body = body[length:]
+		}
+		block += fields[0] / 2
+		sequence += decodeDifference(fields[1])
+		if block >= MaxBlockCount {
+			return nil, errInvalidLeaf
+		}
+		if block >= bounds.End {
+			break
+		}
+		if blockCount := fields[2]; fields[0]%2 == 1 {
+			if blockCount == 0 || blockCount > MaxBlockCount-block {
+				return nil, errInvalidLeaf
+			}
+			if block+blockCount > bounds.Start {
+				versions = append(versions, MakeZeroRun(block, block+blockCount, log.Sequence(sequence)))
+			}
+			continue
+		}
+		slot += decodeDifference(fields[2])
+		if len(body) < 4 || !isValidSlot(slot) {
+			return nil, errInvalidLeaf
+		}
+		if block >= bounds.Start {
+			checksum := codec.ByteOrder.Uint32(body)
+			versions = append(versions, Version{block, log.Sequence(sequence), convertToAddress(slot), checksum})
+		}
+		body = body[4:]
+	}
+	return versions, nil
+}
+
+// decodeInteger is binary.Uvarint. It decodes up to 8 bytes without a branch that depends on the length.
+func decodeInteger(data []byte) (value uint64, length int) {
+	const continuationBits = 0x8080808080808080
+	if len(data) < 8 || codec.ByteOrder.Uint64(data)&continuationBits == continuationBits {
+		return binary.Uvarint(data)
+	}
+	value = codec.ByteOrder.Uint64(data)
+	endBits := ^value & continuationBits
+	value &= (endBits - 1) ^ endBits
+	value = value&0x007f007f007f007f | value&0x7f007f007f007f00>>1
+	value = value&0x00003fff00003fff | value&0x3fff00003fff0000>>2
+	return value&0x0fffffff | value>>32<<28, bits.TrailingZeros64(endBits)/8 + 1
+}
+
+// decodeDifference decodes a signed integer in zigzag encoding, modulo 2^64.
+func decodeDifference(value uint64) uint64 { return value>>1 ^ -(value & 1) }

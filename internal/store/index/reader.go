@@ -1,0 +1,255 @@
+package index
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/store/log"
+)
+
+// ErrPagesMissing means that a walk did nothing, because it needs the pages of Reader.ListMissingPages.
+var ErrPagesMissing = errors.New("index pages are not in memory")
+
+// Walk visits, in block order, the leaves that overlap Blocks, with their buffered changes applied.
+type Walk struct {
+	// Blocks.Start advances with the walk, and reaches Blocks.End when it is complete.
+	Blocks Range
+	// MaxLeafCount decreases with each visited leaf, and ends the walk at 0.
+	MaxLeafCount int
+	// After permits the walk to omit the versions at or below it, and so to leave their leaves unread.
+	After log.Sequence
+	// IncludesSubtree, unless it is nil, skips the subtrees and the leaves for which it returns false.
+	// The summary includes all buffered changes in bounds. It must have no side effect.
+	IncludesSubtree func(summary Summary, bounds Range) bool
+	// VisitSkipped, unless it is nil, gets the summary of each skipped subtree or leaf.
+	VisitSkipped func(summary Summary)
+	// VisitPage, unless it is nil, gets each page of a visited node or leaf that starts in Blocks.
+	VisitPage func(reference PageReference)
+	// VisitLeaf gets the retained versions that overlap bounds, which are valid during the call.
+	// It returns bounds.End to continue, or the block at which a later walk should resume.
+	VisitLeaf func(versions []Version, bounds Range) uint64
+	// IncludesGarbage appends to those versions, out of order, the ones that still count as live
+	// although the next merge will free them.
+	IncludesGarbage bool
+}
+
+// Reader walks trees without waiting for the disk under the mutex. After ErrPagesMissing its user
+// releases the mutex, supplies the pages, and starts again. A page is valid for as long as a tree
+// has its reference, so the pages of earlier attempts need no validation.
+type Reader struct {
+	index *Index
+	// IsBlocking makes WalkTree read the missing pages itself.
+	IsBlocking bool
+	// pages has a nil value for each element of missing.
+	pages   map[PageReference]*Page
+	missing []PageReference
+
+	steps              []walkStep
+	remainingLeafCount int
+	isPlanComplete     bool
+
+	editor   editor
+	changes  buffer
+	versions []Version
+}
+
+// walkStep is a skipped subtree if skipped is not nil, a leaf if parent is not nil, or else an inner node.
+type walkStep struct {
+	bounds  Range
+	skipped *Summary
+	page    PageReference
+	parent  *path
+	body    []byte
+}
+
+// NewReader returns a reader for one request. It keeps the pages that it has read.
+func (x *Index) NewReader() *Reader { return &Reader{index: x} }
+
+// WalkTree is Reader.WalkTree for the writer, which needs no mutex and can wait for the disk.
+func (x *Index) WalkTree(t *Tree, w *Walk) error {
+	return (&Reader{index: x, IsBlocking: true}).WalkTree(t, w)
+}
+
+// ListMissingPages returns the pages that the walks since the last call have missed.
+func (r *Reader) ListMissingPages() []PageReference {
+	missing := r.missing
+	r.missing = nil
+	for _, reference := range missing {
+		delete(r.pages, reference)
+	}
+	return missing
+}
+
+// AddPage supplies a copy of a page whose checksum matches reference.
+func (r *Reader) AddPage(reference PageReference, page Page) {
+	page.Body = slices.Clone(page.Body)
+	r.pages[reference] = &page
+	switch x := r.index; {
+	case page.Kind != kindLeaf:
+	case r.IsBlocking:
+		x.cacheLeafIfFree(reference, page.Body)
+	default:
+		x.leafCache.addLeaf(reference, page.Body, x.getLeafCacheLimit())
+	}
+}
+
+// ReadMissingPages supplies the missing pages from the storage. Without the mutex it can fail
+// because a page has been freed.
+func (r *Reader) ReadMissingPages() error {
+	missing := r.ListMissingPages()
+	return r.index.storage.ReadPages(missing, func(index int, page Page) error {
+		r.AddPage(missing[index], page)
+		return nil
+	})
+}
+
+// findPage returns nil, and records the page as missing, unless it has been supplied.
+func (r *Reader) findPage(reference PageReference) *Page {
+	page, isListed := r.pages[reference]
+	if !isListed {
+		if r.pages == nil {
+			r.pages = map[PageReference]*Page{}
+		}
+		r.pages[reference] = nil
+		r.missing = append(r.missing, reference)
+	}
+	r.isPlanComplete = r.isPlanComplete && page != nil
+	return page
+}
+
+// WalkTree performs w. t is nil for a volume without versions.
+func (r *Reader) WalkTree(t *Tree, w *Walk) error {
+	if t == nil || w.Blocks.Start >= w.Blocks.End {
+		w.Blocks.Start = w.Blocks.End
+		return nil
+	}
+	for {
+		r.steps, r.remainingLeafCount, r.isPlanComplete = r.steps[:0], w.MaxLeafCount, true
+		if w.IncludesSubtree == nil || !r.planSkip(w, t.root.summary, allBlocks) {
+			if err := r.planNode(w, &path{node: &t.root, bounds: allBlocks}); err != nil {
+				return err
+			}
+		}
+		if r.isPlanComplete {
+			return r.performSteps(t, w)
+		}
+		if !r.IsBlocking {
+			return ErrPagesMissing
+		}
+		if err := r.ReadMissingPages(); err != nil {
+			return err
+		}
+	}
+}
+
+// planSkip reports whether w skips a subtree.
+func (r *Reader) planSkip(w *Walk, summary Summary, bounds Range) bool {
+	if w.IncludesSubtree(summary, bounds) {
+		return false
+	}
+	r.steps = append(r.steps, walkStep{bounds: bounds, skipped: new(summary)})
+	return true
+}
+
+// resolveContent sets p.content, unless the node's page is missing. The node keeps the content if
+// the memory permits it, and if its parent is in memory.
+func (r *Reader) resolveContent(p *path) (err error) {
+	if p.content = p.node.getContent(); p.content != nil {
+		return nil
+	}
+	page := r.findPage(p.node.page)
+	if page == nil {
+		return nil
+	}
+	if p.content, err = decodeNode(*page); err != nil {
+		return err
+	}
+	isReachable := p.parent == nil || p.parent.node.content.Load() == p.parent.content
+	if isReachable && int64(p.content.getMemoryBytes()) <= r.index.getLeafCacheLimit() {
+		r.index.attachContent(p.node, p.content)
+		p.content = p.node.getContent()
+	}
+	return nil
+}
+
+// planNode adds the steps for a subtree. It continues after a missing page, to find more of them.
+func (r *Reader) planNode(w *Walk, p *path) error {
+	if err := r.resolveContent(p); err != nil || p.content == nil {
+		r.remainingLeafCount -= r.index.limits.leafCount / 2
+		return err
+	}
+	if w.VisitPage != nil {
+		r.steps = append(r.steps, walkStep{bounds: p.bounds, page: p.node.page})
+	}
+	c := p.content
+	for index := c.findChildIndex(w.Blocks.Start); index < c.countChildren(); index++ {
+		switch bounds := p.getChildRange(index); {
+		case bounds.Start >= w.Blocks.End || r.remainingLeafCount <= 0:
+			return nil
+		case w.IncludesSubtree != nil && r.planSkip(w, p.summarizeChild(index), bounds):
+		case c.level == 1:
+			r.planLeaf(w, walkStep{bounds: bounds, parent: p}, &c.leaves[index])
+		default:
+			if err := r.planNode(w, &path{parent: p, node: c.children[index], bounds: bounds}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Reader) planLeaf(w *Walk, step walkStep, leaf *leafReference) {
+	r.remainingLeafCount--
+	if leaf.hasPage() && leaf.maxSequence > w.After {
+		step.page, step.body = leaf.page, r.findLeaf(leaf.page)
+	}
+	r.steps = append(r.steps, step)
+}
+
+func (r *Reader) findLeaf(reference PageReference) []byte {
+	if body := r.index.leafCache.findLeaf(reference); body != nil {
+		return body
+	}
+	if page := r.findPage(reference); page != nil {
+		return page.Body
+	}
+	return nil
+}
+
+func (r *Reader) performSteps(t *Tree, w *Walk) error {
+	for _, step := range r.steps {
+		if w.VisitPage != nil && step.page.Location != 0 && step.bounds.Start >= w.Blocks.Start {
+			w.VisitPage(step.page)
+		}
+		bounds := step.bounds.intersectRange(w.Blocks)
+		switch {
+		case step.skipped != nil:
+			if w.VisitSkipped != nil {
+				w.VisitSkipped(*step.skipped)
+			}
+			w.Blocks.Start = bounds.End
+		case step.parent != nil:
+			if err := r.visitLeaf(t, w, step, bounds); err != nil || w.Blocks.Start < bounds.End {
+				w.MaxLeafCount = 0
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Reader) visitLeaf(t *Tree, w *Walk, step walkStep, bounds Range) (err error) {
+	if r.versions, err = decodeLeaf(r.versions[:0], step.body, bounds); err != nil {
+		return err
+	}
+	r.editor.resetEditor(t.getPins())
+	step.parent.gatherChanges(&r.changes, bounds, &r.editor)
+	r.versions = r.editor.applyBuffer(r.versions, &r.changes, bounds)
+	r.versions = r.editor.pruneVersions(r.versions, allSequences)
+	if w.IncludesGarbage {
+		r.versions = append(r.versions, r.editor.discarded...)
+	}
+	w.Blocks.Start = w.VisitLeaf(r.versions, bounds)
+	w.MaxLeafCount--
+	return nil
+}
