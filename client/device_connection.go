@@ -73,8 +73,7 @@ func (d *Device) followOwner() {
 func (d *Device) dialOwner(ctx context.Context, uri, ownerName string, connectionNumber uint64) (*nbd.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	connection, err := nbd.DialExport(ctx, uri, nbd.DialOptions{
-		TLSConfig:         d.client.network.GetNBDClientTLSConfig(ownerName),
+	connection, err := nbd.DialOwner(ctx, uri, ownerName, d.client.network.GetNBDClientTLSConfig, nbd.DialOptions{
 		SessionID:         d.sessionID,
 		ConnectionNumber:  connectionNumber,
 		UseWriteNumbers:   true,
@@ -195,9 +194,12 @@ func (d *Device) applyVolume(volume *epochvolv1.Volume) {
 		hasMoved := volume.GetEpoch() != d.epoch || volume.GetUri() != d.uri
 		// A server fixes a connection's size in the handshake.
 		hasGrown := d.connection != nil && volume.GetIsServing() && volume.GetSizeBytes() > d.sizeBytes
-		if hasMoved || hasGrown {
-			d.uri, d.epoch, d.outageTime = volume.GetUri(), volume.GetEpoch(), time.Now()
-			d.ownerName = volume.GetNode()
+		// After a redirect, the connection already belongs to the next epoch.
+		isRedirected := d.connection != nil && volume.GetEpoch() == d.epoch+1 &&
+			volume.GetUri() != d.uri && volume.GetUri() == d.connection.GetURI()
+		d.uri, d.ownerName, d.epoch = volume.GetUri(), volume.GetNode(), volume.GetEpoch()
+		if hasMoved && !isRedirected || hasGrown {
+			d.outageTime = time.Now()
 			d.cancelAttempt()
 		}
 	}

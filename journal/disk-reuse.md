@@ -34,3 +34,8 @@ The node had complete copies again 3 s after its start, and every history passed
 - A retired standby was replaced as a missing follower, which ignores whether the copy fits. It now waits for room, as a counted one does.
 - The first test of the third region blocked only the owner's backfill. The rebuilt standby still received all 32 blocks, over its sessions with the returning node.
 - With `rebuild_delay` near `node_timeout`, the move to the third region came before the rebuild in the standby's own region. It now yields whenever that region has room.
+
+## A mirror's delay across leaders and epochs
+The start of a mirror's absence was in the coordinator's memory. With a `rebuild_delay` of 40 s, an election or an owner's restart after
+20 s delayed the rebuild to 57 and 61 s. Storing the start's wall-clock time was worse, 88 s, because the controllers' clocks differed.
+The record now gets the elapsed time ten times in each delay, so an election costs at most a tenth of it.

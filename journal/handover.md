@@ -64,3 +64,30 @@ would make the mirrors' nodes hot.
 
 In the fleet model, one of four nodes tripled its traffic. Eight of its 20 groups moved, and none in the next eight minutes, in which
 the load also ended. A burst of 45 s on one node, and one of 3 minutes on all, moved nothing.
+
+## The redirect
+Under the database mix, the load generator's worst volume paused for over 0.5 s. The controller's log gives the first three stages.
+
+| Stage | Time |
+|---|---|
+| Seal, of which the first half round trip precedes the pause | 93 to 180 ms |
+| Fetch, if the mirror lacks a write | 20 to 113 ms |
+| Commit | 42 to 68 ms |
+| Delivery of the record, and confirmation of the fork | 1.5 to 2.5 round trips, by calculation |
+| The client's listing | Two timers of 100 ms in the generator, and up to four round trips, by calculation |
+
+A listing is forwarded to the leader, passes the read barrier and waits for the owner's report, and only one runs at a time.
+The old owner already held a client's next handshake until it had the new record. Its refusal is now a redirect, if the new owner is in
+its region. Dialing the listed mirror at the same time was rejected: that listing can be 4 s old, and a successor is newer.
+
+Each version ran 18 times, alternately in three rounds of six clusters. Each cluster had 4 cores, stores in memory, round trips of
+40 to 80 ms and 70% of its sustainable rate (12,000 to 25,000 blocks/s). The machine could not run pgbench.
+
+| | Worst volume | Runs over 0.5 s | Through `attach` |
+|---|---|---|---|
+| Before | 0.33 to 0.59 s | 5 | 0.21 to 0.46 s |
+| After | 0.25 to 0.42 s | 0 | 0.18 to 0.38 s |
+
+## Slow owners without a complete mirror
+Such a group gets a successor, as in a drain. A move to the standby would need no copy, but would put the disk 40 ms from its database.
+The copy is read from the slow node, so it takes far longer than 15 s for a large volume.

@@ -28,5 +28,5 @@ No experiment has confirmed the causes below.
   In an earlier series, the stalled volumes of other regions were mostly synchronous ones and the heaviest writer.
 - **Other volumes stall for up to 0.6 s.** The stall without a fault is already up to 0.19 s, with 13 processes, the generator and PostgreSQL on 4 cores.
   With a failed region, so with 24 volumes and fewer processes, the same faults stalled other volumes for 0.07 to 0.11 s.
-- **A handover pauses the generator's volumes for up to 0.71 s, but `attach` for at most 0.39 s.** The generator notices a closed
+- **A handover pauses the generator's volumes for up to 0.71 s, but `attach` for at most 0.39 s.** [A redirect](handover.md#the-redirect) has since closed this miss. The generator notices a closed
   connection and lists the volume on two timers of 100 ms. Its figure includes a flush, which crosses the WAN on a synchronous volume.

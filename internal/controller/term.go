@@ -98,7 +98,7 @@ func (c *controller) newCoordinatorOptions(ctx context.Context, loop eventloop.L
 	return coordinator.Options{
 		Loop: loop, Logger: c.Logger, Cluster: c.Cluster, ControllerName: c.Name, NBDScheme: nbdScheme,
 		Random:         rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		IsRegionVoting: c.member.IsRegionVoting,
+		IsRegionVoting: c.member.IsRegionVoting, ListOutdatedControllers: c.member.ListOutdatedPeers,
 		ReadRevision: func(done func(int64, error)) {
 			var revision int64
 			var err error

@@ -139,6 +139,7 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 		response.Warnings = append(response.Warnings, fmt.Sprintf("volumes without a mirror: %d. The loss of their owner's disk can cost the loss window (5 s)", unmirroredCount))
 	}
 	c.describeDisplacedVolumes(response)
+	response.Warnings = append(response.Warnings, c.listUpgradeWarnings(now)...)
 	c.describeMirrorCopies(response, now)
 	c.describeNodes(response, blockedReasons, now)
 	return response, blockedGroupCount

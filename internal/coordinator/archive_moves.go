@@ -29,7 +29,7 @@ func (c *Coordinator) findMovableReport(record *wire.GroupRecord, now time.Durat
 
 // chooseArchiveDestination returns the node that should copy lost writes of g now, or nil.
 func (c *Coordinator) chooseArchiveDestination(g *group, now time.Duration) *node {
-	if c.findMovableReport(g.record, now) == nil {
+	if c.isUpgrading() || c.findMovableReport(g.record, now) == nil {
 		return nil
 	}
 	standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()

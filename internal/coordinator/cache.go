@@ -108,7 +108,7 @@ type group struct {
 	completedCandidate *wire.Member
 	// The times since which the owner has reported the follower as unusable, or 0.
 	standbyFailTime, mirrorFailTime time.Duration
-	// mirrorAbsenceTime is since when the record has had an uncounted mirror with a copy, or 0.
+	// mirrorAbsenceTime is the start of the time that the record's MirrorAbsenceNanoseconds omits.
 	mirrorAbsenceTime time.Duration
 	// verifiedFollower is the number of the standby whose digest matched since its region returned.
 	verifiedFollower uint64
@@ -361,11 +361,13 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 		}
 		g.floor, g.status, g.standbyFailTime, g.mirrorFailTime = 0, nil, 0, 0
 		g.blockedReason, g.completedCandidate = "", nil
-		g.mirrorAbsenceTime = 0
 	}
 	if !slices.EqualFunc(record.Volumes, g.record.GetVolumes(), func(a, b *wire.VolumeRecord) bool { return proto.Equal(a, b) }) {
 		g.volumesVersion = record.Version
 		g.detection = nil
+	}
+	if !hasUncountedMirrorCopy(g.record) || record.MirrorAbsenceNanoseconds != g.record.MirrorAbsenceNanoseconds {
+		g.mirrorAbsenceTime = c.getTime()
 	}
 	if !hasSameMembers(g.record, record) {
 		g.membershipUnixNanoseconds = c.getUnixNanoseconds()

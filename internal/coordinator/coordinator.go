@@ -43,6 +43,8 @@ type Options struct {
 	NBDScheme string
 	// IsRegionVoting reports whether the region's controllers vote in the quorum. Nil means that they always do.
 	IsRegionVoting func(region string) bool
+	// ListOutdatedControllers returns those that are not known to support wire.FormatVersion. Nil means none.
+	ListOutdatedControllers func() []string
 
 	// ReadRevision returns a revision that includes every transaction committed before the call.
 	ReadRevision func(done func(revision int64, err error))
@@ -125,7 +127,7 @@ func (c *Coordinator) checkRecords() error {
 		return c.decodeError
 	case c.cluster == nil:
 		return nil
-	case c.cluster.FormatVersion != wire.FormatVersion:
+	case !wire.IsFormatSupported(c.cluster.FormatVersion):
 		return fmt.Errorf("the quorum's records have format version %d, and this release reads version %d: run a newer release", c.cluster.FormatVersion, wire.FormatVersion)
 	case c.cluster.ClusterId != c.options.Cluster.ClusterID:
 		return fmt.Errorf("the quorum belongs to cluster %q, not to cluster %q", c.cluster.ClusterId, c.options.Cluster.ClusterID)
@@ -135,7 +137,7 @@ func (c *Coordinator) checkRecords() error {
 
 // callNode sends request to the node's present store. A refusal is an error, but may come with a response.
 func (c *Coordinator) callNode(task *eventloop.Task, n *node, request *wire.NodeRequest, timeout time.Duration) (response *wire.NodeResponse, err error) {
-	request.FormatVersion, request.ClusterId = wire.FormatVersion, c.options.Cluster.ClusterID
+	request.FormatVersion, request.ClusterId = c.getFormatVersion(), c.options.Cluster.ClusterID
 	request.NodeName, request.StoreId = n.record.Name, n.record.StoreId
 	task.AwaitCallback(func(wake func()) {
 		c.options.CallNode(n.record, request, timeout, func(result *wire.NodeResponse, callErr error) {

@@ -36,6 +36,8 @@ func (c *Coordinator) findHandover(g *group, now time.Duration) *move {
 		return nil
 	case isSuccessor && owner.record.IsDraining:
 		purpose = purposeDrain
+	case isSuccessor && owner.isSlow():
+		purpose = movePurpose(causeSlowOwner)
 	case isSuccessor:
 		purpose = purposeSpace
 	case isPreferred && record.IsPreferredForLoad:
@@ -50,7 +52,7 @@ func (c *Coordinator) findHandover(g *group, now time.Duration) *move {
 
 // needsSuccessor reports whether the group must leave owner, and is not moving to another region.
 func needsSuccessor(record *wire.GroupRecord, owner *node) bool {
-	return isLeaving(record, owner) && record.TargetRegion == ""
+	return (isLeaving(record, owner) || owner.isSlow()) && record.TargetRegion == ""
 }
 
 // planSuccessor gives a group that is leaving its owner a mirror with a full copy on a node with
@@ -67,7 +69,11 @@ func (c *Coordinator) planSuccessor(g *group, edit *recordEdit, p *placementBatc
 	if !isNeeded || c.getGroupLoad(g).MeasuredCount == 0 {
 		return
 	}
-	n := c.nodes[p.FindSuccessor(edit.record, owner.record.IsDraining)]
+	if c.isUpgrading() {
+		g.blockedReason = "a new owner waits until every controller and node is upgraded"
+		return
+	}
+	n := c.nodes[p.FindSuccessor(edit.record, owner.record.IsDraining || owner.isSlow())]
 	if n == nil {
 		g.blockedReason = fmt.Sprintf(
 			"a new owner waits, because no available node of region %s has room for its %s "+

@@ -20,7 +20,7 @@ func (c *Coordinator) planMirrorCopies(edit *recordEdit, status *wire.GroupStatu
 	record := edit.record
 	learner := record.FindLearner(wire.Role_ROLE_MIRROR)
 	counted := record.FindCountedFollower(wire.Role_ROLE_MIRROR)
-	isAwaitingCopy := c.isAwaitingMirrorCopy(record, now)
+	isAwaitingCopy := c.trackMirrorAbsence(edit, now)
 	for _, mirror := range [...]*wire.Follower{learner, counted} {
 		n := c.findStore(mirror.GetMember())
 		isEvicted := mirror == cmp.Or(learner, counted) && status.GetMirrorBackfill().GetIsOutOfSpace()
@@ -47,7 +47,7 @@ func (c *Coordinator) reserveMirrorSpace(n *node, record *wire.GroupRecord, now 
 		}
 	}
 	owner := c.nodes[record.Owner.Node]
-	if !n.isUp(now) || isLeaving(record, n) || !c.fleet.PermitsMirror(owner.record, n.record) {
+	if c.isUpgrading() || !n.isUp(now) || isLeaving(record, n) || !c.fleet.PermitsMirror(owner.record, n.record) {
 		return false
 	}
 	assignedBytes := c.sumMirrorCopyBytes(n, now)

@@ -54,16 +54,27 @@ func (c *Coordinator) planMirrorReturn(edit *recordEdit, owner *node, p *placeme
 	edit.record.FindFollower(n.record.Name).HoldsCopy = true
 }
 
-// isAwaitingMirrorCopy reports whether an uncounted mirror has had a copy for less than
-// rebuild_delay. It maintains the start of that time.
-func (c *Coordinator) isAwaitingMirrorCopy(record *wire.GroupRecord, now time.Duration) bool {
-	g := c.groups[record.Id]
-	if g == nil {
-		return false
-	}
-	hasCopy := slices.ContainsFunc(record.Followers, func(follower *wire.Follower) bool {
+func hasUncountedMirrorCopy(record *wire.GroupRecord) bool {
+	return slices.ContainsFunc(record.GetFollowers(), func(follower *wire.Follower) bool {
 		return follower.HoldsCopy && follower.State != wire.FollowerState_FOLLOWER_STATE_COUNTED
 	})
-	g.mirrorAbsenceTime = trackFailure(g.mirrorAbsenceTime, hasCopy, now)
-	return hasCopy && now-g.mirrorAbsenceTime < c.options.Cluster.Timeouts.RebuildDelay
+}
+
+// absenceCheckpointCount is how often the record gets the elapsed time during one rebuild_delay.
+const absenceCheckpointCount = 10
+
+// trackMirrorAbsence reports whether an uncounted mirror has had a copy for less than rebuild_delay.
+// It saves the elapsed time in the record, since a later coordinator has another clock.
+func (c *Coordinator) trackMirrorAbsence(edit *recordEdit, now time.Duration) bool {
+	hasCopy, delay := hasUncountedMirrorCopy(edit.record), c.options.Cluster.Timeouts.RebuildDelay
+	saved := time.Duration(edit.record.MirrorAbsenceNanoseconds)
+	var elapsed time.Duration
+	if g := c.groups[edit.record.Id]; hasCopy && g != nil && hasUncountedMirrorCopy(g.record) {
+		elapsed = saved + now - g.mirrorAbsenceTime
+	}
+	isCheckpointDue := saved < delay && elapsed-saved >= delay/absenceCheckpointCount
+	if isCheckpointDue || elapsed < saved {
+		edit.editRecord().MirrorAbsenceNanoseconds = int64(elapsed)
+	}
+	return hasCopy && elapsed < delay
 }

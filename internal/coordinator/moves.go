@@ -75,10 +75,11 @@ func (q *moveQueue) countMove(r *recovery) {
 	q.counts[cmp.Or(string(r.purpose), r.report.Reason)]++
 }
 
-// isAwaitingOwner reports whether a move to n is committed, and n has not reported yet that it serves the group.
+// isAwaitingOwner reports whether a move to or from n is committed, and the group is not reported as served yet.
 func (q *moveQueue) isAwaitingOwner(n *node, now time.Duration) bool {
 	return slices.ContainsFunc(q.paused, func(paused pausedGroup) bool {
-		return paused.nodeNames[1] == n.record.Name && paused.record.Epoch > paused.epoch && !paused.status.GetIsServing() && now < paused.deadline
+		return slices.Contains(paused.nodeNames[:], n.record.Name) &&
+			paused.record.Epoch > paused.epoch && !paused.status.GetIsServing() && now < paused.deadline
 	})
 }
 

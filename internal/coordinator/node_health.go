@@ -90,7 +90,7 @@ func (c *Coordinator) updateHealth(n *node, now time.Duration) {
 		verdict = health.Healthy // A slow node is better than none.
 	}
 	isAllowed := verdict == health.Healthy || health.CanAddSlowNode(slowCount, len(n.region.nodes))
-	if verdict != previous && isAllowed && !h.isCommitting {
+	if verdict != previous && isAllowed && !h.isCommitting && !c.isUpgrading() {
 		c.commitVerdict(n, verdict)
 	}
 }

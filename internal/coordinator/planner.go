@@ -43,6 +43,8 @@ func (c *Coordinator) runPlanner(task *eventloop.Task) {
 			c.observationStart = c.getTime() // No node counts as up meanwhile, which is not its downtime.
 		case c.cluster == nil:
 			c.initializeQuorum(task)
+		case c.isUpgrading() && len(c.listOutdatedProcesses(now)) == 0:
+			c.raiseFormatVersion(task)
 		default:
 			c.planChanges(maxPlanGroupCount)
 		}

@@ -180,8 +180,8 @@ func (c *Coordinator) pollNode(task *eventloop.Task, n *node) {
 	}
 }
 
-// waitForNextPoll omits pollIntervalPerNode for the new owner of a planned move, whose group
-// is paused until the record arrives. The pace of the moves bounds the number of those calls.
+// waitForNextPoll omits pollIntervalPerNode for both owners of a planned move, whose clients
+// wait until the record arrives. The pace of the moves bounds the number of those calls.
 func (c *Coordinator) waitForNextPoll(task *eventloop.Task, n *node, lastTime time.Duration) {
 	getDelay := func(interval time.Duration) time.Duration { return max(0, lastTime+interval-c.getTime()) }
 	task.SleepFor(getDelay(minPollInterval))

@@ -105,6 +105,7 @@ func (r *recovery) getPromotionFloor() uint64 {
 // also a lost one: it may have confirmed a synchronous flush that the floor does not cover yet.
 func (r *recovery) replaceMirror(edit *recordEdit, owner *node, p *placementBatch) {
 	edit.dropFollower(owner.record.Name)
+	edit.record.MirrorAbsenceNanoseconds = 0 // The old owner gets the whole rebuild_delay.
 	if oldOwner := p.coordinator.nodes[r.record.Owner.Node]; oldOwner != nil {
 		edit.addFollower(oldOwner, wire.Role_ROLE_MIRROR)
 		follower := edit.record.FindFollower(oldOwner.record.Name)

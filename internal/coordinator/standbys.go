@@ -115,7 +115,8 @@ func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *record
 	} else {
 		return
 	}
-	if isOverdue && status.Protection == wire.Protection_PROTECTION_DEGRADED && c.isAway(edit.record, standby, p) {
+	isOptional := isOverdue && status.Protection == wire.Protection_PROTECTION_DEGRADED && c.isAway(edit.record, standby, p)
+	if isOptional && !c.isUpgrading() {
 		edit.record.FindFollower(n.record.Name).ReplacedNode = standby.Member.Node
 	}
 	if standby != nil {

@@ -133,10 +133,9 @@ func (v *volume) dialSession(ctx context.Context, sessionID, dialCount uint64) (
 
 // dialConnection opens uri, which is the listed volume or its snapshot, and records the connection.
 func (r *Run) dialConnection(ctx context.Context, listing *epochvolv1.Volume, uri, snapshotName string, options nbd.DialOptions) (*connection, error) {
-	options.TLSConfig = r.network.GetNBDClientTLSConfig(listing.GetNode())
 	dialTime := r.getTime()
 	options.UsesReactor = true
-	nbdClient, err := nbd.DialExport(ctx, uri, options)
+	nbdClient, err := nbd.DialOwner(ctx, uri, listing.GetNode(), r.network.GetNBDClientTLSConfig, options)
 	if err != nil {
 		return nil, err
 	}
@@ -196,7 +195,8 @@ func (v *volume) waitUntilObsolete(ctx context.Context, s *session) {
 // isSessionObsolete requires v.mutex. An owner that lost power restarts at the same URI in a new
 // epoch, and never closes its old connections.
 func (v *volume) isSessionObsolete(s *session) bool {
-	return v.listing.GetUri() != s.listing.GetUri() ||
+	isRedirected := v.listing.GetUri() == s.connections[0].client.GetURI()
+	return v.listing.GetUri() != s.listing.GetUri() && !isRedirected ||
 		(v.listing.GetEpoch() != s.listing.GetEpoch() && v.isSilent(v.run.getTime(), unwritableSilence))
 }
 

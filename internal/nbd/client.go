@@ -30,6 +30,7 @@ type Client struct {
 	socket net.Conn
 	// stream is socket, or the TLS connection over it.
 	stream          net.Conn
+	uri             URI
 	info            ExportInfo
 	hasSequences    bool
 	hasBlockStatus  bool
@@ -56,6 +57,7 @@ func startClient(socket net.Conn, handshake *clientHandshake) *Client {
 	client := &Client{
 		socket:          socket,
 		stream:          handshake.stream,
+		uri:             handshake.uri,
 		info:            handshake.info,
 		hasSequences:    handshake.hasSequences,
 		hasBlockStatus:  handshake.hasBlockStatus,
@@ -67,6 +69,9 @@ func startClient(socket net.Conn, handshake *clientHandshake) *Client {
 	go client.runConnection()
 	return client
 }
+
+// GetURI returns the URI that accepted the connection.
+func (c *Client) GetURI() string { return c.uri.String() }
 
 // GetInfo returns the export's properties as of the handshake.
 func (c *Client) GetInfo() ExportInfo { return c.info }

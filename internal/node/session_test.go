@@ -32,7 +32,7 @@ func (c testCluster) requestLease(identity security.Identity) bool {
 	}, detector)
 	for _, message := range []*wire.PeerMessage{
 		{Kind: &wire.PeerMessage_Hello{Hello: &wire.Hello{
-			FormatVersion: wire.FormatVersion, ClusterId: c.ClusterID, Node: "west-1", Incarnation: 2, DestinationNode: "east-1",
+			FormatVersion: wire.PeerFormatVersion, ClusterId: c.ClusterID, Node: "west-1", Incarnation: 2, DestinationNode: "east-1",
 		}}},
 		{Kind: &wire.PeerMessage_LeaseRequest{LeaseRequest: &wire.LeaseRequest{}}},
 	} {

@@ -174,6 +174,8 @@ func (m *Member) GetState() *wire.MemberState {
 		BootstrapProcessId: m.bootstrapProcessID,
 		Bootstrap:          m.bootstrap,
 		WaitingReason:      m.waitingReason,
+
+		MaxRecordFormatVersion: wire.FormatVersion,
 	}
 	m.mutex.Unlock()
 	if server := m.server.Load(); server != nil {

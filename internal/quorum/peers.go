@@ -79,6 +79,15 @@ func (m *Member) IsPeerReachable(name string) bool {
 	return m.peerStates[name] != nil
 }
 
+// ListOutdatedPeers returns the controllers whose latest poll did not show support for wire.FormatVersion.
+func (m *Member) ListOutdatedPeers() []string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.options.Peers)), func(name string) bool {
+		return m.peerStates[name].GetMaxRecordFormatVersion() >= wire.FormatVersion
+	})
+}
+
 func (m *Member) isPeerLagging(name string) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

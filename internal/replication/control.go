@@ -20,6 +20,8 @@ func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeR
 	}
 	switch kind := request.Kind.(type) {
 	case *wire.NodeRequest_Synchronize:
+		// The version is stored with the next assignment.
+		e.identity.FormatVersion = max(e.identity.FormatVersion, request.FormatVersion)
 		e.synchronizeNode(kind.Synchronize, reply)
 	case *wire.NodeRequest_Seal:
 		e.sealGroups(kind.Seal, reply)
@@ -62,10 +64,13 @@ func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeR
 
 func (e *Engine) checkRequest(request *wire.NodeRequest) error {
 	switch {
-	case request.FormatVersion != wire.FormatVersion:
+	case !wire.IsFormatSupported(request.FormatVersion):
 		return fmt.Errorf("the request has format version %d, and node %s speaks version %d", request.FormatVersion, e.options.NodeName, wire.FormatVersion)
 	case request.ClusterId != e.options.ClusterID || request.NodeName != e.options.NodeName:
 		return fmt.Errorf("this is node %q of cluster %q, not node %q of cluster %q", e.options.NodeName, e.options.ClusterID, request.NodeName, request.ClusterId)
+	case request.GetDump() != nil && request.FormatVersion < e.identity.FormatVersion:
+		return fmt.Errorf("the records of node %s have format version %d, and the controller reads version %d",
+			e.options.NodeName, e.identity.FormatVersion, request.FormatVersion)
 	case e.isStopped:
 		return errors.New("the node has stopped")
 	case request.GetSynchronize() == nil && request.GetDump() == nil && (!e.IsReady() || request.StoreId != e.identity.StoreId):

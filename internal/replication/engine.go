@@ -141,13 +141,13 @@ func NewEngine(options Options) (*Engine, error) {
 }
 
 func (e *Engine) loadIdentity() error {
-	e.identity = &wire.NodeMetadata{FormatVersion: wire.FormatVersion, ClusterId: e.options.ClusterID, NodeName: e.options.NodeName}
+	e.identity = &wire.NodeMetadata{FormatVersion: wire.MinFormatVersion, ClusterId: e.options.ClusterID, NodeName: e.options.NodeName}
 	if value := e.store.GetReplica(nodeMetadataGroup).Metadata; len(value) > 0 {
 		if err := proto.Unmarshal(value, e.identity); err != nil {
 			return fmt.Errorf("decode node metadata: %w: %w", store.ErrInconsistent, err)
 		}
 	}
-	if e.identity.FormatVersion != wire.FormatVersion {
+	if !wire.IsFormatSupported(e.identity.FormatVersion) {
 		return fmt.Errorf("node metadata has format version %d, and this release reads version %d: run a newer release",
 			e.identity.FormatVersion, wire.FormatVersion)
 	}

@@ -163,7 +163,11 @@ func (x *Export) bindOwner(name string, volume *wire.VolumeRecord) error {
 func (g *group) checkServing(name string) error {
 	e, owner := g.engine, g.metadata.Record.Owner.Node
 	if owner != e.options.NodeName {
-		return fmt.Errorf("%w: %q is served by node %s at %s", nbd.ErrUnknownExport, name, owner, e.getPeer(owner).record.GetNbdAddress())
+		p := e.getPeer(owner)
+		if p.record != nil && !p.isRemote() {
+			return nbd.NewRedirectError(name, owner, p.record.NbdAddress)
+		}
+		return fmt.Errorf("%w: %q is served by node %s at %s", nbd.ErrUnknownExport, name, owner, p.record.GetNbdAddress())
 	}
 	if g.owner == nil || !g.owner.canServe(e.getTime()) {
 		return fmt.Errorf("%w: node %s is fenced or has no lease for %q", nbd.ErrUnavailable, e.options.NodeName, name)

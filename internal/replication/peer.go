@@ -122,7 +122,7 @@ func (p *peer) openLink(lane Lane) *link {
 	l := &link{session: e.options.Network.OpenSession(p.record, lane), peer: p, lane: lane}
 	e.sessions[l.session] = l
 	l.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_Hello{Hello: &wire.Hello{
-		FormatVersion: wire.FormatVersion, ClusterId: e.options.ClusterID, Node: e.options.NodeName,
+		FormatVersion: wire.PeerFormatVersion, ClusterId: e.options.ClusterID, Node: e.options.NodeName,
 		Incarnation: e.identity.Incarnation, DestinationNode: p.name, Lane: uint32(lane),
 	}}}, nil)
 	return l
@@ -210,7 +210,7 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 
 func (e *Engine) acceptSession(session Session, hello *wire.Hello) {
 	p := e.peers[hello.GetNode()]
-	if hello != nil && (hello.FormatVersion != wire.FormatVersion || hello.ClusterId != e.options.ClusterID || hello.DestinationNode != e.options.NodeName) {
+	if hello != nil && (hello.FormatVersion != wire.PeerFormatVersion || hello.ClusterId != e.options.ClusterID || hello.DestinationNode != e.options.NodeName) {
 		e.logger.Warn("refused a peer", "peer", hello.Node, "cluster_id", hello.ClusterId,
 			"destination_node", hello.DestinationNode, "format_version", hello.FormatVersion)
 		p = nil

@@ -22,7 +22,8 @@ func (o *owner) isThrottled(now time.Duration) bool {
 func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 	now, usage := e.getTime(), e.store.GetUsage()
 	status := &wire.NodeStatus{
-		ProcessId: e.options.ProcessID, StoreId: e.identity.StoreId, Incarnation: e.identity.Incarnation, HasIdentity: e.hasIdentity,
+		MaxFormatVersion: wire.FormatVersion,
+		ProcessId:        e.options.ProcessID, StoreId: e.identity.StoreId, Incarnation: e.identity.Incarnation, HasIdentity: e.hasIdentity,
 		Revision: e.revision, StorePosition: uint64(e.commit.durablePosition), Found: e.found,
 		IsDiskStalled: e.isDiskStalled(now), IsFull: e.isFullForCopies(),
 		IsFirstCopyPaused: e.updateBackfillSpace(capacity.ClassFirstCopy) == 0,

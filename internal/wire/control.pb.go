@@ -782,8 +782,10 @@ type NodeStatus struct {
 	IsStopping bool `protobuf:"varint,30,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// The node's index_memory, or 0 if it is unknown.
 	IndexMemoryLimitBytes uint64 `protobuf:"varint,31,opt,name=index_memory_limit_bytes,json=indexMemoryLimitBytes,proto3" json:"index_memory_limit_bytes,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The highest ClusterRecord.format_version that the process supports. 0 means 1.
+	MaxFormatVersion uint32 `protobuf:"varint,40,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1029,6 +1031,13 @@ func (x *NodeStatus) GetIsStopping() bool {
 func (x *NodeStatus) GetIndexMemoryLimitBytes() uint64 {
 	if x != nil {
 		return x.IndexMemoryLimitBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMaxFormatVersion() uint32 {
+	if x != nil {
+		return x.MaxFormatVersion
 	}
 	return 0
 }
@@ -3196,8 +3205,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11removed_group_ids\x18\x06 \x03(\x06R\x0fremovedGroupIds\x12/\n" +
 	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\x12\x17\n" +
 	"\aterm_id\x18\b \x01(\x06R\x06termId\x12*\n" +
-	"\x11deleted_group_ids\x18\t \x03(\x06R\x0fdeletedGroupIds\"\xdb\n" +
-	"\n" +
+	"\x11deleted_group_ids\x18\t \x03(\x06R\x0fdeletedGroupIds\"\x89\v\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -3234,7 +3242,8 @@ const file_control_proto_rawDesc = "" +
 	"\x10is_probe_stalled\x18\x1d \x01(\bR\x0eisProbeStalled\x12\x1f\n" +
 	"\vis_stopping\x18\x1e \x01(\bR\n" +
 	"isStopping\x127\n" +
-	"\x18index_memory_limit_bytes\x18\x1f \x01(\x04R\x15indexMemoryLimitBytes\"\xcc\x03\n" +
+	"\x18index_memory_limit_bytes\x18\x1f \x01(\x04R\x15indexMemoryLimitBytes\x12,\n" +
+	"\x12max_format_version\x18( \x01(\rR\x10maxFormatVersion\"\xcc\x03\n" +
 	"\fHealthSample\x12'\n" +
 	"\x0fend_nanoseconds\x18\x01 \x01(\x03R\x0eendNanoseconds\x121\n" +
 	"\x14duration_nanoseconds\x18\x02 \x01(\x03R\x13durationNanoseconds\x12-\n" +

@@ -76,8 +76,10 @@ type MemberState struct {
 	Bootstrap *Bootstrap `protobuf:"bytes,8,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
 	// Why the member is not running.
 	WaitingReason string `protobuf:"bytes,9,opt,name=waiting_reason,json=waitingReason,proto3" json:"waiting_reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The highest ClusterRecord.format_version that the process supports. 0 means 1.
+	MaxRecordFormatVersion uint32 `protobuf:"varint,10,opt,name=max_record_format_version,json=maxRecordFormatVersion,proto3" json:"max_record_format_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *MemberState) Reset() {
@@ -171,6 +173,13 @@ func (x *MemberState) GetWaitingReason() string {
 		return x.WaitingReason
 	}
 	return ""
+}
+
+func (x *MemberState) GetMaxRecordFormatVersion() uint32 {
+	if x != nil {
+		return x.MaxRecordFormatVersion
+	}
+	return 0
 }
 
 // The end of a stopped member's write-ahead log.
@@ -735,7 +744,7 @@ var File_quorum_proto protoreflect.FileDescriptor
 const file_quorum_proto_rawDesc = "" +
 	"\n" +
 	"\fquorum.proto\x12\repochvol.wire\"\x17\n" +
-	"\x15GetMemberStateRequest\"\xf4\x03\n" +
+	"\x15GetMemberStateRequest\"\xaf\x04\n" +
 	"\vMemberState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -746,7 +755,9 @@ const file_quorum_proto_rawDesc = "" +
 	"\x10observed_indexes\x18\x06 \x03(\v2/.epochvol.wire.MemberState.ObservedIndexesEntryR\x0fobservedIndexes\x120\n" +
 	"\x14bootstrap_process_id\x18\a \x01(\x06R\x12bootstrapProcessId\x126\n" +
 	"\tbootstrap\x18\b \x01(\v2\x18.epochvol.wire.BootstrapR\tbootstrap\x12%\n" +
-	"\x0ewaiting_reason\x18\t \x01(\tR\rwaitingReason\x1aB\n" +
+	"\x0ewaiting_reason\x18\t \x01(\tR\rwaitingReason\x129\n" +
+	"\x19max_record_format_version\x18\n" +
+	" \x01(\rR\x16maxRecordFormatVersion\x1aB\n" +
 	"\x14ObservedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8e\x01\n" +

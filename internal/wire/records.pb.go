@@ -1823,9 +1823,11 @@ type GroupRecord struct {
 	// preferred_owner was chosen to relieve a hot node. Otherwise it is an earlier owner.
 	IsPreferredForLoad bool `protobuf:"varint,26,opt,name=is_preferred_for_load,json=isPreferredForLoad,proto3" json:"is_preferred_for_load,omitempty"`
 	// The region that the group left for the failure of a node and returns to by itself, or empty.
-	ReturnRegion  string `protobuf:"bytes,27,opt,name=return_region,json=returnRegion,proto3" json:"return_region,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReturnRegion string `protobuf:"bytes,27,opt,name=return_region,json=returnRegion,proto3" json:"return_region,omitempty"`
+	// A lower bound of the time for which an uncounted mirror has held a copy.
+	MirrorAbsenceNanoseconds int64 `protobuf:"varint,28,opt,name=mirror_absence_nanoseconds,json=mirrorAbsenceNanoseconds,proto3" json:"mirror_absence_nanoseconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -2045,6 +2047,13 @@ func (x *GroupRecord) GetReturnRegion() string {
 		return x.ReturnRegion
 	}
 	return ""
+}
+
+func (x *GroupRecord) GetMirrorAbsenceNanoseconds() int64 {
+	if x != nil {
+		return x.MirrorAbsenceNanoseconds
+	}
+	return 0
 }
 
 type SequenceRange struct {
@@ -2986,7 +2995,7 @@ const file_records_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"\xba\b\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\xf8\b\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -3016,7 +3025,8 @@ const file_records_proto_rawDesc = "" +
 	"\flocal_copies\x18\x18 \x01(\rR\vlocalCopies\x12'\n" +
 	"\x0fpreferred_owner\x18\x19 \x01(\tR\x0epreferredOwner\x121\n" +
 	"\x15is_preferred_for_load\x18\x1a \x01(\bR\x12isPreferredForLoad\x12#\n" +
-	"\rreturn_region\x18\x1b \x01(\tR\freturnRegion\"7\n" +
+	"\rreturn_region\x18\x1b \x01(\tR\freturnRegion\x12<\n" +
+	"\x1amirror_absence_nanoseconds\x18\x1c \x01(\x03R\x18mirrorAbsenceNanoseconds\"7\n" +
 	"\rSequenceRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"J\n" +

@@ -11,8 +11,20 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// FormatVersion is the version of the quorum's records, the nodes' metadata and all messages.
-const FormatVersion = 1
+// The quorum's records, the controller's requests and the nodes' metadata share one format version.
+// A cluster's version rises to FormatVersion once every process supports that.
+const (
+	MinFormatVersion = 1
+	FormatVersion    = 2
+)
+
+// PeerFormatVersion is the version of the messages between nodes.
+const PeerFormatVersion = 1
+
+// IsFormatSupported reports whether this release reads version.
+func IsFormatSupported(version uint32) bool {
+	return version >= MinFormatVersion && version <= FormatVersion
+}
 
 // MarshalMessage encodes message deterministically.
 func MarshalMessage(message proto.Message) []byte { return MarshalAppend(nil, message) }

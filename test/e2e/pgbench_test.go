@@ -24,12 +24,15 @@ func checkPostgresPrerequisites() error {
 	return errors.Join(pgbenchError, nbdfuseError, fuseError, loopError, mountError)
 }
 
-// startPgbench runs pgbench through the attachment, if this machine can. The returned function stops
-// it, and fails the test if a transaction has failed or is missing.
+// startPgbench runs pgbench through the attachment, if this machine can; with the variable CI set, it must.
+// The returned function stops it, and fails the test if a transaction has failed or is missing.
 func (a *attachment) startPgbench() (stopAndCheck func()) {
 	t := a.cluster.t
 	t.Helper()
 	if err := checkPostgresPrerequisites(); err != nil {
+		if os.Getenv("CI") != "" {
+			t.Fatalf("pgbench needs root and PostgreSQL: %v", err)
+		}
 		return func() { t.Logf("pgbench did not run, since it needs root and PostgreSQL: %v", err) }
 	}
 	command := exec.CommandContext(t.Context(), "../../scripts/postgres-load", a.uri, fmt.Sprint(postgresOffset))

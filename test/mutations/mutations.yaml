@@ -1554,6 +1554,34 @@
     - file: internal/coordinator/poll.go
       old: "c.noteOwnerPositions(status)"
       new: ""
+- name: format-rises-with-outdated-node
+  rule: The format version rises only once every node supports it
+  test: TestFormatVersionRisesOnceEveryProcessSupportsIt
+  edits:
+    - file: internal/coordinator/upgrade.go
+      old: "n.record.StoreId != 0 && !isUpgraded"
+      new: "false && !isUpgraded"
+- name: format-rises-with-outdated-controller
+  rule: The format version rises only once every controller supports it
+  test: TestFormatVersionRisesOnceEveryProcessSupportsIt
+  edits:
+    - file: internal/coordinator/upgrade.go
+      old: "c.options.ListOutdatedControllers != nil"
+      new: "false"
+- name: mirror-copy-during-upgrade
+  rule: No mirror holds a copy in format version 1
+  test: TestFormatVersionRisesOnceEveryProcessSupportsIt
+  edits:
+    - file: internal/coordinator/mirror_copies.go
+      old: "c.isUpgrading() || "
+      new: ""
+- name: successor-during-upgrade
+  rule: No mirror is a learner in format version 1
+  test: TestFormatVersionRisesOnceEveryProcessSupportsIt
+  edits:
+    - file: internal/coordinator/handover.go
+      old: "c.isUpgrading()"
+      new: "false"
 - name: temporary-mirror-copies-at-once
   rule: A temporary mirror holds only the tail until rebuild_delay
   test: TestRebootCopiesOnlyChangedBlocks

@@ -40,6 +40,9 @@ type quorumState struct {
 	// regionOutageCounts counts the faults that stop a region's controller.
 	regionOutageCounts [regionCount]int
 
+	// outdatedControllers keep the format version from rising.
+	outdatedControllers []string
+
 	// terms holds every live coordinator. All but leader are stale.
 	terms     []*term
 	leader    *term
@@ -126,7 +129,7 @@ func (s *simulation) electLeader(staleTime time.Duration) {
 	t.coordinator = coordinator.NewCoordinator(coordinator.Options{
 		Loop: t, Logger: slog.New(logHandler{t.process}), Cluster: s.cluster, ControllerName: t.name, NBDScheme: "nbd",
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Commit: t.commitTransactions, CallNode: t.callNode,
-		ReadRevision: t.readRevision,
+		ReadRevision: t.readRevision, ListOutdatedControllers: func() []string { return q.outdatedControllers },
 	})
 	q.leader, q.terms = t, append(slices.DeleteFunc(q.terms, func(other *term) bool { return other.isDead }), t)
 	t.deliverUpdate(true)

@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+func (c *scenario) readClusterRecord() *wire.ClusterRecord {
+	record := &wire.ClusterRecord{}
+	c.requireSuccess(proto.Unmarshal(c.quorum.values[quorum.TableCluster.GetKey("")].Value, record))
+	return record
+}
+
+func TestFormatVersionRisesOnceEveryProcessSupportsIt(t *testing.T) {
+	runScenario(t, 2, 5*time.Second, func(c *scenario) {
+		c.quorum.outdatedControllers = []string{"old-controller"}
+		record := c.readClusterRecord()
+		record.FormatVersion = wire.MinFormatVersion
+		lastTerm := record.Terms[len(record.Terms)-1]
+		lastTerm.StartRevision = c.quorum.values[quorum.TableCluster.GetKey("")].Revision
+		change := quorum.Change{Key: quorum.TableCluster.GetKey(""), Value: wire.MarshalMessage(record)}
+		c.applyTransaction(c.quorum.leader, quorum.Transaction{Changes: []quorum.Change{change}})
+		c.selectNewVolume(reusedBlockCount, wire.DefaultLocalCopies)
+		c.drainNode(c.owner)
+		requireWaitingFor := func(name string) {
+			c.task.SleepFor(5 * time.Second)
+			c.waitUntilWarning("1, including " + name)
+			for _, follower := range c.group.record.Followers {
+				if follower.HoldsCopy || c.group.record.Epoch != 1 {
+					c.reportFailure("expected epoch 1 and no mirror's copy in format version 1: %v", c.group.record)
+				}
+			}
+		}
+		requireWaitingFor("old-controller")
+
+		c.pauseProcess(c.witness.instance.process, 20*time.Second)
+		c.task.SleepFor(4 * time.Second)
+		c.quorum.outdatedControllers = nil
+		requireWaitingFor(c.witness.name)
+
+		c.waitUntilEpoch(2)
+		if actual := c.readClusterRecord().FormatVersion; actual != wire.FormatVersion {
+			c.reportFailure("the format version is %d, expected %d", actual, wire.FormatVersion)
+		}
+	})
+}
+
+func TestNodeRefusesRebuildByEarlierRelease(t *testing.T) {
+	runScenario(t, 1, 5*time.Second, func(c *scenario) {
+		var response *wire.NodeResponse
+		c.owner.instance.engine.HandleRequest(&wire.NodeRequest{
+			FormatVersion: wire.MinFormatVersion, ClusterId: c.cluster.ClusterID, NodeName: c.owner.name,
+			Kind: &wire.NodeRequest_Dump{Dump: &wire.DumpRequest{}},
+		}, func(result *wire.NodeResponse) { response = result })
+		if response.GetError() == "" {
+			c.reportFailure("the response is %v, expected an error", response)
+		}
+	})
+}
+
+func TestOldOwnerRedirectsToMirror(t *testing.T) {
+	runScenario(t, 2, 5*time.Second, func(c *scenario) {
+		mirror := c.waitUntilMirrorComplete()
+		c.drainNode(c.owner)
+		c.waitUntilTrue("the seal closes the connection", func() bool { return !c.connection.isUsable() })
+		var refusal error
+		c.owner.instance.engine.OpenExport("first", replication.Client{}, func() {},
+			func(_ *replication.Export, err error) { refusal = err })
+		c.waitUntilTrue("the old owner answers", func() bool { return refusal != nil })
+		expected := nbd.NewRedirectError("first", mirror.name, c.quorum.nodes[mirror.name].NbdAddress)
+		if !errors.Is(refusal, nbd.ErrUnknownExport) || refusal.Error() != expected.Error() {
+			c.reportFailure("the refusal is %q, expected %q", refusal, expected)
+		}
+	})
+}
