@@ -41,6 +41,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps a corrupt store, which can reduce its capacity; once every volume is protected, delete it and restart the node."
+      - alert: EpochvolScrubOverdue
+        expr: epochvol_scrub_overdue > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not read all its data within scrub_period; check its disk's load."
       - alert: EpochvolUnrepairedBlocks
         expr: increase(epochvol_unrepaired_blocks_total[1h]) > 0
         labels: {severity: critical}

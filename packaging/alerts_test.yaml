@@ -36,6 +36,7 @@ tests:
       - {series: 'epochvol_lag_seconds{instance="east-1"}', values: 3x70}
       - {series: 'epochvol_lag_breaches_total{instance="east-1"}', values: 0+1x70}
       - {series: 'epochvol_corrupt_blocks_total{instance="east-1"}', values: 0+1x70}
+      - {series: 'epochvol_scrub_overdue{instance="east-1"}', values: 1x70}
       - {series: 'epochvol_saved_stores{instance="east-1"}', values: 1x70}
       - {series: 'epochvol_throttled_groups{instance="east-1"}', values: 1x70}
       - {series: 'epochvol_store_live_bytes{instance="east-1"}', values: 96x70}
@@ -44,7 +45,7 @@ tests:
       # Every rule except EpochvolNoActiveController.
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 65m
-        exp_samples: [{labels: "{}", value: 18}]
+        exp_samples: [{labels: "{}", value: 19}]
 
   - name: the loss of the quorum raises an alert
     interval: 1m

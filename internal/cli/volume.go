@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -138,8 +139,9 @@ func formatPlacement(node, region string) string {
 
 func newVolumeVerifyCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
-		Use: "verify NAME", Short: "Compare the owner's and the standby's copy of a volume",
-		Long: "Reads every block on the owner and on the standby at one sequence, while writes continue.\n" +
+		Use: "verify NAME", Short: "Compare the copies of a volume and of its snapshots",
+		Long: "Reads every block of the volume and of its snapshots, while writes continue: on the owner,\n" +
+			"on the standby, and on the mirror if its copy is complete.\n" +
 			"The exit status is non-zero if the copies differ.",
 		Args: requireNames("volume", 1, 1), ValidArgsFunction: app.completeVolumeNames,
 	}
@@ -156,12 +158,17 @@ func newVolumeVerifyCommand(app *application) *cobra.Command {
 			}
 		}
 		if !result.GetIsIdentical() {
-			return fmt.Errorf("the copies of volume %s differ at sequence %d: digest %016x on owner %s, %016x on standby %s",
-				name, result.GetSequence(), result.GetOwnerDigest(), result.GetOwnerNode(), result.GetStandbyDigest(), result.GetStandbyNode())
+			return fmt.Errorf("the copies of volume %s differ at sequence %d: %s",
+				name, result.GetSequence(), describeDifferences(result))
 		}
 		if !*isJSON {
-			app.printLine("%s is identical on %s and %s at sequence %d (%s, digest %016x)", name, result.GetOwnerNode(),
-				result.GetStandbyNode(), result.GetSequence(), formatQuantity(result.GetBlockCount(), "block"), result.GetOwnerDigest())
+			nodes := result.GetOwnerNode()
+			if result.GetMirrorNode() != "" {
+				nodes += ", " + result.GetMirrorNode()
+			}
+			app.printLine("%s is identical on %s and %s at sequence %d (%s, %s, digest %016x)", name, nodes,
+				result.GetStandbyNode(), result.GetSequence(), formatQuantity(result.GetBlockCount(), "block"),
+				formatQuantity(uint64(result.GetSnapshotCount()), "snapshot"), result.GetOwnerDigest())
 		}
 		return nil
 	})
@@ -178,4 +185,17 @@ func (a *application) checkRegionExists(region string) error {
 		return fmt.Errorf("unknown region %s; the regions are %s", strconv.Quote(region), summarizeNames(cluster.Regions, len(cluster.Regions)))
 	}
 	return nil
+}
+
+func describeDifferences(result *epochvolv1.VerifyVolumeResponse) string {
+	parts := []string{fmt.Sprintf("digest %016x on owner %s, %016x on standby %s",
+		result.GetOwnerDigest(), result.GetOwnerNode(), result.GetStandbyDigest(), result.GetStandbyNode())}
+	for _, difference := range result.GetDifferences() {
+		state := "the volume"
+		if difference.GetSnapshot() != "" {
+			state = "snapshot " + difference.GetSnapshot()
+		}
+		parts = append(parts, fmt.Sprintf("%s on %s differs from the owner's", state, difference.GetNode()))
+	}
+	return strings.Join(parts, "; ")
 }

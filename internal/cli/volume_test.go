@@ -252,3 +252,11 @@ func TestForcedPromotionPreviewsAndAsks(t *testing.T) {
 		t.Fatalf("requests=%v, expected a preview, a forced and a plain promotion of epoch 3", requests)
 	}
 }
+
+func TestVerifyNamesDifferingSnapshot(t *testing.T) {
+	mock := startMockAdminCluster(t)
+	answerCall[epochvolv1.VerifyVolumeRequest](mock, &epochvolv1.VerifyVolumeResponse{
+		Differences: []*epochvolv1.CopyDifference{{Node: "east-2", Snapshot: "nightly"}},
+	})
+	mock.expectFailure("volume verify db", "snapshot nightly on east-2 differs")
+}

@@ -70,8 +70,10 @@ type Replication struct {
 	Mirror bool `yaml:"mirror"`
 	// BackfillRate bounds the bytes per second that one node receives by backfill.
 	BackfillRate ByteSize `yaml:"backfill_rate"`
-	// ScrubRate bounds the bytes per second that one node reads to find corruption.
+	// ScrubRate is the bytes per second of a scrub, unless ScrubPeriod requires more.
 	ScrubRate ByteSize `yaml:"scrub_rate"`
+	// ScrubPeriod is the time in which each node reads all its data once to find corruption.
+	ScrubPeriod time.Duration `yaml:"scrub_period"`
 }
 
 // Security selects mutual TLS or plaintext. A listener on a non-loopback address requires
@@ -104,7 +106,7 @@ func NewCluster() *Cluster {
 			NodeTimeout:   30 * time.Second,
 			RebuildDelay:  10 * time.Minute,
 		},
-		Replication: Replication{Mirror: true, BackfillRate: 256 * MiB, ScrubRate: 8 * MiB},
+		Replication: Replication{Mirror: true, BackfillRate: 256 * MiB, ScrubRate: 8 * MiB, ScrubPeriod: 14 * 24 * time.Hour},
 	}
 }
 

@@ -43,7 +43,7 @@ func TestLoadAppliesDefaultsAndResolvesPaths(t *testing.T) {
 	if expected := (Timeouts{10 * time.Second, 45 * time.Second, 10 * time.Minute}); cluster.Timeouts != expected {
 		t.Errorf("timeouts are %+v, expected %+v", cluster.Timeouts, expected)
 	}
-	if expected := (Replication{true, 256 << 20, 8 << 20}); cluster.Replication != expected {
+	if expected := (Replication{true, 256 << 20, 8 << 20, 14 * 24 * time.Hour}); cluster.Replication != expected {
 		t.Errorf("replication is %+v, expected %+v", cluster.Replication, expected)
 	}
 	if expected := filepath.Join(directory, "certificates"); cluster.Security.CertificateDirectory != expected {
@@ -111,6 +111,7 @@ func TestLoadNamesTheCauseOfEachError(t *testing.T) {
 		{"200G", "200", "capacity of node east-1 is 200 bytes"},
 		{"timeouts:", "replication: {backfill_rate: 256}\ntimeouts:", "backfill_rate is 256 bytes"},
 		{"timeouts:", "replication: {scrub_rate: 0}\ntimeouts:", "scrub_rate is 0 bytes"},
+		{"timeouts:", "replication: {scrub_period: 0s}\ntimeouts:", "scrub_period is 0s"},
 		{"45s", "45", `line 32: invalid duration "45"`},
 		{"45s", "1min", `line 32: invalid duration "1min"`},
 		{"45s", "-1s", "node_timeout is -1s"},

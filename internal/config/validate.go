@@ -250,7 +250,10 @@ func (v validator) checkLimits() error {
 	for _, field := range []struct {
 		key   string
 		value time.Duration
-	}{{"region_timeout", timeouts.RegionTimeout}, {"node_timeout", timeouts.NodeTimeout}, {"rebuild_delay", timeouts.RebuildDelay}} {
+	}{
+		{"region_timeout", timeouts.RegionTimeout}, {"node_timeout", timeouts.NodeTimeout},
+		{"rebuild_delay", timeouts.RebuildDelay}, {"scrub_period", replication.ScrubPeriod},
+	} {
 		if field.value < time.Second {
 			return fmt.Errorf("%s is %s: expected at least 1s", field.key, field.value)
 		}

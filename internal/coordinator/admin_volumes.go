@@ -276,13 +276,21 @@ func (c *Coordinator) VerifyVolume(task *eventloop.Task, request *epochvolv1.Ver
 	if !owner.isReachable(c.getTime()) {
 		return nil, createError(connect.CodeUnavailable, "owner node %s of volume %s is unreachable", record.Owner.Node, volume.Name)
 	}
-	response, err := c.callVerify(task, owner, &wire.VerifyRequest{GroupIds: []uint64{record.Id}, VolumeId: volume.Id, ReadsData: true})
+	response, err := c.callVerify(task, owner, &wire.VerifyRequest{
+		GroupIds: []uint64{record.Id}, VolumeId: volume.Id, ReadsData: true, CoversAllCopies: true,
+	})
 	if err := getResultError(response, err, 0); err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	result := response.Results[0]
+	var differences []*epochvolv1.CopyDifference
+	for _, found := range result.Differences {
+		differences = append(differences, &epochvolv1.CopyDifference{Node: found.Node, Snapshot: found.Snapshot})
+	}
 	return &epochvolv1.VerifyVolumeResponse{
-		IsIdentical: result.OwnerDigest == result.StandbyDigest, Sequence: result.Sequence, BlockCount: result.BlockCount,
+		IsIdentical: result.OwnerDigest == result.StandbyDigest && len(result.Differences) == 0,
+		MirrorNode:  result.MirrorNode, SnapshotCount: result.SnapshotCount, Differences: differences,
+		Sequence: result.Sequence, BlockCount: result.BlockCount,
 		OwnerNode: record.Owner.Node, StandbyNode: record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetNode(),
 		OwnerDigest: result.OwnerDigest, StandbyDigest: result.StandbyDigest,
 	}, nil

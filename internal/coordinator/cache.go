@@ -110,8 +110,8 @@ type group struct {
 	standbyFailTime, mirrorFailTime time.Duration
 	// mirrorAbsenceTime is the start of the time that the record's MirrorAbsenceNanoseconds omits.
 	mirrorAbsenceTime time.Duration
-	// verifiedFollower is the number of the standby whose digest matched since its region returned.
-	verifiedFollower uint64
+	// verifiedStandby is this coordinator's last successful verification, which planRecord stores.
+	verifiedStandby *wire.VerifiedStandby
 	// isInspecting is true while the standby is verified or lost writes are counted.
 	isInspecting     bool
 	inspectRetryTime time.Duration
@@ -254,11 +254,6 @@ func (c *Coordinator) applyRegion(name string, event quorum.Event) error {
 	err := proto.Unmarshal(event.Value, record)
 	r.state, r.revision, r.changeTime = record.State, event.Revision, c.getTime()
 	c.pass = nil
-	for _, g := range c.groups {
-		if g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetRegion() == name {
-			g.verifiedFollower = 0
-		}
-	}
 	return err
 }
 

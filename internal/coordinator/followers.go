@@ -118,6 +118,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 	c.planTarget(&edit, owner)
 	c.planRegionReturn(&edit, p.now)
 	c.planSuccessor(g, &edit, p)
+	c.planVerifiedStandby(g, &edit)
 	c.planPreferredOwner(&edit, pass.hotGroups[g.record.Id])
 	for _, pin := range status.ConfirmedSnapshots {
 		snapshot := edit.editRecord().FindSnapshotByID(pin.SnapshotId)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -42,7 +44,7 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 			standby = follower
 		}
 	}
-	if standby == nil || c.regions[standby.Member.Region].isActive() || g.verifiedFollower == standby.Number {
+	if standby == nil || c.regions[standby.Member.Region].isActive() || c.isStandbyVerified(g, standby) {
 		// This comes last, so that a copy that keeps failing does not keep a region resyncing.
 		if n := c.chooseArchiveDestination(g, now); isIdle && n != nil && len(plan.archiveMoves.items[n]) < maxInspectionBatchSize {
 			plan.archiveMoves.addItem(n, g)
@@ -107,20 +109,51 @@ func (c *Coordinator) callVerify(task *eventloop.Task, owner *node, request *wir
 
 func (c *Coordinator) verifyStandbys(task *eventloop.Task, owner *node, groups []*group) {
 	request := &wire.VerifyRequest{ResetsOnMismatch: true}
-	var standbys []*wire.Follower
+	var verifications []*wire.VerifiedStandby
 	for _, g := range groups {
-		request.GroupIds, standbys = append(request.GroupIds, g.record.Id), append(standbys, g.record.FindCountedFollower(wire.Role_ROLE_STANDBY))
+		request.GroupIds = append(request.GroupIds, g.record.Id)
+		standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+		verifications = append(verifications, c.describeVerification(standby))
 	}
-	startTime := c.getTime()
 	owner.isVerifying = true
 	response, err := c.callVerify(task, owner, request)
 	owner.isVerifying = false
 	for index, g := range groups {
-		if getResultError(response, err, index) != nil || standbys[index] == nil || c.regions[standbys[index].Member.Region].changeTime > startTime {
+		if getResultError(response, err, index) != nil {
 			continue
 		}
 		if result := response.Results[index]; result.OwnerDigest == result.StandbyDigest {
-			g.verifiedFollower = standbys[index].Number
+			g.verifiedStandby = verifications[index]
 		}
+	}
+}
+
+// describeVerification returns what a verification that starts now proves. standby can be nil.
+func (c *Coordinator) describeVerification(standby *wire.Follower) *wire.VerifiedStandby {
+	if standby == nil {
+		return nil
+	}
+	return &wire.VerifiedStandby{
+		FollowerNumber: standby.Number, QuorumId: c.cluster.QuorumId,
+		RegionRevision: c.regions[standby.Member.Region].revision,
+	}
+}
+
+// isStandbyVerified reports whether the digest of standby has matched since its region returned.
+func (c *Coordinator) isStandbyVerified(g *group, standby *wire.Follower) bool {
+	required := c.describeVerification(standby)
+	return proto.Equal(g.verifiedStandby, required) || proto.Equal(g.record.VerifiedStandby, required)
+}
+
+// planVerifiedStandby stores a verification that still counts, so that no election repeats it.
+func (c *Coordinator) planVerifiedStandby(g *group, edit *recordEdit) {
+	if g.verifiedStandby == nil {
+		return
+	}
+	required := c.describeVerification(edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY))
+	if proto.Equal(g.verifiedStandby, required) && !proto.Equal(edit.record.VerifiedStandby, required) {
+		edit.editRecord().VerifiedStandby = required
+	} else {
+		g.verifiedStandby = nil
 	}
 }

@@ -66,6 +66,8 @@ func (i *instance) collectEngineMetrics(s metricSink) {
 	s.addGauge("mirror_tail_bytes", "The log that this node's mirrors hold in memory.", float64(m.MirrorTailBytes))
 	s.addCounter("lag_breaches_total", "Times that a group's lag exceeded the loss window.", m.LagBreachCount)
 	s.addCounter("scrubbed_bytes_total", "Bytes read to find corruption.", m.ScrubbedBytes)
+	s.addGauge("scrub_progress_ratio", "The finished part of the latest scrub pass.", m.ScrubCompletedRatio)
+	s.addGauge("scrub_overdue", "1 while a scrub pass has lasted longer than scrub_period.", float64(m.OverdueScrubCount))
 	s.addCounter("corrupt_blocks_total", "Blocks that were unreadable or failed their checksum.", m.CorruptBlockCount)
 	s.addCounter("repaired_blocks_total", "Corrupt blocks replaced from another replica.", m.RepairedBlockCount)
 	s.addCounter("unrepaired_blocks_total", "Reads of a corrupt block of which no replica returned a good copy.", m.UnrepairedBlockCount)

@@ -42,8 +42,10 @@ type Options struct {
 	IsStoreCopied bool
 
 	BackfillBytesPerSecond uint64
-	// ScrubBytesPerSecond disables scrubbing if it is 0.
+	// ScrubBytesPerSecond is a scrub's minimum rate. 0 disables scrubbing.
 	ScrubBytesPerSecond uint64
+	// ScrubPeriod is the time in which the whole store is read once.
+	ScrubPeriod time.Duration
 	// Beyond MaxRetainedBytes of log in memory, only light groups get sequences. 0 selects the default.
 	// The tails of the node's mirrors have the same limit.
 	MaxRetainedBytes uint64
@@ -104,6 +106,7 @@ type Engine struct {
 	backfill   backfillState
 	mirrors    mirrorState
 	health     healthState
+	scrub      scrubSchedule
 	metrics    Metrics
 
 	verificationCount uint32

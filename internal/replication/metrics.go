@@ -29,6 +29,10 @@ type Metrics struct {
 	RetainedLogBytes uint64
 	// MirrorTailBytes is the log that the mirrors hold in memory.
 	MirrorTailBytes uint64
+	// ScrubCompletedRatio is the finished part of the latest scrub pass.
+	ScrubCompletedRatio float64
+	// OverdueScrubCount is 1 while a pass has lasted longer than its period.
+	OverdueScrubCount int
 	// Peers lists the nodes to which a log session is open.
 	Peers []PeerMetrics
 }
@@ -46,6 +50,10 @@ func (e *Engine) GetMetrics() Metrics {
 	now, metrics := e.getTime(), e.metrics
 	metrics.ReplicaCount, metrics.BackfillingGroupCount, metrics.RetainedLogBytes = len(e.groups), len(e.backfill.groups), e.admission.retainedBytes
 	metrics.MirrorTailBytes = e.mirrors.tailBytes
+	metrics.ScrubCompletedRatio = e.scrub.getCompletedRatio(e.store.GetUsage().LiveBytes)
+	if e.scrub.isOverdue(e.scheduler.GetWallTime()) {
+		metrics.OverdueScrubCount = 1
+	}
 	for _, p := range e.peerList {
 		if l := p.sender.flow; p.sender.link != nil {
 			metrics.Peers = append(metrics.Peers, PeerMetrics{p.name, l.GetInFlightBytes(), l.GetExposedBytes(), l.GetBytesPerSecond()})

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// scrubPassInterval is the pause between passes, which keeps a small store from being read continuously.
-	scrubPassInterval = time.Minute
 	// repairTimeout is how long a copy waits for a silent replica that may hold a corrupt block. It leaves a failover within its bound.
 	repairTimeout      = 30 * time.Second
 	maxRepairTaskCount = 64

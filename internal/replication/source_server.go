@@ -58,7 +58,8 @@ func (e *Engine) readSource(task *eventloop.Task, p *peer, request *wire.SourceR
 	case wire.SourceOperation_SOURCE_OPERATION_ARCHIVE:
 		result.records, err = g.readArchive(task, request.Through, span.Start, maxBytes)
 	case wire.SourceOperation_SOURCE_OPERATION_DIGEST:
-		err = g.serveDigest(task, span.End, cursor, request.ReadsData, result)
+		pinSequence := max(span.End, store.Sequence(request.PinSequence))
+		err = g.serveDigest(task, pinSequence, digestRequest{span, cursor, request.ReadsData}, result)
 	case wire.SourceOperation_SOURCE_OPERATION_UNPIN:
 		g.releaseDigestPin(task, span.End)
 	case wire.SourceOperation_SOURCE_OPERATION_BLOCK:

@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
@@ -16,7 +17,7 @@ const (
 	digestCallTime = time.Second
 )
 
-// verifyGroups compares each group's digest with its standby's, at one sequence, while writes continue.
+// verifyGroups compares each group's digests with its followers', while writes continue.
 func (e *Engine) verifyGroups(task *eventloop.Task, request *wire.VerifyRequest) *wire.NodeResponse {
 	results := make([]*wire.GroupResult, len(request.GroupIds))
 	task.RunParallel(len(results), maxVerifyTaskCount, func(task *eventloop.Task, index int) {
@@ -50,75 +51,51 @@ func (e *Engine) verifyGroup(task *eventloop.Task, g *group, request *wire.Verif
 	}
 	defer g.removeTemporaryPin(pin)
 	result.Sequence = uint64(pin.sequence)
-	standby.sendCommand(&wire.StreamCommand{PinSequence: new(uint64(pin.sequence))})
 
-	var volumes []store.VolumeID
-	for _, volume := range g.metadata.Record.Volumes {
-		if request.VolumeId == 0 || request.VolumeId == volume.Id {
-			volumes = append(volumes, store.VolumeID(volume.Id))
+	c := comparison{group: g, pin: pin, readsData: request.ReadsData, followers: []*stream{standby}}
+	if request.CoversAllCopies {
+		if mirror := g.owner.mirror; mirror.isCurrent(e.getTime()) && mirror.isFlowing() && mirror.isMirrorComplete {
+			c.followers, result.MirrorNode = append(c.followers, mirror), mirror.peer.name
 		}
+		c.addSnapshots(request.VolumeId)
 	}
-	var digests [2]store.Digest
-	var errs [2]error
-	steps := [2]func(*eventloop.Task, store.Cursor) (store.Digest, error){
-		func(task *eventloop.Task, cursor store.Cursor) (store.Digest, error) {
-			return g.computeDigest(task, pin, cursor, request.ReadsData)
-		},
-		func(task *eventloop.Task, cursor store.Cursor) (store.Digest, error) {
-			pin.expiry = e.getTime() + digestPinLifetime
-			reply, err := g.callSource(task, standby.peer.name, &wire.SourceRequest{
-				Operation: wire.SourceOperation_SOURCE_OPERATION_DIGEST, Through: result.Sequence,
-				CursorVolume: uint32(cursor.Volume), CursorBlock: cursor.Block, ReadsData: request.ReadsData,
-			})
-			if err != nil {
-				return store.Digest{}, err
-			}
-			next := store.Cursor{Volume: cursor.Volume, Block: reply.CursorBlock}
-			return store.Digest{Sum: reply.Digest, BlockCount: reply.BlockCount, Next: next, IsDone: reply.IsDone}, nil
-		},
-	}
-	task.RunParallel(len(steps), len(steps), func(task *eventloop.Task, side int) {
-		for _, volume := range volumes {
-			for step := (store.Digest{Next: store.Cursor{Volume: volume}}); !step.IsDone && errs[0] == nil && errs[1] == nil; {
-				step, errs[side] = steps[side](task, step.Next)
-				digests[side].Sum += step.Sum
-				digests[side].BlockCount += step.BlockCount
-			}
-		}
-	})
-	e.scheduler.SpawnTask(func(task *eventloop.Task) {
-		// If this fails, the pin expires.
-		_, _ = g.callSource(task, standby.peer.name, &wire.SourceRequest{Operation: wire.SourceOperation_SOURCE_OPERATION_UNPIN, Through: result.Sequence})
-	})
-	if err := errors.Join(errs[:]...); err != nil {
+	c.addState(nil, pin.sequence, request.VolumeId)
+	if err := c.computeDigests(task); err != nil {
 		return err
 	}
-	for _, volume := range volumes {
-		if standby.isClosed || g.isVolumeDeleted(volume) {
-			return errReplicaChanged
-		}
-	}
-	result.OwnerDigest, result.StandbyDigest, result.BlockCount = digests[0].Sum, digests[1].Sum, digests[0].BlockCount
-	if result.OwnerDigest != result.StandbyDigest {
+	c.fillResult(result)
+	if len(result.Differences) > 0 {
 		e.metrics.DigestMismatchCount++
-		e.logger.Error("the standby's digest differs from the owner's", "group", g.id, "standby", standby.peer.name, "sequence", result.Sequence,
-			"owner_block_count", digests[0].BlockCount, "standby_block_count", digests[1].BlockCount)
-		if request.ResetsOnMismatch {
-			standby.sendCommand(&wire.StreamCommand{IsReset: true})
-		}
+		e.logger.Error("a replica's digest differs from the owner's", "group", g.id,
+			"sequence", result.Sequence, "differences", result.Differences)
+	}
+	if request.ResetsOnMismatch && result.OwnerDigest != result.StandbyDigest {
+		standby.sendCommand(&wire.StreamCommand{IsReset: true})
 	}
 	return nil
 }
 
-// computeDigest runs one step of the digest at pin.
-func (g *group) computeDigest(task *eventloop.Task, pin *temporaryPin, cursor store.Cursor, readsData bool) (digest store.Digest, err error) {
+// digestRequest selects the state at span.End. If readsData, the blocks written in span are read.
+type digestRequest struct {
+	span      store.Range
+	cursor    store.Cursor
+	readsData bool
+}
+
+// computeDigest runs one step of the digest at pin or at a snapshot, and renews pin.
+func (g *group) computeDigest(task *eventloop.Task, pin *temporaryPin, request digestRequest) (digest store.Digest, err error) {
 	pin.expiry = g.engine.getTime() + digestPinLifetime
+	span := request.span
 	_, err = g.readWithRepair(task, func() (err error) {
-		digest, err = g.engine.store.ComputeDigest(g.id, pin.sequence, cursor, readsData)
+		digest, err = g.engine.store.ComputeDigestAfter(g.id, span.Start, span.End, request.cursor, request.readsData)
 		return err
 	})
-	if err == nil && (!g.hasTemporaryPin(pin) || g.isVolumeDeleted(cursor.Volume)) {
+	switch {
+	case err != nil:
+	case !g.hasTemporaryPin(pin) || g.isVolumeDeleted(request.cursor.Volume):
 		err = errReplicaChanged
+	case !slices.Contains(g.listPins(), span.End):
+		err = fmt.Errorf("node %s has no snapshot at sequence %d", g.engine.options.NodeName, span.End)
 	}
 	return digest, err
 }
@@ -143,7 +120,7 @@ func (g *group) releaseDigestPin(task *eventloop.Task, sequence store.Sequence) 
 	}
 }
 
-func (g *group) serveDigest(task *eventloop.Task, sequence store.Sequence, cursor store.Cursor, readsData bool, result *sourceResult) error {
+func (g *group) serveDigest(task *eventloop.Task, sequence store.Sequence, request digestRequest, result *sourceResult) error {
 	e := g.engine
 	// The pin and the last records travel on the log's session, which this request may overtake.
 	if !task.WaitUntil(&e.stateChanged, LossWindow, func() bool { return g.findDigestPin(sequence) != nil && g.getCompleteEnd() >= sequence }) {
@@ -153,14 +130,14 @@ func (g *group) serveDigest(task *eventloop.Task, sequence store.Sequence, curso
 	pin.readerCount++
 	defer func() { pin.readerCount-- }()
 	for deadline := e.getTime() + digestCallTime; !result.IsDone && e.getTime() < deadline; {
-		step, err := g.computeDigest(task, pin, cursor, readsData)
+		step, err := g.computeDigest(task, pin, request)
 		if err != nil {
 			return err
 		}
-		cursor, result.IsDone = step.Next, step.IsDone
+		request.cursor, result.IsDone = step.Next, step.IsDone
 		result.Digest += step.Sum
 		result.BlockCount += step.BlockCount
 	}
-	result.CursorBlock = cursor.Block
+	result.CursorBlock = request.cursor.Block
 	return nil
 }

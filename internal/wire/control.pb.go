@@ -2222,8 +2222,10 @@ type VerifyRequest struct {
 	ReadsData bool `protobuf:"varint,3,opt,name=reads_data,json=readsData,proto3" json:"reads_data,omitempty"`
 	// A standby whose digest differs discards its replica and is backfilled.
 	ResetsOnMismatch bool `protobuf:"varint,4,opt,name=resets_on_mismatch,json=resetsOnMismatch,proto3" json:"resets_on_mismatch,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Also compare the snapshots, and the mirror's copy if it is complete.
+	CoversAllCopies bool `protobuf:"varint,5,opt,name=covers_all_copies,json=coversAllCopies,proto3" json:"covers_all_copies,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VerifyRequest) Reset() {
@@ -2284,6 +2286,13 @@ func (x *VerifyRequest) GetResetsOnMismatch() bool {
 	return false
 }
 
+func (x *VerifyRequest) GetCoversAllCopies() bool {
+	if x != nil {
+		return x.CoversAllCopies
+	}
+	return false
+}
+
 type GroupResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -2292,7 +2301,12 @@ type GroupResult struct {
 	StandbyDigest uint64                 `protobuf:"fixed64,4,opt,name=standby_digest,json=standbyDigest,proto3" json:"standby_digest,omitempty"`
 	BlockCount    uint64                 `protobuf:"varint,5,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
 	// The fetch continues, and a later request gives its result. `error` is set too.
-	IsPending     bool `protobuf:"varint,6,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	IsPending bool `protobuf:"varint,6,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	// Empty unless a mirror's copy was compared.
+	MirrorNode string `protobuf:"bytes,7,opt,name=mirror_node,json=mirrorNode,proto3" json:"mirror_node,omitempty"`
+	// The number of snapshots that were compared.
+	SnapshotCount uint32            `protobuf:"varint,8,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
+	Differences   []*CopyDifference `protobuf:"bytes,9,rep,name=differences,proto3" json:"differences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2369,6 +2383,81 @@ func (x *GroupResult) GetIsPending() bool {
 	return false
 }
 
+func (x *GroupResult) GetMirrorNode() string {
+	if x != nil {
+		return x.MirrorNode
+	}
+	return ""
+}
+
+func (x *GroupResult) GetSnapshotCount() uint32 {
+	if x != nil {
+		return x.SnapshotCount
+	}
+	return 0
+}
+
+func (x *GroupResult) GetDifferences() []*CopyDifference {
+	if x != nil {
+		return x.Differences
+	}
+	return nil
+}
+
+// A copy whose digest differs from the owner's.
+type CopyDifference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Empty for the present state.
+	Snapshot      string `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyDifference) Reset() {
+	*x = CopyDifference{}
+	mi := &file_control_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyDifference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyDifference) ProtoMessage() {}
+
+func (x *CopyDifference) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyDifference.ProtoReflect.Descriptor instead.
+func (*CopyDifference) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *CopyDifference) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *CopyDifference) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
 type ArchiveQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GroupId       uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -2383,7 +2472,7 @@ type ArchiveQuery struct {
 
 func (x *ArchiveQuery) Reset() {
 	*x = ArchiveQuery{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2484,7 @@ func (x *ArchiveQuery) String() string {
 func (*ArchiveQuery) ProtoMessage() {}
 
 func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2497,7 @@ func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveQuery.ProtoReflect.Descriptor instead.
 func (*ArchiveQuery) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ArchiveQuery) GetGroupId() uint64 {
@@ -2456,7 +2545,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2557,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2570,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ArchiveRequest) GetQueries() []*ArchiveQuery {
@@ -2508,7 +2597,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2609,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2622,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogRecord) GetSequence() uint64 {
@@ -2615,7 +2704,7 @@ type ArchivePage struct {
 
 func (x *ArchivePage) Reset() {
 	*x = ArchivePage{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2716,7 @@ func (x *ArchivePage) String() string {
 func (*ArchivePage) ProtoMessage() {}
 
 func (x *ArchivePage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2729,7 @@ func (x *ArchivePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePage.ProtoReflect.Descriptor instead.
 func (*ArchivePage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ArchivePage) GetIsReady() bool {
@@ -2724,7 +2813,7 @@ type CopyArchivesRequest struct {
 
 func (x *CopyArchivesRequest) Reset() {
 	*x = CopyArchivesRequest{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2736,7 +2825,7 @@ func (x *CopyArchivesRequest) String() string {
 func (*CopyArchivesRequest) ProtoMessage() {}
 
 func (x *CopyArchivesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2749,7 +2838,7 @@ func (x *CopyArchivesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyArchivesRequest.ProtoReflect.Descriptor instead.
 func (*CopyArchivesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CopyArchivesRequest) GetCopies() []*ArchiveCopy {
@@ -2769,7 +2858,7 @@ type ArchiveCopy struct {
 
 func (x *ArchiveCopy) Reset() {
 	*x = ArchiveCopy{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2870,7 @@ func (x *ArchiveCopy) String() string {
 func (*ArchiveCopy) ProtoMessage() {}
 
 func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2883,7 @@ func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCopy.ProtoReflect.Descriptor instead.
 func (*ArchiveCopy) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ArchiveCopy) GetRecord() *GroupRecord {
@@ -2823,7 +2912,7 @@ type DrillRequest struct {
 
 func (x *DrillRequest) Reset() {
 	*x = DrillRequest{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2924,7 @@ func (x *DrillRequest) String() string {
 func (*DrillRequest) ProtoMessage() {}
 
 func (x *DrillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2937,7 @@ func (x *DrillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrillRequest.ProtoReflect.Descriptor instead.
 func (*DrillRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DrillRequest) GetGroupId() uint64 {
@@ -2889,7 +2978,7 @@ type DrillResult struct {
 
 func (x *DrillResult) Reset() {
 	*x = DrillResult{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +2990,7 @@ func (x *DrillResult) String() string {
 func (*DrillResult) ProtoMessage() {}
 
 func (x *DrillResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +3003,7 @@ func (x *DrillResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrillResult.ProtoReflect.Descriptor instead.
 func (*DrillResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DrillResult) GetSequence() uint64 {
@@ -2940,7 +3029,7 @@ type DumpRequest struct {
 
 func (x *DumpRequest) Reset() {
 	*x = DumpRequest{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3041,7 @@ func (x *DumpRequest) String() string {
 func (*DumpRequest) ProtoMessage() {}
 
 func (x *DumpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3054,7 @@ func (x *DumpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpRequest.ProtoReflect.Descriptor instead.
 func (*DumpRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 type DumpResult struct {
@@ -2980,7 +3069,7 @@ type DumpResult struct {
 
 func (x *DumpResult) Reset() {
 	*x = DumpResult{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3081,7 @@ func (x *DumpResult) String() string {
 func (*DumpResult) ProtoMessage() {}
 
 func (x *DumpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3094,7 @@ func (x *DumpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpResult.ProtoReflect.Descriptor instead.
 func (*DumpResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DumpResult) GetNode() *NodeMetadata {
@@ -3039,7 +3128,7 @@ type SealDeletionsRequest struct {
 
 func (x *SealDeletionsRequest) Reset() {
 	*x = SealDeletionsRequest{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3140,7 @@ func (x *SealDeletionsRequest) String() string {
 func (*SealDeletionsRequest) ProtoMessage() {}
 
 func (x *SealDeletionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3153,7 @@ func (x *SealDeletionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealDeletionsRequest.ProtoReflect.Descriptor instead.
 func (*SealDeletionsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SealDeletionsRequest) GetRecords() []*GroupRecord {
@@ -3089,7 +3178,7 @@ type ReadLease struct {
 
 func (x *ReadLease) Reset() {
 	*x = ReadLease{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3190,7 @@ func (x *ReadLease) String() string {
 func (*ReadLease) ProtoMessage() {}
 
 func (x *ReadLease) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3203,7 @@ func (x *ReadLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLease.ProtoReflect.Descriptor instead.
 func (*ReadLease) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReadLease) GetProcessId() uint64 {
@@ -3359,13 +3448,14 @@ const file_control_proto_rawDesc = "" +
 	"\x04fork\x18\x03 \x01(\x04R\x04fork\x124\n" +
 	"\asources\x18\x04 \x03(\v2\x1a.epochvol.wire.FetchSourceR\asources\"A\n" +
 	"\fFetchRequest\x121\n" +
-	"\x06groups\x18\x01 \x03(\v2\x19.epochvol.wire.GroupFetchR\x06groups\"\x96\x01\n" +
+	"\x06groups\x18\x01 \x03(\v2\x19.epochvol.wire.GroupFetchR\x06groups\"\xc2\x01\n" +
 	"\rVerifyRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\x06R\bgroupIds\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12\x1d\n" +
 	"\n" +
 	"reads_data\x18\x03 \x01(\bR\treadsData\x12,\n" +
-	"\x12resets_on_mismatch\x18\x04 \x01(\bR\x10resetsOnMismatch\"\xc9\x01\n" +
+	"\x12resets_on_mismatch\x18\x04 \x01(\bR\x10resetsOnMismatch\x12*\n" +
+	"\x11covers_all_copies\x18\x05 \x01(\bR\x0fcoversAllCopies\"\xd2\x02\n" +
 	"\vGroupResult\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
@@ -3374,7 +3464,14 @@ const file_control_proto_rawDesc = "" +
 	"\vblock_count\x18\x05 \x01(\x04R\n" +
 	"blockCount\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x06 \x01(\bR\tisPending\"\xb9\x01\n" +
+	"is_pending\x18\x06 \x01(\bR\tisPending\x12\x1f\n" +
+	"\vmirror_node\x18\a \x01(\tR\n" +
+	"mirrorNode\x12%\n" +
+	"\x0esnapshot_count\x18\b \x01(\rR\rsnapshotCount\x12?\n" +
+	"\vdifferences\x18\t \x03(\v2\x1d.epochvol.wire.CopyDifferenceR\vdifferences\"@\n" +
+	"\x0eCopyDifference\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\"\xb9\x01\n" +
 	"\fArchiveQuery\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1b\n" +
 	"\tnew_epoch\x18\x02 \x01(\x04R\bnewEpoch\x12%\n" +
@@ -3458,7 +3555,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_control_proto_goTypes = []any{
 	(Protection)(0),              // 0: epochvol.wire.Protection
 	(*RelayRequest)(nil),         // 1: epochvol.wire.RelayRequest
@@ -3482,29 +3579,30 @@ var file_control_proto_goTypes = []any{
 	(*FetchRequest)(nil),         // 19: epochvol.wire.FetchRequest
 	(*VerifyRequest)(nil),        // 20: epochvol.wire.VerifyRequest
 	(*GroupResult)(nil),          // 21: epochvol.wire.GroupResult
-	(*ArchiveQuery)(nil),         // 22: epochvol.wire.ArchiveQuery
-	(*ArchiveRequest)(nil),       // 23: epochvol.wire.ArchiveRequest
-	(*LogRecord)(nil),            // 24: epochvol.wire.LogRecord
-	(*ArchivePage)(nil),          // 25: epochvol.wire.ArchivePage
-	(*CopyArchivesRequest)(nil),  // 26: epochvol.wire.CopyArchivesRequest
-	(*ArchiveCopy)(nil),          // 27: epochvol.wire.ArchiveCopy
-	(*DrillRequest)(nil),         // 28: epochvol.wire.DrillRequest
-	(*DrillResult)(nil),          // 29: epochvol.wire.DrillResult
-	(*DumpRequest)(nil),          // 30: epochvol.wire.DumpRequest
-	(*DumpResult)(nil),           // 31: epochvol.wire.DumpResult
-	(*SealDeletionsRequest)(nil), // 32: epochvol.wire.SealDeletionsRequest
-	(*ReadLease)(nil),            // 33: epochvol.wire.ReadLease
-	nil,                          // 34: epochvol.wire.HealthSample.RoundTripNanosecondsEntry
-	(*GroupRecord)(nil),          // 35: epochvol.wire.GroupRecord
-	(*NodeRecord)(nil),           // 36: epochvol.wire.NodeRecord
-	(*OwnerPosition)(nil),        // 37: epochvol.wire.OwnerPosition
-	(*SnapshotPin)(nil),          // 38: epochvol.wire.SnapshotPin
-	(*OptionalCopy)(nil),         // 39: epochvol.wire.OptionalCopy
-	(*SequenceRange)(nil),        // 40: epochvol.wire.SequenceRange
-	(*VolumeLoss)(nil),           // 41: epochvol.wire.VolumeLoss
-	(*OwnerCut)(nil),             // 42: epochvol.wire.OwnerCut
-	(*NodeMetadata)(nil),         // 43: epochvol.wire.NodeMetadata
-	(*ReplicaMetadata)(nil),      // 44: epochvol.wire.ReplicaMetadata
+	(*CopyDifference)(nil),       // 22: epochvol.wire.CopyDifference
+	(*ArchiveQuery)(nil),         // 23: epochvol.wire.ArchiveQuery
+	(*ArchiveRequest)(nil),       // 24: epochvol.wire.ArchiveRequest
+	(*LogRecord)(nil),            // 25: epochvol.wire.LogRecord
+	(*ArchivePage)(nil),          // 26: epochvol.wire.ArchivePage
+	(*CopyArchivesRequest)(nil),  // 27: epochvol.wire.CopyArchivesRequest
+	(*ArchiveCopy)(nil),          // 28: epochvol.wire.ArchiveCopy
+	(*DrillRequest)(nil),         // 29: epochvol.wire.DrillRequest
+	(*DrillResult)(nil),          // 30: epochvol.wire.DrillResult
+	(*DumpRequest)(nil),          // 31: epochvol.wire.DumpRequest
+	(*DumpResult)(nil),           // 32: epochvol.wire.DumpResult
+	(*SealDeletionsRequest)(nil), // 33: epochvol.wire.SealDeletionsRequest
+	(*ReadLease)(nil),            // 34: epochvol.wire.ReadLease
+	nil,                          // 35: epochvol.wire.HealthSample.RoundTripNanosecondsEntry
+	(*GroupRecord)(nil),          // 36: epochvol.wire.GroupRecord
+	(*NodeRecord)(nil),           // 37: epochvol.wire.NodeRecord
+	(*OwnerPosition)(nil),        // 38: epochvol.wire.OwnerPosition
+	(*SnapshotPin)(nil),          // 39: epochvol.wire.SnapshotPin
+	(*OptionalCopy)(nil),         // 40: epochvol.wire.OptionalCopy
+	(*SequenceRange)(nil),        // 41: epochvol.wire.SequenceRange
+	(*VolumeLoss)(nil),           // 42: epochvol.wire.VolumeLoss
+	(*OwnerCut)(nil),             // 43: epochvol.wire.OwnerCut
+	(*NodeMetadata)(nil),         // 44: epochvol.wire.NodeMetadata
+	(*ReplicaMetadata)(nil),      // 45: epochvol.wire.ReplicaMetadata
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.RelayRequest.request:type_name -> epochvol.wire.NodeRequest
@@ -3512,62 +3610,63 @@ var file_control_proto_depIdxs = []int32{
 	14, // 2: epochvol.wire.NodeRequest.seal:type_name -> epochvol.wire.SealRequest
 	19, // 3: epochvol.wire.NodeRequest.fetch:type_name -> epochvol.wire.FetchRequest
 	20, // 4: epochvol.wire.NodeRequest.verify:type_name -> epochvol.wire.VerifyRequest
-	23, // 5: epochvol.wire.NodeRequest.archive:type_name -> epochvol.wire.ArchiveRequest
-	28, // 6: epochvol.wire.NodeRequest.drill:type_name -> epochvol.wire.DrillRequest
-	30, // 7: epochvol.wire.NodeRequest.dump:type_name -> epochvol.wire.DumpRequest
-	26, // 8: epochvol.wire.NodeRequest.copy_archives:type_name -> epochvol.wire.CopyArchivesRequest
-	32, // 9: epochvol.wire.NodeRequest.seal_deletions:type_name -> epochvol.wire.SealDeletionsRequest
+	24, // 5: epochvol.wire.NodeRequest.archive:type_name -> epochvol.wire.ArchiveRequest
+	29, // 6: epochvol.wire.NodeRequest.drill:type_name -> epochvol.wire.DrillRequest
+	31, // 7: epochvol.wire.NodeRequest.dump:type_name -> epochvol.wire.DumpRequest
+	27, // 8: epochvol.wire.NodeRequest.copy_archives:type_name -> epochvol.wire.CopyArchivesRequest
+	33, // 9: epochvol.wire.NodeRequest.seal_deletions:type_name -> epochvol.wire.SealDeletionsRequest
 	7,  // 10: epochvol.wire.NodeResponse.status:type_name -> epochvol.wire.NodeStatus
 	15, // 11: epochvol.wire.NodeResponse.seals:type_name -> epochvol.wire.SealResult
 	21, // 12: epochvol.wire.NodeResponse.results:type_name -> epochvol.wire.GroupResult
-	25, // 13: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
-	29, // 14: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
-	31, // 15: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
+	26, // 13: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
+	30, // 14: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
+	32, // 15: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
 	5,  // 16: epochvol.wire.SynchronizeRequest.registration:type_name -> epochvol.wire.Registration
 	6,  // 17: epochvol.wire.SynchronizeRequest.assignment:type_name -> epochvol.wire.Assignment
-	33, // 18: epochvol.wire.SynchronizeRequest.read_lease:type_name -> epochvol.wire.ReadLease
-	35, // 19: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
-	36, // 20: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
+	34, // 18: epochvol.wire.SynchronizeRequest.read_lease:type_name -> epochvol.wire.ReadLease
+	36, // 19: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
+	37, // 20: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
 	9,  // 21: epochvol.wire.NodeStatus.found:type_name -> epochvol.wire.FoundStore
 	10, // 22: epochvol.wire.NodeStatus.contacts:type_name -> epochvol.wire.PeerContact
 	11, // 23: epochvol.wire.NodeStatus.groups:type_name -> epochvol.wire.GroupStatus
-	33, // 24: epochvol.wire.NodeStatus.read_lease_request:type_name -> epochvol.wire.ReadLease
-	37, // 25: epochvol.wire.NodeStatus.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	34, // 24: epochvol.wire.NodeStatus.read_lease_request:type_name -> epochvol.wire.ReadLease
+	38, // 25: epochvol.wire.NodeStatus.owner_positions:type_name -> epochvol.wire.OwnerPosition
 	8,  // 26: epochvol.wire.NodeStatus.health_sample:type_name -> epochvol.wire.HealthSample
-	34, // 27: epochvol.wire.HealthSample.round_trip_nanoseconds:type_name -> epochvol.wire.HealthSample.RoundTripNanosecondsEntry
+	35, // 27: epochvol.wire.HealthSample.round_trip_nanoseconds:type_name -> epochvol.wire.HealthSample.RoundTripNanosecondsEntry
 	0,  // 28: epochvol.wire.GroupStatus.protection:type_name -> epochvol.wire.Protection
-	38, // 29: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
+	39, // 29: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
 	13, // 30: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
 	12, // 31: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
-	39, // 32: epochvol.wire.GroupStatus.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	40, // 32: epochvol.wire.GroupStatus.optional_copy:type_name -> epochvol.wire.OptionalCopy
 	13, // 33: epochvol.wire.GroupStatus.mirror_backfill:type_name -> epochvol.wire.BackfillProgress
-	39, // 34: epochvol.wire.BackfillProgress.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	35, // 35: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
-	40, // 36: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
+	40, // 34: epochvol.wire.BackfillProgress.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	36, // 35: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
+	41, // 36: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
 	16, // 37: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
-	40, // 38: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
+	41, // 38: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
 	17, // 39: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
 	18, // 40: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
-	22, // 41: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
-	40, // 42: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
-	24, // 43: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
-	41, // 44: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
-	42, // 45: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
-	27, // 46: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
-	35, // 47: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
-	43, // 48: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
-	44, // 49: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
-	36, // 50: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
-	35, // 51: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
-	2,  // 52: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
-	1,  // 53: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
-	3,  // 54: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
-	3,  // 55: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
-	54, // [54:56] is the sub-list for method output_type
-	52, // [52:54] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	22, // 41: epochvol.wire.GroupResult.differences:type_name -> epochvol.wire.CopyDifference
+	23, // 42: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
+	41, // 43: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
+	25, // 44: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
+	42, // 45: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
+	43, // 46: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
+	28, // 47: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
+	36, // 48: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
+	44, // 49: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
+	45, // 50: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
+	37, // 51: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
+	36, // 52: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
+	2,  // 53: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
+	1,  // 54: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
+	3,  // 55: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
+	3,  // 56: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
+	55, // [55:57] is the sub-list for method output_type
+	53, // [53:55] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3594,7 +3693,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

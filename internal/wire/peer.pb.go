@@ -1248,8 +1248,10 @@ type SourceRequest struct {
 	OmitsData bool `protobuf:"varint,11,opt,name=omits_data,json=omitsData,proto3" json:"omits_data,omitempty"`
 	// Without this, a scan of an unpinned range fails.
 	AcceptsUnpinnedRange bool `protobuf:"varint,12,opt,name=accepts_unpinned_range,json=acceptsUnpinnedRange,proto3" json:"accepts_unpinned_range,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For a digest: the pin of the verification, if it is above `through`, which is then a snapshot's.
+	PinSequence   uint64 `protobuf:"varint,13,opt,name=pin_sequence,json=pinSequence,proto3" json:"pin_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SourceRequest) Reset() {
@@ -1364,6 +1366,13 @@ func (x *SourceRequest) GetAcceptsUnpinnedRange() bool {
 		return x.AcceptsUnpinnedRange
 	}
 	return false
+}
+
+func (x *SourceRequest) GetPinSequence() uint64 {
+	if x != nil {
+		return x.PinSequence
+	}
+	return 0
 }
 
 type BlockVersion struct {
@@ -1982,7 +1991,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rconfirmations\x18\x01 \x03(\x04R\rconfirmations\x12=\n" +
 	"\tbackfills\x18\x04 \x03(\v2\x1f.epochvol.wire.BackfillProgressR\tbackfills\x12%\n" +
 	"\x0ereceived_bytes\x18\x02 \x01(\x04R\rreceivedBytes\x122\n" +
-	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"\xae\x03\n" +
+	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"\xd1\x03\n" +
 	"\rSourceRequest\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12<\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1e.epochvol.wire.SourceOperationR\toperation\x12\x19\n" +
@@ -1998,7 +2007,8 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\bR\treadsData\x12\x1d\n" +
 	"\n" +
 	"omits_data\x18\v \x01(\bR\tomitsData\x124\n" +
-	"\x16accepts_unpinned_range\x18\f \x01(\bR\x14acceptsUnpinnedRange\"\x9c\x01\n" +
+	"\x16accepts_unpinned_range\x18\f \x01(\bR\x14acceptsUnpinnedRange\x12!\n" +
+	"\fpin_sequence\x18\r \x01(\x04R\vpinSequence\"\x9c\x01\n" +
 	"\fBlockVersion\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\x04R\x05block\x12\x1f\n" +

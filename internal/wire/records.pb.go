@@ -1825,7 +1825,8 @@ type GroupRecord struct {
 	// The region that the group left for the failure of a node and returns to by itself, or empty.
 	ReturnRegion string `protobuf:"bytes,27,opt,name=return_region,json=returnRegion,proto3" json:"return_region,omitempty"`
 	// A lower bound of the time for which an uncounted mirror has held a copy.
-	MirrorAbsenceNanoseconds int64 `protobuf:"varint,28,opt,name=mirror_absence_nanoseconds,json=mirrorAbsenceNanoseconds,proto3" json:"mirror_absence_nanoseconds,omitempty"`
+	MirrorAbsenceNanoseconds int64            `protobuf:"varint,28,opt,name=mirror_absence_nanoseconds,json=mirrorAbsenceNanoseconds,proto3" json:"mirror_absence_nanoseconds,omitempty"`
+	VerifiedStandby          *VerifiedStandby `protobuf:"bytes,29,opt,name=verified_standby,json=verifiedStandby,proto3" json:"verified_standby,omitempty"`
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -2056,6 +2057,75 @@ func (x *GroupRecord) GetMirrorAbsenceNanoseconds() int64 {
 	return 0
 }
 
+func (x *GroupRecord) GetVerifiedStandby() *VerifiedStandby {
+	if x != nil {
+		return x.VerifiedStandby
+	}
+	return nil
+}
+
+// The standby whose digest last matched the owner's. It counts only while its region's record
+// keeps this revision of this quorum, so a change of the region's state invalidates it.
+type VerifiedStandby struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FollowerNumber uint64                 `protobuf:"varint,1,opt,name=follower_number,json=followerNumber,proto3" json:"follower_number,omitempty"`
+	QuorumId       uint64                 `protobuf:"fixed64,2,opt,name=quorum_id,json=quorumId,proto3" json:"quorum_id,omitempty"`
+	RegionRevision int64                  `protobuf:"varint,3,opt,name=region_revision,json=regionRevision,proto3" json:"region_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *VerifiedStandby) Reset() {
+	*x = VerifiedStandby{}
+	mi := &file_records_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifiedStandby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifiedStandby) ProtoMessage() {}
+
+func (x *VerifiedStandby) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifiedStandby.ProtoReflect.Descriptor instead.
+func (*VerifiedStandby) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *VerifiedStandby) GetFollowerNumber() uint64 {
+	if x != nil {
+		return x.FollowerNumber
+	}
+	return 0
+}
+
+func (x *VerifiedStandby) GetQuorumId() uint64 {
+	if x != nil {
+		return x.QuorumId
+	}
+	return 0
+}
+
+func (x *VerifiedStandby) GetRegionRevision() int64 {
+	if x != nil {
+		return x.RegionRevision
+	}
+	return 0
+}
+
 type SequenceRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -2066,7 +2136,7 @@ type SequenceRange struct {
 
 func (x *SequenceRange) Reset() {
 	*x = SequenceRange{}
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2148,7 @@ func (x *SequenceRange) String() string {
 func (*SequenceRange) ProtoMessage() {}
 
 func (x *SequenceRange) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2161,7 @@ func (x *SequenceRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceRange.ProtoReflect.Descriptor instead.
 func (*SequenceRange) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{20}
+	return file_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SequenceRange) GetStart() uint64 {
@@ -2118,7 +2188,7 @@ type SnapshotPin struct {
 
 func (x *SnapshotPin) Reset() {
 	*x = SnapshotPin{}
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2200,7 @@ func (x *SnapshotPin) String() string {
 func (*SnapshotPin) ProtoMessage() {}
 
 func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2213,7 @@ func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPin.ProtoReflect.Descriptor instead.
 func (*SnapshotPin) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{21}
+	return file_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotPin) GetSnapshotId() uint64 {
@@ -2175,7 +2245,7 @@ type PendingSeal struct {
 
 func (x *PendingSeal) Reset() {
 	*x = PendingSeal{}
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2257,7 @@ func (x *PendingSeal) String() string {
 func (*PendingSeal) ProtoMessage() {}
 
 func (x *PendingSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2270,7 @@ func (x *PendingSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSeal.ProtoReflect.Descriptor instead.
 func (*PendingSeal) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{22}
+	return file_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PendingSeal) GetOwnerNode() string {
@@ -2249,7 +2319,7 @@ type Hole struct {
 
 func (x *Hole) Reset() {
 	*x = Hole{}
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2331,7 @@ func (x *Hole) String() string {
 func (*Hole) ProtoMessage() {}
 
 func (x *Hole) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2344,7 @@ func (x *Hole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hole.ProtoReflect.Descriptor instead.
 func (*Hole) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{23}
+	return file_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Hole) GetStart() uint64 {
@@ -2338,7 +2408,7 @@ type OptionalCopy struct {
 
 func (x *OptionalCopy) Reset() {
 	*x = OptionalCopy{}
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2420,7 @@ func (x *OptionalCopy) String() string {
 func (*OptionalCopy) ProtoMessage() {}
 
 func (x *OptionalCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2433,7 @@ func (x *OptionalCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OptionalCopy.ProtoReflect.Descriptor instead.
 func (*OptionalCopy) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{24}
+	return file_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OptionalCopy) GetEnd() uint64 {
@@ -2406,7 +2476,7 @@ type ReplicaMetadata struct {
 
 func (x *ReplicaMetadata) Reset() {
 	*x = ReplicaMetadata{}
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2488,7 @@ func (x *ReplicaMetadata) String() string {
 func (*ReplicaMetadata) ProtoMessage() {}
 
 func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2501,7 @@ func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMetadata.ProtoReflect.Descriptor instead.
 func (*ReplicaMetadata) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{25}
+	return file_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplicaMetadata) GetRecord() *GroupRecord {
@@ -2523,7 +2593,7 @@ type ReplyMark struct {
 
 func (x *ReplyMark) Reset() {
 	*x = ReplyMark{}
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2605,7 @@ func (x *ReplyMark) String() string {
 func (*ReplyMark) ProtoMessage() {}
 
 func (x *ReplyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2618,7 @@ func (x *ReplyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyMark.ProtoReflect.Descriptor instead.
 func (*ReplyMark) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{26}
+	return file_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplyMark) GetEpoch() uint64 {
@@ -2599,7 +2669,7 @@ type NodeMetadata struct {
 
 func (x *NodeMetadata) Reset() {
 	*x = NodeMetadata{}
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2681,7 @@ func (x *NodeMetadata) String() string {
 func (*NodeMetadata) ProtoMessage() {}
 
 func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2694,7 @@ func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMetadata.ProtoReflect.Descriptor instead.
 func (*NodeMetadata) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{27}
+	return file_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeMetadata) GetFormatVersion() uint32 {
@@ -2730,7 +2800,7 @@ type ExportCatalog struct {
 
 func (x *ExportCatalog) Reset() {
 	*x = ExportCatalog{}
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2812,7 @@ func (x *ExportCatalog) String() string {
 func (*ExportCatalog) ProtoMessage() {}
 
 func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2825,7 @@ func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCatalog.ProtoReflect.Descriptor instead.
 func (*ExportCatalog) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{28}
+	return file_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExportCatalog) GetVersion() uint64 {
@@ -2791,7 +2861,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2873,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2886,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{29}
+	return file_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RequestRecord) GetErrorCode() uint32 {
@@ -2995,7 +3065,7 @@ const file_records_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"\xf8\b\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\xc3\t\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -3026,7 +3096,12 @@ const file_records_proto_rawDesc = "" +
 	"\x0fpreferred_owner\x18\x19 \x01(\tR\x0epreferredOwner\x121\n" +
 	"\x15is_preferred_for_load\x18\x1a \x01(\bR\x12isPreferredForLoad\x12#\n" +
 	"\rreturn_region\x18\x1b \x01(\tR\freturnRegion\x12<\n" +
-	"\x1amirror_absence_nanoseconds\x18\x1c \x01(\x03R\x18mirrorAbsenceNanoseconds\"7\n" +
+	"\x1amirror_absence_nanoseconds\x18\x1c \x01(\x03R\x18mirrorAbsenceNanoseconds\x12I\n" +
+	"\x10verified_standby\x18\x1d \x01(\v2\x1e.epochvol.wire.VerifiedStandbyR\x0fverifiedStandby\"\x80\x01\n" +
+	"\x0fVerifiedStandby\x12'\n" +
+	"\x0ffollower_number\x18\x01 \x01(\x04R\x0efollowerNumber\x12\x1b\n" +
+	"\tquorum_id\x18\x02 \x01(\x06R\bquorumId\x12'\n" +
+	"\x0fregion_revision\x18\x03 \x01(\x03R\x0eregionRevision\"7\n" +
 	"\rSequenceRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"J\n" +
@@ -3134,7 +3209,7 @@ func file_records_proto_rawDescGZIP() []byte {
 }
 
 var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_records_proto_goTypes = []any{
 	(RegionState)(0),         // 0: epochvol.wire.RegionState
 	(Role)(0),                // 1: epochvol.wire.Role
@@ -3159,20 +3234,21 @@ var file_records_proto_goTypes = []any{
 	(*ClientWriteList)(nil),  // 20: epochvol.wire.ClientWriteList
 	(*OwnerPosition)(nil),    // 21: epochvol.wire.OwnerPosition
 	(*GroupRecord)(nil),      // 22: epochvol.wire.GroupRecord
-	(*SequenceRange)(nil),    // 23: epochvol.wire.SequenceRange
-	(*SnapshotPin)(nil),      // 24: epochvol.wire.SnapshotPin
-	(*PendingSeal)(nil),      // 25: epochvol.wire.PendingSeal
-	(*Hole)(nil),             // 26: epochvol.wire.Hole
-	(*OptionalCopy)(nil),     // 27: epochvol.wire.OptionalCopy
-	(*ReplicaMetadata)(nil),  // 28: epochvol.wire.ReplicaMetadata
-	(*ReplyMark)(nil),        // 29: epochvol.wire.ReplyMark
-	(*NodeMetadata)(nil),     // 30: epochvol.wire.NodeMetadata
-	(*ExportCatalog)(nil),    // 31: epochvol.wire.ExportCatalog
-	(*RequestRecord)(nil),    // 32: epochvol.wire.RequestRecord
-	nil,                      // 33: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
-	nil,                      // 34: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	nil,                      // 35: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	nil,                      // 36: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	(*VerifiedStandby)(nil),  // 23: epochvol.wire.VerifiedStandby
+	(*SequenceRange)(nil),    // 24: epochvol.wire.SequenceRange
+	(*SnapshotPin)(nil),      // 25: epochvol.wire.SnapshotPin
+	(*PendingSeal)(nil),      // 26: epochvol.wire.PendingSeal
+	(*Hole)(nil),             // 27: epochvol.wire.Hole
+	(*OptionalCopy)(nil),     // 28: epochvol.wire.OptionalCopy
+	(*ReplicaMetadata)(nil),  // 29: epochvol.wire.ReplicaMetadata
+	(*ReplyMark)(nil),        // 30: epochvol.wire.ReplyMark
+	(*NodeMetadata)(nil),     // 31: epochvol.wire.NodeMetadata
+	(*ExportCatalog)(nil),    // 32: epochvol.wire.ExportCatalog
+	(*RequestRecord)(nil),    // 33: epochvol.wire.RequestRecord
+	nil,                      // 34: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	nil,                      // 35: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	nil,                      // 36: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	nil,                      // 37: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: epochvol.wire.ClusterRecord.terms:type_name -> epochvol.wire.CoordinatorTerm
@@ -3181,7 +3257,7 @@ var file_records_proto_depIdxs = []int32{
 	9,  // 3: epochvol.wire.Follower.member:type_name -> epochvol.wire.Member
 	1,  // 4: epochvol.wire.Follower.role:type_name -> epochvol.wire.Role
 	2,  // 5: epochvol.wire.Follower.state:type_name -> epochvol.wire.FollowerState
-	33, // 6: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	34, // 6: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
 	9,  // 7: epochvol.wire.FailoverReport.old_owner:type_name -> epochvol.wire.Member
 	9,  // 8: epochvol.wire.FailoverReport.new_owner:type_name -> epochvol.wire.Member
 	15, // 9: epochvol.wire.FailoverReport.volume_losses:type_name -> epochvol.wire.VolumeLoss
@@ -3196,23 +3272,24 @@ var file_records_proto_depIdxs = []int32{
 	13, // 18: epochvol.wire.GroupRecord.snapshots:type_name -> epochvol.wire.SnapshotRecord
 	14, // 19: epochvol.wire.GroupRecord.reports:type_name -> epochvol.wire.FailoverReport
 	17, // 20: epochvol.wire.GroupRecord.detection:type_name -> epochvol.wire.FailureDetection
-	31, // 21: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
-	22, // 22: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
-	25, // 23: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
-	24, // 24: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
-	26, // 25: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
-	34, // 26: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	35, // 27: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	36, // 28: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
-	29, // 29: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
-	27, // 30: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	21, // 31: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	16, // 32: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	23, // 21: epochvol.wire.GroupRecord.verified_standby:type_name -> epochvol.wire.VerifiedStandby
+	32, // 22: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	22, // 23: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
+	26, // 24: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
+	25, // 25: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
+	27, // 26: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
+	35, // 27: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	36, // 28: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	37, // 29: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	30, // 30: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
+	28, // 31: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	21, // 32: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	16, // 33: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -3228,7 +3305,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

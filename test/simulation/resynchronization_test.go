@@ -24,9 +24,9 @@ func (c *scenario) interruptStandbyRegion() {
 	c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_RESYNCING)
 }
 
-func (c *scenario) requireResyncingAfter(delay time.Duration, region int) {
-	if c.task.SleepFor(delay); c.quorum.regions[region].state != wire.RegionState_REGION_STATE_RESYNCING {
-		c.reportFailure("region %s is %s, although its standby is incomplete", regionNames[region], c.quorum.regions[region].state)
+func (c *scenario) requireResyncingAfter(delay time.Duration) {
+	if c.task.SleepFor(delay); c.quorum.regions[north].state != wire.RegionState_REGION_STATE_RESYNCING {
+		c.reportFailure("region %s is %s, although its standby is incomplete", regionNames[north], c.quorum.regions[north].state)
 	}
 }
 
@@ -35,7 +35,7 @@ func TestRegionWaitsForRecoveryToCompleteItsStandby(t *testing.T) {
 		c.interruptStandbyRegion()
 		c.faults.maxDiskLossCount = 1
 		c.loseDisk(c.owner, vfs.NewMemory(), 0)
-		c.requireResyncingAfter(10*time.Second, north)
+		c.requireResyncingAfter(10*time.Second)
 		c.blockSessions(nil)
 		c.waitUntilEpoch(2)
 		c.requireLostWriteCount(1, 0)
@@ -51,7 +51,7 @@ func TestRegionWaitsForGroupThatNeedsPromotion(t *testing.T) {
 		c.beginOutage(c.owner, untilEnd)
 		c.restartNode(mirror)
 		c.blockSessions(nil)
-		c.requireResyncingAfter(c.timeouts.NodeTimeout+10*time.Second, north)
+		c.requireResyncingAfter(c.timeouts.NodeTimeout+10*time.Second)
 		c.waitUntilPromoted()
 		c.requireLostWriteCount(1, 0)
 	})

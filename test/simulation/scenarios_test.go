@@ -123,6 +123,8 @@ func TestOwnerShipsToWitnessBetweenRebuildAndNextEpoch(t *testing.T) {
 func TestMirrorThatLostItsTailDoesNotHideLoss(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneLog && from.remote.node.region != east })
+		// Otherwise the mirror can store the write before the owner acknowledges it.
+		c.incrementFor(&c.findFollower(wire.Role_ROLE_MIRROR).instance.diskStallCount, untilEnd)
 		c.writeBlocks(2)
 		c.faults.maxDiskLossCount = 1
 		c.loseDisk(c.owner, vfs.NewMemory(), time.Second)

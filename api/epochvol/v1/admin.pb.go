@@ -926,6 +926,11 @@ type VerifyVolumeResponse struct {
 	OwnerDigest   uint64                 `protobuf:"varint,5,opt,name=owner_digest,json=ownerDigest,proto3" json:"owner_digest,omitempty"`
 	StandbyDigest uint64                 `protobuf:"varint,6,opt,name=standby_digest,json=standbyDigest,proto3" json:"standby_digest,omitempty"`
 	BlockCount    uint64                 `protobuf:"varint,7,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	// Empty unless a mirror's copy was compared.
+	MirrorNode string `protobuf:"bytes,8,opt,name=mirror_node,json=mirrorNode,proto3" json:"mirror_node,omitempty"`
+	// The number of snapshots that were compared.
+	SnapshotCount uint32            `protobuf:"varint,9,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
+	Differences   []*CopyDifference `protobuf:"bytes,10,rep,name=differences,proto3" json:"differences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1014,81 @@ func (x *VerifyVolumeResponse) GetBlockCount() uint64 {
 	return 0
 }
 
+func (x *VerifyVolumeResponse) GetMirrorNode() string {
+	if x != nil {
+		return x.MirrorNode
+	}
+	return ""
+}
+
+func (x *VerifyVolumeResponse) GetSnapshotCount() uint32 {
+	if x != nil {
+		return x.SnapshotCount
+	}
+	return 0
+}
+
+func (x *VerifyVolumeResponse) GetDifferences() []*CopyDifference {
+	if x != nil {
+		return x.Differences
+	}
+	return nil
+}
+
+// A copy whose digest differs from the owner's.
+type CopyDifference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Empty for the present state.
+	Snapshot      string `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyDifference) Reset() {
+	*x = CopyDifference{}
+	mi := &file_epochvol_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyDifference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyDifference) ProtoMessage() {}
+
+func (x *CopyDifference) ProtoReflect() protoreflect.Message {
+	mi := &file_epochvol_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyDifference.ProtoReflect.Descriptor instead.
+func (*CopyDifference) Descriptor() ([]byte, []int) {
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CopyDifference) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *CopyDifference) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
 // Exactly one of names, failback_region and evacuate_region is set.
 type MoveVolumesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1027,7 +1107,7 @@ type MoveVolumesRequest struct {
 
 func (x *MoveVolumesRequest) Reset() {
 	*x = MoveVolumesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[13]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1119,7 @@ func (x *MoveVolumesRequest) String() string {
 func (*MoveVolumesRequest) ProtoMessage() {}
 
 func (x *MoveVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[13]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1132,7 @@ func (x *MoveVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveVolumesRequest.ProtoReflect.Descriptor instead.
 func (*MoveVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MoveVolumesRequest) GetRequestId() uint64 {
@@ -1099,7 +1179,7 @@ type MoveVolumesResponse struct {
 
 func (x *MoveVolumesResponse) Reset() {
 	*x = MoveVolumesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[14]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1191,7 @@ func (x *MoveVolumesResponse) String() string {
 func (*MoveVolumesResponse) ProtoMessage() {}
 
 func (x *MoveVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[14]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1204,7 @@ func (x *MoveVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveVolumesResponse.ProtoReflect.Descriptor instead.
 func (*MoveVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveVolumesResponse) GetNames() []string {
@@ -1151,7 +1231,7 @@ type PromoteVolumeRequest struct {
 
 func (x *PromoteVolumeRequest) Reset() {
 	*x = PromoteVolumeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[15]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1243,7 @@ func (x *PromoteVolumeRequest) String() string {
 func (*PromoteVolumeRequest) ProtoMessage() {}
 
 func (x *PromoteVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[15]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1256,7 @@ func (x *PromoteVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteVolumeRequest.ProtoReflect.Descriptor instead.
 func (*PromoteVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PromoteVolumeRequest) GetName() string {
@@ -1223,7 +1303,7 @@ type PromoteVolumeResponse struct {
 
 func (x *PromoteVolumeResponse) Reset() {
 	*x = PromoteVolumeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[16]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1315,7 @@ func (x *PromoteVolumeResponse) String() string {
 func (*PromoteVolumeResponse) ProtoMessage() {}
 
 func (x *PromoteVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[16]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1328,7 @@ func (x *PromoteVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteVolumeResponse.ProtoReflect.Descriptor instead.
 func (*PromoteVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PromoteVolumeResponse) GetFailover() *Failover {
@@ -1309,7 +1389,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[17]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1401,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[17]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1414,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Failover) GetVolume() string {
@@ -1536,7 +1616,7 @@ type ListFailoversRequest struct {
 
 func (x *ListFailoversRequest) Reset() {
 	*x = ListFailoversRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[18]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1628,7 @@ func (x *ListFailoversRequest) String() string {
 func (*ListFailoversRequest) ProtoMessage() {}
 
 func (x *ListFailoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[18]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1641,7 @@ func (x *ListFailoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFailoversRequest.ProtoReflect.Descriptor instead.
 func (*ListFailoversRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListFailoversRequest) GetName() string {
@@ -1580,7 +1660,7 @@ type ListFailoversResponse struct {
 
 func (x *ListFailoversResponse) Reset() {
 	*x = ListFailoversResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[19]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1672,7 @@ func (x *ListFailoversResponse) String() string {
 func (*ListFailoversResponse) ProtoMessage() {}
 
 func (x *ListFailoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[19]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1685,7 @@ func (x *ListFailoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFailoversResponse.ProtoReflect.Descriptor instead.
 func (*ListFailoversResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListFailoversResponse) GetFailovers() []*Failover {
@@ -1641,7 +1721,7 @@ type LostWrite struct {
 
 func (x *LostWrite) Reset() {
 	*x = LostWrite{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[20]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1733,7 @@ func (x *LostWrite) String() string {
 func (*LostWrite) ProtoMessage() {}
 
 func (x *LostWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[20]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1746,7 @@ func (x *LostWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostWrite.ProtoReflect.Descriptor instead.
 func (*LostWrite) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LostWrite) GetSequence() uint64 {
@@ -1760,7 +1840,7 @@ type ListLostWritesRequest struct {
 
 func (x *ListLostWritesRequest) Reset() {
 	*x = ListLostWritesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[21]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1852,7 @@ func (x *ListLostWritesRequest) String() string {
 func (*ListLostWritesRequest) ProtoMessage() {}
 
 func (x *ListLostWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[21]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1865,7 @@ func (x *ListLostWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostWritesRequest.ProtoReflect.Descriptor instead.
 func (*ListLostWritesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListLostWritesRequest) GetName() string {
@@ -1827,7 +1907,7 @@ type ListLostWritesResponse struct {
 
 func (x *ListLostWritesResponse) Reset() {
 	*x = ListLostWritesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[22]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1919,7 @@ func (x *ListLostWritesResponse) String() string {
 func (*ListLostWritesResponse) ProtoMessage() {}
 
 func (x *ListLostWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[22]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1932,7 @@ func (x *ListLostWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostWritesResponse.ProtoReflect.Descriptor instead.
 func (*ListLostWritesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListLostWritesResponse) GetLostWrites() []*LostWrite {
@@ -1888,7 +1968,7 @@ type AddLostWritesRequest struct {
 
 func (x *AddLostWritesRequest) Reset() {
 	*x = AddLostWritesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1980,7 @@ func (x *AddLostWritesRequest) String() string {
 func (*AddLostWritesRequest) ProtoMessage() {}
 
 func (x *AddLostWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[23]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1993,7 @@ func (x *AddLostWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLostWritesRequest.ProtoReflect.Descriptor instead.
 func (*AddLostWritesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddLostWritesRequest) GetName() string {
@@ -1975,7 +2055,7 @@ type AddLostWritesResponse struct {
 
 func (x *AddLostWritesResponse) Reset() {
 	*x = AddLostWritesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2067,7 @@ func (x *AddLostWritesResponse) String() string {
 func (*AddLostWritesResponse) ProtoMessage() {}
 
 func (x *AddLostWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2080,7 @@ func (x *AddLostWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLostWritesResponse.ProtoReflect.Descriptor instead.
 func (*AddLostWritesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AddLostWritesResponse) GetIsStored() bool {
@@ -2026,7 +2106,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2118,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2131,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Region) GetName() string {
@@ -2119,7 +2199,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2211,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2224,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Node) GetName() string {
@@ -2272,7 +2352,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2364,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2377,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Link) GetFromRegion() string {
@@ -2336,7 +2416,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2428,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2441,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 type GetStatusResponse struct {
@@ -2393,7 +2473,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2485,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2498,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetStatusResponse) GetActiveController() string {
@@ -2546,7 +2626,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2638,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2651,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Snapshot) GetName() string {
@@ -2650,7 +2730,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2742,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2755,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CreateSnapshotRequest) GetRequestId() uint64 {
@@ -2707,7 +2787,7 @@ type CreateSnapshotResponse struct {
 
 func (x *CreateSnapshotResponse) Reset() {
 	*x = CreateSnapshotResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2799,7 @@ func (x *CreateSnapshotResponse) String() string {
 func (*CreateSnapshotResponse) ProtoMessage() {}
 
 func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2812,7 @@ func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type ListSnapshotsRequest struct {
@@ -2745,7 +2825,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2837,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2850,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListSnapshotsRequest) GetTarget() string {
@@ -2789,7 +2869,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2881,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2894,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -2839,7 +2919,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2931,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2944,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DeleteSnapshotRequest) GetTarget() string {
@@ -2903,7 +2983,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2915,7 +2995,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +3008,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type UpdateDrillRequest struct {
@@ -2947,7 +3027,7 @@ type UpdateDrillRequest struct {
 
 func (x *UpdateDrillRequest) Reset() {
 	*x = UpdateDrillRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3039,7 @@ func (x *UpdateDrillRequest) String() string {
 func (*UpdateDrillRequest) ProtoMessage() {}
 
 func (x *UpdateDrillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3052,7 @@ func (x *UpdateDrillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDrillRequest.ProtoReflect.Descriptor instead.
 func (*UpdateDrillRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *UpdateDrillRequest) GetTarget() string {
@@ -3020,7 +3100,7 @@ type UpdateDrillResponse struct {
 
 func (x *UpdateDrillResponse) Reset() {
 	*x = UpdateDrillResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3112,7 @@ func (x *UpdateDrillResponse) String() string {
 func (*UpdateDrillResponse) ProtoMessage() {}
 
 func (x *UpdateDrillResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3125,7 @@ func (x *UpdateDrillResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDrillResponse.ProtoReflect.Descriptor instead.
 func (*UpdateDrillResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *UpdateDrillResponse) GetUris() map[string]string {
@@ -3114,7 +3194,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3206,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3219,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AddNodeRequest) GetName() string {
@@ -3199,7 +3279,7 @@ type AddNodeResponse struct {
 
 func (x *AddNodeResponse) Reset() {
 	*x = AddNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3291,7 @@ func (x *AddNodeResponse) String() string {
 func (*AddNodeResponse) ProtoMessage() {}
 
 func (x *AddNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3304,7 @@ func (x *AddNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeResponse.ProtoReflect.Descriptor instead.
 func (*AddNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 type DrainNodeRequest struct {
@@ -3239,7 +3319,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3331,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3344,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -3296,7 +3376,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3308,7 +3388,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3321,7 +3401,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 type RemoveNodeRequest struct {
@@ -3337,7 +3417,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +3429,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3362,7 +3442,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -3394,7 +3474,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3406,7 +3486,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3419,7 +3499,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 type RebuildQuorumRequest struct {
@@ -3434,7 +3514,7 @@ type RebuildQuorumRequest struct {
 
 func (x *RebuildQuorumRequest) Reset() {
 	*x = RebuildQuorumRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3526,7 @@ func (x *RebuildQuorumRequest) String() string {
 func (*RebuildQuorumRequest) ProtoMessage() {}
 
 func (x *RebuildQuorumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3539,7 @@ func (x *RebuildQuorumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildQuorumRequest.ProtoReflect.Descriptor instead.
 func (*RebuildQuorumRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RebuildQuorumRequest) GetRequestId() uint64 {
@@ -3487,7 +3567,7 @@ type RebuildQuorumResponse struct {
 
 func (x *RebuildQuorumResponse) Reset() {
 	*x = RebuildQuorumResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3499,7 +3579,7 @@ func (x *RebuildQuorumResponse) String() string {
 func (*RebuildQuorumResponse) ProtoMessage() {}
 
 func (x *RebuildQuorumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3512,7 +3592,7 @@ func (x *RebuildQuorumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildQuorumResponse.ProtoReflect.Descriptor instead.
 func (*RebuildQuorumResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RebuildQuorumResponse) GetVolumeCount() uint32 {
@@ -3620,7 +3700,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\x04R\trequestId\"\x16\n" +
 	"\x14ResizeVolumeResponse\")\n" +
 	"\x13VerifyVolumeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x82\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x89\x03\n" +
 	"\x14VerifyVolumeResponse\x12!\n" +
 	"\fis_identical\x18\x01 \x01(\bR\visIdentical\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -3630,7 +3710,15 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\fowner_digest\x18\x05 \x01(\x04R\vownerDigest\x12%\n" +
 	"\x0estandby_digest\x18\x06 \x01(\x04R\rstandbyDigest\x12\x1f\n" +
 	"\vblock_count\x18\a \x01(\x04R\n" +
-	"blockCount\"\xc0\x01\n" +
+	"blockCount\x12\x1f\n" +
+	"\vmirror_node\x18\b \x01(\tR\n" +
+	"mirrorNode\x12%\n" +
+	"\x0esnapshot_count\x18\t \x01(\rR\rsnapshotCount\x12=\n" +
+	"\vdifferences\x18\n" +
+	" \x03(\v2\x1b.epochvol.v1.CopyDifferenceR\vdifferences\"@\n" +
+	"\x0eCopyDifference\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\"\xc0\x01\n" +
 	"\x12MoveVolumesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
@@ -3892,7 +3980,7 @@ func file_epochvol_v1_admin_proto_rawDescGZIP() []byte {
 	return file_epochvol_v1_admin_proto_rawDescData
 }
 
-var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*Volume)(nil),                 // 0: epochvol.v1.Volume
 	(*Fork)(nil),                   // 1: epochvol.v1.Fork
@@ -3907,115 +3995,117 @@ var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*ResizeVolumeResponse)(nil),   // 10: epochvol.v1.ResizeVolumeResponse
 	(*VerifyVolumeRequest)(nil),    // 11: epochvol.v1.VerifyVolumeRequest
 	(*VerifyVolumeResponse)(nil),   // 12: epochvol.v1.VerifyVolumeResponse
-	(*MoveVolumesRequest)(nil),     // 13: epochvol.v1.MoveVolumesRequest
-	(*MoveVolumesResponse)(nil),    // 14: epochvol.v1.MoveVolumesResponse
-	(*PromoteVolumeRequest)(nil),   // 15: epochvol.v1.PromoteVolumeRequest
-	(*PromoteVolumeResponse)(nil),  // 16: epochvol.v1.PromoteVolumeResponse
-	(*Failover)(nil),               // 17: epochvol.v1.Failover
-	(*ListFailoversRequest)(nil),   // 18: epochvol.v1.ListFailoversRequest
-	(*ListFailoversResponse)(nil),  // 19: epochvol.v1.ListFailoversResponse
-	(*LostWrite)(nil),              // 20: epochvol.v1.LostWrite
-	(*ListLostWritesRequest)(nil),  // 21: epochvol.v1.ListLostWritesRequest
-	(*ListLostWritesResponse)(nil), // 22: epochvol.v1.ListLostWritesResponse
-	(*AddLostWritesRequest)(nil),   // 23: epochvol.v1.AddLostWritesRequest
-	(*AddLostWritesResponse)(nil),  // 24: epochvol.v1.AddLostWritesResponse
-	(*Region)(nil),                 // 25: epochvol.v1.Region
-	(*Node)(nil),                   // 26: epochvol.v1.Node
-	(*Link)(nil),                   // 27: epochvol.v1.Link
-	(*GetStatusRequest)(nil),       // 28: epochvol.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 29: epochvol.v1.GetStatusResponse
-	(*Snapshot)(nil),               // 30: epochvol.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),  // 31: epochvol.v1.CreateSnapshotRequest
-	(*CreateSnapshotResponse)(nil), // 32: epochvol.v1.CreateSnapshotResponse
-	(*ListSnapshotsRequest)(nil),   // 33: epochvol.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),  // 34: epochvol.v1.ListSnapshotsResponse
-	(*DeleteSnapshotRequest)(nil),  // 35: epochvol.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil), // 36: epochvol.v1.DeleteSnapshotResponse
-	(*UpdateDrillRequest)(nil),     // 37: epochvol.v1.UpdateDrillRequest
-	(*UpdateDrillResponse)(nil),    // 38: epochvol.v1.UpdateDrillResponse
-	(*AddNodeRequest)(nil),         // 39: epochvol.v1.AddNodeRequest
-	(*AddNodeResponse)(nil),        // 40: epochvol.v1.AddNodeResponse
-	(*DrainNodeRequest)(nil),       // 41: epochvol.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),      // 42: epochvol.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),      // 43: epochvol.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),     // 44: epochvol.v1.RemoveNodeResponse
-	(*RebuildQuorumRequest)(nil),   // 45: epochvol.v1.RebuildQuorumRequest
-	(*RebuildQuorumResponse)(nil),  // 46: epochvol.v1.RebuildQuorumResponse
-	nil,                            // 47: epochvol.v1.DeleteVolumesRequest.IdsEntry
-	nil,                            // 48: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	nil,                            // 49: epochvol.v1.UpdateDrillResponse.UrisEntry
-	(*timestamppb.Timestamp)(nil),  // 50: google.protobuf.Timestamp
+	(*CopyDifference)(nil),         // 13: epochvol.v1.CopyDifference
+	(*MoveVolumesRequest)(nil),     // 14: epochvol.v1.MoveVolumesRequest
+	(*MoveVolumesResponse)(nil),    // 15: epochvol.v1.MoveVolumesResponse
+	(*PromoteVolumeRequest)(nil),   // 16: epochvol.v1.PromoteVolumeRequest
+	(*PromoteVolumeResponse)(nil),  // 17: epochvol.v1.PromoteVolumeResponse
+	(*Failover)(nil),               // 18: epochvol.v1.Failover
+	(*ListFailoversRequest)(nil),   // 19: epochvol.v1.ListFailoversRequest
+	(*ListFailoversResponse)(nil),  // 20: epochvol.v1.ListFailoversResponse
+	(*LostWrite)(nil),              // 21: epochvol.v1.LostWrite
+	(*ListLostWritesRequest)(nil),  // 22: epochvol.v1.ListLostWritesRequest
+	(*ListLostWritesResponse)(nil), // 23: epochvol.v1.ListLostWritesResponse
+	(*AddLostWritesRequest)(nil),   // 24: epochvol.v1.AddLostWritesRequest
+	(*AddLostWritesResponse)(nil),  // 25: epochvol.v1.AddLostWritesResponse
+	(*Region)(nil),                 // 26: epochvol.v1.Region
+	(*Node)(nil),                   // 27: epochvol.v1.Node
+	(*Link)(nil),                   // 28: epochvol.v1.Link
+	(*GetStatusRequest)(nil),       // 29: epochvol.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 30: epochvol.v1.GetStatusResponse
+	(*Snapshot)(nil),               // 31: epochvol.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),  // 32: epochvol.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil), // 33: epochvol.v1.CreateSnapshotResponse
+	(*ListSnapshotsRequest)(nil),   // 34: epochvol.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),  // 35: epochvol.v1.ListSnapshotsResponse
+	(*DeleteSnapshotRequest)(nil),  // 36: epochvol.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil), // 37: epochvol.v1.DeleteSnapshotResponse
+	(*UpdateDrillRequest)(nil),     // 38: epochvol.v1.UpdateDrillRequest
+	(*UpdateDrillResponse)(nil),    // 39: epochvol.v1.UpdateDrillResponse
+	(*AddNodeRequest)(nil),         // 40: epochvol.v1.AddNodeRequest
+	(*AddNodeResponse)(nil),        // 41: epochvol.v1.AddNodeResponse
+	(*DrainNodeRequest)(nil),       // 42: epochvol.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),      // 43: epochvol.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),      // 44: epochvol.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),     // 45: epochvol.v1.RemoveNodeResponse
+	(*RebuildQuorumRequest)(nil),   // 46: epochvol.v1.RebuildQuorumRequest
+	(*RebuildQuorumResponse)(nil),  // 47: epochvol.v1.RebuildQuorumResponse
+	nil,                            // 48: epochvol.v1.DeleteVolumesRequest.IdsEntry
+	nil,                            // 49: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	nil,                            // 50: epochvol.v1.UpdateDrillResponse.UrisEntry
+	(*timestamppb.Timestamp)(nil),  // 51: google.protobuf.Timestamp
 }
 var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: epochvol.v1.Volume.backfill:type_name -> epochvol.v1.Backfill
 	1,  // 1: epochvol.v1.Volume.forks:type_name -> epochvol.v1.Fork
 	0,  // 2: epochvol.v1.ListVolumesResponse.volumes:type_name -> epochvol.v1.Volume
-	47, // 3: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
-	17, // 4: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
-	50, // 5: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	50, // 6: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
-	50, // 7: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
-	50, // 8: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
-	50, // 9: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
-	50, // 10: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
-	50, // 11: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
-	17, // 12: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
-	50, // 13: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
-	50, // 14: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
-	20, // 15: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
-	20, // 16: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
-	25, // 17: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
-	26, // 18: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
-	27, // 19: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
-	48, // 20: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	2,  // 21: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
-	50, // 22: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	30, // 23: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
-	49, // 24: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
-	50, // 25: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	3,  // 26: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
-	5,  // 27: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
-	7,  // 28: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
-	9,  // 29: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
-	11, // 30: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
-	13, // 31: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
-	15, // 32: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
-	18, // 33: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
-	21, // 34: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
-	23, // 35: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
-	28, // 36: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
-	31, // 37: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
-	33, // 38: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
-	35, // 39: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
-	37, // 40: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
-	39, // 41: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
-	41, // 42: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
-	43, // 43: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
-	45, // 44: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
-	4,  // 45: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
-	6,  // 46: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
-	8,  // 47: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
-	10, // 48: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
-	12, // 49: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
-	14, // 50: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
-	16, // 51: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
-	19, // 52: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
-	22, // 53: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
-	24, // 54: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
-	29, // 55: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
-	32, // 56: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
-	34, // 57: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
-	36, // 58: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
-	38, // 59: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
-	40, // 60: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
-	42, // 61: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
-	44, // 62: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
-	46, // 63: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
-	45, // [45:64] is the sub-list for method output_type
-	26, // [26:45] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	48, // 3: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
+	13, // 4: epochvol.v1.VerifyVolumeResponse.differences:type_name -> epochvol.v1.CopyDifference
+	18, // 5: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
+	51, // 6: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	51, // 7: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
+	51, // 8: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
+	51, // 9: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
+	51, // 10: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
+	51, // 11: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
+	51, // 12: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
+	18, // 13: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
+	51, // 14: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
+	51, // 15: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
+	21, // 16: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
+	21, // 17: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
+	26, // 18: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
+	27, // 19: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
+	28, // 20: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
+	49, // 21: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	2,  // 22: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
+	51, // 23: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	31, // 24: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
+	50, // 25: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
+	51, // 26: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	3,  // 27: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
+	5,  // 28: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
+	7,  // 29: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
+	9,  // 30: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
+	11, // 31: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
+	14, // 32: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
+	16, // 33: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
+	19, // 34: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
+	22, // 35: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
+	24, // 36: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
+	29, // 37: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
+	32, // 38: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
+	34, // 39: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
+	36, // 40: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
+	38, // 41: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
+	40, // 42: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
+	42, // 43: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
+	44, // 44: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
+	46, // 45: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
+	4,  // 46: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
+	6,  // 47: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
+	8,  // 48: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
+	10, // 49: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
+	12, // 50: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
+	15, // 51: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
+	17, // 52: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
+	20, // 53: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
+	23, // 54: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
+	25, // 55: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
+	30, // 56: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
+	33, // 57: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
+	35, // 58: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
+	37, // 59: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
+	39, // 60: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
+	41, // 61: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
+	43, // 62: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
+	45, // 63: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
+	47, // 64: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
+	46, // [46:65] is the sub-list for method output_type
+	27, // [27:46] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_epochvol_v1_admin_proto_init() }
@@ -4025,16 +4115,16 @@ func file_epochvol_v1_admin_proto_init() {
 	}
 	file_epochvol_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[2].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[17].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[27].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[38].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[18].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[28].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_epochvol_v1_admin_proto_rawDesc), len(file_epochvol_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

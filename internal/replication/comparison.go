@@ -1,0 +1,133 @@
+package replication
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// comparison computes the digests of a group's states on its owner and on some followers.
+type comparison struct {
+	group     *group
+	pin       *temporaryPin
+	readsData bool
+	// followers starts with the standby.
+	followers []*stream
+	// states is sorted by sequence, and ends with the state at pin.
+	states []comparedState
+	// err is the first failure, which stops the digests of all replicas.
+	err error
+}
+
+type comparedState struct {
+	// snapshot is nil for the state at the pin.
+	snapshot *wire.SnapshotRecord
+	// span ends at the state's sequence, and starts at that of the previous state.
+	span    store.Range
+	volumes []store.VolumeID
+	// digests has the owner's, and then that of each follower.
+	digests []store.Digest
+}
+
+// addSnapshots adds the ready snapshots, of one volume or, if volumeID is 0, of all.
+func (c *comparison) addSnapshots(volumeID uint32) {
+	compareSequences := func(a, b *wire.SnapshotRecord) int { return cmp.Compare(a.Sequence, b.Sequence) }
+	for _, snapshot := range slices.SortedFunc(slices.Values(c.group.metadata.Record.Snapshots), compareSequences) {
+		sequence := store.Sequence(snapshot.Sequence)
+		isReady := sequence != 0 && sequence <= c.pin.sequence && !snapshot.IsDeleting
+		if isReady && (volumeID == 0 || snapshot.SizeBytesByVolume[volumeID] != 0) {
+			c.addState(snapshot, sequence, volumeID)
+		}
+	}
+}
+
+func (c *comparison) addState(snapshot *wire.SnapshotRecord, sequence store.Sequence, volumeID uint32) {
+	state := comparedState{snapshot: snapshot, digests: make([]store.Digest, 1+len(c.followers))}
+	state.span.End = sequence
+	if len(c.states) > 0 {
+		state.span.Start = c.states[len(c.states)-1].span.End
+	}
+	for _, volume := range c.group.metadata.Record.Volumes {
+		if volumeID == 0 || volumeID == volume.Id {
+			state.volumes = append(state.volumes, store.VolumeID(volume.Id))
+		}
+	}
+	c.states = append(c.states, state)
+}
+
+// computeDigests fills the digests of all states, on all replicas in parallel.
+func (c *comparison) computeDigests(task *eventloop.Task) error {
+	g, sequence := c.group, uint64(c.pin.sequence)
+	for _, follower := range c.followers {
+		follower.sendCommand(&wire.StreamCommand{PinSequence: new(sequence)})
+	}
+	replicaCount := 1 + len(c.followers)
+	task.RunParallel(replicaCount, replicaCount, c.computeReplicaDigests)
+	for _, follower := range c.followers {
+		g.engine.scheduler.SpawnTask(func(task *eventloop.Task) {
+			// If this fails, the pin expires.
+			_, _ = g.callSource(task, follower.peer.name, &wire.SourceRequest{
+				Operation: wire.SourceOperation_SOURCE_OPERATION_UNPIN, Through: sequence,
+			})
+		})
+	}
+	if slices.ContainsFunc(c.followers, func(follower *stream) bool { return follower.isClosed }) ||
+		slices.ContainsFunc(c.states[0].volumes, g.isVolumeDeleted) {
+		return cmp.Or(c.err, errReplicaChanged)
+	}
+	return c.err
+}
+
+func (c *comparison) computeReplicaDigests(task *eventloop.Task, replicaIndex int) {
+	for _, state := range c.states {
+		for _, volume := range state.volumes {
+			step := store.Digest{Next: store.Cursor{Volume: volume}}
+			for !step.IsDone && c.err == nil {
+				var err error
+				step, err = c.runStep(task, replicaIndex, digestRequest{state.span, step.Next, c.readsData})
+				if err != nil && state.snapshot != nil {
+					err = fmt.Errorf("snapshot %s: %w", state.snapshot.Name, err)
+				}
+				c.err = cmp.Or(c.err, err)
+				state.digests[replicaIndex].Sum += step.Sum
+				state.digests[replicaIndex].BlockCount += step.BlockCount
+			}
+		}
+	}
+}
+
+func (c *comparison) runStep(task *eventloop.Task, replicaIndex int, request digestRequest) (store.Digest, error) {
+	if replicaIndex == 0 {
+		return c.group.computeDigest(task, c.pin, request)
+	}
+	c.pin.expiry = c.group.engine.getTime() + digestPinLifetime
+	reply, err := c.group.callSource(task, c.followers[replicaIndex-1].peer.name, &wire.SourceRequest{
+		Operation: wire.SourceOperation_SOURCE_OPERATION_DIGEST, ReadsData: request.readsData,
+		After: uint64(request.span.Start), Through: uint64(request.span.End), PinSequence: uint64(c.pin.sequence),
+		CursorVolume: uint32(request.cursor.Volume), CursorBlock: request.cursor.Block,
+	})
+	if err != nil {
+		return store.Digest{}, err
+	}
+	next := store.Cursor{Volume: request.cursor.Volume, Block: reply.CursorBlock}
+	return store.Digest{Sum: reply.Digest, BlockCount: reply.BlockCount, Next: next, IsDone: reply.IsDone}, nil
+}
+
+// fillResult follows a successful computeDigests.
+func (c *comparison) fillResult(result *wire.GroupResult) {
+	digests := c.states[len(c.states)-1].digests
+	result.OwnerDigest, result.StandbyDigest = digests[0].Sum, digests[1].Sum
+	result.BlockCount, result.SnapshotCount = digests[0].BlockCount, uint32(len(c.states)-1)
+	for _, state := range c.states {
+		for index, follower := range c.followers {
+			if state.digests[1+index].Sum != state.digests[0].Sum {
+				difference := &wire.CopyDifference{Node: follower.peer.name, Snapshot: state.snapshot.GetName()}
+				result.Differences = append(result.Differences, difference)
+			}
+		}
+	}
+}
