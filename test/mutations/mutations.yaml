@@ -539,6 +539,55 @@
     - file: internal/store/recovery.go
       old: "err := filesystem.SyncDirectory(directory); err != nil"
       new: "err := error(nil); err != nil"
+- name: descriptor-evicted-in-use
+  rule: A file stays open while a read uses it
+  package: ./internal/store/segment
+  test: TestEvictionSparesFilesInUse
+  edits:
+    - file: internal/store/segment/descriptors.go
+      old: "f.userCount > 0 || f.wasUsed"
+      new: "f.wasUsed"
+    - file: internal/store/segment/descriptors.go
+      old: "d.file == nil || d.userCount > 0"
+      new: "d.file == nil"
+- name: eviction-without-sync
+  rule: A file is synced before its descriptor is evicted
+  package: ./internal/store/segment
+  test: TestSyncReportsFailureDuringEviction
+  edits:
+    - file: internal/store/segment/descriptors.go
+      old: "if f.hasUnsyncedWrites {"
+      new: "if false {"
+- name: deleted-segment-recreated
+  rule: Opening a deleted segment file does not create it
+  package: ./internal/store
+  test: TestReadDoesNotRecreateDeletedSegmentFile
+  edits:
+    - file: internal/store/segment/descriptors.go
+      old: "err := f.checkExistence(); err != nil"
+      new: "err := error(nil); err != nil"
+- name: deleted-segment-unnoticed
+  rule: A running store notices a deleted segment file
+  package: ./internal/store
+  test: TestDeletedSegmentFileFailsTheStore
+  edits:
+    - file: internal/store/index_step.go
+      old: "s.pool.CheckNextFiles()"
+      new: "error(nil)"
+- name: scrub-progress-unsaved
+  rule: A scrub continues after a restart
+  test: TestScrubFinishesAcrossRestarts
+  edits:
+    - file: internal/replication/scrub.go
+      old: "\te.saveScrubProgress(task)"
+      new: ""
+- name: verification-outlives-region-failure
+  rule: A stored verification ends with the state of its region
+  test: TestVerificationSurvivesElectionButNotRegionFailure
+  edits:
+    - file: internal/coordinator/inspection.go
+      old: "c.regions[standby.Member.Region].revision"
+      new: "0"
 - name: no-fdatasync-call
   rule: The system call behind SyncData
   package: ./internal/vfs
