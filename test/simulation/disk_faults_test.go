@@ -120,6 +120,9 @@ func (s *simulation) fillDisk(n *node, duration time.Duration) {
 func (s *simulation) addFiller(n *node, duration time.Duration, percent uint64, interval time.Duration) {
 	n.fullDiskCount++
 	s.scheduleFaultEnd(duration, func() {
+		if n.isFullOfFiller() {
+			n.catchUpDeadline = s.now + lossWindow
+		}
 		n.fullDiskCount--
 		n.releaseFiller()
 	})
