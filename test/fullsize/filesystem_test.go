@@ -110,7 +110,7 @@ func (d *datalessFilesystem) ReadBatch(requests []vfs.Request) {
 			continue
 		}
 		file := opened.(*datalessFile)
-		request.Source.ReleaseFile() // Its tags stay valid when it is closed.
+		request.Source.ReleaseFile()                             // Its tags stay valid when it is closed.
 		defer file.restoreBlocks(request.Buffer, request.Offset) // After the disk's part.
 		if file.countRead(request.Buffer, request.Offset) {
 			request.Source = diskSource{request.Source}
