@@ -409,6 +409,16 @@
     - file: internal/replication/commit.go
       old: "e.runDiskWork("
       new: "e.scheduler.RunBlocking("
+- name: missing-files-end-the-process
+  rule: A node whose store fails for missing files goes on reporting them
+  test: TestStoreFailureWithMissingFilesKeepsTheNodeReporting
+  edits:
+    - file: internal/replication/engine.go
+      old: "case e.isStopped || e.health.filesError != nil:"
+      new: "case e.isStopped:"
+    - file: internal/replication/engine.go
+      old: "case e.options.Machine.CheckFiles() != nil:"
+      new: "case false:"
 - name: drop-needed-mirror
   rule: A leaving mirror stays until no acknowledged write depends on it
   test: TestLeavingMirrorStaysUntilItsWritesAreConfirmed
@@ -1416,7 +1426,7 @@
       new: ""
 - name: promotion-floor-at-fork
   rule: A mirror's promotion raises the floor to the remote followers' ends, not to the fork
-  test: TestSeeds
+  test: TestPromotedMirrorPersistsAndShipsItsTail
   edits:
     - file: internal/coordinator/promotion.go
       old: "return min(floor, r.choice.fork)"
@@ -1468,7 +1478,7 @@
       new: "case !status.IsSealed:"
 - name: fence-before-remote-seals
   rule: An owner is fenced in memory only once every remote follower is sealed
-  test: TestSeeds
+  test: TestSlowOwnerHandoverWaitsForNeitherDiskNorLease
   edits:
     - file: internal/coordinator/recovery.go
       old: "\t\tc.sendSeals(task, pending)\n"
