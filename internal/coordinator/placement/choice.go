@@ -52,7 +52,8 @@ func (b *Batch) IsEligible(name string, request Request) bool {
 	}
 	entry := request.Record.FindFollower(name)
 	if request.Role == wire.Role_ROLE_MIRROR {
-		return entry == nil && b.canMirror(n, b.candidates[request.Owner])
+		isVacated := name == request.Record.GetVacatedNode()
+		return !isVacated && entry == nil && b.canMirror(n, b.candidates[request.Owner])
 	}
 	isUnused := entry == nil || entry.State == wire.FollowerState_FOLLOWER_STATE_RETIRED
 	return isUnused && (!n.Status.IsFull || request.Role == wire.Role_ROLE_WITNESS)

@@ -100,3 +100,30 @@ func TestMirrorAvoidsItsOwnersDomainWithoutAnAlternative(t *testing.T) {
 		t.Errorf("the departures are %v, expected east1 although west is failed", selected)
 	}
 }
+
+func TestMirrorDoesNotReturnToTheNodeThatItVacates(t *testing.T) {
+	f := newFixture(3)
+	for range 10 {
+		f.addGroup("east1", "east2", wire.Role_ROLE_MIRROR, 0)
+	}
+	record := &wire.GroupRecord{Owner: &wire.Member{Node: "east0"}, VacatedNode: "east1"}
+	request := placement.Request{Record: record, Owner: "east0", Region: "east", Role: wire.Role_ROLE_MIRROR}
+	if name := f.NewBatch(f).FindNode(request); name != "east2" {
+		t.Errorf("the mirror is %s, expected east2 although east1 costs less", name)
+	}
+}
+
+func TestMirrorsOfAnUnavailableOwnerAreNotRebalanced(t *testing.T) {
+	f := newFixture(3)
+	for range 16 {
+		f.addGroup("east0", "east1", wire.Role_ROLE_MIRROR, 0).Followers[0].HoldsCopy = true
+	}
+	f.nodes["east0"].IsAvailable = false
+	if selected := f.SelectDepartures(0, f); len(selected) != 0 {
+		t.Errorf("the departures are %v, expected none while the owner is unavailable", selected)
+	}
+	f.nodes["east0"].IsAvailable = true
+	if selected := f.SelectDepartures(time.Second, f); len(selected) != placement.MaxDepartureCount {
+		t.Errorf("the departures are %v, expected %d", selected, placement.MaxDepartureCount)
+	}
+}

@@ -44,7 +44,9 @@ func (s *departureSearch) reviewGroup(g *group, isFleetDegraded bool) {
 	mirror := s.findAvailableFollower(g.record, wire.Role_ROLE_MIRROR)
 	if mirror != nil && mirror.departingMirrorCount+s.mirrorCounts[mirror] < MaxDepartureCount {
 		name := mirror.record.Name
-		isMovable := canBalance && g.record.PreferredOwner != name
+		// An unavailable owner needs its present mirror for a handover.
+		isOwnerAvailable := s.candidates[g.record.Owner.Node].IsAvailable
+		isMovable := canBalance && g.record.PreferredOwner != name && isOwnerAvailable
 		if s.MustLeaveDomain(g.record, name) || isMovable && s.moveToPartner(g, mirror, wire.Role_ROLE_MIRROR) {
 			s.selected[g.record.Id] = name
 			s.mirrorCounts[mirror]++
