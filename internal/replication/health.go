@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/coordinator/health"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -15,6 +16,8 @@ import (
 const (
 	healthSampleDuration = time.Second
 	probeTickCount       = 5
+	// maxProbeCount bounds the consecutive probes of a slow disk in one sample.
+	maxProbeCount = 1000
 )
 
 // Machine observes what the event loop cannot. It is safe for concurrent use.
@@ -42,8 +45,10 @@ type healthState struct {
 // healthWindow collects the next sample.
 type healthWindow struct {
 	start      healthCounters
-	probeTime  time.Duration
 	roundTrips map[string]int64
+
+	probeCount                   int
+	minProbeTime, totalProbeTime time.Duration
 }
 
 type healthCounters struct {
@@ -92,10 +97,25 @@ func (e *Engine) createHealthSample(end healthCounters) *wire.HealthSample {
 		EndNanoseconds:       int64(end.time),
 		DurationNanoseconds:  int64(end.time - start.time),
 		CommitNanoseconds:    int64(commitTime),
-		ProbeNanoseconds:     int64(cmp.Or(window.probeTime, e.getProbeAge(end.time))),
+		ProbeNanoseconds:     int64(e.getProbeTime(end.time)),
 		DiskBytes:            end.diskBytes - start.diskBytes,
 		StalledNanoseconds:   int64(end.stalledTime - start.stalledTime),
 		RoundTripNanoseconds: window.roundTrips,
+	}
+}
+
+func (h *healthState) isDiskSlow() bool { return h.slowCause == string(health.DiskSlow) }
+
+// getProbeTime summarizes the probes of the window. For a slow disk it returns their mean, since a
+// rate limit leaves some of them fast.
+func (e *Engine) getProbeTime(now time.Duration) time.Duration {
+	switch window := &e.health.window; {
+	case window.probeCount == 0:
+		return e.getProbeAge(now)
+	case e.health.isDiskSlow():
+		return window.totalProbeTime / time.Duration(window.probeCount)
+	default:
+		return window.minProbeTime
 	}
 }
 
@@ -110,12 +130,19 @@ func (e *Engine) getProbeAge(now time.Duration) time.Duration {
 func (e *Engine) isProbeStalled(now time.Duration) bool { return e.getProbeAge(now) > diskStallTimeout }
 
 // startProbe measures the disk with the same operation on every node, whether it is busy or idle.
+// A slow disk is probed continuously, since it has lost its load and only load reveals a rate limit.
 func (e *Engine) startProbe(now time.Duration) {
 	h := &e.health
 	h.isProbing, h.probeStartTime = true, now
 	e.runDiskWork(e.options.Machine.ProbeDisk, func() {
-		elapsed := e.getTime() - now
-		h.isProbing, h.window.probeTime = false, min(elapsed, cmp.Or(h.window.probeTime, elapsed))
+		elapsed, window := e.getTime()-now, &h.window
+		h.isProbing = false
+		window.probeCount++
+		window.totalProbeTime += elapsed
+		window.minProbeTime = min(elapsed, cmp.Or(window.minProbeTime, elapsed))
+		if h.isDiskSlow() && window.probeCount < maxProbeCount {
+			e.startProbe(now + elapsed)
+		}
 	})
 }
 

@@ -78,7 +78,7 @@ func (p *process) RunBlocking(work, done func()) {
 		p.isInDiskWork = false
 		p.PostAfter(s.chooseDuration(0, s.maxDiskLatency/2), done)
 	}
-	p.PostAfter(p.diskDelay+s.chooseDuration(10*time.Microsecond, s.maxDiskLatency/2), runWork)
+	p.PostAfter(p.reserveDisk(s.now)+s.chooseDuration(10*time.Microsecond, s.maxDiskLatency/2), runWork)
 }
 
 func (p *process) markRunnable() {

@@ -3,6 +3,8 @@ package simulation
 import (
 	"io/fs"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // slowness holds the faults that make a process slow. They end with the process.
@@ -11,6 +13,17 @@ type slowness struct {
 	diskDelay, sendDelay time.Duration
 	stalledTime          time.Duration
 	areFilesMissing      bool
+	// diskLimiter, if it is not nil, limits the rate of blocking work, as a provider limits a disk's.
+	diskLimiter *rate.Limiter
+}
+
+// reserveDisk returns the extra delay of blocking work that is submitted at now.
+func (s *slowness) reserveDisk(now time.Duration) time.Duration {
+	if s.diskLimiter == nil {
+		return s.diskDelay
+	}
+	submitTime := time.Unix(0, int64(now))
+	return s.diskDelay + s.diskLimiter.ReserveN(submitTime, 1).DelayFrom(submitTime)
 }
 
 // CheckFiles implements replication.Machine.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/epochvol/epochvol/internal/coordinator/health"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -85,6 +87,26 @@ func TestSlowNodeIsRelievedAndUsedAgain(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A disk with a rate limit has its normal latency once the node has lost its load.
+func TestRateLimitedDiskStaysSlowWhileIdle(t *testing.T) {
+	runScenario(t, 2, 5*time.Second, func(c *scenario) {
+		c.preemptionPercent = 0
+		c.waitUntilMirrorComplete()
+		slow := c.owner
+		slow.instance.diskLimiter = rate.NewLimiter(30, 10)
+		c.measureCommits(maxSlowNodeTime)
+		c.requireCause(slow, health.DiskSlow)
+		for range 30 {
+			c.measureCommits(2 * time.Second)
+			if slow.instance.engine.CheckReadiness() == nil {
+				c.reportFailure("node %s is ready, expected disk_slow while its disk is limited", slow.name)
+			}
+		}
+		slow.instance.diskLimiter = nil
+		c.requireSuccess(c.waitUntilMirrorComplete().instance.engine.CheckReadiness())
+	})
 }
 
 // Without a quorum the record keeps counting the mirror. The model checks each acknowledgement.
