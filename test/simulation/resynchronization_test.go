@@ -35,7 +35,7 @@ func TestRegionWaitsForRecoveryToCompleteItsStandby(t *testing.T) {
 		c.interruptStandbyRegion()
 		c.faults.maxDiskLossCount = 1
 		c.loseDisk(c.owner, vfs.NewMemory(), 0)
-		c.requireResyncingAfter(10*time.Second)
+		c.requireResyncingAfter(10 * time.Second)
 		c.blockSessions(nil)
 		c.waitUntilEpoch(2)
 		c.requireLostWriteCount(1, 0)
@@ -51,7 +51,7 @@ func TestRegionWaitsForGroupThatNeedsPromotion(t *testing.T) {
 		c.beginOutage(c.owner, untilEnd)
 		c.restartNode(mirror)
 		c.blockSessions(nil)
-		c.requireResyncingAfter(c.timeouts.NodeTimeout+10*time.Second)
+		c.requireResyncingAfter(c.timeouts.NodeTimeout + 10*time.Second)
 		c.waitUntilPromoted()
 		c.requireLostWriteCount(1, 0)
 	})

@@ -26,7 +26,7 @@ func (c *scenario) verifyFirstGroupOnly() (verificationCount *int) {
 	c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_FAILED)
 	c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_RESYNCING)
 	c.waitUntilTrue("the first group is verified", func() bool { return *verificationCount > 0 })
-	c.requireResyncingAfter(5*time.Second)
+	c.requireResyncingAfter(5 * time.Second)
 	return verificationCount
 }
 
@@ -38,7 +38,7 @@ func TestVerificationSurvivesElectionButNotRegionFailure(t *testing.T) {
 		verificationCount := c.verifyFirstGroupOnly()
 		expected := *verificationCount
 		c.electLeader(0)
-		c.requireResyncingAfter(10*time.Second)
+		c.requireResyncingAfter(10 * time.Second)
 		if *verificationCount != expected {
 			c.reportFailure("verificationCount=%d after an election, expected %d", *verificationCount, expected)
 		}
