@@ -28,7 +28,9 @@ const (
 	readCount      = 20000
 	// The warmup and the measurement each overwrite one block in overwrittenBlockRatio. With garbage
 	// collection's updates that exceeds what 1 byte for each block can buffer.
-	overwrittenBlockRatio = 40
+	overwrittenBlockRatio = 80
+	// checkpointBlockCount is the store's checkpoint interval.
+	checkpointBlockCount = 512 << 20 / blockBytes
 )
 
 // figures maps a unit to its value.
@@ -65,12 +67,14 @@ func (f *fixture) measureCosts(result figures, name string, count int, run func(
 	for _, unit := range units {
 		result[unit+"/"+name] += (after[unit] - before[unit]) / float64(count)
 	}
+	if testing.Verbose() {
+		f.tb.Logf("after %s: %v", name, result)
+	}
 }
 
-// resynchronizeVolume does the source's work for a follower that has v up to start: it sends the
-// changed blocks, and computes the digest.
-func (f *fixture) resynchronizeVolume(v *volume, start store.Sequence) (sentCount int) {
-	missing := store.Range{Start: start, End: v.end}
+// scanChanges reads what a follower lacks that has v up to start, which is expectedCount blocks.
+func (f *fixture) scanChanges(v *volume, start store.Sequence, expectedCount int) {
+	missing, scannedCount := store.Range{Start: start, End: v.end}, 0
 	_, err := f.store.EstimateScanBytes(v.group, missing)
 	f.requireSuccess(err)
 	for cursor, isDone := (store.Cursor{}), false; !isDone; {
@@ -79,22 +83,31 @@ func (f *fixture) resynchronizeVolume(v *volume, start store.Sequence) (sentCoun
 		f.requireSuccess(err)
 		for _, version := range versions {
 			f.verifyData(v, int(version.Block), version.Data)
-			sentCount += len(version.Data) / blockBytes
+			scannedCount += len(version.Data) / blockBytes
 		}
 	}
-	digestedCount := 0
-	for digest := (store.Digest{Next: store.Cursor{Volume: volumeID}}); !digest.IsDone; {
-		digest, err = f.store.ComputeDigest(v.group, v.end, digest.Next, false)
-		f.requireSuccess(err)
-		digestedCount += int(digest.BlockCount)
+	if scannedCount != expectedCount {
+		f.tb.Fatalf("group=%d: scannedCount=%d, expected %d", v.group, scannedCount, expectedCount)
 	}
-	if digestedCount != len(v.tags) {
-		f.tb.Fatalf("group=%d: digestedCount=%d, expected %d", v.group, digestedCount, len(v.tags))
-	}
-	return sentCount
 }
 
-func (f *fixture) measureResynchronization(result figures) {
+func (f *fixture) computeDigests() {
+	for _, v := range f.volumes {
+		digestedCount := 0
+		for digest := (store.Digest{Next: store.Cursor{Volume: volumeID}}); !digest.IsDone; {
+			var err error
+			digest, err = f.store.ComputeDigest(v.group, v.end, digest.Next, false)
+			f.requireSuccess(err)
+			digestedCount += int(digest.BlockCount)
+		}
+		if digestedCount != len(v.tags) {
+			f.tb.Fatalf("group=%d: digestedCount=%d, expected %d", v.group, digestedCount, len(v.tags))
+		}
+	}
+}
+
+// measureResynchronization changes changedBytes, and then does the work of a backfill's source.
+func (f *fixture) measureResynchronization(result figures, prefix string) {
 	starts, changedBlocks := map[*volume]store.Sequence{}, map[*volume]map[int]bool{}
 	for _, v := range f.volumes {
 		starts[v], changedBlocks[v] = v.end, map[int]bool{}
@@ -105,13 +118,20 @@ func (f *fixture) measureResynchronization(result figures) {
 		changedBlocks[v][block] = true
 	}
 	f.commitWrites()
-	f.measureCosts(result, "resync", 1, func() {
-		for _, v := range f.volumes {
-			if sentCount := f.resynchronizeVolume(v, starts[v]); sentCount != len(changedBlocks[v]) {
-				f.tb.Fatalf("group=%d: sentCount=%d, expected %d", v.group, sentCount, len(changedBlocks[v]))
+	units := []string{"us", "cpu-us", "reads", "read-B"}
+	f.runWithoutMaintenance(func() {
+		f.measureCosts(result, prefix+"scan", 1, func() {
+			for _, v := range f.volumes {
+				f.scanChanges(v, starts[v], len(changedBlocks[v]))
 			}
-		}
-	}, "us", "cpu-us", "reads", "read-B")
+		}, units...)
+		f.measureCosts(result, prefix+"digest", 1, f.computeDigests, units...)
+	})
+}
+
+func (f *fixture) measureOverwrites(result figures, name string, count int) {
+	f.measureCosts(result, name, count, func() { f.overwriteBlocks(count) },
+		"us", "cpu-us", "written-B", "relocated-B", "index-B", "read-B", "reads", "index-reads")
 }
 
 func measureFullSize(tb testing.TB, sizeBytes uint64) figures {
@@ -123,33 +143,28 @@ func measureFullSize(tb testing.TB, sizeBytes uint64) figures {
 	}
 	f.overwriteBlocks(overwrittenCount)
 	f.maxIndexMemoryBytes = 0
-	f.measureCosts(result, "block", overwrittenCount, func() { f.overwriteBlocks(overwrittenCount) },
-		"us", "cpu-us", "written-B", "relocated-B", "index-B", "read-B", "reads", "index-reads")
+	f.measureOverwrites(result, "block", overwrittenCount)
 	result["index-memory-B/stored"] = float64(f.maxIndexMemoryBytes) / float64(f.blockCount)
 	result["index-size-B/stored"] = float64(f.store.GetUsage().IndexBytes) / float64(f.blockCount)
-	f.measureResynchronization(result)
+	f.measureResynchronization(result, "")
 	count := min(readCount, overwrittenCount)
-	f.waitUntilIdle()
-	f.measureCosts(result, "read", count, func() { f.verifyRandomBlocks(count) }, "us", "reads")
+	f.runWithoutMaintenance(func() {
+		f.measureCosts(result, "read", count, func() { f.verifyRandomBlocks(count) }, "us", "reads")
+	})
 	for range restartCount {
 		// The kill is at a random distance from the last checkpoint.
-		f.overwriteBlocks(f.random.IntN(min(overwrittenCount, 1<<30/blockBytes)))
+		f.overwriteBlocks(f.random.IntN(min(overwrittenCount, checkpointBlockCount)))
 		f.measureCosts(result, "restart", restartCount, func() {
 			seconds := f.restartStore().Seconds()
 			result["s/restart"] += seconds / restartCount
 			result["max-s/restart"] = max(result["max-s/restart"], seconds)
-		}, "reads", "read-B")
+		}, "cpu-us", "reads", "read-B")
 	}
+	f.measureOverwrites(result, "block-after-restart", overwrittenCount/4)
+	f.waitUntilMerged()
+	f.measureResynchronization(result, "idle-")
 	f.verifyRandomBlocks(count)
 	return result
-}
-
-// waitUntilIdle returns once maintenance has not read the disk for ten of its intervals.
-func (f *fixture) waitUntilIdle() {
-	for previousCount := uint64(0); previousCount != f.filesystem.readCount.Load(); {
-		previousCount = f.filesystem.readCount.Load()
-		time.Sleep(10 * maintenanceInterval)
-	}
 }
 
 // BenchmarkFullSize reports the costs of a uniform overwrite with garbage collection, of a

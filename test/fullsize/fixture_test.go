@@ -18,11 +18,13 @@ const (
 	// fillPercent, with 3% of the capacity in reserves: it solves -ln(v)/(1-v) = 97/70.
 	oldestLiveFraction = 0.5
 	// One block in scatteredBlockRatio is loaded by a write of its own.
-	scatteredBlockRatio = 16
+	scatteredBlockRatio = 28
 	maxRecordBlockCount = 256
 	commitBlockCount    = 512
 	maintenanceInterval = 20 * time.Millisecond
-	volumeID            = store.VolumeID(1)
+	// idleDetectionTime exceeds the two windows after which a store counts as idle.
+	idleDetectionTime = 6 * time.Second
+	volumeID          = store.VolumeID(1)
 )
 
 // volume is the one volume of a group.
@@ -40,9 +42,12 @@ type fixture struct {
 	options     store.Options
 	store       *store.Store
 	maintenance sync.WaitGroup
-	random      *rand.Rand
-	volumes     []*volume
-	blockCount  int
+	// Each step of maintenance holds its mutex, so a measurement can pause it.
+	indexMutex, collectionMutex sync.Mutex
+
+	random     *rand.Rand
+	volumes    []*volume
+	blockCount int
 	// Block i of template has the tag 1 + i%dataTagCount.
 	template  []byte
 	checksums []uint32
@@ -90,13 +95,15 @@ func (f *fixture) openStore() {
 	opened, err := store.OpenStore(f.options)
 	f.requireSuccess(err)
 	f.store = opened
-	f.maintenance.Go(func() { f.runMaintenance(opened.RunIndexStep) })
-	f.maintenance.Go(func() { f.runMaintenance(opened.RunGarbageCollectionStep) })
+	f.maintenance.Go(func() { f.runMaintenance(&f.indexMutex, opened.RunIndexStep) })
+	f.maintenance.Go(func() { f.runMaintenance(&f.collectionMutex, opened.RunGarbageCollectionStep) })
 }
 
-func (f *fixture) runMaintenance(runStep func() (bool, error)) {
+func (f *fixture) runMaintenance(mutex *sync.Mutex, runStep func() (bool, error)) {
 	for {
+		mutex.Lock()
 		hasMoreWork, err := runStep()
+		mutex.Unlock()
 		if f.filesystem.isKilled.Load() {
 			return
 		}
@@ -106,6 +113,28 @@ func (f *fixture) runMaintenance(runStep func() (bool, error)) {
 		if !hasMoreWork {
 			time.Sleep(maintenanceInterval)
 		}
+	}
+}
+
+// runWithoutMaintenance keeps maintenance out of the costs of run.
+func (f *fixture) runWithoutMaintenance(run func()) {
+	f.collectionMutex.Lock()
+	defer f.collectionMutex.Unlock()
+	for f.store.GetUsage().UnappliedBytes > 0 {
+		time.Sleep(time.Millisecond)
+	}
+	f.indexMutex.Lock()
+	defer f.indexMutex.Unlock()
+	run()
+}
+
+// waitUntilMerged returns once the idle store has stopped reading leaves to empty its buffers.
+func (f *fixture) waitUntilMerged() {
+	f.collectionMutex.Lock() // It would copy a tenth of the data.
+	defer f.collectionMutex.Unlock()
+	for previousCount := uint64(0); previousCount != f.filesystem.readCount.Load(); {
+		previousCount = f.filesystem.readCount.Load()
+		time.Sleep(idleDetectionTime)
 	}
 }
 

@@ -58,7 +58,7 @@ func measureRemoval(tb testing.TB, sizeBytes uint64, remove func(*fixture, *volu
 		return f.commitOnSchedule(other, startTime, func() bool { return time.Since(startTime) > duration })
 	}
 	if !isKilled {
-		f.waitUntilIdle()
+		commitFor(time.Second) // The load's backlog drains.
 		result.addLatencies("before", commitFor(3*time.Second))
 	}
 	// LiveBytes may include overwritten blocks of the other volume that the index has not yet merged.
