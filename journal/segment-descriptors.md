@@ -26,6 +26,8 @@ With 82,000 segments, four of five uniform reads miss. They also take a thread, 
   would have waited.
 - Eviction syncs a file with unsynced writes and keeps the error, because the kernel can forget a writeback error of a closed file.
 - Each poll checks that 1/4,096 of the files exist, so a round takes at most 82 s at 20 ms a poll.
+- A node whose directory was deleted keeps running after its store fails. `TestOwnerWithoutFilesLosesNoWrite` showed that its
+  clients then got `EIO`. A read that finds the store failed now closes the group's exports, so the clients reconnect.
 
 ## Checkpoints and starts
 `BenchmarkSegmentCount`, with empty files on tmpfs, three runs on the same loaded machine:

@@ -1,6 +1,9 @@
 package replication
 
 import (
+	"errors"
+	"slices"
+
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/store"
@@ -58,8 +61,19 @@ func (e *Engine) runReads() {
 			e.scheduler.SpawnTask(func(task *eventloop.Task) {
 				defer func() { next.done(err) }() // Also when the engine stops during the repair.
 				_, err = next.group.retryAfterRepair(task, next.read, err)
+				next.group.closeExportsIfStoreFailed(err)
 			})
 		})
+	}
+}
+
+// closeExportsIfStoreFailed makes clients reconnect instead of getting EIO for data that other
+// replicas hold. The engine of a node with missing files outlives its store.
+func (g *group) closeExportsIfStoreFailed(readError error) {
+	if errors.Is(readError, store.ErrFailed) || errors.Is(readError, store.ErrInconsistent) {
+		for _, x := range slices.Clone(g.exports) {
+			x.closeExport()
+		}
 	}
 }
 
