@@ -16,6 +16,10 @@ could not create a segment, which is a store failure. A supervisor would have st
 point, and `status` would have named no cause. Stopping only garbage collection would leave the other operations that fail a
 store, so `failStore` now checks the files first.
 
+**A returning standby received its changes twice** (`TestRebootCopiesOnlyChangedBlocks`: 10 blocks for 5). The witness's offer
+arrived before the owner's stream, so a relay started, and the backfill then requested the same hole. Only the next offer ends
+such a relay. Ending it at once would discard a reply that has already crossed the WAN, so the backfill now waits for its end.
+
 **A redundant rule.** `witnessBudgetEnd` kept the witness active until the writes on its budget were confirmed. The witness is
 now needed at a lag of 625 ms and stays active for 1 s after that, so those writes are always confirmed first. The rule is deleted.
 
