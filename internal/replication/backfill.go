@@ -119,7 +119,7 @@ func (e *Engine) advanceBackfills() {
 
 func (g *group) canStartBackfill(now time.Duration) bool {
 	hasWork := g.findUnscannedHole() != nil || g.needsUnpinning()
-	return !g.backfill.isRunning && g.backfill.retryTime <= now && hasWork &&
+	return !g.backfill.isRunning && g.backfill.retryTime <= now && hasWork && !g.isRelayEnding(now) &&
 		(g.mirror == nil || g.engine.mirrors.backfillCount < maxMirrorBackfillCount)
 }
 

@@ -22,6 +22,7 @@ const (
 // groupFetch is the state of a replica's fetches, for a recovery and for the relay.
 type groupFetch struct {
 	recoveryJob, relayJob *fetchJob
+	relayWitness          *peer
 	// isRunning means that one of them is changing the replica.
 	isRunning bool
 	// scannedBytes is what the present scan has received.

@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
@@ -83,6 +84,14 @@ func (g *group) isSuppliedByOwner(witness *peer) bool {
 	return ownerRate >= min(witnessRate, g.engine.options.BackfillBytesPerSecond)/relayAdvantage
 }
 
+// isRelayEnding reports whether a relay runs that the witness's next offer will end.
+// A backfill that started now would request the same versions again.
+func (g *group) isRelayEnding(now time.Duration) bool {
+	f := &g.fetch
+	return f.isRunning && f.relayJob.isPending() &&
+		f.relayWitness.isReachable(now) && g.isSuppliedByOwner(f.relayWitness)
+}
+
 // startRelay queues a fetch of the offer, unless an earlier one is in progress. A seal ends it.
 func (g *group) startRelay(witness *peer, fetch *wire.GroupFetch) {
 	if g.fetch.relayJob.isPending() {
@@ -90,6 +99,7 @@ func (g *group) startRelay(witness *peer, fetch *wire.GroupFetch) {
 	}
 	// Offers recur, so the jobs run in order of arrival: small ones first would starve a large one.
 	g.fetch.relayJob = &fetchJob{rank: uint64(g.engine.getTime())}
+	g.fetch.relayWitness = witness
 	g.fetch.relayJob.runFetch = func(task *eventloop.Task, queue *fetchQueue) error {
 		if !g.isUnsealedStandby(fetch.Epoch) || g.fetch.isRunning || g.isSuppliedByOwner(witness) {
 			return errReplicaChanged
