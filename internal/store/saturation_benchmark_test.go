@@ -56,7 +56,11 @@ func (d *modelledDisk) OpenFile(path string) (vfs.File, error) {
 	return modelledFile{file, d}, err
 }
 
-func (d *modelledDisk) ReadBatch(requests []vfs.Request) {
+func (d *modelledDisk) ReadBatch(requests []vfs.Request) { d.runBatch(requests, vfs.File.ReadRange) }
+
+func (d *modelledDisk) WriteBatch(requests []vfs.Request) { d.runBatch(requests, vfs.File.WriteRange) }
+
+func (d *modelledDisk) runBatch(requests []vfs.Request, transfer func(vfs.File, []byte, int64) error) {
 	sizeBytes := 0
 	for _, request := range requests {
 		sizeBytes += len(request.Buffer)
@@ -66,7 +70,7 @@ func (d *modelledDisk) ReadBatch(requests []vfs.Request) {
 		request := &requests[index]
 		var file vfs.File
 		if file, request.Err = request.Source.AcquireFile(); request.Err == nil {
-			request.Err = file.(modelledFile).File.ReadRange(request.Buffer, request.Offset)
+			request.Err = transfer(file.(modelledFile).File, request.Buffer, request.Offset)
 			request.Source.ReleaseFile()
 		}
 	}

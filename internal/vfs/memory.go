@@ -145,6 +145,9 @@ func (*Memory) ReadBatch(requests []Request) {
 	}
 }
 
+// WriteBatch implements Filesystem sequentially.
+func (*Memory) WriteBatch(requests []Request) { writeSequentially(requests) }
+
 // SyncFiles implements Filesystem.
 func (*Memory) SyncFiles(files []File) error {
 	for _, file := range files {

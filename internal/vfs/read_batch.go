@@ -8,25 +8,26 @@ import (
 )
 
 const (
-	// maxBatchReaderCount callers of ReadBatch each have batchDepth reads in the kernel, and the others wait in order.
-	maxBatchReaderCount = 2
+	// maxBatchRunnerCount callers of runBatch each have batchDepth requests in the kernel, and the others wait in order.
+	maxBatchRunnerCount = 2
 	batchDepth          = 64
 )
 
-// batchReader performs a batch of reads with Linux AIO on its caller's thread. Unlike readQueue it
-// costs the reactor nothing, and one wakeup for many reads.
-type batchReader struct {
+// batchRunner performs a batch of reads or writes with Linux AIO on its caller's thread. Unlike readQueue it
+// costs the reactor nothing, and one wakeup for many requests.
+type batchRunner struct {
 	// context is 0 until the first use, and if the kernel refuses one.
 	context  uintptr
+	command  uint16
 	blocks   [batchDepth]controlBlock
 	pointers [batchDepth]*controlBlock
 	events   [batchDepth]completionEvent
 }
 
-var getBatchReaders = sync.OnceValue(func() chan *batchReader {
-	readers := make(chan *batchReader, maxBatchReaderCount)
-	for range maxBatchReaderCount {
-		readers <- &batchReader{}
+var getBatchRunners = sync.OnceValue(func() chan *batchRunner {
+	readers := make(chan *batchRunner, maxBatchRunnerCount)
+	for range maxBatchRunnerCount {
+		readers <- &batchRunner{}
 	}
 	return readers
 })
@@ -37,31 +38,49 @@ func (o *OS) ReadBatch(requests []Request) {
 		requests[0].performRead()
 		return
 	}
-	r := <-getBatchReaders()
-	defer func() { getBatchReaders() <- r }()
-	if r.context == 0 && createContext(batchDepth, &r.context) != nil {
+	if !runBatch(requests, aioCommandRead) {
 		AwaitReads(o, requests)
-		return
 	}
+}
+
+// runBatch does nothing and reports false if the kernel refuses an AIO context.
+func runBatch(requests []Request, command uint16) bool {
+	r := <-getBatchRunners()
+	defer func() { getBatchRunners() <- r }()
+	if r.context == 0 && createContext(batchDepth, &r.context) != nil {
+		return false
+	}
+	r.command = command
 	for nextIndex, inFlightCount := 0, 0; nextIndex < len(requests) || inFlightCount > 0; {
 		endIndex := min(nextIndex+batchDepth-inFlightCount, len(requests))
-		inFlightCount += r.submitReads(requests, nextIndex, endIndex)
+		inFlightCount += r.submitRequests(requests, nextIndex, endIndex)
 		minCount := inFlightCount
 		if nextIndex = endIndex; nextIndex < len(requests) {
 			minCount -= minCount / 2 // The other half keeps the disk busy until the next submission.
 		}
 		inFlightCount -= r.reapCompletions(requests, minCount)
 	}
+	return true
 }
 
-// submitReads returns how many of requests[startIndex:endIndex] the kernel took. It completes the others.
-func (r *batchReader) submitReads(requests []Request, startIndex, endIndex int) (inFlightCount int) {
+// repeatBlocking performs a request without AIO.
+func (r *batchRunner) repeatBlocking(request *Request) {
+	if r.command == aioCommandWrite {
+		request.performWrite()
+	} else {
+		request.performRead()
+	}
+}
+
+// submitRequests returns how many of requests[startIndex:endIndex] the kernel took. It completes the others.
+func (r *batchRunner) submitRequests(requests []Request, startIndex, endIndex int) (inFlightCount int) {
 	pointers := r.pointers[:0]
 	for index := startIndex; index < endIndex; index++ {
 		var file File
 		file, requests[index].Err = requests[index].Source.AcquireFile()
 		if requests[index].Err == nil {
 			r.blocks[len(pointers)] = makeReadBlock(uint64(index), getOSFile(file), &requests[index])
+			r.blocks[len(pointers)].command = r.command
 			pointers = append(pointers, &r.blocks[len(pointers)])
 		}
 	}
@@ -71,16 +90,16 @@ func (r *batchReader) submitReads(requests []Request, startIndex, endIndex int) 
 			inFlightCount, pointers = inFlightCount+int(count), pointers[count:]
 			continue
 		}
-		index := int(pointers[0].data) // The error is that of the first read, and a plain read confirms it.
-		requests[index].performRead()
+		index := int(pointers[0].data) // The error is that of the first request, and a blocking call confirms it.
+		r.repeatBlocking(&requests[index])
 		requests[index].Source.ReleaseFile()
 		pointers = pointers[1:]
 	}
 	return inFlightCount
 }
 
-// reapCompletions waits for minCount reads unless a signal arrives, and returns how many completed.
-func (r *batchReader) reapCompletions(requests []Request, minCount int) int {
+// reapCompletions waits for minCount requests unless a signal arrives, and returns how many completed.
+func (r *batchRunner) reapCompletions(requests []Request, minCount int) int {
 	if minCount == 0 {
 		return 0
 	}
@@ -91,8 +110,8 @@ func (r *batchReader) reapCompletions(requests []Request, minCount int) int {
 	for _, event := range r.events[:count] {
 		request := &requests[event.data]
 		if event.result != int64(len(request.Buffer)) {
-			request.performRead() // It is at the end of the file, or has an error.
-		} else {
+			r.repeatBlocking(request) // It is at the end of the file, or has an error.
+		} else if r.command == aioCommandRead {
 			countRead(len(request.Buffer))
 		}
 		request.Source.ReleaseFile()

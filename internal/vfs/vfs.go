@@ -36,6 +36,8 @@ type Filesystem interface {
 	StartReads(requests []Request, done func())
 	// ReadBatch is AwaitReads on the caller's thread, for work that should not load the event loop.
 	ReadBatch(requests []Request)
+	// WriteBatch is ReadBatch for writes, which must not overlap.
+	WriteBatch(requests []Request)
 	// SyncFiles calls SyncData of each file, possibly in parallel.
 	SyncFiles(files []File) error
 	// GenerateNonce returns a value that differs from all earlier ones and, except in Memory,
@@ -72,7 +74,7 @@ type File interface {
 	io.Closer
 }
 
-// Request is one read of a batch.
+// Request is one read or write of a batch.
 type Request struct {
 	Source FileSource
 	Buffer []byte
@@ -80,10 +82,14 @@ type Request struct {
 	Err    error
 }
 
-func (r *Request) performRead() {
+func (r *Request) performRead() { r.performTransfer(File.ReadRange) }
+
+func (r *Request) performWrite() { r.performTransfer(File.WriteRange) }
+
+func (r *Request) performTransfer(transfer func(File, []byte, int64) error) {
 	var file File
 	if file, r.Err = r.Source.AcquireFile(); r.Err == nil {
-		r.Err = file.ReadRange(r.Buffer, r.Offset)
+		r.Err = transfer(file, r.Buffer, r.Offset)
 		r.Source.ReleaseFile()
 	}
 }

@@ -125,6 +125,17 @@ func (d *datalessFilesystem) ReadBatch(requests []vfs.Request) {
 	}
 }
 
+func (d *datalessFilesystem) WriteBatch(requests []vfs.Request) {
+	for index, request := range requests {
+		file, err := request.Source.AcquireFile()
+		if err == nil {
+			err = file.WriteRange(request.Buffer, request.Offset)
+			request.Source.ReleaseFile()
+		}
+		requests[index].Err = err
+	}
+}
+
 func (d *datalessFilesystem) SyncFiles(files []vfs.File) error {
 	if d.isKilled.Load() {
 		return errKilled
