@@ -51,6 +51,8 @@ type appliedState struct {
 	foldQueue     []foldedEntry
 	// prefetchSum only keeps the compiler from removing the reads that prefetch.
 	prefetchSum uint64
+	// reuseTargets is what remains of the result of selectReuseTargets.
+	reuseTargets []reuseTarget
 }
 
 // waitUntilApplied commits and applies the mutations through position, for a reader that needs them.

@@ -32,6 +32,7 @@ func (s *Store) writeCheckpoint() error {
 	}
 	s.applied.uncheckpointedBytes, s.applied.payloadBytes = 0, 0
 	s.counters.checkpointCount.Add(1)
+	s.selectReuseTargets()
 	var emptySegments []*segment.Segment // Readers do not wait for the search.
 	for candidate := range s.pool.IterateSegments {
 		if candidate.IsEmpty() {
@@ -99,8 +100,10 @@ func (s *Store) captureManifest() *manifest {
 			continue
 		case listed.HoldsPages:
 			role = rolePages
+		case listed.IsCold:
+			role = roleCold
 		}
-		m.segments = append(m.segments, manifestSegment{uint64(listed.Number), role, listed.LengthBytes, listed.LiveBytes, listed.SealNumber, listed.Summary})
+		m.segments = append(m.segments, manifestSegment{uint64(listed.Number), role, listed.LengthBytes, listed.LiveBytes, listed.SealNumber, listed.Summary, listed.Table})
 	}
 	return m
 }
@@ -194,6 +197,7 @@ func (s *Store) restoreSegment(listed manifestSegment) error {
 		return err
 	}
 	restored.LengthBytes, restored.Summary = listed.lengthBytes, listed.summary
+	restored.IsCold, restored.Table = listed.role == roleCold || listed.role == roleOpenCold, listed.table
 	s.addLiveBytes(segment.MakeLocation(restored.Number, 0), int64(listed.liveBytes))
 	switch {
 	case listed.role == roleOpenLog:

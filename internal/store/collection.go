@@ -8,6 +8,7 @@ import (
 	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
+	"github.com/epochvol/epochvol/internal/store/slot"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
@@ -30,6 +31,10 @@ type collectionState struct {
 	unreadableSegments []*segment.Segment
 	// pageOffset is where the examination of a victim with pages continues.
 	pageOffset uint64
+	// openTargets has the segments with IsTarget. slotWriter, unless it is nil, fills the last one.
+	openTargets []*segment.Segment
+	slotWriter  *slot.Writer
+	slotBuffer  []byte
 	// writer appends to the cold segments, apart from the log, whose blocks are mostly short-lived.
 	writer log.Writer
 	buffer []byte
@@ -48,6 +53,9 @@ func (s *Store) RunGarbageCollectionStep() (hasMoreWork bool, err error) {
 		return false, err
 	}
 	hasMoreWork, err = s.adjustSpareFiles()
+	if err == nil {
+		err = s.closeIdleTargets()
+	}
 	if s.getCollectionDeficit() <= 0 {
 		s.space.isExhausted.Store(false)
 	} else if err == nil {
@@ -84,6 +92,9 @@ func (s *Store) collectGarbage() (hasMoreWork bool, err error) {
 		if c.victim == nil || c.victim.IsEmpty() {
 			s.setVictim(s.selectVictim())
 			isNewVictim = true
+		}
+		if c.victim == nil {
+			s.closeAllTargets()
 		}
 		canProceed = c.victim != nil && s.pool.GetFreeCount() > s.countCheckpointSegments(0)
 		if hasMoreWork = canProceed; s.isCheckpointDue(!canProceed) {
@@ -133,7 +144,7 @@ func (s *Store) selectVictim() (victim *segment.Segment) {
 		if candidate.HoldsPages {
 			maxLiveBytes = segmentBytes / 2
 		}
-		if candidate.SealNumber == 0 || candidate.IsCollected || candidate.LiveBytes == 0 || candidate.LiveBytes > maxLiveBytes {
+		if candidate.SealNumber == 0 || candidate.IsCollected || candidate.IsTarget || candidate.LiveBytes == 0 || candidate.LiveBytes > maxLiveBytes {
 			continue
 		}
 		age := float64(s.applied.lastSealNumber - candidate.SealNumber + 1)

@@ -78,10 +78,10 @@ func (g *requestGenerator) drawDatabaseRequest() (group int, block, blockCount u
 // BenchmarkCollection counts the disk operations of a store in steady state. It runs in one
 // goroutine on the memory filesystem, so its counts are reproducible. A commit has about 32 blocks.
 func BenchmarkCollection(b *testing.B) {
-	for _, livePercent := range []uint64{6, 25, 50, 70, 75} {
+	for _, livePercent := range []uint64{6, 25, 50, 70, 80} {
 		for _, distribution := range []string{"database", "uniform"} {
 			b.Run(fmt.Sprintf("live=%d/%s", livePercent, distribution), func(b *testing.B) {
-				g := newRequestGenerator(*benchmarkCapacityBytes*livePercent/100/BlockSizeBytes, 500)
+				g := newRequestGenerator(*benchmarkCapacityBytes*livePercent/100/BlockSizeBytes, *collectionVolumeCount)
 				drawRequest := g.drawUniformRequest
 				if distribution == "database" {
 					drawRequest = g.drawDatabaseRequest
@@ -145,6 +145,15 @@ func measureCollection(b *testing.B, g *requestGenerator, drawRequest func() (in
 	b.ReportMetric(float64(after.CheckpointBytes-before.CheckpointBytes)/blockCount, "index-B/block")
 	b.ReportMetric(float64(readBytes)/blockCount, "read-B/block")
 	b.ReportMetric(counts[vfs.OperationRead]/blockCount, "reads/block")
+	b.ReportMetric(counts[vfs.OperationWrite]/blockCount, "writes/block")
 	b.ReportMetric(counts[vfs.OperationAllocate], "created-files")
 	b.ReportMetric(float64(maxDiskBytes)/float64(after.LiveBytes), "disk/live")
+
+	clear(counts)
+	sizeMiB := g.firstIndexes[1] / 256
+	for index := range sizeMiB {
+		_, err := s.ReadBlocks(1, 1, index*256, 256, maxSequence)
+		requireNoError(b, err)
+	}
+	b.ReportMetric(counts[vfs.OperationRead]/float64(sizeMiB), "reads/sequential-MiB")
 }

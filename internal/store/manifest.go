@@ -28,6 +28,8 @@ const (
 	rolePages
 	roleOpenLog
 	roleOpenCold
+	// roleCold is new in format version 2. Only its segments have the field table.
+	roleCold
 )
 
 type manifestSegment struct {
@@ -35,6 +37,7 @@ type manifestSegment struct {
 	role                               segmentRole
 	lengthBytes, liveBytes, sealNumber uint64
 	summary                            segment.SummaryReference
+	table                              segment.TableReference
 }
 
 func (m *manifest) encodeManifest() []byte {
@@ -42,6 +45,9 @@ func (m *manifest) encodeManifest() []byte {
 	for _, listed := range m.segments {
 		buffer = codec.AppendIntegers(buffer, listed.number, uint64(listed.role), listed.lengthBytes, listed.liveBytes, listed.sealNumber,
 			uint64(listed.summary.Length), uint64(listed.summary.Checksum))
+		if listed.role == roleCold {
+			buffer = codec.AppendIntegers(buffer, uint64(listed.table.Slot), uint64(listed.table.Checksum))
+		}
 	}
 	buffer = codec.AppendIntegers(appendTreeList(buffer, m.deletedTrees), uint64(len(m.replicas)))
 	for _, r := range m.replicas {
@@ -54,10 +60,15 @@ func decodeManifest(data []byte) (*manifest, error) {
 	d := &codec.Decoder{Data: data}
 	m := &manifest{position: Position(d.ReadInteger()), frameNumber: d.ReadInteger(), commitNumber: d.ReadInteger(), lastSealNumber: d.ReadInteger()}
 	for range d.ReadCount(7) {
-		m.segments = append(m.segments, manifestSegment{
+		listed := manifestSegment{
 			d.ReadInteger(), segmentRole(d.ReadInteger()), d.ReadInteger(), d.ReadInteger(), d.ReadInteger(),
 			segment.SummaryReference{Length: uint32(d.ReadInteger()), Checksum: uint32(d.ReadInteger())},
-		})
+			segment.TableReference{},
+		}
+		if listed.role == roleCold {
+			listed.table = segment.TableReference{Slot: uint32(d.ReadInteger()), Checksum: uint32(d.ReadInteger())}
+		}
+		m.segments = append(m.segments, listed)
 	}
 	m.legacyZeroRuns = map[*index.Tree][]index.Version{}
 	m.deletedTrees = m.readTreeList(d)

@@ -121,7 +121,7 @@ func (s *Store) startBlockReads(plan *readPlan, done func(data []byte)) {
 		isValid := !slices.ContainsFunc(requests, func(request vfs.Request) bool { return request.Err != nil })
 		for index := range reads {
 			read := &reads[index]
-			isValid = isValid && !read.segment.IsReleased.Load() && ComputeChecksum(getBlockData(buffer, read.bufferIndex)) == read.Checksum
+			isValid = isValid && !read.isStale() && ComputeChecksum(getBlockData(buffer, read.bufferIndex)) == read.Checksum
 		}
 		if isValid {
 			done(buffer)

@@ -47,8 +47,15 @@ type blockRead struct {
 	log.BlockReference
 	segment     *segment.Segment
 	bufferIndex int
+	// reuseCount is that of the segment during the lookup.
+	reuseCount uint32
 	// The outcome of the read.
 	isUnreadable, wasPlaceholder bool
+}
+
+// isStale reports whether the location may have been given to another block since the lookup.
+func (r *blockRead) isStale() bool {
+	return r.segment.IsReleased.Load() || r.segment.ReuseCount.Load() != r.reuseCount
 }
 
 func getBlockData(buffer []byte, index int) []byte {
@@ -56,12 +63,13 @@ func getBlockData(buffer []byte, index int) []byte {
 }
 
 // resolveSegments sets the segment of each read. It must run under the lock that covered the lookups.
-func (s *Store) resolveSegments(reads []blockRead) (err error) {
-	for index := 0; index < len(reads) && err == nil; index++ {
-		reads[index].segment, err = s.pool.FindSegment(reads[index].Location)
-	}
-	if err != nil {
-		return s.failStore(err)
+func (s *Store) resolveSegments(reads []blockRead) error {
+	for index := range reads {
+		found, err := s.pool.FindSegment(reads[index].Location)
+		if err != nil {
+			return s.failStore(err)
+		}
+		reads[index].segment, reads[index].reuseCount = found, found.ReuseCount.Load()
 	}
 	return nil
 }
@@ -87,7 +95,7 @@ func (s *Store) performReads(plan *readPlan, reads []blockRead) error {
 	for remaining := reads; len(remaining) > 0; {
 		remaining = s.performBatch(plan, remaining)
 	}
-	if slices.ContainsFunc(reads, func(read blockRead) bool { return read.segment.IsReleased.Load() }) {
+	if slices.ContainsFunc(reads, func(read blockRead) bool { return read.isStale() }) {
 		return errSegmentReleased
 	}
 	return nil

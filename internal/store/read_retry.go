@@ -40,7 +40,7 @@ func rereadInvalidBlocks(plan *readPlan) (invalid []*blockRead, err error) {
 		})
 		read.isUnreadable = errors.Is(err, ErrUnreadable)
 		switch {
-		case read.segment.IsReleased.Load():
+		case read.isStale():
 			return nil, errSegmentReleased
 		case read.isUnreadable || errors.Is(err, ErrCorrupt):
 			invalid = append(invalid, read)

@@ -9,30 +9,44 @@ import (
 	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
+	"github.com/epochvol/epochvol/internal/store/slot"
 )
 
 // maxUnreadableSegmentCount bounds the space that unreadable blocks keep allocated. Above it, the
 // store fails.
 const maxUnreadableSegmentCount = 4
 
-// listCandidates reads the victim's summary, or else the summaries of its frames.
-func (s *Store) listCandidates() (err error) {
-	c := &s.collection
-	var hasSummary bool
-	c.candidates, hasSummary = log.ReadSummary(c.candidateBuffer[:0], c.victim, &c.buffer)
+// listFramedBlocks reads the summary of source, or else those of its frames, and appends its blocks.
+func (s *Store) listFramedBlocks(blocks []log.StoredBlock, source *segment.Segment, scratch *[]byte) (_ []log.StoredBlock, err error) {
+	blocks, hasSummary := log.ReadSummary(blocks, source, scratch)
 	reader := log.FrameReader{FrameAreaBytes: s.limits.frameAreaBytes}
-	for offset := uint64(0); !hasSummary && offset < c.victim.LengthBytes && err == nil; {
+	for offset := uint64(0); !hasSummary && offset < source.LengthBytes && err == nil; {
 		var header log.Frame
-		if header, err = reader.ReadConfirmedFrame(c.victim.File, offset, 0); err == nil {
-			c.candidates, err = header.AppendStoredBlocks(c.candidates, segment.MakeLocation(c.victim.Number, offset))
+		if header, err = reader.ReadConfirmedFrame(source.File, offset, 0); err == nil {
+			blocks, err = header.AppendStoredBlocks(blocks, segment.MakeLocation(source.Number, offset))
 			offset += header.GetSizeBytes()
 		}
 	}
-	c.candidateBuffer = c.candidates
+	return blocks, err
+}
+
+// listCandidates sets collection.candidates to the victim's blocks.
+func (s *Store) listCandidates() (err error) {
+	c := &s.collection
+	if c.victim.HasTable() {
+		var table *slot.Table
+		if table, err = slot.ReadTable(s.options.Filesystem, c.victim); err == nil {
+			c.candidates = table.Blocks
+		}
+	} else {
+		c.candidates, err = s.listFramedBlocks(c.candidateBuffer[:0], c.victim, &c.buffer)
+		c.candidateBuffer = c.candidates
+	}
 	switch {
 	case c.victim.IsReleased.Load():
 		return nil
-	case errors.Is(err, log.ErrInvalidFrame) || errors.Is(err, ErrUnreadable) || errors.Is(err, ErrInconsistent):
+	case errors.Is(err, log.ErrInvalidFrame) || errors.Is(err, ErrUnreadable) || errors.Is(err, ErrInconsistent),
+		errors.Is(err, ErrCorrupt):
 		return s.runMaintenance(s.listCandidatesFromIndex)
 	}
 	return err
@@ -98,6 +112,7 @@ func (s *Store) relocateCandidates(stepBytes, requestBytes int) error {
 		}
 		for _, extent := range extents {
 			s.applied.coldSegment, extent.Segment.NeedsSync = extent.Segment, true
+			extent.Segment.IsCold = true
 		}
 		// If the victim was released meanwhile, its locations can already name other blocks.
 		if !c.victim.IsReleased.Load() {
@@ -105,6 +120,7 @@ func (s *Store) relocateCandidates(stepBytes, requestBytes int) error {
 				return err
 			}
 		}
+		s.closeTargets()
 		if len(c.candidates) > 0 {
 			s.applied.collectedBytes = c.candidates[0].Location.GetOffset()
 		} else if len(c.misreadBlocks) == 0 {
@@ -167,14 +183,17 @@ func (c *collectionState) retainVictim() error {
 	return nil
 }
 
-// writeCopies appends the blocks of collection.reads to the cold segments, and sets collection.copies.
+// writeCopies writes the blocks of collection.reads, and sets collection.copies. It appends those for
+// which no slot is free to the cold segments, and returns the extents of those.
 func (s *Store) writeCopies(requestBytes int) ([]log.Extent, error) {
 	c, reads := &s.collection, s.collection.reads
-	if len(reads) == 0 {
-		return nil, nil
-	}
 	c.copies, c.runs = slices.Grow(c.copies[:0], len(reads))[:len(reads)], c.runs[:0]
-	for start, end := 0, 1; start < len(reads); end++ {
+	s.counters.relocatedBytes.Add(uint64(len(reads) * BlockSizeBytes))
+	writtenCount, err := s.writeIntoFreeSlots(requestBytes)
+	if err != nil || writtenCount == len(reads) {
+		return nil, err
+	}
+	for start, end := writtenCount, writtenCount+1; start < len(reads); end++ {
 		first, count := &reads[start], end-start
 		next := first.BlockIdentity
 		if next.Block += uint64(count); end == len(reads) || reads[end].BlockIdentity != next || reads[end].bufferIndex != first.bufferIndex+count {
@@ -182,7 +201,6 @@ func (s *Store) writeCopies(requestBytes int) ([]log.Extent, error) {
 			start = end
 		}
 	}
-	s.counters.relocatedBytes.Add(uint64(len(reads) * BlockSizeBytes))
 	return c.writer.WriteFrames(nil, c.runs, requestBytes, func() (*segment.Segment, error) { return s.pool.AllocateSegment(false, 0) })
 }
 
@@ -193,7 +211,10 @@ func (s *Store) examineCandidates(minCount int) error {
 	var uncertain []log.StoredBlock
 	addRead := func(block log.StoredBlock) {
 		reference := log.BlockReference{Location: block.Location}
-		c.reads = append(c.reads, blockRead{BlockIdentity: block.BlockIdentity, BlockReference: reference, segment: c.victim})
+		c.reads = append(c.reads, blockRead{
+			BlockIdentity: block.BlockIdentity, BlockReference: reference,
+			segment: c.victim, reuseCount: c.victim.ReuseCount.Load(),
+		})
 	}
 	hasBitmap, deletedVolumes := c.victim.HasExactBitmap(), s.listDeletedVolumes()
 	for len(c.candidates) > 0 && len(c.reads)+len(uncertain) < minCount && len(uncertain) < foldChunkBlockCount {

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"slices"
 	"unsafe"
 
 	"github.com/epochvol/epochvol/internal/store/codec"
@@ -30,6 +31,9 @@ func countBitmapGroups(segmentBytes uint64) uint64 {
 func NewBitmap(segmentBytes uint64) *Bitmap {
 	return &Bitmap{groups: make([]bitmapGroup, countBitmapGroups(segmentBytes))}
 }
+
+// CloneBitmap returns an independent copy.
+func (b *Bitmap) CloneBitmap() *Bitmap { return &Bitmap{slices.Clone(b.groups), b.liveCount} }
 
 // ComputeBitmapBytes returns the memory of one bitmap.
 func ComputeBitmapBytes(segmentBytes uint64) uint64 {

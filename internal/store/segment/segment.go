@@ -32,6 +32,8 @@ type Segment struct {
 	HoldsPages bool
 	// IsReleased tells a reader that what it has just read may belong to a later use of the file.
 	IsReleased atomic.Bool
+	// ReuseCount rises before free slots are overwritten, which tells a reader the same.
+	ReuseCount atomic.Uint32
 
 	// The following fields belong to the applied state.
 
@@ -41,11 +43,22 @@ type Segment struct {
 	SealNumber             uint64
 	IsCollected, NeedsSync bool
 	Summary                SummaryReference
+	// IsCold means that garbage collection wrote the blocks. IsTarget means that it is writing more
+	// into the free slots, so that the segment must stay allocated.
+	IsCold, IsTarget bool
+	// Table, if HasTable, replaces Summary and the frame headers.
+	Table TableReference
 	// LiveBlocks can be nil.
 	LiveBlocks *Bitmap
 }
 
-func (g *Segment) IsEmpty() bool { return g.SealNumber != 0 && g.LiveBytes == 0 }
+func (g *Segment) IsEmpty() bool { return g.SealNumber != 0 && g.LiveBytes == 0 && !g.IsTarget }
 
 // SummaryReference is the zero value if a segment has no summary.
 type SummaryReference struct{ Length, Checksum uint32 }
+
+// TableReference is the slot and the checksum of a block of a slot table.
+type TableReference struct{ Slot, Checksum uint32 }
+
+// HasTable reports whether slots of the segment were reused.
+func (g *Segment) HasTable() bool { return g.Table.Slot != 0 }
