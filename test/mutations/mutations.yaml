@@ -1655,3 +1655,43 @@
     - file: internal/coordinator/stopping.go
       old: "owner == nil || !owner.isStopping()"
       new: "owner.isUp(now) && !owner.isStopping()"
+- name: slot-reuse-before-checkpoint
+  rule: A slot is reused only once a checkpoint no longer needs it
+  package: ./internal/store
+  test: TestSlotReuseKeepsBlocksOfLastCheckpoint
+  edits:
+    - file: internal/store/slot_reuse.go
+      old: "g.LiveBlocks.CloneBitmap()"
+      new: "g.LiveBlocks"
+- name: slot-reuse-overwrites-table
+  rule: The slot table that the last checkpoint names stays intact
+  package: ./internal/store
+  test: TestSlotReuseSurvivesPowerLoss
+  edits:
+    - file: internal/store/slot_reuse.go
+      old: "if !table.OwnSlots[number] {"
+      new: "if true {"
+- name: no-reused-slot-fsync
+  rule: fdatasync of reused slots before a checkpoint refers to them
+  package: ./internal/store
+  test: TestSlotReuseSurvivesPowerLoss
+  edits:
+    - file: internal/store/slot_reuse.go
+      old: "writer.Segment.NeedsSync = table, true"
+      new: "writer.Segment.NeedsSync = table, false"
+- name: read-ignores-slot-reuse
+  rule: A read is repeated if its slot may have been reused since the lookup
+  package: ./internal/store
+  test: TestReadOfReusedSlotIsRepeated
+  edits:
+    - file: internal/store/slot_reuse.go
+      old: "target.ReuseCount.Add(1)"
+      new: ""
+- name: open-target-is-released
+  rule: A segment stays allocated while collection writes into its free slots
+  package: ./internal/store
+  test: TestEmptyTargetStaysAllocatedUntilClosed
+  edits:
+    - file: internal/store/segment/segment.go
+      old: " && !g.IsTarget"
+      new: ""
