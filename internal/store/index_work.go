@@ -43,11 +43,11 @@ func (s *Store) runDeferredIndexWork() (err error) {
 	if len(s.index.ListDeletedTrees()) > 0 {
 		err = s.index.FreeDeletedTrees()
 	}
-	switch {
-	case err != nil || !s.canMergeBuffers():
-	case s.index.HasDueWork():
+	if err == nil && s.index.HasDueWork() && s.canMergeBuffers() {
 		err = s.index.RunStep()
-	case s.needsPendingBytes() || s.space.isIdle.Load() && s.getPendingBytes() > 0:
+	}
+	mergesPending := s.needsPendingBytes() || s.space.isIdle.Load() && s.getPendingBytes() > 0
+	if err == nil && mergesPending && s.canMergeBuffers() {
 		err = s.index.MergePendingBlocks()
 	}
 	if s.index.GetCounts().DataCount < dataCount {

@@ -130,7 +130,8 @@ func (b *buffer) replaceUpdates(start, end int, added []update) {
 		b.updates = slices.Replace(b.updates, start, end, added...)
 		return
 	}
-	resized := append(make([]update, 0, count+count/8), b.updates[:start]...)
+	resized := slices.Grow([]update(nil), count+count/32) // Its capacity is the whole allocation.
+	resized = append(resized, b.updates[:start]...)
 	b.updates = append(append(resized, added...), b.updates[end:]...)
 }
 

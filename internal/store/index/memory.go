@@ -19,8 +19,11 @@ const (
 	evictionDivisor = 64
 )
 
-// SetMemoryLimit bounds GetMemoryBytes. It takes effect in EvictNodes.
-func (x *Index) SetMemoryLimit(limitBytes uint64) { x.limitBytes.Store(int64(limitBytes)) }
+// SetMemoryLimit bounds GetMemoryBytes. The inner nodes can exceed it until the next EvictNodes.
+func (x *Index) SetMemoryLimit(limitBytes uint64) {
+	x.limitBytes.Store(int64(limitBytes))
+	x.leafCache.shrinkCache(x.getLeafCacheLimit())
+}
 
 // GetMemoryBytes returns the size of the inner nodes, their buffers and the cached leaves.
 // Any goroutine may call it.
@@ -36,6 +39,7 @@ func (c *content) getMemoryBytes() int {
 func (x *Index) chargeContent(c *content, memoryBytes, dirtyBytes int) {
 	if addedBytes := memoryBytes - int(c.memoryBytes); addedBytes != 0 {
 		x.nodeBytes.Add(int64(addedBytes))
+		x.leafCache.shrinkCache(x.getLeafCacheLimit())
 	}
 	x.dirtyBytes += uint64(dirtyBytes - int(c.dirtyBytes))
 	c.memoryBytes, c.dirtyBytes = int32(memoryBytes), int32(dirtyBytes)
@@ -79,7 +83,7 @@ func (x *Index) hasExcessNodes() bool {
 	return x.getLeafCacheLimit() < x.limitBytes.Load()/evictionDivisor
 }
 
-// EvictNodes evicts leaves, and then clean nodes by the CLOCK algorithm. It returns false if the
+// EvictNodes evicts clean nodes by the CLOCK algorithm. It returns false if the
 // dirty nodes alone exceed the limit, which WriteDirtyNodes remedies.
 func (x *Index) EvictNodes() (isWithinLimit bool) {
 	for count := 0; count < 2*len(x.trees) && x.hasExcessNodes(); count++ {
@@ -90,7 +94,6 @@ func (x *Index) EvictNodes() (isWithinLimit bool) {
 			x.mutex.Unlock()
 		}
 	}
-	x.leafCache.shrinkCache(x.getLeafCacheLimit())
 	return !x.hasExcessNodes()
 }
 
