@@ -163,3 +163,14 @@ func TestBitmapDetectsAMisreadCopy(t *testing.T) {
 		requireBlocks(t, s, 2, record.Data)
 	}
 }
+
+func TestScanResumesAtABufferedWriteInsideAZeroedRun(t *testing.T) {
+	s := openStore(t, makeTestOptions(vfs.NewMemory()))
+	foldRecord(s, KindZero, 0, 100)
+	settleStore(t, s)
+	foldRecord(s, KindWrite, 50, 1)
+	versions, _, _, err := s.ScanVersions(1, Range{0, 2}, Cursor{1, 50}, 1<<20)
+	if err != nil || len(versions) != 2 || versions[0].BlockCount != 1 || versions[1].BlockCount != 49 {
+		t.Fatalf("versionCount=%d err=%v, expected block 50 and the 49 zeroed blocks after it", len(versions), err)
+	}
+}

@@ -387,6 +387,9 @@ func (r *modelReplica) checkScan(t testing.TB, s *Store, group GroupID, random *
 		versions, cursor, isDone, err = s.ScanVersions(group, sequences, cursor, random.IntN(200000))
 		requireNoError(t, err)
 		for _, version := range versions {
+			if version.BlockCount == 0 {
+				t.Fatalf("group=%d range=%v: scan returned the empty version %+v", group, sequences, version)
+			}
 			for _, block := range splitVersion(version) {
 				if !expected[block] {
 					t.Fatalf("group=%d range=%v: scan returned %+v, which is discardable, repeated or wrong", group, sequences, block)

@@ -123,9 +123,9 @@ func (w *blockWindow) mergeTail(view *replicaView, at Sequence) {
 	}
 }
 
-// mergeVersion takes a version of the index where it is newer.
+// mergeVersion takes a version within the window where it is newer.
 func (w *blockWindow) mergeVersion(version *index.Version) {
-	for block := max(version.Block, w.blocks.Start); block < min(version.GetEnd(), w.blocks.End); block++ {
+	for block := version.Block; block < version.GetEnd(); block++ {
 		if source := &w.sources[block-w.blocks.Start]; source.sequence < version.Sequence {
 			*source = getVersionSource(version)
 		}

@@ -108,11 +108,11 @@ func (v *versionScan) scanLeaf(versions []index.Version, bounds index.Range) uin
 		extent := index.GetFirstExtent(versions)
 		versions = versions[len(extent):]
 		if v.remainingBytes <= 0 {
-			return max(extent[0].Block, bounds.Start)
+			return extent[0].Block
 		}
 		for _, version := range extent {
 			if v.includesSequence(version.Sequence) && (!v.omitsData || !version.HasData()) {
-				v.addVersion(version.ClipVersion(bounds))
+				v.addVersion(version)
 			}
 		}
 	}

@@ -656,6 +656,38 @@
     - file: internal/store/relocation.go
       old: "return stored.Checksum == copiedChecksum"
       new: "return true"
+- name: bitmap-sum-unchecked
+  rule: A copy is installed without a lookup only if the sum of its bitmap group matches
+  package: ./internal/store
+  test: TestBitmapDetectsAMisreadCopy
+  edits:
+    - file: internal/store/relocation.go
+      old: "hasBitmap && sum == victim.LiveBlocks.GetSum(first)"
+      new: "hasBitmap"
+- name: pinned-version-discarded
+  rule: Garbage collection copies an overwritten block that a pin retains
+  package: ./internal/store/index
+  test: TestIndexMatchesModel
+  edits:
+    - file: internal/store/index/tree.go
+      old: "newer <= nextPin"
+      new: "nextPin > 0"
+- name: digest-ignores-buffers
+  rule: A digest does not use the summary of a subtree with buffered writes
+  package: ./internal/store
+  test: TestDigestAndScanReadOnlyChangedLeaves
+  edits:
+    - file: internal/store/visible.go
+      old: " && summary.PendingBlockCount == 0"
+      new: ""
+- name: digest-of-unmigrated-subtree
+  rule: A digest does not use the summary of a subtree of format version 1
+  package: ./internal/store
+  test: TestMigrationSurvivesPowerLossAtEveryOperation
+  edits:
+    - file: internal/store/visible.go
+      old: "!summary.IsLegacy && "
+      new: ""
 - name: unreadable-block-relocated
   rule: Garbage collection keeps an unreadable block
   package: ./internal/store

@@ -103,7 +103,7 @@ func (b *buffer) summarizeRange(bounds Range) Summary {
 	selected := b.selectRange(bounds)
 	summary := summarizeUpdates(selected.updates)
 	for index := range selected.zeroRuns {
-		run := selected.zeroRuns[index].ClipVersion(bounds)
+		run := selected.zeroRuns[index].clipVersion(bounds)
 		summary.MaxSequence = max(summary.MaxSequence, run.Sequence)
 		summary.PendingBlockCount += run.GetEnd() - run.Block
 		summary.UpdateCount++
@@ -145,7 +145,7 @@ func (b *buffer) removeRange(bounds Range) {
 
 func appendClippedVersions(output, versions []Version, bounds Range) []Version {
 	for index, end := findOverlap(versions, bounds); index < end; index++ {
-		output = append(output, versions[index].ClipVersion(bounds))
+		output = append(output, versions[index].clipVersion(bounds))
 	}
 	return output
 }

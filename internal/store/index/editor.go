@@ -39,7 +39,7 @@ func (e *editor) emitExtent(extent []Version, start, end uint64) {
 	firstIndex := len(e.output)
 	for index := range extent {
 		if isRetained(extent, index, e.pins) {
-			e.output = append(e.output, extent[index].ClipVersion(Range{start, end}))
+			e.output = append(e.output, extent[index].clipVersion(Range{start, end}))
 		} else {
 			e.discardVersion(&extent[index])
 		}
@@ -124,7 +124,7 @@ func (e *editor) applyBuffer(versions []Version, changes *buffer, bounds Range) 
 		versions = e.applyUpdates(versions, selected.updates)
 	}
 	for index := range selected.zeroRuns {
-		versions = e.insertZeroRun(versions, selected.zeroRuns[index].ClipVersion(bounds))
+		versions = e.insertZeroRun(versions, selected.zeroRuns[index].clipVersion(bounds))
 	}
 	return versions
 }
@@ -160,7 +160,7 @@ func (e *editor) takeBlock(versions []Version, block uint64) []Version {
 		return versions[len(extent):]
 	}
 	for index := range extent {
-		extent[index] = extent[index].ClipVersion(Range{block + 1, MaxBlockCount})
+		extent[index] = extent[index].clipVersion(Range{block + 1, MaxBlockCount})
 	}
 	return versions
 }

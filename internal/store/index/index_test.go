@@ -204,6 +204,9 @@ func (h *harness) checkVersions(writes []modelWrite) (dataCount int, digest uint
 	var actual [modelBlockCount][]log.Sequence
 	walk := Walk{Blocks: allBlocks, VisitLeaf: func(versions []Version, bounds Range) uint64 {
 		for _, version := range versions {
+			if version.Block < bounds.Start || version.GetEnd() > bounds.End || version.GetEnd() == version.Block {
+				h.t.Fatalf("version %+v is empty, or exceeds %+v", version, bounds)
+			}
 			for block := version.Block; block < version.GetEnd(); block++ {
 				actual[block] = append(actual[block], version.Sequence)
 			}
@@ -221,8 +224,8 @@ func (h *harness) checkVersions(writes []modelWrite) (dataCount int, digest uint
 		}
 		return bounds.End
 	}}
-	for reader := h.NewReader(); walk.Blocks.Start < walk.Blocks.End; {
-		walk.MaxLeafCount = 20
+	for reader := h.NewReader(); walk.Blocks.Start < modelBlockCount; {
+		walk.MaxLeafCount, walk.Blocks.End = 5, walk.Blocks.Start+37 // Walks start and end inside leaves.
 		err := reader.WalkTree(h.tree, &walk)
 		if errors.Is(err, ErrPagesMissing) {
 			err = reader.ReadMissingPages()

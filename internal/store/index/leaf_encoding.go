@@ -37,7 +37,7 @@ func appendVersions(output []byte, versions []Version) []byte {
 	return output
 }
 
-// decodeLeaf appends the versions of body that overlap bounds. Every lookup runs it, so it does not
+// decodeLeaf appends the part in bounds of the versions of body. Every lookup runs it, so it does not
 // use codec.Decoder.
 func decodeLeaf(versions []Version, body []byte, bounds Range) ([]Version, error) {
 	var block, sequence, slot uint64
@@ -63,7 +63,8 @@ func decodeLeaf(versions []Version, body []byte, bounds Range) ([]Version, error
 				return nil, errInvalidLeaf
 			}
 			if block+blockCount > bounds.Start {
-				versions = append(versions, MakeZeroRun(block, block+blockCount, log.Sequence(sequence)))
+				run := MakeZeroRun(block, block+blockCount, log.Sequence(sequence))
+				versions = append(versions, run.clipVersion(bounds))
 			}
 			continue
 		}

@@ -140,7 +140,7 @@ func (p *path) gatherChanges(changes *buffer, bounds Range, e *editor) {
 		selected := ancestor.content.selectRange(bounds)
 		changes.updates = mergeUpdates(changes.updates, selected.updates)
 		for index := range selected.zeroRuns {
-			run := selected.zeroRuns[index].ClipVersion(bounds)
+			run := selected.zeroRuns[index].clipVersion(bounds)
 			changes.zeroRuns = e.insertZeroRun(changes.zeroRuns, run)
 		}
 	}

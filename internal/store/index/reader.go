@@ -25,7 +25,7 @@ type Walk struct {
 	VisitSkipped func(summary Summary)
 	// VisitPage, unless it is nil, gets each page of a visited node or leaf that starts in Blocks.
 	VisitPage func(reference PageReference)
-	// VisitLeaf gets the retained versions that overlap bounds, which are valid during the call.
+	// VisitLeaf gets the retained versions, clipped to bounds. They are valid during the call.
 	// It returns bounds.End to continue, or the block at which a later walk should resume.
 	VisitLeaf func(versions []Version, bounds Range) uint64
 	// IncludesGarbage appends to those versions, out of order, the ones that still count as live

@@ -75,8 +75,8 @@ func (v *Version) GetReference() log.BlockReference {
 	return log.BlockReference{Location: segment.Location(v.address), Checksum: v.checksum}
 }
 
-// ClipVersion returns the part of v in bounds, which must overlap v.
-func (v *Version) ClipVersion(bounds Range) Version {
+// clipVersion returns the part of v in bounds, which must overlap v.
+func (v *Version) clipVersion(bounds Range) Version {
 	if v.HasData() {
 		return *v
 	}
