@@ -69,21 +69,25 @@ func (m *machine) CheckFiles() error {
 
 // ProbeDisk only logs an error: the store's own operations decide whether the disk has failed.
 func (m *machine) ProbeDisk() {
-	if err := m.writeProbe(); err != nil {
+	if err := m.runProbe(); err != nil {
 		m.probeWarnings.Do(func() { m.logger.Warn("probe the disk", "error", err) })
 	}
 }
 
-func (m *machine) writeProbe() (err error) {
+func (m *machine) runProbe() (err error) {
 	if m.probeFile == nil {
 		if m.probeFile, err = m.filesystem.OpenFile(m.probePath); err != nil {
 			return err
 		}
 	}
-	if err := m.probeFile.WriteRange(vfs.AllocateBuffer(vfs.AlignmentBytes), 0); err != nil {
+	block := vfs.AllocateBuffer(vfs.AlignmentBytes)
+	if err := m.probeFile.WriteRange(block, 0); err != nil {
 		return err
 	}
-	return m.probeFile.SyncData()
+	if err := m.probeFile.SyncData(); err != nil {
+		return err
+	}
+	return m.probeFile.ReadRange(block, 0) // Reads may have a limit and a queue of their own.
 }
 
 // closeProbe is called after the last probe. It accepts a nil machine.

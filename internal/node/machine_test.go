@@ -4,10 +4,12 @@ import (
 	"context"
 	"net/http"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/vfs"
 )
 
 // A renamed directory has vanished like an unmounted one.
@@ -45,5 +47,29 @@ func TestNodeWithoutFilesAcknowledgesAndConfirmsNothing(t *testing.T) {
 				return cluster.checkResponse(nodeIdentity, node, "/readyz", http.StatusServiceUnavailable, "files_missing")
 			})
 		})
+	}
+}
+
+// recordingFile records the operations of a probe.
+type recordingFile struct {
+	vfs.File
+	operations []string
+}
+
+func (f *recordingFile) recordOperation(name string) error {
+	f.operations = append(f.operations, name)
+	return nil
+}
+
+func (f *recordingFile) ReadRange([]byte, int64) error  { return f.recordOperation("read") }
+func (f *recordingFile) WriteRange([]byte, int64) error { return f.recordOperation("write") }
+func (f *recordingFile) SyncData() error                { return f.recordOperation("sync") }
+
+// Clients that wait for slow reads stop writing, after which commits and writes are fast.
+func TestDiskProbeWritesAndReads(t *testing.T) {
+	file := &recordingFile{}
+	(&machine{probeFile: file}).ProbeDisk()
+	if expected := []string{"write", "sync", "read"}; !slices.Equal(file.operations, expected) {
+		t.Errorf("the probe performed %v, expected %v", file.operations, expected)
 	}
 }

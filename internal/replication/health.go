@@ -24,7 +24,7 @@ const (
 type Machine interface {
 	// CheckFiles returns an error if a restart would not find the open store. It may block.
 	CheckFiles() error
-	// ProbeDisk writes one block durably beside the store. It blocks.
+	// ProbeDisk writes one block durably beside the store, and reads it. It blocks.
 	ProbeDisk()
 	// GetStalledTime returns the total time in which the process was due to run and did not.
 	GetStalledTime() time.Duration
@@ -178,7 +178,7 @@ func (e *Engine) CheckReadiness() error {
 	case e.health.filesError != nil:
 		return fmt.Errorf("files_missing: %w", e.health.filesError)
 	case e.isDiskStalled(now) || e.isProbeStalled(now):
-		return fmt.Errorf("disk_hung: a write has not finished within %s", diskStallTimeout)
+		return fmt.Errorf("disk_hung: an operation has not finished within %s", diskStallTimeout)
 	case e.health.slowCause != "":
 		return fmt.Errorf("%s: the node is much slower than the others of its region", e.health.slowCause)
 	}
