@@ -12,7 +12,7 @@ interval after the step, so it never reached its rate.
   recognize a restored backup. The manifest would have needed checkpoints of an idle store.
 - The steps of 1 MiB are unchanged. `BenchmarkColdScrub` (1 GiB written in random order, one byte of index memory for each
   block, the B+tree index, ext4 on a shared virtio disk, load average near 80) gave 95, 75 and 88 MB/s. That margin is
-  thin, and an idle disk was not measured.
+  thin, and an idle disk was not measured. The buffered tree gave 93, 101 and 81 MB/s at a load average near 45.
 
 The scrub already covered snapshots, archives and index pages. It could skip an archive if another was deleted during the pass.
 
