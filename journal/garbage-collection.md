@@ -169,3 +169,76 @@ and overwrote exactly the blocks of the previous one.
 - One store leaves its disk idle for a quarter of the time, while it copies, updates the index or encodes a checkpoint. Two victims in flight could use that.
 - A checkpoint still stops collection, and is the longest stall.
 - A victim with index pages is read whole, which is about 3% of the log's bytes in a small store.
+
+## Reusing the slots of cold segments
+The target is 10,240 disk bytes, 2.5 times 4 KiB, for a block of the mix at 70% fill. With the buffered index the store wrote 10,418 and read 6,959.
+To meet it with the sum, collection may copy about 0.65 blocks for each one written.
+
+### Policies, each by itself
+Commit 1f5928f has a model without I/O in `experiments/collectionmodel`: 2,048 segments of 1,024 blocks, 70% full, 8 large volumes of unequal load.
+
+| Policy | Blocks copied for one of the mix |
+|---|---|
+| Garbage ratio times the square root of the age, one cold stream | 0.94 |
+| Exponent of the age 0, 0.25, 1, 2 | 1.04, 0.95, 0.97, 1.05 |
+| Score of log segments times 0.5, 0.7, 1.4, 2 | 1.00, 0.96, 0.94, 0.97 |
+| Two or three cold generations | 0.93 |
+| Three cold streams by each block's write count, which no memory could hold | 0.89 |
+| A second log for the databases' own logs | 0.79 |
+| A second log for recently written blocks | 0.69 |
+| That with two generations; with the write counts | 0.68; 0.63 |
+| **Copies go into the dead slots of 55% of the segments** | **0.33**, in 0.16 random writes |
+
+Reading only the live blocks of a victim, without gaps of up to 8 KiB, saves 400 bytes a block and adds 0.05 reads, which cost 590. The gaps stay.
+A second log would still miss the target, and would add a write and a sync to each commit.
+
+Wrong guess: that the remedy was a better separation of hot and cold data. Appending a victim with the live fraction v frees 1 - v of a segment, so it
+copies v / (1 - v). Writing its blocks into dead slots frees the whole segment and copies v, and the cold blocks around those slots never move again.
+The literature calls this hole-plugging. For uniform writes the model copied 0.46 blocks instead of 0.89.
+
+### The design
+Commits stay sequential; only collection writes into slots.
+
+- A slot is free only if it was dead at the last checkpoint. Each checkpoint therefore copies the bitmaps of the next targets.
+- A target gets a new table of its blocks, in free slots too. Rewriting the summary in place was rejected: after a crash, the segment would need a walk of the whole index.
+  The slots of the previous table, or of the frame headers, are not reused before the new table is durable.
+- A reader may have looked up a slot before it died. It repeats the lookup if the segment's reuse count has changed.
+- A target is not released while it is being written, even if all its blocks die.
+
+### Results
+`BenchmarkCollection -capacity-bytes 1073741824 -collection-volumes 8 -log-blocks 256`, one run each. The columns give the share of a segment that must be free before it is a target.
+Each cell has the bytes written, the bytes read and the requests for one block.
+
+| Fill, writes | No reuse | 20% | **12%** |
+|---|---|---|---|
+| 25%, mix | 4,787; 623; 0.07 | 4,670; 509; 0.10 | 4,665; 503; 0.10 |
+| 50%, mix | 6,524; 2,568; 0.13 | 5,407; 1,314; 0.20 | 5,389; 1,295; 0.22 |
+| 70%, mix | 10,930; 7,399; 0.20 | 6,316; 2,312; 0.30 | 6,175; 2,158; 0.32 |
+| 80%, mix | 19,933; 16,958; 0.30 | 17,709; 14,658; 0.30 | 7,797; 4,022; 0.45 |
+| 50%, uniform | 6,202; 2,820; 0.21 | 5,425; 1,627; 0.34 | 5,412; 1,586; 0.36 |
+| 70%, uniform | 11,789; 10,429; 0.21 | 6,808; 3,676; 0.56 | 6,696; 3,540; 0.58 |
+| 80%, uniform | 23,636; 23,370; 0.26 | 23,458; 23,161; 0.27 | 8,512; 5,064; 0.84 |
+
+Wrong guess: a threshold of 25%, for longer writes. If it exceeds the garbage of a victim, cold segments are collected before they qualify, and reuse never starts.
+For the mix at 70% that happened at 35%. A threshold of 6% saved another 1% of the bytes there, for 7% more requests.
+
+With the final index, the mix at 70% writes 6,116 bytes and reads 2,158: **2.0 times 4 KiB in sum**, against 4.2. With 500 small volumes it is 2.2 against 4.6.
+
+### What it costs
+`BenchmarkSaturation`, one store of 1 GiB, three alternating runs of 5 s on a loaded machine whose disk other programs used. The uniform rows replace its generator.
+
+| Disk, fill, writes | Blocks/s without reuse | With reuse | Longest stall, ms: without; with |
+|---|---|---|---|
+| Real, 70%, mix | 60,300, 49,400, 54,000 | 53,400, 52,700, 54,300 | 42; 55 |
+| Real, 70%, uniform | 28,500, 34,200, 22,500 | 25,500, 21,100, 21,200 | 169; 117 |
+| Real, 80%, mix | 13,200, 16,300, 13,700 | 21,400, 24,000, 27,800 | 874; 500 |
+| Modelled 1 GB/s, 70%, mix | 26,400, 27,600, 23,300 | 32,600, 27,900, 32,500 | 93; 106 |
+| Modelled 1 GB/s, 70%, uniform | 21,500, 19,800, 24,100 | 24,300, 23,900, 27,400 | 116; 106 |
+
+- This disk's sequential rate is several GB/s, so halving the bytes gains no throughput at 70%, and **uniform writes lose about a fifth**.
+- Copies are scattered. A sequential read of 1 MiB after the mix takes 107 requests instead of 50.
+- Free runs shorten with time. Over 20 capacities of writes instead of 2, the bytes stayed the same, but the writes rose from 0.24 to 0.30 a block, and that read to 126 requests.
+- Reuse starts only once cold segments have aged. `test/fullsize` constructs a log without such segments, and shows no gain. Segments of format version 1 count as log segments until they are collected.
+
+Reuse is always on, because it halves the bytes, lowers the wear of the disk, and removes the steep rise of both near a full store.
+Untried: keeping long runs out of the slots, which should restore much of the sequential read rate.
