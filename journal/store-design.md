@@ -62,7 +62,7 @@ They have no recovery, checkpoints, pins or trims, and do their maintenance betw
 | | B, short | 8,544 | 226 | 1.09 | 17,500; 12,800 | 36; 51 |
 | | B, long | 8,634 | 4,410 | 2.05 | 15,800; 16,100 | 43; 58 |
 
-A third round was stopped after the mix at 70%, where A gave 13,900 blocks/s and the short journal 21,600. A cold read took 1.96 to 2.0 requests everywhere.
+A third round was stopped after the mix at 70%, where A gave 13,900 blocks/s, the short journal 21,600 and the long one 27,200. A cold read took 1.96 to 2.0 requests everywhere.
 
 ## Decision
 A, although **B moves fewer bytes and is clearly faster at 90%**. At 70% A is twice as fast for uniform writes, and the mix is within the noise. The reasons:
