@@ -18,7 +18,7 @@ const (
 	tagZeros = 0
 	// The tags from 1 to dataTagCount are dataMagic, the tag, and zeros.
 	dataTagCount = 251
-	// tagInMemory is any other block that was written together with data: a frame's header.
+	// tagInMemory is any other block of a segment of data: a frame's header, or a summary.
 	tagInMemory = 254
 	tagOnDisk   = 255
 
@@ -39,7 +39,7 @@ func fillBlock(block []byte, tag byte) {
 	}
 }
 
-// datalessFilesystem keeps each write that has a data block in memory, as tags. All other writes,
+// datalessFilesystem keeps the writes to segments of data in memory, as tags. All other writes,
 // and so the whole index, go to sparse files of the embedded filesystem, and are read from there.
 type datalessFilesystem struct {
 	vfs.Filesystem
@@ -201,7 +201,8 @@ func (f *datalessFile) WriteRange(buffer []byte, offset int64) error {
 	if f.filesystem.isKilled.Load() {
 		return errKilled
 	}
-	hasData := false
+	// On disk, the summaries would be thousands of sparse files, for which ext4 preallocates space.
+	hasData := offset > 0 && f.startsInMemory()
 	for start := 0; start < len(buffer) && !hasData; start += blockBytes {
 		_, hasData = getDataTag(buffer[start:])
 	}
@@ -211,6 +212,12 @@ func (f *datalessFile) WriteRange(buffer []byte, offset int64) error {
 	}
 	defer f.needsSync.Store(true)
 	return f.File.WriteRange(buffer, offset)
+}
+
+func (f *fileContent) startsInMemory() bool {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return len(f.tags) > 0 && f.tags[0] == tagInMemory
 }
 
 func (f *fileContent) saveTags(buffer []byte, index int, hasData bool) {
