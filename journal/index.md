@@ -1,5 +1,7 @@
 # The index: a B+tree of our own against Pebble
 
+A buffered tree has since replaced this B+tree: see [buffered-tree.md](buffered-tree.md).
+
 ## Problem
 The index maps a block to its versions in the log. Every write changes it, and must find the version that it replaces,
 because garbage collection needs each segment's live bytes. The first choice of a B+tree was made by reasoning only

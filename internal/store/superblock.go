@@ -20,8 +20,9 @@ import (
 // An update writes and syncs one slot, then the other, before it takes effect. A torn write or
 // a corrupt slot therefore leaves a copy whose segments have not been reused.
 const (
-	// Version 2 adds the origins of records, receipts, and the mutations of reclamation.go. All data
-	// of version 1 is valid in it, so OpenStore upgrades a directory by rewriting its superblock.
+	// Version 2 adds the origins of records, receipts, the mutations of reclamation.go, and buffered
+	// trees. All data of version 1 is valid in it (index/legacy.go), so OpenStore upgrades a directory
+	// by rewriting its superblock.
 	formatVersion       = 2
 	minFormatVersion    = 1
 	superblockFileName  = "superblock"

@@ -1,0 +1,85 @@
+# The index as a buffered tree
+
+## Problem
+The B+tree of [index.md](index.md) read and rewrote a path for each scattered write. With 1 byte of cache for each block it took 1,400 writes/s instead of 66,600.
+[store-design.md](store-design.md) explains why the log stays the only copy. This entry is about the index that it needs.
+
+All times are from a shared 32-core virtual machine at a load average of 30 to 120, and are single runs unless stated. The counts of bytes and reads do not depend on that load.
+
+## Buffers at every level
+At 50 TiB, a checkpoint interval has 131,000 writes for 820,000 nodes above the leaves. If only those nodes had buffers, each write would dirty its own node
+of about 7 KiB, which is more than the block. That was rejected by calculation. With a buffer of 512 updates in each higher node, a node is dirtied for a group of them.
+
+`BenchmarkScatteredUpdates` in `internal/store/index` counts this at the real size. It takes one full volume of 200 GiB with random sequences and locations, and gives it the
+1,024 updates between two checkpoints that it gets among 256 such volumes.
+
+| Fanout above level 1 | Checkpoint bytes an update | Leaf bytes written an update | Leaves read an update |
+|---|---|---|---|
+| 64 | 392 | 369 | 0.102 |
+| **16** | 213 | 370 | 0.102 |
+| 8 | 147 | 370 | 0.102 |
+
+The B+tree wrote 2,910 bytes an insert. A fanout of 8 saves about 1% of a block's disk bytes, and adds a level to every lookup, so 16 stays.
+
+On one volume of 52 million blocks with 0.76 bytes of memory each, on tmpfs, an insert took 3.2 µs of processor time, and 3.6 µs under skew.
+The B+tree took 2.3 to 2.9 µs in its cache and 26 to 37 µs outside it.
+
+| Question | Chosen | Rejected, by reasoning only |
+|---|---|---|
+| Which updates move down | Those of the fullest child | All of them: under a uniform load, all nodes of a level would overflow together |
+| Which nodes are merged for memory | A cursor passes over all nodes, and takes those above the mean | A heap of nodes: it cannot include the nodes that are not loaded, and the cursor finds twice the mean too |
+| Unit of a merge | All leaves of a node, which then are adjacent on disk | Single leaves: each would be a request. At 32 GiB, a block now costs 0.005 index reads. |
+| Migration | Old pages decode as nodes that are due, so ordinary merges convert them | A conversion at the start: it reads the whole index first, and needs its own crash protocol |
+| Reads that miss | Release the lock, read, and look up again | Reading under the read lock: a waiting writer then blocks all other readers |
+
+## Relocation without a lookup
+A victim must be released before the leaves learn of its copies, so a relocation frees the old location at once. Three hazards followed.
+
+- A merge could discard the version at its old location while the relocation is still in an ancestor. So every merge takes the updates of all ancestors.
+- A backfill can insert a version twice. So a relocation names its old location.
+- A misread block must not replace a good one, but its checksum is in the leaf. Checksums in the segment summaries would have changed the log's format, and old
+  segments would lack them. Instead the bitmap has a 32-bit sum of hashed checksums for each 128 blocks. A group whose sum differs falls back to lookups.
+
+Wrong guess: that the 3% of blocks which are overwritten but not yet merged would cost little. Collection copied them, and copied 14% more.
+It now checks the buffers first, and records the removal of such a block. `BenchmarkCollection`, 70% of 1 GiB, index cached, before the reuse of slots, in bytes for each block:
+
+| Index | Mix: relocated, index, all writes | Uniform: relocated, index, all writes |
+|---|---|---|
+| B+tree | 6,433, 328, 11,024 | 6,326, 679, 11,302 |
+| Buffered tree | 7,365, 261, 11,906 | 7,291, 381, 11,986 |
+| **With the check** | 6,468, 241, 10,983 | 6,375, 358, 11,041 |
+
+## Results
+`scripts/benchmark realsize`, through NBD, 3 GiB in each store on tmpfs, 4 s, before the reuse of slots. The smallest index memory, 1 MiB, is 1.3 bytes a block there.
+
+| Blocks/s | Cached | 1.3 bytes a block |
+|---|---|---|
+| Uniform writes | 40,166 | 41,266 |
+| Database mix | 48,176 | 51,982 |
+| Random reads | 42,109 | 42,436 |
+
+`test/fullsize` has no data and no network, so the index is most of its work. At 32 GiB a block took 11.4 µs cached and 17.6 µs with 1 byte, which is 64% of the rate.
+At 16 GiB a cold read took 1.99 disk reads, and the slowest of five restarts 1.5 s.
+
+| Full volume of 200 GiB | Slowest other commit: before, during | All space free | Slowest restart |
+|---|---|---|---|
+| 1,600 trims | 6 ms, 20 ms | 13 s | 0.16 s |
+| Deletion | 1.4 ms, 18 ms | 5 s | 0.13 s |
+
+An earlier run of the deletion gave 17 ms and 137 ms. The shared disk ran out of space at about that time.
+
+## Misses
+- **The cached rate of many small volumes.** `BenchmarkOverwrite`, uniform, 75% of 2 GiB on tmpfs, has 4,000 volumes of 98 blocks. In three concurrent pairs the B+tree took 32,164, 34,457 and 43,194 blocks/s,
+  and the buffered tree alone 25,437, 31,924 and 36,825. With the reuse of slots, one pair gave 36,015 and 67,650.
+- **The digest of a busy volume.** A subtree's digest needs the hash of each replaced version, which is exactly the lookup that a buffer avoids. Under a uniform load every leaf has buffered writes,
+  so the digest reads the whole index: 231 MB in 1.4 s for 100 GiB. A digest of only the changed sequences would cost what changed. It was not built, because it would no longer find
+  a replica that differs in its older blocks.
+- **The first minutes after a restart.** Each interval changes nearly every bitmap, so storing them needs a second buffered structure. They are rebuilt instead, in a time that grows with the index.
+  Meanwhile a block costs 40 µs instead of 9 in `test/fullsize`.
+- **A cut below the horizon** is still applied at once. A deferred cut would have to tell the removed versions from later ones with the same sequences.
+- The migration was tested on 16 MB, and not timed at a large size.
+
+## Faults
+- The first version merged buffers between the chunks of one relocation step. A merge can free a block that a later chunk moves. Reading the code found that; no test had failed.
+- A scan that resumed at a buffered write inside a zeroed run returned an empty version, which the peer rejected. Three simulation seeds found it. The store's model test compared
+  blocks, so it could not see an empty version. Walks now clip every version, and both model tests check for it.
