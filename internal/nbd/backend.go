@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
+
+	"github.com/epochvol/epochvol/internal/pool"
 )
 
 // MaxPayloadBytes is the largest read or write that the server accepts.
@@ -54,9 +56,11 @@ type Request struct {
 	IsFUA   bool
 	Offset  uint64
 	Length  uint32
-	// Data is the payload of a write or the result of a read. The server allocates a write's
-	// payload and never reuses it, so the export may retain it. The export sets a read's result.
+	// Data is the payload of a write, which the server allocates, or the result of a read,
+	// which the export sets.
 	Data []byte
+	// Buffer holds Data, or is nil. The request owns one reference. See ExportInfo.PermitsRecycling.
+	Buffer *pool.Buffer
 	// WriteNumber identifies a write, trim or write-zeroes among the connections of a session, or is 0.
 	// The client has the reply to every number below OldestUnanswered. Both need the resend option.
 	WriteNumber, OldestUnanswered uint64
@@ -93,6 +97,9 @@ type ClientInfo struct {
 type ExportInfo struct {
 	SizeBytes  uint64
 	IsReadOnly bool
+	// PermitsRecycling is the export's promise to the server that it does not use a Request after
+	// completing it, nor its Data without a reference to its Buffer. Clients do not receive it.
+	PermitsRecycling bool
 }
 
 // Backend provides the exports of a Server. Its methods may block, and are called concurrently.

@@ -19,15 +19,6 @@ type admissionState struct {
 	isWaitingForSpace bool
 }
 
-// write is a write, trim or write-zeroes that has no sequence yet.
-type write struct {
-	request *nbd.Request
-	export  *Export
-	record  store.Record
-	// edges are the blocks that the request covers in part.
-	edges []writeEdge
-}
-
 func (o *owner) enqueueWrite(w *write) {
 	o.waitingWrites.pushBack(w)
 	o.loadEdges(w)
@@ -68,6 +59,7 @@ func (e *Engine) admitWrites(now time.Duration) {
 		default:
 			w := o.waitingWrites.popFront()
 			o.admitWrite(w, isFull || !e.store.CanFit(uint64(len(w.record.Data))) || o.findFollowerSpace(w, now) == store.SpaceFull)
+			writes.ReleaseObject(w)
 			a.owners.pushBack(o)
 		}
 	}
@@ -98,7 +90,7 @@ func (o *owner) admitWrite(w *write, isStoreFull bool) {
 		return
 	}
 	needsConfirmation := w.request.IsFUA && w.export.isSynchronous
-	o.appendRecord(logEntry{record: &w.record, request: w.request, needsConfirmation: needsConfirmation})
+	o.appendRecord(logEntry{record: w.record.RetainRecord(), request: w.request, needsConfirmation: needsConfirmation})
 	o.updateEdgeBlocks(&w.record)
 	o.engine.metrics.WriteCount++
 	o.engine.metrics.WrittenBlockCount += uint64(len(w.record.Checksums))

@@ -3,21 +3,24 @@ package replication
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // batch is a log batch that is being filled. Its slices are reused.
 type batch struct {
-	header  wire.LogBatch
-	payload [][]byte
+	header wire.LogBatch
+	// payload is nil while the batch has no data.
+	payload *pool.Vector
 	weight  int
 }
 
 func (b *batch) resetBatch() *batch {
 	b.header.Commands, b.header.Fragments, b.header.Checksums = nil, b.header.Fragments[:0], b.header.Checksums[:0]
-	b.header.Origins, b.payload, b.weight = b.header.Origins[:0], b.payload[:0], 0
+	b.header.Origins, b.payload, b.weight = b.header.Origins[:0], nil, 0
 	return b
 }
 
@@ -26,19 +29,28 @@ func (b *batch) appendCommand(command *wire.StreamCommand) {
 	b.weight += entryOverheadBytes
 }
 
-func (b *batch) appendFragment(fragment wire.Fragment, data []byte) {
+// appendFragment retains buffer, which holds data.
+func (b *batch) appendFragment(fragment wire.Fragment, data []byte, buffer *pool.Buffer) {
 	fragment.PayloadBytes = uint64(len(data))
 	b.header.AppendFragment(&fragment)
-	if len(data) > 0 {
-		b.payload = append(b.payload, data)
-	}
+	b.appendPayload(data, buffer)
 	b.weight += len(data) + entryOverheadBytes
+}
+
+func (b *batch) appendPayload(data []byte, buffer *pool.Buffer) {
+	if len(data) == 0 {
+		return
+	}
+	if b.payload == nil {
+		b.payload = pool.AllocateVector()
+	}
+	b.payload.AppendSlice(data, buffer)
 }
 
 func (b *batch) sendBatch(l *link, sentBytes uint64) {
 	b.header.SentBytes = sentBytes
 	l.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_LogBatch{LogBatch: &b.header}}, b.payload)
-	clear(b.payload)
+	b.payload = nil
 }
 
 func createFirstFragment(record *store.Record) wire.Fragment {
@@ -50,6 +62,7 @@ func createFirstFragment(record *store.Record) wire.Fragment {
 }
 
 // receivedFragment is a wire.Fragment with its data, which is record.Data. record.Sequence is 0 unless it starts a record.
+// The record borrows the message's reference to the buffer.
 type receivedFragment struct {
 	group   store.GroupID
 	epoch   store.Epoch
@@ -57,11 +70,11 @@ type receivedFragment struct {
 	record  store.Record
 }
 
-// decodeFragments fills m.fragments, with one allocation for all records. Only a log batch may divide a record.
+// decodeFragments fills m.fragments. Only a log batch may divide a record.
 func (m *Message) decodeFragments(payload *payloadReader) error {
 	sourceRecords := m.header.GetSourceReply().GetRecords()
 	logBatch := cmp.Or(m.header.GetLogBatch(), sourceRecords)
-	m.fragments = make([]receivedFragment, 0, (len(logBatch.GetFragments())+wire.FragmentIntegerCount-1)/wire.FragmentIntegerCount)
+	m.fragments = slices.Grow(m.fragments, (len(logBatch.GetFragments())+wire.FragmentIntegerCount-1)/wire.FragmentIntegerCount)
 	return logBatch.VisitFragments(func(f wire.Fragment) error {
 		data, err := payload.takeBytes(f.PayloadBytes)
 		if err != nil {
@@ -70,7 +83,7 @@ func (m *Message) decodeFragments(payload *payloadReader) error {
 		m.fragments = append(m.fragments, receivedFragment{store.GroupID(f.GroupID), store.Epoch(f.Epoch), store.Sequence(f.Horizon), store.Record{
 			Sequence: store.Sequence(f.Sequence), Epoch: store.Epoch(f.RecordEpoch), Kind: store.RecordKind(f.Kind), Volume: store.VolumeID(f.VolumeID),
 			Offset: f.Offset, Length: f.Length, UnixNanoseconds: f.UnixNanoseconds, Data: data, Checksums: f.Checksums,
-			Origin: f.Origin,
+			Origin: f.Origin, Buffer: m.buffer,
 		}})
 		switch {
 		case f.Sequence != 0 && !isValidRecord(&f, &m.fragments[len(m.fragments)-1].record):

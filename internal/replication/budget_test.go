@@ -27,7 +27,7 @@ func newTestStream(p *peer) *stream {
 func (s *stream) acknowledgeWrite(now time.Duration) bool {
 	o := s.owner
 	if o.acknowledged == o.appended {
-		o.log.pushBack(logEntry{record: &store.Record{}, endBytes: o.getEndBytes(o.appended) + testWriteBytes})
+		o.log.pushBack(logEntry{record: store.Record{}, endBytes: o.getEndBytes(o.appended) + testWriteBytes})
 		o.appended++
 	}
 	if !s.hasBudgetFor(o.appended, now) {
@@ -65,8 +65,8 @@ func TestFencedOwnerReturnsItsPartOfTheMinimumBudget(t *testing.T) {
 
 func TestSnapshotMarkerIsNoLag(t *testing.T) {
 	o := &owner{appended: 2}
-	o.log.pushBack(logEntry{record: &store.Record{Kind: store.KindMarker}})
-	o.log.pushBack(logEntry{record: &store.Record{Kind: store.KindWrite}, acknowledgeTime: 9 * time.Second})
+	o.log.pushBack(logEntry{record: store.Record{Kind: store.KindMarker}})
+	o.log.pushBack(logEntry{record: store.Record{Kind: store.KindWrite}, acknowledgeTime: 9 * time.Second})
 	for acknowledged, expected := range map[store.Sequence]time.Duration{1: 0, 2: time.Second} {
 		o.acknowledged = acknowledged
 		if lag := o.getLag(10 * time.Second); lag != expected {

@@ -110,7 +110,7 @@ func (e *Engine) createExport(name string, client Client, disconnect func()) (*E
 	}
 	volume := g.metadata.Record.FindVolume(volumeName)
 	x := &Export{
-		group: g, volume: store.VolumeID(volume.Id), info: nbd.ExportInfo{SizeBytes: volume.SizeBytes},
+		group: g, volume: store.VolumeID(volume.Id), info: nbd.ExportInfo{SizeBytes: volume.SizeBytes, PermitsRecycling: true},
 		isSynchronous: volume.IsSynchronous, client: client, disconnect: disconnect,
 	}
 	var err error
@@ -229,36 +229,3 @@ func (x *Export) GetInfo() nbd.ExportInfo { return x.info }
 
 // Close implements nbd.Export.
 func (x *Export) Close() { x.group.engine.scheduler.PostCallback(x.closeExport) }
-
-// SubmitRequest implements nbd.Export. It computes a write's checksums on the caller's goroutine.
-func (x *Export) SubmitRequest(request *nbd.Request) {
-	var w *write
-	if command := request.Command; command == nbd.CommandWrite || command == nbd.CommandTrim || command == nbd.CommandWriteZeroes {
-		w = &write{request: request, export: x, record: store.Record{Kind: store.KindZero, Volume: x.volume, Offset: request.Offset, Length: uint64(request.Length)}}
-		w.record.Origin = x.getOrigin(request)
-		if command == nbd.CommandWrite {
-			w.record.Kind = store.KindWrite
-		}
-		if request.Length > 0 {
-			w.prepareRecord()
-		}
-	}
-	x.group.engine.scheduler.PostCallback(func() {
-		switch o := x.owner; {
-		case x.isClosed:
-			request.CompleteRequest(nbd.ErrDisconnected)
-		case w != nil && o == nil:
-			request.CompleteRequest(nbd.ErrNotPermitted)
-		case w != nil:
-			o.submitWrite(w)
-		case request.Command != nbd.CommandFlush && request.Length > 0:
-			x.serveRead(request)
-		case o == nil:
-			request.CompleteRequest(nil)
-		case x.isSynchronous:
-			o.replyWhenServing(request, o.acknowledged)
-		default:
-			o.replyWhenServing(request, 0) // Every acknowledged write is already durable.
-		}
-	})
-}

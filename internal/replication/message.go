@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -44,11 +45,22 @@ type Network interface {
 // under a CRC-32C. The payload is the block data of its fragments and then of its versions, in their order,
 // and is covered by the checksums of the blocks.
 type Message struct {
+	pool.Counter
+	// header shares no memory with buffer, and is never recycled.
 	header  *wire.PeerMessage
+	buffer  *pool.Buffer
 	payload []byte
 	// The items of a log batch or a source reply, with their parts of the payload.
 	fragments []receivedFragment
 	versions  []store.Version
+}
+
+var messages pool.Pool[Message, *Message]
+
+// ResetObject implements pool.Object.
+func (m *Message) ResetObject() {
+	m.buffer.ReleaseBuffer()
+	*m = Message{fragments: pool.ResetSlice(m.fragments, maxIdleFragmentCount)}
 }
 
 const (
@@ -56,18 +68,28 @@ const (
 	maxRecordBlocks    = nbd.MaxPayloadBytes/store.BlockSizeBytes + 1
 	// maxByteOffset keeps sums of offsets and lengths far from overflow.
 	maxByteOffset = 1 << 60
+	// maxIdleFragmentCount bounds the storage that a free Message keeps.
+	maxIdleFragmentCount = 512
 )
 
-func encodeMessage(header *wire.PeerMessage, payload [][]byte) [][]byte {
-	encoded := wire.MarshalAppend(make([]byte, messagePrefixBytes), header)
+// encodeMessage prepends header to payload, which may be nil, and returns the result.
+func encodeMessage(header *wire.PeerMessage, payload *pool.Vector) *pool.Vector {
+	buffer := pool.AllocateBuffer(messagePrefixBytes + proto.Size(header))
+	encoded := wire.MarshalAppend(buffer.Data[:messagePrefixBytes], header)
+	if len(encoded) != len(buffer.Data) {
+		panic(fmt.Sprintf("encode peer message: encodedBytes=%d, expected %d", len(encoded), len(buffer.Data)))
+	}
 	binary.LittleEndian.PutUint32(encoded, uint32(len(encoded)-messagePrefixBytes))
 	binary.LittleEndian.PutUint32(encoded[4:], store.ComputeChecksum(encoded[messagePrefixBytes:]))
-	buffers := make([][]byte, 0, 1+len(payload))
-	return append(append(buffers, encoded), payload...)
+	if payload == nil {
+		payload = pool.AllocateVector()
+	}
+	payload.PrependBuffer(buffer)
+	return payload
 }
 
-// DecodeMessage parses data, which it retains, and verifies every checksum that the message
-// holds the data for. It may be called on any goroutine.
+// DecodeMessage parses data, which it retains, and verifies every checksum that the message holds the data for.
+// It may be called on any goroutine.
 func DecodeMessage(data []byte) (*Message, error) {
 	if len(data) < messagePrefixBytes || uint64(binary.LittleEndian.Uint32(data)) > uint64(len(data)-messagePrefixBytes) {
 		return nil, fmt.Errorf("decode peer message: %d bytes are too few for its header", len(data))
@@ -76,7 +98,8 @@ func DecodeMessage(data []byte) (*Message, error) {
 	if store.ComputeChecksum(data[messagePrefixBytes:headerEnd]) != binary.LittleEndian.Uint32(data[4:]) {
 		return nil, errors.New("decode peer message: the header's checksum does not match")
 	}
-	message := &Message{header: &wire.PeerMessage{}, payload: data[headerEnd:]}
+	message := messages.AllocateObject()
+	message.header, message.payload = &wire.PeerMessage{}, data[headerEnd:]
 	if err := proto.Unmarshal(data[messagePrefixBytes:headerEnd], message.header); err != nil {
 		return nil, fmt.Errorf("decode peer message: %w", err)
 	}

@@ -31,12 +31,13 @@ func TestDecodeMessageValidatesRecords(t *testing.T) {
 			})
 			test.changeFragment(&fragment)
 			var b batch
-			b.appendFragment(fragment, test.data)
+			b.appendFragment(fragment, test.data, nil)
 			for header, isValid := range map[*wire.PeerMessage]bool{
 				{Kind: &wire.PeerMessage_LogBatch{LogBatch: &b.header}}:                                   test.isValidInBatch,
 				{Kind: &wire.PeerMessage_SourceReply{SourceReply: &wire.SourceReply{Records: &b.header}}}: test.isValidInReply,
 			} {
-				message, err := DecodeMessage(slices.Concat(encodeMessage(header, b.payload)...))
+				encoded := slices.Concat(encodeMessage(header, nil).Slices[0], test.data)
+				message, err := DecodeMessage(encoded)
 				if (err == nil) != isValid {
 					t.Fatalf("%T: error=%v, expected isValid=%t", header.Kind, err, isValid)
 				}

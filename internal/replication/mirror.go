@@ -10,8 +10,9 @@ import (
 // mirrorTail is a mirror's volatile part: the records that no remote follower is known to hold, and
 // those that wait for its copy. Together with the owner's disk it survives the loss of either node.
 type mirrorTail struct {
-	start              store.Sequence
-	records            queue[*store.Record]
+	start store.Sequence
+	// Each record has its own reference to its buffer.
+	records            queue[store.Record]
 	endUnixNanoseconds int64
 	target             mirrorTarget
 	// horizon is the highest that the owner has sent. It is at most `confirmed`.
@@ -52,14 +53,16 @@ func (m *mirrorTail) startAt(position store.Sequence, target mirrorTarget) {
 }
 
 func (m *mirrorTail) appendRecord(record *store.Record) {
-	m.records.pushBack(record)
+	m.records.pushBack(record.RetainRecord())
 	*m.nodeBytes += uint64(len(record.Data) + entryOverheadBytes)
 	m.endUnixNanoseconds = record.UnixNanoseconds
 }
 
 func (m *mirrorTail) dropThrough(horizon store.Sequence) {
 	for ; m.start < horizon && m.records.count > 0; m.start++ {
-		*m.nodeBytes -= uint64(len(m.records.popFront().Data) + entryOverheadBytes)
+		record := m.records.popFront()
+		*m.nodeBytes -= uint64(len(record.Data) + entryOverheadBytes)
+		record.Buffer.ReleaseBuffer()
 	}
 	m.records.releaseMemory()
 }
@@ -82,16 +85,16 @@ func (m *mirrorTail) cutAfter(fork store.Sequence) {
 func (m *mirrorTail) getRecords(after, through store.Sequence, maxBytes int) []*store.Record {
 	var records []*store.Record
 	for sequence := after; sequence >= m.start && sequence < min(through, m.getEnd()) && maxBytes > 0; sequence++ {
-		record := m.getRecord(sequence + 1)
+		record := m.getRecord(sequence + 1).DetachRecord()
 		records = append(records, record)
 		maxBytes -= len(record.Data) + entryOverheadBytes
 	}
 	return records
 }
 
-// getRecord requires that the tail holds sequence.
+// getRecord requires that the tail holds sequence. The result is valid until the tail changes.
 func (m *mirrorTail) getRecord(sequence store.Sequence) *store.Record {
-	return *m.records.getItem(int(sequence - m.start - 1))
+	return m.records.getItem(int(sequence - m.start - 1))
 }
 
 // getDataBytes returns 0 if the tail has dropped sequence, which must not exceed its end.

@@ -62,7 +62,8 @@ type owner struct {
 }
 
 type logEntry struct {
-	record *store.Record
+	// record has its own reference to its buffer.
+	record store.Record
 	// request is nil once it is answered, and for a record without a client.
 	request *nbd.Request
 	// needsConfirmation is true for a FUA write in synchronous mode.
@@ -114,7 +115,7 @@ func (o *owner) loadLog(task *eventloop.Task) {
 		}
 		now := e.getTime()
 		for _, record := range records {
-			o.appendEntry(logEntry{record: record, acknowledgeTime: now})
+			o.appendEntry(logEntry{record: *record, acknowledgeTime: now})
 		}
 		o.durable, o.acknowledged = o.appended, o.appended
 	}
@@ -193,7 +194,7 @@ func (o *owner) applyRecord() {
 func (o *owner) startSnapshots() {
 	for _, snapshot := range o.group.metadata.Record.Snapshots {
 		if o.isForkConfirmed && o.group.findSnapshotPin(snapshot.Id) == 0 {
-			o.appendRecord(logEntry{record: &store.Record{Kind: store.KindMarker, Offset: snapshot.Id}})
+			o.appendRecord(logEntry{record: store.Record{Kind: store.KindMarker, Offset: snapshot.Id}})
 		}
 	}
 }
@@ -252,7 +253,7 @@ func (o *owner) appendEntry(entry logEntry) {
 
 // appendRecord gives entry's record the next sequence. From here on its request is never answered with an error.
 func (o *owner) appendRecord(entry logEntry) {
-	e, record := o.engine, entry.record
+	e, record := o.engine, &entry.record
 	record.Sequence, record.Epoch, record.UnixNanoseconds = o.appended+1, o.epoch, e.scheduler.GetWallTime().UnixNano()
 	o.group.appendRecord(record)
 	o.appendEntry(entry)
@@ -366,7 +367,7 @@ func (o *owner) trimLog(now time.Duration) {
 	newStartBytes := o.getEndBytes(newStart)
 	o.engine.admission.retainedBytes -= newStartBytes - o.logStartBytes
 	for ; o.logStart < newStart; o.logStart++ {
-		o.log.popFront()
+		o.log.popFront().record.Buffer.ReleaseBuffer()
 	}
 	o.logStartBytes = newStartBytes
 	for _, s := range o.getStreamSlots() {

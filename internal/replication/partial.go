@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -21,6 +22,15 @@ type edgeBlock struct {
 	// Both are nil until the block is loaded.
 	data []byte
 	err  error
+	// buffer is a reference that keeps data valid.
+	buffer *pool.Buffer
+}
+
+// setContent retains buffer, which holds data.
+func (b *edgeBlock) setContent(data []byte, buffer *pool.Buffer) {
+	previous := b.buffer
+	b.data, b.err, b.buffer = data, nil, buffer.RetainBuffer()
+	previous.ReleaseBuffer()
 }
 
 // writeEdge is a block of which a write replaces the bytes [start, end).
@@ -43,20 +53,23 @@ func (w *write) prepareRecord() {
 	endOffset := record.Offset + record.Length
 	headBytes, tailBytes := int(record.Offset%store.BlockSizeBytes), int(endOffset%store.BlockSizeBytes)
 	if headBytes == 0 && tailBytes == 0 {
-		if record.Kind == store.KindWrite {
+		if record.Kind == store.KindWrite && w.request.Buffer == nil {
 			record.Data, record.Checksums = w.request.Data, store.ComputeBlockChecksums(w.request.Data)
+		} else if record.Kind == store.KindWrite {
+			w.setData(w.request.Buffer.RetainBuffer())
 		}
 		return
 	}
 	blockCount := int(record.CountDataBlocks())
-	record.Data = make([]byte, blockCount*store.BlockSizeBytes)
+	buffer := pool.AllocateBuffer(blockCount * store.BlockSizeBytes)
 	if record.Kind == store.KindWrite {
-		copy(record.Data[headBytes:], w.request.Data)
+		copy(buffer.Data[headBytes:], w.request.Data)
 	}
-	record.Checksums = store.ComputeBlockChecksums(record.Data)
+	w.setData(buffer)
+	w.edges = w.edgeStorage[:0]
 	firstBlock, lastBlock := record.Offset/store.BlockSizeBytes, endOffset/store.BlockSizeBytes
 	if firstBlock == lastBlock {
-		w.edges = []writeEdge{{block: firstBlock, start: headBytes, end: tailBytes}}
+		w.edges = append(w.edges, writeEdge{block: firstBlock, start: headBytes, end: tailBytes})
 		return
 	}
 	if headBytes != 0 {
@@ -65,6 +78,12 @@ func (w *write) prepareRecord() {
 	if tailBytes != 0 {
 		w.edges = append(w.edges, writeEdge{block: lastBlock, dataIndex: blockCount - 1, end: tailBytes})
 	}
+}
+
+// setData gives the record the blocks of buffer. It takes over the caller's reference.
+func (w *write) setData(buffer *pool.Buffer) {
+	buffer.Checksums = store.AppendBlockChecksums(buffer.Checksums, buffer.Data)
+	w.record.Data, w.record.Checksums, w.record.Buffer = buffer.Data, buffer.Checksums, buffer
 }
 
 // findBlockData returns the content that record gives the block, or nil if it does not touch it.
@@ -103,11 +122,12 @@ func (o *owner) loadEdges(w *write) {
 
 func (o *owner) loadEdgeBlock(content *edgeBlock) {
 	for index := o.log.count - 1; !o.isLoading && index >= max(0, o.log.count-recentRecordCount); index-- {
-		record := o.log.getItem(index).record
+		record := &o.log.getItem(index).record
 		if record.Sequence <= o.fork {
 			break // An inherited record can hold a placeholder, which only the store recognizes.
 		}
-		if content.data = findBlockData(record, content.address); content.data != nil {
+		if data := findBlockData(record, content.address); data != nil {
+			content.setContent(data, record.Buffer)
 			return
 		}
 	}
@@ -150,7 +170,7 @@ func (w *write) mergeEdges(group *wire.GroupRecord) error {
 func (o *owner) updateEdgeBlocks(record *store.Record) {
 	update := func(content *edgeBlock) {
 		if data := findBlockData(record, content.address); data != nil {
-			content.data, content.err = data, nil
+			content.setContent(data, record.Buffer)
 		}
 	}
 	firstBlock, lastBlock := record.Offset/store.BlockSizeBytes, (record.Offset+record.Length)/store.BlockSizeBytes
@@ -171,6 +191,7 @@ func (o *owner) releaseEdges(w *write) {
 	for _, edge := range w.edges {
 		if edge.content.referenceCount--; edge.content.referenceCount == 0 {
 			delete(o.edgeBlocks, edge.content.address)
+			edge.content.setContent(nil, nil)
 		}
 	}
 	w.edges = nil

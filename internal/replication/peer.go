@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -128,13 +129,14 @@ func (p *peer) openLink(lane Lane) *link {
 	return l
 }
 
-func (l *link) sendMessage(header *wire.PeerMessage, payload [][]byte) {
+// sendMessage takes over the caller's reference to payload, which may be nil.
+func (l *link) sendMessage(header *wire.PeerMessage, payload *pool.Vector) {
 	if l.isClosed {
 		return
 	}
 	e := l.peer.engine
 	header.StoreId, header.StorePosition = e.identity.StoreId, uint64(e.commit.durablePosition)
-	l.session.SendMessage(encodeMessage(header, payload))
+	l.session.SendMessage(encodeMessage(header, payload).Slices)
 }
 
 func (p *peer) closeSessions() {
@@ -166,7 +168,7 @@ func (e *Engine) closeLink(l *link) {
 // HandleClose reports that a session has ended.
 func (e *Engine) HandleClose(session Session) { e.closeLink(e.sessions[session]) }
 
-// HandleMessage handles the next message of a session.
+// HandleMessage handles the next message of a session. The caller must not use message afterwards.
 func (e *Engine) HandleMessage(session Session, message *Message) {
 	l := e.sessions[session]
 	if l == nil {
@@ -191,6 +193,7 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 		if l.receiver != nil {
 			l.receiver.receiveBatch(message)
 		}
+		return // The receiver releases the message.
 	case *wire.PeerMessage_LogReply:
 		if l == p.sender.link {
 			p.sender.applyReply(kind.LogReply)
@@ -199,6 +202,7 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 		e.serveSource(l, kind.SourceRequest)
 	case *wire.PeerMessage_SourceReply:
 		p.source.applyReply(e.getTime(), message)
+		return // Versions have no reference to the buffer, so it is never recycled.
 	case *wire.PeerMessage_Offer:
 		e.acceptOffer(l, kind.Offer)
 	case *wire.PeerMessage_RelayReport:
@@ -206,6 +210,7 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 	case *wire.PeerMessage_RelayStatus:
 		p.applyRelayStatus(kind.RelayStatus)
 	}
+	messages.ReleaseObject(message)
 }
 
 func (e *Engine) acceptSession(session Session, hello *wire.Hello) {

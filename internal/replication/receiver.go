@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -33,7 +34,7 @@ type inboundStream struct {
 	isConfirmationDue    bool
 	// A standby stores the records through requiredThrough beyond its limit.
 	requiredThrough store.Sequence
-	// partial is a record whose data is still arriving.
+	// partial is a record whose data is still arriving. It has its own buffer.
 	partial *store.Record
 }
 
@@ -62,6 +63,7 @@ func (r *receiver) applyHeldBatches() {
 		}
 		r.appliedBytes = logBatch.SentBytes
 		r.link.peer.saveOwnerPosition(r.link.incarnation, message.header)
+		messages.ReleaseObject(message)
 		r.scheduleReply()
 	}
 }
@@ -172,8 +174,9 @@ func (g *group) receiveData(piece *store.Record) {
 		g.receiveRecord(piece)
 		return
 	case piece.Sequence != 0:
+		buffer := pool.AllocateDirtyBuffer(len(piece.Checksums) * store.BlockSizeBytes)
 		record = new(*piece)
-		record.Data, g.inbound.partial = make([]byte, 0, len(piece.Checksums)*store.BlockSizeBytes), record
+		record.Data, record.Buffer, g.inbound.partial = buffer.Data[:0], buffer, record
 	case record == nil:
 		return
 	}
@@ -189,6 +192,7 @@ func (g *group) receiveData(piece *store.Record) {
 		return
 	}
 	g.receiveRecord(record)
+	record.Buffer.ReleaseBuffer()
 }
 
 func (g *group) receiveRecord(record *store.Record) {

@@ -107,7 +107,7 @@ func (g *group) callSource(task *eventloop.Task, node string, request *wire.Sour
 		return nil, fmt.Errorf("read from node %s: %s", node, result.Error)
 	}
 	for index := range call.reply.fragments {
-		result.records = append(result.records, &call.reply.fragments[index].record)
+		result.records = append(result.records, call.reply.fragments[index].record.DetachRecord())
 	}
 	return result, nil
 }

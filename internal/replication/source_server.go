@@ -24,17 +24,17 @@ func (e *Engine) serveSource(l *link, request *wire.SourceRequest) {
 		result.RequestNumber = request.RequestNumber
 		var records batch
 		for _, record := range result.records {
-			records.appendFragment(createFirstFragment(record), record.Data)
+			records.appendFragment(createFirstFragment(record), record.Data, record.Buffer)
 		}
 		result.Records = &records.header
-		payload := records.payload
 		for _, version := range result.versions {
-			result.Versions, payload = append(result.Versions, &wire.BlockVersion{
+			result.Versions = append(result.Versions, &wire.BlockVersion{
 				VolumeId: uint32(version.Volume), Block: version.Block, BlockCount: version.BlockCount,
 				Sequence: uint64(version.Sequence), Checksums: version.Checksums,
-			}), append(payload, version.Data)
+			})
+			records.appendPayload(version.Data, nil)
 		}
-		l.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_SourceReply{SourceReply: result.SourceReply}}, payload)
+		l.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_SourceReply{SourceReply: result.SourceReply}}, records.payload)
 	})
 }
 

@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -189,9 +190,9 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 		command.GroupId, command.Epoch = uint64(o.group.id), uint64(o.epoch)
 		b.appendCommand(command)
 	}
-	appendFragment := func(fragment wire.Fragment, data []byte) {
+	appendFragment := func(fragment wire.Fragment, data []byte, buffer *pool.Buffer) {
 		fragment.GroupID, fragment.Epoch, fragment.Horizon = uint64(o.group.id), uint64(o.epoch), uint64(horizon)
-		b.appendFragment(fragment, data)
+		b.appendFragment(fragment, data, buffer)
 	}
 	if !s.isStarted {
 		if s.position < o.logStart {
@@ -219,11 +220,11 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 	}
 	limit := s.getLimit()
 	if s.position >= limit && s.sentHorizon < horizon {
-		appendFragment(wire.Fragment{}, nil)
+		appendFragment(wire.Fragment{}, nil, nil)
 		s.sentHorizon = horizon
 	}
 	for s.position < limit && b.weight < endWeight {
-		record := o.getEntry(s.position + 1).record
+		record := &o.getEntry(s.position + 1).record
 		fragment, data := wire.Fragment{}, record.Data[s.fragmentBytes:]
 		if s.fragmentBytes == 0 {
 			fragment = createFirstFragment(record)
@@ -238,7 +239,7 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 		// The follower applies a horizon only up to its end.
 		s.sentHorizon = min(horizon, s.position)
 		s.catchUpBytes = min(s.catchUpBytes+(len(data)+entryOverheadBytes)/2, flow.MinWindowBytes)
-		appendFragment(fragment, data)
+		appendFragment(fragment, data, record.Buffer)
 	}
 	s.updateShare()
 	return s.position < limit

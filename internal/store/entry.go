@@ -20,7 +20,7 @@ type entry struct {
 	volume          VolumeID
 	kind            RecordKind
 	// record holds the data until it is committed, and then as a cache.
-	record atomic.Pointer[Record]
+	record atomic.Pointer[cachedRecord]
 	// blocks has one element for each block of data. A reader may use it once record is nil.
 	blocks []log.BlockReference
 	// inlineBlocks is the array of blocks for a small record, which saves an allocation and a cache miss.
@@ -32,7 +32,7 @@ func newEntry(record *Record) *entry {
 		sequence: record.Sequence, epoch: record.Epoch, offset: record.Offset, length: record.Length,
 		unixNanoseconds: record.UnixNanoseconds, volume: record.Volume, kind: record.Kind, origin: record.Origin,
 	}
-	e.record.Store(record)
+	e.record.Store(newCachedRecord(record))
 	return e
 }
 

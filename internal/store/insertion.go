@@ -62,7 +62,7 @@ func (s *Store) foldChunk(chunk []foldedEntry) {
 	defer s.indexMutex.Unlock()
 	for _, folded := range chunk {
 		s.insertEntry(folded.applied, folded.entry)
-		folded.record.Store(nil)
+		folded.recycleRecord()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -54,7 +54,7 @@ type mutationDetails struct {
 }
 
 // AppendRecord adds record, whose Sequence must follow the replica's end, to the tail.
-// The store keeps the pointer, and the caller must not modify the record.
+// The store retains record.Buffer, and the caller must not modify the data or the checksums.
 func (s *Store) AppendRecord(group GroupID, record *Record) {
 	s.addMutation(mutation{kind: mutationAppend, group: group, entry: newCheckedEntry(group, record)})
 }

@@ -147,10 +147,12 @@ func (p *readPlan) addRecords(group GroupID, entries []*entry, deletedVolumes []
 		if index > 0 && sizeBytes > maxBytes {
 			break
 		}
-		record := e.record.Load()
+		var record *Record
 		if containsVolume(deletedVolumes, e.volume) {
 			record = &Record{Sequence: e.sequence, Epoch: e.epoch, Kind: KindMarker, Volume: e.volume, UnixNanoseconds: e.unixNanoseconds}
-		} else if record == nil {
+		} else if cached := e.record.Load(); cached != nil {
+			record = cached.DetachRecord()
+		} else {
 			record = new(e.getHeader())
 			uncachedIndexes = append(uncachedIndexes, index)
 			blockCount += len(e.blocks)

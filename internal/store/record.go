@@ -1,6 +1,9 @@
 package store
 
 import (
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/receipt"
 )
 
@@ -39,6 +42,21 @@ type Record struct {
 	// Data holds whole blocks, and Checksums the CRC-32C of each.
 	Data      []byte
 	Checksums []uint32
+	// Buffer keeps Data and Checksums valid while it is referenced. If it is nil, they always are.
+	Buffer *pool.Buffer
+}
+
+// RetainRecord returns a copy of r that shares its data, and has its own reference to Buffer.
+func (r *Record) RetainRecord() Record {
+	r.Buffer.RetainBuffer()
+	return *r
+}
+
+// DetachRecord returns a copy of r whose data stays valid, because the buffer is never recycled.
+func (r *Record) DetachRecord() *Record {
+	detached := r.RetainRecord()
+	detached.Buffer = nil
+	return &detached
 }
 
 // Version is the content of BlockCount consecutive blocks as written at Sequence.
@@ -97,9 +115,14 @@ func (r *Record) CountDataBlocks() uint64 {
 
 // ComputeBlockChecksums returns the CRC-32C of each block of data.
 func ComputeBlockChecksums(data []byte) []uint32 {
-	checksums := make([]uint32, len(data)/BlockSizeBytes)
-	for index := range checksums {
-		checksums[index] = ComputeChecksum(data[index*BlockSizeBytes : (index+1)*BlockSizeBytes])
+	return AppendBlockChecksums(make([]uint32, 0, len(data)/BlockSizeBytes), data)
+}
+
+// AppendBlockChecksums appends the CRC-32C of each block of data.
+func AppendBlockChecksums(checksums []uint32, data []byte) []uint32 {
+	checksums = slices.Grow(checksums, len(data)/BlockSizeBytes)
+	for index := range len(data) / BlockSizeBytes {
+		checksums = append(checksums, ComputeChecksum(getBlockData(data, index)))
 	}
 	return checksums
 }

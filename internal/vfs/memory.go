@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/epochvol/epochvol/internal/pool"
 )
 
 // Memory is a deterministic in-memory Filesystem that tracks which changes are durable.
@@ -189,7 +191,7 @@ func (f *memoryFile) runOperation(kind OperationKind, buffer []byte, offset int6
 	if f.isClosed.Load() {
 		return &fs.PathError{Op: string(kind), Path: f.path, Err: fs.ErrClosed}
 	}
-	if offset < 0 || offset%AlignmentBytes != 0 || len(buffer)%AlignmentBytes != 0 || len(buffer) > 0 && getMisalignment(buffer, AlignmentBytes) != 0 {
+	if offset < 0 || offset%AlignmentBytes != 0 || len(buffer)%AlignmentBytes != 0 || len(buffer) > 0 && pool.GetMisalignment(buffer, AlignmentBytes) != 0 {
 		return fmt.Errorf("%s %s: offset=%d length=%d or the buffer address is not aligned: %w", kind, f.path, offset, len(buffer), fs.ErrInvalid)
 	}
 	return f.memory.runOperation(Operation{Kind: kind, Path: f.path, Offset: offset, Length: len(buffer)}, apply)

@@ -5,13 +5,14 @@ package vfs
 import (
 	"errors"
 	"io"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/epochvol/epochvol/internal/pool"
 )
 
 // AlignmentBytes divides the offset, the length and the buffer address of every read and write.
-const AlignmentBytes = 4096
+const AlignmentBytes = pool.PageBytes
 
 // ErrLocked reports that another open store holds the lock of a directory.
 var ErrLocked = errors.New("directory is in use by another process")
@@ -95,23 +96,7 @@ func (r *Request) performTransfer(transfer func(File, []byte, int64) error) {
 }
 
 // AllocateBuffer returns sizeBytes of zeros at an address that is a multiple of AlignmentBytes.
-func AllocateBuffer(sizeBytes int) []byte {
-	// The Go allocator aligns the size classes that are multiples of 4 KiB, but does not promise to.
-	if buffer := make([]byte, sizeBytes); getMisalignment(buffer, AlignmentBytes) == 0 || sizeBytes == 0 {
-		return buffer
-	}
-	return allocateAligned(sizeBytes, AlignmentBytes)
-}
-
-func allocateAligned(sizeBytes, alignmentBytes int) []byte {
-	buffer := make([]byte, sizeBytes+alignmentBytes)
-	start := (alignmentBytes - getMisalignment(buffer, alignmentBytes)) % alignmentBytes
-	return buffer[start : start+sizeBytes : start+sizeBytes]
-}
-
-func getMisalignment(buffer []byte, alignmentBytes int) int {
-	return int(uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % uintptr(alignmentBytes))
-}
+func AllocateBuffer(sizeBytes int) []byte { return pool.AllocatePages(sizeBytes) }
 
 // HugePageBytes is the size of a transparent huge page.
 const HugePageBytes = 2 << 20
@@ -120,7 +105,7 @@ const HugePageBytes = 2 << 20
 // transparent huge pages, with which the kernel pins and maps a request in far fewer pieces.
 func AllocateHugeBuffer(sizeBytes int) []byte {
 	sizeBytes = (sizeBytes + HugePageBytes - 1) / HugePageBytes * HugePageBytes
-	buffer := allocateAligned(sizeBytes, HugePageBytes)
+	buffer := pool.AllocateAligned(sizeBytes, HugePageBytes)
 	for offset := 0; offset < sizeBytes; offset += HugePageBytes {
 		buffer[offset] = 0 // MADV_COLLAPSE skips a range without a resident page.
 	}

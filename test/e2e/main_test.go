@@ -2,6 +2,7 @@
 package e2e_test
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -27,7 +28,13 @@ func buildAndRunTests(m *testing.M) int {
 	}
 	defer os.RemoveAll(directory)
 	binaryPath = filepath.Join(directory, "epochvol")
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, "github.com/epochvol/epochvol/cmd/epochvol")
+	flag.Parse()
+	tags := "poison"
+	if *checksTargets {
+		tags = "" // Poisoning costs CPU time.
+	}
+	build := exec.Command("go", "build", "-buildvcs=false", "-tags", tags, "-o", binaryPath,
+		"github.com/epochvol/epochvol/cmd/epochvol")
 	if output, err := build.CombinedOutput(); err != nil {
 		fmt.Fprintf(os.Stderr, "build epochvol: %v\n%s", err, output)
 		return 1

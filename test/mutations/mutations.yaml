@@ -385,7 +385,7 @@
   rule: A synchronous flush waits for a remote follower
   test: TestSeeds
   edits:
-    - file: internal/replication/export.go
+    - file: internal/replication/request.go
       old: "o.replyWhenServing(request, o.acknowledged)"
       new: "o.replyWhenServing(request, 0)"
 - name: acknowledge-before-mirror

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -256,13 +257,34 @@ func (o *operation) submitOperation() {
 	if o.isWrite() && !o.isDuplicate {
 		i.unsequenced = append(i.unsequenced, o)
 	}
-	o.request.OnComplete = func(*nbd.Request) {
+	c.pendingCount++
+	c.export.SubmitRequest(createPooledRequest(o.request, func(result nbd.Request) {
+		o.request = result
 		if !i.isDead {
 			i.completeOperation(o)
 		}
+	}))
+}
+
+// createPooledRequest returns a copy of request that, like one of the NBD server, is invalid after
+// its completion. The result that onComplete receives stays valid.
+func createPooledRequest(request nbd.Request, onComplete func(result nbd.Request)) *nbd.Request {
+	payload := request.Data
+	if request.Command == nbd.CommandWrite {
+		request.Buffer = pool.CopyToBuffer(payload)
+		request.Data = request.Buffer.Data
 	}
-	c.pendingCount++
-	c.export.SubmitRequest(&o.request)
+	request.OnComplete = func(*nbd.Request) {
+		result := request
+		result.Data, result.Buffer = payload, nil
+		if request.Command == nbd.CommandRead {
+			result.Data = slices.Clone(request.Data)
+		}
+		request.Buffer.ReleaseBuffer()
+		request = nbd.Request{OnComplete: request.OnComplete}
+		onComplete(result)
+	}
+	return &request
 }
 
 // completeOperation checks a reply at the moment at which the engine gives it.

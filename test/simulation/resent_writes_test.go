@@ -146,8 +146,7 @@ func TestReplacedConnectionAddsNoWrite(t *testing.T) {
 		late := c.submitRequest(old, nbd.Request{Command: nbd.CommandWrite, Offset: 40 * sectorBytes, Length: sectorBytes}).request
 		c.reconnectSession(session)
 		c.requireSuccess(c.awaitConnection(c.task, session.connection))
-		late.OnComplete = func(*nbd.Request) {}
-		old.export.SubmitRequest(&late)
+		old.export.SubmitRequest(createPooledRequest(late, func(nbd.Request) {}))
 		c.task.SleepFor(100 * time.Millisecond)
 		c.blockSessions(nil)
 		c.waitUntilTrue("every write is answered", func() bool { return len(session.unanswered) == 0 })

@@ -18,6 +18,7 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -58,6 +59,7 @@ var rarePaths = []string{"fork decreased", "log: repaired a corrupt block"}
 const minLongSeedCount = 5000
 
 func TestMain(m *testing.M) {
+	pool.EnablePoisoning()
 	// A seed's live heap is tiny, so without ballast the collector would run after every few seeds.
 	// A memory limit would instead make it run continuously in the scenarios that hold much data.
 	ballast := make([]byte, (runtime.GOMAXPROCS(0)+2)*48<<20)

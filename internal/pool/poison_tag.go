@@ -1,0 +1,5 @@
+//go:build poison
+
+package pool
+
+func init() { EnablePoisoning() }
