@@ -342,7 +342,6 @@ func TestIndexMatchesModel(t *testing.T) {
 	}
 }
 
-
 func FuzzDecodeNode(f *testing.F) {
 	h, random := newHarness(f, 4, 1<<20), rand.New(rand.NewPCG(1, 1))
 	var writes []modelWrite
