@@ -33,34 +33,35 @@ type Loop interface {
 type Runner struct {
 	Clock
 
-	mutex sync.Mutex
-	queue []func() // Bounded by the callers' own limits on requests and messages in flight.
-	fiber *reactor.Fiber
+	mutex   sync.Mutex
+	queue   []func() // Bounded by the callers' own limits on requests and messages in flight.
+	handler *reactor.Handler
 }
 
 // NewRunner returns a loop that queues callbacks until RunCallbacks is called, and runs them on that goroutine.
-func NewRunner(clock Clock) *Runner { return NewRunnerOn(clock, &reactor.Fiber{}) }
+func NewRunner(clock Clock) *Runner { return NewRunnerOn(clock, &reactor.Handler{}) }
 
-// NewRunnerOn returns a loop that runs on fiber, and so can share a thread with the sockets that it serves.
-func NewRunnerOn(clock Clock, fiber *reactor.Fiber) *Runner {
-	return &Runner{Clock: clock, fiber: fiber}
+// NewRunnerOn returns a loop that runs as the steps of handler, and so can share a thread with the sockets that it serves.
+func NewRunnerOn(clock Clock, handler *reactor.Handler) *Runner {
+	return &Runner{Clock: clock, handler: handler}
 }
 
 // RunCallbacks executes callbacks until ctx is done.
 func (r *Runner) RunCallbacks(ctx context.Context) {
-	defer context.AfterFunc(ctx, r.fiber.SendWakeup)()
-	r.fiber.RunBody(func() {
-		var batch []func()
-		for ctx.Err() == nil {
-			r.mutex.Lock()
-			batch, r.queue = r.queue, batch[:0]
-			r.mutex.Unlock()
-			for index, callback := range batch {
-				batch[index] = nil
-				callback()
-			}
-			r.fiber.WaitForWakeup()
+	defer context.AfterFunc(ctx, r.handler.SendWakeup)()
+	var batch []func()
+	_ = r.handler.RunSteps(func() error {
+		if err := ctx.Err(); err != nil {
+			return err
 		}
+		r.mutex.Lock()
+		batch, r.queue = r.queue, batch[:0]
+		r.mutex.Unlock()
+		for index, callback := range batch {
+			batch[index] = nil
+			callback()
+		}
+		return reactor.ErrWouldBlock
 	})
 }
 
@@ -71,7 +72,7 @@ func (r *Runner) PostCallback(callback func()) {
 	r.queue = append(r.queue, callback)
 	r.mutex.Unlock()
 	if wasEmpty {
-		r.fiber.SendWakeup()
+		r.handler.SendWakeup()
 	}
 }
 

@@ -36,8 +36,10 @@ type Client struct {
 	hasBlockStatus  bool
 	hasWriteNumbers bool
 
-	reader, writer *reactor.Fiber
+	reader, writer *reactor.Handler
 	closed         chan struct{}
+	// sending belongs to the writer.
+	sending *outputBatch
 
 	mutex           sync.Mutex
 	unsent          *outputBatch
@@ -64,8 +66,9 @@ func startClient(socket net.Conn, handshake *clientHandshake) *Client {
 		hasWriteNumbers: handshake.hasWriteNumbers,
 		closed:          make(chan struct{}),
 		unsent:          new(outputBatch),
+		sending:         new(outputBatch),
 	}
-	client.reader, client.writer = reactor.GetFibers(socket)
+	client.reader, client.writer = reactor.GetHandlers(socket)
 	go client.runConnection()
 	return client
 }
@@ -225,8 +228,8 @@ func (c *Client) abortConnection(cause error) {
 
 func (c *Client) runConnection() {
 	var sender sync.WaitGroup
-	sender.Go(func() { c.writer.RunBody(c.sendRequests) })
-	c.reader.RunBody(func() { c.abortConnection(newReplyReader(c).receiveReplies()) })
+	sender.Go(func() { _ = c.writer.RunSteps(c.sendRequests) })
+	c.abortConnection(c.reader.RunSteps(newReplyReader(c).receiveReplies))
 	// The sender may still reference payloads, which belong to the caller again after OnComplete.
 	sender.Wait()
 
@@ -242,29 +245,34 @@ func (c *Client) runConnection() {
 	close(c.closed)
 }
 
-func (c *Client) sendRequests() {
-	batch := new(outputBatch)
+// sendRequests is the writer's step.
+func (c *Client) sendRequests() error {
 	for {
-		c.mutex.Lock()
-		batch, c.unsent = c.unsent, batch
-		isClosing := c.closeError != nil
-		c.mutex.Unlock()
-		if len(batch.headers) == 0 && !isClosing {
-			c.writer.WaitForWakeup()
-			continue
+		isClosing := false
+		if !c.sending.isSending() {
+			c.mutex.Lock()
+			c.sending, c.unsent = c.unsent, c.sending
+			isClosing = c.closeError != nil
+			c.mutex.Unlock()
 		}
-		if err := batch.sendMessages(c.stream); err != nil {
+		switch {
+		case len(c.sending.headers) > 0:
+		case isClosing:
+			// The server's own close is not awaited: it may be paused or unreachable.
+			return c.socket.Close()
+		default:
+			return reactor.ErrWouldBlock
+		}
+		err := c.sending.sendMessages(c.stream)
+		if err != nil && !errors.Is(err, reactor.ErrWouldBlock) {
 			// Replies that have already arrived are acknowledgements, so the receiver reads them first.
 			_ = c.socket.SetReadDeadline(time.Now().Add(disconnectTimeout))
 			c.mutex.Lock()
 			c.closeError = cmp.Or(c.closeError, fmt.Errorf("%w: %w", ErrDisconnected, err))
 			c.mutex.Unlock()
-			return
 		}
-		if isClosing {
-			// The server's own close is not awaited: it may be paused or unreachable.
-			_ = c.socket.Close()
-			return
+		if err != nil {
+			return err
 		}
 	}
 }

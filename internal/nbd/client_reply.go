@@ -20,6 +20,15 @@ type replyReader struct {
 	header [sequenceReplyBytes]byte
 	// partialReplies holds, by cookie, the structured replies whose last chunk has not arrived.
 	partialReplies map[uint64]partialReply
+
+	// decodeNext is called once the input has filled missing.
+	missing    []byte
+	decodeNext func(*replyReader) error
+	// The reply that is being received. payload is that of a status or error chunk.
+	cookie  uint64
+	request *Request
+	reply   partialReply
+	payload []byte
 }
 
 type partialReply struct {
@@ -28,49 +37,73 @@ type partialReply struct {
 }
 
 func newReplyReader(client *Client) *replyReader {
-	return &replyReader{
+	r := &replyReader{
 		client:         client,
 		input:          bufio.NewReaderSize(client.stream, clientReadBufferBytes),
 		partialReplies: map[uint64]partialReply{},
 	}
+	r.expectReply()
+	return r
 }
 
-// receiveReplies completes requests until the connection fails, and returns the cause.
+// receiveReplies is the reader's step. It completes requests until a read fails or would block.
 func (r *replyReader) receiveReplies() error {
 	for {
-		if err := r.receiveReply(); err != nil {
+		byteCount, err := io.ReadFull(r.input, r.missing)
+		r.missing = r.missing[byteCount:]
+		if err == nil {
+			err = r.decodeNext(r)
+		}
+		if err != nil {
 			return err
 		}
 	}
 }
 
-func (r *replyReader) receiveReply() error {
+func (r *replyReader) expectBytes(target []byte, decode func(*replyReader) error) {
+	r.missing, r.decodeNext = target, decode
+}
+
+func (r *replyReader) expectReply() {
+	r.request, r.payload = nil, nil
 	// Every reply format starts with 16 bytes that hold the magic and the cookie.
-	if _, err := io.ReadFull(r.input, r.header[:simpleReplyBytes]); err != nil {
+	r.expectBytes(r.header[:simpleReplyBytes], (*replyReader).decodeHeader)
+}
+
+func (r *replyReader) decodeHeader() (err error) {
+	magic := byteOrder.Uint32(r.header[:])
+	r.cookie = byteOrder.Uint64(r.header[8:])
+	if r.request, err = r.client.findRequest(r.cookie); err != nil {
 		return err
 	}
-	magic, cookie := byteOrder.Uint32(r.header[:]), byteOrder.Uint64(r.header[8:])
-	request, err := r.client.findRequest(cookie)
-	if err != nil {
-		return err
+	if magic == magicStructuredReply {
+		r.reply = r.partialReplies[r.cookie]
+		r.expectBytes(r.header[simpleReplyBytes:chunkHeaderBytes], (*replyReader).decodeChunkHeader)
+		return nil
 	}
-	result := decodeError(byteOrder.Uint32(r.header[4:]))
+	r.reply = partialReply{err: decodeError(byteOrder.Uint32(r.header[4:]))}
 	switch {
-	case magic == magicStructuredReply:
-		return r.receiveChunk(cookie, request)
-	case magic == magicSequenceReply && request.Command.IsModification():
-		if _, err := io.ReadFull(r.input, r.header[simpleReplyBytes:]); err != nil {
-			return err
-		}
-		request.Epoch, request.Sequence = byteOrder.Uint64(r.header[16:]), byteOrder.Uint64(r.header[24:])
+	case magic == magicSequenceReply && r.request.Command.IsModification():
+		r.expectBytes(r.header[simpleReplyBytes:sequenceReplyBytes], (*replyReader).decodeSequence)
 	case magic != magicSimpleReply:
-		return fmt.Errorf("%w: reply to %s has magic=%#x", ErrProtocol, request.Command, magic)
-	case request.Command == CommandRead && result == nil:
-		if _, err := io.ReadFull(r.input, prepareReadBuffer(request)); err != nil {
-			return err
-		}
+		return fmt.Errorf("%w: reply to %s has magic=%#x", ErrProtocol, r.request.Command, magic)
+	case r.request.Command == CommandRead && r.reply.err == nil:
+		r.expectBytes(prepareReadBuffer(r.request), (*replyReader).finishReply)
+	default:
+		return r.finishReply()
 	}
-	r.client.completeRequest(cookie, request, result)
+	return nil
+}
+
+func (r *replyReader) decodeSequence() error {
+	r.request.Epoch = byteOrder.Uint64(r.header[16:])
+	r.request.Sequence = byteOrder.Uint64(r.header[24:])
+	return r.finishReply()
+}
+
+func (r *replyReader) finishReply() error {
+	r.client.completeRequest(r.cookie, r.request, r.reply.err)
+	r.expectReply()
 	return nil
 }
 
@@ -82,82 +115,82 @@ func prepareReadBuffer(request *Request) []byte {
 	return request.Data
 }
 
-func (r *replyReader) receiveChunk(cookie uint64, request *Request) error {
-	if _, err := io.ReadFull(r.input, r.header[simpleReplyBytes:chunkHeaderBytes]); err != nil {
-		return err
-	}
-	flags, chunkType, length := byteOrder.Uint16(r.header[4:]), byteOrder.Uint16(r.header[6:]), byteOrder.Uint32(r.header[16:])
-	reply := r.partialReplies[cookie]
-	var receivedBytes uint64
-	var err error
-	switch {
+func (r *replyReader) getChunkFormat() (chunkType uint16, length uint32) {
+	return byteOrder.Uint16(r.header[6:]), byteOrder.Uint32(r.header[16:])
+}
+
+func (r *replyReader) decodeChunkHeader() error {
+	chunkType, length := r.getChunkFormat()
+	switch command := r.request.Command; {
 	case chunkType == chunkNone && length == 0:
-	case request.Command == CommandRead && (chunkType == chunkOffsetData && length >= 8 || chunkType == chunkOffsetHole && length == 12):
-		receivedBytes, err = r.receiveContent(request, chunkType, length)
-	case request.Command == CommandBlockStatus && chunkType == chunkBlockStatus && length%8 == 4 && length <= maxStatusChunkBytes:
-		request.Extents, err = r.receiveExtents(length)
+		return r.finishChunk()
+	case command == CommandRead && chunkType == chunkOffsetData && length >= 8:
+		r.expectBytes(r.header[chunkHeaderBytes:][:8], (*replyReader).decodeContentRange)
+	case command == CommandRead && chunkType == chunkOffsetHole && length == 12:
+		r.expectBytes(r.header[chunkHeaderBytes:][:12], (*replyReader).decodeContentRange)
+	case command == CommandBlockStatus && chunkType == chunkBlockStatus && length%8 == 4 && length <= maxStatusChunkBytes:
+		r.payload = make([]byte, length)
+		r.expectBytes(r.payload, (*replyReader).decodeExtents)
 	case chunkType&chunkErrorBit != 0 && length >= 6 && length <= maxOptionBytes:
-		payload := make([]byte, length)
-		_, err = io.ReadFull(r.input, payload)
-		reply.err = cmp.Or(reply.err, decodeError(byteOrder.Uint32(payload)), ErrIO)
+		r.payload = make([]byte, length)
+		r.expectBytes(r.payload, (*replyReader).decodeChunkError)
 	default:
-		err = fmt.Errorf("%w: reply to %s has chunkType=%d length=%d", ErrProtocol, request.Command, chunkType, length)
+		return fmt.Errorf("%w: reply to %s has chunkType=%d length=%d", ErrProtocol, command, chunkType, length)
 	}
-	if err != nil {
-		return err
-	}
-	reply.receivedBytes += receivedBytes
-	if flags&chunkFlagDone == 0 {
-		r.partialReplies[cookie] = reply
-		return nil
-	}
-	delete(r.partialReplies, cookie)
-	if request.Command == CommandRead && reply.err == nil && reply.receivedBytes != uint64(request.Length) {
-		return fmt.Errorf("%w: read of length=%d received %d bytes", ErrProtocol, request.Length, reply.receivedBytes)
-	}
-	r.client.completeRequest(cookie, request, reply.err)
 	return nil
 }
 
-// receiveContent stores one data or hole chunk of a read, and returns the number of bytes that it covers.
-func (r *replyReader) receiveContent(request *Request, chunkType uint16, length uint32) (uint64, error) {
-	prefix := r.header[:8]
-	if chunkType == chunkOffsetHole {
-		prefix = r.header[:12]
+func (r *replyReader) finishChunk() error {
+	if flags := byteOrder.Uint16(r.header[4:]); flags&chunkFlagDone == 0 {
+		r.partialReplies[r.cookie] = r.reply
+		r.expectReply()
+		return nil
 	}
-	if _, err := io.ReadFull(r.input, prefix); err != nil {
-		return 0, err
+	delete(r.partialReplies, r.cookie)
+	request, reply := r.request, r.reply
+	if request.Command == CommandRead && reply.err == nil && reply.receivedBytes != uint64(request.Length) {
+		return fmt.Errorf("%w: read of length=%d received %d bytes", ErrProtocol, request.Length, reply.receivedBytes)
 	}
+	return r.finishReply()
+}
+
+// decodeContentRange locates one data or hole chunk within its read.
+func (r *replyReader) decodeContentRange() error {
+	chunkType, length := r.getChunkFormat()
+	request, prefix := r.request, r.header[chunkHeaderBytes:]
 	offset, contentBytes := byteOrder.Uint64(prefix), uint64(length-8)
 	if chunkType == chunkOffsetHole {
 		contentBytes = uint64(byteOrder.Uint32(prefix[8:]))
 	}
 	if offset < request.Offset || !isRangeWithin(offset-request.Offset, contentBytes, uint64(request.Length)) {
-		return 0, fmt.Errorf("%w: chunk with offset=%d length=%d is outside the read with offset=%d length=%d",
+		return fmt.Errorf("%w: chunk with offset=%d length=%d is outside the read with offset=%d length=%d",
 			ErrProtocol, offset, contentBytes, request.Offset, request.Length)
 	}
+	r.reply.receivedBytes += contentBytes
 	content := prepareReadBuffer(request)[offset-request.Offset:][:contentBytes]
 	if chunkType == chunkOffsetHole {
 		clear(content)
-		return contentBytes, nil
+		return r.finishChunk()
 	}
-	_, err := io.ReadFull(r.input, content)
-	return contentBytes, err
+	r.expectBytes(content, (*replyReader).finishChunk)
+	return nil
 }
 
-func (r *replyReader) receiveExtents(length uint32) ([]Extent, error) {
-	payload := make([]byte, length)
-	if _, err := io.ReadFull(r.input, payload); err != nil {
-		return nil, err
-	}
-	extents := make([]Extent, 0, length/8)
-	for descriptors := payload[4:]; len(descriptors) > 0; descriptors = descriptors[8:] {
+func (r *replyReader) decodeChunkError() error {
+	r.reply.err = cmp.Or(r.reply.err, decodeError(byteOrder.Uint32(r.payload)), ErrIO)
+	return r.finishChunk()
+}
+
+func (r *replyReader) decodeExtents() error {
+	extents := make([]Extent, 0, len(r.payload)/8)
+	for descriptors := r.payload[4:]; len(descriptors) > 0; descriptors = descriptors[8:] {
 		extents = append(extents, Extent{
 			LengthBytes: uint64(byteOrder.Uint32(descriptors)),
 			IsZero:      byteOrder.Uint32(descriptors[4:])&extentZero != 0,
 		})
 	}
-	return extents, nil
+	r.request.Extents = extents
+	return r.finishChunk()
 }
 
 func isRangeWithin(offset, length, sizeBytes uint64) bool {

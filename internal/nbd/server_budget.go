@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
-
-	"github.com/epochvol/epochvol/internal/reactor"
 )
 
 const (
@@ -71,28 +69,18 @@ type connectionBudget struct {
 	usage budgetUsage
 }
 
-// acquireRequest waits until a request with payloadBytes is within every limit, or ctx ends.
-func (b *connectionBudget) acquireRequest(ctx context.Context, reader *reactor.Fiber, payloadBytes uint32) (budgetUsage, error) {
-	costBytes := int64(payloadBytes) + requestOverheadBytes
-	if acquired := b.attemptAcquire(ctx, costBytes, false); acquired.requestCount > 0 {
-		return acquired, nil
-	}
-	var acquired budgetUsage
-	reader.RunBlocking(func() {
-		for ctx.Err() == nil {
-			if acquired = b.attemptAcquire(ctx, costBytes, true); acquired.requestCount > 0 {
-				return
-			}
-			select {
-			case <-b.released:
-			case <-ctx.Done():
-			}
+// awaitRequest waits until a request of costBytes is within every limit, or ctx ends.
+func (b *connectionBudget) awaitRequest(ctx context.Context, costBytes int64) (budgetUsage, error) {
+	for ctx.Err() == nil {
+		if acquired := b.attemptAcquire(ctx, costBytes, true); acquired.requestCount > 0 {
+			return acquired, nil
 		}
-	})
-	if acquired.requestCount == 0 {
-		return acquired, context.Cause(ctx)
+		select {
+		case <-b.released:
+		case <-ctx.Done():
+		}
 	}
-	return acquired, nil
+	return budgetUsage{}, context.Cause(ctx)
 }
 
 // attemptAcquire returns no usage if the request is not within the limits.

@@ -3,7 +3,6 @@ package nbd
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"os"
@@ -19,8 +18,8 @@ const lingerTimeout = time.Second
 // errDisconnectRequested ends the requests of a connection after NBD_CMD_DISC or NBD_OPT_ABORT.
 var errDisconnectRequested = errors.New("the client requested a disconnection")
 
-// connection is the server's end of one socket. One fiber negotiates and then receives
-// requests, and a second sends replies.
+// connection is the server's end of one socket. Its goroutine negotiates. Then one handler
+// receives requests, and a second sends replies.
 type connection struct {
 	server *Server
 	socket net.Conn
@@ -31,7 +30,7 @@ type connection struct {
 	// stopContext ends when stopConnection is called.
 	stopContext    context.Context
 	cancel         context.CancelFunc
-	reader, writer *reactor.Fiber
+	reader, writer *reactor.Handler
 
 	// The handshake sets these.
 	export   Export
@@ -68,7 +67,7 @@ type serverRequest struct {
 
 func newConnection(server *Server, socket net.Conn, account *clientAccount) *connection {
 	c := &connection{server: server, socket: socket, stream: socket, account: account}
-	c.reader, c.writer = reactor.GetFibers(socket)
+	c.reader, c.writer = reactor.GetHandlers(socket)
 	c.stopContext, c.cancel = context.WithCancel(context.Background())
 	return c
 }
@@ -93,11 +92,10 @@ func (c *connection) serveClient(ctx context.Context) {
 		released:   make(chan struct{}, 1),
 	}
 	var sender sync.WaitGroup
-	sender.Go(func() { c.writer.RunBody(c.sendReplies) })
+	sender.Go(c.sendReplies)
 
 	decoder := requestDecoder{connection: c}
-	var err error
-	c.reader.RunBody(func() { err = c.receiveRequests(&decoder) })
+	err := c.receiveRequests(&decoder)
 	decoder.discardPartialRequest()
 	if errors.Is(err, errDisconnectRequested) {
 		c.budget.waitUntilIdle(c.stopContext)
@@ -178,40 +176,5 @@ func (r *serverRequest) enqueueReply(*Request) {
 	c.mutex.Unlock()
 	if isFirst {
 		c.writer.SendWakeup()
-	}
-}
-
-// sendReplies returns once the connection is stopping and every queued reply is sent or discarded.
-func (c *connection) sendReplies() {
-	sender := replySender{socket: c.stream, timeout: c.server.limits.TransferTimeout}
-	var requests []*serverRequest
-	var sendError error
-	for isStopping := false; !isStopping; {
-		c.mutex.Lock()
-		requests, c.completed = c.completed, requests
-		isStopping = c.isStopping
-		c.mutex.Unlock()
-		if len(requests) == 0 && !isStopping {
-			c.writer.WaitForWakeup()
-		}
-
-		var usage budgetUsage
-		for index, request := range requests {
-			appendReply(&sender.batch, request, c.features)
-			usage.addUsage(request.usage)
-			requests[index] = nil
-			if index < len(requests)-1 && usage.pooledBytes < maxBatchBytes {
-				continue
-			}
-			// After a failure the socket is closed, so further sends only empty the batch.
-			if err := sender.sendBatch(); err != nil && sendError == nil {
-				sendError = fmt.Errorf("send replies: %w", err)
-				c.logFailure("NBD connection failed", sendError)
-				c.abortConnection()
-			}
-			c.budget.releaseUsage(usage)
-			usage = budgetUsage{}
-		}
-		requests = resetSlice(requests, maxRetainedVectorCount)
 	}
 }

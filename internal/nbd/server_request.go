@@ -2,7 +2,10 @@ package nbd
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/reactor"
 )
 
 // requestDecoder turns input, in pieces of any size, into submitted requests.
@@ -16,11 +19,18 @@ type requestDecoder struct {
 	missingBytes uint32
 	// deadline is when the incomplete header or payload times out, and zero between requests.
 	deadline time.Time
+	// undecoded is the input after a header that had to wait for the budget.
+	undecoded []byte
 }
 
 // readInput calls read once, and decodes the result. It reads directly into a payload that
-// lacks at least minDirectBytes, and otherwise into buffer. It blocks under backpressure.
+// lacks at least minDirectBytes, and otherwise into buffer.
+// Under backpressure it returns reactor.BlockingWork.
 func (d *requestDecoder) readInput(read func([]byte) (int, error), buffer []byte, minDirectBytes int) (err error) {
+	if input := d.undecoded; len(input) > 0 {
+		d.undecoded = nil
+		return d.decodeBytes(input)
+	}
 	isDirect := d.partial != nil && d.partial.Err == nil && int(d.missingBytes) >= minDirectBytes
 	if isDirect {
 		buffer = d.getMissingPayload()
@@ -30,9 +40,7 @@ func (d *requestDecoder) readInput(read func([]byte) (int, error), buffer []byte
 		err = d.advancePayload(byteCount)
 	} else {
 		err = d.decodeBytes(buffer[:byteCount])
-	}
-	if d.deadline.IsZero() && (d.partial != nil || d.headerBytes > 0) {
-		d.deadline = time.Now().Add(d.connection.server.limits.TransferTimeout)
+		d.undecoded = slices.Clone(d.undecoded) // The caller reuses buffer.
 	}
 	if err == nil {
 		err = readError
@@ -59,7 +67,18 @@ func (d *requestDecoder) decodeBytes(input []byte) (err error) {
 		}
 		input = input[byteCount:]
 	}
+	if len(input) > 0 {
+		d.undecoded = input
+	}
 	return err
+}
+
+// getDeadline starts the timeout of an incomplete request. It returns zero between requests.
+func (d *requestDecoder) getDeadline() time.Time {
+	if d.deadline.IsZero() && (d.partial != nil || d.headerBytes > 0) {
+		d.deadline = time.Now().Add(d.connection.server.limits.TransferTimeout)
+	}
+	return d.deadline
 }
 
 func (d *requestDecoder) getMissingPayload() []byte {
@@ -80,10 +99,20 @@ func (d *requestDecoder) startRequest() error {
 	if refusal == nil {
 		payloadBytes = getPayloadBytes(header)
 	}
-	usage, err := c.budget.acquireRequest(c.stopContext, c.reader, payloadBytes)
-	if err != nil {
-		return err
+	costBytes := int64(payloadBytes) + requestOverheadBytes
+	if usage := c.budget.attemptAcquire(c.stopContext, costBytes, false); usage.requestCount > 0 {
+		return d.admitRequest(header, refusal, usage)
 	}
+	return reactor.BlockingWork(func() error {
+		usage, err := c.budget.awaitRequest(c.stopContext, costBytes)
+		if err != nil {
+			return err
+		}
+		return d.admitRequest(header, refusal, usage)
+	})
+}
+
+func (d *requestDecoder) admitRequest(header requestHeader, refusal error, usage budgetUsage) error {
 	request := &serverRequest{
 		Request: Request{
 			Command: header.command,
@@ -97,13 +126,15 @@ func (d *requestDecoder) startRequest() error {
 		},
 		header:     header,
 		usage:      usage,
-		connection: c,
+		connection: d.connection,
 	}
 	request.OnComplete = request.enqueueReply
 	d.partial = request
 	if header.command == CommandWrite {
 		d.missingBytes = header.length
-		request.Data = make([]byte, payloadBytes)
+		if refusal == nil {
+			request.Data = make([]byte, header.length)
+		}
 	}
 	return d.advancePayload(0)
 }

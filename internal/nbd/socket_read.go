@@ -12,7 +12,7 @@ import (
 
 const (
 	socketBufferBytes = 64 << 10
-	// streamBufferBytes is small because a connection keeps it while idle, and TLS has its own buffer.
+	// streamBufferBytes is small because a connection that is not polled keeps it while idle.
 	streamBufferBytes = 4 << 10
 	// minDirectReadBytes is the remainder of a payload from which a system call of its own is
 	// cheaper than a copy.
@@ -22,29 +22,31 @@ const (
 var socketBufferPool = sync.Pool{New: func() any { return new([socketBufferBytes]byte) }}
 
 // receiveRequests passes the input to decoder until either fails, and returns the cause.
-func (c *connection) receiveRequests(decoder *requestDecoder) (err error) {
-	var readInput func() error
-	if socket, isPolled := c.stream.(*reactor.Socket); isPolled {
-		// An idle connection holds no buffer.
-		readAvailable := socket.ReadAvailable
-		readInput = func() error {
-			if err := socket.WaitForInput(); err != nil {
-				return err
+func (c *connection) receiveRequests(decoder *requestDecoder) error {
+	var deadline time.Time
+	read := c.stream.Read
+	readAvailable := func(buffer []byte) (err error) {
+		for err == nil {
+			if required := decoder.getDeadline(); !deadline.Equal(required) {
+				deadline = required
+				c.setReadDeadline(deadline)
 			}
+			err = decoder.readInput(read, buffer, min(len(buffer), minDirectReadBytes))
+		}
+		return err
+	}
+	var step func() error
+	if _, isPolled := c.socket.(*reactor.Socket); isPolled {
+		step = func() error { // An idle connection holds no buffer.
 			buffer, _ := socketBufferPool.Get().(*[socketBufferBytes]byte)
 			defer socketBufferPool.Put(buffer)
-			return decoder.readInput(readAvailable, buffer[:], minDirectReadBytes)
+			return readAvailable(buffer[:])
 		}
 	} else {
-		read, buffer := c.stream.Read, make([]byte, streamBufferBytes)
-		readInput = func() error { return decoder.readInput(read, buffer, len(buffer)) }
+		buffer := make([]byte, streamBufferBytes)
+		step = func() error { return readAvailable(buffer) }
 	}
-	for deadline := (time.Time{}); err == nil; err = readInput() {
-		if !deadline.Equal(decoder.deadline) {
-			deadline = decoder.deadline
-			c.setReadDeadline(deadline)
-		}
-	}
+	err := c.reader.RunSteps(step)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return fmt.Errorf("request is incomplete after %s: %w", c.server.limits.TransferTimeout, err)
 	}

@@ -1,6 +1,8 @@
 package nbd
 
 import (
+	"errors"
+	"fmt"
 	"net"
 	"time"
 
@@ -20,6 +22,8 @@ type outputBatch struct {
 	headers  []byte
 	payloads []outputPayload
 	vectors  [][]byte
+	// unsent is the part of vectors that the socket has not accepted yet.
+	unsent net.Buffers
 }
 
 type outputPayload struct {
@@ -34,8 +38,10 @@ func (b *outputBatch) appendPayload(data []byte) {
 	}
 }
 
-// sendMessages writes the batch to socket and empties it. A kernel socket receives one writev.
-func (b *outputBatch) sendMessages(socket net.Conn) error {
+// isSending reports whether sendMessages must be called again before a message is added.
+func (b *outputBatch) isSending() bool { return len(b.vectors) > 0 }
+
+func (b *outputBatch) buildVectors() {
 	headerOffset := 0
 	for _, payload := range b.payloads {
 		b.vectors = append(b.vectors, b.headers[headerOffset:payload.headerOffset], payload.data)
@@ -44,28 +50,101 @@ func (b *outputBatch) sendMessages(socket net.Conn) error {
 	if headerOffset < len(b.headers) {
 		b.vectors = append(b.vectors, b.headers[headerOffset:])
 	}
-	err := reactor.WriteBuffers(socket, b.vectors)
+	b.unsent = b.vectors
+}
+
+// sendMessages writes the batch to socket, and empties it unless it returns reactor.ErrWouldBlock.
+// A kernel socket receives one writev.
+func (b *outputBatch) sendMessages(socket net.Conn) (err error) {
+	if !b.isSending() {
+		b.buildVectors()
+	}
+	b.unsent, err = reactor.WriteBuffers(socket, b.unsent)
+	if errors.Is(err, reactor.ErrWouldBlock) {
+		return err
+	}
+	b.unsent = nil
 	b.headers = resetSlice(b.headers, maxRetainedHeaderBytes)
 	b.payloads = resetSlice(b.payloads, maxRetainedVectorCount)
 	b.vectors = resetSlice(b.vectors, maxRetainedVectorCount)
 	return err
 }
 
-// replySender sends batches under a timeout.
+// replySender sends the replies of one connection, each batch under a timeout.
 type replySender struct {
-	socket   net.Conn
-	timeout  time.Duration
-	deadline time.Time
-	batch    outputBatch
+	connection *connection
+	// requests is what was last taken from connection.completed. Those from nextIndex on are not
+	// yet in a batch.
+	requests   []*serverRequest
+	nextIndex  int
+	batch      outputBatch
+	batchUsage budgetUsage
+	deadline   time.Time
 }
 
-func (s *replySender) sendBatch() error {
-	// The deadline has slack so that most batches do not have to move its timer.
-	if time.Until(s.deadline) < s.timeout {
-		s.deadline = time.Now().Add(s.timeout + s.timeout/8)
-		_ = s.socket.SetWriteDeadline(s.deadline)
+// sendReplies returns once the connection is stopping and every queued reply is sent or discarded.
+func (c *connection) sendReplies() {
+	sender := replySender{connection: c}
+	_ = c.writer.RunSteps(sender.sendCompleted) // sendBatch handles failures.
+}
+
+func (s *replySender) sendCompleted() error {
+	c := s.connection
+	for {
+		for s.batch.isSending() || s.fillBatch() {
+			if !s.sendBatch() {
+				return reactor.ErrWouldBlock
+			}
+		}
+		c.mutex.Lock()
+		s.requests, c.completed = c.completed, resetSlice(s.requests, maxRetainedVectorCount)
+		s.nextIndex = 0
+		isStopping := c.isStopping
+		c.mutex.Unlock()
+		switch {
+		case len(s.requests) > 0:
+		case isStopping:
+			return nil
+		default:
+			return reactor.ErrWouldBlock
+		}
 	}
-	return s.batch.sendMessages(s.socket)
+}
+
+// fillBatch returns false if no request is left.
+func (s *replySender) fillBatch() bool {
+	if s.nextIndex == len(s.requests) {
+		return false
+	}
+	for ; s.nextIndex < len(s.requests) && s.batchUsage.pooledBytes < maxBatchBytes; s.nextIndex++ {
+		request := s.requests[s.nextIndex]
+		appendReply(&s.batch, request, s.connection.features)
+		s.batchUsage.addUsage(request.usage)
+		s.requests[s.nextIndex] = nil
+	}
+	// The deadline has slack so that most batches do not have to move its timer.
+	if timeout := s.connection.server.limits.TransferTimeout; time.Until(s.deadline) < timeout {
+		s.deadline = time.Now().Add(timeout + timeout/8)
+		_ = s.connection.socket.SetWriteDeadline(s.deadline)
+	}
+	return true
+}
+
+// sendBatch returns false if the socket has not accepted the whole batch yet.
+// After a failure the socket is closed, so further calls only empty the batch.
+func (s *replySender) sendBatch() bool {
+	c := s.connection
+	err := s.batch.sendMessages(c.stream)
+	if errors.Is(err, reactor.ErrWouldBlock) {
+		return false
+	}
+	if err != nil {
+		c.logFailure("NBD connection failed", fmt.Errorf("send replies: %w", err))
+		c.abortConnection()
+	}
+	c.budget.releaseUsage(s.batchUsage)
+	s.batchUsage = budgetUsage{}
+	return true
 }
 
 // resetSlice empties elements, and keeps its storage if the capacity is at most maxCapacity.

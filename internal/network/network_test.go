@@ -233,8 +233,9 @@ func TestWriteBuffersUnderTLS(t *testing.T) {
 		connection, err := listener.Accept()
 		if err == nil {
 			defer connection.Close()
-			err = errors.Join(connection.(*tls.Conn).Handshake(),
-				reactor.WriteBuffers(connection, net.Buffers{expected[:7], nil, expected[7:20000], expected[20000:]}))
+			handshakeErr := connection.(*tls.Conn).Handshake()
+			_, err = reactor.WriteBuffers(connection, net.Buffers{expected[:7], nil, expected[7:20000], expected[20000:]})
+			err = errors.Join(handshakeErr, err)
 		}
 		result <- err
 	}()
@@ -245,6 +246,45 @@ func TestWriteBuffersUnderTLS(t *testing.T) {
 		t.Errorf("received %d bytes (err=%v) that differ from the %d sent", len(actual), err, len(expected))
 	}
 	requireSuccess(t, <-result)
+}
+
+// The transfer exceeds the socket buffers, so steps end inside TLS records in both directions.
+func TestTLSResumesAfterErrWouldBlock(t *testing.T) {
+	network := createTLSNetworks(t)[security.RoleNode]
+	listener, err := network.OpenListener("127.0.0.1:0", "", security.RoleNode)
+	requireSuccess(t, err)
+	defer listener.Close()
+	go func() {
+		if echo, err := listener.Accept(); err == nil {
+			defer echo.Close()
+			_, _ = io.CopyN(echo, echo, 24<<20)
+		}
+	}()
+	connection, err := network.WithReactor().DialAddress(t.Context(), testNode, "east", listener.Addr().String())
+	requireSuccess(t, err)
+	defer AbortConnection(connection)
+	expected := make([]byte, 24<<20)
+	_, _ = rand.Read(expected)
+	reader, writer := reactor.GetHandlers(connection)
+	result := make(chan error, 1)
+	go func() {
+		unsent := net.Buffers{expected[:7], nil, expected[7:]}
+		result <- writer.RunSteps(func() (err error) {
+			unsent, err = reactor.WriteBuffers(connection, unsent)
+			return err
+		})
+	}()
+	var actual bytes.Buffer
+	stepCount := 0
+	requireSuccess(t, reader.RunSteps(func() error {
+		stepCount++
+		_, err := actual.ReadFrom(connection)
+		return err
+	}))
+	requireSuccess(t, <-result)
+	if !bytes.Equal(actual.Bytes(), expected) || stepCount == 1 {
+		t.Errorf("stepCount=%d: received %d bytes, expected the %d sent", stepCount, actual.Len(), len(expected))
+	}
 }
 
 func TestClientLimiter(t *testing.T) {

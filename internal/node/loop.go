@@ -8,16 +8,16 @@ import (
 	"github.com/epochvol/epochvol/internal/reactor"
 )
 
-// reactorLoop keeps timers and blocking work on the reactor. It counts that work, so that the store is closed only after its last call.
+// reactorLoop runs the engine and its timers on the reactor. It counts blocking work, so that
+// the store is closed only after its last call.
 type reactorLoop struct {
 	*eventloop.Runner
-	fiber        *reactor.Fiber
 	timers       *reactor.Timers
 	blockingWork sync.WaitGroup
 }
 
 func newReactorLoop(clock eventloop.Clock) (*reactorLoop, error) {
-	fiber, err := reactor.NewFiber()
+	handler, err := reactor.NewHandler()
 	if err != nil {
 		return nil, err
 	}
@@ -25,14 +25,13 @@ func newReactorLoop(clock eventloop.Clock) (*reactorLoop, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &reactorLoop{Runner: eventloop.NewRunnerOn(clock, fiber), fiber: fiber, timers: timers}, nil
+	return &reactorLoop{Runner: eventloop.NewRunnerOn(clock, handler), timers: timers}, nil
 }
 
 func (l *reactorLoop) RunBlocking(work, done func()) {
-	l.blockingWork.Add(1)
-	l.fiber.StartBlocking(work, func() {
+	l.blockingWork.Go(func() {
+		work()
 		l.PostCallback(done)
-		l.blockingWork.Done()
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/epochvol/epochvol/internal/reactor"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/security"
 	"github.com/epochvol/epochvol/internal/transport"
@@ -80,7 +81,8 @@ func (s *peerSession) postEvent(callback func()) {
 	s.instance.loop.PostCallback(callback)
 }
 
-// HandleMessage decodes outside the loop, since verifying checksums is most of a message's cost.
+// HandleMessage decodes in the socket's step, which a saturated loop runs beside the engine's.
+// Verifying checksums is most of a message's cost.
 func (s *peerSession) HandleMessage(data []byte) error {
 	message, err := replication.DecodeMessage(data)
 	if err == nil {
@@ -91,14 +93,24 @@ func (s *peerSession) HandleMessage(data []byte) error {
 		return err
 	}
 	byteCount := int64(len(data) + decodedMessageOverheadBytes)
-	if err := s.postedBytes.Acquire(s.instance.ctx, byteCount); err != nil {
-		return transport.ErrClosed
+	if s.postedBytes.TryAcquire(byteCount) {
+		s.postMessage(message, byteCount)
+		return nil
 	}
+	return reactor.BlockingWork(func() error {
+		if err := s.postedBytes.Acquire(s.instance.ctx, byteCount); err != nil {
+			return transport.ErrClosed
+		}
+		s.postMessage(message, byteCount)
+		return nil
+	})
+}
+
+func (s *peerSession) postMessage(message *replication.Message, byteCount int64) {
 	s.postEvent(func() {
 		s.postedBytes.Release(byteCount)
 		s.instance.engine.HandleMessage(s, message)
 	})
-	return nil
 }
 
 // checkClaimedNode keeps the certificate of one node, such as a removed one, from acting as another node.

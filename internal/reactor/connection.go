@@ -3,6 +3,7 @@ package reactor
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"net"
 	"sync"
 )
@@ -26,34 +27,52 @@ type BatchingConnection struct {
 	net.Conn
 	// mutex is needed because tls.Conn.Read also writes: alerts and key updates.
 	mutex sync.Mutex
-	batch *[]byte // Not nil during WriteBuffers.
+	// batch holds the unsent records, and is nil if there are none.
+	batch *[]byte
 }
 
-// Write implements net.Conn.
-func (c *BatchingConnection) Write(data []byte) (int, error) {
+// Write implements net.Conn. On the loop it never waits: a record that the socket does not
+// accept precedes the next batch.
+func (c *BatchingConnection) Write(record []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	unsent := record
 	if c.batch == nil {
-		return c.Conn.Write(data)
+		byteCount, err := c.Conn.Write(record)
+		if !errors.Is(err, ErrWouldBlock) {
+			return byteCount, err
+		}
+		c.batch, unsent = ciphertextBuffers.Get().(*[]byte), record[byteCount:]
 	}
-	*c.batch = append(*c.batch, data...)
-	return len(data), nil
+	if len(*c.batch) > 2*batchBytes {
+		return 0, errors.New("the peer requests TLS key updates and does not read them")
+	}
+	*c.batch = append(*c.batch, unsent...)
+	return len(record), nil
 }
 
 func (c *BatchingConnection) beginBatch() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.batch = ciphertextBuffers.Get().(*[]byte)
+	if c.batch == nil {
+		c.batch = ciphertextBuffers.Get().(*[]byte)
+	}
 }
 
-// endBatch holds the mutex while it waits, so that no later record overtakes the batch.
-func (c *BatchingConnection) endBatch() error {
+// sendBatch keeps what the socket does not accept.
+func (c *BatchingConnection) sendBatch() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	err := WriteBuffers(c.Conn, net.Buffers{*c.batch})
-	*c.batch = (*c.batch)[:0]
-	ciphertextBuffers.Put(c.batch)
-	c.batch = nil
+	if c.batch == nil {
+		return nil
+	}
+	byteCount, err := c.Conn.Write(*c.batch)
+	*c.batch = append((*c.batch)[:0], (*c.batch)[byteCount:]...)
+	if !errors.Is(err, ErrWouldBlock) {
+		*c.batch = (*c.batch)[:0]
+		ciphertextBuffers.Put(c.batch)
+		c.batch = nil
+	}
 	return err
 }
 
@@ -65,53 +84,49 @@ func GetSocket(connection net.Conn) net.Conn {
 	return connection
 }
 
-// GetFibers returns the fibers on which to read and to write the connection. Call it once.
-// Unless the connection is a Socket, they stay on their goroutines.
-func GetFibers(connection net.Conn) (reader, writer *Fiber) {
+// GetHandlers returns the handlers that read and write the connection. Call it once.
+// Unless the connection is a Socket, their steps stay on their goroutines and block there.
+func GetHandlers(connection net.Conn) (reader, writer *Handler) {
 	if socket, isPolled := GetSocket(connection).(*Socket); isPolled {
 		return &socket.reader, &socket.writer
 	}
-	return &Fiber{}, &Fiber{}
+	return &Handler{}, &Handler{}
 }
 
-// WriteBuffers writes the concatenation of buffers: with writev in plaintext, and as full records with few system
-// calls under TLS, whose handshake must be complete. It modifies the elements of buffers, but not their bytes.
-// Only the connection's writer calls it, and it may consume a pending wakeup.
-func WriteBuffers(connection net.Conn, buffers net.Buffers) error {
+// WriteBuffers writes the concatenation of buffers: with writev in plaintext, and as full records
+// with few system calls under TLS, whose handshake must be complete. It modifies the elements of
+// buffers, but not their bytes. After ErrWouldBlock, the writer's next step must call it with
+// unsent, even if that is empty.
+func WriteBuffers(connection net.Conn, buffers net.Buffers) (unsent net.Buffers, err error) {
 	switch connection := connection.(type) {
 	case *Socket:
-		_, err := connection.writeBuffers(&connection.writer, buffers)
-		return err
+		return connection.writeBuffers(buffers)
 	case *tls.Conn:
 		return writeRecords(connection, buffers)
 	}
-	unsent := buffers // Only this copy escapes to the heap.
-	_, err := unsent.WriteTo(connection)
-	return err
+	remaining := buffers // Only this copy escapes to the heap.
+	_, err = remaining.WriteTo(connection)
+	return remaining, err
 }
 
-func writeRecords(connection *tls.Conn, buffers net.Buffers) error {
+func writeRecords(connection *tls.Conn, buffers net.Buffers) (unsent net.Buffers, err error) {
 	batching := connection.NetConn().(*BatchingConnection)
-	for len(buffers) > 0 {
+	for err == nil {
+		if err = batching.sendBatch(); err != nil || len(buffers) == 0 {
+			break
+		}
 		batching.beginBatch()
 		writer := plaintextWriters.Get().(*bufio.Writer)
 		writer.Reset(connection)
 		for remainingBytes := batchBytes; remainingBytes > 0 && len(buffers) > 0; {
 			byteCount := min(remainingBytes, len(buffers[0]))
 			_, _ = writer.Write(buffers[0][:byteCount]) // Flush returns the error.
-			if buffers[0], remainingBytes = buffers[0][byteCount:], remainingBytes-byteCount; len(buffers[0]) == 0 {
-				buffers = buffers[1:]
-			}
+			remainingBytes -= byteCount
+			buffers = consumeBytes(buffers, byteCount)
 		}
-		err := writer.Flush()
+		err = writer.Flush()
 		writer.Reset(nil)
 		plaintextWriters.Put(writer)
-		if flushErr := batching.endBatch(); err == nil {
-			err = flushErr
-		}
-		if err != nil {
-			return err
-		}
 	}
-	return nil
+	return buffers, err
 }

@@ -1,9 +1,9 @@
-// Package reactor runs blocking-style socket code as coroutines on as few threads as the load needs.
+// Package reactor is a process's run-to-completion loop for sockets, timers and disk completions.
 //
-// Go's scheduler wakes another thread for nearly every goroutine that becomes runnable, and in a virtual
-// machine a wakeup costs more than a 4 KiB request's own work. Here one thread polls the sockets and runs
-// whatever is ready, in order; more threads join only when ready work has to wait. journal/socket-io.md
-// has the measurements.
+// Go's scheduler wakes another thread for nearly every goroutine that becomes runnable, and in a
+// virtual machine a wakeup costs more than a 4 KiB request's own work. Here one thread polls and
+// calls the ready handlers in order. More threads join only under sustained saturation.
+// journal/socket-io.md has the measurements.
 package reactor
 
 import (
@@ -21,9 +21,13 @@ import (
 const (
 	// A busy worker polls the sockets at least every pollInterval.
 	pollInterval = 100 * time.Microsecond
-	// Another worker starts when a fiber has been ready for maxQueueDelay, and more are ready behind it.
+	// The loop may have one more worker for each saturatedUtilization of a thread that its
+	// handlers used during the last utilizationInterval.
+	saturatedUtilization = 0.8
+	utilizationInterval  = 20 * time.Millisecond
+	// Within that limit, a worker starts when a handler has been ready for maxQueueDelay.
 	maxQueueDelay = 250 * time.Microsecond
-	// A worker that stays in one fiber for a whole watchdogInterval no longer counts, and is replaced.
+	// A worker that stays in one step for a whole watchdogInterval no longer counts, and is replaced.
 	watchdogInterval = 40 * time.Millisecond
 	// For rawWaitMilliseconds an idle worker waits without telling Go's scheduler, whose monitor thread would
 	// otherwise wake every 20 µs after each pause. That occupies one of GOMAXPROCS, so it needs minRawWaitProcessorCount.
@@ -32,7 +36,7 @@ const (
 	maxEventCount            = 256
 )
 
-// reactor is the process's scheduler of fibers.
+// reactor is the process's loop.
 type reactor struct {
 	pollDescriptor, signalDescriptor int
 	maxWorkerCount                   int
@@ -45,24 +49,22 @@ type reactor struct {
 	// lastGeneration distinguishes the sockets that have had one descriptor.
 	lastGeneration int32
 
-	sparesMutex sync.Mutex
-	spares      []*spare
-
 	mutex      sync.Mutex
-	head, tail *Fiber
+	head, tail *Handler
 	workers    []*worker
 	// activeCount is the workers that will look at the queue again soon: neither asleep nor stuck.
 	activeCount                       int
 	isPolling, isSleeping, isSignaled bool
 	lastPollTime                      time.Duration
 	isWatchdogSet                     bool
-	// deferredJob is what the next worker that leaves a fiber runs.
-	deferredJob *job
+	// busyTime is the duration of the steps since intervalStartTime.
+	busyTime, intervalStartTime time.Duration
+	workerLimit                 int
 }
 
 type worker struct {
-	// hasProgressed is set whenever the worker takes a fiber, and cleared by the watchdog.
-	isInFiber, hasProgressed, isStuck bool
+	// hasProgressed is set whenever the worker takes a handler, and cleared by the watchdog.
+	isInStep, hasProgressed, isStuck bool
 }
 
 var hasProcessorsToSpare = sync.OnceValue(func() bool { return runtime.GOMAXPROCS(0) >= minRawWaitProcessorCount })
@@ -71,7 +73,7 @@ var getReactor = sync.OnceValues(func() (*reactor, error) {
 	processorCount := runtime.GOMAXPROCS(0)
 	r := &reactor{
 		maxWorkerCount: max(1, min(processorCount-3, runtime.NumCPU())),
-		startTime:      time.Now(), activeCount: 1,
+		startTime:      time.Now(), activeCount: 1, workerLimit: 1,
 	}
 	var err error
 	if r.pollDescriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err == nil {
@@ -83,7 +85,7 @@ var getReactor = sync.OnceValues(func() (*reactor, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start the socket poller: %w", err)
 	}
-	r.startThread(nil)
+	go r.runWorker()
 	return r, nil
 })
 
@@ -93,15 +95,15 @@ func (r *reactor) watchDescriptor(descriptor int, generation int32, events uint3
 	return unix.EpollCtl(r.pollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &event)
 }
 
-func (r *reactor) enqueueFiber(f *Fiber) {
-	f.readyTime = time.Since(r.startTime)
+func (r *reactor) enqueueHandler(h *Handler) {
+	h.readyTime = time.Since(r.startTime)
 	r.mutex.Lock()
 	if r.tail == nil {
-		r.head = f
+		r.head = h
 	} else {
-		r.tail.next = f
+		r.tail.next = h
 	}
-	r.tail = f
+	r.tail = h
 	r.unlockAndAddWorker(r.activeCount == 0)
 }
 
@@ -116,7 +118,7 @@ func (r *reactor) unlockAndAddWorker(isNeeded bool) {
 	if shouldSignal {
 		r.signalSleeper()
 	} else if shouldStart {
-		r.startThread(nil)
+		go r.runWorker()
 	}
 }
 
@@ -125,55 +127,67 @@ func (r *reactor) signalSleeper() {
 	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(r.signalDescriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 }
 
-// runWorker returns when nothing is ready and another worker polls, or with a job that this thread must run.
-func (r *reactor) runWorker() (taken *job) {
+// runWorker returns when the other workers suffice.
+func (r *reactor) runWorker() {
 	w := &worker{}
 	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.workers = append(r.workers, w)
-	for r.deferredJob == nil {
+	for r.activeCount <= r.workerLimit {
 		now := time.Since(r.startTime)
+		r.updateWorkerLimit(now)
 		if !r.isPolling && (r.head == nil || now-r.lastPollTime > pollInterval) {
 			r.pollSockets()
 			continue
 		}
-		f := r.head
-		if f == nil {
+		if r.head == nil {
 			break
 		}
-		if r.head, f.next = f.next, nil; r.head == nil {
-			r.tail = nil
-		}
-		w.isInFiber, w.hasProgressed = true, true
-		if !r.isWatchdogSet {
-			r.isWatchdogSet = true
-			time.AfterFunc(watchdogInterval, r.replaceStuckWorkers)
-		}
-		r.unlockAndAddWorker(r.head != nil && now-r.head.readyTime > maxQueueDelay && r.activeCount < r.maxWorkerCount)
-		f.runSlice()
-		r.mutex.Lock()
-		if w.isInFiber = false; w.isStuck {
-			w.isStuck = false
-			r.activeCount++
-		}
+		r.runNextHandler(w, now)
 	}
 	r.activeCount--
 	r.workers = slices.DeleteFunc(r.workers, func(other *worker) bool { return other == w })
-	taken, r.deferredJob = r.deferredJob, nil
-	r.unlockAndAddWorker(r.lacksWorker())
-	return taken
 }
 
-// lacksWorker reports whether a ready fiber or the sockets would otherwise wait. It requires the mutex.
-func (r *reactor) lacksWorker() bool {
-	return r.activeCount == 0 && (r.head != nil || r.deferredJob != nil || !r.isPolling)
+// updateWorkerLimit requires the mutex.
+func (r *reactor) updateWorkerLimit(now time.Duration) {
+	if elapsed := now - r.intervalStartTime; elapsed >= utilizationInterval {
+		utilization := float64(r.busyTime) / float64(elapsed)
+		r.workerLimit = min(1+int(utilization/saturatedUtilization), r.maxWorkerCount)
+		r.busyTime, r.intervalStartTime = 0, now
+	}
 }
 
-// replaceStuckWorkers keeps a fiber that blocks on a lock, or computes for long, from stopping the others.
+// runNextHandler releases the mutex during the step.
+func (r *reactor) runNextHandler(w *worker, now time.Duration) {
+	h := r.head
+	r.head, h.next = h.next, nil
+	if r.head == nil {
+		r.tail = nil
+	}
+	w.isInStep, w.hasProgressed = true, true
+	if !r.isWatchdogSet {
+		r.isWatchdogSet = true
+		time.AfterFunc(watchdogInterval, r.replaceStuckWorkers)
+	}
+	isQueueLate := r.head != nil && now-r.head.readyTime > maxQueueDelay
+	r.unlockAndAddWorker(isQueueLate && r.activeCount < r.workerLimit)
+	h.runStep()
+	r.mutex.Lock()
+	r.busyTime += time.Since(r.startTime) - now
+	w.isInStep = false
+	if w.isStuck {
+		w.isStuck = false
+		r.activeCount++
+	}
+}
+
+// replaceStuckWorkers keeps a handler that blocks on a lock, or computes for long, from stopping the others.
 func (r *reactor) replaceStuckWorkers() {
 	r.mutex.Lock()
 	r.isWatchdogSet = false
 	for _, w := range r.workers {
-		if w.isInFiber && !w.hasProgressed && !w.isStuck {
+		if w.isInStep && !w.hasProgressed && !w.isStuck {
 			w.isStuck = true
 			r.activeCount--
 		}
@@ -183,10 +197,10 @@ func (r *reactor) replaceStuckWorkers() {
 	if r.isWatchdogSet {
 		time.AfterFunc(watchdogInterval, r.replaceStuckWorkers)
 	}
-	r.unlockAndAddWorker(r.lacksWorker())
+	r.unlockAndAddWorker(r.activeCount == 0 && (r.head != nil || !r.isPolling))
 }
 
-// pollSockets wakes the fibers of the sockets that have changed, and sleeps if no fiber is ready.
+// pollSockets wakes the handlers of the sockets that have changed, and sleeps if no handler is ready.
 // It releases the mutex meanwhile.
 func (r *reactor) pollSockets() {
 	shouldSleep := r.head == nil

@@ -35,34 +35,46 @@ func connectSockets(t *testing.T) (polled *Socket, plain net.Conn) {
 	return accepted.(*Socket), plain
 }
 
-func TestFibersTransferMoreThanTheSocketBuffersHold(t *testing.T) {
+func writeAll(connection net.Conn, writer *Handler, buffers net.Buffers) error {
+	return writer.RunSteps(func() (err error) {
+		buffers, err = WriteBuffers(connection, buffers)
+		return err
+	})
+}
+
+func readAll(connection net.Conn, reader *Handler) ([]byte, error) {
+	var received bytes.Buffer
+	err := reader.RunSteps(func() error {
+		_, err := received.ReadFrom(connection)
+		return err
+	})
+	return received.Bytes(), err
+}
+
+func TestHandlersTransferMoreThanTheSocketBuffersHold(t *testing.T) {
 	expected := make([]byte, 24<<20)
 	_, _ = rand.Read(expected)
 	var transfers sync.WaitGroup
 	for range 4 {
 		polled, plain := connectSockets(t)
-		reader, writer := GetFibers(polled)
+		reader, writer := GetHandlers(polled)
 		transfers.Go(func() {
 			_, _ = io.Copy(plain, plain)
 			_ = plain.Close() // The close shares its event with the last data.
 		})
 		transfers.Go(func() {
-			writer.RunBody(func() {
-				buffers := net.Buffers{nil, expected[:5<<20]}
-				for offset := 5 << 20; offset < len(expected); offset += 1 << 10 {
-					buffers = append(buffers, expected[offset:offset+1<<10])
-				}
-				if err := errors.Join(WriteBuffers(polled, buffers), polled.CloseWrite()); err != nil {
-					t.Error(err)
-				}
-			})
+			buffers := net.Buffers{nil, expected[:5<<20]}
+			for offset := 5 << 20; offset < len(expected); offset += 1 << 10 {
+				buffers = append(buffers, expected[offset:offset+1<<10])
+			}
+			if err := errors.Join(writeAll(polled, writer, buffers), polled.CloseWrite()); err != nil {
+				t.Error(err)
+			}
 		})
 		transfers.Go(func() {
-			reader.RunBody(func() {
-				if actual, err := io.ReadAll(polled); err != nil || !bytes.Equal(actual, expected) {
-					t.Errorf("received %d bytes (err=%v) that differ from the %d sent", len(actual), err, len(expected))
-				}
-			})
+			if actual, err := readAll(polled, reader); err != nil || !bytes.Equal(actual, expected) {
+				t.Errorf("received %d bytes (err=%v) that differ from the %d sent", len(actual), err, len(expected))
+			}
 		})
 	}
 	transfers.Wait()
@@ -70,44 +82,46 @@ func TestFibersTransferMoreThanTheSocketBuffersHold(t *testing.T) {
 
 func TestDeadlineAndCloseEndAWait(t *testing.T) {
 	polled, _ := connectSockets(t)
-	reader, writer := GetFibers(polled)
+	reader, writer := GetHandlers(polled)
 	var readErr, writeErr error
 	requireSuccess(t, polled.SetDeadline(time.Now().Add(50*time.Millisecond)))
-	reader.RunBody(func() { _, readErr = polled.Read(make([]byte, 1)) })
-	writer.RunBody(func() { writeErr = WriteBuffers(polled, net.Buffers{make([]byte, 64<<20)}) })
+	_, readErr = readAll(polled, reader)
+	writeErr = writeAll(polled, writer, net.Buffers{make([]byte, 64<<20)})
 	if !errors.Is(readErr, os.ErrDeadlineExceeded) || !errors.Is(writeErr, os.ErrDeadlineExceeded) {
 		t.Errorf("readErr=%v writeErr=%v, expected timeouts", readErr, writeErr)
 	}
 	requireSuccess(t, polled.SetDeadline(time.Time{}))
 	time.AfterFunc(50*time.Millisecond, func() { _ = polled.Close() })
-	reader.RunBody(func() { _, readErr = polled.Read(make([]byte, 1)) })
+	_, readErr = readAll(polled, reader)
 	if !errors.Is(readErr, net.ErrClosed) {
 		t.Errorf("readErr=%v, expected %v", readErr, net.ErrClosed)
 	}
 }
 
-// The last fiber releases the others, so the test ends only if the blocked workers are replaced.
-func TestBlockedFibersDoNotStopOthers(t *testing.T) {
+// The last handler releases the others, so the test ends only if the blocked workers are replaced.
+func TestBlockedHandlersDoNotStopOthers(t *testing.T) {
 	const blockedCount = 40
 	var started, finished sync.WaitGroup
 	started.Add(blockedCount)
 	release := make(chan struct{})
-	runFiber := func(body func(*Fiber)) {
-		fiber, err := NewFiber()
+	runStep := func(step func() error) {
+		handler, err := NewHandler()
 		requireSuccess(t, err)
-		finished.Go(func() { fiber.RunBody(func() { body(fiber) }) })
+		finished.Go(func() { _ = handler.RunSteps(step) })
 	}
 	for range blockedCount {
-		runFiber(func(*Fiber) {
+		runStep(func() error {
 			started.Done()
 			<-release
+			return nil
 		})
 	}
-	runFiber(func(fiber *Fiber) {
-		fiber.RunBlocking(started.Wait)
+	waitForGroup(t, &started, "the blocked handlers stopped the reactor")
+	runStep(func() error {
 		close(release)
+		return nil
 	})
-	waitForGroup(t, &finished, "the blocked fibers stopped the reactor")
+	waitForGroup(t, &finished, "the blocked handlers stopped the reactor")
 }
 
 // waitForGroup fails the test if group does not finish.
@@ -125,39 +139,41 @@ func waitForGroup(t *testing.T, group *sync.WaitGroup, failure string) {
 	}
 }
 
-// Each job blocks until the socket's reader has run, so it must leave the sockets to another thread.
+// Each job blocks until the socket's reader has run.
 func TestBlockingWorkDoesNotStopTheSockets(t *testing.T) {
 	const jobCount = 300
 	polled, plain := connectSockets(t)
-	reader, _ := GetFibers(polled)
-	starter, err := NewFiber()
+	reader, _ := GetHandlers(polled)
+	starter, err := NewHandler()
 	requireSuccess(t, err)
 	received := make(chan struct{}, 1)
-	var fibers sync.WaitGroup
-	fibers.Go(func() {
-		reader.RunBody(func() {
-			for range jobCount {
+	var handlers sync.WaitGroup
+	handlers.Go(func() {
+		_ = reader.RunSteps(func() error {
+			for {
 				if _, err := polled.Read(make([]byte, 1)); err != nil {
-					t.Error(err)
+					return err
 				}
 				received <- struct{}{}
 			}
 		})
 	})
-	fibers.Go(func() {
-		starter.RunBody(func() {
-			for range jobCount {
-				starter.StartBlocking(func() {
-					if _, err := plain.Write([]byte{1}); err != nil {
-						t.Error(err)
-					}
-					<-received
-				}, starter.SendWakeup)
-				starter.WaitForWakeup()
+	finishedCount := 0
+	handlers.Go(func() {
+		err = starter.RunSteps(func() error {
+			if finishedCount == jobCount {
+				return plain.Close()
 			}
+			return BlockingWork(func() error {
+				_, err := plain.Write([]byte{1})
+				<-received
+				finishedCount++
+				return err
+			})
 		})
 	})
-	waitForGroup(t, &fibers, "a job stopped the reactor")
+	waitForGroup(t, &handlers, "a job stopped the reactor")
+	requireSuccess(t, err)
 }
 
 func TestTimersFireOnceAndNotEarly(t *testing.T) {
@@ -209,12 +225,34 @@ func TestCloseEventDoesNotReachNextSocketOfDescriptor(t *testing.T) {
 
 	requireSuccess(t, closedPeer.Close())
 	requireSuccess(t, successor.SetReadDeadline(time.Now().Add(200*time.Millisecond)))
-	readCount := 0
-	for ; successor.WaitForInput() == nil; readCount++ {
-		_, err := successor.ReadAvailable(make([]byte, 1))
-		requireSuccess(t, err)
+	if _, err := successor.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("err=%v, expected a timeout", err)
 	}
-	if readCount > 1 {
-		t.Errorf("readCount=%d on a socket without input, expected only the first read", readCount)
+	if successor.hasPeerClosed.Load() {
+		t.Error("the new socket received the close event of the old one")
+	}
+}
+
+func TestWorkersJoinOnlyUnderSustainedSaturation(t *testing.T) {
+	const interval = utilizationInterval
+	r := &reactor{maxWorkerCount: 3, workerLimit: 1}
+	now := time.Duration(0)
+	for _, phase := range []struct {
+		name               string
+		duration, busyTime time.Duration
+		expectsMoreWorkers bool
+	}{
+		{"short burst", interval / 4, interval / 4, false},
+		{"pause after the burst", interval, 0, false},
+		{"saturation", interval, interval, true},
+		{"overload", interval, 8 * interval, true},
+		{"light load", interval, interval / 4, false},
+	} {
+		now += phase.duration
+		r.busyTime += phase.busyTime
+		r.updateWorkerLimit(now)
+		if r.workerLimit > 1 != phase.expectsMoreWorkers || r.workerLimit > r.maxWorkerCount {
+			t.Errorf("%s: workerLimit=%d", phase.name, r.workerLimit)
+		}
 	}
 }

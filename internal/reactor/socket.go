@@ -1,6 +1,7 @@
 package reactor
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// A fiber yields after it has moved quantumBytes without waiting.
+	// A step ends after it has moved quantumBytes, so that the other handlers run.
 	quantumBytes = 256 << 10
 	// maxVectorCount is IOV_MAX.
 	maxVectorCount = 1024
@@ -23,8 +24,8 @@ const (
 	inlineVectorCount = 16
 )
 
-// Socket is a stream socket that the reactor polls. It implements net.Conn. Read belongs to the reader
-// of GetFibers, and WriteBuffers to its writer; any goroutine may call Write.
+// Socket is a stream socket that the reactor polls. It implements net.Conn for one reader and one
+// writer. While its handlers are on the loop, it returns ErrWouldBlock instead of waiting.
 type Socket struct {
 	reactor                     *reactor
 	localAddress, remoteAddress net.Addr
@@ -37,13 +38,10 @@ type Socket struct {
 
 	// mayHaveInput is false once a read has drained the socket, until the next event.
 	mayHaveInput, hasPeerClosed, isWriteBlocked atomic.Bool
-	readDeadline, writeDeadline                 atomic.Pointer[time.Time]
-	reader, writer                              Fiber
-	readBytes, writtenBytes                     int
-
-	// plainWriter serves Write, whose caller may be any goroutine or fiber.
-	plainMutex  sync.Mutex
-	plainWriter Fiber
+	readDeadline, writeDeadline                 deadline
+	reader, writer                              Handler
+	// readBytes and writtenBytes count toward quantumBytes.
+	readBytes, writtenBytes int
 }
 
 // AdoptConnection replaces a TCP or Unix connection, which it closes, with a Socket.
@@ -57,7 +55,7 @@ func AdoptConnection(connection net.Conn) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Socket{reactor: r, localAddress: connection.LocalAddr(), remoteAddress: connection.RemoteAddr(), reader: Fiber{reactor: r}, writer: Fiber{reactor: r}}
+	s := &Socket{reactor: r, localAddress: connection.LocalAddr(), remoteAddress: connection.RemoteAddr(), reader: Handler{reactor: r}, writer: Handler{reactor: r}}
 	s.mayHaveInput.Store(true)
 	// A duplicate is the only way to take the socket out of Go's own poller.
 	if controlErr := raw.Control(func(descriptor uintptr) { s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) }); controlErr != nil {
@@ -114,13 +112,8 @@ func (s *Socket) applyEvents(events uint32) {
 		s.reader.SendWakeup()
 	}
 	if events&(unix.EPOLLOUT|closeEvents) != 0 && s.isWriteBlocked.Swap(false) {
-		s.wakeWriters()
+		s.writer.SendWakeup()
 	}
-}
-
-func (s *Socket) wakeWriters() {
-	s.writer.SendWakeup()
-	s.plainWriter.SendWakeup()
 }
 
 func (s *Socket) createError(operation string, err error) error {
@@ -128,106 +121,102 @@ func (s *Socket) createError(operation string, err error) error {
 }
 
 // checkUsable returns an error if the socket is closed or deadline has passed.
-func (s *Socket) checkUsable(operation string, deadline *time.Time) error {
+func (s *Socket) checkUsable(operation string, deadline *deadline) error {
 	switch {
 	case s.isClosed.Load():
 		return s.createError(operation, net.ErrClosed)
-	case deadline != nil && time.Until(*deadline) <= 0:
+	case deadline.hasPassed.Load():
 		return s.createError(operation, os.ErrDeadlineExceeded)
 	}
 	return nil
 }
 
-func (f *Fiber) waitUntil(deadline *time.Time) {
-	if deadline != nil {
-		defer time.AfterFunc(time.Until(*deadline), f.SendWakeup).Stop()
+// Read implements net.Conn.
+func (s *Socket) Read(buffer []byte) (byteCount int, err error) {
+	if s.reader.isOnLoop.Load() {
+		return s.readAvailable(buffer)
 	}
-	f.WaitForWakeup()
+	err = s.reader.repeatOnGoroutine(func() error {
+		byteCount, err = s.readAvailable(buffer)
+		return err
+	})
+	return byteCount, err
 }
 
-// WaitForInput returns once a Read may find input, so that an idle reader needs no buffer.
-func (s *Socket) WaitForInput() error {
-	for {
-		deadline := s.readDeadline.Load()
-		if err := s.checkUsable("read", deadline); err != nil {
-			return err
-		}
-		switch {
-		case !s.mayHaveInput.Load() && !s.hasPeerClosed.Load():
-			s.readBytes = 0
-			s.reader.waitUntil(deadline)
-		case s.readBytes >= quantumBytes:
-			s.readBytes = 0
-			s.reader.YieldThread()
-		default:
-			return nil
-		}
+// readAvailable makes one system call for each arrival, since a short read shows that the
+// socket is drained (epoll(7)).
+func (s *Socket) readAvailable(buffer []byte) (int, error) {
+	if err := s.checkUsable("read", &s.readDeadline); err != nil || len(buffer) == 0 {
+		return 0, err
 	}
-}
-
-// Read implements net.Conn. A short read shows that the socket is drained (epoll(7)), so it makes one system call for each arrival.
-func (s *Socket) Read(buffer []byte) (int, error) {
-	for {
-		if err := s.WaitForInput(); err != nil {
-			return 0, err
+	isReadable := s.mayHaveInput.Load() || s.hasPeerClosed.Load()
+	if !isReadable || s.readBytes >= quantumBytes {
+		if isReadable {
+			s.reader.SendWakeup()
 		}
-		if byteCount, err := s.ReadAvailable(buffer); byteCount > 0 || err != nil || len(buffer) == 0 {
-			return byteCount, err
-		}
-	}
-}
-
-// ReadAvailable is Read without waiting: it may return 0 and no error.
-func (s *Socket) ReadAvailable(buffer []byte) (int, error) {
-	if len(buffer) == 0 {
-		return 0, nil
+		s.readBytes = 0
+		return 0, ErrWouldBlock
 	}
 	buffer = buffer[:min(len(buffer), quantumBytes)]
 	s.mayHaveInput.Store(false)
-	byteCount, errno := s.callKernel(unix.SYS_READ, unsafe.Pointer(&buffer[0]), len(buffer))
-	if byteCount == len(buffer) || errno == unix.EINTR {
+	byteCount, err := s.callKernel("read", unix.SYS_READ, unsafe.Pointer(&buffer[0]), len(buffer))
+	if byteCount == len(buffer) {
 		s.mayHaveInput.Store(true)
 	}
-	switch {
-	case errno == 0 && byteCount == 0:
+	if err == nil && byteCount == 0 {
 		return 0, io.EOF
-	case errno == 0 || errno == unix.EAGAIN || errno == unix.EINTR || s.isClosed.Load():
-		s.readBytes += byteCount
-		return byteCount, nil
 	}
-	return 0, s.createError("read", errno)
+	s.readBytes += byteCount
+	return byteCount, err
 }
 
 // callKernel makes a non-blocking system call without telling Go's scheduler, which would hand this thread's
 // processor to another thread whenever the call takes 20 µs.
-func (s *Socket) callKernel(trap uintptr, argument unsafe.Pointer, count int) (int, unix.Errno) {
+func (s *Socket) callKernel(operation string, trap uintptr, argument unsafe.Pointer, count int) (int, error) {
 	s.descriptorMutex.RLock()
 	defer s.descriptorMutex.RUnlock()
-	if s.isClosed.Load() {
-		return 0, unix.EBADF
+	for !s.isClosed.Load() {
+		result, _, errno := unix.RawSyscall(trap, uintptr(s.descriptor), uintptr(argument), uintptr(count))
+		switch {
+		case errno == 0:
+			return int(result), nil
+		case errno == unix.EAGAIN:
+			return 0, ErrWouldBlock
+		case errno != unix.EINTR:
+			return 0, s.createError(operation, errno)
+		}
 	}
-	result, _, errno := unix.RawSyscall(trap, uintptr(s.descriptor), uintptr(argument), uintptr(count))
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(result), 0
+	return 0, s.createError(operation, net.ErrClosed)
 }
 
-// Write implements net.Conn. It blocks the calling thread while the socket is full.
+// isOnLoop considers both handlers, since the reader of a TLS connection also writes.
+func (s *Socket) isOnLoop() bool { return s.writer.isOnLoop.Load() || s.reader.isOnLoop.Load() }
+
+// Write implements net.Conn.
 func (s *Socket) Write(data []byte) (int, error) {
-	s.plainMutex.Lock()
-	defer s.plainMutex.Unlock()
-	return s.writeBuffers(&s.plainWriter, [][]byte{data})
+	buffers := net.Buffers{data}
+	_, err := s.writeBuffers(buffers)
+	return len(data) - len(buffers[0]), err
 }
 
-// writeBuffers modifies the elements of buffers, but not their bytes.
-func (s *Socket) writeBuffers(f *Fiber, buffers [][]byte) (totalBytes int, err error) {
+func (s *Socket) writeBuffers(buffers net.Buffers) (_ net.Buffers, err error) {
+	if s.isOnLoop() {
+		return s.writeAvailable(buffers)
+	}
+	err = s.writer.repeatOnGoroutine(func() error {
+		buffers, err = s.writeAvailable(buffers)
+		return err
+	})
+	return buffers, err
+}
+
+func (s *Socket) writeAvailable(buffers net.Buffers) (unsent net.Buffers, _ error) {
 	var inlineVectors [inlineVectorCount]unix.Iovec
 	vectors := inlineVectors[:0]
 	if len(buffers) > inlineVectorCount {
 		vectors = make([]unix.Iovec, 0, min(len(buffers), maxVectorCount))
 	}
-	for isRetry := false; ; {
+	for {
 		vectors = vectors[:0]
 		for index, offeredBytes := 0, 0; index < len(buffers) && len(vectors) < cap(vectors) && offeredBytes < quantumBytes; index++ {
 			if length := min(len(buffers[index]), 2*quantumBytes); length > 0 {
@@ -236,37 +225,38 @@ func (s *Socket) writeBuffers(f *Fiber, buffers [][]byte) (totalBytes int, err e
 			}
 		}
 		if len(vectors) == 0 {
-			return totalBytes, nil
+			return nil, nil
 		}
-		deadline := s.writeDeadline.Load()
-		if err := s.checkUsable("write", deadline); err != nil {
-			return totalBytes, err
+		if err := s.checkUsable("write", &s.writeDeadline); err != nil {
+			return buffers, err
 		}
-		byteCount, errno := s.callKernel(unix.SYS_WRITEV, unsafe.Pointer(&vectors[0]), len(vectors))
-		switch {
-		case errno == unix.EAGAIN && !isRetry:
-			// The event may have come before the flag was set, so the call is repeated once.
-			s.isWriteBlocked.Store(true)
-		case errno == unix.EAGAIN:
-			f.waitUntil(deadline)
-		case errno != 0 && errno != unix.EINTR && !s.isClosed.Load():
-			return totalBytes, s.createError("write", errno)
+		if s.writtenBytes >= quantumBytes {
+			s.writtenBytes = 0
+			s.writer.SendWakeup()
+			return buffers, ErrWouldBlock
 		}
-		isRetry = errno == unix.EAGAIN && !isRetry
-		totalBytes += byteCount
-		for remainingBytes := byteCount; remainingBytes > 0; {
-			consumedBytes := min(remainingBytes, len(buffers[0]))
-			if buffers[0], remainingBytes = buffers[0][consumedBytes:], remainingBytes-consumedBytes; len(buffers[0]) == 0 {
-				buffers = buffers[1:]
-			}
+		byteCount, err := s.callKernel("write", unix.SYS_WRITEV, unsafe.Pointer(&vectors[0]), len(vectors))
+		if errors.Is(err, ErrWouldBlock) && !s.isWriteBlocked.Swap(true) {
+			continue // The event may have come before the flag was set.
 		}
-		if f == &s.writer {
-			if s.writtenBytes += byteCount; s.writtenBytes >= quantumBytes {
-				s.writtenBytes = 0
-				f.YieldThread()
-			}
+		if err != nil {
+			return buffers, err
 		}
+		s.writtenBytes += byteCount
+		buffers = consumeBytes(buffers, byteCount)
 	}
+}
+
+// consumeBytes removes the first byteCount bytes from buffers, and the empty buffers after them.
+func consumeBytes(buffers net.Buffers, byteCount int) net.Buffers {
+	for len(buffers) > 0 && len(buffers[0]) <= byteCount {
+		byteCount -= len(buffers[0])
+		buffers[0], buffers = nil, buffers[1:]
+	}
+	if byteCount > 0 {
+		buffers[0] = buffers[0][byteCount:]
+	}
+	return buffers
 }
 
 // Control calls control with the descriptor, which stays open meanwhile.
@@ -296,8 +286,9 @@ func (s *Socket) Close() error {
 		return s.createError("close", net.ErrClosed)
 	}
 	s.reactor.removeSocket(s)
+	_ = s.SetDeadline(time.Time{}) // Stops the timers.
 	s.reader.SendWakeup()
-	s.wakeWriters()
+	s.writer.SendWakeup()
 	return unix.Close(s.descriptor)
 }
 
@@ -307,11 +298,33 @@ func (s *Socket) LocalAddr() net.Addr { return s.localAddress }
 // RemoteAddr implements net.Conn.
 func (s *Socket) RemoteAddr() net.Addr { return s.remoteAddress }
 
-func convertDeadline(deadline time.Time) *time.Time {
-	if deadline.IsZero() {
-		return nil
+// deadline spares reads and writes a look at the clock.
+type deadline struct {
+	mutex     sync.Mutex
+	timer     *time.Timer
+	hasPassed atomic.Bool
+}
+
+// setTime wakes handler at dueTime, unless that is zero.
+func (d *deadline) setTime(dueTime time.Time, handler *Handler) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.timer != nil {
+		d.timer.Stop()
 	}
-	return new(deadline)
+	var timer *time.Timer
+	d.hasPassed.Store(!dueTime.IsZero() && time.Until(dueTime) <= 0)
+	if !dueTime.IsZero() {
+		timer = time.AfterFunc(time.Until(dueTime), func() {
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			if d.timer == timer {
+				d.hasPassed.Store(true)
+				handler.SendWakeup()
+			}
+		})
+	}
+	d.timer = timer
 }
 
 // SetDeadline implements net.Conn.
@@ -322,14 +335,12 @@ func (s *Socket) SetDeadline(deadline time.Time) error {
 
 // SetReadDeadline implements net.Conn.
 func (s *Socket) SetReadDeadline(deadline time.Time) error {
-	s.readDeadline.Store(convertDeadline(deadline))
-	s.reader.SendWakeup()
+	s.readDeadline.setTime(deadline, &s.reader)
 	return nil
 }
 
 // SetWriteDeadline implements net.Conn.
 func (s *Socket) SetWriteDeadline(deadline time.Time) error {
-	s.writeDeadline.Store(convertDeadline(deadline))
-	s.wakeWriters()
+	s.writeDeadline.setTime(deadline, &s.writer)
 	return nil
 }

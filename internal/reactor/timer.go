@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Timers calls functions after a delay, on a fiber. A timer of Go's runtime wakes two or three other threads first.
+// Timers calls functions after a delay, on the loop. A timer of Go's runtime wakes two or three other threads first.
 type Timers struct {
 	descriptor int
 	startTime  time.Time
@@ -30,20 +30,13 @@ var GetTimers = sync.OnceValues(func() (*Timers, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create a timerfd: %w", err)
 	}
-	fiber, err := newDescriptorFiber(descriptor)
-	if err != nil {
-		return nil, err
-	}
 	t := &Timers{descriptor: descriptor, startTime: time.Now()}
-	go fiber.RunBody(func() {
-		for {
-			for callback := t.popDueCallback(); callback != nil; callback = t.popDueCallback() {
-				callback()
-			}
-			fiber.WaitForWakeup()
+	_, err = WatchDescriptor(descriptor, func() {
+		for callback := t.popDueCallback(); callback != nil; callback = t.popDueCallback() {
+			callback()
 		}
 	})
-	return t, nil
+	return t, err
 })
 
 // StartTimer calls callback, which must not block, after delay.

@@ -1,11 +1,8 @@
 package transport
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
-	"io"
-	"slices"
 	"sync"
 
 	"github.com/epochvol/epochvol/internal/reactor"
@@ -58,55 +55,6 @@ func (r *receiver) closeReceiver() {
 	r.progress.Broadcast()
 }
 
-// readChunks reads one stripe until an error, and passes each valid header to observeHeader.
-func (r *receiver) readChunks(stripe io.Reader, fiber *reactor.Fiber, observeHeader func(chunkHeader)) error {
-	reader := bufio.NewReaderSize(stripe, readBufferBytes)
-	encodedHeader := make([]byte, headerBytes)
-	chunkBytes := r.parameters.getChunkBytes()
-	var payload []byte
-	for {
-		if _, err := io.ReadFull(reader, encodedHeader); err != nil {
-			return err
-		}
-		header, err := decodeHeader(encodedHeader, chunkBytes)
-		if err != nil {
-			return err
-		}
-		observeHeader(header)
-		// A stripe can stall inside a chunk, so one that may be sent again is read whole before it is reserved.
-		isBuffered := r.parameters.isCrossRegion
-		if isBuffered {
-			payload = slices.Grow(payload[:0], header.payloadBytes)[:header.payloadBytes]
-			if _, err := io.ReadFull(reader, payload); err != nil {
-				return err
-			}
-		}
-		message, err := r.reserveChunk(header, false)
-		if errors.Is(err, errReorderLimit) {
-			fiber.RunBlocking(func() { message, err = r.reserveChunk(header, true) })
-		}
-		start, end := header.getRange(chunkBytes)
-		switch {
-		case isBuffered && errors.Is(err, errDuplicateChunk):
-			continue
-		case err != nil:
-			return fmt.Errorf("chunk %+v: %w", header, err)
-		case header.flags&chunkFlagCompressed != 0:
-			err = decompressPayload(message.data[start:end:end], payload)
-		case isBuffered:
-			copy(message.data[start:end], payload)
-		default:
-			_, err = io.ReadFull(reader, message.data[start:end])
-		}
-		if err != nil {
-			return err
-		}
-		if err := r.completeChunk(message); err != nil {
-			return err
-		}
-	}
-}
-
 // reserveChunk returns the chunk's message. If allocating it would exceed maxReorderBytes, it waits or returns errReorderLimit.
 // The next message never waits. That prevents deadlock, because the first copies of its chunks precede later messages on their stripes.
 func (r *receiver) reserveChunk(header chunkHeader, shouldWait bool) (*incomingMessage, error) {
@@ -148,6 +96,22 @@ func (r *receiver) completeChunk(message *incomingMessage) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	message.remainingChunkCount--
+	return r.deliverMessages()
+}
+
+// resumeDelivery continues after the handler's work.
+func (r *receiver) resumeDelivery(work reactor.BlockingWork) error {
+	if err := work(); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isDelivering = false
+	return r.deliverMessages()
+}
+
+// deliverMessages requires the mutex, and releases it while the handler runs.
+func (r *receiver) deliverMessages() error {
 	for !r.isDelivering {
 		next := r.messages[r.nextMessageNumber]
 		if next == nil || next.remainingChunkCount > 0 {
@@ -161,6 +125,9 @@ func (r *receiver) completeChunk(message *incomingMessage) error {
 		r.mutex.Unlock()
 		err := r.handler.HandleMessage(next.data)
 		r.mutex.Lock()
+		if work, isBlocking := errors.AsType[reactor.BlockingWork](err); isBlocking {
+			return reactor.BlockingWork(func() error { return r.resumeDelivery(work) })
+		}
 		if err != nil {
 			return err // isDelivering stays set, so no later message is delivered.
 		}

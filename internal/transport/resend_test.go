@@ -186,7 +186,7 @@ func TestOnlyFirstCopyOfChunkIsTaken(t *testing.T) {
 	handler := newEndpoint()
 	r := &receiver{handler: handler}
 	r.initializeReceiver(hello{isCrossRegion: true})
-	if err := r.readChunks(bytes.NewReader(stream), &reactor.Fiber{}, func(chunkHeader) {}); !errors.Is(err, io.EOF) {
+	if err := r.readChunks(bytes.NewReader(stream), &reactor.Handler{}, func(chunkHeader) {}); !errors.Is(err, io.EOF) {
 		t.Fatalf("readChunks returned %v, expected EOF", err)
 	}
 	expectMessages(t, handler, [][]byte{append(firstPayload, 1), {4}})

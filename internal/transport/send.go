@@ -78,7 +78,7 @@ type outgoingChunk struct {
 type stripeWriter struct {
 	session    *Session
 	connection net.Conn
-	fiber      *reactor.Fiber
+	handler    *reactor.Handler
 	isIdle     bool // Guarded by session.mutex.
 	compressor compressor
 
@@ -87,26 +87,32 @@ type stripeWriter struct {
 	writtenBytes  int64
 
 	// The current batch. The slices are reused.
-	chunks         []outgoingChunk
-	payloads       [][]byte
-	headers        []byte
-	buffers        net.Buffers
+	chunks   []outgoingChunk
+	payloads [][]byte
+	headers  []byte
+	buffers  net.Buffers
+	// unsent is the part of buffers that the connection has not accepted, while isSending is true.
+	unsent         net.Buffers
+	isSending      bool
 	batchBytes     int
 	shouldCompress bool
 }
 
-func (w *stripeWriter) writeChunks() error {
+// writeChunks is the handler's step.
+func (w *stripeWriter) writeChunks() (err error) {
 	session := w.session
-	defer context.AfterFunc(session.ctx, w.fiber.SendWakeup)()
 	for session.ctx.Err() == nil {
-		if !w.takeBatch() {
-			w.fiber.WaitForWakeup()
-			continue
+		if !w.isSending {
+			if !w.takeBatch() {
+				return reactor.ErrWouldBlock
+			}
+			w.batchBytes = w.encodeBatch()
+			w.unsent, w.isSending = w.buffers, true
 		}
-		w.batchBytes = w.encodeBatch()
-		if err := reactor.WriteBuffers(w.connection, w.buffers); err != nil {
+		if w.unsent, err = reactor.WriteBuffers(w.connection, w.unsent); err != nil {
 			return err
 		}
+		w.isSending = false
 		session.traffic.sentBytes.Add(uint64(w.batchBytes))
 		clear(w.payloads)
 		clear(w.buffers)

@@ -196,7 +196,7 @@ func (s *Session) wakeWriter() {
 	for _, writer := range s.listUsableStripes() {
 		if writer.isIdle {
 			writer.isIdle = false
-			writer.fiber.SendWakeup()
+			writer.handler.SendWakeup()
 			return
 		}
 	}
@@ -285,19 +285,20 @@ func (s *Session) serveStripe(connection net.Conn) {
 		network.TuneForPacketLoss(connection)
 		_ = network.LimitUnsentBytes(connection, maxUnsentBytes) // Fails only on a closed socket.
 	}
-	readerFiber, writerFiber := reactor.GetFibers(connection)
-	writer := &stripeWriter{session: s, connection: connection, fiber: writerFiber}
+	readHandler, writeHandler := reactor.GetHandlers(connection)
+	writer := &stripeWriter{session: s, connection: connection, handler: writeHandler}
 	s.mutex.Lock()
 	if s.ctx.Err() == nil {
 		s.writers = slices.Insert(s.writers, s.getJoinIndex(), writer)
 		s.goroutines.Go(func() {
-			writerFiber.RunBody(func() { s.cancel(fmt.Errorf("send to %s: %w", s.peerAddress, writer.writeChunks())) })
+			defer context.AfterFunc(s.ctx, writeHandler.SendWakeup)()
+			err := writeHandler.RunSteps(writer.writeChunks)
+			s.cancel(fmt.Errorf("send to %s: %w", s.peerAddress, err))
 		})
 	}
 	s.mutex.Unlock()
-	readerFiber.RunBody(func() {
-		s.cancel(fmt.Errorf("receive from %s: %w", s.peerAddress, s.receiver.readChunks(connection, readerFiber, s.observeHeader)))
-	})
+	err := s.receiver.readChunks(connection, readHandler, s.observeHeader)
+	s.cancel(fmt.Errorf("receive from %s: %w", s.peerAddress, err))
 }
 
 func (s *Session) observeHeader(header chunkHeader) {

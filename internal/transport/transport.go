@@ -35,7 +35,8 @@ var (
 
 // Handler receives the events of one session, one at a time.
 type Handler interface {
-	// HandleMessage may keep data. Reception pauses while it blocks, and an error closes the session.
+	// HandleMessage may keep data. It runs on the reactor, and pauses the reception by returning
+	// reactor.BlockingWork, which must finish the handling. Any other error closes the session.
 	HandleMessage(data []byte) error
 	// HandleClose is the last call, and is made exactly once, also after Session.Close.
 	HandleClose(cause error)

@@ -18,16 +18,16 @@ const (
 	maxSubmitCount = 32
 )
 
-// readQueue performs the requests of StartReads with Linux AIO, on a fiber of the reactor, so that a read costs no thread.
+// readQueue performs the requests of StartReads with Linux AIO, on the reactor, so that a read costs no thread.
 type readQueue struct {
 	context uintptr
-	fiber   *reactor.Fiber
+	handler *reactor.Handler
 	eventFD int
 
 	mutex   sync.Mutex
 	waiting []queuedRead
 
-	// The remaining fields belong to the fiber. slots keeps the buffers of the reads in flight alive.
+	// The remaining fields belong to the handler. slots keeps the buffers of the reads in flight alive.
 	slots       [maxInFlightCount]queuedRead
 	freeIndexes []uint64
 	blocks      [maxSubmitCount]controlBlock
@@ -56,20 +56,17 @@ var getReadQueue = sync.OnceValues(func() (q *readQueue, err error) {
 	if err := createContext(maxInFlightCount, &q.context); err != nil {
 		return nil, err
 	}
-	if q.fiber, q.eventFD, err = reactor.NewNotifiedFiber(); err != nil {
+	if q.eventFD, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
 		return nil, err
 	}
 	for index := range uint64(maxInFlightCount) {
 		q.freeIndexes = append(q.freeIndexes, index)
 	}
-	go q.fiber.RunBody(func() {
-		for {
-			q.reapCompletions()
-			q.submitReads()
-			q.fiber.WaitForWakeup()
-		}
+	q.handler, err = reactor.WatchDescriptor(q.eventFD, func() {
+		q.reapCompletions()
+		q.submitReads()
 	})
-	return q, nil
+	return q, err
 })
 
 // StartReads implements Filesystem.
@@ -93,7 +90,7 @@ func (*OS) StartReads(requests []Request, done func()) {
 		q.mutex.Unlock()
 	}
 	if queueErr == nil {
-		q.fiber.SendWakeup()
+		q.handler.SendWakeup()
 	}
 	batch.completeRead()
 }
@@ -131,7 +128,7 @@ func (q *readQueue) reapCompletions() {
 	var noWait unix.Timespec
 	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, maxInFlightCount, uintptr(unsafe.Pointer(&q.events[0])), uintptr(unsafe.Pointer(&noWait)), 0)
 	if errno != 0 { // EINTR, and then no event was taken.
-		q.fiber.SendWakeup()
+		q.handler.SendWakeup()
 		return
 	}
 	for _, event := range q.events[:count] {
@@ -157,7 +154,7 @@ func (q *readQueue) submitReads() {
 		count++
 	}
 	if len(q.waiting) > 0 && len(q.freeIndexes) > 0 {
-		q.fiber.SendWakeup()
+		q.handler.SendWakeup()
 	}
 	q.mutex.Unlock()
 	for pointers := q.pointers[:count]; len(pointers) > 0; {
@@ -166,7 +163,7 @@ func (q *readQueue) submitReads() {
 		if errno != 0 { // The error is that of the first read.
 			q.releaseSlot(pointers[0].data).repeatBlocking()
 			submittedCount = 1
-			q.fiber.SendWakeup()
+			q.handler.SendWakeup()
 		}
 		pointers = pointers[submittedCount:]
 	}

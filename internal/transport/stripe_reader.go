@@ -1,0 +1,107 @@
+package transport
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/reactor"
+)
+
+// stripeReader decodes the chunks of one stripe from input in pieces of any size.
+type stripeReader struct {
+	receiver      *receiver
+	input         *bufio.Reader
+	observeHeader func(chunkHeader)
+	// isBuffered means that a chunk is read whole into payload before it is reserved. A stripe
+	// can stall inside a chunk, and between regions another stripe then carries a copy.
+	isBuffered bool
+
+	// decodeNext is called once the input has filled missing.
+	missing    []byte
+	decodeNext func(*stripeReader) error
+
+	// The chunk that is being received.
+	encodedHeader [headerBytes]byte
+	header        chunkHeader
+	payload       []byte
+	message       *incomingMessage
+}
+
+// readChunks reads one stripe until an error, and passes each valid header to observeHeader.
+func (r *receiver) readChunks(stripe io.Reader, handler *reactor.Handler, observeHeader func(chunkHeader)) error {
+	s := &stripeReader{
+		receiver: r, input: bufio.NewReaderSize(stripe, readBufferBytes),
+		observeHeader: observeHeader, isBuffered: r.parameters.isCrossRegion,
+	}
+	s.expectBytes(s.encodedHeader[:], (*stripeReader).startChunk)
+	return handler.RunSteps(s.readAvailable)
+}
+
+func (s *stripeReader) readAvailable() error {
+	for {
+		byteCount, err := io.ReadFull(s.input, s.missing)
+		s.missing = s.missing[byteCount:]
+		if err == nil {
+			err = s.decodeNext(s)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *stripeReader) expectBytes(target []byte, decode func(*stripeReader) error) {
+	s.missing, s.decodeNext = target, decode
+}
+
+func (s *stripeReader) startChunk() (err error) {
+	s.header, err = decodeHeader(s.encodedHeader[:], s.receiver.parameters.getChunkBytes())
+	if err != nil {
+		return err
+	}
+	s.observeHeader(s.header)
+	if s.isBuffered {
+		s.payload = slices.Grow(s.payload[:0], s.header.payloadBytes)[:s.header.payloadBytes]
+	}
+	s.expectBytes(s.payload, (*stripeReader).reserveChunk)
+	return nil
+}
+
+func (s *stripeReader) reserveChunk() error {
+	err := s.storeChunk(false)
+	if errors.Is(err, errReorderLimit) {
+		return reactor.BlockingWork(func() error { return s.storeChunk(true) })
+	}
+	return err
+}
+
+func (s *stripeReader) storeChunk(shouldWait bool) (err error) {
+	s.message, err = s.receiver.reserveChunk(s.header, shouldWait)
+	start, end := s.header.getRange(s.receiver.parameters.getChunkBytes())
+	var missing []byte
+	switch {
+	case s.isBuffered && errors.Is(err, errDuplicateChunk):
+		s.expectBytes(s.encodedHeader[:], (*stripeReader).startChunk)
+		return nil
+	case err != nil:
+		return fmt.Errorf("chunk %+v: %w", s.header, err)
+	case s.header.flags&chunkFlagCompressed != 0:
+		err = decompressPayload(s.message.data[start:end:end], s.payload)
+	case s.isBuffered:
+		copy(s.message.data[start:end], s.payload)
+	default:
+		missing = s.message.data[start:end]
+	}
+	s.expectBytes(missing, (*stripeReader).finishChunk)
+	return err
+}
+
+func (s *stripeReader) finishChunk() error {
+	message := s.message
+	s.message = nil
+	s.expectBytes(s.encodedHeader[:], (*stripeReader).startChunk)
+	return s.receiver.completeChunk(message)
+}
