@@ -53,18 +53,22 @@ func (l *Link) ReplaceShare(previous, next Share) {
 // GetExposedBytes returns the sum over the link's shares.
 func (l *Link) GetExposedBytes() uint64 { return l.load.ExposedBytes }
 
-// CanAcknowledge reports whether write fits in the budget. Beyond heavyFraction of the measured
-// budget, a group must leave as much free as it has outstanding, so the heaviest groups stop first.
+// CanAcknowledge reports whether write fits in the budget. On a saturated or late link, a group
+// must find as much free as it has outstanding, so the heaviest groups stop first.
 func (l *Link) CanAcknowledge(write Write, now time.Duration) bool {
 	backlogBytes := l.GetInFlightBytes() + l.load.UnsentBytes + write.UnsentBytes
-	if float64(backlogBytes) <= heavyFraction*float64(l.measuredBudgetBytes) {
+	budgetBytes := l.measuredBudgetBytes
+	switch {
+	case l.isSaturated():
+	case l.hasLateBatch(now):
+		budgetBytes = uint64(lateFraction * float64(budgetBytes))
+	case backlogBytes <= budgetBytes:
 		return true
 	}
-	budgetBytes := l.measuredBudgetBytes
 	if !l.IsSuspended(now) && !write.IsStandbySuspended {
 		budgetBytes = max(budgetBytes, l.getMinBudgetBytes())
 	}
-	return backlogBytes+write.GroupBytes <= budgetBytes
+	return backlogBytes+subtractSaturating(write.GroupBytes, write.UnsentBytes) <= budgetBytes
 }
 
 // getMinBudgetBytes returns the part of MinBudgetBytes that the node's other links do not use.

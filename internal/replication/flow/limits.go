@@ -7,19 +7,20 @@ const (
 	// LossWindow is the promised bound of the lag.
 	LossWindow = 5 * time.Second
 	// BudgetTime is how long a link may need for its backlog at its measured rate. At a sixteenth
-	// of that rate it needs 3.6 s. The rest of LossWindow covers resends and the witness's takeover.
-	BudgetTime = 225 * time.Millisecond
+	// of that rate it needs 4.2 s. The rest of LossWindow covers resends and the witness's takeover.
+	BudgetTime = 260 * time.Millisecond
 	// MinBudgetBytes is the budget that needs no measured rate. It takes 3.1 s at the documented
 	// minimum of 0.5 MB/s. The links of a node share it.
 	MinBudgetBytes = 1536 << 10
-	// heavyFraction of the measured budget is open to any group, and the rest only to light ones.
-	heavyFraction = 0.75
+	// lateFraction of the measured budget remains while a batch is late without a standing queue,
+	// which is the first sign that the bandwidth has fallen.
+	lateFraction = 0.5
 	// averagingTime is the time constant of a link's measurements.
 	averagingTime = 500 * time.Millisecond
 
-	// The window is what a link delivers in one round trip plus QueueTime, plus MinWindowBytes.
-	// That time is below BudgetTime, so a full window leaves budget for light groups.
-	QueueTime      = 110 * time.Millisecond
+	// A saturated link's window is what it delivers in one round trip plus QueueTime, plus
+	// MinWindowBytes. That time is below BudgetTime, so a full window leaves budget for light groups.
+	QueueTime      = 125 * time.Millisecond
 	MinWindowBytes = 128 << 10
 	// The window of a link within the region, which has no budget.
 	localWindowTime     = 20 * time.Millisecond

@@ -23,6 +23,9 @@ type Link struct {
 	bytesPerSecond         float64
 	queueDelay, sampleTime time.Duration
 	measuredWindowBytes    float64
+	// roundTrip is Path.RoundTrip at sampleTime.
+	roundTrip          time.Duration
+	saturationDeadline time.Duration
 	// measuredBudgetBytes is the link's part of Node.measuredBudgetBytes.
 	measuredBudgetBytes uint64
 	// Until suspensionDeadline the link has no minimum budget.
@@ -81,8 +84,7 @@ func (l *Link) GetWindowBytes(path Path) uint64 {
 // CanSend reports whether the link takes another batch of any records. A session has several
 // connections, so later bytes also delay an exposed write. They therefore wait once a batch is late.
 func (l *Link) CanSend(path Path, now time.Duration) bool {
-	lateTime := min(max(2*(path.RoundTrip+l.queueDelay), QueueTime), BudgetTime)
-	if l.load.ExposedBytes > 0 && l.getOldestBatchAge(now) > lateTime {
+	if l.load.ExposedBytes > 0 && l.hasLateBatch(now) {
 		return false
 	}
 	return l.GetInFlightBytes() < l.GetWindowBytes(path)
@@ -92,6 +94,24 @@ func (l *Link) CanSend(path Path, now time.Duration) bool {
 // BudgetTime. Those may follow a late batch, as far as the measured rate justifies.
 func (l *Link) CanSendOverdue(path Path, now time.Duration) bool {
 	return l.CanSend(path, now) || l.GetInFlightBytes() < MinWindowBytes+l.measuredBudgetBytes
+}
+
+// isSaturated reports whether the link has recently had a standing queue.
+func (l *Link) isSaturated() bool { return l.sampleTime < l.saturationDeadline }
+
+// hasLateBatch reports whether a batch is older than packet loss or a standing queue explains.
+func (l *Link) hasLateBatch(now time.Duration) bool {
+	lateTime := BudgetTime
+	if !l.isSaturated() {
+		lateTime = min(max(2*(l.roundTrip+l.queueDelay), QueueTime), l.roundTrip+QueueTime)
+	}
+	return l.getOldestBatchAge(now) > lateTime
+}
+
+// GetHedgeTimeout returns the silence after which the log should also go to another follower.
+// A lost packet on a busy link causes a silence of one round trip, which is below it.
+func (l *Link) GetHedgeTimeout(path Path) time.Duration {
+	return path.RoundTrip + l.queueDelay + QueueTime/3
 }
 
 func (l *Link) getOldestBatchAge(now time.Duration) time.Duration {
@@ -147,23 +167,29 @@ func (l *Link) ResetSession() { l.sentBytes, l.confirmedBytes, l.batches = 0, 0,
 
 func (l *Link) addSample(bytesPerSecond float64, queueDelay time.Duration, path Path, now time.Duration) {
 	interval := now - l.sampleTime
-	l.sampleTime = now
+	l.sampleTime, l.roundTrip = now, path.RoundTrip
 	l.bytesPerSecond += (bytesPerSecond - l.bytesPerSecond) * getSampleWeight(interval)
 
 	// One stall is not a standing queue, so its weight is limited.
 	weight := getSampleWeight(min(interval, QueueTime))
 	l.queueDelay += time.Duration(float64(queueDelay-l.queueDelay) * weight)
+	// The threshold is halfway between the delay of packet loss and that of a full window.
+	if l.queueDelay > min((path.RoundTrip+QueueTime)/2, QueueTime) {
+		l.saturationDeadline = now + StallTimeout
+	}
 	// A link without a queue keeps a window that sends a large write in one round trip.
 	if queueDelay > QueueTime || l.measuredWindowBytes > MinBudgetBytes {
 		l.measuredWindowBytes *= 1 - weight
 	}
-	// A sample lets the window grow within a few round trips, but would only lengthen a full queue.
-	windowRate := bytesPerSecond
-	if l.queueDelay > QueueTime {
-		windowRate = l.bytesPerSecond
-	}
+	// A sample, and a second round trip for lost packets, let the window grow within a few round trips.
+	// On a saturated link they would only lengthen the queue, and take the light groups' budget.
 	windowTime := path.RoundTrip + QueueTime
-	l.measuredWindowBytes = max(l.measuredWindowBytes, windowRate*windowTime.Seconds())
+	if l.isSaturated() {
+		l.measuredWindowBytes = l.bytesPerSecond * windowTime.Seconds()
+	} else {
+		sampleBytes := bytesPerSecond * (windowTime + path.RoundTrip).Seconds()
+		l.measuredWindowBytes = max(l.measuredWindowBytes, sampleBytes)
+	}
 
 	var budgetBytes uint64
 	if !path.IsLocal {
