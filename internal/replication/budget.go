@@ -10,12 +10,17 @@ import (
 // This file applies the rule of package flow to a group and its streams.
 
 // isWithinLossWindow reports whether acknowledging sequence keeps the lag bounded. The standby's
-// link sets the pace, and the witness's while the standby is not current.
+// link sets the pace, and the witness's while the standby is silent or not current.
 func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) bool {
 	switch {
 	case o.getLag(now) >= flow.StallTimeout:
 		return false
 	case o.isStandbyBypassed() && o.witness.hasBudgetFor(sequence, now):
+		return true
+	case sequence <= o.confirmed && o.standby != nil && o.standby.peer.sender.isSilent(now):
+		return true
+	case o.needsHedge(now) && !o.standby.hasBudgetFor(sequence, now) && o.witness.hasBudgetFor(sequence, now):
+		o.witnessNeededTime = now // The standby's link may be too slow for this write.
 		return true
 	case o.witness == nil || !o.witness.isActive || o.standby.isCurrent(now):
 		return o.standby.hasBudgetFor(sequence, now)

@@ -29,7 +29,7 @@ func (o *owner) updateStreams(now time.Duration) {
 		switch {
 		case isNeeded && !witness.isActive:
 			witness.setActive(true)
-		case isNeeded:
+		case isNeeded || o.needsHedge(now):
 		case witness.isActive && standby.hasConfirmation && !wasNeededRecently:
 			witness.setActive(false)
 		case standby.backfill.GetOptionalCopy() != nil: // Its node may still evict it.

@@ -29,6 +29,8 @@ type sender struct {
 	flow *flow.Link
 	// hasFailed means that the last session ended and the present one has not answered yet.
 	hasFailed bool
+	// isWatchingSilence means that the timer of watchSilence is set.
+	isWatchingSilence bool
 	// lastStripeTime is when a stall last added a stripe to the session.
 	lastStripeTime time.Duration
 }
@@ -182,6 +184,7 @@ func (s *sender) sendBatches(now time.Duration) {
 		s.lastSendTime = now
 		s.flow.RecordBatch(uint64(b.weight), now)
 		b.sendBatch(s.link, s.flow.GetSentBytes())
+		s.watchSilence(now)
 	}
 }
 

@@ -152,8 +152,12 @@ func (s *stream) getLimit() store.Sequence {
 
 // scheduleSend notes that the log has grown.
 func (s *stream) scheduleSend() {
-	if s != nil && s.isFlowing() {
-		s.enqueueStream()
+	if s == nil || !s.isFlowing() {
+		return
+	}
+	s.enqueueStream()
+	if o := s.owner; s == o.standby && !s.peer.sender.isWatchingSilence {
+		o.startHedge(o.engine.getTime())
 	}
 }
 

@@ -1,0 +1,50 @@
+package replication
+
+import "time"
+
+// A standby counts as unresponsive only after flow.SilenceTimeout, which is longer than any budget.
+// Until then, the groups that wait for a silent standby are hedged: the witness gets their log too.
+
+// watchSilence starts the timer that detects the silence, since a tick would be up to 100 ms late.
+func (s *sender) watchSilence(now time.Duration) {
+	if s.isWatchingSilence || !s.peer.isRemote() || s.flow.GetInFlightBytes() == 0 || s.isSilent(now) {
+		return
+	}
+	e := s.peer.engine
+	s.isWatchingSilence = true
+	remainingTime := s.flow.GetHedgeTimeout(s.getPath()) - s.flow.GetSilence(now)
+	e.scheduler.PostAfter(max(remainingTime, time.Millisecond), func() {
+		s.isWatchingSilence = false
+		if !e.isStopped {
+			s.hedgeGroups(e.getTime())
+		}
+	})
+}
+
+func (s *sender) hedgeGroups(now time.Duration) {
+	if !s.isSilent(now) {
+		s.watchSilence(now)
+		return
+	}
+	for _, o := range s.peer.engine.owners {
+		o.startHedge(now)
+	}
+}
+
+func (s *sender) isSilent(now time.Duration) bool {
+	return s.flow.GetSilence(now) >= s.flow.GetHedgeTimeout(s.getPath())
+}
+
+// needsHedge reports whether the group has unconfirmed log and a silent standby.
+func (o *owner) needsHedge(now time.Duration) bool {
+	return o.standby != nil && o.witness != nil && o.confirmed < o.durable &&
+		o.standby.peer.sender.isSilent(now) && !o.witness.peer.isWitnessFull()
+}
+
+// startHedge activates the witness if the group needs a hedge. updateStreams deactivates it.
+func (o *owner) startHedge(now time.Duration) {
+	if !o.isFenced && !o.isLoading && o.needsHedge(now) && !o.witness.isActive {
+		o.witness.setActive(true)
+		o.scheduleAcknowledge()
+	}
+}
