@@ -197,6 +197,7 @@ func (s *sender) applyReply(reply *wire.LogReply) {
 			e.metrics.MirrorDurations.addDuration(latency)
 		}
 	}
+	s.watchSilence(now)
 	s.peer.space = reply.Space
 	if err := reply.VisitConfirmations(func(confirmation wire.Confirmation) { e.applyConfirmation(s.peer, &confirmation, now) }); err != nil {
 		e.logger.Error("a peer sent an invalid message", "peer", s.peer.name, "error", err)

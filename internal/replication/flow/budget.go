@@ -53,13 +53,16 @@ func (l *Link) ReplaceShare(previous, next Share) {
 // GetExposedBytes returns the sum over the link's shares.
 func (l *Link) GetExposedBytes() uint64 { return l.load.ExposedBytes }
 
-// CanAcknowledge reports whether write fits in the budget. On a saturated or late link, a group
-// must find as much free as it has outstanding, so the heaviest groups stop first.
+// CanAcknowledge reports whether write fits in the budget. Where the budget is scarce, a group must
+// leave room in proportion to what it has outstanding, so the heaviest groups stop first.
 func (l *Link) CanAcknowledge(write Write, now time.Duration) bool {
 	backlogBytes := l.GetInFlightBytes() + l.load.UnsentBytes + write.UnsentBytes
 	budgetBytes := l.measuredBudgetBytes
 	switch {
 	case l.isSaturated():
+		if backlogBytes+write.GroupBytes/4 <= budgetBytes {
+			return true
+		}
 	case l.hasLateBatch(now):
 		budgetBytes = uint64(lateFraction * float64(budgetBytes))
 	case backlogBytes <= budgetBytes:
@@ -68,7 +71,7 @@ func (l *Link) CanAcknowledge(write Write, now time.Duration) bool {
 	if !l.IsSuspended(now) && !write.IsStandbySuspended {
 		budgetBytes = max(budgetBytes, l.getMinBudgetBytes())
 	}
-	return backlogBytes+subtractSaturating(write.GroupBytes, write.UnsentBytes) <= budgetBytes
+	return backlogBytes+write.GroupBytes <= budgetBytes
 }
 
 // getMinBudgetBytes returns the part of MinBudgetBytes that the node's other links do not use.
