@@ -29,11 +29,8 @@ const (
 	// Between regions, the queue gets one more stripe for each bytesPerStripe of its size or timePerStripe of its age.
 	bytesPerStripe = 1 << 20
 	timePerStripe  = 50 * time.Millisecond
-	// Beyond minStripeLimit, each stripe needs bytesPerSecondPerStripe of the session's rate, which is about
-	// half of what one connection carries. More stripes would divide a path that is the limit among them.
-	minStripeLimit          = 4
-	bytesPerSecondPerStripe = 16 << 20
-	rateAverageTime         = 500 * time.Millisecond
+	// rateAverageTime is the time constant of Session.sendRate.
+	rateAverageTime = 500 * time.Millisecond
 	// maxUnsentBytes keeps chunks out of a stripe that is backed up, where the kernel would queue megabytes.
 	maxUnsentBytes = crossRegionChunkBytes
 )
@@ -65,6 +62,7 @@ type Session struct {
 	// sendRate is a moving average in bytes per second, as of sendRateTime.
 	sendRate     float64
 	sendRateTime time.Time
+	limiter      stripeLimiter
 	// compressionEndTime is when automatic compression stops unless the link is saturated again.
 	compressionEndTime time.Time
 	resendState
@@ -168,7 +166,7 @@ func (s *Session) getStripeLimit() int {
 	if !s.parameters.isCrossRegion {
 		return s.parameters.maxStripeCount
 	}
-	return min(minStripeLimit+int(s.sendRate/bytesPerSecondPerStripe), s.parameters.maxStripeCount)
+	return min(s.limiter.getLimit(s.sendRate), s.parameters.maxStripeCount)
 }
 
 // listUsableStripes returns the stripes that may take chunks now. They are few, since a stripe with little traffic
@@ -188,6 +186,8 @@ func (s *Session) measureSendRate(byteCount int) {
 	now := time.Now()
 	s.sendRate = s.sendRate*math.Exp(-now.Sub(s.sendRateTime).Seconds()/rateAverageTime.Seconds()) + float64(byteCount)/rateAverageTime.Seconds()
 	s.sendRateTime = now
+	stripeLimit := s.getStripeLimit()
+	s.limiter.updateLimit(s.sendRate, stripeLimit < s.parameters.maxStripeCount && s.hasBacklog(stripeLimit), now)
 }
 
 // wakeWriter wakes the first usable idle writer, so that light traffic stays on one stripe and is not reordered.
