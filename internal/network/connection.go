@@ -2,8 +2,9 @@ package network
 
 import (
 	"crypto/tls"
-	"errors"
+	"log/slog"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 
@@ -12,8 +13,15 @@ import (
 	"github.com/epochvol/epochvol/internal/reactor"
 )
 
-// maxRetransmissionTimeout is the kernel's minimum. Without it, an outage of 2.5 s can stall a connection for 5 s.
-const maxRetransmissionTimeout = time.Second
+const (
+	// maxRetransmissionTimeout is the kernel's minimum. Without it, an outage of 2.5 s can stall a connection for 5 s.
+	maxRetransmissionTimeout = time.Second
+	// crossRegionStallTimeout equals the time in which keepAlive ends an idle connection. The kernel's
+	// own limit counts retransmissions: 15 s with maxRetransmissionTimeout, and 15 minutes without.
+	crossRegionStallTimeout = 20 * time.Second
+)
+
+var congestionControlWarning sync.Once
 
 // WithReactor returns a Network whose connections the reactor polls. It suits the data path, not net/http.
 func (n *Network) WithReactor() *Network {
@@ -43,13 +51,21 @@ func GetPeerCertificateName(connection net.Conn) string {
 	return ""
 }
 
-// TuneForPacketLoss selects BBR congestion control and maxRetransmissionTimeout, for a connection between regions.
-// A kernel may refuse BBR, and has the limit only from Linux 6.15 on.
-func TuneForPacketLoss(connection net.Conn) {
+// TuneForPacketLoss selects BBR congestion control and the two timeouts, for a connection between regions.
+// It logs the first refusal of BBR. The kernel has maxRetransmissionTimeout only from Linux 6.15 on.
+func TuneForPacketLoss(connection net.Conn) { tuneConnection(connection, "bbr") }
+
+func tuneConnection(connection net.Conn, congestionControl string) {
+	_ = SetStallTimeout(connection, crossRegionStallTimeout) // Fails only on a closed socket.
 	_ = controlSocket(connection, func(descriptor int) error {
-		return errors.Join(
-			unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr"),
-			unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxRetransmissionTimeout.Milliseconds())))
+		if err := unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl); err != nil {
+			congestionControlWarning.Do(func() {
+				slog.Warn("the kernel refused the congestion control, so packet loss will slow replication; "+
+					"load the tcp_bbr module and add bbr to net.ipv4.tcp_allowed_congestion_control",
+					"congestion_control", congestionControl, "error", err)
+			})
+		}
+		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxRetransmissionTimeout.Milliseconds()))
 	})
 }
 
