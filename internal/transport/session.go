@@ -158,7 +158,9 @@ func (s *Session) countRequiredStripes() int {
 	if !s.parameters.isCrossRegion {
 		return MaxStripeCount + 1
 	}
-	return 1 + max(s.queue.queuedBytes/bytesPerStripe, int(time.Since(s.queueStartTime)/timePerStripe))
+	// Without the rate's term, a fast session would need a standing queue to keep its stripes in use.
+	queueStripeCount := 1 + max(s.queue.queuedBytes/bytesPerStripe, int(time.Since(s.queueStartTime)/timePerStripe))
+	return max(queueStripeCount, int(s.sendRate/bytesPerSecondPerStripe))
 }
 
 // getStripeLimit returns how many stripes the session's rate justifies. It requires the mutex.
