@@ -42,18 +42,19 @@ func (f *fixture) limitEachStripe(t *testing.T) {
 func TestStripesGrowWhileTheyRaiseThroughput(t *testing.T) {
 	f := createFixture(t, fixtureOptions{isCrossRegion: true, onServerMessage: func(*Session, []byte) {}})
 	f.limitEachStripe(t)
-	sender, message := f.openSession(MaxStripeCount), [][]byte{createBlocks(1<<20, 100)}
+	const maxStripeCount = 32
+	sender, message := f.openSession(maxStripeCount), [][]byte{createBlocks(1<<20, 100)}
 	for range 500 {
 		sender.SendMessage(message)
 	}
 	waitUntil(t, "all stripes are open", func() bool {
-		return f.client.GetStatistics().StripeCount == MaxStripeCount
+		return f.client.GetStatistics().StripeCount == maxStripeCount
 	})
 }
 
 func TestStripeLimitEndsNearWhatThePathNeeds(t *testing.T) {
 	const stripeRate = 1e6
-	for _, pathRate := range []float64{2e6, 4e6, 12e6, 24e6} {
+	for pathRate, expectedLimit := range map[float64]int{2e6: 4, 4e6: 4, 12e6: 16, 24e6: 32} {
 		var limiter stripeLimiter
 		var rate float64
 		now, minLimit := time.Now(), MaxStripeCount
@@ -65,12 +66,8 @@ func TestStripeLimitEndsNearWhatThePathNeeds(t *testing.T) {
 				minLimit = min(minLimit, limiter.getLimit(rate))
 			}
 		}
-		maxLimit := minStripeLimit
-		if pathRate > minStripeLimit*stripeRate {
-			maxLimit += int(pathRate / stripeRate)
-		}
-		if rate != pathRate || minLimit > maxLimit {
-			t.Errorf("rate=%g limit=%d, expected %g and at most %d", rate, minLimit, pathRate, maxLimit)
+		if rate != pathRate || minLimit != expectedLimit {
+			t.Errorf("rate=%g limit=%d, expected %g and %d", rate, minLimit, pathRate, expectedLimit)
 		}
 	}
 }
