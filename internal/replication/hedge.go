@@ -43,8 +43,12 @@ func (o *owner) needsHedge(now time.Duration) bool {
 
 // startHedge activates the witness if the group needs a hedge. updateStreams deactivates it.
 func (o *owner) startHedge(now time.Duration) {
-	if !o.isFenced && !o.isLoading && o.needsHedge(now) && !o.witness.isActive {
-		o.witness.setActive(true)
-		o.scheduleAcknowledge()
+	if o.isFenced || o.isLoading || !o.needsHedge(now) || o.witness.isActive {
+		return
 	}
+	o.witness.setActive(true)
+	// An idle link's window would need several round trips for the exposed writes.
+	sender := &o.witness.peer.sender
+	sender.overdue = append(sender.overdue, o.witness)
+	o.scheduleAcknowledge()
 }

@@ -90,10 +90,11 @@ func (l *Link) CanSend(path Path, now time.Duration) bool {
 	return l.GetInFlightBytes() < l.GetWindowBytes(path)
 }
 
-// CanSendOverdue reports whether the link takes a batch of writes that have been exposed for
-// BudgetTime. Those may follow a late batch, as far as the measured rate justifies.
+// CanSendOverdue reports whether the link takes a batch of writes that are hedged, or exposed for
+// BudgetTime. Those may follow a late batch, and exceed the window, up to the link's budget.
 func (l *Link) CanSendOverdue(path Path, now time.Duration) bool {
-	return l.CanSend(path, now) || l.GetInFlightBytes() < MinWindowBytes+l.measuredBudgetBytes
+	budgetBytes := max(l.measuredBudgetBytes, MinBudgetBytes)
+	return l.CanSend(path, now) || l.GetInFlightBytes() < MinWindowBytes+budgetBytes
 }
 
 // isSaturated reports whether the link has recently had a standing queue.
