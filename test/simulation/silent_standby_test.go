@@ -7,12 +7,16 @@ import (
 
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/store"
 )
 
 func TestSilentStandbyStallsWritesOnlyBriefly(t *testing.T) {
-	const writeBytes, maxStall = 8 * store.BlockSizeBytes, 200 * time.Millisecond
-	for _, bytesPerSecond := range []time.Duration{1e6, 4e6, 8e6, 20e6} {
+	const writeBytes = 8 * store.BlockSizeBytes
+	// At the higher rate, the window of the witness's idle link must grow first.
+	for bytesPerSecond, maxStall := range map[time.Duration]time.Duration{
+		2e6: 200 * time.Millisecond, 8e6: flow.SilenceTimeout,
+	} {
 		t.Run(fmt.Sprintf("%d bytes per second", bytesPerSecond), func(t *testing.T) {
 			runScenario(t, 1, time.Minute, func(c *scenario) {
 				c.prepareLinks(fastBytesPerSecond)

@@ -57,21 +57,30 @@ func (l *Link) GetExposedBytes() uint64 { return l.load.ExposedBytes }
 // leave room in proportion to what it has outstanding, so the heaviest groups stop first.
 func (l *Link) CanAcknowledge(write Write, now time.Duration) bool {
 	backlogBytes := l.GetInFlightBytes() + l.load.UnsentBytes + write.UnsentBytes
-	budgetBytes := l.measuredBudgetBytes
-	switch {
-	case l.isSaturated():
-		if backlogBytes+write.GroupBytes/4 <= budgetBytes {
-			return true
-		}
-	case l.hasLateBatch(now):
-		budgetBytes = uint64(lateFraction * float64(budgetBytes))
-	case backlogBytes <= budgetBytes:
+	if l.isWithinMeasuredBudget(backlogBytes, write.GroupBytes, now) {
 		return true
 	}
-	if !l.IsSuspended(now) && !write.IsStandbySuspended {
-		budgetBytes = max(budgetBytes, l.getMinBudgetBytes())
+	hasMinBudget := !l.IsSuspended(now) && !write.IsStandbySuspended
+	return hasMinBudget && backlogBytes+write.GroupBytes <= l.getMinBudgetBytes()
+}
+
+func (l *Link) isWithinMeasuredBudget(backlogBytes, groupBytes uint64, now time.Duration) bool {
+	switch {
+	case l.isSaturated():
+		return backlogBytes+groupBytes/4 <= l.measuredBudgetBytes
+	case l.hasLateBatch(now):
+		return float64(backlogBytes+groupBytes) <= lateFraction*float64(l.measuredBudgetBytes)
 	}
-	return backlogBytes+write.GroupBytes <= budgetBytes
+	return backlogBytes <= max(l.measuredBudgetBytes, l.getBorrowedBudgetBytes())
+}
+
+// getBorrowedBudgetBytes returns the budget with what the node's other links do not use, since their
+// large writes seldom coincide. At a sixteenth of the link's peak rate it takes at most 4.7 s.
+func (l *Link) getBorrowedBudgetBytes() uint64 {
+	otherExposedBytes := subtractSaturating(l.node.exposedBytes, l.load.ExposedBytes)
+	unusedBytes := subtractSaturating(l.node.measuredBudgetBytes, otherExposedBytes)
+	peakBytes := uint64(l.peakBytesPerSecond * BudgetTime.Seconds())
+	return min(unusedBytes, peakBytes+peakBytes/8)
 }
 
 // getMinBudgetBytes returns the part of MinBudgetBytes that the node's other links do not use.

@@ -1,0 +1,39 @@
+package flow
+
+import (
+	"testing"
+	"time"
+)
+
+// newTimelyLink returns a link that has carried bytesPerSecond without a queue.
+func newTimelyLink(node *Node, bytesPerSecond float64) *linkModel {
+	m := newLinkModel(node, bytesPerSecond)
+	m.now = time.Minute
+	m.addSample(bytesPerSecond, 0, m.path, m.now)
+	return m
+}
+
+func TestLateBatchHalvesTheBudget(t *testing.T) {
+	timely, late := newTimelyLink(&Node{}, 100e6), newTimelyLink(&Node{}, 100e6)
+	late.RecordBatch(1, late.now)
+	late.now += 2*late.path.RoundTrip + 1
+	timelyBytes, lateBytes := timely.fillBudget(false), late.fillBudget(false)
+	if lateBytes == 0 || lateBytes > timelyBytes/2 {
+		t.Errorf("lateBytes=%d, expected half of timelyBytes=%d", lateBytes, timelyBytes)
+	}
+}
+
+func TestBorrowedBudgetIsBoundedForTheLinkAndByTheOtherLinks(t *testing.T) {
+	for _, isOtherFull := range []bool{false, true} {
+		node := &Node{}
+		m, other := newTimelyLink(node, 20e6), newTimelyLink(node, 200e6)
+		if isOtherFull {
+			other.fillBudget(false)
+		}
+		exposedBytes := m.fillBudget(false)
+		hasBorrowed, drainTime := exposedBytes > m.measuredBudgetBytes, 16*m.getTransferTime(exposedBytes)
+		if hasBorrowed == isOtherFull || drainTime > LossWindow-2*m.path.RoundTrip {
+			t.Errorf("isOtherFull=%t hasBorrowed=%t drainTime=%s", isOtherFull, hasBorrowed, drainTime)
+		}
+	}
+}
