@@ -180,7 +180,7 @@ func (l *Link) addSample(bytesPerSecond float64, queueDelay time.Duration, path 
 	l.queueDelay += time.Duration(float64(queueDelay-l.queueDelay) * weight)
 	// The threshold is halfway between the delay of packet loss and that of a full window.
 	if l.queueDelay > min((path.RoundTrip+QueueTime)/2, QueueTime) {
-		l.saturationDeadline = now + StallTimeout
+		l.saturationDeadline = now + 4*averagingTime
 	}
 	// A link without a queue keeps a window that sends a large write in one round trip.
 	if queueDelay > QueueTime || l.measuredWindowBytes > MinBudgetBytes {
