@@ -81,6 +81,8 @@ type stripeWriter struct {
 	handler    *reactor.Handler
 	isIdle     bool // Guarded by session.mutex.
 	compressor compressor
+	// lastBatchTime stays zero inside a region, where the first idle stripe causes the least reordering.
+	lastBatchTime time.Time
 
 	// transmissions are the chunks that the peer has not acknowledged, if the session can resend them.
 	transmissions []transmission
@@ -141,6 +143,7 @@ func (w *stripeWriter) takeBatch() bool {
 	}
 	if session.parameters.isCrossRegion {
 		session.measureSendRate(byteCount)
+		w.lastBatchTime = session.sendRateTime
 		if session.isSaturated() {
 			session.compressionEndTime = time.Now().Add(compressionDuration)
 		}

@@ -159,8 +159,8 @@ func (s *Session) countRequiredStripes() int {
 		return MaxStripeCount + 1
 	}
 	// Without the rate's term, a fast session would need a standing queue to keep its stripes in use.
-	queueStripeCount := 1 + max(s.queue.queuedBytes/bytesPerStripe, int(time.Since(s.queueStartTime)/timePerStripe))
-	return max(queueStripeCount, int(s.sendRate/bytesPerSecondPerStripe))
+	queueStripeCount := max(s.queue.queuedBytes/bytesPerStripe, int(time.Since(s.queueStartTime)/timePerStripe))
+	return 1 + max(queueStripeCount, int(s.sendRate/bytesPerSecondPerStripe))
 }
 
 // getStripeLimit returns how many stripes the session's rate justifies. It requires the mutex.
@@ -192,15 +192,18 @@ func (s *Session) measureSendRate(byteCount int) {
 	s.limiter.updateLimit(s.sendRate, stripeLimit < s.parameters.maxStripeCount && s.hasBacklog(stripeLimit), now)
 }
 
-// wakeWriter wakes the first usable idle writer, so that light traffic stays on one stripe and is not reordered.
-// It requires the mutex.
+// wakeWriter wakes the usable idle writer that has waited longest, so that no stripe builds a queue
+// while another is empty. Light traffic has one usable stripe. It requires the mutex.
 func (s *Session) wakeWriter() {
+	var next *stripeWriter
 	for _, writer := range s.listUsableStripes() {
-		if writer.isIdle {
-			writer.isIdle = false
-			writer.handler.SendWakeup()
-			return
+		if writer.isIdle && (next == nil || writer.lastBatchTime.Before(next.lastBatchTime)) {
+			next = writer
 		}
+	}
+	if next != nil {
+		next.isIdle = false
+		next.handler.SendWakeup()
 	}
 }
 
