@@ -361,7 +361,11 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 		g.volumesVersion = record.Version
 		g.detection = nil
 	}
-	if !hasUncountedMirrorCopy(g.record) || record.MirrorAbsenceNanoseconds != g.record.MirrorAbsenceNanoseconds {
+	savedAbsence := time.Duration(record.MirrorAbsenceNanoseconds - g.record.GetMirrorAbsenceNanoseconds())
+	if hasUncountedMirrorCopy(g.record) && savedAbsence >= 0 {
+		// The time of the checkpoint's own commit still counts as absence.
+		g.mirrorAbsenceTime = min(g.mirrorAbsenceTime+savedAbsence, c.getTime())
+	} else {
 		g.mirrorAbsenceTime = c.getTime()
 	}
 	if !hasSameMembers(g.record, record) {
