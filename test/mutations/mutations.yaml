@@ -812,14 +812,35 @@
     - file: internal/replication/flow/limits.go
       old: "BudgetTime = "
       new: "BudgetTime = 2 * "
+- name: late-link-keeps-budget
+  rule: A late batch halves the budget of a link without a standing queue
+  package: ./internal/replication/flow
+  edits:
+    - file: internal/replication/flow/limits.go
+      old: "lateFraction = 0.5"
+      new: "lateFraction = 1.0"
+- name: unbounded-borrowed-budget
+  rule: A borrowed budget drains within the loss window at a sixteenth of the link's peak rate
+  package: ./internal/replication/flow
+  edits:
+    - file: internal/replication/flow/budget.go
+      old: "peakBytes+peakBytes/8"
+      new: "2*peakBytes"
+- name: no-hedge
+  rule: The witness gets the log as soon as the standby is silent
+  test: TestSilentStandbyStallsWritesOnlyBriefly
+  edits:
+    - file: internal/replication/hedge.go
+      old: "return o.standby != nil"
+      new: "return false && o.standby != nil"
 - name: minimum-budget-for-each-link
   rule: The links of a node share the minimum budget
   package: ./internal/replication/flow
   test: TestLinksOfANodeShareTheMinimumBudget
   edits:
     - file: internal/replication/flow/budget.go
-      old: "max(budgetBytes, l.getMinBudgetBytes())"
-      new: "max(budgetBytes, MinBudgetBytes)"
+      old: "<= l.getMinBudgetBytes()"
+      new: "<= MinBudgetBytes"
 - name: unanswered-write-is-lag
   rule: An inherited write counts as lag only if it was answered
   test: TestInheritedWriteIsABreachOnlyIfItWasAcknowledged
@@ -1131,8 +1152,8 @@
   test: TestLargeBacklogIsSentOnItsSessionThroughAStall
   edits:
     - file: internal/replication/flow/link.go
-      old: " || l.GetInFlightBytes() < MinWindowBytes+l.measuredBudgetBytes"
-      new: ""
+      old: "|| l.GetInFlightBytes() <"
+      new: "|| false && l.GetInFlightBytes() <"
 - name: send-behind-late-batch
   rule: Only overdue writes follow a late batch while a write is exposed
   package: ./internal/replication/flow

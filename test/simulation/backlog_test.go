@@ -186,6 +186,9 @@ func TestStandbyThatReturnsBehindALargeBacklogCatchesUpFromTheWitness(t *testing
 		c.writeWhileStandbyIsDown()
 		c.cutLink(east, north, untilEnd)
 		c.task.SleepFor(15 * time.Second)
+		// The standby measures the rate and the owner applies it, so clock drift would scale it by up to 20%.
+		c.standby.instance.setClockRate(1)
+		c.owner.instance.setClockRate(1)
 		if estimate := c.getLongestEstimate(); estimate < backlogRegionTimeout+maxFetchTime {
 			c.reportFailure("the estimate is %s, expected more than the bound", estimate)
 		}
