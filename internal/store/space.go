@@ -78,6 +78,8 @@ type spaceGauges struct {
 	// freeDeficit and garbageDeficit are the bytes that garbage collection should free, if positive, to
 	// keep enough space free, and to bound the garbage. Both omit the unapplied mutations.
 	freeDeficit, garbageDeficit atomic.Int64
+	// inheritedDeficit is the part of freeDeficit that does not throttle callers after a restart.
+	inheritedDeficit atomic.Int64
 	// unreservedBytes is the space that the unapplied mutations can take without a checkpoint.
 	unreservedBytes atomic.Int64
 	// isExhausted means that garbage collection is needed and can free nothing.
@@ -94,7 +96,7 @@ func (s *Store) GetSpaceState() SpaceState {
 		return SpaceFull
 	case isShortOfSegments || liveBytes+unappliedBytes > s.limits.usableBytes,
 		unappliedBytes > min(s.limits.backlogBytes, uint64(s.space.unreservedBytes.Load())),
-		s.getFreeDeficit() > s.limits.maxDeficitBytes && !s.space.isExhausted.Load():
+		s.getFreeDeficit() > s.limits.maxDeficitBytes+s.space.inheritedDeficit.Load() && !s.space.isExhausted.Load():
 		return SpaceThrottled
 	}
 	return SpaceAvailable
@@ -176,7 +178,7 @@ func (s *Store) publishDeficits() {
 	// A checkpoint should release a whole batch when the free segments are low. The unwritten parts
 	// of the open segments and the finished part of the victim, which it cannot, are two on average.
 	targetCount := s.getLowFreeCount() + s.limits.releaseBatchCount + 2
-	s.space.freeDeficit.Store((targetCount-s.limits.segmentCount)*segmentBytes + s.limits.burstBytes + sealedBytes + openBytes - reclaimedBytes)
+	s.space.setFreeDeficit((targetCount-s.limits.segmentCount)*segmentBytes + s.limits.burstBytes + sealedBytes + openBytes - reclaimedBytes)
 
 	toleratedBytes := applied.liveBytes/100*s.options.garbagePercent + s.options.CheckpointIntervalBytes
 	if s.space.isIdle.Load() {

@@ -101,6 +101,7 @@ func OpenStore(options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", options.Directory, err)
 	}
+	s.inheritDeficit()
 	return s, nil
 }
 
