@@ -1748,3 +1748,11 @@
     - file: internal/store/segment/segment.go
       old: " && !g.IsTarget"
       new: ""
+- name: inherited-deficit-is-never-repaid
+  rule: A restarted store returns to its usual threshold of throttling
+  package: ./internal/store
+  test: TestRestartedStoreTakesWritesWhileCollectionCatchesUp
+  edits:
+    - file: internal/store/inherited_deficit.go
+      old: "freedBytes/2"
+      new: "freedBytes*0"
