@@ -38,12 +38,15 @@ func newHistory(seed uint64) *history {
 	return h
 }
 
-// runStep performs one mutation, and sometimes a commit or a step of maintenance.
-func (h *history) runStep() (err error) {
-	o := h.model.generateOperation(h.random)
+func (h *history) performOperation(o operation) {
 	o.mutateStore(h.store)
 	h.model.applyOperation(o)
 	h.operations, h.positions = append(h.operations, o), append(h.positions, h.store.GetPosition())
+}
+
+// runStep performs one mutation, and sometimes a commit or a step of maintenance.
+func (h *history) runStep() (err error) {
+	h.performOperation(h.model.generateOperation(h.random))
 	switch choice := h.random.IntN(100); {
 	case choice < 15:
 		var position Position

@@ -47,15 +47,15 @@ type blockRead struct {
 	log.BlockReference
 	segment     *segment.Segment
 	bufferIndex int
-	// reuseCount is that of the segment during the lookup.
-	reuseCount uint32
+	// checkpointCount is that of the store during the lookup.
+	checkpointCount uint64
 	// The outcome of the read.
 	isUnreadable, wasPlaceholder bool
 }
 
 // isStale reports whether the location may have been given to another block since the lookup.
 func (r *blockRead) isStale() bool {
-	return r.segment.IsReleased.Load() || r.segment.ReuseCount.Load() != r.reuseCount
+	return r.segment.IsReleased.Load() || r.segment.ReuseCheckpoint.Load() > r.checkpointCount
 }
 
 func getBlockData(buffer []byte, index int) []byte {
@@ -64,12 +64,13 @@ func getBlockData(buffer []byte, index int) []byte {
 
 // resolveSegments sets the segment of each read. It must run under the lock that covered the lookups.
 func (s *Store) resolveSegments(reads []blockRead) error {
+	checkpointCount := s.counters.checkpointCount.Load()
 	for index := range reads {
 		found, err := s.pool.FindSegment(reads[index].Location)
 		if err != nil {
 			return s.failStore(err)
 		}
-		reads[index].segment, reads[index].reuseCount = found, found.ReuseCount.Load()
+		reads[index].segment, reads[index].checkpointCount = found, checkpointCount
 	}
 	return nil
 }

@@ -213,7 +213,7 @@ func (s *Store) examineCandidates(minCount int) error {
 		reference := log.BlockReference{Location: block.Location}
 		c.reads = append(c.reads, blockRead{
 			BlockIdentity: block.BlockIdentity, BlockReference: reference,
-			segment: c.victim, reuseCount: c.victim.ReuseCount.Load(),
+			segment: c.victim, checkpointCount: s.counters.checkpointCount.Load(),
 		})
 	}
 	hasBitmap, deletedVolumes := c.victim.HasExactBitmap(), s.listDeletedVolumes()

@@ -111,7 +111,7 @@ func (s *Store) takeTarget() reuseTarget {
 		s.applied.reuseTargets = s.applied.reuseTargets[1:]
 		if s.canBecomeTarget(target.Segment) {
 			target.IsTarget = true
-			target.ReuseCount.Add(1)
+			target.ReuseCheckpoint.Store(s.counters.checkpointCount.Load())
 			s.collection.openTargets = append(s.collection.openTargets, target.Segment)
 			return target
 		}

@@ -205,14 +205,33 @@ func (s *Store) getLowFreeCount() int64 {
 
 // isCheckpointDue takes isCollectionBlocked if no more segments will be emptied before a checkpoint.
 func (s *Store) isCheckpointDue(isCollectionBlocked bool) bool {
-	applied, freeCount := &s.applied, s.pool.GetFreeCount()
-	emptyBytes := uint64(applied.emptyCount) * s.options.SegmentBytes
-	if max(applied.uncheckpointedBytes, emptyBytes, s.index.GetDirtyBytes()) >= s.options.CheckpointIntervalBytes {
+	applied, intervalBytes := &s.applied, s.options.CheckpointIntervalBytes
+	freeCount, emptyBytes := s.pool.GetFreeCount(), uint64(applied.emptyCount)*s.options.SegmentBytes
+	isFreeCountLow := freeCount <= s.getLowFreeCount()
+	switch {
+	case max(applied.uncheckpointedBytes, s.index.GetDirtyBytes()) >= intervalBytes,
+		isFreeCountLow && applied.payloadBytes >= max(s.options.SegmentBytes, s.limits.indexReserveBytes):
 		return true
+	case applied.emptyCount == 0:
+		return false
+	case !isCollectionBlocked && s.getCollectionDeficit() > 0 && emptyBytes <= 2*s.getCheckpointBytes():
+		// A checkpoint's own pages soon are the best victims. Unless it releases more than it writes,
+		// collection never selects another segment.
+		return false
+	case emptyBytes >= intervalBytes:
+		return true
+	case !isFreeCountLow:
+		return s.space.isIdle.Load()
 	}
-	if freeCount > s.getLowFreeCount() {
-		return applied.emptyCount > 0 && s.space.isIdle.Load()
+	isBatchComplete := applied.emptyCount >= s.limits.releaseBatchCount
+	return isBatchComplete || isCollectionBlocked || freeCount <= s.countReservedSegments()
+}
+
+// getCheckpointBytes estimates what a checkpoint writes, from the size of the last manifest.
+func (s *Store) getCheckpointBytes() uint64 {
+	sizeBytes := s.index.GetDirtyBytes()
+	for _, page := range s.applied.manifestPages {
+		sizeBytes += uint64(page.Length)
 	}
-	return applied.emptyCount >= s.limits.releaseBatchCount || applied.payloadBytes >= max(s.options.SegmentBytes, s.limits.indexReserveBytes) ||
-		applied.emptyCount > 0 && (isCollectionBlocked || freeCount <= s.countReservedSegments())
+	return sizeBytes
 }

@@ -32,8 +32,9 @@ type Segment struct {
 	HoldsPages bool
 	// IsReleased tells a reader that what it has just read may belong to a later use of the file.
 	IsReleased atomic.Bool
-	// ReuseCount rises before free slots are overwritten, which tells a reader the same.
-	ReuseCount atomic.Uint32
+	// ReuseCheckpoint is the number of the latest checkpoint whose free slots may have been
+	// overwritten. It tells the same to a reader whose lookup preceded that checkpoint.
+	ReuseCheckpoint atomic.Uint64
 
 	// The following fields belong to the applied state.
 
