@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,6 +31,24 @@ func checkPrefix(s *Store, writtenBlocks []uint64, minCount, blockCount uint64) 
 		}
 	}
 	return err
+}
+
+const readBlockCount = 32
+
+// checkRecentBlocks requires that a read from firstBlock on includes at least the first minCount writes.
+func checkRecentBlocks(s *Store, writtenBlocks []uint64, minCount, firstBlock uint64) error {
+	data, err := s.ReadBlocks(1, 1, firstBlock, readBlockCount, maxSequence)
+	if err != nil {
+		return err
+	}
+	for index := range readBlockCount {
+		block, sequence := firstBlock+uint64(index), codec.ByteOrder.Uint64(getBlockData(data, index))
+		isOfOtherBlock := sequence > 0 && writtenBlocks[sequence-1] != block
+		if isOfOtherBlock || slices.Contains(writtenBlocks[min(sequence, minCount):minCount], block) {
+			return fmt.Errorf("block=%d has sequence=%d after writeCount=%d", block, sequence, minCount)
+		}
+	}
+	return nil
 }
 
 // In a nearly full store, checkpoints release segments while collection copies out of them and the log reuses them.
@@ -70,6 +89,9 @@ func TestCrashDuringConcurrentCollection(t *testing.T) {
 			_, err := s.CommitMutations()
 			committedCount.Store(count)
 			return err
+		})
+		startWorker(func() error {
+			return checkRecentBlocks(s, writtenBlocks, appendedCount.Load(), random.Uint64N(blockCount-readBlockCount))
 		})
 		startWorker(func() error { _, err := s.RunIndexStep(); return err })
 		startWorker(func() error { _, err := s.RunGarbageCollectionStep(); return err })

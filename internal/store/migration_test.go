@@ -46,7 +46,7 @@ func TestMigrationSurvivesPowerLossAtEveryOperation(t *testing.T) {
 	original, expected := loadFormat1Store(t)
 	for name, options := range map[string]Options{
 		"default":     {},
-		"small steps": {IndexMemoryBytes: 8 << 10, CheckpointIntervalBytes: 32 << 10, nodeEntryCount: 16},
+		"small steps": {IndexMemoryBytes: 8 << 10, CheckpointIntervalBytes: 32 << 10, LeafVersionCount: 16},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -95,7 +95,7 @@ func TestWritesDuringMigrationMatchAMigratedStore(t *testing.T) {
 	var descriptions [2]string
 	for storeIndex := range descriptions {
 		filesystem, random := original.Clone(), rand.New(rand.NewPCG(1, 1))
-		options := Options{Filesystem: filesystem, Directory: testDirectory, CapacityBytes: 32 << 20, nodeEntryCount: 8}
+		options := Options{Filesystem: filesystem, Directory: testDirectory, CapacityBytes: 32 << 20, LeafVersionCount: 8}
 		s := openStore(t, options)
 		if storeIndex == 0 {
 			settleStore(t, s)

@@ -48,8 +48,8 @@ type Options struct {
 	// CheckpointIntervalBytes is the amount of log between checkpoints. It bounds the restart time.
 	CheckpointIntervalBytes uint64
 
-	// nodeEntryCount is the size of a leaf. It lets a test build deep trees from few blocks.
-	nodeEntryCount int
+	// LeafVersionCount is the size of a leaf. It lets a test build deep trees from few blocks.
+	LeafVersionCount int
 	// maxDescriptorCount lets a test evict descriptors with few segments.
 	maxDescriptorCount int
 	// garbagePercent is the garbage that a busy store tolerates, relative to its live data.
@@ -67,7 +67,7 @@ func (o Options) applyDefaults() Options {
 	o.IndexMemoryBytes = cmp.Or(o.IndexMemoryBytes, min(o.CapacityBytes/32, maxDerivedIndexMemoryBytes))
 	o.TailCacheBytes = cmp.Or(o.TailCacheBytes, min(o.CapacityBytes/64, o.MaxTailCacheBytes))
 	o.CheckpointIntervalBytes = cmp.Or(o.CheckpointIntervalBytes, min(o.CapacityBytes/16, 512<<20))
-	o.nodeEntryCount = cmp.Or(o.nodeEntryCount, index.DefaultLeafVersionCount)
+	o.LeafVersionCount = cmp.Or(o.LeafVersionCount, index.DefaultLeafVersionCount)
 	o.garbagePercent = cmp.Or(o.garbagePercent, defaultGarbagePercent)
 	return o
 }

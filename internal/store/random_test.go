@@ -33,7 +33,7 @@ func newHistory(seed uint64) *history {
 	h.options = Options{
 		Filesystem: h.filesystem, Directory: testDirectory, CapacityBytes: 16 << 20, SegmentBytes: 64 << 10 << random.IntN(3),
 		IndexMemoryBytes: 1 << (10 + random.IntN(11)), TailCacheBytes: 1 << random.IntN(21),
-		CheckpointIntervalBytes: 1 << (17 + random.IntN(6)), nodeEntryCount: 4 << random.IntN(5),
+		CheckpointIntervalBytes: 1 << (17 + random.IntN(6)), LeafVersionCount: 4 << random.IntN(5),
 	}
 	return h
 }

@@ -69,7 +69,7 @@ func TestCutNeverEndsAtAnUnpinnedRange(t *testing.T) {
 func TestDroppedPrefixIsFreedAcrossRestarts(t *testing.T) {
 	const blockCount = 8 * stepLeafCount * 4
 	options := makeTestOptions(vfs.NewMemory())
-	options.nodeEntryCount = 8
+	options.LeafVersionCount = 8
 	s := openStore(t, options)
 	for block := uint64(0); block < blockCount; block += 64 {
 		foldRecord(s, KindWrite, block, 64)

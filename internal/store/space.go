@@ -214,7 +214,7 @@ func (s *Store) isCheckpointDue(isCollectionBlocked bool) bool {
 		return true
 	case applied.emptyCount == 0:
 		return false
-	case !isCollectionBlocked && s.getCollectionDeficit() > 0 && emptyBytes <= 2*s.getCheckpointBytes():
+	case !isCollectionBlocked && s.getCollectionDeficit() > 0 && emptyBytes <= s.getBreakEvenBytes():
 		// A checkpoint's own pages soon are the best victims. Unless it releases more than it writes,
 		// collection never selects another segment.
 		return false
@@ -227,11 +227,13 @@ func (s *Store) isCheckpointDue(isCollectionBlocked bool) bool {
 	return isBatchComplete || isCollectionBlocked || freeCount <= s.countReservedSegments()
 }
 
-// getCheckpointBytes estimates what a checkpoint writes, from the size of the last manifest.
-func (s *Store) getCheckpointBytes() uint64 {
-	sizeBytes := s.index.GetDirtyBytes()
+// getBreakEvenBytes returns the released bytes above which a checkpoint gains space. Its pages can
+// occupy twice their size, and half of each released index segment can have been copied.
+func (s *Store) getBreakEvenBytes() uint64 {
+	const paddingBytes = 3 * BlockSizeBytes // After the copied leaves, the nodes and the manifest.
+	sizeBytes := s.index.GetDirtyBytes() + paddingBytes
 	for _, page := range s.applied.manifestPages {
 		sizeBytes += uint64(page.Length)
 	}
-	return sizeBytes
+	return 4 * sizeBytes
 }

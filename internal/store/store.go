@@ -86,7 +86,7 @@ func OpenStore(options Options) (*Store, error) {
 	s := &Store{options: options.applyDefaults(), replicas: map[GroupID]*replica{}}
 	s.applied.replicas = map[GroupID]*replica{}
 	s.index = index.NewIndex(index.Options{
-		Storage: indexStorage{s}, Mutex: &s.indexMutex, LeafVersionCount: s.options.nodeEntryCount,
+		Storage: indexStorage{s}, Mutex: &s.indexMutex, LeafVersionCount: s.options.LeafVersionCount,
 	})
 	s.setBitmapBytes(0)
 	err := s.options.validateSizes()

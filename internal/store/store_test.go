@@ -106,7 +106,7 @@ func TestReadsRefuseInvalidArguments(t *testing.T) {
 func TestTrimOfLargeVolumeShrinksIndex(t *testing.T) {
 	const volumeBlockCount = 200 << 30 / BlockSizeBytes
 	options := makeTestOptions(vfs.NewMemory())
-	options.nodeEntryCount = 8
+	options.LeafVersionCount = 8
 	s := openStore(t, options)
 	for index := range uint64(4000) {
 		foldRecord(s, KindWrite, index*13001, 1)
@@ -177,7 +177,7 @@ func TestDigestStepsDoNotDependOnHorizon(t *testing.T) {
 func TestConcurrentUse(t *testing.T) {
 	const blockCount, writeCount = 1500, 12000 / min(workloadDivisor, 4)
 	options := makeTestOptions(vfs.NewMemory())
-	options.CapacityBytes, options.IndexMemoryBytes, options.nodeEntryCount = 16<<20, 32<<10, 8
+	options.CapacityBytes, options.IndexMemoryBytes, options.LeafVersionCount = 16<<20, 32<<10, 8
 	s := openStore(t, options)
 	var end atomic.Uint64
 	var lastSequences [blockCount]atomic.Uint64

@@ -114,7 +114,7 @@ func TestAllocationOfDenseVolumeReadsFewPages(t *testing.T) {
 	const blockCount = 8000
 	filesystem := vfs.NewMemory()
 	options := makeTestOptions(filesystem)
-	options.nodeEntryCount = 8
+	options.LeafVersionCount = 8
 	s := openStore(t, options)
 	fillStore(t, s, blockCount)
 	s = reopenStore(t, s)

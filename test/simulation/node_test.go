@@ -106,6 +106,7 @@ func (s *simulation) openStore(disk *vfs.Memory) (*store.Store, error) {
 	return store.OpenStore(store.Options{
 		Filesystem: disk, Directory: storeDirectory, CapacityBytes: s.capacityBytes, SegmentBytes: 64 << 10,
 		CheckpointIntervalBytes: s.checkpointBytes, TailCacheBytes: s.tailCacheBytes, IndexMemoryBytes: indexMemoryBytes,
+		LeafVersionCount: s.leafVersionCount,
 	})
 }
 

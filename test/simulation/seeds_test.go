@@ -163,6 +163,9 @@ func getTraceWriter() io.Writer {
 
 func runSeed(seed uint64, trace io.Writer) (*simulation, error) {
 	s := newSimulation(seed, trace)
+	if seed%3 == 0 { // The small volumes then have trees of several levels.
+		s.leafVersionCount = 4
+	}
 	return s, s.runScript(s.runRandomScript)
 }
 

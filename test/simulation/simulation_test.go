@@ -35,6 +35,7 @@ type settings struct {
 	capacityBytes       uint64
 	checkpointBytes     uint64
 	tailCacheBytes      uint64
+	leafVersionCount    int
 	maxDiskLatency      time.Duration
 	operationInterval   time.Duration
 	maxWriteBlockCount  int
