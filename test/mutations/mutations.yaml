@@ -1738,8 +1738,16 @@
   test: TestReadOfReusedSlotIsRepeated
   edits:
     - file: internal/store/slot_reuse.go
-      old: "target.ReuseCount.Add(1)"
+      old: "target.ReuseCheckpoint.Store(s.counters.checkpointCount.Load())"
       new: ""
+- name: checkpoint-gains-no-space
+  rule: A checkpoint for space waits until it releases more than it writes
+  package: ./internal/store
+  test: TestCollectionProgressesWithManifestOfSegmentSize
+  edits:
+    - file: internal/store/space.go
+      old: "return 4 * sizeBytes"
+      new: "return 0 * sizeBytes"
 - name: open-target-is-released
   rule: A segment stays allocated while collection writes into its free slots
   package: ./internal/store
