@@ -12,13 +12,14 @@
 package pool
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 )
 
-// maxIdleObjectCount bounds each Pool. Go's collector frees the objects beyond it.
+// maxIdleObjectCount is the default of Pool.MaxIdleCount.
 const maxIdleObjectCount = 4096
 
 // Counter is the reference count that a pooled type embeds.
@@ -63,6 +64,9 @@ type Object[T any] interface {
 
 // Pool recycles objects of one type. The zero value is empty. It is safe for concurrent use.
 type Pool[T any, P Object[T]] struct {
+	// MaxIdleCount bounds the free objects. Go's collector frees those beyond it. 0 selects the default.
+	MaxIdleCount int
+
 	mutex sync.Mutex
 	idle  freeList[idleObject[T]]
 }
@@ -86,6 +90,12 @@ func (p *Pool[T, P]) AllocateObject() P {
 	return idle.object
 }
 
+// RetainObject adds a reference, and returns object.
+func (*Pool[T, P]) RetainObject(object P) P {
+	object.getCounter().addReference()
+	return object
+}
+
 // ReleaseObject removes one reference. After the last, it resets and recycles object.
 func (p *Pool[T, P]) ReleaseObject(object P) {
 	if !object.getCounter().removeReference() {
@@ -95,7 +105,7 @@ func (p *Pool[T, P]) ReleaseObject(object P) {
 	idle := idleObject[T]{object, computeObjectChecksum[T](object)}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.idle) < maxIdleObjectCount {
+	if len(p.idle) < cmp.Or(p.MaxIdleCount, maxIdleObjectCount) {
 		p.idle = append(p.idle, idle)
 	}
 }

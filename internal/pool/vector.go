@@ -1,7 +1,5 @@
 package pool
 
-import "slices"
-
 // maxIdleSliceCount bounds the storage that a free Vector keeps. It covers a log batch.
 const maxIdleSliceCount = 512
 
@@ -13,7 +11,7 @@ type Vector struct {
 	buffers []*Buffer
 }
 
-var vectors Pool[Vector, *Vector]
+var vectors = Pool[Vector, *Vector]{MaxIdleCount: 512}
 
 // AllocateVector returns an empty vector with one reference.
 func AllocateVector() *Vector { return vectors.AllocateObject() }
@@ -26,15 +24,14 @@ func (v *Vector) AppendSlice(data []byte, buffer *Buffer) {
 
 // PrependBuffer adds all of buffer before the other slices. It takes over the caller's reference.
 func (v *Vector) PrependBuffer(buffer *Buffer) {
-	v.Slices = slices.Insert(v.Slices, 0, buffer.Data)
+	v.Slices = append(v.Slices, nil)
+	copy(v.Slices[1:], v.Slices) // slices.Insert would allocate its argument.
+	v.Slices[0] = buffer.Data
 	v.buffers = append(v.buffers, buffer)
 }
 
 // RetainVector adds a reference, and returns v.
-func (v *Vector) RetainVector() *Vector {
-	v.addReference()
-	return v
-}
+func (v *Vector) RetainVector() *Vector { return vectors.RetainObject(v) }
 
 // ReleaseVector removes a reference. The caller must not use the slices afterwards.
 func (v *Vector) ReleaseVector() { vectors.ReleaseObject(v) }

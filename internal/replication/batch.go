@@ -16,6 +16,9 @@ type batch struct {
 	// payload is nil while the batch has no data.
 	payload *pool.Vector
 	weight  int
+	// message and kind are the storage of the message around header.
+	message wire.PeerMessage
+	kind    wire.PeerMessage_LogBatch
 }
 
 func (b *batch) resetBatch() *batch {
@@ -49,7 +52,8 @@ func (b *batch) appendPayload(data []byte, buffer *pool.Buffer) {
 
 func (b *batch) sendBatch(l *link, sentBytes uint64) {
 	b.header.SentBytes = sentBytes
-	l.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_LogBatch{LogBatch: &b.header}}, b.payload)
+	b.message.Kind, b.kind.LogBatch = &b.kind, &b.header
+	l.sendMessage(&b.message, b.payload)
 	b.payload = nil
 }
 

@@ -55,7 +55,7 @@ type Message struct {
 	versions  []store.Version
 }
 
-var messages pool.Pool[Message, *Message]
+var messages = pool.Pool[Message, *Message]{MaxIdleCount: 128}
 
 // ResetObject implements pool.Object.
 func (m *Message) ResetObject() {

@@ -131,12 +131,22 @@ func (o *owner) loadEdgeBlock(content *edgeBlock) {
 			return
 		}
 	}
-	o.group.readBlocks(content.address.volume, content.address.block, 1, o.group.end, func(data []byte, err error) {
-		if content.data == nil { // Otherwise a later record has replaced the block.
-			content.data, content.err = data, err
-		}
-		o.scheduleAdmission()
-	})
+	r := o.group.newBlockRead(content.address, 1, o.group.end)
+	r.owner, r.edge = o, content
+	r.startRead()
+}
+
+// finishEdgeRead takes over the reference to buffer, which is nil after an error.
+func (o *owner) finishEdgeRead(content *edgeBlock, buffer *pool.Buffer, err error) {
+	switch {
+	case content.data != nil: // A later record has replaced the block.
+	case err != nil:
+		content.err = err
+	default:
+		content.setContent(buffer.Data, buffer)
+	}
+	buffer.ReleaseBuffer()
+	o.scheduleAdmission()
 }
 
 func (w *write) hasEdgesLoaded() bool {

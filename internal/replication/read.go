@@ -28,24 +28,6 @@ func (g *group) queueBlockingRead(read func() error, done func(error)) {
 	g.engine.runReads()
 }
 
-// readBlocks reads without a thread of its own if the store can, and calls done on the loop.
-func (g *group) readBlocks(volume store.VolumeID, block, blockCount uint64, at store.Sequence, done func([]byte, error)) {
-	e := g.engine
-	e.store.StartRead(g.id, volume, block, blockCount, at, func(data []byte) {
-		e.scheduler.PostCallback(func() {
-			if data != nil {
-				done(data, nil)
-				return
-			}
-			var slowData []byte
-			g.queueBlockingRead(func() (err error) {
-				slowData, err = e.store.ReadBlocks(g.id, volume, block, blockCount, at)
-				return err
-			}, func(err error) { done(slowData, err) })
-		})
-	})
-}
-
 func (e *Engine) runReads() {
 	for e.reads.runningCount < maxConcurrentReadCount && e.reads.waiting.count > 0 {
 		next := e.reads.waiting.popFront()
@@ -95,12 +77,9 @@ func (x *Export) serveRead(request *nbd.Request) {
 		}, func(err error) { x.finishRead(request, err) })
 		return
 	}
-	g.readBlocks(x.volume, block, blockCount, at, func(data []byte, err error) {
-		if err == nil {
-			request.Data = data[skippedBytes:][:request.Length]
-		}
-		x.finishRead(request, err)
-	})
+	r := g.newBlockRead(blockAddress{x.volume, block}, blockCount, at)
+	r.export, r.request = x, request
+	r.startRead()
 }
 
 func (x *Export) finishRead(request *nbd.Request, err error) {

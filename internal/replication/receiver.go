@@ -21,7 +21,12 @@ type receiver struct {
 	changedGroups    []*group
 	isAwaitingCommit bool
 	// reply describes the state that the running commit makes durable.
-	reply *wire.LogReply
+	reply wire.LogReply
+	// message and kind are the storage of the message around reply.
+	message wire.PeerMessage
+	kind    wire.PeerMessage_LogReply
+	// onLoop is replyFromMemory, bound once.
+	onLoop func()
 	// rangeBounds is the storage of a confirmation with one range.
 	rangeBounds [2]uint64
 }
@@ -80,10 +85,15 @@ func (r *receiver) scheduleReply() {
 		return
 	}
 	// A peer in the same region sends only to mirrors, which confirm from memory.
-	e.scheduler.PostCallback(func() {
-		r.prepareReply()
-		r.sendReply()
-	})
+	if r.onLoop == nil {
+		r.onLoop = r.replyFromMemory
+	}
+	e.scheduler.PostCallback(r.onLoop)
+}
+
+func (r *receiver) replyFromMemory() {
+	r.prepareReply()
+	r.sendReply()
 }
 
 // findGroup returns the group if its stream of epoch belongs to r.
@@ -230,7 +240,9 @@ func (g *group) scheduleConfirmation() {
 // prepareReply describes the changed replicas. It is called just before the commit that makes them durable.
 func (r *receiver) prepareReply() {
 	r.isAwaitingCommit = false
-	r.reply = &wire.LogReply{ReceivedBytes: r.appliedBytes, Space: r.engine.describeSpace(), Confirmations: make([]uint64, 0, len(r.changedGroups)*wire.ConfirmationIntegerCount)}
+	r.reply = wire.LogReply{
+		ReceivedBytes: r.appliedBytes, Space: r.engine.describeSpace(), Confirmations: r.reply.Confirmations[:0],
+	}
 	for _, g := range r.changedGroups {
 		if g.inbound.receiver != r || !g.inbound.isConfirmationDue {
 			continue
@@ -260,6 +272,6 @@ func (r *receiver) prepareReply() {
 }
 
 func (r *receiver) sendReply() {
-	r.link.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_LogReply{LogReply: r.reply}}, nil)
-	r.reply = nil
+	r.message.Kind, r.kind.LogReply = &r.kind, &r.reply
+	r.link.sendMessage(&r.message, nil)
 }

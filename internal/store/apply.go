@@ -149,7 +149,7 @@ func (s *Store) applyLoggedMutation(m *mutation) error {
 		s.applied.foldQueue = append(s.applied.foldQueue, foldedEntry{e, r, m.current})
 	}
 	if m.kind == mutationSetHorizon {
-		r.dropTailPrefix(len(effect.foldedEntries))
+		r.dropFoldedPrefix(len(effect.foldedEntries))
 	}
 	for _, e := range effect.droppedEntries {
 		s.addEntryLiveBytes(e, -BlockSizeBytes)

@@ -129,7 +129,7 @@ func (s *Store) cacheCommittedEntries(mutations []mutation) {
 	getCostBytes := func(e *entry) uint64 { return max(uint64(len(e.blocks))*BlockSizeBytes, 4*mutationOverheadBytes) }
 	for index := range mutations {
 		if m := &mutations[index]; m.kind == mutationAppend {
-			state.cachedEntries = append(state.cachedEntries, m.entry)
+			state.cachedEntries = append(state.cachedEntries, entryPool.RetainObject(m.entry))
 			state.cachedBytes += getCostBytes(m.entry)
 		} else {
 			for e := range m.iterateEntries {
@@ -142,6 +142,7 @@ func (s *Store) cacheCommittedEntries(mutations []mutation) {
 		state.cachedEntries = state.cachedEntries[1:]
 		state.cachedBytes -= getCostBytes(oldest)
 		oldest.record.Store(nil)
+		entryPool.ReleaseObject(oldest)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
@@ -150,7 +151,7 @@ func TestPlaceholderIsCopiedAndNeverRead(t *testing.T) {
 	options.TailCacheBytes = 1 << 20
 	target := openStore(t, options)
 	target.AppendRecord(1, records[0])
-	target.StartRead(1, 1, 1, 1, maxSequence, func(data []byte) {
+	target.StartRead(1, 1, 1, 1, maxSequence, func(data *pool.Buffer) {
 		if data != nil {
 			t.Error("StartRead returned the placeholder as data")
 		}

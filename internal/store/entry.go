@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"sync/atomic"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/receipt"
 	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/store/log"
@@ -11,7 +12,9 @@ import (
 )
 
 // entry is a record in the log. The current and the applied state share it.
+// Their tails have one reference together, and logState.cachedEntries has another.
 type entry struct {
+	pool.Counter
 	sequence        Sequence
 	epoch           Epoch
 	offset, length  uint64
@@ -27,14 +30,21 @@ type entry struct {
 	inlineBlocks [2]log.BlockReference
 }
 
+// maxIdleEntryBlockCount bounds the array of blocks that a free entry keeps.
+const maxIdleEntryBlockCount = 8
+
+var entryPool pool.Pool[entry, *entry]
+
 func newEntry(record *Record) *entry {
-	e := &entry{
-		sequence: record.Sequence, epoch: record.Epoch, offset: record.Offset, length: record.Length,
-		unixNanoseconds: record.UnixNanoseconds, volume: record.Volume, kind: record.Kind, origin: record.Origin,
-	}
+	e := entryPool.AllocateObject()
+	e.sequence, e.epoch, e.offset, e.length = record.Sequence, record.Epoch, record.Offset, record.Length
+	e.unixNanoseconds, e.volume, e.kind, e.origin = record.UnixNanoseconds, record.Volume, record.Kind, record.Origin
 	e.record.Store(newCachedRecord(record))
 	return e
 }
+
+// ResetObject implements pool.Object.
+func (e *entry) ResetObject() { *e = entry{blocks: pool.ResetSlice(e.blocks, maxIdleEntryBlockCount)} }
 
 // getHeader returns the record without Data and Checksums.
 func (e *entry) getHeader() Record {
@@ -45,9 +55,12 @@ func (e *entry) getHeader() Record {
 }
 
 func (e *entry) allocateBlocks(blockCount uint64) {
-	if blockCount <= uint64(len(e.inlineBlocks)) {
+	switch {
+	case blockCount <= uint64(cap(e.blocks)):
+		e.blocks = e.blocks[:blockCount]
+	case blockCount <= uint64(len(e.inlineBlocks)):
 		e.blocks = e.inlineBlocks[:blockCount]
-	} else {
+	default:
 		e.blocks = make([]log.BlockReference, blockCount)
 	}
 }
@@ -131,10 +144,10 @@ func appendEntry(buffer []byte, e *entry, hasLocations bool) []byte {
 }
 
 func readEntry(d *codec.Decoder, hasLocations bool) *entry {
-	e := &entry{
-		kind: RecordKind(d.ReadInteger()), sequence: Sequence(d.ReadInteger()), epoch: Epoch(d.ReadInteger()),
-		volume: VolumeID(d.ReadInteger()), offset: d.ReadInteger(), length: d.ReadInteger(), unixNanoseconds: int64(d.ReadInteger()),
-	}
+	e := entryPool.AllocateObject()
+	e.kind, e.sequence, e.epoch = RecordKind(d.ReadInteger()), Sequence(d.ReadInteger()), Epoch(d.ReadInteger())
+	e.volume, e.offset, e.length = VolumeID(d.ReadInteger()), d.ReadInteger(), d.ReadInteger()
+	e.unixNanoseconds = int64(d.ReadInteger())
 	if e.kind&flagHasOrigin != 0 {
 		e.kind &^= flagHasOrigin
 		e.origin = receipt.Origin{SessionID: d.ReadInteger(), Number: d.ReadInteger()}

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
@@ -50,7 +51,7 @@ func TestColdReadTakesTwoDiskReads(t *testing.T) {
 	for block := uint64(0); block < uncachedBlockCount; block += 1000 {
 		*counter = pageReadCounter{}
 		var started []byte
-		s.StartRead(1, 1, block, 1, maxSequence, func(data []byte) { started = data })
+		s.StartRead(1, 1, block, 1, maxSequence, func(result *pool.Buffer) { started = takeData(result) })
 		requireBlocks(t, s, block+500, makeData(1<<56|(block/100+6)<<20, 1))
 		if !bytes.Equal(started, makeData(1<<56|(block/100+1)<<20, 1)) || counter.readCount > 4 {
 			t.Fatalf("block=%d: two reads took %+v, or StartRead gave wrong data", block, *counter)

@@ -68,7 +68,8 @@ func (s *Store) foldChunk(chunk []foldedEntry) {
 	defer s.mutex.Unlock()
 	for _, folded := range chunk {
 		if r := folded.current; r != nil && len(r.tail) > 0 && r.tail[0] == folded.entry {
-			r.dropTailPrefix(1)
+			r.dropFoldedPrefix(1)
+			entryPool.ReleaseObject(folded.entry)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/store/index"
 )
@@ -329,7 +330,7 @@ func (r *modelReplica) checkVolume(t testing.TB, s *Store, group GroupID, volume
 	var data []byte
 	var err error
 	if start%2 == 0 { // The in-memory filesystem completes the read before StartRead returns.
-		s.StartRead(group, volume, start, modelBlockCount-start, at, func(result []byte) { data = result })
+		s.StartRead(group, volume, start, modelBlockCount-start, at, func(result *pool.Buffer) { data = takeData(result) })
 	}
 	if data == nil {
 		data, err = s.ReadBlocks(group, volume, start, modelBlockCount-start, at)

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
@@ -62,6 +63,10 @@ func (s *Store) readPages(references []index.PageReference, visit func(int, inde
 	if len(references) > 1 { // Many readers can each wait for one page at the same time.
 		scratch = takeScratchBuffer()
 		defer releaseScratchBuffer(scratch)
+	} else {
+		buffer := allocatePageBuffer(references)
+		defer buffer.ReleaseBuffer()
+		scratch = buffer.Data
 	}
 	for pageIndex := 0; pageIndex < len(references); {
 		requests, requestIndexes, err := s.planPageReads(references[pageIndex:], scratch)
@@ -86,20 +91,28 @@ func (s *Store) readPages(references []index.PageReference, visit func(int, inde
 	return nil
 }
 
+// allocatePageBuffer returns scratch memory for all requests that references need.
+func allocatePageBuffer(references []index.PageReference) *pool.Buffer {
+	sizeBytes := 0
+	for len(references) > 0 {
+		planned := planPageRequest(references)
+		sizeBytes += int(planned.end - planned.start)
+		references = references[planned.pageCount:]
+	}
+	return pool.AllocateBuffer(sizeBytes)
+}
+
 // planPageReads returns one batch of requests for the first references, and the request of each of
-// those. If scratch is nil, it allocates the buffers.
+// those. scratch must have room for the first request.
 func (s *Store) planPageReads(references []index.PageReference, scratch []byte) (requests []vfs.Request, requestIndexes []int, err error) {
 	for len(requestIndexes) < len(references) && len(requests) < maxPageReadCount {
 		planned := planPageRequest(references[len(requestIndexes):])
-		var buffer []byte
-		switch length := int(planned.end - planned.start); {
-		case scratch == nil:
-			buffer = vfs.AllocateBuffer(length)
-		case length <= len(scratch):
-			buffer, scratch = scratch[:length], scratch[length:]
-		default:
-			return requests, requestIndexes, nil
+		length := int(planned.end - planned.start)
+		if length > len(scratch) {
+			break
 		}
+		buffer := scratch[:length]
+		scratch = scratch[length:]
 		source, err := s.pool.FindSegment(planned.start)
 		if err != nil {
 			return nil, nil, err

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
 )
@@ -12,7 +13,16 @@ import (
 // ReadBlocks returns the newest version at or below at of each block, committed or not, or zeros.
 // If at is below the horizon and is not pinned, each block has a state between at and the horizon.
 // It returns a *CorruptionError if a block is unreadable or fails its checksum.
-func (s *Store) ReadBlocks(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) (data []byte, err error) {
+func (s *Store) ReadBlocks(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) ([]byte, error) {
+	buffer, err := s.ReadBuffer(group, volume, block, blockCount, at)
+	if err != nil {
+		return nil, err
+	}
+	return buffer.Data, nil
+}
+
+// ReadBuffer is ReadBlocks for a caller that releases the result.
+func (s *Store) ReadBuffer(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) (*pool.Buffer, error) {
 	blocks, err := checkBlockRange(block, blockCount)
 	if err != nil {
 		return nil, fmt.Errorf("read blocks: %w", err)
@@ -20,34 +30,33 @@ func (s *Store) ReadBlocks(group GroupID, volume VolumeID, block, blockCount uin
 	if blockCount > maxRecordBytes/BlockSizeBytes {
 		return nil, fmt.Errorf("read blocks: blockCount=%d exceeds %d", blockCount, maxRecordBytes/BlockSizeBytes)
 	}
-	var buffered readPlan
-	buffered.allocateBuffer(int(blockCount))
+	buffer := pool.AllocateBuffer(int(blockCount) * BlockSizeBytes)
 	isRetry := false
 	err = s.readReplica(group, viewRequirement{usesIndex: true}, func(view *replicaView, plan *readPlan) error {
-		if plan.buffer = buffered.buffer; isRetry {
+		if plan.buffer = buffer.Data; isRetry {
 			clear(plan.buffer)
 		}
 		isRetry = true
-		return s.planBlocks(view, blockWindow{volume: volume, blocks: blocks}, at, plan)
+		return s.planBlocks(view, &blockWindow{volume: volume, blocks: blocks}, at, plan)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return buffered.buffer, nil
+	return buffer, nil
 }
 
-// planBlocks looks up the blocks of an empty window, and adds them to plan.
-func (s *Store) planBlocks(view *replicaView, window blockWindow, at Sequence, plan *readPlan) error {
+// planBlocks looks up the blocks of window, and adds them to plan.
+func (s *Store) planBlocks(view *replicaView, window *blockWindow, at Sequence, plan *readPlan) error {
 	if window.blocks.Start == window.blocks.End || containsVolume(view.deletedVolumes, window.volume) {
 		return nil
 	}
-	window.sources = make([]blockSource, window.blocks.End-window.blocks.Start)
+	window.sources = append(window.sources[:0], make([]blockSource, window.blocks.End-window.blocks.Start)...)
 	window.mergeTail(view, at)
 	if slices.ContainsFunc(window.sources, func(source blockSource) bool { return source.sequence == 0 }) {
 		if err := window.mergeIndex(view.reader, view.applied.findTree(window.volume), view.getIndexLimit(at)); err != nil {
 			return err
 		}
-		plan.reads = make([]blockRead, 0, len(window.sources))
+		plan.reads = slices.Grow(plan.reads, len(window.sources))
 	}
 	for index, source := range window.sources {
 		plan.addBlock(log.BlockIdentity{Group: view.group, Volume: window.volume, Block: window.blocks.Start + uint64(index), Sequence: source.sequence}, source, index)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/vfs"
@@ -21,47 +22,87 @@ var errReadWouldBlock = errors.New("the read needs a lock or an unapplied mutati
 
 // startedRead is one call of StartRead.
 type startedRead struct {
+	pool.Counter
+	store       *Store
 	group       GroupID
 	window      blockWindow
 	at          Sequence
-	done        func(data []byte)
-	buffer      []byte
+	done        func(*pool.Buffer)
+	buffer      *pool.Buffer
 	reader      *index.Reader
 	lookupCount int
+
+	reads    []blockRead
+	requests []vfs.Request
+	// onBlocksRead is verifyBlocks, bound once for all uses of the object.
+	onBlocksRead func()
 }
 
-// StartRead is ReadBlocks for an event loop: it never blocks. It calls done once, on any goroutine or
-// before it returns. data is nil if the read is large, needs a lock or a descriptor, or meets any
-// error; ReadBlocks then gives the result.
-func (s *Store) StartRead(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence, done func(data []byte)) {
+var startedReads = pool.Pool[startedRead, *startedRead]{MaxIdleCount: 512}
+
+// ResetObject implements pool.Object.
+func (r *startedRead) ResetObject() {
+	r.buffer.ReleaseBuffer()
+	r.reader.ReleaseReader()
+	*r = startedRead{
+		window:       blockWindow{sources: pool.ResetSlice(r.window.sources, 2*maxStartedBlockCount)},
+		reads:        pool.ResetSlice(r.reads, 2*maxStartedBlockCount),
+		requests:     pool.ResetSlice(r.requests, 2*maxStartedBlockCount),
+		onBlocksRead: r.onBlocksRead,
+	}
+}
+
+// StartRead is ReadBuffer for an event loop: it never blocks. It calls done once, on any goroutine or
+// before it returns. The result is nil if the read is large, needs a lock or a descriptor, or meets
+// any error; ReadBuffer then gives the result.
+func (s *Store) StartRead(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence, done func(*pool.Buffer)) {
 	blocks, err := checkBlockRange(block, blockCount)
 	if err != nil || blockCount > maxStartedBlockCount {
 		done(nil)
 		return
 	}
-	s.continueRead(&startedRead{
-		group: group, window: blockWindow{volume: volume, blocks: blocks}, at: at, done: done,
-		buffer: vfs.AllocateBuffer(int(blockCount) * BlockSizeBytes), reader: s.index.NewReader(),
-	})
+	r := startedReads.AllocateObject()
+	if r.onBlocksRead == nil {
+		r.onBlocksRead = r.verifyBlocks
+	}
+	r.store, r.group, r.at, r.done = s, group, at, done
+	r.window.volume, r.window.blocks = volume, blocks
+	r.buffer = pool.AllocateBuffer(int(blockCount) * BlockSizeBytes) // Nothing overwrites a hole.
+	r.reader = s.index.NewReader()
+	r.continueRead()
+}
+
+// finishRead requires that no disk request is in flight. It recycles r.
+func (r *startedRead) finishRead(isValid bool) {
+	var result *pool.Buffer
+	if isValid {
+		result = r.buffer.RetainBuffer()
+	}
+	done := r.done
+	startedReads.ReleaseObject(r)
+	done(result)
 }
 
 // continueRead looks up the blocks, and starts to read either them or the missing index pages.
-func (s *Store) continueRead(r *startedRead) {
-	plan := readPlan{buffer: r.buffer}
+func (r *startedRead) continueRead() {
+	plan := readPlan{buffer: r.buffer.Data, reads: r.reads[:0]}
 	r.lookupCount++
-	switch err := s.planStartedRead(r, &plan); {
+	err := r.planRead(&plan)
+	r.reads = plan.reads
+	switch {
 	case errors.Is(err, index.ErrPagesMissing) && r.lookupCount < maxStartedLookupCount:
-		s.startPageReads(r)
+		r.startPageReads()
 	case err != nil || len(plan.cachedPlaceholders) > 0:
-		r.done(nil)
+		r.finishRead(false)
 	case len(plan.reads) == 0:
-		r.done(plan.buffer)
+		r.finishRead(true)
 	default:
-		s.startBlockReads(&plan, r.done)
+		r.startBlockReads()
 	}
 }
 
-func (s *Store) planStartedRead(r *startedRead, plan *readPlan) error {
+func (r *startedRead) planRead(plan *readPlan) error {
+	s := r.store
 	if !s.indexMutex.TryRLock() {
 		return errReadWouldBlock
 	}
@@ -71,62 +112,62 @@ func (s *Store) planStartedRead(r *startedRead, plan *readPlan) error {
 		return errReadWouldBlock
 	}
 	view.reader = r.reader
-	if err := s.planBlocks(&view, r.window, r.at, plan); err != nil {
+	if err := s.planBlocks(&view, &r.window, r.at, plan); err != nil {
 		return err
 	}
 	return s.resolveSegments(plan.reads)
 }
 
-func (s *Store) startPageReads(r *startedRead) {
+func (r *startedRead) startPageReads() {
 	references := r.reader.ListMissingPages()
-	requests, requestIndexes, err := s.planPageReads(references, nil)
+	scratch := allocatePageBuffer(references)
+	requests, requestIndexes, err := r.store.planPageReads(references, scratch.Data)
 	isClosed := func(request vfs.Request) bool { return !request.Source.(*segment.File).KeepOpen() }
 	if err != nil || slices.ContainsFunc(requests, isClosed) {
-		r.done(nil)
+		r.finishRead(false)
 		return
 	}
-	s.options.Filesystem.StartReads(requests, func() {
+	r.store.options.Filesystem.StartReads(requests, func() {
 		for pageIndex, requestIndex := range requestIndexes {
 			page, isValid := extractPage(&requests[requestIndex], references[pageIndex])
 			if !isValid {
-				r.done(nil)
+				r.finishRead(false)
 				return
 			}
 			r.reader.AddPage(references[pageIndex], page)
 		}
-		s.continueRead(r)
+		scratch.ReleaseBuffer()
+		r.continueRead()
 	})
 }
 
-func (s *Store) startBlockReads(plan *readPlan, done func(data []byte)) {
-	reads, buffer := plan.reads, plan.buffer
+func (r *startedRead) startBlockReads() {
+	reads := r.reads
 	sortReads(reads)
-	requests := make([]vfs.Request, 0, 1)
 	for start, end := 0, 1; start < len(reads); end++ {
 		first := &reads[start]
 		if end < len(reads) && reads[end].Location == first.Location+segment.Location((end-start)*BlockSizeBytes) && reads[end].bufferIndex == first.bufferIndex+end-start {
 			continue
 		}
 		if !first.segment.KeepOpen() {
-			done(nil)
+			r.finishRead(false)
 			return
 		}
-		requests = append(requests, vfs.Request{
+		r.requests = append(r.requests, vfs.Request{
 			Source: first.segment.File, Offset: int64(first.Location.GetOffset()),
-			Buffer: buffer[first.bufferIndex*BlockSizeBytes:][:(end-start)*BlockSizeBytes],
+			Buffer: r.buffer.Data[first.bufferIndex*BlockSizeBytes:][:(end-start)*BlockSizeBytes],
 		})
 		start = end
 	}
-	s.options.Filesystem.StartReads(requests, func() {
-		isValid := !slices.ContainsFunc(requests, func(request vfs.Request) bool { return request.Err != nil })
-		for index := range reads {
-			read := &reads[index]
-			isValid = isValid && !read.isStale() && ComputeChecksum(getBlockData(buffer, read.bufferIndex)) == read.Checksum
-		}
-		if isValid {
-			done(buffer)
-		} else {
-			done(nil)
-		}
-	})
+	r.store.options.Filesystem.StartReads(r.requests, r.onBlocksRead)
+}
+
+func (r *startedRead) verifyBlocks() {
+	isValid := !slices.ContainsFunc(r.requests, func(request vfs.Request) bool { return request.Err != nil })
+	for index := range r.reads {
+		read := &r.reads[index]
+		isValid = isValid && !read.segment.IsReleased.Load() &&
+			ComputeChecksum(getBlockData(r.buffer.Data, read.bufferIndex)) == read.Checksum
+	}
+	r.finishRead(isValid)
 }

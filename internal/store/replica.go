@@ -10,7 +10,8 @@ import (
 )
 
 // replica is one group's current or applied state. Elements of tail, pins, deletedVolumes and
-// archives are never overwritten, so a reader can keep using a copy of the slice without a lock.
+// archives are not overwritten while a reader holds Store.indexMutex, so it needs no Store.mutex for
+// its copy of the slice.
 type replica struct {
 	group  GroupID
 	ranges []Range
@@ -21,7 +22,9 @@ type replica struct {
 	horizonUnixNanoseconds int64
 	// tail holds consecutive records up to the end. In the applied state it starts after the
 	// horizon. In the current state it also keeps the earlier records that are not yet in the index.
-	tail           []*entry
+	tail []*entry
+	// inlineTail is the array of a short tail.
+	inlineTail     [4]*entry
 	pins           []Sequence
 	deletedVolumes []VolumeID
 	archives       []*archive
@@ -95,6 +98,15 @@ func (r *replica) dropTailPrefix(entryCount int) {
 	}
 	if r.tail = r.tail[entryCount:]; len(r.tail) == 0 {
 		r.tail, r.overlay = nil, nil
+	}
+}
+
+// dropFoldedPrefix is dropTailPrefix for a tail of which no reader has a copy.
+func (r *replica) dropFoldedPrefix(entryCount int) {
+	r.dropTailPrefix(entryCount)
+	if len(r.tail) == 0 {
+		clear(r.inlineTail[:])
+		r.tail = r.inlineTail[:0]
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
@@ -44,7 +45,9 @@ func (s *Store) RunScrubStep() (ScrubResult, error) {
 	if err := s.runMaintenance(func() error { return s.planScrubStep(&step) }); err != nil {
 		return ScrubResult{}, err
 	}
-	step.allocateBuffer(len(step.reads))
+	buffer := pool.AllocateBuffer(len(step.reads) * BlockSizeBytes)
+	defer buffer.ReleaseBuffer()
+	step.buffer = buffer.Data
 	corruptions, err := s.readVerifiedBlocks(&step.readPlan)
 	if errors.Is(err, errSegmentReleased) {
 		return ScrubResult{}, nil // The next call repeats the step.

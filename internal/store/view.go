@@ -55,6 +55,7 @@ func getVersionSource(version *index.Version) blockSource {
 // it reads them there after a failure, or if merges keep replacing the pages.
 func (s *Store) lookUpBlocks(group GroupID, requirement viewRequirement, lookUp func(*replicaView, *readPlan) error) (*readPlan, error) {
 	reader := s.index.NewReader()
+	defer reader.ReleaseReader()
 	for attemptCount := 1; ; attemptCount++ {
 		view, err := s.lockView(group, requirement)
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/store/log"
 )
 
@@ -37,6 +38,7 @@ type Walk struct {
 // releases the mutex, supplies the pages, and starts again. A page is valid for as long as a tree
 // has its reference, so the pages of earlier attempts need no validation.
 type Reader struct {
+	pool.Counter
 	index *Index
 	// IsBlocking makes WalkTree read the missing pages itself.
 	IsBlocking bool
@@ -63,11 +65,48 @@ type walkStep struct {
 }
 
 // NewReader returns a reader for one request. It keeps the pages that it has read.
-func (x *Index) NewReader() *Reader { return &Reader{index: x} }
+func (x *Index) NewReader() *Reader {
+	r := readers.AllocateObject()
+	r.index = x
+	return r
+}
+
+// A free Reader keeps the storage for a full leaf, and for the pages of a client's read.
+const (
+	maxIdleReaderItemCount = 2 * DefaultLeafVersionCount
+	maxIdleReaderPageCount = 8
+)
+
+var readers = pool.Pool[Reader, *Reader]{MaxIdleCount: 256}
+
+// ReleaseReader recycles r, with the pages and versions that it has passed to walks.
+func (r *Reader) ReleaseReader() { readers.ReleaseObject(r) }
+
+// ResetObject implements pool.Object.
+func (r *Reader) ResetObject() {
+	if len(r.pages) > maxIdleReaderPageCount {
+		r.pages = nil
+	}
+	clear(r.pages)
+	*r = Reader{
+		pages:    r.pages,
+		steps:    pool.ResetSlice(r.steps[:cap(r.steps)], maxIdleReaderPageCount),
+		versions: pool.ResetSlice(r.versions[:0], maxIdleReaderItemCount),
+		changes:  buffer{updates: pool.ResetSlice(r.changes.updates[:0], maxIdleReaderItemCount)},
+		editor: editor{
+			discarded: pool.ResetSlice(r.editor.discarded[:0], maxIdleReaderItemCount),
+			output:    pool.ResetSlice(r.editor.output[:0], maxIdleReaderItemCount),
+			extent:    pool.ResetSlice(r.editor.extent[:0], maxIdleReaderItemCount),
+		},
+	}
+}
 
 // WalkTree is Reader.WalkTree for the writer, which needs no mutex and can wait for the disk.
 func (x *Index) WalkTree(t *Tree, w *Walk) error {
-	return (&Reader{index: x, IsBlocking: true}).WalkTree(t, w)
+	r := x.NewReader()
+	defer r.ReleaseReader()
+	r.IsBlocking = true
+	return r.WalkTree(t, w)
 }
 
 // ListMissingPages returns the pages that the walks since the last call have missed.
