@@ -112,6 +112,8 @@ type group struct {
 	mirrorAbsenceTime time.Duration
 	// verifiedStandby is this coordinator's last successful verification, which planRecord stores.
 	verifiedStandby *wire.VerifiedStandby
+	// fullVerificationTime is the earliest start of the next background verification.
+	fullVerificationTime time.Duration
 	// isInspecting is true while the standby is verified or lost writes are counted.
 	isInspecting     bool
 	inspectRetryTime time.Duration

@@ -45,6 +45,7 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 		}
 	}
 	if standby == nil || c.regions[standby.Member.Region].isActive() || c.isStandbyVerified(g, standby) {
+		c.planFullVerification(g, now)
 		// This comes last, so that a copy that keeps failing does not keep a region resyncing.
 		if n := c.chooseArchiveDestination(g, now); isIdle && n != nil && len(plan.archiveMoves.items[n]) < maxInspectionBatchSize {
 			plan.archiveMoves.addItem(n, g)
@@ -57,11 +58,16 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 		return
 	}
 	plan.pendingReplicaCounts[target]++
-	owner, status := c.nodes[g.record.Owner.Node], c.getStatus(g, now)
-	if isIdle && !target.isFailed() && status.GetVersion() == g.record.Version && status.IsStandbyComplete && status.IsStandbyCurrent &&
+	owner := c.nodes[g.record.Owner.Node]
+	if isIdle && !target.isFailed() && c.canVerifyStandby(g, now) &&
 		!owner.isVerifying && len(plan.verifications.items[owner]) < maxInspectionBatchSize {
 		plan.verifications.addItem(owner, g)
 	}
+}
+
+func (c *Coordinator) canVerifyStandby(g *group, now time.Duration) bool {
+	status := c.getStatus(g, now)
+	return status.GetVersion() == g.record.Version && status.IsStandbyComplete && status.IsStandbyCurrent
 }
 
 func (c *Coordinator) startInspections(plan *inspectionPlan) {
@@ -98,7 +104,11 @@ func (c *Coordinator) callVerify(task *eventloop.Task, owner *node, request *wir
 		if owner.record.ProcessId != processID || !owner.hasReplied(c.getTime()) {
 			return nil, fmt.Errorf("node %s stopped answering during the verification", owner.record.Name)
 		}
-		if owner.status.VerificationCount > 0 {
+		runningCount := owner.status.VerificationCount
+		if request.IsBackground {
+			runningCount = owner.status.BackgroundVerificationCount
+		}
+		if runningCount > 0 {
 			activeTime = c.getTime()
 		} else if owner.replyTime-activeTime > replyTimeout {
 			return nil, fmt.Errorf("the request or the result of the verification on node %s was lost", owner.record.Name)
@@ -108,7 +118,7 @@ func (c *Coordinator) callVerify(task *eventloop.Task, owner *node, request *wir
 }
 
 func (c *Coordinator) verifyStandbys(task *eventloop.Task, owner *node, groups []*group) {
-	request := &wire.VerifyRequest{ResetsOnMismatch: true}
+	request := &wire.VerifyRequest{ResetsOnMismatch: true, PrefersChanges: true}
 	var verifications []*wire.VerifiedStandby
 	for _, g := range groups {
 		request.GroupIds = append(request.GroupIds, g.record.Id)
@@ -122,7 +132,8 @@ func (c *Coordinator) verifyStandbys(task *eventloop.Task, owner *node, groups [
 		if getResultError(response, err, index) != nil {
 			continue
 		}
-		if result := response.Results[index]; result.OwnerDigest == result.StandbyDigest {
+		if result := response.Results[index]; result.OwnerDigest == result.StandbyDigest && verifications[index] != nil {
+			verifications[index].IsPartial = result.ChangedAfter != 0
 			g.verifiedStandby = verifications[index]
 		}
 	}
@@ -142,7 +153,13 @@ func (c *Coordinator) describeVerification(standby *wire.Follower) *wire.Verifie
 // isStandbyVerified reports whether the digest of standby has matched since its region returned.
 func (c *Coordinator) isStandbyVerified(g *group, standby *wire.Follower) bool {
 	required := c.describeVerification(standby)
-	return proto.Equal(g.verifiedStandby, required) || proto.Equal(g.record.VerifiedStandby, required)
+	return isVerificationValid(g.verifiedStandby, required) || isVerificationValid(g.record.VerifiedStandby, required)
+}
+
+// isVerificationValid ignores IsPartial. Both arguments can be nil.
+func isVerificationValid(actual, required *wire.VerifiedStandby) bool {
+	return actual != nil && required != nil && actual.FollowerNumber == required.FollowerNumber &&
+		actual.QuorumId == required.QuorumId && actual.RegionRevision == required.RegionRevision
 }
 
 // planVerifiedStandby stores a verification that still counts, so that no election repeats it.
@@ -151,8 +168,11 @@ func (c *Coordinator) planVerifiedStandby(g *group, edit *recordEdit) {
 		return
 	}
 	required := c.describeVerification(edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY))
-	if proto.Equal(g.verifiedStandby, required) && !proto.Equal(edit.record.VerifiedStandby, required) {
-		edit.editRecord().VerifiedStandby = required
+	stored := edit.record.VerifiedStandby
+	// Whether a full comparison is due must be stored even if the region has become active since.
+	isRelevant := isVerificationValid(g.verifiedStandby, required) || g.verifiedStandby.IsPartial != stored.GetIsPartial()
+	if isRelevant && !proto.Equal(stored, g.verifiedStandby) {
+		edit.editRecord().VerifiedStandby = g.verifiedStandby
 	} else {
 		g.verifiedStandby = nil
 	}

@@ -24,6 +24,8 @@ type backfillState struct {
 	pendingBytes int
 	isInserting  bool
 	insertDone   eventloop.Signal
+	// backgroundVerificationCount counts the running full comparisons that follow a resynchronization.
+	backgroundVerificationCount uint32
 }
 
 type groupBackfill struct {

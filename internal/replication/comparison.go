@@ -12,9 +12,12 @@ import (
 
 // comparison computes the digests of a group's states on its owner and on some followers.
 type comparison struct {
-	group     *group
-	pin       *temporaryPin
-	readsData bool
+	group *group
+	pin   *temporaryPin
+	mode  digestMode
+	// prefersChanges compares the changes since the standby's resync start, and all blocks only if those
+	// differ. It needs a single state and a single follower.
+	prefersChanges, hasDifferentChanges bool
 	// followers starts with the standby.
 	followers []*stream
 	// states is sorted by sequence, and ends with the state at pin.
@@ -65,8 +68,12 @@ func (c *comparison) computeDigests(task *eventloop.Task) error {
 	for _, follower := range c.followers {
 		follower.sendCommand(&wire.StreamCommand{PinSequence: new(sequence)})
 	}
-	replicaCount := 1 + len(c.followers)
-	task.RunParallel(replicaCount, replicaCount, c.computeReplicaDigests)
+	if c.prefersChanges {
+		c.compareChanges(task)
+	}
+	if !c.mode.coversOnlyChanges {
+		c.computeInParallel(task)
+	}
 	for _, follower := range c.followers {
 		g.engine.scheduler.SpawnTask(func(task *eventloop.Task) {
 			// If this fails, the pin expires.
@@ -82,13 +89,34 @@ func (c *comparison) computeDigests(task *eventloop.Task) error {
 	return c.err
 }
 
+// compareChanges leaves mode.coversOnlyChanges false if a full comparison must decide.
+func (c *comparison) compareChanges(task *eventloop.Task) {
+	state := &c.states[0]
+	state.span.Start = min(c.group.fetchResyncStart(task, c.followers[0]), state.span.End)
+	if state.span.Start == 0 {
+		return
+	}
+	c.mode.coversOnlyChanges = true
+	c.computeInParallel(task)
+	if c.err == nil && state.digests[0].Sum != state.digests[1].Sum {
+		c.mode.coversOnlyChanges, c.hasDifferentChanges = false, true
+		state.span.Start = 0
+		clear(state.digests)
+	}
+}
+
+func (c *comparison) computeInParallel(task *eventloop.Task) {
+	replicaCount := 1 + len(c.followers)
+	task.RunParallel(replicaCount, replicaCount, c.computeReplicaDigests)
+}
+
 func (c *comparison) computeReplicaDigests(task *eventloop.Task, replicaIndex int) {
 	for _, state := range c.states {
 		for _, volume := range state.volumes {
 			step := store.Digest{Next: store.Cursor{Volume: volume}}
 			for !step.IsDone && c.err == nil {
 				var err error
-				step, err = c.runStep(task, replicaIndex, digestRequest{state.span, step.Next, c.readsData})
+				step, err = c.runStep(task, replicaIndex, digestRequest{state.span, step.Next, c.mode})
 				if err != nil && state.snapshot != nil {
 					err = fmt.Errorf("snapshot %s: %w", state.snapshot.Name, err)
 				}
@@ -105,8 +133,12 @@ func (c *comparison) runStep(task *eventloop.Task, replicaIndex int, request dig
 		return c.group.computeDigest(task, c.pin, request)
 	}
 	c.pin.expiry = c.group.engine.getTime() + digestPinLifetime
+	operation := wire.SourceOperation_SOURCE_OPERATION_DIGEST
+	if request.coversOnlyChanges {
+		operation = wire.SourceOperation_SOURCE_OPERATION_CHANGE_DIGEST
+	}
 	reply, err := c.group.callSource(task, c.followers[replicaIndex-1].peer.name, &wire.SourceRequest{
-		Operation: wire.SourceOperation_SOURCE_OPERATION_DIGEST, ReadsData: request.readsData,
+		Operation: operation, ReadsData: request.readsData, IsBackground: request.isBackground,
 		After: uint64(request.span.Start), Through: uint64(request.span.End), PinSequence: uint64(c.pin.sequence),
 		CursorVolume: uint32(request.cursor.Volume), CursorBlock: request.cursor.Block,
 	})
@@ -121,6 +153,7 @@ func (c *comparison) runStep(task *eventloop.Task, replicaIndex int, request dig
 func (c *comparison) fillResult(result *wire.GroupResult) {
 	digests := c.states[len(c.states)-1].digests
 	result.OwnerDigest, result.StandbyDigest = digests[0].Sum, digests[1].Sum
+	result.ChangedAfter = uint64(c.states[0].span.Start)
 	result.BlockCount, result.SnapshotCount = digests[0].BlockCount, uint32(len(c.states)-1)
 	for _, state := range c.states {
 		for index, follower := range c.followers {

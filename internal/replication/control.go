@@ -31,9 +31,13 @@ func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeR
 		e.scheduler.SpawnTask(func(task *eventloop.Task) { reply(e.fetchGroups(task, kind.Fetch)) })
 	case *wire.NodeRequest_Verify:
 		e.scheduler.SpawnTask(func(task *eventloop.Task) {
-			e.verificationCount++
+			count := &e.verificationCount
+			if kind.Verify.IsBackground {
+				count = &e.backfill.backgroundVerificationCount
+			}
+			*count++
 			reply(e.verifyGroups(task, kind.Verify))
-			e.verificationCount--
+			*count--
 		})
 	case *wire.NodeRequest_Archive:
 		e.scheduler.SpawnTask(func(task *eventloop.Task) { reply(e.readArchives(task, kind.Archive)) })
@@ -98,6 +102,9 @@ func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, reply func(*w
 		if err := e.applyAssignment(request.Assignment); err != nil {
 			response.Error = describeError(err)
 		}
+	}
+	if request.IsRegionActive && e.IsReady() {
+		e.clearResyncStarts()
 	}
 	e.applyReadLease(request.ReadLease)
 	e.stop.isPermitted, e.stop.lastPollTime = request.MayStop, e.getTime()

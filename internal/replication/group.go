@@ -19,6 +19,8 @@ type group struct {
 	metadata *wire.ReplicaMetadata
 	// end and horizon repeat the store's values, for the hot path.
 	end, horizon store.Sequence
+	// activeEnd is the end at the start of the process, or when the region was last reported as active.
+	activeEnd store.Sequence
 	// changeCount is incremented whenever work in progress on the replica becomes invalid.
 	changeCount uint64
 	// leaseExpiry is when every lease that this node granted without the seal has expired.
@@ -59,6 +61,7 @@ func (e *Engine) loadGroup(id store.GroupID) error {
 		e.getPeer(seal.OwnerNode).addSeal(g, seal)
 	}
 	g.reloadRanges()
+	g.activeEnd = g.end
 	return nil // A start mutates nothing, or it could advance the position of a restored store until that looks current.
 }
 
@@ -86,6 +89,7 @@ func (g *group) raiseHorizon(horizon store.Sequence) {
 }
 
 func (g *group) addRange(r store.Range) {
+	g.markResyncStart(r.Start)
 	g.engine.store.AddRange(g.id, r)
 	g.reloadRanges()
 }
@@ -113,6 +117,7 @@ func (g *group) discardData() { g.discardAfter(0) }
 func (g *group) discardAfter(end store.Sequence) {
 	g.changeCount++
 	g.temporaryPins, g.metadata.Holes = nil, nil
+	g.markResyncStart(end)
 	g.saveMetadata()
 	g.engine.store.CutReplica(g.id, end, 0)
 	g.reloadRanges()
@@ -193,6 +198,7 @@ func (g *group) cutAfter(fork store.Sequence, archive store.Epoch) {
 	if fork < g.end {
 		g.engine.store.CutReplica(g.id, fork, archive)
 		g.reloadRanges()
+		g.markResyncStart(g.end)
 	}
 }
 

@@ -57,9 +57,13 @@ func (e *Engine) readSource(task *eventloop.Task, p *peer, request *wire.SourceR
 		result.records, err = g.readRecords(task, span, maxBytes)
 	case wire.SourceOperation_SOURCE_OPERATION_ARCHIVE:
 		result.records, err = g.readArchive(task, request.Through, span.Start, maxBytes)
-	case wire.SourceOperation_SOURCE_OPERATION_DIGEST:
+	case wire.SourceOperation_SOURCE_OPERATION_DIGEST, wire.SourceOperation_SOURCE_OPERATION_CHANGE_DIGEST:
 		pinSequence := max(span.End, store.Sequence(request.PinSequence))
-		err = g.serveDigest(task, pinSequence, digestRequest{span, cursor, request.ReadsData}, result)
+		mode := digestMode{readsData: request.ReadsData, isBackground: request.IsBackground}
+		mode.coversOnlyChanges = request.Operation == wire.SourceOperation_SOURCE_OPERATION_CHANGE_DIGEST
+		err = g.serveDigest(task, pinSequence, digestRequest{span, cursor, mode}, result)
+	case wire.SourceOperation_SOURCE_OPERATION_RESYNC_START:
+		result.ResyncStart = uint64(g.getResyncStart())
 	case wire.SourceOperation_SOURCE_OPERATION_UNPIN:
 		g.releaseDigestPin(task, span.End)
 	case wire.SourceOperation_SOURCE_OPERATION_BLOCK:

@@ -15,6 +15,8 @@ const (
 	maxVerifyTaskCount = 64
 	// digestCallTime is how long a standby computes before it answers with a partial digest.
 	digestCallTime = time.Second
+	// backgroundStepDelay follows each step of 32 leaves, so a background digest reads under 25 MB/s.
+	backgroundStepDelay = 5 * time.Millisecond
 )
 
 // verifyGroups compares each group's digests with its followers', while writes continue.
@@ -52,7 +54,8 @@ func (e *Engine) verifyGroup(task *eventloop.Task, g *group, request *wire.Verif
 	defer g.removeTemporaryPin(pin)
 	result.Sequence = uint64(pin.sequence)
 
-	c := comparison{group: g, pin: pin, readsData: request.ReadsData, followers: []*stream{standby}}
+	c := comparison{group: g, pin: pin, followers: []*stream{standby}, prefersChanges: request.PrefersChanges}
+	c.mode = digestMode{readsData: request.ReadsData, isBackground: request.IsBackground}
 	if request.CoversAllCopies {
 		if mirror := g.owner.mirror; mirror.isCurrent(e.getTime()) && mirror.isFlowing() && mirror.isMirrorComplete {
 			c.followers, result.MirrorNode = append(c.followers, mirror), mirror.peer.name
@@ -64,7 +67,7 @@ func (e *Engine) verifyGroup(task *eventloop.Task, g *group, request *wire.Verif
 		return err
 	}
 	c.fillResult(result)
-	if len(result.Differences) > 0 {
+	if len(result.Differences) > 0 || c.hasDifferentChanges {
 		e.metrics.DigestMismatchCount++
 		e.logger.Error("a replica's digest differs from the owner's", "group", g.id,
 			"sequence", result.Sequence, "differences", result.Differences)
@@ -75,11 +78,17 @@ func (e *Engine) verifyGroup(task *eventloop.Task, g *group, request *wire.Verif
 	return nil
 }
 
-// digestRequest selects the state at span.End. If readsData, the blocks written in span are read.
+type digestMode struct {
+	// readsData reads the blocks written in the span. coversOnlyChanges omits all other blocks.
+	readsData, coversOnlyChanges bool
+	isBackground                 bool
+}
+
+// digestRequest selects the state at span.End.
 type digestRequest struct {
-	span      store.Range
-	cursor    store.Cursor
-	readsData bool
+	span   store.Range
+	cursor store.Cursor
+	digestMode
 }
 
 // computeDigest runs one step of the digest at pin or at a snapshot, and renews pin.
@@ -87,9 +96,16 @@ func (g *group) computeDigest(task *eventloop.Task, pin *temporaryPin, request d
 	pin.expiry = g.engine.getTime() + digestPinLifetime
 	span := request.span
 	_, err = g.readWithRepair(task, func() (err error) {
-		digest, err = g.engine.store.ComputeDigestAfter(g.id, span.Start, span.End, request.cursor, request.readsData)
+		if request.coversOnlyChanges {
+			digest, err = g.engine.store.ComputeChangeDigest(g.id, span.Start, span.End, request.cursor)
+		} else {
+			digest, err = g.engine.store.ComputeDigestAfter(g.id, span.Start, span.End, request.cursor, request.readsData)
+		}
 		return err
 	})
+	if request.isBackground {
+		task.SleepFor(backgroundStepDelay)
+	}
 	switch {
 	case err != nil:
 	case !g.hasTemporaryPin(pin) || g.isVolumeDeleted(request.cursor.Volume):

@@ -479,9 +479,11 @@ type SynchronizeRequest struct {
 	// The answer to an earlier NodeStatus.read_lease_request.
 	ReadLease *ReadLease `protobuf:"bytes,5,opt,name=read_lease,json=readLease,proto3" json:"read_lease,omitempty"`
 	// The stopping node has no role left that another node could take.
-	MayStop       bool `protobuf:"varint,6,opt,name=may_stop,json=mayStop,proto3" json:"may_stop,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayStop bool `protobuf:"varint,6,opt,name=may_stop,json=mayStop,proto3" json:"may_stop,omitempty"`
+	// The node's region is neither failed nor resyncing.
+	IsRegionActive bool `protobuf:"varint,7,opt,name=is_region_active,json=isRegionActive,proto3" json:"is_region_active,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SynchronizeRequest) Reset() {
@@ -552,6 +554,13 @@ func (x *SynchronizeRequest) GetReadLease() *ReadLease {
 func (x *SynchronizeRequest) GetMayStop() bool {
 	if x != nil {
 		return x.MayStop
+	}
+	return false
+}
+
+func (x *SynchronizeRequest) GetIsRegionActive() bool {
+	if x != nil {
+		return x.IsRegionActive
 	}
 	return false
 }
@@ -784,8 +793,10 @@ type NodeStatus struct {
 	IndexMemoryLimitBytes uint64 `protobuf:"varint,31,opt,name=index_memory_limit_bytes,json=indexMemoryLimitBytes,proto3" json:"index_memory_limit_bytes,omitempty"`
 	// The highest ClusterRecord.format_version that the process supports. 0 means 1.
 	MaxFormatVersion uint32 `protobuf:"varint,40,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// verification_count omits these VerifyRequests, which have is_background.
+	BackgroundVerificationCount uint32 `protobuf:"varint,41,opt,name=background_verification_count,json=backgroundVerificationCount,proto3" json:"background_verification_count,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1038,6 +1049,13 @@ func (x *NodeStatus) GetIndexMemoryLimitBytes() uint64 {
 func (x *NodeStatus) GetMaxFormatVersion() uint32 {
 	if x != nil {
 		return x.MaxFormatVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetBackgroundVerificationCount() uint32 {
+	if x != nil {
+		return x.BackgroundVerificationCount
 	}
 	return 0
 }
@@ -2224,8 +2242,12 @@ type VerifyRequest struct {
 	ResetsOnMismatch bool `protobuf:"varint,4,opt,name=resets_on_mismatch,json=resetsOnMismatch,proto3" json:"resets_on_mismatch,omitempty"`
 	// Also compare the snapshots, and the mirror's copy if it is complete.
 	CoversAllCopies bool `protobuf:"varint,5,opt,name=covers_all_copies,json=coversAllCopies,proto3" json:"covers_all_copies,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Compare only the blocks that changed after the standby's resync_start, if it has one.
+	PrefersChanges bool `protobuf:"varint,6,opt,name=prefers_changes,json=prefersChanges,proto3" json:"prefers_changes,omitempty"`
+	// Limit the rate at which the index is read.
+	IsBackground  bool `protobuf:"varint,7,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VerifyRequest) Reset() {
@@ -2293,6 +2315,20 @@ func (x *VerifyRequest) GetCoversAllCopies() bool {
 	return false
 }
 
+func (x *VerifyRequest) GetPrefersChanges() bool {
+	if x != nil {
+		return x.PrefersChanges
+	}
+	return false
+}
+
+func (x *VerifyRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
 type GroupResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -2307,6 +2343,8 @@ type GroupResult struct {
 	// The number of snapshots that were compared.
 	SnapshotCount uint32            `protobuf:"varint,8,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
 	Differences   []*CopyDifference `protobuf:"bytes,9,rep,name=differences,proto3" json:"differences,omitempty"`
+	// If not 0, the digests cover only the blocks that changed after this sequence.
+	ChangedAfter  uint64 `protobuf:"varint,10,opt,name=changed_after,json=changedAfter,proto3" json:"changed_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2402,6 +2440,13 @@ func (x *GroupResult) GetDifferences() []*CopyDifference {
 		return x.Differences
 	}
 	return nil
+}
+
+func (x *GroupResult) GetChangedAfter() uint64 {
+	if x != nil {
+		return x.ChangedAfter
+	}
+	return 0
 }
 
 // A copy whose digest differs from the owner's.
@@ -3268,7 +3313,7 @@ const file_control_proto_rawDesc = "" +
 	"\barchives\x18\x05 \x03(\v2\x1a.epochvol.wire.ArchivePageR\barchives\x120\n" +
 	"\x05drill\x18\x06 \x01(\v2\x1a.epochvol.wire.DrillResultR\x05drill\x12-\n" +
 	"\x04dump\x18\a \x01(\v2\x19.epochvol.wire.DumpResultR\x04dump\x12%\n" +
-	"\x0estore_position\x18\b \x01(\x04R\rstorePosition\"\xa8\x02\n" +
+	"\x0estore_position\x18\b \x01(\x04R\rstorePosition\"\xd2\x02\n" +
 	"\x12SynchronizeRequest\x12?\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1b.epochvol.wire.RegistrationR\fregistration\x129\n" +
 	"\n" +
@@ -3278,7 +3323,8 @@ const file_control_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x04 \x03(\x06R\bgroupIds\x127\n" +
 	"\n" +
 	"read_lease\x18\x05 \x01(\v2\x18.epochvol.wire.ReadLeaseR\treadLease\x12\x19\n" +
-	"\bmay_stop\x18\x06 \x01(\bR\amayStop\"j\n" +
+	"\bmay_stop\x18\x06 \x01(\bR\amayStop\x12(\n" +
+	"\x10is_region_active\x18\a \x01(\bR\x0eisRegionActive\"j\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x19\n" +
@@ -3294,7 +3340,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11removed_group_ids\x18\x06 \x03(\x06R\x0fremovedGroupIds\x12/\n" +
 	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\x12\x17\n" +
 	"\aterm_id\x18\b \x01(\x06R\x06termId\x12*\n" +
-	"\x11deleted_group_ids\x18\t \x03(\x06R\x0fdeletedGroupIds\"\x89\v\n" +
+	"\x11deleted_group_ids\x18\t \x03(\x06R\x0fdeletedGroupIds\"\xcd\v\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -3332,7 +3378,8 @@ const file_control_proto_rawDesc = "" +
 	"\vis_stopping\x18\x1e \x01(\bR\n" +
 	"isStopping\x127\n" +
 	"\x18index_memory_limit_bytes\x18\x1f \x01(\x04R\x15indexMemoryLimitBytes\x12,\n" +
-	"\x12max_format_version\x18( \x01(\rR\x10maxFormatVersion\"\xcc\x03\n" +
+	"\x12max_format_version\x18( \x01(\rR\x10maxFormatVersion\x12B\n" +
+	"\x1dbackground_verification_count\x18) \x01(\rR\x1bbackgroundVerificationCount\"\xcc\x03\n" +
 	"\fHealthSample\x12'\n" +
 	"\x0fend_nanoseconds\x18\x01 \x01(\x03R\x0eendNanoseconds\x121\n" +
 	"\x14duration_nanoseconds\x18\x02 \x01(\x03R\x13durationNanoseconds\x12-\n" +
@@ -3448,14 +3495,16 @@ const file_control_proto_rawDesc = "" +
 	"\x04fork\x18\x03 \x01(\x04R\x04fork\x124\n" +
 	"\asources\x18\x04 \x03(\v2\x1a.epochvol.wire.FetchSourceR\asources\"A\n" +
 	"\fFetchRequest\x121\n" +
-	"\x06groups\x18\x01 \x03(\v2\x19.epochvol.wire.GroupFetchR\x06groups\"\xc2\x01\n" +
+	"\x06groups\x18\x01 \x03(\v2\x19.epochvol.wire.GroupFetchR\x06groups\"\x90\x02\n" +
 	"\rVerifyRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\x06R\bgroupIds\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12\x1d\n" +
 	"\n" +
 	"reads_data\x18\x03 \x01(\bR\treadsData\x12,\n" +
 	"\x12resets_on_mismatch\x18\x04 \x01(\bR\x10resetsOnMismatch\x12*\n" +
-	"\x11covers_all_copies\x18\x05 \x01(\bR\x0fcoversAllCopies\"\xd2\x02\n" +
+	"\x11covers_all_copies\x18\x05 \x01(\bR\x0fcoversAllCopies\x12'\n" +
+	"\x0fprefers_changes\x18\x06 \x01(\bR\x0eprefersChanges\x12#\n" +
+	"\ris_background\x18\a \x01(\bR\fisBackground\"\xf7\x02\n" +
 	"\vGroupResult\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
@@ -3468,7 +3517,9 @@ const file_control_proto_rawDesc = "" +
 	"\vmirror_node\x18\a \x01(\tR\n" +
 	"mirrorNode\x12%\n" +
 	"\x0esnapshot_count\x18\b \x01(\rR\rsnapshotCount\x12?\n" +
-	"\vdifferences\x18\t \x03(\v2\x1d.epochvol.wire.CopyDifferenceR\vdifferences\"@\n" +
+	"\vdifferences\x18\t \x03(\v2\x1d.epochvol.wire.CopyDifferenceR\vdifferences\x12#\n" +
+	"\rchanged_after\x18\n" +
+	" \x01(\x04R\fchangedAfter\"@\n" +
 	"\x0eCopyDifference\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\"\xb9\x01\n" +

@@ -2071,8 +2071,10 @@ type VerifiedStandby struct {
 	FollowerNumber uint64                 `protobuf:"varint,1,opt,name=follower_number,json=followerNumber,proto3" json:"follower_number,omitempty"`
 	QuorumId       uint64                 `protobuf:"fixed64,2,opt,name=quorum_id,json=quorumId,proto3" json:"quorum_id,omitempty"`
 	RegionRevision int64                  `protobuf:"varint,3,opt,name=region_revision,json=regionRevision,proto3" json:"region_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only the changes were compared. The full comparison is due, in any state of the region but failed.
+	IsPartial     bool `protobuf:"varint,4,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VerifiedStandby) Reset() {
@@ -2124,6 +2126,13 @@ func (x *VerifiedStandby) GetRegionRevision() int64 {
 		return x.RegionRevision
 	}
 	return 0
+}
+
+func (x *VerifiedStandby) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
 }
 
 type SequenceRange struct {
@@ -2468,8 +2477,10 @@ type ReplicaMetadata struct {
 	// By the new epoch of a report: whether this node's copy of its lost writes is finished.
 	ArchiveCopies map[uint64]bool `protobuf:"bytes,9,rep,name=archive_copies,json=archiveCopies,proto3" json:"archive_copies,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Saved by an owner whose writes are slow to be confirmed. It only serves the reported lag.
-	ReplyMark     *ReplyMark    `protobuf:"bytes,10,opt,name=reply_mark,json=replyMark,proto3" json:"reply_mark,omitempty"`
-	OptionalCopy  *OptionalCopy `protobuf:"bytes,11,opt,name=optional_copy,json=optionalCopy,proto3" json:"optional_copy,omitempty"`
+	ReplyMark    *ReplyMark    `protobuf:"bytes,10,opt,name=reply_mark,json=replyMark,proto3" json:"reply_mark,omitempty"`
+	OptionalCopy *OptionalCopy `protobuf:"bytes,11,opt,name=optional_copy,json=optionalCopy,proto3" json:"optional_copy,omitempty"`
+	// The end of the shortest complete prefix since the replica was last complete in an active region.
+	ResyncStart   *uint64 `protobuf:"varint,12,opt,name=resync_start,json=resyncStart,proto3,oneof" json:"resync_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2579,6 +2590,13 @@ func (x *ReplicaMetadata) GetOptionalCopy() *OptionalCopy {
 		return x.OptionalCopy
 	}
 	return nil
+}
+
+func (x *ReplicaMetadata) GetResyncStart() uint64 {
+	if x != nil && x.ResyncStart != nil {
+		return *x.ResyncStart
+	}
+	return 0
 }
 
 // The unconfirmed writes of epoch through sequence had been answered for at least age_nanoseconds.
@@ -3097,11 +3115,13 @@ const file_records_proto_rawDesc = "" +
 	"\x15is_preferred_for_load\x18\x1a \x01(\bR\x12isPreferredForLoad\x12#\n" +
 	"\rreturn_region\x18\x1b \x01(\tR\freturnRegion\x12<\n" +
 	"\x1amirror_absence_nanoseconds\x18\x1c \x01(\x03R\x18mirrorAbsenceNanoseconds\x12I\n" +
-	"\x10verified_standby\x18\x1d \x01(\v2\x1e.epochvol.wire.VerifiedStandbyR\x0fverifiedStandby\"\x80\x01\n" +
+	"\x10verified_standby\x18\x1d \x01(\v2\x1e.epochvol.wire.VerifiedStandbyR\x0fverifiedStandby\"\x9f\x01\n" +
 	"\x0fVerifiedStandby\x12'\n" +
 	"\x0ffollower_number\x18\x01 \x01(\x04R\x0efollowerNumber\x12\x1b\n" +
 	"\tquorum_id\x18\x02 \x01(\x06R\bquorumId\x12'\n" +
-	"\x0fregion_revision\x18\x03 \x01(\x03R\x0eregionRevision\"7\n" +
+	"\x0fregion_revision\x18\x03 \x01(\x03R\x0eregionRevision\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x04 \x01(\bR\tisPartial\"7\n" +
 	"\rSequenceRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"J\n" +
@@ -3127,7 +3147,7 @@ const file_records_proto_rawDesc = "" +
 	"\fOptionalCopy\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x12\x1d\n" +
 	"\n" +
-	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\xf3\x06\n" +
+	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\xac\a\n" +
 	"\x0fReplicaMetadata\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12!\n" +
 	"\fsealed_epoch\x18\x02 \x01(\x04R\vsealedEpoch\x12?\n" +
@@ -3143,7 +3163,8 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"reply_mark\x18\n" +
 	" \x01(\v2\x18.epochvol.wire.ReplyMarkR\treplyMark\x12@\n" +
-	"\roptional_copy\x18\v \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\x1a>\n" +
+	"\roptional_copy\x18\v \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\x12&\n" +
+	"\fresync_start\x18\f \x01(\x04H\x00R\vresyncStart\x88\x01\x01\x1a>\n" +
 	"\x10CutHorizonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aU\n" +
@@ -3152,7 +3173,8 @@ const file_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x17.epochvol.wire.OwnerCutR\x05value:\x028\x01\x1a@\n" +
 	"\x12ArchiveCopiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"f\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01B\x0f\n" +
+	"\r_resync_start\"f\n" +
 	"\tReplyMark\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
@@ -3299,6 +3321,7 @@ func file_records_proto_init() {
 	}
 	file_records_proto_msgTypes[11].OneofWrappers = []any{}
 	file_records_proto_msgTypes[13].OneofWrappers = []any{}
+	file_records_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

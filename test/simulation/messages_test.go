@@ -128,7 +128,7 @@ func (i *instance) inspectCall(t *term, request *wire.NodeRequest, response *wir
 		}
 	}
 	for _, result := range response.Results {
-		if result.OwnerDigest != result.StandbyDigest {
+		if result.OwnerDigest != result.StandbyDigest && s.divergentNode == nil {
 			s.reportFailure("node %s found that its standby's digest differs at sequence %d", i.name, result.Sequence)
 		}
 	}

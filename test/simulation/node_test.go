@@ -157,7 +157,7 @@ func (n *node) stopProcess() {
 	if usage := i.store.GetUsage(); usage.RelocatedBytes > 0 {
 		n.simulation.countPath("garbage collection relocated data")
 	}
-	if metrics.DigestMismatchCount > 0 {
+	if metrics.DigestMismatchCount > 0 && n.simulation.divergentNode == nil {
 		n.simulation.reportFailure("node %s found %d digests that differ from its standby's", n.name, metrics.DigestMismatchCount)
 	}
 	n.disk, n.instance, i.isDead = n.disk.Clone(), nil, true

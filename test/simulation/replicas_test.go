@@ -29,7 +29,7 @@ func (s *simulation) runReplicaChecks(task *eventloop.Task) {
 // its tail, the state at its horizon and at each pin, and for each range every block that was last written in it.
 func (i *instance) checkReplica(g *groupModel) {
 	replica := i.getReplica(g)
-	if replica.Record == nil || i.hasDiskError {
+	if replica.Record == nil || i.hasDiskError || i.node == i.simulation.divergentNode {
 		return
 	}
 	e := i.simulation.findEpoch(g, replica.Record.Epoch)
@@ -92,7 +92,7 @@ func (i *instance) observeProgress(e *epochModel, confirmation *wire.Confirmatio
 // checkRetention requires that a follower drops what it has confirmed only after another has confirmed all of it.
 func (i *instance) checkRetention(e *epochModel, number, end uint64) {
 	confirmedEnd := e.followers[number].end
-	if end >= confirmedEnd {
+	if end >= confirmedEnd || i.node == i.simulation.divergentNode {
 		return
 	}
 	for other, progress := range e.followers {

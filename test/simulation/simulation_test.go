@@ -68,6 +68,8 @@ type simulation struct {
 	groups  []*groupModel
 	clients clientState
 	faults  faultState
+	// divergentNode, unless it is nil, has a replica that the scenario has made incorrect.
+	divergentNode *node
 }
 
 type event struct {
