@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/epochvol/epochvol/internal/store"
@@ -19,6 +20,8 @@ import (
 
 const (
 	probeFileName = "disk-probe"
+	// resolveCached is RESOLVE_CACHED of linux/openat2.h.
+	resolveCached = 0x20
 	// stallSampleInterval is well below the period of a CPU quota, which is 100 ms by default.
 	stallSampleInterval = 10 * time.Millisecond
 )
@@ -65,6 +68,21 @@ func (m *machine) CheckFiles() error {
 		return err
 	}
 	return nil // Any other error may be temporary, and says nothing about the file.
+}
+
+// ConfirmFiles looks only at the kernel's caches: with RESOLVE_CACHED, openat2(2) fails
+// instead of reading the disk.
+func (m *machine) ConfirmFiles() bool {
+	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: resolveCached}
+	descriptor, err := unix.Openat2(unix.AT_FDCWD, m.superblockPath, &how)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(descriptor)
+	var actual unix.Statx_t
+	err = unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &actual)
+	expected := m.superblock.Sys().(*syscall.Stat_t)
+	return err == nil && actual.Ino == expected.Ino && unix.Mkdev(actual.Dev_major, actual.Dev_minor) == expected.Dev
 }
 
 // ProbeDisk only logs an error: the store's own operations decide whether the disk has failed.

@@ -50,9 +50,7 @@ func (e *Engine) startCommit(now time.Duration) {
 	for _, r := range receivers {
 		r.prepareReply()
 	}
-	var position store.Position
-	var err error
-	e.runDiskWork(func() { position, err = e.store.CommitMutations() }, func() {
+	e.commitMutations(func(position store.Position, err error) {
 		if err != nil {
 			e.failStore(err)
 		}
@@ -72,4 +70,24 @@ func (e *Engine) startCommit(now time.Duration) {
 		}
 		e.scheduleWork()
 	})
+}
+
+// commitMutations submits the commit from the loop if the store can, and otherwise uses a thread.
+// Either way it calls done under the rules of runDiskWork.
+func (e *Engine) commitMutations(done func(store.Position, error)) {
+	isStarted := e.store.StartCommit(func(position store.Position, err error) {
+		e.scheduler.PostCallback(func() {
+			if e.health.filesError == nil && e.options.Machine.ConfirmFiles() {
+				done(position, err)
+				return
+			}
+			e.runDiskWork(func() {}, func() { done(position, err) })
+		})
+	})
+	if isStarted {
+		return
+	}
+	var position store.Position
+	var err error
+	e.runDiskWork(func() { position, err = e.store.CommitMutations() }, func() { done(position, err) })
 }

@@ -24,6 +24,8 @@ const (
 type Machine interface {
 	// CheckFiles returns an error if a restart would not find the open store. It may block.
 	CheckFiles() error
+	// ConfirmFiles never blocks, and returns true only if CheckFiles would succeed.
+	ConfirmFiles() bool
 	// ProbeDisk writes one block durably beside the store, and reads it. It blocks.
 	ProbeDisk()
 	// GetStalledTime returns the total time in which the process was due to run and did not.

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
@@ -13,8 +14,10 @@ type logState struct {
 	writer log.Writer
 	// needsTrailer means that the last commit has mutations. See writeTrailer.
 	needsTrailer bool
-	payload      []byte
-	runs         []log.BlockRun
+	// hasSynced means that this process has synced the log up to the cursor.
+	hasSynced bool
+	payload   []byte
+	runs      []log.BlockRun
 	// cachedEntries is the committed records that keep their data in memory, oldest first.
 	cachedEntries []*entry
 	cachedBytes   uint64
@@ -43,12 +46,7 @@ func (s *Store) commitPendingMutations() error {
 	if err := s.getFailure(); err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	mutations := s.pendingMutations
-	if len(mutations) > 0 {
-		s.pendingMutations = make([]mutation, 0, min(len(mutations)+len(mutations)/4, 4096))
-	}
-	s.mutex.Unlock()
+	mutations := s.takePendingMutations(math.MaxUint64)
 	// A backlog becomes several commits, so that the space of what one overwrites can serve the next.
 	for len(mutations) > 0 {
 		count := 0
@@ -63,6 +61,23 @@ func (s *Store) commitPendingMutations() error {
 	return nil
 }
 
+// takePendingMutations takes none if they exceed maxBytes.
+func (s *Store) takePendingMutations(maxBytes uint64) []mutation {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	mutations, sizeBytes := s.pendingMutations, uint64(0)
+	for index := 0; index < len(mutations) && maxBytes < math.MaxUint64; index++ {
+		sizeBytes += mutations[index].getSizeBytes()
+		if sizeBytes > maxBytes {
+			return nil
+		}
+	}
+	if len(mutations) > 0 {
+		s.pendingMutations = make([]mutation, 0, min(len(mutations)+len(mutations)/4, 4096))
+	}
+	return mutations
+}
+
 // writeTrailer appends an empty commit. Recovery takes an invalid last commit for a torn write,
 // so the trailer of an idle log is what proves that the commit before it had been durable.
 func (s *Store) writeTrailer() error {
@@ -72,7 +87,8 @@ func (s *Store) writeTrailer() error {
 	return s.writeCommit(nil)
 }
 
-func (s *Store) writeCommit(mutations []mutation) error {
+// encodeMutations fills s.log.payload and s.log.runs, and returns their size.
+func (s *Store) encodeMutations(mutations []mutation) uint64 {
 	state := &s.log
 	state.payload, state.runs = state.payload[:0], state.runs[:0]
 	for index := range mutations {
@@ -86,14 +102,30 @@ func (s *Store) writeCommit(mutations []mutation) error {
 	for _, run := range state.runs {
 		sizeBytes += uint64(len(run.Data))
 	}
+	return sizeBytes
+}
+
+func (s *Store) writeCommit(mutations []mutation) error {
+	return s.writeEncoded(mutations, s.encodeMutations(mutations))
+}
+
+func (s *Store) writeEncoded(mutations []mutation, sizeBytes uint64) error {
+	state := &s.log
 	extents, err := state.writer.WriteFrames(state.payload, state.runs, log.MaxWriteBytes, s.allocateLogSegment)
-	clear(state.runs)
 	for index := 0; index < len(extents) && err == nil; index++ {
 		err = extents[index].Segment.SyncData()
 	}
+	return s.finishCommit(mutations, sizeBytes, extents, err)
+}
+
+// finishCommit publishes a commit that is durable, or fails the store with err.
+func (s *Store) finishCommit(mutations []mutation, sizeBytes uint64, extents []log.Extent, err error) error {
+	state := &s.log
+	clear(state.runs)
 	if err != nil {
 		return s.failStore(fmt.Errorf("commit mutationCount=%d: %w", len(mutations), err))
 	}
+	state.hasSynced = true
 	state.needsTrailer = len(mutations) > 0
 	s.cacheCommittedEntries(mutations)
 	s.counters.commitCount.Add(1)

@@ -79,6 +79,7 @@ func (*OS) SyncDirectory(directory string) error {
 }
 
 // OpenFile implements Filesystem. It uses the page cache only if the filesystem refuses O_DIRECT.
+// It waits until any File of path that has started a durable write is closed.
 func (*OS) OpenFile(path string) (File, error) {
 	// RWF_NOWAIT does not cover the update of the access time, which can wait for the filesystem's journal.
 	flags := os.O_RDWR | os.O_CREATE | unix.O_NOATIME
@@ -93,10 +94,12 @@ func (*OS) OpenFile(path string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	opened := &osFile{File: file, descriptor: int(file.Fd())}
+	opened.awaitEarlierWriter()
 	// A failed writeback leaves clean pages that the disk lacks, and a restart would take them for durable.
 	// Some filesystems use the page cache although they accept O_DIRECT.
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // It fails only for a pipe.
-	return &osFile{File: file, descriptor: int(file.Fd())}, nil
+	return opened, nil
 }
 
 // CheckExistence implements Filesystem.
@@ -130,7 +133,8 @@ func (*OS) GenerateNonce() uint64 {
 
 type osFile struct {
 	*os.File
-	descriptor int
+	descriptor          int
+	isLockedExclusively bool
 }
 
 func (f *osFile) Close() error {

@@ -76,3 +76,5 @@ func (s *simulation) slowDownNode(n *node, duration time.Duration) {
 		}
 	})
 }
+
+func (s *slowness) ConfirmFiles() bool { return s.CheckFiles() == nil }

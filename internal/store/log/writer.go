@@ -1,6 +1,8 @@
 package log
 
 import (
+	"fmt"
+
 	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/store/segment"
 )
@@ -65,6 +67,27 @@ func (w *Writer) WriteFrames(payload []byte, runs []BlockRun, requestBytes int, 
 	}
 	w.CommitNumber++
 	return extents, nil
+}
+
+// EncodeCommit is WriteFrames without I/O: the caller must write frame, which ends at the cursor,
+// before it uses w again. It returns nil and changes nothing unless the commit fits one frame and
+// leaves room in the segment.
+func (w *Writer) EncodeCommit(payload []byte, runs []BlockRun) (frame []byte) {
+	headerBytes := uint64(FrameFixedBytes + len(payload) + len(runs)*maxSummaryRunBytes)
+	limitBytes := codec.RoundUp(headerBytes, codec.BlockSizeBytes)
+	for _, run := range runs {
+		limitBytes += uint64(len(run.Data))
+	}
+	end := Cursor{Segment: w.Segment, Offset: w.Offset + limitBytes}
+	if limitBytes > maxFrameBytes || end.needsSegment() {
+		return nil
+	}
+	if payload, runs = w.bufferFrame(payload, runs, limitBytes); len(payload)+len(runs) > 0 {
+		panic(fmt.Sprintf("limitBytes=%d leaves payloadBytes=%d runCount=%d", limitBytes, len(payload), len(runs)))
+	}
+	frame, w.buffer = w.buffer, w.buffer[:0]
+	w.CommitNumber++
+	return frame
 }
 
 // bufferFrame appends a frame of at most limitBytes to w.buffer, and returns what did not fit.

@@ -1,0 +1,177 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/epochvol/epochvol/internal/reactor"
+)
+
+// ringEntryCount bounds the writes in flight. A store has at most one.
+const ringEntryCount = 8
+
+// From linux/io_uring.h.
+const (
+	ringOperationWrite    = 23
+	ringFlagAsync         = 1 << 4
+	ringSubmissionsOffset = 0x10000000
+	// ringRequiredFeatures is SINGLE_MMAP and NATIVE_WORKERS, which means Linux 5.12.
+	ringRequiredFeatures = 1<<0 | 1<<9
+)
+
+// ringParameters is struct io_uring_params. The offsets are into the mapping of both rings.
+type ringParameters struct {
+	_, completionCount                         uint32
+	_                                          [3]uint32
+	features                                   uint32
+	_                                          [5]uint32
+	submissionTailOffset                       uint32
+	_                                          [4]uint32
+	indexesOffset                              uint32
+	_                                          [3]uint32
+	completionHeadOffset, completionTailOffset uint32
+	_                                          [3]uint32
+	completionsOffset                          uint32
+	_                                          [4]uint32
+}
+
+// ringSubmission is struct io_uring_sqe.
+type ringSubmission struct {
+	operation, flags   uint8
+	_                  uint16
+	descriptor         int32
+	offset, address    uint64
+	length, writeFlags uint32
+	slotIndex          uint64
+	_                  [3]uint64
+}
+
+// ringCompletion is struct io_uring_cqe.
+type ringCompletion struct {
+	slotIndex uint64
+	result    int32
+	_         uint32
+}
+
+// writeRing performs durable writes with io_uring, and completes them on the reactor.
+type writeRing struct {
+	descriptor                                     int
+	submissions                                    *[ringEntryCount]ringSubmission
+	completions                                    []ringCompletion
+	submissionTail, completionHead, completionTail *atomic.Uint32
+
+	// mutex also guards the submissions. slots keeps the buffers of the writes in flight alive.
+	mutex sync.Mutex
+	slots [ringEntryCount]durableWrite
+}
+
+var getWriteRing = sync.OnceValues(func() (*writeRing, error) {
+	ring, err := createWriteRing()
+	if err != nil {
+		slog.Info("io_uring is unavailable, so each commit blocks a thread", "error", err)
+	}
+	return ring, err
+})
+
+func createWriteRing() (*writeRing, error) {
+	var parameters ringParameters
+	descriptor, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, ringEntryCount, uintptr(unsafe.Pointer(&parameters)), 0)
+	if errno != 0 {
+		return nil, fmt.Errorf("io_uring_setup: %w", errno)
+	}
+	r := &writeRing{descriptor: int(descriptor)}
+	err := r.mapRings(&parameters)
+	if err == nil {
+		_, err = reactor.WatchDescriptor(r.descriptor, r.reapCompletions)
+	}
+	return r, err
+}
+
+func (r *writeRing) mapRings(parameters *ringParameters) error {
+	if parameters.features&ringRequiredFeatures != ringRequiredFeatures {
+		return fmt.Errorf("io_uring has features=%#x, expected %#x", parameters.features, ringRequiredFeatures)
+	}
+	mapRegion := func(offset int64, sizeBytes int) ([]byte, error) {
+		return unix.Mmap(r.descriptor, offset, sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	}
+	// The submission indexes are last in their mapping.
+	rings, ringsErr := mapRegion(0, int(parameters.indexesOffset)+4*ringEntryCount)
+	submissions, err := mapRegion(ringSubmissionsOffset, int(unsafe.Sizeof(*r.submissions)))
+	if err = errors.Join(ringsErr, err); err != nil {
+		return fmt.Errorf("map the rings of io_uring: %w", err)
+	}
+	getWord := func(offset uint32) *atomic.Uint32 { return (*atomic.Uint32)(unsafe.Pointer(&rings[offset])) }
+	r.submissionTail = getWord(parameters.submissionTailOffset)
+	r.completionHead = getWord(parameters.completionHeadOffset)
+	r.completionTail = getWord(parameters.completionTailOffset)
+	r.submissions = (*[ringEntryCount]ringSubmission)(unsafe.Pointer(&submissions[0]))
+	firstCompletion := (*ringCompletion)(unsafe.Pointer(&rings[parameters.completionsOffset]))
+	r.completions = unsafe.Slice(firstCompletion, parameters.completionCount)
+	for index := range uint32(ringEntryCount) {
+		getWord(parameters.indexesOffset + 4*index).Store(index)
+	}
+	return nil
+}
+
+// submitWrite returns false if the kernel has not taken the write.
+func (r *writeRing) submitWrite(descriptor int, write durableWrite) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	slotIndex := slices.IndexFunc(r.slots[:], func(slot durableWrite) bool { return slot.file == nil })
+	if slotIndex < 0 {
+		return false
+	}
+	tail := r.submissionTail.Load()
+	r.submissions[tail%ringEntryCount] = ringSubmission{
+		operation: ringOperationWrite,
+		// Without this flag the write starts on the calling thread, where ext4 can wait for its journal.
+		flags:      ringFlagAsync,
+		writeFlags: unix.RWF_DSYNC,
+		descriptor: int32(descriptor),
+		offset:     uint64(write.offset),
+		address:    uint64(uintptr(unsafe.Pointer(unsafe.SliceData(write.buffer)))),
+		length:     uint32(len(write.buffer)),
+		slotIndex:  uint64(slotIndex),
+	}
+	r.submissionTail.Store(tail + 1)
+	submittedCount, _, _ := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, uintptr(r.descriptor), 1, 0, 0, 0, 0)
+	if submittedCount != 1 {
+		r.submissionTail.Store(tail) // The kernel reads it only within io_uring_enter.
+		return false
+	}
+	r.slots[slotIndex] = write
+	return true
+}
+
+func (r *writeRing) reapCompletions() {
+	for head := r.completionHead.Load(); head != r.completionTail.Load(); head++ {
+		completion := r.completions[head%uint32(len(r.completions))]
+		r.completionHead.Store(head + 1)
+		r.mutex.Lock()
+		write := r.slots[completion.slotIndex]
+		r.slots[completion.slotIndex] = durableWrite{}
+		r.mutex.Unlock()
+		write.handleResult(int(completion.result))
+	}
+}
+
+// handleResult never repeats a write that the disk has failed, since a second sync can succeed
+// without the metadata that the first one lost.
+func (w durableWrite) handleResult(result int) {
+	errno := unix.Errno(-result)
+	switch {
+	case result == len(w.buffer):
+		w.done(nil)
+	case result >= 0, errno == unix.ECANCELED, errno == unix.EINTR, errno == unix.EAGAIN:
+		go w.performBlocking()
+	default:
+		w.done(fmt.Errorf("write %s at offset=%d: %w", getOSFile(w.file).Name(), w.offset, errno))
+	}
+}
