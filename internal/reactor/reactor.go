@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -27,7 +26,7 @@ const (
 	utilizationInterval  = 20 * time.Millisecond
 	// Within that limit, a worker starts when a handler has been ready for maxQueueDelay.
 	maxQueueDelay = 250 * time.Microsecond
-	// A worker that stays in one step for a whole watchdogInterval no longer counts, and is replaced.
+	// If no step starts for a whole watchdogInterval, the workers within one are replaced.
 	watchdogInterval = 40 * time.Millisecond
 	// For rawWaitMilliseconds an idle worker waits without telling Go's scheduler, whose monitor thread would
 	// otherwise wake every 20 µs after each pause. That occupies one of GOMAXPROCS, so it needs minRawWaitProcessorCount.
@@ -51,20 +50,18 @@ type reactor struct {
 
 	mutex      sync.Mutex
 	head, tail *Handler
-	workers    []*worker
 	// activeCount is the workers that will look at the queue again soon: neither asleep nor stuck.
 	activeCount                       int
 	isPolling, isSleeping, isSignaled bool
 	lastPollTime                      time.Duration
 	isWatchdogSet                     bool
+	// steppingCount is the active workers that are within a step. Each step sets hasProgressed.
+	// When the watchdog finds it unset, it increments stallCount, and those workers are stuck.
+	steppingCount, stallCount int
+	hasProgressed             bool
 	// busyTime is the duration of the steps since intervalStartTime.
 	busyTime, intervalStartTime time.Duration
 	workerLimit                 int
-}
-
-type worker struct {
-	// hasProgressed is set whenever the worker takes a handler, and cleared by the watchdog.
-	isInStep, hasProgressed, isStuck bool
 }
 
 var hasProcessorsToSpare = sync.OnceValue(func() bool { return runtime.GOMAXPROCS(0) >= minRawWaitProcessorCount })
@@ -129,10 +126,8 @@ func (r *reactor) signalSleeper() {
 
 // runWorker returns when the other workers suffice.
 func (r *reactor) runWorker() {
-	w := &worker{}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.workers = append(r.workers, w)
 	for r.activeCount <= r.workerLimit {
 		now := time.Since(r.startTime)
 		r.updateWorkerLimit(now)
@@ -143,10 +138,9 @@ func (r *reactor) runWorker() {
 		if r.head == nil {
 			break
 		}
-		r.runNextHandler(w, now)
+		r.runNextHandler(now)
 	}
 	r.activeCount--
-	r.workers = slices.DeleteFunc(r.workers, func(other *worker) bool { return other == w })
 }
 
 // updateWorkerLimit requires the mutex.
@@ -159,13 +153,15 @@ func (r *reactor) updateWorkerLimit(now time.Duration) {
 }
 
 // runNextHandler releases the mutex during the step.
-func (r *reactor) runNextHandler(w *worker, now time.Duration) {
+func (r *reactor) runNextHandler(now time.Duration) {
 	h := r.head
 	r.head, h.next = h.next, nil
 	if r.head == nil {
 		r.tail = nil
 	}
-	w.isInStep, w.hasProgressed = true, true
+	stallCount := r.stallCount
+	r.steppingCount++
+	r.hasProgressed = true
 	if !r.isWatchdogSet {
 		r.isWatchdogSet = true
 		time.AfterFunc(watchdogInterval, r.replaceStuckWorkers)
@@ -175,9 +171,9 @@ func (r *reactor) runNextHandler(w *worker, now time.Duration) {
 	h.runStep()
 	r.mutex.Lock()
 	r.busyTime += time.Since(r.startTime) - now
-	w.isInStep = false
-	if w.isStuck {
-		w.isStuck = false
+	if stallCount == r.stallCount {
+		r.steppingCount--
+	} else {
 		r.activeCount++
 	}
 }
@@ -185,17 +181,13 @@ func (r *reactor) runNextHandler(w *worker, now time.Duration) {
 // replaceStuckWorkers keeps a handler that blocks on a lock, or computes for long, from stopping the others.
 func (r *reactor) replaceStuckWorkers() {
 	r.mutex.Lock()
-	r.isWatchdogSet = false
-	for _, w := range r.workers {
-		if w.isInStep && !w.hasProgressed && !w.isStuck {
-			w.isStuck = true
-			r.activeCount--
-		}
-		r.isWatchdogSet = r.isWatchdogSet || w.hasProgressed
-		w.hasProgressed = false
-	}
+	r.isWatchdogSet, r.hasProgressed = r.hasProgressed, false
 	if r.isWatchdogSet {
 		time.AfterFunc(watchdogInterval, r.replaceStuckWorkers)
+	} else {
+		r.activeCount -= r.steppingCount
+		r.steppingCount = 0
+		r.stallCount++
 	}
 	r.unlockAndAddWorker(r.activeCount == 0 && (r.head != nil || !r.isPolling))
 }

@@ -38,7 +38,7 @@ type Socket struct {
 
 	// mayHaveInput is false once a read has drained the socket, until the next event.
 	mayHaveInput, hasPeerClosed, isWriteBlocked atomic.Bool
-	readDeadline, writeDeadline                 deadline
+	readDeadline, writeDeadline                 atomic.Pointer[deadline]
 	reader, writer                              Handler
 	// readBytes and writtenBytes count toward quantumBytes.
 	readBytes, writtenBytes int
@@ -125,7 +125,7 @@ func (s *Socket) checkUsable(operation string, deadline *deadline) error {
 	switch {
 	case s.isClosed.Load():
 		return s.createError(operation, net.ErrClosed)
-	case deadline.hasPassed.Load():
+	case deadline != nil && deadline.hasPassed.Load():
 		return s.createError(operation, os.ErrDeadlineExceeded)
 	}
 	return nil
@@ -146,7 +146,7 @@ func (s *Socket) Read(buffer []byte) (byteCount int, err error) {
 // readAvailable makes one system call for each arrival, since a short read shows that the
 // socket is drained (epoll(7)).
 func (s *Socket) readAvailable(buffer []byte) (int, error) {
-	if err := s.checkUsable("read", &s.readDeadline); err != nil || len(buffer) == 0 {
+	if err := s.checkUsable("read", s.readDeadline.Load()); err != nil || len(buffer) == 0 {
 		return 0, err
 	}
 	isReadable := s.mayHaveInput.Load() || s.hasPeerClosed.Load()
@@ -227,7 +227,7 @@ func (s *Socket) writeAvailable(buffers net.Buffers) (unsent net.Buffers, _ erro
 		if len(vectors) == 0 {
 			return nil, nil
 		}
-		if err := s.checkUsable("write", &s.writeDeadline); err != nil {
+		if err := s.checkUsable("write", s.writeDeadline.Load()); err != nil {
 			return buffers, err
 		}
 		if s.writtenBytes >= quantumBytes {
@@ -300,31 +300,24 @@ func (s *Socket) RemoteAddr() net.Addr { return s.remoteAddress }
 
 // deadline spares reads and writes a look at the clock.
 type deadline struct {
-	mutex     sync.Mutex
 	timer     *time.Timer
 	hasPassed atomic.Bool
 }
 
-// setTime wakes handler at dueTime, unless that is zero.
-func (d *deadline) setTime(dueTime time.Time, handler *Handler) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.timer != nil {
-		d.timer.Stop()
-	}
-	var timer *time.Timer
-	d.hasPassed.Store(!dueTime.IsZero() && time.Until(dueTime) <= 0)
+// replaceDeadline wakes handler at dueTime, unless that is zero.
+func replaceDeadline(current *atomic.Pointer[deadline], dueTime time.Time, handler *Handler) {
+	var next *deadline
 	if !dueTime.IsZero() {
-		timer = time.AfterFunc(time.Until(dueTime), func() {
-			d.mutex.Lock()
-			defer d.mutex.Unlock()
-			if d.timer == timer {
-				d.hasPassed.Store(true)
-				handler.SendWakeup()
-			}
+		next = &deadline{}
+		next.hasPassed.Store(time.Until(dueTime) <= 0)
+		next.timer = time.AfterFunc(time.Until(dueTime), func() {
+			next.hasPassed.Store(true)
+			handler.SendWakeup()
 		})
 	}
-	d.timer = timer
+	if previous := current.Swap(next); previous != nil {
+		previous.timer.Stop()
+	}
 }
 
 // SetDeadline implements net.Conn.
@@ -335,12 +328,12 @@ func (s *Socket) SetDeadline(deadline time.Time) error {
 
 // SetReadDeadline implements net.Conn.
 func (s *Socket) SetReadDeadline(deadline time.Time) error {
-	s.readDeadline.setTime(deadline, &s.reader)
+	replaceDeadline(&s.readDeadline, deadline, &s.reader)
 	return nil
 }
 
 // SetWriteDeadline implements net.Conn.
 func (s *Socket) SetWriteDeadline(deadline time.Time) error {
-	s.writeDeadline.setTime(deadline, &s.writer)
+	replaceDeadline(&s.writeDeadline, deadline, &s.writer)
 	return nil
 }
