@@ -407,8 +407,11 @@
   package: ./internal/node
   edits:
     - file: internal/replication/commit.go
-      old: "e.runDiskWork("
-      new: "e.scheduler.RunBlocking("
+      old: "e.runDiskWork(func() {},"
+      new: "e.scheduler.RunBlocking(func() {},"
+    - file: internal/replication/commit.go
+      old: "e.runDiskWork(func() { position"
+      new: "e.scheduler.RunBlocking(func() { position"
 - name: missing-files-end-the-process
   rule: A node whose store fails for missing files goes on reporting them
   test: TestStoreFailureWithMissingFilesKeepsTheNodeReporting
@@ -606,6 +609,38 @@
     - file: internal/vfs/os.go
       old: "\"fdatasync\", unix.Fdatasync"
       new: "\"fdatasync\", func(int) error { return nil }"
+- name: no-dsync-flag
+  rule: A commit through io_uring is synced
+  package: ./internal/vfs
+  test: TestDurableWriteLeavesNoDirtyPage
+  edits:
+    - file: internal/vfs/write_ring.go
+      old: "unix.RWF_DSYNC,"
+      new: "0,"
+- name: stale-write-after-restart
+  rule: A segment opens only after a killed process's write to it has completed
+  package: ./internal/vfs
+  test: TestOpenWaitsForAnEarlierDurableWriter
+  edits:
+    - file: internal/vfs/os.go
+      old: "opened.awaitEarlierWriter()"
+      new: ""
+- name: started-commit-ignores-error
+  rule: A failed durable write fails the store
+  package: ./internal/store
+  test: TestFailedDurableWriteFailsTheStore
+  edits:
+    - file: internal/store/commit_async.go
+      old: "sizeBytes, extents, err))"
+      new: "sizeBytes, extents, nil))"
+- name: started-commit-to-missing-files
+  rule: A commit from the loop counts only if the store's files are still in the data directory
+  package: ./internal/node
+  test: TestNodeWithoutFilesAcknowledgesAndConfirmsNothing
+  edits:
+    - file: internal/replication/commit.go
+      old: "e.health.filesError == nil && e.options.Machine.ConfirmFiles()"
+      new: "true"
 - name: no-fsync-call
   rule: The system call behind SyncDirectory
   package: ./internal/vfs
