@@ -190,9 +190,14 @@ func TestLoadedOwnerFailsAfterRegion(t *testing.T) {
 func TestLoadedOwnerBecomesSlow(t *testing.T) {
 	markParallel(t)
 	const sampleDuration = 6 * time.Second
-	for name, flag := range map[string]string{
-		"disk": "--disk-factor=10", "network": "--delay=50ms", "cpu": "--cpu=10",
-	} {
+	// A rate limit makes any disk slow. A tenth of the speed of tmpfs is still fast, so that
+	// fault need not move a volume, and only the latency target says something about it.
+	const relativeFault = "tenth of the speed"
+	flags := map[string]string{"disk": "--disk-iops=60", "network": "--delay=50ms", "cpu": "--cpu=10"}
+	if *checksTargets {
+		flags[relativeFault] = "--disk-factor=10"
+	}
+	for name, flag := range flags {
 		t.Run(name, func(t *testing.T) {
 			c := startLoadedCluster(t, allRegions, loadgen.Options{})
 			owner, before := c.startMeasurement()
@@ -213,6 +218,9 @@ func TestLoadedOwnerBecomesSlow(t *testing.T) {
 			}
 			slices.Sort(ratios)
 			t.Logf("ratio of commit p99: median %.2f, worst %.2f", ratios[len(ratios)/2], slices.Max(ratios))
+			if name != relativeFault {
+				c.waitUntilWritableWithout(owner)
+			}
 			c.countMoves(before)
 			c.runLocal("slow", owner)
 			c.stopAndCheckClients()

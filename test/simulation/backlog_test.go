@@ -186,15 +186,14 @@ func TestStandbyThatReturnsBehindALargeBacklogCatchesUpFromTheWitness(t *testing
 		c.writeWhileStandbyIsDown()
 		c.cutLink(east, north, untilEnd)
 		c.task.SleepFor(15 * time.Second)
-		// The standby measures the rate and the owner applies it, so clock drift would scale it by up to 20%.
-		c.standby.instance.setClockRate(1)
-		c.owner.instance.setClockRate(1)
 		if estimate := c.getLongestEstimate(); estimate < backlogRegionTimeout+maxFetchTime {
 			c.reportFailure("the estimate is %s, expected more than the bound", estimate)
 		}
 		c.startWriters()
 		c.task.SleepFor(100 * time.Second)
-		if expected := backlogBytes + 20*slowRelayBytesPerSecond; c.writtenBytes < expected {
+		// The standby measures the rate on its clock, and the owner applies it on its own.
+		relayRate := slowRelayBytesPerSecond * c.owner.instance.clockRate / c.standby.instance.clockRate
+		if expected := backlogBytes + int(20*relayRate); c.writtenBytes < expected {
 			c.reportFailure("the writers have written %d bytes, expected at least %d", c.writtenBytes, expected)
 		}
 		c.requireEstimatedRecovery(t)
