@@ -139,7 +139,8 @@ type modelNode struct {
 	copies                   map[uint64]modelCopy
 	capacityBytes, liveBytes int64
 	// downTime is 0 while the node runs.
-	downTime time.Duration
+	downTime     time.Duration
+	healthSample *wire.HealthSample
 }
 
 // modelPause is one interval in which a move kept a volume from serving.
@@ -286,6 +287,7 @@ func (m *fleetModel) synchronizeNode(n *modelNode, request *wire.SynchronizeRequ
 		ProcessId: 1, StoreId: n.identity.GetStoreId(), Incarnation: n.identity.GetIncarnation(), HasIdentity: n.identity != nil,
 		Revision: n.assignment.GetRevision(), QuorumId: n.assignment.GetQuorumId(), CapacityBytes: uint64(n.capacityBytes),
 		UptimeNanoseconds: int64(m.now), ConnectedNanoseconds: int64(m.now), StorePosition: uint64(m.now),
+		HealthSample: n.healthSample,
 	}
 	for _, name := range n.partners {
 		contact := &wire.PeerContact{Node: name}

@@ -26,8 +26,8 @@ func (c *Coordinator) findHandover(g *group, now time.Duration) *move {
 	}
 	owner := c.nodes[record.Owner.Node]
 	isSuccessor := needsSuccessor(record, owner) && record.FindFollower(mirror.record.Name).IsSuccessor
-	isPreferred := record.PreferredOwner == mirror.record.Name && lag < maxOptionalHandoverLag &&
-		(c.isStable(mirror, now) || mirror.isBackFromPlannedRestart())
+	isLowRisk := lag < maxOptionalHandoverLag && (c.isStable(mirror, now) || mirror.isBackFromPlannedRestart())
+	isPreferred := record.PreferredOwner == mirror.record.Name && (isLowRisk || now < owner.health.overloadEndTime)
 	var purpose movePurpose
 	switch {
 	case owner.isStopping():

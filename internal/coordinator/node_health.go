@@ -21,7 +21,12 @@ type nodeHealth struct {
 	sampleEndNanoseconds int64
 	isCommitting         bool
 	lastUnhealthyTime    time.Duration
+	// Until overloadEndTime, the handovers of the node's excess groups are urgent.
+	overloadEndTime time.Duration
 }
+
+// overloadDuration exceeds the time that a health.Tracker needs for its next verdict.
+const overloadDuration = 10 * time.Second
 
 // isSlow reports whether the record of n, which may be nil, says that it is slow.
 func (n *node) isSlow() bool { return n != nil && n.record.SlowCause != "" }
@@ -90,9 +95,19 @@ func (c *Coordinator) updateHealth(n *node, now time.Duration) {
 		verdict = health.Healthy // A slow node is better than none.
 	}
 	isAllowed := verdict == health.Healthy || health.CanAddSlowNode(slowCount, len(n.region.nodes))
-	if verdict != previous && isAllowed && !h.isCommitting && !c.isUpgrading() {
-		c.commitVerdict(n, verdict)
+	if verdict == previous || !isAllowed || h.isCommitting || c.isUpgrading() {
+		return
 	}
+	// A node's own traffic can cause these two. The rule for disks already allows for it.
+	mayBeOverloaded := previous == health.Healthy && (verdict == health.NetworkSlow || verdict == health.CPUStarved)
+	if mayBeOverloaded && c.fleet.RelieveOverload(n.record.Name, placementObserver{coordinator: c, now: now}) {
+		c.logger.Warn("a node is overloaded, and hands over what its peers can carry",
+			"node", n.record.Name, "symptom", verdict)
+		h.overloadEndTime = now + overloadDuration
+		h.tracker.ResetEvidence()
+		return
+	}
+	c.commitVerdict(n, verdict)
 }
 
 // hasAlternative reports whether another node of the region has been up recently and is not draining.

@@ -53,6 +53,9 @@ func (t *Tracker) SetVerdict(verdict Cause) {
 	t.verdict, t.evidence = verdict, 0
 }
 
+// ResetEvidence discards the samples so far, because the node's load is about to change.
+func (t *Tracker) ResetEvidence() { t.evidence = 0 }
+
 // AddSample takes the node's next sample, and returns the verdict that should be in force.
 func (t *Tracker) AddSample(sample *Sample, peers []*Sample) Cause {
 	cause := FindOutlierCause(sample, peers, t.verdict)

@@ -27,26 +27,44 @@ type hotNodeState struct {
 	nextTime time.Duration
 	// startTimes holds since when each node has exceeded the thresholds.
 	startTimes map[string]time.Duration
+	// selected holds the IDs of the groups that SelectHotGroups has yet to return.
+	selected map[uint64]bool
 }
 
-// hotNodeSearch is one run of SelectHotGroups. Its rates are bytes per second, by node.
+func (h *hotNodeState) selectGroup(g *group) {
+	if h.selected == nil {
+		h.selected = map[uint64]bool{}
+	}
+	h.selected[g.record.Id] = true
+}
+
+// hotNodeSearch is one search for groups to hand over. Its rates are bytes per second, by node.
 type hotNodeSearch struct {
 	*Batch
 	traffic, shares map[string]float64
-	selected        map[uint64]bool
+	getTraffic      func(*group) float64
+}
+
+func (f *Fleet) newHotNodeSearch(observer Observer, getTraffic func(*group) float64) *hotNodeSearch {
+	return &hotNodeSearch{
+		Batch: f.NewBatch(observer), getTraffic: getTraffic,
+		traffic: map[string]float64{}, shares: map[string]float64{},
+	}
 }
 
 // SelectHotGroups returns the IDs of the groups that should be handed to their mirrors now.
-func (f *Fleet) SelectHotGroups(now time.Duration, observer Observer) map[uint64]bool {
+func (f *Fleet) SelectHotGroups(now time.Duration, observer Observer) (selected map[uint64]bool) {
+	if now >= f.hotNodes.nextTime {
+		f.searchHotNodes(now, observer)
+	}
+	selected, f.hotNodes.selected = f.hotNodes.selected, nil
+	return selected
+}
+
+func (f *Fleet) searchHotNodes(now time.Duration, observer Observer) {
 	previous := f.hotNodes
-	if now < previous.nextTime {
-		return nil
-	}
-	f.hotNodes = hotNodeState{nextTime: now + hotSearchInterval, startTimes: map[string]time.Duration{}}
-	s := hotNodeSearch{
-		Batch: f.NewBatch(observer), selected: map[uint64]bool{},
-		traffic: map[string]float64{}, shares: map[string]float64{},
-	}
+	f.hotNodes.nextTime, f.hotNodes.startTimes = now+hotSearchInterval, map[string]time.Duration{}
+	s := f.newHotNodeSearch(observer, (*group).getTraffic)
 	for _, g := range f.groups {
 		// A group counts where it is going, so a restart of its node makes no other node hot.
 		s.traffic[cmp.Or(g.record.PreferredOwner, g.record.Owner.Node)] += g.getTraffic()
@@ -64,7 +82,6 @@ func (f *Fleet) SelectHotGroups(now time.Duration, observer Observer) map[uint64
 			}
 		}
 	}
-	return s.selected
 }
 
 func (g *group) getTraffic() float64 {
@@ -92,12 +109,12 @@ func (s *hotNodeSearch) relieveNode(n *candidate) {
 	name := n.record.Name
 	var groups []*group
 	for _, g := range n.groups {
-		if g.record.Owner.Node == name && g.getTraffic() >= MinUnitBytesPerSecond && s.canHandOver(g) {
+		if g.record.Owner.Node == name && s.getTraffic(g) >= MinUnitBytesPerSecond && s.canHandOver(g) {
 			groups = append(groups, g)
 		}
 	}
 	slices.SortFunc(groups, func(a, b *group) int {
-		return cmp.Or(cmp.Compare(b.getTraffic(), a.getTraffic()), cmp.Compare(a.record.Id, b.record.Id))
+		return cmp.Or(cmp.Compare(s.getTraffic(b), s.getTraffic(a)), cmp.Compare(a.record.Id, b.record.Id))
 	})
 	for _, g := range groups {
 		if s.traffic[name] <= relievedFactor*s.shares[name] {
@@ -105,23 +122,29 @@ func (s *hotNodeSearch) relieveNode(n *candidate) {
 		}
 		mirror := g.record.FindCountedFollower(wire.Role_ROLE_MIRROR).Member.Node
 		request := Request{Record: g.record, Role: RoleOwner}
-		if s.traffic[mirror]+g.getTraffic() > relievedFactor*s.shares[mirror] ||
+		if s.traffic[mirror]+s.getTraffic(g) > relievedFactor*s.shares[mirror] ||
 			!s.isWithinFillLimit(s.candidates[mirror], request) {
 			continue
 		}
-		s.traffic[name] -= g.getTraffic()
-		s.traffic[mirror] += g.getTraffic()
+		s.traffic[name] -= s.getTraffic(g)
+		s.traffic[mirror] += s.getTraffic(g)
 		s.CountSuccessor(mirror, g.record)
-		s.selected[g.record.Id] = true
+		s.fleet.hotNodes.selectGroup(g)
 	}
 }
 
 // canHandOver reports whether g has a complete, available mirror and no other move.
 func (s *hotNodeSearch) canHandOver(g *group) bool {
 	record := g.record
-	if record.PreferredOwner != "" || record.VacatedNode != "" || record.TargetRegion != "" {
-		return false
+	hasMove := record.PreferredOwner != "" || record.VacatedNode != "" || record.TargetRegion != ""
+	return !hasMove && s.findCompleteMirror(g) != ""
+}
+
+// findCompleteMirror returns the node of the mirror of g if that is complete and available, or "".
+func (s *hotNodeSearch) findCompleteMirror(g *group) string {
+	mirror := s.findAvailableFollower(g.record, wire.Role_ROLE_MIRROR)
+	if mirror == nil || !s.observer.ObserveGroup(g.record.Id).Status.GetIsMirrorComplete() {
+		return ""
 	}
-	return s.observer.ObserveGroup(record.Id).Status.GetIsMirrorComplete() &&
-		s.findAvailableFollower(record, wire.Role_ROLE_MIRROR) != nil
+	return mirror.record.Name
 }

@@ -66,6 +66,8 @@ func (s loadScale) normalizeLoad(l Load) (size, rate float64) {
 type loadMeter struct {
 	load               Load
 	readBytesPerSecond int64
+	// recentTraffic is the bytes per second that were read and written between the last two measurements.
+	recentTraffic float64
 	// lastMeasurement is of the present epoch, or nil.
 	lastMeasurement *wire.GroupLoad
 	measuredTime    time.Duration
@@ -83,6 +85,8 @@ func (m *loadMeter) applyMeasurement(measurement *wire.GroupLoad) Load {
 		return Load{}
 	}
 	m.measuredTime = min(m.measuredTime+interval, max(interval, rateAveragingTime))
+	trafficBytes := measurement.ReadBytes - previous.ReadBytes + measurement.LogBytes - previous.LogBytes
+	m.recentTraffic = math.Floor(float64(trafficBytes) / interval.Seconds())
 	computeRateChange := func(addedBytes uint64, bytesPerSecond int64) int64 {
 		rateError := float64(addedBytes)/interval.Seconds() - float64(bytesPerSecond)
 		return int64(math.Floor(rateError * interval.Seconds() / m.measuredTime.Seconds()))
