@@ -7,6 +7,8 @@ An independent check of promotion, slow nodes and the loss window. No node fault
 3. Twice, 6 volumes were not promoted and waited for their owner. The cause is not established.
 4. Several targets for stalls and latency were missed; the tables have the figures.
 
+[Successive failures and overload](successive-failures.md) continues with items 2 and 3.
+
 ## Method
 - Two clusters, one for the faults and one for the 30 minutes. Each had nine storage machines of 3 virtual cores, and a generator of 6 in east. They were virtual machines on shared hosts, whose speeds can differ by a factor of two.
 - Round trips were 40 (east-west), 60 and 80 ms with 0.1% loss each way, and about 2 ms within a region. The network is a user-space tunnel with an MTU of 60,000 bytes. It takes half a core or more of a loaded machine, and connections lose packets when that machine is saturated.

@@ -13,7 +13,8 @@ func (c *Coordinator) planMirrorMove(edit *recordEdit, status *wire.GroupStatus,
 		return
 	}
 	learner := edit.record.FindLearner(wire.Role_ROLE_MIRROR)
-	if learner.GetHoldsCopy() {
+	isCopyStateUnknown := !status.IsMirrorComplete && !status.IsMirrorSynchronized
+	if learner.GetHoldsCopy() || isCopyStateUnknown {
 		return
 	}
 	destination := c.nodes[p.FindDestination(edit.record, n.record.Name, wire.Role_ROLE_MIRROR)]
@@ -34,6 +35,8 @@ func (c *Coordinator) endMirrorMove(edit *recordEdit, status *wire.GroupStatus, 
 	case learner == nil:
 	case n == nil || !p.isAvailable(n) || !learner.HoldsCopy:
 		edit.retireMirror(learner)
+	case !learner.IsSuccessor && !p.isEligible(n, c.nodes[edit.record.Owner.Node], wire.Role_ROLE_MIRROR, nil):
+		edit.retireMirror(learner) // While the owner does not reach it, each write waits for another region.
 	case mirror == nil || status.IsMirrorLearnerReady:
 		edit.dropFollower(mirror.GetMember().GetNode())
 		edit.editFollower(learner).State = wire.FollowerState_FOLLOWER_STATE_COUNTED

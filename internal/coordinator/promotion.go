@@ -13,10 +13,14 @@ import (
 // The promotion of a mirror is the procedure of recovery.go with a candidate in the owner's region.
 // This file holds the steps that differ. promotion_trigger.go decides when a failure starts one.
 
-// findMirrorCandidate returns the node of the counted mirror if the record gives it a full copy and
-// it could serve now. Otherwise it returns nil.
+// findMirrorCandidate is findCopyHolder for the counted mirror.
 func (c *Coordinator) findMirrorCandidate(record *wire.GroupRecord, now time.Duration) *node {
-	mirror := record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+	return c.findCopyHolder(record.FindCountedFollower(wire.Role_ROLE_MIRROR), now)
+}
+
+// findCopyHolder returns the node of mirror, which may be nil, if the record gives it a full
+// copy and it could serve now. Otherwise it returns nil.
+func (c *Coordinator) findCopyHolder(mirror *wire.Follower, now time.Duration) *node {
 	n := c.findStore(mirror.GetMember())
 	if !mirror.GetHoldsCopy() || !n.isUp(now) || n.status.IsFull {
 		return nil
@@ -72,20 +76,20 @@ func (cause recoveryCause) prefersMirror() bool {
 	return isOwnerLost || cause == causeHandover || cause.skipsOwnerSeal()
 }
 
-// findPromotableMirror returns the sealed mirror if it is complete and its promotion keeps the
-// generation. Otherwise it returns nil.
+// findPromotableMirror returns the sealed r.localCopy if it can take over and its promotion keeps
+// the generation. Otherwise it returns nil.
 func (c *Coordinator) findPromotableMirror(r *recovery) *sealedReplica {
-	if !r.choice.isLossless || c.findMirrorCandidate(r.record, c.getTime()) == nil {
+	if !r.choice.isLossless || c.findCopyHolder(r.localCopy, c.getTime()) == nil {
 		return nil
 	}
-	if mirror := r.findMirror(); mirror != nil && mirror.IsMirrorComplete {
+	if mirror := r.findMirror(); mirror != nil && canTakeOver(r.localCopy, mirror.SealResult, r.choice.fork) {
 		return mirror
 	}
 	return nil
 }
 
 func (r *recovery) findMirror() *sealedReplica {
-	return findReplica(r.replicas, r.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember())
+	return findReplica(r.replicas, r.localCopy.GetMember())
 }
 
 func (r *recovery) isMirrorPromotion() bool { return r.candidate == r.findMirror() }

@@ -58,7 +58,7 @@ func (n *node) getPeerSilence(peerName string) time.Duration {
 	return time.Duration(silence)
 }
 
-// findPromotionTarget returns the mirror's node if every remote follower can be sealed, hears that
+// findPromotionTarget returns the local copy's node if every remote follower can be sealed, hears that
 // node and does not hear the owner. Otherwise it returns nil, as it does when the region is lost.
 func (c *Coordinator) findPromotionTarget(g *group, now time.Duration) *node {
 	if now < g.promotionRetryTime || c.getStatus(g, now).GetIsServing() {
@@ -68,10 +68,11 @@ func (c *Coordinator) findPromotionTarget(g *group, now time.Duration) *node {
 	if now-g.epochTime < ownerSilenceTimeout {
 		return nil
 	}
-	owner, mirror := c.findStore(g.record.Owner), c.findMirrorCandidate(g.record, now)
-	if owner == nil || mirror == nil || !c.hasRemoteStore(g.record) {
+	owner, copies := c.findStore(g.record.Owner), c.listLocalCopies(g.record, now)
+	if owner == nil || len(copies) == 0 || !c.hasRemoteStore(g.record) {
 		return nil
 	}
+	mirror := c.findStore(copies[0].Member)
 	timeout := owner.promotions.getSilenceTimeout(now)
 	for _, follower := range g.record.Followers {
 		switch n := c.findStore(follower.Member); {
@@ -90,29 +91,30 @@ func (c *Coordinator) startPromotions(batches nodeBatches[*group]) {
 	for _, mirror := range batches.nodes {
 		groups := batches.items[mirror]
 		setBusy(groups, true)
-		c.SpawnTask(func(task *eventloop.Task) { c.promoteMirrors(task, mirror, groups) })
+		c.SpawnTask(func(task *eventloop.Task) { c.promoteMirrors(task, groups) })
 	}
 }
 
-// promoteMirrors recovers each group of which mirror holds a complete, synchronized copy. It asks
-// before it seals: a seal is irreversible, and a new coordinator has no report of a silent owner.
-func (c *Coordinator) promoteMirrors(task *eventloop.Task, mirror *node, groups []*group) {
-	request := &wire.SealRequest{IsPreview: true}
+// promoteMirrors recovers each group with a local copy that can take over, and whose counted mirror
+// is synchronized. It asks before it seals: a seal is irreversible, and a new coordinator has no
+// report of a silent owner.
+func (c *Coordinator) promoteMirrors(task *eventloop.Task, groups []*group) {
+	var searches []*copySearch
 	for _, g := range groups {
-		request.Records = append(request.Records, g.record)
+		searches = append(searches, &copySearch{
+			record: g.record, copies: c.listLocalCopies(g.record, c.getTime()),
+			results: map[string]*wire.SealResult{},
+		})
 	}
-	results := c.callSeal(task, mirror, request, getSealTimeout(request))
+	c.runCopySearches(task, searches)
 	now := c.getTime()
-	for _, g := range groups {
+	var recoveries []*recovery
+	for index, g := range groups {
 		g.isBusy = false
 		g.promotionRetryTime = now + retryInterval
-	}
-	var recoveries []*recovery
-	for index, result := range results {
-		g := groups[index]
-		if result.IsMirrorComplete && result.IsMirrorSynchronized && g.record == request.Records[index] {
+		if search := searches[index]; g.record == search.record && len(search.copies) > 0 {
 			r := c.newRecovery(g, causeSilentOwner)
-			r.report.Reason = string(causeNodeLoss)
+			r.report.Reason, r.localCopy = string(causeNodeLoss), search.copies[0]
 			recoveries = append(recoveries, r)
 		}
 	}

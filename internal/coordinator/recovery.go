@@ -43,6 +43,8 @@ type recovery struct {
 	// isForced accepts void guarantees. isPreview seals and commits nothing.
 	isForced, isPreview bool
 	hasSentSeals        bool
+	// localCopy is the replica of the owner's region that may be promoted, or nil.
+	localCopy *wire.Follower
 
 	replicas  []*sealedReplica
 	choice    forkChoice
@@ -63,7 +65,10 @@ func (c *Coordinator) newRecovery(g *group, cause recoveryCause) *recovery {
 		OldEpoch: g.record.Epoch, OldOwner: g.record.Owner, Reason: string(cause),
 		DetectedUnixNanoseconds: detection.DetectedUnixNanoseconds, LastContactUnixNanoseconds: detection.LastContactUnixNanoseconds,
 	}
-	return &recovery{group: g, record: g.record, floor: g.floor, cause: cause, report: report}
+	return &recovery{
+		group: g, record: g.record, floor: g.floor, cause: cause, report: report,
+		localCopy: g.record.FindCountedFollower(wire.Role_ROLE_MIRROR),
+	}
 }
 
 // recoverGroups runs a batch of recoveries. Each step makes one call to each node.
@@ -251,7 +256,8 @@ func (r *recovery) needsSeal(nodeName string) bool {
 	}
 	// A complete mirror needs no retired source, which may have been retired for its slow disk.
 	hasCompleteMirror := r.cause == causeHandover || r.cause.skipsOwnerSeal()
-	return !hasCompleteMirror || follower.State != wire.FollowerState_FOLLOWER_STATE_RETIRED
+	return !hasCompleteMirror || follower == r.localCopy ||
+		follower.State != wire.FollowerState_FOLLOWER_STATE_RETIRED
 }
 
 func getSealTimeout(request *wire.SealRequest) time.Duration {

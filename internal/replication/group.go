@@ -153,6 +153,7 @@ func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
 	g.metadata.Record = record
 	g.applyCatalog(previous)
 	g.applyRole()
+	g.synchronizeFormerOwner(previous)
 	g.saveMetadata()
 	g.closeInvalidExports()
 	e.stateChanged.NotifyWaiters()
@@ -235,8 +236,11 @@ func (g *group) unregisterVolumes(record *wire.GroupRecord) {
 }
 
 // isNamedOwner reports whether the record's epoch belongs to this process.
-func (g *group) isNamedOwner() bool {
-	record, identity := g.metadata.Record, g.engine.identity
+func (g *group) isNamedOwner() bool { return g.engine.isOwnerIn(g.metadata.Record) }
+
+// isOwnerIn accepts a nil record.
+func (e *Engine) isOwnerIn(record *wire.GroupRecord) bool {
+	identity := e.identity
 	return record.GetOwner().GetNode() == identity.NodeName && record.Owner.StoreId == identity.StoreId &&
 		record.OwnerIncarnation == identity.Incarnation
 }

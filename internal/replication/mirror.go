@@ -23,13 +23,12 @@ type mirrorTail struct {
 
 // mirrorTarget is the owner's end when it first started the stream for one epoch and membership. From then on
 // the owner acknowledges only what this mirror or a remote follower holds, so a mirror that has reached
-// the target holds every acknowledged write beyond `confirmed`.
+// the target holds every acknowledged write beyond `confirmed`. The owner waits for a learner too,
+// so the target stays valid when the record counts that.
 type mirrorTarget struct {
 	epoch          store.Epoch
 	followerNumber uint64
-	// state is the follower's in the owner's record. No acknowledgement waits for a learner.
-	state    wire.FollowerState
-	ownerEnd store.Sequence
+	ownerEnd       store.Sequence
 }
 
 func (m *mirrorTail) getEnd() store.Sequence { return m.start + store.Sequence(m.records.count) }
@@ -37,13 +36,24 @@ func (m *mirrorTail) getEnd() store.Sequence { return m.start + store.Sequence(m
 func (g *group) isMirrorSynchronized() bool {
 	target := g.mirror.target
 	return target.epoch == g.getEpoch() && target.followerNumber == g.membership.Number &&
-		target.state == g.membership.State && g.mirror.getEnd() >= target.ownerEnd
+		max(g.end, g.mirror.getEnd()) >= target.ownerEnd
+}
+
+// synchronizeFormerOwner sets the target of a mirror whose process was the owner in previous, if
+// its record is the first of the next epoch. Every acknowledgement of that epoch then waits for
+// this process or a remote follower, so it can take over even if the new owner never starts.
+func (g *group) synchronizeFormerOwner(previous *wire.GroupRecord) {
+	record := g.metadata.Record
+	if g.mirror != nil && g.engine.isOwnerIn(previous) && record.Version == previous.Version+1 {
+		g.mirror.target = mirrorTarget{
+			epoch: g.getEpoch(), followerNumber: g.membership.Number, ownerEnd: store.Sequence(record.GetFork()),
+		}
+	}
 }
 
 // startAt prepares for the record after position, which is at most the owner's `confirmed`.
 func (m *mirrorTail) startAt(position store.Sequence, target mirrorTarget) {
-	if target.epoch != m.target.epoch || target.followerNumber != m.target.followerNumber ||
-		target.state != m.target.state {
+	if target.epoch != m.target.epoch || target.followerNumber != m.target.followerNumber {
 		m.target = target
 	}
 	if position > m.getEnd() {
@@ -108,7 +118,6 @@ func (m *mirrorTail) getDataBytes(sequence store.Sequence) int {
 func (g *group) startMirror(start *wire.StreamStart) {
 	g.mirror.startAt(store.Sequence(start.Position), mirrorTarget{
 		epoch: g.getEpoch(), followerNumber: g.membership.Number,
-		state:    start.Record.FindFollower(g.engine.options.NodeName).GetState(),
 		ownerEnd: store.Sequence(start.OwnerEnd),
 	})
 	g.advanceMirror(store.Sequence(start.Position))

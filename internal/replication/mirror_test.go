@@ -158,18 +158,17 @@ func TestRestartedMirrorKeepsItsCopyAndIsNotSynchronized(t *testing.T) {
 	m.expectRanges(0, 7)
 }
 
-func TestMirrorLearnerIsSynchronizedOnlyOnceTheOwnerCountsIt(t *testing.T) {
+func TestMirrorLearnerKeepsItsTargetWhenItIsCounted(t *testing.T) {
 	m := startTestMirror(t)
 	setState := func(state wire.FollowerState) {
 		m.changeRecord(func(record *wire.GroupRecord) { record.Followers[0].State = state })
 	}
+	m.restartAfterPowerLoss()
 	setState(wire.FollowerState_FOLLOWER_STATE_LEARNER)
-	m.startStream(0, 0)
+	m.startStream(0, 3)
 	m.receiveWrites(2, 0)
 	m.expectSynchronized(false)
 	setState(wire.FollowerState_FOLLOWER_STATE_COUNTED)
-	m.expectSynchronized(false)
-	m.startStream(0, 3)
 	m.expectSynchronized(false)
 	m.receiveWrites(3, 0)
 	m.expectSynchronized(true)

@@ -38,7 +38,7 @@ type owner struct {
 	standby, witness, mirror *stream
 	// learner is nil unless the standby is being replaced. No lease, confirmation or reply depends on it.
 	learner *stream
-	// mirrorLearner is the same for the mirror.
+	// mirrorLearner is nil unless the mirror is being replaced. Replies wait for it as for the mirror.
 	mirrorLearner *stream
 	// formerStreams are the closed streams of the remote followers that the record still names. Those keep their ranges, as sources for recovery.
 	formerStreams []*stream
@@ -165,8 +165,7 @@ func (o *owner) applyRecord() {
 			return newStream(o, follower)
 		}
 		s := previous[index]
-		if s.follower.State != follower.State {
-			s.isSynchronized = false
+		if s.follower.State != follower.State && !s.isMirror() {
 			s.isActive = false // The stream restarts, so that the former learner sends a confirmation that counts.
 		}
 		s.follower, previous = follower, slices.Delete(previous, index, index+1)
@@ -311,6 +310,9 @@ func (o *owner) acknowledgeRequests(now time.Duration) {
 		limit = min(limit, o.confirmed)
 	} else if o.mirror != nil {
 		limit = min(limit, max(o.confirmed, o.mirror.end))
+	}
+	if o.mirrorLearner != nil {
+		limit = min(limit, max(o.confirmed, o.mirrorLearner.end))
 	}
 	for o.acknowledged < limit {
 		sequence := o.acknowledged + 1

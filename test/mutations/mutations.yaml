@@ -192,8 +192,8 @@
   test: TestRestartedMirrorKeepsItsCopyAndIsNotSynchronized
   edits:
     - file: internal/replication/mirror.go
-      old: " && g.mirror.getEnd() >= target.ownerEnd"
-      new: ""
+      old: "max(g.end, g.mirror.getEnd()) >= target.ownerEnd"
+      new: "true"
 - name: mirror-synchronized-without-start
   rule: A restarted mirror is not synchronized before its owner starts the stream
   package: ./internal/replication
@@ -209,14 +209,20 @@
     - file: internal/replication/stream.go
       old: "OwnerEnd: uint64(o.appended)"
       new: "OwnerEnd: uint64(o.acknowledged)"
-- name: mirror-learner-stays-synchronized
-  rule: A learner that becomes the mirror synchronizes again
-  package: ./internal/replication
-  test: TestMirrorLearnerIsSynchronizedOnlyOnceTheOwnerCountsIt
+- name: acknowledge-before-mirror-learner
+  rule: A write waits for the mirror's learner, which stays synchronized when it is counted
+  test: TestOwnerWaitsForMirrorLearner
+  edits:
+    - file: internal/replication/owner.go
+      old: "limit = min(limit, max(o.confirmed, o.mirrorLearner.end))"
+      new: ""
+- name: restarted-former-owner-synchronized
+  rule: Only the process that was the owner is a synchronized mirror from the start of the next epoch
+  test: TestRestartedFormerOwnerIsNotSynchronized
   edits:
     - file: internal/replication/mirror.go
-      old: "target.state == g.membership.State && "
-      new: ""
+      old: "g.engine.isOwnerIn(previous)"
+      new: "previous.GetOwner().GetNode() == g.engine.options.NodeName"
 - name: mirror-drops-unconfirmed
   rule: A mirror short of memory drops only confirmed records
   package: ./internal/replication

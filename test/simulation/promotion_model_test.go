@@ -84,9 +84,15 @@ func (s *simulation) checkRecoveryWithinRegion(old *epochModel, previous *wire.G
 		reason = old.report.Reason
 	}
 	s.countPath("mirror promoted: " + reason)
-	mirror := previous.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember()
-	if !proto.Equal(record.Owner, mirror) || old.report.GetIsLossPossible() {
-		s.reportFailure("%s is no lossless promotion of the counted mirror: %v", old.next, old.report)
+	mirror := previous.FindCountedFollower(wire.Role_ROLE_MIRROR)
+	if promoted := previous.FindFollower(record.Owner.Node); reason == "node_loss" && mirror != nil && promoted.GetHoldsCopy() {
+		mirror = promoted
+	}
+	if mirror.GetState() != wire.FollowerState_FOLLOWER_STATE_COUNTED {
+		s.countPath("uncounted copy promoted")
+	}
+	if !proto.Equal(record.Owner, mirror.GetMember()) || old.report.GetIsLossPossible() {
+		s.reportFailure("%s is no lossless promotion of a local copy: %v", old.next, old.report)
 	}
 	if i := s.findNode(record.Owner.Node).instance; i != nil && i.isOwner(old.next) {
 		i.checkDurability(old, record.GetFork(), "inherited")

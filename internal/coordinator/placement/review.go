@@ -80,7 +80,8 @@ func (s *departureSearch) moveToPartner(g *group, n *candidate, role wire.Role) 
 	isGain := !isOnPartner || nextCost < (1-minGainShare)*presentCost
 	if g.record.FindFollower(n.record.Name).HoldsCopy {
 		// A copy moves only if n would take over too many of the owner's groups, and never for load.
-		isGain = sharedCount > maxCopyImbalance*float64(s.countShared(destination, request))+minGainCount
+		isGain = sharedCount > maxCopyImbalance*float64(s.countShared(destination, request))+minGainCount &&
+			s.canStoreMirrorCopy(destination, g.record)
 	}
 	if !isGain {
 		destination = n
