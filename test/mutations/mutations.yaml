@@ -1659,7 +1659,7 @@
   test: TestGroupThatWouldMakeAnyNodeHotStays
   edits:
     - file: internal/coordinator/placement/hot_nodes.go
-      old: "s.traffic[mirror]+g.getTraffic() >"
+      old: "s.traffic[mirror]+s.getTraffic(g) >"
       new: "s.traffic[mirror] >"
 - name: short-burst-moves-groups
   rule: A node is hot only after a minute
