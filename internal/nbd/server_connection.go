@@ -56,15 +56,6 @@ func (f negotiatedFeatures) getRequestHeaderBytes() int {
 	return requestHeaderBytes
 }
 
-// serverRequest is never reused, since the export may still reference it after its completion.
-type serverRequest struct {
-	Request
-	// header is what the client sent, whatever the export does to Request.
-	header     requestHeader
-	usage      budgetUsage
-	connection *connection
-}
-
 func newConnection(server *Server, socket net.Conn, account *clientAccount) *connection {
 	c := &connection{server: server, socket: socket, stream: socket, account: account}
 	c.reader, c.writer = reactor.GetHandlers(socket)
@@ -161,6 +152,7 @@ func (c *connection) closeOrderly() {
 
 // enqueueReply is the OnComplete of every request.
 func (r *serverRequest) enqueueReply(*Request) {
+	r.markCompleted()
 	c := r.connection
 	if r.Err != nil && errors.Is(r.Err, ErrDisconnected) {
 		c.stopConnection()

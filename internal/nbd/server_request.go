@@ -113,27 +113,13 @@ func (d *requestDecoder) startRequest() error {
 }
 
 func (d *requestDecoder) admitRequest(header requestHeader, refusal error, usage budgetUsage) error {
-	request := &serverRequest{
-		Request: Request{
-			Command: header.command,
-			IsFUA:   header.flags&flagFUA != 0 && header.command.IsModification(),
-			Offset:  header.offset,
-			Length:  header.length,
-			Err:     refusal,
-
-			WriteNumber:      header.writeNumber,
-			OldestUnanswered: header.oldestUnanswered,
-		},
-		header:     header,
-		usage:      usage,
-		connection: d.connection,
-	}
-	request.OnComplete = request.enqueueReply
+	request := d.connection.newServerRequest(header, usage)
+	request.Err = refusal
 	d.partial = request
 	if header.command == CommandWrite {
 		d.missingBytes = header.length
 		if refusal == nil {
-			request.Data = make([]byte, header.length)
+			request.allocatePayload(header.length)
 		}
 	}
 	return d.advancePayload(0)

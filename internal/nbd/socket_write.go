@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/reactor"
 )
 
@@ -64,22 +65,22 @@ func (b *outputBatch) sendMessages(socket net.Conn) (err error) {
 		return err
 	}
 	b.unsent = nil
-	b.headers = resetSlice(b.headers, maxRetainedHeaderBytes)
-	b.payloads = resetSlice(b.payloads, maxRetainedVectorCount)
-	b.vectors = resetSlice(b.vectors, maxRetainedVectorCount)
+	b.headers = pool.ResetSlice(b.headers, maxRetainedHeaderBytes)
+	b.payloads = pool.ResetSlice(b.payloads, maxRetainedVectorCount)
+	b.vectors = pool.ResetSlice(b.vectors, maxRetainedVectorCount)
 	return err
 }
 
 // replySender sends the replies of one connection, each batch under a timeout.
 type replySender struct {
 	connection *connection
-	// requests is what was last taken from connection.completed. Those from nextIndex on are not
-	// yet in a batch.
-	requests   []*serverRequest
-	nextIndex  int
-	batch      outputBatch
-	batchUsage budgetUsage
-	deadline   time.Time
+	// requests is what was last taken from connection.completed. The batch has the replies
+	// from batchIndex up to nextIndex.
+	requests              []*serverRequest
+	batchIndex, nextIndex int
+	batch                 outputBatch
+	batchUsage            budgetUsage
+	deadline              time.Time
 }
 
 // sendReplies returns once the connection is stopping and every queued reply is sent or discarded.
@@ -97,8 +98,8 @@ func (s *replySender) sendCompleted() error {
 			}
 		}
 		c.mutex.Lock()
-		s.requests, c.completed = c.completed, resetSlice(s.requests, maxRetainedVectorCount)
-		s.nextIndex = 0
+		s.requests, c.completed = c.completed, pool.ResetSlice(s.requests, maxRetainedVectorCount)
+		s.batchIndex, s.nextIndex = 0, 0
 		isStopping := c.isStopping
 		c.mutex.Unlock()
 		switch {
@@ -120,7 +121,6 @@ func (s *replySender) fillBatch() bool {
 		request := s.requests[s.nextIndex]
 		appendReply(&s.batch, request, s.connection.features)
 		s.batchUsage.addUsage(request.usage)
-		s.requests[s.nextIndex] = nil
 	}
 	// The deadline has slack so that most batches do not have to move its timer.
 	if timeout := s.connection.server.limits.TransferTimeout; time.Until(s.deadline) < timeout {
@@ -144,16 +144,10 @@ func (s *replySender) sendBatch() bool {
 	}
 	c.budget.releaseUsage(s.batchUsage)
 	s.batchUsage = budgetUsage{}
-	return true
-}
-
-// resetSlice empties elements, and keeps its storage if the capacity is at most maxCapacity.
-func resetSlice[T any](elements []T, maxCapacity int) []T {
-	if cap(elements) > maxCapacity {
-		return nil
+	for ; s.batchIndex < s.nextIndex; s.batchIndex++ {
+		s.requests[s.batchIndex].releaseRequest()
 	}
-	clear(elements)
-	return elements[:0]
+	return true
 }
 
 // notifyChannel wakes the receiver of signal, a channel with capacity 1, without blocking.

@@ -62,11 +62,13 @@ type testCluster struct {
 	t *testing.T
 }
 
-func createCluster(t *testing.T) testCluster {
+// createCluster adds the nodes mirrorNames, which assignVolume makes mirrors.
+func createCluster(t *testing.T, mirrorNames ...string) testCluster {
 	t.Helper()
 	cluster := config.NewCluster()
 	cluster.ClusterID, cluster.Security.CertificateDirectory = "test", t.TempDir()
-	for _, region := range []string{"east", "west"} {
+	for _, name := range append([]string{"east-1", "west-1"}, mirrorNames...) {
+		region, _, _ := strings.Cut(name, "-")
 		var addresses [3]string
 		for index := range addresses {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -75,7 +77,7 @@ func createCluster(t *testing.T) testCluster {
 			addresses[index] = listener.Addr().String()
 		}
 		cluster.Nodes = append(cluster.Nodes, config.Node{
-			Name: region + "-1", Region: region, NBDAddress: addresses[0], PeerAddress: addresses[1], ControlAddress: addresses[2],
+			Name: name, Region: region, NBDAddress: addresses[0], PeerAddress: addresses[1], ControlAddress: addresses[2],
 			DataDirectory: filepath.Join(t.TempDir(), "data"), Capacity: 256 * config.MiB,
 		})
 	}
@@ -175,6 +177,13 @@ func (c testCluster) assignVolume() string {
 		Owner: members[0], OwnerIncarnation: 1, Followers: []*wire.Follower{{Member: members[1], Number: 1}}, LastFollowerNumber: 1,
 		Volumes: []*wire.VolumeRecord{{Id: 1, Name: "data", SizeBytes: 1 << 30, Generation: 1, IsSynchronous: true}}, LastVolumeId: 1,
 	}}
+	for _, member := range members[2:] {
+		group := assignment.Groups[0]
+		group.LastFollowerNumber++
+		group.Followers = append(group.Followers, &wire.Follower{
+			Member: member, Number: group.LastFollowerNumber, Role: wire.Role_ROLE_MIRROR, HoldsCopy: true,
+		})
+	}
 	for _, node := range c.Nodes {
 		_, err := c.synchronizeNode(controllerIdentity, node, &wire.SynchronizeRequest{Assignment: assignment})
 		requireSuccess(c.t, err)

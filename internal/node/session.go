@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/reactor"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/security"
@@ -63,13 +64,14 @@ func (i *instance) acceptSession(accepted *transport.Session) transport.Handler 
 }
 
 // SendMessage implements replication.Session.
-func (s *peerSession) SendMessage(buffers [][]byte) {
+func (s *peerSession) SendMessage(vector *pool.Vector) {
 	if queue := &s.instance.slowdown.Outbound; queue.IsActive() {
-		message := slices.Concat(buffers...)
+		message := slices.Concat(vector.Slices...)
+		vector.ReleaseVector()
 		queue.AddDelivery(func() { s.Session.SendMessage([][]byte{message}) })
 		return
 	}
-	s.Session.SendMessage(buffers)
+	s.SendVector(vector)
 }
 
 // postEvent runs callback on the loop, after the session's earlier events.
@@ -83,8 +85,8 @@ func (s *peerSession) postEvent(callback func()) {
 
 // HandleMessage decodes in the socket's step, which a saturated loop runs beside the engine's.
 // Verifying checksums is most of a message's cost.
-func (s *peerSession) HandleMessage(data []byte) error {
-	message, err := replication.DecodeMessage(data)
+func (s *peerSession) HandleMessage(buffer *pool.Buffer) error {
+	message, err := replication.DecodeMessage(buffer)
 	if err == nil {
 		err = s.checkClaimedNode(message)
 	}
@@ -92,7 +94,7 @@ func (s *peerSession) HandleMessage(data []byte) error {
 		s.instance.Logger.Error("a peer sent an invalid message", "peer_address", s.peerAddress, "error", err)
 		return err
 	}
-	byteCount := int64(len(data) + decodedMessageOverheadBytes)
+	byteCount := int64(len(buffer.Data) + decodedMessageOverheadBytes)
 	if s.postedBytes.TryAcquire(byteCount) {
 		s.postMessage(message, byteCount)
 		return nil
@@ -106,11 +108,34 @@ func (s *peerSession) HandleMessage(data []byte) error {
 	})
 }
 
+// postedMessage is a message in the loop's queue.
+type postedMessage struct {
+	pool.Counter
+	session   *peerSession
+	message   *replication.Message
+	byteCount int64
+	// onLoop is deliverMessage, bound once for all uses of the object.
+	onLoop func()
+}
+
+var postedMessages pool.Pool[postedMessage, *postedMessage]
+
+// ResetObject implements pool.Object.
+func (p *postedMessage) ResetObject() { *p = postedMessage{onLoop: p.onLoop} }
+
 func (s *peerSession) postMessage(message *replication.Message, byteCount int64) {
-	s.postEvent(func() {
-		s.postedBytes.Release(byteCount)
-		s.instance.engine.HandleMessage(s, message)
-	})
+	p := postedMessages.AllocateObject()
+	if p.onLoop == nil {
+		p.onLoop = p.deliverMessage
+	}
+	p.session, p.message, p.byteCount = s, message, byteCount
+	s.postEvent(p.onLoop)
+}
+
+func (p *postedMessage) deliverMessage() {
+	p.session.postedBytes.Release(p.byteCount)
+	p.session.instance.engine.HandleMessage(p.session, p.message)
+	postedMessages.ReleaseObject(p)
 }
 
 // checkClaimedNode keeps the certificate of one node, such as a removed one, from acting as another node.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/security"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/transport"
@@ -15,7 +16,7 @@ import (
 // replyDetector receives true for each message of a session, and false for its end.
 type replyDetector chan bool
 
-func (d replyDetector) HandleMessage([]byte) error {
+func (d replyDetector) HandleMessage(*pool.Buffer) error {
 	d <- true
 	return nil
 }

@@ -26,8 +26,9 @@ const (
 
 // Session is an ordered, bidirectional stream of messages. Its methods never block.
 type Session interface {
-	// SendMessage sends the concatenation of buffers, which stay unchanged, as one message.
-	SendMessage(buffers [][]byte)
+	// SendMessage sends the concatenation of vector's slices as one message.
+	// It takes over the caller's reference.
+	SendMessage(vector *pool.Vector)
 	// AddStripe adds a connection to a session that this node opened, so that either side can bypass those that stall.
 	AddStripe()
 	Close()
@@ -88,9 +89,10 @@ func encodeMessage(header *wire.PeerMessage, payload *pool.Vector) *pool.Vector 
 	return payload
 }
 
-// DecodeMessage parses data, which it retains, and verifies every checksum that the message holds the data for.
-// It may be called on any goroutine.
-func DecodeMessage(data []byte) (*Message, error) {
+// DecodeMessage parses buffer, and verifies every checksum that the message holds the data for.
+// It takes over the caller's reference, and may be called on any goroutine.
+func DecodeMessage(buffer *pool.Buffer) (*Message, error) {
+	data := buffer.Data
 	if len(data) < messagePrefixBytes || uint64(binary.LittleEndian.Uint32(data)) > uint64(len(data)-messagePrefixBytes) {
 		return nil, fmt.Errorf("decode peer message: %d bytes are too few for its header", len(data))
 	}
@@ -99,7 +101,7 @@ func DecodeMessage(data []byte) (*Message, error) {
 		return nil, errors.New("decode peer message: the header's checksum does not match")
 	}
 	message := messages.AllocateObject()
-	message.header, message.payload = &wire.PeerMessage{}, data[headerEnd:]
+	message.header, message.buffer, message.payload = &wire.PeerMessage{}, buffer, data[headerEnd:]
 	if err := proto.Unmarshal(data[messagePrefixBytes:headerEnd], message.header); err != nil {
 		return nil, fmt.Errorf("decode peer message: %w", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -37,7 +38,7 @@ func TestDecodeMessageValidatesRecords(t *testing.T) {
 				{Kind: &wire.PeerMessage_SourceReply{SourceReply: &wire.SourceReply{Records: &b.header}}}: test.isValidInReply,
 			} {
 				encoded := slices.Concat(encodeMessage(header, nil).Slices[0], test.data)
-				message, err := DecodeMessage(encoded)
+				message, err := DecodeMessage(pool.CopyToBuffer(encoded))
 				if (err == nil) != isValid {
 					t.Fatalf("%T: error=%v, expected isValid=%t", header.Kind, err, isValid)
 				}

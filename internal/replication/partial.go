@@ -53,9 +53,7 @@ func (w *write) prepareRecord() {
 	endOffset := record.Offset + record.Length
 	headBytes, tailBytes := int(record.Offset%store.BlockSizeBytes), int(endOffset%store.BlockSizeBytes)
 	if headBytes == 0 && tailBytes == 0 {
-		if record.Kind == store.KindWrite && w.request.Buffer == nil {
-			record.Data, record.Checksums = w.request.Data, store.ComputeBlockChecksums(w.request.Data)
-		} else if record.Kind == store.KindWrite {
+		if record.Kind == store.KindWrite {
 			w.setData(w.request.Buffer.RetainBuffer())
 		}
 		return

@@ -136,7 +136,7 @@ func (l *link) sendMessage(header *wire.PeerMessage, payload *pool.Vector) {
 	}
 	e := l.peer.engine
 	header.StoreId, header.StorePosition = e.identity.StoreId, uint64(e.commit.durablePosition)
-	l.session.SendMessage(encodeMessage(header, payload).Slices)
+	l.session.SendMessage(encodeMessage(header, payload))
 }
 
 func (p *peer) closeSessions() {

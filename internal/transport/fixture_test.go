@@ -9,6 +9,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/security"
 	"github.com/epochvol/epochvol/internal/wan"
 )
@@ -46,11 +47,12 @@ func newEndpoint() *endpoint {
 	return &endpoint{messages: make(chan []byte, 4096), causes: make(chan error, 1)}
 }
 
-func (e *endpoint) HandleMessage(data []byte) error {
+func (e *endpoint) HandleMessage(message *pool.Buffer) error {
+	defer message.ReleaseBuffer()
 	if e.onMessage != nil {
-		e.onMessage(e.Session, data)
+		e.onMessage(e.Session, message.Data)
 	} else {
-		e.messages <- data
+		e.messages <- append([]byte{}, message.Data...)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/reactor"
 )
 
@@ -22,7 +23,8 @@ var (
 )
 
 type incomingMessage struct {
-	data                []byte
+	// buffer has old bytes until every chunk has arrived.
+	buffer              *pool.Buffer
 	remainingChunkCount int
 	reservedChunks      [maxChunkCount / 64]uint64 // A bit set.
 }
@@ -76,13 +78,16 @@ func (r *receiver) reserveChunk(header chunkHeader, shouldWait bool) (*incomingM
 		return nil, errDuplicateChunk
 	}
 	if message == nil {
-		message = &incomingMessage{data: make([]byte, header.messageBytes), remainingChunkCount: countChunks(header.messageBytes, r.parameters.getChunkBytes())}
+		message = &incomingMessage{
+			buffer:              pool.AllocateDirtyBuffer(header.messageBytes),
+			remainingChunkCount: countChunks(header.messageBytes, r.parameters.getChunkBytes()),
+		}
 		r.messages[header.messageNumber] = message
 		r.bufferedBytes += requiredBytes
 	}
 	word, bit := &message.reservedChunks[header.chunkIndex/64], uint64(1)<<(header.chunkIndex%64)
-	if len(message.data) != header.messageBytes {
-		return nil, fmt.Errorf("its message has messageBytes=%d", len(message.data))
+	if len(message.buffer.Data) != header.messageBytes {
+		return nil, fmt.Errorf("its message has messageBytes=%d", len(message.buffer.Data))
 	}
 	if *word&bit != 0 {
 		return nil, errDuplicateChunk
@@ -119,11 +124,11 @@ func (r *receiver) deliverMessages() error {
 		}
 		delete(r.messages, r.nextMessageNumber)
 		r.nextMessageNumber++
-		r.bufferedBytes -= len(next.data) + messageOverheadBytes
+		r.bufferedBytes -= len(next.buffer.Data) + messageOverheadBytes
 		r.progress.Broadcast()
 		r.isDelivering = true
 		r.mutex.Unlock()
-		err := r.handler.HandleMessage(next.data)
+		err := r.handler.HandleMessage(next.buffer)
 		r.mutex.Lock()
 		if work, isBlocking := errors.AsType[reactor.BlockingWork](err); isBlocking {
 			return reactor.BlockingWork(func() error { return r.resumeDelivery(work) })

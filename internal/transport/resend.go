@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/pool"
 )
 
 // Messages are delivered in order, so one stripe that waits for a retransmission timeout delays the whole session.
@@ -34,6 +35,15 @@ type sentChunk struct {
 	header         chunkHeader
 	payload        [][]byte
 	isAcknowledged bool
+	// vector is a reference that keeps payload valid until the chunk is acknowledged.
+	vector *pool.Vector
+}
+
+func (c *sentChunk) markAcknowledged() {
+	if !c.isAcknowledged {
+		c.vector.ReleaseVector()
+		c.isAcknowledged, c.payload, c.vector = true, nil, nil
+	}
 }
 
 // transmission is one copy of a chunk on one stripe.
@@ -208,7 +218,7 @@ func (w *stripeWriter) releaseTransmissions(now time.Time, lateDelay time.Durati
 		if next.isLate {
 			w.session.lateProgressTime = now
 		}
-		next.chunk.isAcknowledged = true
+		next.chunk.markAcknowledged()
 		// One stall releases many chunks at once, so each counts for at most lateDelay.
 		w.session.acknowledgementDelay += (min(now.Sub(next.startTime), lateDelay) - w.session.acknowledgementDelay) / averagedChunkCount
 	}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/reactor"
 )
 
@@ -130,7 +131,7 @@ func TestUnacknowledgedDuplicatesAreLimitedByTheRate(t *testing.T) {
 	s := newSession(NewTransport(Options{}), hello{isCrossRegion: true, maxStripeCount: 4}, "")
 	s.sendRate, s.isPolling = chunkCount*crossRegionChunkBytes/duplicateTime.Seconds(), true
 	for range 10 * chunkCount {
-		s.lateChunks = append(s.lateChunks, &sentChunk{header: chunkHeader{payloadBytes: crossRegionChunkBytes}})
+		s.lateChunks = append(s.lateChunks, &sentChunk{vector: pool.AllocateVector(), header: chunkHeader{payloadBytes: crossRegionChunkBytes}})
 	}
 	resendChunks := func(expectedCount int) *stripeWriter {
 		t.Helper()

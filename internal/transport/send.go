@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/reactor"
 )
 
@@ -13,7 +14,7 @@ import (
 const maxBatchChunkCount = 512
 
 type outgoingMessage struct {
-	buffers   [][]byte
+	vector    *pool.Vector
 	byteCount int
 }
 
@@ -29,19 +30,20 @@ type sendQueue struct {
 
 func (q *sendQueue) isEmpty() bool { return len(q.messages) == 0 }
 
-func (q *sendQueue) pushMessage(buffers [][]byte, byteCount int) {
-	q.messages = append(q.messages, outgoingMessage{buffers, byteCount})
+func (q *sendQueue) pushMessage(vector *pool.Vector, byteCount int) {
+	q.messages = append(q.messages, outgoingMessage{vector, byteCount})
 	q.queuedBytes += byteCount + messageOverheadBytes
 }
 
-// popChunk appends the payload of the next chunk to payloads.
+// popChunk appends the payload of the next chunk to payloads. The caller must have retained
+// the vector of the first message.
 func (q *sendQueue) popChunk(chunkBytes int, payloads [][]byte) (chunkHeader, [][]byte) {
 	message := q.messages[0]
 	header := chunkHeader{messageNumber: q.messageNumber, messageBytes: message.byteCount, chunkIndex: q.chunkIndex}
 	start, end := header.getRange(chunkBytes)
 	header.payloadBytes = end - start
 	for remainingBytes := header.payloadBytes; remainingBytes > 0; {
-		buffer := message.buffers[q.bufferIndex][q.bufferOffset:]
+		buffer := message.vector.Slices[q.bufferIndex][q.bufferOffset:]
 		if len(buffer) > remainingBytes {
 			buffer = buffer[:remainingBytes]
 			q.bufferOffset += remainingBytes
@@ -53,6 +55,7 @@ func (q *sendQueue) popChunk(chunkBytes int, payloads [][]byte) (chunkHeader, []
 	}
 	q.chunkIndex++
 	if end == message.byteCount {
+		message.vector.ReleaseVector()
 		q.messages[0] = outgoingMessage{}
 		remainingMessages := q.messages[1:]
 		if len(remainingMessages) == 0 {
@@ -71,6 +74,8 @@ type outgoingChunk struct {
 	header chunkHeader
 	// payloadEndIndex is the end of the chunk's buffers in stripeWriter.payloads.
 	payloadEndIndex int
+	// vector is a reference that keeps the payload valid until its write has returned.
+	vector *pool.Vector
 }
 
 // stripeWriter takes chunks from the session's queue whenever its connection has accepted the previous
@@ -116,10 +121,19 @@ func (w *stripeWriter) writeChunks() (err error) {
 		}
 		w.isSending = false
 		session.traffic.sentBytes.Add(uint64(w.batchBytes))
-		clear(w.payloads)
-		clear(w.buffers)
+		w.releaseBatch()
 	}
 	return context.Cause(session.ctx)
+}
+
+// releaseBatch requires that the socket has taken all bytes of the batch.
+func (w *stripeWriter) releaseBatch() {
+	for _, chunk := range w.chunks {
+		chunk.vector.ReleaseVector()
+	}
+	clear(w.chunks)
+	clear(w.payloads)
+	clear(w.buffers)
 }
 
 // takeBatch takes about one chunk's worth of bytes from the queue, or marks the writer idle and returns false.
@@ -166,18 +180,20 @@ func (w *stripeWriter) takeChunk(chunkBytes int) bool {
 	session := w.session
 	if chunk := w.popLateChunk(); chunk != nil {
 		w.payloads = append(w.payloads, chunk.payload...)
-		w.chunks = append(w.chunks, outgoingChunk{chunk.header, len(w.payloads)})
+		w.chunks = append(w.chunks, outgoingChunk{chunk.header, len(w.payloads), chunk.vector.RetainVector()})
 		w.addTransmission(chunk, true)
 		return true
 	}
 	if session.queue.isEmpty() {
 		return false
 	}
+	vector := session.queue.messages[0].vector.RetainVector()
 	header, payloads := session.queue.popChunk(chunkBytes, w.payloads)
 	if session.parameters.canResend() {
-		w.addTransmission(&sentChunk{header: header, payload: slices.Clone(payloads[len(w.payloads):])}, false)
+		payload := slices.Clone(payloads[len(w.payloads):])
+		w.addTransmission(&sentChunk{header: header, payload: payload, vector: vector.RetainVector()}, false)
 	}
-	w.payloads, w.chunks = payloads, append(w.chunks, outgoingChunk{header, len(payloads)})
+	w.payloads, w.chunks = payloads, append(w.chunks, outgoingChunk{header, len(payloads), vector})
 	return true
 }
 

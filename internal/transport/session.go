@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/reactor"
 )
 
@@ -87,12 +88,21 @@ func (s *Session) GetPeerAddress() string { return s.peerAddress }
 // GetPeerCertificateName returns the ROLE:NAME of the peer that opened the session with TLS, and otherwise "".
 func (s *Session) GetPeerCertificateName() string { return s.peerCertificateName }
 
-// SendMessage queues the concatenation of buffers as one message. The caller must not modify buffers or their
-// bytes afterwards. A message above MaxMessageBytes or a full queue closes the session, and a closed
-// session discards the message.
+// SendMessage is SendVector for memory that is not pooled. The caller must not modify the bytes afterwards.
 func (s *Session) SendMessage(buffers [][]byte) {
+	vector := pool.AllocateVector()
+	for _, data := range buffers {
+		vector.AppendSlice(data, nil)
+	}
+	s.SendVector(vector)
+}
+
+// SendVector queues the concatenation of vector's slices as one message, and takes over the caller's
+// reference. A message above MaxMessageBytes or a full queue closes the session, and a closed
+// session discards the message.
+func (s *Session) SendVector(vector *pool.Vector) {
 	messageBytes := 0
-	for _, buffer := range buffers {
+	for _, buffer := range vector.Slices {
 		messageBytes += len(buffer)
 	}
 	s.mutex.Lock()
@@ -105,10 +115,10 @@ func (s *Session) SendMessage(buffers [][]byte) {
 		s.cancel(fmt.Errorf("send: queuedBytes=%d messageBytes=%d: %w", s.queue.queuedBytes, messageBytes, ErrQueueFull))
 	case s.queue.isEmpty():
 		s.queueStartTime = time.Now()
-		s.queue.pushMessage(buffers, messageBytes)
+		s.queue.pushMessage(vector, messageBytes)
 		s.wakeWriter()
 	default: // A writer is already awake, and wakes the next if it leaves chunks in the queue.
-		s.queue.pushMessage(buffers, messageBytes)
+		s.queue.pushMessage(vector, messageBytes)
 		if s.parameters.isCrossRegion {
 			s.wakeWriter() // The queue may now be large or old enough for another stripe.
 		}

@@ -89,11 +89,11 @@ func (s *stripeReader) storeChunk(shouldWait bool) (err error) {
 	case err != nil:
 		return fmt.Errorf("chunk %+v: %w", s.header, err)
 	case s.header.flags&chunkFlagCompressed != 0:
-		err = decompressPayload(s.message.data[start:end:end], s.payload)
+		err = decompressPayload(s.message.buffer.Data[start:end:end], s.payload)
 	case s.isBuffered:
-		copy(s.message.data[start:end], s.payload)
+		copy(s.message.buffer.Data[start:end], s.payload)
 	default:
-		missing = s.message.data[start:end]
+		missing = s.message.buffer.Data[start:end]
 	}
 	s.expectBytes(missing, (*stripeReader).finishChunk)
 	return err

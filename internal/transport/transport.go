@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/security"
 )
 
@@ -35,9 +36,10 @@ var (
 
 // Handler receives the events of one session, one at a time.
 type Handler interface {
-	// HandleMessage may keep data. It runs on the reactor, and pauses the reception by returning
-	// reactor.BlockingWork, which must finish the handling. Any other error closes the session.
-	HandleMessage(data []byte) error
+	// HandleMessage takes over the reference to message. It runs on the reactor, and pauses the
+	// reception by returning reactor.BlockingWork, which must finish the handling.
+	// Any other error closes the session.
+	HandleMessage(message *pool.Buffer) error
 	// HandleClose is the last call, and is made exactly once, also after Session.Close.
 	HandleClose(cause error)
 }

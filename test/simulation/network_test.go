@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -116,11 +117,12 @@ func (i *instance) addEndpoint(e *endpoint) {
 	i.endpoints = append(slices.DeleteFunc(i.endpoints, func(other *endpoint) bool { return other.isClosed }), e)
 }
 
-func (e *endpoint) SendMessage(buffers [][]byte) {
+func (e *endpoint) SendMessage(vector *pool.Vector) {
+	defer vector.ReleaseVector()
 	if e.isClosed || e.instance.isDead {
 		return
 	}
-	data := slices.Concat(buffers...)
+	data := slices.Concat(vector.Slices...)
 	e.instance.inspectMessage(e, data)
 	e.sendPacket(data)
 }
@@ -205,7 +207,7 @@ func (e *endpoint) receivePacket(data []byte) {
 		e.resetEndpoint()
 		return
 	}
-	message, err := replication.DecodeMessage(data)
+	message, err := replication.DecodeMessage(pool.CopyToBuffer(data))
 	if err != nil {
 		i.simulation.reportFailure("node %s cannot decode a message of node %s: %v", e.node.name, e.remote.node.name, err)
 		return
