@@ -119,7 +119,7 @@ func (c testCluster) createNetwork(identity security.Identity) *network.Network 
 func (c testCluster) checkResponse(identity security.Identity, node config.Node, path string, expectedStatus int, expectedText string) error {
 	client := c.createNetwork(identity).NewHTTPClient(security.GetNodeIdentity(node.Name), "")
 	defer client.CloseIdleConnections()
-	response, err := client.Get("https://" + node.ControlAddress + path)
+	response, err := client.Get(c.createNetwork(identity).GetURL(node.ControlAddress) + path)
 	if err != nil {
 		return err
 	}
@@ -134,7 +134,7 @@ func (c testCluster) checkResponse(identity security.Identity, node config.Node,
 func (c testCluster) synchronizeNode(identity security.Identity, node config.Node, request *wire.SynchronizeRequest) (*wire.NodeStatus, error) {
 	client := c.createNetwork(identity).NewHTTPClient(security.GetNodeIdentity(node.Name), "")
 	defer client.CloseIdleConnections()
-	response, err := wireconnect.NewNodeServiceClient(client, "https://"+node.ControlAddress).Call(c.t.Context(), &wire.NodeRequest{
+	response, err := wireconnect.NewNodeServiceClient(client, c.createNetwork(identity).GetURL(node.ControlAddress)).Call(c.t.Context(), &wire.NodeRequest{
 		FormatVersion: wire.FormatVersion, ClusterId: c.ClusterID, NodeName: node.Name, Kind: &wire.NodeRequest_Synchronize{Synchronize: request},
 	})
 	if response.GetError() != "" {

@@ -106,6 +106,7 @@ func (s *Store) applyBatches() (hasMoreBatches bool, err error) {
 			}
 		}
 	}
+	s.recycleMutationArrays(batches)
 	clear(batches)
 	if mutationCount == 0 {
 		return hasMoreBatches, nil

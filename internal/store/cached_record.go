@@ -9,7 +9,7 @@ type cachedRecord struct {
 	Record
 }
 
-var cachedRecords pool.Pool[cachedRecord, *cachedRecord]
+var cachedRecords = pool.Pool[cachedRecord, *cachedRecord]{MaxIdleCount: maxIdleEntryCount}
 
 func newCachedRecord(record *Record) *cachedRecord {
 	cached := cachedRecords.AllocateObject()
@@ -24,9 +24,17 @@ func (r *cachedRecord) ResetObject() {
 }
 
 // recycleRecord drops the data of a committed entry. It requires Store.indexMutex for writing.
-// Code without that lock sets e.record to nil instead, and so leaves the data to Go's collector.
 func (e *entry) recycleRecord() {
 	if cached := e.record.Swap(nil); cached != nil {
+		cachedRecords.ReleaseObject(cached)
+	}
+}
+
+// evictRecord is recycleRecord for a caller that cannot wait for the lock. If a reader may still
+// use the data, it is left to Go's collector.
+func (s *Store) evictRecord(e *entry) {
+	if cached := e.record.Swap(nil); cached != nil && s.indexMutex.TryLock() {
+		s.indexMutex.Unlock()
 		cachedRecords.ReleaseObject(cached)
 	}
 }

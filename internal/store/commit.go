@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
@@ -53,7 +54,11 @@ func (s *Store) commitPendingMutations() error {
 		for sizeBytes := uint64(0); count < len(mutations) && sizeBytes < s.limits.commitBytes; count++ {
 			sizeBytes += mutations[count].getSizeBytes()
 		}
-		if err := s.writeCommit(mutations[:count]); err != nil {
+		committed := mutations[:count]
+		if count < len(mutations) {
+			committed = slices.Clip(committed) // Each commit's part of the array is recycled by itself.
+		}
+		if err := s.writeCommit(committed); err != nil {
 			return err
 		}
 		mutations = mutations[count:]
@@ -73,7 +78,7 @@ func (s *Store) takePendingMutations(maxBytes uint64) []mutation {
 		}
 	}
 	if len(mutations) > 0 {
-		s.pendingMutations = make([]mutation, 0, min(len(mutations)+len(mutations)/4, 4096))
+		s.pendingMutations = s.takeMutationArray()
 	}
 	return mutations
 }
@@ -173,7 +178,7 @@ func (s *Store) cacheCommittedEntries(mutations []mutation) {
 		oldest := state.cachedEntries[0]
 		state.cachedEntries = state.cachedEntries[1:]
 		state.cachedBytes -= getCostBytes(oldest)
-		oldest.record.Store(nil)
+		s.evictRecord(oldest)
 		entryPool.ReleaseObject(oldest)
 	}
 }

@@ -33,7 +33,10 @@ type entry struct {
 // maxIdleEntryBlockCount bounds the array of blocks that a free entry keeps.
 const maxIdleEntryBlockCount = 8
 
-var entryPool pool.Pool[entry, *entry]
+// maxIdleEntryCount covers the entries that a few steps of the index free at once.
+const maxIdleEntryCount = 4 * maxStepMutationCount
+
+var entryPool = pool.Pool[entry, *entry]{MaxIdleCount: maxIdleEntryCount}
 
 func newEntry(record *Record) *entry {
 	e := entryPool.AllocateObject()

@@ -72,6 +72,7 @@ type Store struct {
 	position           Position
 	lastDeletePosition Position
 	pendingMutations   []mutation
+	idleMutationArrays [][]mutation
 	committedBatches   []commitBatch
 }
 

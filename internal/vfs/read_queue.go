@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/reactor"
 )
 
@@ -42,9 +43,15 @@ type queuedRead struct {
 }
 
 type readBatch struct {
+	pool.Counter
 	pendingCount atomic.Int64
 	done         func()
 }
+
+var readBatches pool.Pool[readBatch, *readBatch]
+
+// ResetObject implements pool.Object.
+func (b *readBatch) ResetObject() { b.done = nil }
 
 var getReadQueue = sync.OnceValues(func() (q *readQueue, err error) {
 	defer func() {
@@ -71,7 +78,8 @@ var getReadQueue = sync.OnceValues(func() (q *readQueue, err error) {
 
 // StartReads implements Filesystem.
 func (*OS) StartReads(requests []Request, done func()) {
-	batch := &readBatch{done: done}
+	batch := readBatches.AllocateObject()
+	batch.done = done
 	batch.pendingCount.Store(int64(len(requests)) + 1)
 	q, queueErr := getReadQueue()
 	for index := range requests {
@@ -98,6 +106,7 @@ func (*OS) StartReads(requests []Request, done func()) {
 func (b *readBatch) completeRead() {
 	if b.pendingCount.Add(-1) == 0 {
 		b.done()
+		readBatches.ReleaseObject(b)
 	}
 }
 
@@ -143,7 +152,7 @@ func (q *readQueue) reapCompletions() {
 
 func (q *readQueue) submitReads() {
 	q.mutex.Lock()
-	count := 0
+	count, emptied := 0, q.waiting[:0]
 	for ; len(q.waiting) > 0 && len(q.freeIndexes) > 0 && count < maxSubmitCount; q.waiting[0], q.waiting = (queuedRead{}), q.waiting[1:] {
 		read, index := q.waiting[0], q.freeIndexes[len(q.freeIndexes)-1]
 		q.slots[index], q.freeIndexes = read, q.freeIndexes[:len(q.freeIndexes)-1]
@@ -153,7 +162,9 @@ func (q *readQueue) submitReads() {
 		q.pointers[count] = &q.blocks[count]
 		count++
 	}
-	if len(q.waiting) > 0 && len(q.freeIndexes) > 0 {
+	if len(q.waiting) == 0 {
+		q.waiting = emptied // Keeps the capacity, so that the next read does not allocate.
+	} else if len(q.freeIndexes) > 0 {
 		q.handler.SendWakeup()
 	}
 	q.mutex.Unlock()

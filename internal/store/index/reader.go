@@ -46,6 +46,7 @@ type Reader struct {
 	pages   map[PageReference]*Page
 	missing []PageReference
 
+	root               path
 	steps              []walkStep
 	remainingLeafCount int
 	isPlanComplete     bool
@@ -77,7 +78,7 @@ const (
 	maxIdleReaderPageCount = 8
 )
 
-var readers = pool.Pool[Reader, *Reader]{MaxIdleCount: 256}
+var readers = pool.Pool[Reader, *Reader]{MaxIdleCount: 512}
 
 // ReleaseReader recycles r, with the pages and versions that it has passed to walks.
 func (r *Reader) ReleaseReader() { readers.ReleaseObject(r) }
@@ -165,7 +166,8 @@ func (r *Reader) WalkTree(t *Tree, w *Walk) error {
 	for {
 		r.steps, r.remainingLeafCount, r.isPlanComplete = r.steps[:0], w.MaxLeafCount, true
 		if w.IncludesSubtree == nil || !r.planSkip(w, t.root.summary, allBlocks) {
-			if err := r.planNode(w, &path{node: &t.root, bounds: allBlocks}); err != nil {
+			r.root = path{node: &t.root, bounds: allBlocks}
+			if err := r.planNode(w, &r.root); err != nil {
 				return err
 			}
 		}
