@@ -16,7 +16,8 @@ func findDenseEnd(view *replicaView, volume VolumeID, blocks index.Range, at Seq
 	walk := index.Walk{
 		Blocks: blocks, MaxLeafCount: 1, After: maxSequence,
 		IncludesSubtree: func(summary index.Summary, bounds index.Range) bool {
-			return summary.VisibleCount != bounds.End-bounds.Start || summary.HasPendingZeroRun || summary.MaxSequence > limit
+			mayLackData := summary.HasPendingZeroRun || summary.IsStale || summary.MaxSequence > limit
+			return summary.VisibleCount != bounds.End-bounds.Start || mayLackData
 		},
 		VisitLeaf: func(_ []index.Version, bounds index.Range) uint64 { return bounds.Start },
 	}

@@ -162,9 +162,7 @@ func (s *Store) applyLoggedMutation(m *mutation) error {
 		return s.applyRepair(r, m.entry)
 	}
 	if m.kind == mutationCut && effect.isTailReset {
-		if err := s.cutIndex(r); err != nil {
-			return err
-		}
+		s.cutIndex(r)
 	}
 	s.updateIndex(r, m)
 	return nil

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
@@ -8,8 +10,11 @@ import (
 
 // Each segment of frames has a bitmap of its live blocks. The bitmaps are not stored: the overwrites
 // of one checkpoint interval change nearly all of them. After a restart, a walk of the index rebuilds
-// them in the background, and also loads the inner nodes. The functions of this file need
-// maintenanceMutex.
+// them in the background, and also loads the inner nodes. Garbage collection waits for that walk, and
+// writes use a reserve meanwhile. The functions of this file need maintenanceMutex.
+
+// maxRebuildBatchCount bounds the batches of stepLeafCount leaves in one step of the rebuild.
+const maxRebuildBatchCount = 16
 
 // The bitmaps take at most 1/bitmapMemoryDivisor of Options.IndexMemoryBytes.
 const bitmapMemoryDivisor = 2
@@ -18,6 +23,32 @@ const bitmapMemoryDivisor = 2
 type bitmapRebuild struct {
 	trees []*index.Tree
 	block uint64
+	// blocks is the array for those of one batch.
+	blocks []log.BlockReference
+	// visitedCount counts the blocks that the walk has found.
+	visitedCount uint64
+	// creditBytes is the part of limits.restartBytes that collection need not keep free yet.
+	creditBytes int64
+}
+
+func (s *Store) isRebuildingBitmaps() bool { return len(s.applied.rebuild.trees) > 0 }
+
+// addRestartReserve adds to deficitBytes the part of limits.restartBytes that is due. After a rebuild
+// that part grows only as collection catches up, so it never throttles writers.
+func (s *Store) addRestartReserve(deficitBytes int64) int64 {
+	rebuild := &s.applied.rebuild
+	deficitBytes += s.limits.restartBytes
+	if !s.isRebuildingBitmaps() {
+		rebuild.creditBytes = min(rebuild.creditBytes, max(deficitBytes-s.limits.maxDeficitBytes/2, 0))
+	}
+	return deficitBytes - rebuild.creditBytes
+}
+
+// isRebuildBehind reports whether writes have used a greater part of limits.restartBytes than the walk
+// has visited of the index.
+func (s *Store) isRebuildBehind() bool {
+	usedFraction := float64(s.counters.logBytes.Load()) / float64(s.limits.restartBytes)
+	return float64(s.applied.rebuild.visitedCount) < usedFraction*float64(s.index.GetCounts().DataCount)
 }
 
 // createBitmap gives a segment a bitmap, unless it has one or the memory is used up.
@@ -47,7 +78,7 @@ func (s *Store) setBitmapBytes(totalBytes uint64) {
 
 // startBitmapRebuild follows the loading of a checkpoint.
 func (s *Store) startBitmapRebuild() {
-	s.applied.rebuild = bitmapRebuild{trees: s.index.ListTrees()}
+	s.applied.rebuild = bitmapRebuild{trees: s.index.ListTrees(), creditBytes: s.limits.restartBytes}
 	for _, open := range [...]*segment.Segment{s.applied.logEnd.Segment, s.applied.coldSegment} {
 		if open != nil {
 			s.createBitmap(open)
@@ -55,25 +86,46 @@ func (s *Store) startBitmapRebuild() {
 	}
 	for _, r := range s.listAppliedReplicas() {
 		for _, e := range r.listEntries() {
-			for _, block := range e.blocks {
-				s.restoreLiveBlock(block)
+			s.restoreLiveBlocks(e.blocks)
+		}
+	}
+}
+
+func (s *Store) restoreLiveBlocks(blocks []log.BlockReference) {
+	var locations [segment.PrefetchBlockCount]segment.Location
+	for chunk := range slices.Chunk(blocks, len(locations)) {
+		for blockIndex, block := range chunk {
+			locations[blockIndex] = block.Location
+		}
+		s.applied.prefetchSum += s.pool.PrefetchBitmaps(locations[:len(chunk)])
+		for _, block := range chunk {
+			target, err := s.pool.FindSegment(block.Location)
+			if err != nil {
+				panic(s.failStore(err))
+			}
+			s.createBitmap(target)
+			if target.LiveBlocks != nil {
+				target.LiveBlocks.SetLive(block.Location, block.Checksum, true)
 			}
 		}
 	}
 }
 
-func (s *Store) restoreLiveBlock(block log.BlockReference) {
-	target := s.addLiveBytes(block.Location, 0)
-	s.createBitmap(target)
-	if target.LiveBlocks != nil {
-		target.LiveBlocks.SetLive(block.Location, block.Checksum, true)
+// rebuildBitmaps walks one batch of leaves, if any remain, and more to keep up with the writes.
+func (s *Store) rebuildBitmaps() error {
+	for range maxRebuildBatchCount {
+		if err := s.rebuildFromNextLeaves(); err != nil || !s.isRebuildingBitmaps() || !s.isRebuildBehind() {
+			return err
+		}
 	}
+	return nil
 }
 
-// rebuildBitmaps walks the next stepLeafCount leaves, if any remain.
-func (s *Store) rebuildBitmaps() error {
+func (s *Store) rebuildFromNextLeaves() error {
 	rebuild := &s.applied.rebuild
-	walk := makeLiveBlockWalk(func(version *index.Version) { s.restoreLiveBlock(version.GetReference()) })
+	walk := makeLiveBlockWalk(func(version *index.Version) {
+		rebuild.blocks = append(rebuild.blocks, version.GetReference())
+	})
 	for len(rebuild.trees) > 0 && walk.MaxLeafCount > 0 {
 		if rebuild.block == maxBlockCount || rebuild.trees[0].IsDeleted() {
 			rebuild.trees, rebuild.block = rebuild.trees[1:], 0
@@ -83,7 +135,9 @@ func (s *Store) rebuildBitmaps() error {
 		if err := s.index.WalkTree(rebuild.trees[0], &walk); err != nil {
 			return err
 		}
-		rebuild.block = walk.Blocks.Start
+		s.restoreLiveBlocks(rebuild.blocks)
+		rebuild.visitedCount += uint64(len(rebuild.blocks))
+		rebuild.block, rebuild.blocks = walk.Blocks.Start, rebuild.blocks[:0]
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ func listChanges(view *replicaView, span Range, cursor Cursor) (changes []index.
 	}
 	limit := view.getIndexLimit(span.End)
 	walk := index.Walk{Blocks: index.MakeRange(cursor.Block, maxBlockCount), MaxLeafCount: stepLeafCount, After: span.Start}
-	walk.IncludesSubtree = func(summary index.Summary, _ index.Range) bool { return summary.MaxSequence > walk.After }
+	walk.SkipsUnchanged = true
 	walk.VisitLeaf = func(versions []index.Version, bounds index.Range) uint64 {
 		for len(versions) > 0 {
 			extent := index.GetFirstExtent(versions)

@@ -76,8 +76,7 @@ func (s *Store) runIndexWork() (hasMoreWork bool, err error) {
 			}
 		}
 		err = s.limitIndexMemory()
-		// The rebuild takes one step for each poll, unless garbage collection needs the bitmaps.
-		isRebuildUrgent := len(s.applied.rebuild.trees) > 0 && s.getCollectionDeficit() > 0
+		isRebuildUrgent := s.isRebuildingBitmaps() && s.getCollectionDeficit() > 0
 		hasMoreWork = hasMoreWork || s.hasDeferredIndexWork() || isRebuildUrgent
 		return err
 	})

@@ -14,6 +14,7 @@ func TestRestartedStoreTakesWritesWhileCollectionCatchesUp(t *testing.T) {
 	options.CapacityBytes, options.SegmentBytes = 128<<20, 256<<10
 	s := openStore(t, options)
 	s.limits.maxDeficitBytes = s.limits.burstBytes // As in a store of 2 GiB or more.
+	s.limits.restartBytes = 0                      // As if an earlier restart had used that reserve.
 	blockCount := options.CapacityBytes * 70 / 100 / BlockSizeBytes
 	fillStore(t, s, blockCount)
 	random := rand.New(rand.NewPCG(1, 1))

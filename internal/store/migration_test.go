@@ -36,7 +36,7 @@ func loadFormat1Store(t *testing.T) (filesystem *vfs.Memory, description string)
 
 func countLegacyTrees(s *Store) (count uint64) {
 	for _, listed := range s.index.ListTrees() {
-		count += codec.ConvertToInteger(listed.GetSummary().IsLegacy)
+		count += codec.ConvertToInteger(listed.GetSummary().IsStale)
 	}
 	return count
 }

@@ -75,7 +75,7 @@ func (s *Store) findReferences(blocks []log.StoredBlock, visit func(blockIndex i
 func (s *Store) findTreeReferences(reader *index.Reader, identity log.BlockIdentity, visit func(heldReference)) error {
 	t := s.applied.replicas[identity.Group].findTree(identity.Volume)
 	walk := makeLiveBlockWalk(func(version *index.Version) {
-		if version.Sequence == identity.Sequence {
+		if version.MatchesSequence(identity.Sequence) {
 			visit(heldReference{BlockIdentity: identity, BlockReference: version.GetReference(), tree: t})
 		}
 	})

@@ -69,7 +69,7 @@ func (v *versionScan) scanReplica(view *replicaView) error {
 		trees = view.applied.trees[treeIndex:]
 	}
 	walk := index.Walk{MaxLeafCount: stepLeafCount, After: v.sequences.Start, VisitLeaf: v.scanLeaf}
-	walk.IncludesSubtree = func(summary index.Summary, _ index.Range) bool { return summary.MaxSequence > walk.After }
+	walk.SkipsUnchanged = true
 	if walk.After == 0 && !v.omitsData {
 		walk.MaxLeafCount = denseStepLeafCount
 	}
@@ -170,7 +170,7 @@ func (s *Store) EstimateScanBytes(group GroupID, r Range) (sizeBytes uint64, err
 func estimateBlockCount(reader *index.Reader, t *index.Tree, r Range, leafBudget *int) (blockCount uint64, err error) {
 	walk := index.Walk{Blocks: index.MakeRange(0, maxBlockCount), MaxLeafCount: *leafBudget, After: r.Start}
 	walk.IncludesSubtree = func(summary index.Summary, _ index.Range) bool {
-		isWhole := r.Start == 0 && summary.MaxSequence <= r.End && summary.PendingBlockCount == 0
+		isWhole := r.Start == 0 && summary.MaxSequence <= r.End && summary.PendingBlockCount == 0 && !summary.IsStale
 		return summary.MaxSequence > r.Start && !isWhole && *leafBudget > 0
 	}
 	walk.VisitSkipped = func(summary index.Summary) {

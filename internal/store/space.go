@@ -35,6 +35,8 @@ type spaceLimits struct {
 	releaseBatchCount int64
 	// burstBytes is the space that collection keeps free so that callers need not wait for it.
 	burstBytes int64
+	// restartBytes is kept free too, for the writes during which a restart rebuilds the bitmaps.
+	restartBytes int64
 	// maxDeficitBytes is the result of getFreeDeficit above which callers are throttled.
 	maxDeficitBytes int64
 	// minGainBytes is how much garbage makes a segment worth collecting, given the frame headers.
@@ -55,6 +57,7 @@ func computeSpaceLimits(options Options) spaceLimits {
 		backlogBytes:      min(capacityBytes/8, 512<<20),
 	}
 	limits.burstBytes = int64(capacityBytes / 128)
+	limits.restartBytes = int64(capacityBytes / 64)
 	// A small store must still take what its callers write between two polls.
 	limits.maxDeficitBytes = max(limits.burstBytes, int64(min(capacityBytes/16, 16<<20)))
 	limits.releaseBatchCount = max(1, min(limits.segmentCount/32, int64(options.CheckpointIntervalBytes/segmentBytes)))
@@ -85,6 +88,8 @@ type spaceGauges struct {
 	// isExhausted means that garbage collection is needed and can free nothing.
 	isExhausted                                   atomic.Bool
 	isIdle, hasSmallCommits, isLogSegmentHalfFull atomic.Bool
+	// isRebuilding is the result of isRebuildingBitmaps.
+	isRebuilding atomic.Bool
 }
 
 // GetSpaceState tells the caller whether to add data. It only loads atomic variables.
@@ -113,7 +118,11 @@ func (s *Store) getFreeDeficit() int64 {
 }
 
 // getCollectionDeficit returns how many bytes garbage collection should free, or at most 0.
+// Without bitmaps it would read a leaf for each block, so it then waits until the reserves are used up.
 func (s *Store) getCollectionDeficit() int64 {
+	if s.space.isRebuilding.Load() {
+		return s.getFreeDeficit() - s.limits.burstBytes
+	}
 	return max(s.getFreeDeficit(), s.space.garbageDeficit.Load())
 }
 
@@ -178,7 +187,9 @@ func (s *Store) publishDeficits() {
 	// A checkpoint should release a whole batch when the free segments are low. The unwritten parts
 	// of the open segments and the finished part of the victim, which it cannot, are two on average.
 	targetCount := s.getLowFreeCount() + s.limits.releaseBatchCount + 2
-	s.space.setFreeDeficit((targetCount-s.limits.segmentCount)*segmentBytes + s.limits.burstBytes + sealedBytes + openBytes - reclaimedBytes)
+	deficitBytes := (targetCount-s.limits.segmentCount)*segmentBytes + s.limits.burstBytes + sealedBytes + openBytes - reclaimedBytes
+	s.space.setFreeDeficit(s.addRestartReserve(deficitBytes))
+	s.space.isRebuilding.Store(s.isRebuildingBitmaps())
 
 	toleratedBytes := applied.liveBytes/100*s.options.garbagePercent + s.options.CheckpointIntervalBytes
 	if s.space.isIdle.Load() {

@@ -48,21 +48,14 @@ func (s *Store) updateRetentionPins(r *replica) {
 	}
 }
 
-// cutIndex removes the versions above the replica's end. r.retentionPins must still be the pins
-// from before the cut: they include the new end, so a merge discards nothing that it sees.
-func (s *Store) cutIndex(r *replica) (err error) {
-	end := r.getEnd()
-	if end == 0 {
-		s.indexMutex.Lock()
+// cutIndex removes the versions above the replica's end. Their blocks are freed in the background.
+func (s *Store) cutIndex(r *replica) {
+	s.indexMutex.Lock()
+	defer s.indexMutex.Unlock()
+	if r.getEnd() == 0 {
 		s.deleteTrees(r, 0, len(r.trees))
-		s.indexMutex.Unlock()
 	}
 	for _, t := range r.trees {
-		for block := uint64(0); block < maxBlockCount && err == nil; {
-			if block, err = s.index.CutTree(t, block, end); err == nil {
-				err = s.limitIndexMemory()
-			}
-		}
+		s.index.CutTree(t, r.getEnd())
 	}
-	return err
 }

@@ -70,7 +70,7 @@ func listIndexedBlocks(view *replicaView, q visibleQuery, tail []*entry) (visibl
 	}
 	walk := index.Walk{Blocks: q.blocks, MaxLeafCount: denseStepLeafCount, VisitSkipped: q.visitSummary}
 	walk.IncludesSubtree = func(summary index.Summary, bounds index.Range) bool {
-		isCurrent := !summary.IsLegacy && summary.PendingBlockCount == 0 && summary.MaxSequence <= limit
+		isCurrent := !summary.IsStale && summary.PendingBlockCount == 0 && summary.MaxSequence <= limit
 		isWhole := bounds.Start >= q.blocks.Start && bounds.End <= q.blocks.End
 		isSummarized := q.visitSummary != nil && isCurrent && isWhole && !overlapsAny(changedRanges, bounds)
 		return summary.DataCount > 0 && !isSummarized

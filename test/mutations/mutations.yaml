@@ -727,7 +727,7 @@
   test: TestMigrationSurvivesPowerLossAtEveryOperation
   edits:
     - file: internal/store/visible.go
-      old: "!summary.IsLegacy && "
+      old: "!summary.IsStale && "
       new: ""
 - name: unreadable-block-relocated
   rule: Garbage collection keeps an unreadable block

@@ -65,9 +65,9 @@ func (e *editor) copyVersions(versions []Version) {
 }
 
 // sortExtent keeps the earlier of two versions with one sequence first.
-func (e *editor) sortExtent() {
-	slices.SortStableFunc(e.extent, func(a, b Version) int { return cmp.Compare(b.Sequence, a.Sequence) })
-}
+func (e *editor) sortExtent() { slices.SortStableFunc(e.extent, compareNewestFirst) }
+
+func compareNewestFirst(a, b Version) int { return cmp.Compare(b.Sequence, a.Sequence) }
 
 // applyGroup applies the updates of one block to e.extent.
 func (e *editor) applyGroup(group []update) {
@@ -79,7 +79,7 @@ func (e *editor) applyGroup(group []update) {
 			continue
 		}
 		index := slices.IndexFunc(e.extent, func(version Version) bool {
-			return version.Sequence == next.sequence && version.address == convertToAddress(next.getOperand())
+			return version.MatchesSequence(next.sequence) && version.address == convertToAddress(next.getOperand())
 		})
 		switch {
 		case index < 0:

@@ -269,11 +269,7 @@ func (h *harness) changeTree(random *rand.Rand, writes []modelWrite) []modelWrit
 		h.StartSweep(h.tree)
 	case len(h.pins) > 0:
 		end := h.pins[len(h.pins)-1]
-		for block := uint64(0); block < MaxBlockCount; {
-			var err error
-			block, err = h.CutTree(h.tree, block, end)
-			h.requireNoError(err)
-		}
+		h.CutTree(h.tree, end)
 		writes = writes[:end]
 	}
 	return writes

@@ -44,6 +44,10 @@ func decodeLeaf(versions []Version, body []byte, bounds Range) ([]Version, error
 	for len(body) > 0 {
 		var fields [3]uint64
 		for index := range fields {
+			if len(body) > 0 && body[0] < 0x80 { // Nearly every block difference has one byte.
+				fields[index], body = uint64(body[0]), body[1:]
+				continue
+			}
 			length := 0
 			if fields[index], length = decodeInteger(body); length <= 0 {
 				return nil, errInvalidLeaf

@@ -21,7 +21,7 @@ func makeLegacySummary(maxSequence, dataCount, shadowedCount uint64) Summary {
 	leafCount := dataCount/legacyLeafVersionCount + 1
 	return Summary{
 		Counts:      Counts{DataCount: dataCount, ShadowedCount: shadowedCount, LeafCount: leafCount},
-		MaxSequence: log.Sequence(maxSequence), IsLegacy: true, urgency: urgencyDue,
+		MaxSequence: log.Sequence(maxSequence), IsStale: true, urgency: urgencyDue,
 	}
 }
 

@@ -1,10 +1,6 @@
 package index
 
-import (
-	"slices"
-
-	"github.com/epochvol/epochvol/internal/store/log"
-)
+import "slices"
 
 // The functions of this file select the nodes whose buffers move down.
 
@@ -256,17 +252,4 @@ func (x *Index) FreeDeletedTrees() error {
 		x.deletedTrees = slices.DeleteFunc(x.deletedTrees, isFreed)
 	}
 	return nil
-}
-
-// CutTree discards one batch of the versions above end, from block on, and returns where to
-// continue. The tree's pins must include end.
-func (x *Index) CutTree(t *Tree, block uint64, end log.Sequence) (uint64, error) {
-	b := &batch{remainingLeafCount: batchLeafCount}
-	filter := func(summary Summary) bool { return summary.MaxSequence > end }
-	template := merge{tree: t, kept: sequenceRange{0, end}, includesLeaf: filter}
-	block, err := x.selectNodes(b, template, block, filter)
-	if err != nil {
-		return 0, err
-	}
-	return block, x.mergeBatch(b)
 }

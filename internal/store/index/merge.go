@@ -114,7 +114,8 @@ func (x *Index) rewriteLeaves(m *merge) (err error) {
 			continue
 		}
 		for scratch.run = scratch.run[:0]; index < len(m.sources) && m.sources[index].isRewritten; index++ {
-			if scratch.leaf, err = decodeLeaf(scratch.leaf[:0], m.sources[index].body, allBlocks); err != nil {
+			leaf := &m.path.content.leaves[index]
+			if scratch.leaf, err = leaf.decodeBody(scratch.leaf, m.sources[index].body, allBlocks); err != nil {
 				return err
 			}
 			scratch.leaf = e.applyBuffer(scratch.leaf, &scratch.changes, m.path.getChildRange(index))

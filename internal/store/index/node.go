@@ -65,7 +65,7 @@ func (c *content) findChildIndex(block uint64) int {
 	return sort.Search(c.countChildren()-1, func(index int) bool { return c.getFirstBlock(index+1) > block })
 }
 
-// needsRepacking reports whether a leaf has format version 1, or fills at most half a leaf together
+// needsRepacking reports whether a leaf is stale, or fills at most half a leaf together
 // with a neighbour.
 func (l *sizeLimits) needsRepacking(leaves []leafReference, index int) bool {
 	spareCount := l.leafVersionCount/2 - int(leaves[index].versionCount)
@@ -75,7 +75,7 @@ func (l *sizeLimits) needsRepacking(leaves []leafReference, index int) bool {
 	if index+1 < len(leaves) && int(leaves[index+1].versionCount) <= spareCount {
 		return true
 	}
-	return leaves[index].isLegacy()
+	return leaves[index].isStale()
 }
 
 // getBufferUrgency takes the DataCount of the node's subtree.
@@ -172,7 +172,7 @@ func (x *Index) loadNodes(nodes ...*node) error {
 
 func (x *Index) readNodes(nodes []*node, references []PageReference) error {
 	return x.storage.ReadPages(references, func(index int, page Page) error {
-		decoded, err := decodeNode(page)
+		decoded, err := nodes[index].decodeContent(page)
 		if err == nil {
 			x.attachContent(nodes[index], decoded)
 		}

@@ -19,7 +19,7 @@ const (
 
 // The flags of an encoded summary are above its urgency.
 const (
-	flagIsLegacy = 4 << iota
+	flagIsStale = 4 << iota
 	flagHasPendingZeroRun
 )
 
@@ -98,7 +98,7 @@ func readReference(d *codec.Decoder) PageReference {
 
 // appendSummary encodes as integers the fields of Counts, MaxSequence, and the urgency plus the flags.
 func appendSummary(output []byte, s Summary) []byte {
-	flags := uint64(s.urgency) | codec.ConvertToInteger(s.IsLegacy)*flagIsLegacy
+	flags := uint64(s.urgency) | codec.ConvertToInteger(s.IsStale)*flagIsStale
 	flags |= codec.ConvertToInteger(s.HasPendingZeroRun) * flagHasPendingZeroRun
 	return codec.AppendIntegers(output, s.DataCount, s.ShadowedCount, s.VisibleCount, s.Digest,
 		s.UpdateCount, s.PendingBlockCount, s.LeafCount, uint64(s.MaxSequence), flags)
@@ -110,10 +110,10 @@ func readSummary(d *codec.Decoder) Summary {
 		d.ReadInteger(), d.ReadInteger(), d.ReadInteger(),
 	}
 	maxSequence, flags := log.Sequence(d.ReadInteger()), d.ReadInteger()
-	d.RequireCondition(urgency(flags%flagIsLegacy) <= urgencyOverfull, "urgency")
+	d.RequireCondition(urgency(flags%flagIsStale) <= urgencyOverfull, "urgency")
 	return Summary{
-		Counts: counts, MaxSequence: maxSequence, urgency: urgency(flags % flagIsLegacy),
-		IsLegacy: flags&flagIsLegacy != 0, HasPendingZeroRun: flags&flagHasPendingZeroRun != 0,
+		Counts: counts, MaxSequence: maxSequence, urgency: urgency(flags % flagIsStale),
+		IsStale: flags&flagIsStale != 0, HasPendingZeroRun: flags&flagHasPendingZeroRun != 0,
 	}
 }
 

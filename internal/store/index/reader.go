@@ -19,6 +19,8 @@ type Walk struct {
 	MaxLeafCount int
 	// After permits the walk to omit the versions at or below it, and so to leave their leaves unread.
 	After log.Sequence
+	// SkipsUnchanged skips the subtrees and the leaves without a version above After.
+	SkipsUnchanged bool
 	// IncludesSubtree, unless it is nil, skips the subtrees and the leaves for which it returns false.
 	// The summary includes all buffered changes in bounds. It must have no side effect.
 	IncludesSubtree func(summary Summary, bounds Range) bool
@@ -62,6 +64,7 @@ type walkStep struct {
 	skipped *Summary
 	page    PageReference
 	parent  *path
+	leaf    *leafReference
 	body    []byte
 }
 
@@ -159,7 +162,7 @@ func (r *Reader) findPage(reference PageReference) *Page {
 
 // WalkTree performs w. t is nil for a volume without versions.
 func (r *Reader) WalkTree(t *Tree, w *Walk) error {
-	if t == nil || w.Blocks.Start >= w.Blocks.End {
+	if t == nil || w.Blocks.Start >= w.Blocks.End || w.SkipsUnchanged && t.root.summary.MaxSequence <= w.After {
 		w.Blocks.Start = w.Blocks.End
 		return nil
 	}
@@ -192,6 +195,18 @@ func (r *Reader) planSkip(w *Walk, summary Summary, bounds Range) bool {
 	return true
 }
 
+// unchangedSummary marks the steps of planUnchanged.
+var unchangedSummary = &Summary{}
+
+// planUnchanged joins adjacent unchanged subtrees in one step.
+func (r *Reader) planUnchanged(bounds Range) {
+	if last := len(r.steps) - 1; last >= 0 && r.steps[last].skipped == unchangedSummary {
+		r.steps[last].bounds.End = bounds.End
+		return
+	}
+	r.steps = append(r.steps, walkStep{bounds: bounds, skipped: unchangedSummary})
+}
+
 // resolveContent sets p.content, unless the node's page is missing. The node keeps the content if
 // the memory permits it, and if its parent is in memory.
 func (r *Reader) resolveContent(p *path) (err error) {
@@ -202,7 +217,7 @@ func (r *Reader) resolveContent(p *path) (err error) {
 	if page == nil {
 		return nil
 	}
-	if p.content, err = decodeNode(*page); err != nil {
+	if p.content, err = p.node.decodeContent(*page); err != nil {
 		return err
 	}
 	isReachable := p.parent == nil || p.parent.node.content.Load() == p.parent.content
@@ -223,10 +238,16 @@ func (r *Reader) planNode(w *Walk, p *path) error {
 		r.steps = append(r.steps, walkStep{bounds: p.bounds, page: p.node.page})
 	}
 	c := p.content
+	var isChanged []bool
+	if w.SkipsUnchanged {
+		isChanged = p.findChangedChildren(w.After)
+	}
 	for index := c.findChildIndex(w.Blocks.Start); index < c.countChildren(); index++ {
 		switch bounds := p.getChildRange(index); {
 		case bounds.Start >= w.Blocks.End || r.remainingLeafCount <= 0:
 			return nil
+		case w.SkipsUnchanged && !isChanged[index]:
+			r.planUnchanged(bounds)
 		case w.IncludesSubtree != nil && r.planSkip(w, p.summarizeChild(index), bounds):
 		case c.level == 1:
 			r.planLeaf(w, walkStep{bounds: bounds, parent: p}, &c.leaves[index])
@@ -241,6 +262,7 @@ func (r *Reader) planNode(w *Walk, p *path) error {
 
 func (r *Reader) planLeaf(w *Walk, step walkStep, leaf *leafReference) {
 	r.remainingLeafCount--
+	step.leaf = leaf
 	if leaf.hasPage() && leaf.maxSequence > w.After {
 		step.page, step.body = leaf.page, r.findLeaf(leaf.page)
 	}
@@ -280,7 +302,7 @@ func (r *Reader) performSteps(t *Tree, w *Walk) error {
 }
 
 func (r *Reader) visitLeaf(t *Tree, w *Walk, step walkStep, bounds Range) (err error) {
-	if r.versions, err = decodeLeaf(r.versions[:0], step.body, bounds); err != nil {
+	if r.versions, err = step.leaf.decodeBody(r.versions, step.body, bounds); err != nil {
 		return err
 	}
 	r.editor.resetEditor(t.getPins())

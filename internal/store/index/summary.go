@@ -35,9 +35,9 @@ type Summary struct {
 	Counts
 	// MaxSequence is an upper bound.
 	MaxSequence log.Sequence
-	// IsLegacy means that pages of format version 1 remain. Digest and VisibleCount then omit
-	// them, and LeafCount is an estimate.
-	IsLegacy bool
+	// IsStale means that pages of format version 1 or from before a cut remain. Digest and
+	// VisibleCount are then invalid, and LeafCount is an estimate.
+	IsStale bool
 	// HasPendingZeroRun means that a buffered update can remove data.
 	HasPendingZeroRun bool
 	urgency           urgency
@@ -57,7 +57,7 @@ func (c *Counts) replaceCounts(removed, added Counts) {
 func (s *Summary) addSummary(other Summary) {
 	s.replaceCounts(Counts{}, other.Counts)
 	s.MaxSequence = max(s.MaxSequence, other.MaxSequence)
-	s.IsLegacy = s.IsLegacy || other.IsLegacy
+	s.IsStale = s.IsStale || other.IsStale
 	s.HasPendingZeroRun = s.HasPendingZeroRun || other.HasPendingZeroRun
 	s.urgency = max(s.urgency, other.urgency)
 }
@@ -69,16 +69,16 @@ type leafReference struct {
 	page        PageReference
 	maxSequence log.Sequence
 	digest      uint64
-	// versionCount is 0 for a page of format version 1.
+	// versionCount is 0 for a stale page.
 	versionCount, dataCount, shadowedCount, visibleCount uint16
 }
 
 func (l *leafReference) hasPage() bool { return l.page.Location != 0 }
 
-func (l *leafReference) isLegacy() bool { return l.hasPage() && l.versionCount == 0 }
+func (l *leafReference) isStale() bool { return l.hasPage() && l.versionCount == 0 }
 
 func (l *leafReference) getSummary() Summary {
-	return Summary{MaxSequence: l.maxSequence, IsLegacy: l.isLegacy(), Counts: Counts{
+	return Summary{MaxSequence: l.maxSequence, IsStale: l.isStale(), Counts: Counts{
 		DataCount: uint64(l.dataCount), ShadowedCount: uint64(l.shadowedCount),
 		VisibleCount: uint64(l.visibleCount), Digest: l.digest, LeafCount: 1,
 	}}

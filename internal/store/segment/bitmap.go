@@ -90,3 +90,35 @@ func (b *Bitmap) GetSum(address Location) uint32 { return b.groups[address.GetBi
 func (g *Segment) HasExactBitmap() bool {
 	return g.LiveBlocks != nil && g.LiveBlocks.liveCount*codec.BlockSizeBytes == g.LiveBytes
 }
+
+// PrefetchBlockCount is the most locations that PrefetchBitmaps takes.
+const PrefetchBlockCount = 256
+
+// PrefetchBitmaps loads the bits of locations into the processor's cache. Each loop follows one pointer
+// for all locations, so their cache misses overlap. The result only keeps the reads from being removed.
+func (p *Pool) PrefetchBitmaps(locations []Location) (sum uint64) {
+	var segments [PrefetchBlockCount]*Segment
+	var bitmaps [PrefetchBlockCount]*Bitmap
+	var groups [PrefetchBlockCount]*bitmapGroup
+	for index, location := range locations {
+		if number := int(location.GetSegmentNumber()); number < len(p.segments) {
+			segments[index] = p.segments[number].Load()
+		}
+	}
+	for index, found := range segments[:len(locations)] {
+		if found != nil {
+			bitmaps[index] = found.LiveBlocks
+		}
+	}
+	for index, location := range locations {
+		if bitmap := bitmaps[index]; bitmap != nil {
+			groups[index] = &bitmap.groups[location.GetBitmapGroup()]
+		}
+	}
+	for _, group := range groups[:len(locations)] {
+		if group != nil {
+			sum += uint64(group.words[0] + group.sum)
+		}
+	}
+	return sum
+}
