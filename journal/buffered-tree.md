@@ -71,13 +71,8 @@ An earlier run of the deletion gave 17 ms and 137 ms. The shared disk ran out of
 ## Misses
 - **The cached rate of many small volumes.** `BenchmarkOverwrite`, uniform, 75% of 2 GiB on tmpfs, has 4,000 volumes of 98 blocks. In three concurrent pairs the B+tree took 32,164, 34,457 and 43,194 blocks/s,
   and the buffered tree alone 25,437, 31,924 and 36,825. With the reuse of slots, one pair gave 36,015 and 67,650.
-- **The digest of a busy volume.** A subtree's digest needs the hash of each replaced version, which is exactly the lookup that a buffer avoids. Under a uniform load every leaf has buffered writes,
-  so the digest reads the whole index: 231 MB in 1.4 s for 100 GiB. A digest of only the changed sequences would cost what changed. It was not built, because it would no longer find
-  a replica that differs in its older blocks.
-- **The first minutes after a restart.** Each interval changes nearly every bitmap, so storing them needs a second buffered structure. They are rebuilt instead, in a time that grows with the index.
-  Meanwhile a block costs 40 µs instead of 9 in `test/fullsize`.
-- **A cut below the horizon** is still applied at once. A deferred cut would have to tell the removed versions from later ones with the same sequences.
-- The migration was tested on 16 MB, and not timed at a large size.
+- The digest of a busy volume, the first minutes after a restart and a cut below the horizon took time in proportion to the index.
+  [index-sized-work.md](index-sized-work.md) has the figures and the changes.
 
 ## Faults
 - The first version merged buffers between the chunks of one relocation step. A merge can free a block that a later chunk moves. Reading the code found that; no test had failed.

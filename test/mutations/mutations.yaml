@@ -713,6 +713,44 @@
     - file: internal/store/index/tree.go
       old: "newer <= nextPin"
       new: "nextPin > 0"
+- name: change-digest-ignores-trims
+  rule: A change digest includes zeroed blocks
+  package: ./internal/store
+  test: TestChangeDigestMatchesAModelOfSingleBlocks
+  edits:
+    - file: internal/store/change_digest.go
+      old: "version != nil && version.Sequence"
+      new: "version != nil && version.HasData() && version.Sequence"
+- name: no-full-digest-after-change-digest
+  rule: A full digest follows a change digest
+  test: TestBackgroundDigestResetsStandbyWithDivergentOldBlocks
+  edits:
+    - file: internal/coordinator/inspection.go
+      old: "result.ChangedAfter != 0"
+      new: "false"
+- name: change-digest-starts-late
+  rule: A region waits for a digest of all that its standby has received
+  test: TestRegionWaitsForStandbyWithDivergentChanges
+  edits:
+    - file: internal/replication/resync.go
+      old: "min(g.activeEnd, g.getCompleteEnd())"
+      new: "g.getCompleteEnd()"
+- name: cut-ignores-unloaded-nodes
+  rule: A node that is loaded after a cut applies it
+  package: ./internal/store
+  test: TestCutBelowTheHorizonAndItsReplayReadNoLeaves
+  edits:
+    - file: internal/store/index/cut.go
+      old: "err == nil && n.summary.IsStale"
+      new: "false"
+- name: collection-without-bitmaps
+  rule: Garbage collection waits for the rebuild of the bitmaps
+  package: ./internal/store
+  test: TestCollectionWaitsForTheBitmapsAfterARestart
+  edits:
+    - file: internal/store/bitmap.go
+      old: ", creditBytes: s.limits.restartBytes"
+      new: ""
 - name: digest-ignores-buffers
   rule: A digest does not use the summary of a subtree with buffered writes
   package: ./internal/store
