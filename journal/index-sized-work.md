@@ -34,7 +34,12 @@ because each follows four pointers. Prefetching one pointer at a time for 256 bl
 | **1/64** | 10 µs | 75,000 blocks/s |
 
 At 60,000 blocks/s that rebuild lasts 83 minutes. In `test/fullsize` at 32 GiB, with 1/128, a block took 17.1 µs of processor time before a restart and 16.9 µs after it.
-A store that stays saturated does not restore the reserve, so its next restart is slow again.
+A run with 1/64 gave 11.8 and 21.6 µs, and 0.056 index reads a block. Both follow five restarts with writes in between, which can use up the reserve.
+
+## The cost of a block
+With a shortcut for integers of one byte in leaves, `test/fullsize` at 32 GiB took 6.4 µs a block cached and 8.9 µs with 1 byte, which is 72% of the rate.
+One pair of runs does not separate that gain from noise. With 4,000 volumes of 98 blocks, merges take 13% of the processor time, because a node is due at six pending blocks.
+A higher threshold would overstate the live bytes, so it stays.
 
 ## A cut below the horizon
 A cut to sequence 0 was already deferred, as a deletion of trees. Any other cut must tell the removed versions from later ones with the same sequences.

@@ -16,6 +16,9 @@ import (
 // maxRebuildBatchCount bounds the batches of stepLeafCount leaves in one step of the rebuild.
 const maxRebuildBatchCount = 16
 
+// At least 1/reserveShareDivisor of what collection frees restores a used limits.restartBytes.
+const reserveShareDivisor = 8
+
 // The bitmaps take at most 1/bitmapMemoryDivisor of Options.IndexMemoryBytes.
 const bitmapMemoryDivisor = 2
 
@@ -29,18 +32,22 @@ type bitmapRebuild struct {
 	visitedCount uint64
 	// creditBytes is the part of limits.restartBytes that collection need not keep free yet.
 	creditBytes int64
+	// deficitBytes is the last one in addRestartReserve, without the credit.
+	deficitBytes int64
 }
 
 func (s *Store) isRebuildingBitmaps() bool { return len(s.applied.rebuild.trees) > 0 }
 
 // addRestartReserve adds to deficitBytes the part of limits.restartBytes that is due. After a rebuild
-// that part grows only as collection catches up, so it never throttles writers.
+// that part grows only as collection frees space, so it never stalls writers.
 func (s *Store) addRestartReserve(deficitBytes int64) int64 {
 	rebuild := &s.applied.rebuild
 	deficitBytes += s.limits.restartBytes
 	if !s.isRebuildingBitmaps() {
-		rebuild.creditBytes = min(rebuild.creditBytes, max(deficitBytes-s.limits.maxDeficitBytes/2, 0))
+		rebuild.creditBytes -= max(rebuild.deficitBytes-deficitBytes, 0) / reserveShareDivisor
+		rebuild.creditBytes = max(min(rebuild.creditBytes, deficitBytes-s.limits.maxDeficitBytes/2), 0)
 	}
+	rebuild.deficitBytes = deficitBytes
 	return deficitBytes - rebuild.creditBytes
 }
 

@@ -73,6 +73,22 @@ func TestCollectionWaitsForTheBitmapsAfterARestart(t *testing.T) {
 	}
 }
 
+func TestSaturatedStoreRestoresTheRestartReserve(t *testing.T) {
+	s := openStore(t, makeTestOptions(vfs.NewMemory()))
+	const stepBytes = 256 << 10
+	s.applied.rebuild.creditBytes = s.limits.restartBytes
+	deficitBytes := s.limits.maxDeficitBytes
+	for stepCount := 0; s.applied.rebuild.creditBytes > 0; stepCount++ {
+		s.addRestartReserve(deficitBytes)
+		deficitBytes -= stepBytes
+		writableBytes := s.limits.maxDeficitBytes - s.addRestartReserve(deficitBytes)
+		if writableBytes < stepBytes*7/8 || stepCount == 100 {
+			t.Fatalf("stepCount=%d writableBytes=%d creditBytes=%d", stepCount, writableBytes, s.applied.rebuild.creditBytes)
+		}
+		deficitBytes += writableBytes
+	}
+}
+
 // BenchmarkBitmapRebuild marks random blocks in the bitmaps of 50 TiB at 70% fill, which take 3 GB.
 func BenchmarkBitmapRebuild(b *testing.B) {
 	const segmentCount, segmentBytes = 73000, 1 << 30
