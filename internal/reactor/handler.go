@@ -2,7 +2,6 @@ package reactor
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,10 +56,7 @@ func WatchDescriptor(descriptor int, callback func()) (*Handler, error) {
 		callback()
 		return ErrWouldBlock
 	})
-	if err := r.addSocket(s, unix.EPOLLIN); err != nil {
-		return nil, fmt.Errorf("poll descriptor %d: %w", descriptor, err)
-	}
-	return &s.reader, nil
+	return &s.reader, r.addSocket(s, unix.EPOLLIN)
 }
 
 // RunSteps calls step now and after each wakeup. It returns the first result that is

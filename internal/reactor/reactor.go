@@ -9,6 +9,7 @@ package reactor
 import (
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -21,8 +22,8 @@ const (
 	// A busy worker polls the sockets at least every pollInterval.
 	pollInterval = 100 * time.Microsecond
 	// The loop may have one more worker for each saturatedUtilization of a thread that its
-	// handlers used during the last utilizationInterval.
-	saturatedUtilization = 0.8
+	// handlers used during the last utilizationInterval. At 0.8, large writes were slower.
+	saturatedUtilization = 0.4
 	utilizationInterval  = 20 * time.Millisecond
 	// Within that limit, a worker starts when a handler has been ready for maxQueueDelay.
 	maxQueueDelay = 250 * time.Microsecond
@@ -67,9 +68,8 @@ type reactor struct {
 var hasProcessorsToSpare = sync.OnceValue(func() bool { return runtime.GOMAXPROCS(0) >= minRawWaitProcessorCount })
 
 var getReactor = sync.OnceValues(func() (*reactor, error) {
-	processorCount := runtime.GOMAXPROCS(0)
 	r := &reactor{
-		maxWorkerCount: max(1, min(processorCount-3, runtime.NumCPU())),
+		maxWorkerCount: max(1, min(runtime.GOMAXPROCS(0)-3, runtime.NumCPU())),
 		startTime:      time.Now(), activeCount: 1, workerLimit: 1,
 	}
 	var err error
@@ -89,7 +89,7 @@ var getReactor = sync.OnceValues(func() (*reactor, error) {
 // watchDescriptor puts generation in Pad, which is the upper half of the data that each event returns.
 func (r *reactor) watchDescriptor(descriptor int, generation int32, events uint32) error {
 	event := unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(descriptor), Pad: generation}
-	return unix.EpollCtl(r.pollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &event)
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(r.pollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &event))
 }
 
 func (r *reactor) enqueueHandler(h *Handler) {
@@ -113,15 +113,10 @@ func (r *reactor) unlockAndAddWorker(isNeeded bool) {
 	}
 	r.mutex.Unlock()
 	if shouldSignal {
-		r.signalSleeper()
+		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(r.signalDescriptor), uintptr(unsafe.Pointer(new(uint64(1)))), 8)
 	} else if shouldStart {
 		go r.runWorker()
 	}
-}
-
-func (r *reactor) signalSleeper() {
-	increment := uint64(1)
-	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(r.signalDescriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 }
 
 // runWorker returns when the other workers suffice.
@@ -133,12 +128,11 @@ func (r *reactor) runWorker() {
 		r.updateWorkerLimit(now)
 		if !r.isPolling && (r.head == nil || now-r.lastPollTime > pollInterval) {
 			r.pollSockets()
-			continue
-		}
-		if r.head == nil {
+		} else if r.head != nil {
+			r.runNextHandler(now)
+		} else {
 			break
 		}
-		r.runNextHandler(now)
 	}
 	r.activeCount--
 }
