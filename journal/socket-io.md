@@ -1,5 +1,7 @@
 # Goroutines for each connection, or one poller
 
+[event-loop.md](event-loop.md) describes the design that replaced the coroutines.
+
 ## Problem
 At the baseline, 4,000 volumes at 100,000 blocks/s cost 121 to 131 µs of server CPU a block, against a target of 33. Go's scheduler
 (`mcall`, `futex`) took 15 to 18% of a node's profile, and its monitor thread 9%. On this 32-core virtual machine a context switch costs
