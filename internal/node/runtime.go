@@ -12,7 +12,7 @@ import (
 
 // journal/throughput.md has the measurements behind these values.
 const (
-	// A node allocates up to 1 GB/s of short-lived buffers over a small live heap.
+	// Backfills and very large requests allocate short-lived buffers over a small live heap.
 	gcPercent = 200
 	// bufferMemoryBytes is the part of Go's memory limit for everything but the index.
 	bufferMemoryBytes = 1792 << 20

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"bytes"
+	"crypto/rand"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/store"
+)
+
+const (
+	// A burst is so long that the allocations for each commit and each peer message count for little.
+	burstRequestCount = 512
+	burstCount        = 33
+
+	// One payload that is not recycled exceeds maxBytesPerRequest.
+	maxBytesPerRequest = store.BlockSizeBytes
+)
+
+// measureBursts submits the requests burstCount times, and returns the process's allocations for
+// each request. They are those of the lower quartile, which has no growing pool and no maintenance.
+func measureBursts(t *testing.T, client *nbd.Client, requests []nbd.Request) (allocationCount, byteCount float64) {
+	t.Helper()
+	var pending sync.WaitGroup
+	onComplete := func(*nbd.Request) { pending.Done() }
+	var allocationCounts, byteCounts []float64
+	for range burstCount {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		pending.Add(len(requests))
+		for index := range requests {
+			requests[index].OnComplete = onComplete
+			client.SubmitRequest(&requests[index])
+		}
+		pending.Wait()
+		requireSuccess(t, client.FlushWrites(t.Context()))
+		runtime.ReadMemStats(&after)
+		for index := range requests {
+			requireSuccess(t, requests[index].Err)
+		}
+		allocationCounts = append(allocationCounts, float64(after.Mallocs-before.Mallocs)/burstRequestCount)
+		byteCounts = append(byteCounts, float64(after.TotalAlloc-before.TotalAlloc)/burstRequestCount)
+	}
+	slices.Sort(allocationCounts)
+	slices.Sort(byteCounts)
+	return allocationCounts[burstCount/4], byteCounts[burstCount/4]
+}
+
+// The process holds the client, the owner, the mirror and the standby.
+func TestRequestsReuseTheirMemory(t *testing.T) {
+	cluster := createCluster(t, "east-2")
+	cluster.Security = config.Security{} // crypto/tls allocates for each record.
+	uri := strings.Replace(cluster.startVolume(), "nbds:", "nbd:", 1)
+	client, err := nbd.DialExport(t.Context(), uri, nbd.DialOptions{})
+	requireSuccess(t, err)
+	defer client.Close()
+	written := make([]byte, burstRequestCount*store.BlockSizeBytes)
+	read := make([]byte, len(written))
+	for _, test := range []struct {
+		name    string
+		command nbd.Command
+		data    []byte
+		length  int
+		// maxCount allows for the race detector, which adds up to three allocations.
+		maxCount float64
+	}{
+		{"write", nbd.CommandWrite, written, store.BlockSizeBytes, 7},
+		{"partial write", nbd.CommandWrite, written, 512, 7},
+		{"flush", nbd.CommandFlush, nil, 0, 1},
+		{"read", nbd.CommandRead, read, store.BlockSizeBytes, 3},
+	} {
+		_, _ = rand.Read(test.data[:burstRequestCount*test.length])
+		requests := make([]nbd.Request, burstRequestCount)
+		for index := range requests {
+			offset := index * test.length
+			requests[index] = nbd.Request{
+				Command: test.command, Offset: uint64(offset), Length: uint32(test.length),
+				Data: test.data[offset:][:test.length],
+			}
+		}
+		allocationCount, byteCount := measureBursts(t, client, requests)
+		t.Logf("%s: allocationCount=%.2f byteCount=%.0f", test.name, allocationCount, byteCount)
+		if allocationCount > test.maxCount || byteCount > maxBytesPerRequest {
+			t.Errorf("%s: expected at most %v allocations and %d bytes for each request",
+				test.name, test.maxCount, maxBytesPerRequest)
+		}
+	}
+	if !bytes.Equal(read, written) {
+		t.Error("the reads returned other data than was written")
+	}
+}
