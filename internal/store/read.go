@@ -160,7 +160,8 @@ func (p *readPlan) addRecords(group GroupID, entries []*entry, deletedVolumes []
 		if containsVolume(deletedVolumes, e.volume) {
 			record = &Record{Sequence: e.sequence, Epoch: e.epoch, Kind: KindMarker, Volume: e.volume, UnixNanoseconds: e.unixNanoseconds}
 		} else if cached := e.record.Load(); cached != nil {
-			record = cached.DetachRecord()
+			record = new(e.getHeader())
+			record.Data, record.Checksums = slices.Clone(cached.Data), slices.Clone(cached.Checksums)
 		} else {
 			record = new(e.getHeader())
 			uncachedIndexes = append(uncachedIndexes, index)

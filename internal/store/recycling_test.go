@@ -54,15 +54,16 @@ func TestReadRecordsOutliveTheirFold(t *testing.T) {
 	options := makeTestOptions(vfs.NewMemory())
 	options.TailCacheBytes = 1 << 20
 	s := openStore(t, options)
-	read, unread := appendPooledRecord(s), appendPooledRecord(s)
+	buffer := appendPooledRecord(s)
+	data := buffer.Data
 	records, err := s.ReadRecords(1, 0, 1, 1)
 	requireNoError(t, err)
-	s.SetHorizon(1, 2)
+	s.SetHorizon(1, 1)
 	requireNoError(t, s.waitUntilApplied(s.GetPosition()))
-	if read.Data == nil || !bytes.Equal(records[0].Data, makeData(0, 1)) {
-		t.Error("the buffer of a record that ReadRecords returned was recycled")
+	if &records[0].Data[0] == &data[0] || !bytes.Equal(records[0].Data, makeData(0, 1)) {
+		t.Error("a record that ReadRecords returned shares a recycled buffer")
 	}
-	if unread.Data != nil {
+	if buffer.Data != nil {
 		t.Error("the buffer of a folded record was not recycled")
 	}
 }
