@@ -53,6 +53,8 @@ A quiet machine, alternating, 4 GiB in each of two stores, 4 s each. The warmup 
 The mix's write amplification fell from 2.6 to 2.8 to 1.5 to 1.6. One run on the busy machine's tmpfs, with 3,700 MiB, the full warmup and 4 to 9% steal, gave
 62,823 and 39,299 for uniform writes (63%), and 61,618 and 59,000 for the mix.
 
+A cold read took 1.98 disk reads, and a cached one 1.00 (4 GiB on tmpfs). My first wait for an idle disk never ended, because the disk probes read too.
+
 The stores have no mirrors: a node drops mirrors' full copies at 78% of its usable bytes, which is 66% of its capacity. Three copies and 70% fill exclude each other.
 
 ## Upgrade
@@ -60,6 +62,7 @@ A six-node cluster of d70e919 had three volumes, six snapshots, trims and a repo
 14 times, 0.03 to 1.5 s after its start, and once more in the running cluster. Both times, every volume, snapshot and exported lost write had its old checksum. Kills do not test power loss.
 
 ## Missed targets
+These describe 571d5c5; later changes to the store are not measured here.
 - One store takes 40,000 to 42,000 blocks/s of the mix, 54 to 58% of the disk's limit; the target is 60,000 or 70%. It is not profiled.
 - From 100 GiB to 1 TiB, a block's disk bytes grow 1.1 to 1.2 times, but its processor time 1.3 to 1.9 times, and a restart 2.3 times.
 - A resynchronization grows 9 to 12 times. An update enters the tree without a lookup, so a digest must read each leaf that has one, and under uniform load that is every leaf.
