@@ -78,15 +78,8 @@ func (c *Clock) applySetting(setting Setting) {
 }
 
 func (c *Clock) followFile(ctx context.Context, path, processName string) {
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
 	wasReadable := true
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for WaitForTick(ctx, pollInterval) {
 		settings, err := LoadSettings(path)
 		if err == nil {
 			c.applySetting(settings.GetSetting(processName))

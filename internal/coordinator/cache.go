@@ -34,6 +34,9 @@ type cache struct {
 	nodeList        []*node // Sorted by name.
 	groups          map[uint64]*group
 	groupList       []*group // Sorted by ID; nil after a group is added or deleted.
+	// activeGroups are those that the planner visits. With needsFullPass, the next pass adds all.
+	activeGroups  map[uint64]*group
+	needsFullPass bool
 	// names holds the entries of the tables of NameRecords, by key.
 	names map[string]nameEntry
 	// requests holds the outcomes of the last administrative requests.
@@ -76,6 +79,8 @@ type node struct {
 	revision  int64
 	region    *region
 	isRemoved bool
+	// isSteady means that, at the last plan, the node gave no group a reason to change.
+	isSteady bool
 	// roleCounts includes the followers that are being removed.
 	roleCounts [roleCount]int
 	promotions promotionLimiter
@@ -129,7 +134,7 @@ func newCache(regionNames []string) cache {
 	c := cache{
 		regions: map[string]*region{}, nodes: map[string]*node{}, groups: map[uint64]*group{},
 		names: map[string]nameEntry{}, keyRevisions: map[string]int64{}, fleet: placement.NewFleet(regionNames),
-		requests: requestTable{},
+		requests: requestTable{}, activeGroups: map[uint64]*group{},
 	}
 	for _, name := range regionNames {
 		c.regions[name] = &region{name: name}
@@ -173,6 +178,7 @@ func (c *Coordinator) ApplyUpdate(update quorum.Update) {
 		c.isPlanning = true
 		c.SpawnTask(c.runPlanner)
 		c.SpawnTask(c.runUploads)
+		c.SpawnTask(c.publishFloors)
 	}
 	c.stateChanged.NotifyWaiters()
 }
@@ -227,6 +233,9 @@ func (c *Coordinator) applyEvent(event quorum.Event) error {
 	}
 	if c.keyRevisions[event.Key] = event.Revision; event.IsDelete {
 		delete(c.keyRevisions, event.Key)
+	}
+	if table != quorum.TableFloors {
+		c.needsFullPass = true
 	}
 	switch table {
 	case quorum.TableCluster:
@@ -349,6 +358,7 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 	if event.IsDelete {
 		g.isDeleted, c.groupList = true, nil
 		delete(c.groups, id)
+		delete(c.activeGroups, id)
 		c.fleet.DeleteGroup(id)
 		return nil
 	}
@@ -376,6 +386,7 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 	record.Revision = event.Revision
 	g.record, g.floor = record, max(g.floor, record.Floor)
 	c.indexGroup(g, 1)
+	c.activateGroup(g)
 	c.fleet.SetGroup(record)
 	c.queueDeletion(g)
 	return nil

@@ -45,6 +45,9 @@ type Options struct {
 	IsRegionVoting func(region string) bool
 	// ListOutdatedControllers returns those that are not known to support wire.FormatVersion. Nil means none.
 	ListOutdatedControllers func() []string
+	// ChecksIdleGroups makes each pass also plan the groups that it skips, and panic if one needs a
+	// change. It is for tests: it costs what skipping saves (journal/idle.md).
+	ChecksIdleGroups bool
 
 	// ReadRevision returns a revision that includes every transaction committed before the call.
 	ReadRevision func(done func(revision int64, err error))

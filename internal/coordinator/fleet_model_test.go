@@ -180,8 +180,10 @@ func newFleetModel(t testing.TB, nodeCount int, edits ...func(*config.Cluster)) 
 	for _, editCluster := range edits {
 		editCluster(cluster)
 	}
+	_, isTest := t.(*testing.T)
 	m.coordinator = NewCoordinator(Options{
 		Loop: m, Logger: slog.New(slog.DiscardHandler), Cluster: cluster, Random: rand.New(rand.NewPCG(1, 2)), Commit: m.commitTransactions, CallNode: m.callNode,
+		ChecksIdleGroups: isTest,
 	})
 	t.Cleanup(m.coordinator.StopTasks)
 	m.coordinator.ApplyUpdate(quorum.Update{IsSnapshot: true, Revision: m.memory.revision})

@@ -24,6 +24,10 @@ type inspectionPlan struct {
 	pendingReplicaCounts                      map[*region]int
 }
 
+func (p *inspectionPlan) countBatches() int {
+	return len(p.verifications.nodes) + len(p.itemizations.nodes) + len(p.archiveMoves.nodes)
+}
+
 func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.Duration) {
 	isIdle := !g.isInspecting && !g.isBusy && now >= g.inspectRetryTime
 	for _, report := range g.record.Reports {
@@ -135,6 +139,7 @@ func (c *Coordinator) verifyStandbys(task *eventloop.Task, owner *node, groups [
 		if result := response.Results[index]; result.OwnerDigest == result.StandbyDigest && verifications[index] != nil {
 			verifications[index].IsPartial = result.ChangedAfter != 0
 			g.verifiedStandby = verifications[index]
+			c.activateGroup(g)
 		}
 	}
 }

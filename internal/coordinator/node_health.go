@@ -15,8 +15,9 @@ import (
 // nodeHealth is the input of package health for one node. The verdict is in the node's record, so
 // that it outlasts this coordinator and reaches every node.
 type nodeHealth struct {
-	tracker health.Tracker
-	sample  *health.Sample
+	baseline health.Baseline
+	tracker  health.Tracker
+	sample   *health.Sample
 	// sampleEndNanoseconds, on the node's clock, identifies sample. Several polls return each.
 	sampleEndNanoseconds int64
 	isCommitting         bool
@@ -76,6 +77,7 @@ func (c *Coordinator) updateHealth(n *node, now time.Duration) {
 		return
 	}
 	h.sample = convertHealthSample(reported, n.region.name)
+	h.baseline.AddSample(h.sample)
 	h.sampleEndNanoseconds = reported.EndNanoseconds
 	var peers []*health.Sample
 	slowCount := 0
@@ -85,7 +87,7 @@ func (c *Coordinator) updateHealth(n *node, now time.Duration) {
 		case other.isSlow() || other.health.isCommitting:
 			slowCount++
 		case other.health.sample != nil:
-			peers = append(peers, other.health.sample)
+			peers = append(peers, other.health.baseline.GetReference())
 		}
 	}
 	previous := health.Cause(n.record.SlowCause)

@@ -17,7 +17,7 @@ const (
 	maxPlanGroupCount = 4096
 )
 
-// planPass is one visit of every group, which in a large fleet takes several plans. A change of a region's state ends it.
+// planPass is one visit of every active group, which in a large fleet takes several plans. A change of a region's state ends it.
 type planPass struct {
 	remaining            []*group
 	departures           map[uint64]string
@@ -58,11 +58,9 @@ func (c *Coordinator) runPlanner(task *eventloop.Task) {
 func (c *Coordinator) planChanges(maxGroupCount int) {
 	now := c.getTime()
 	c.trackStability(now)
+	c.trackSteadyNodes(now)
 	if c.pass == nil {
-		observer := placementObserver{coordinator: c, now: now}
-		departures := c.fleet.SelectDepartures(now, observer)
-		c.pass = &planPass{remaining: c.listGroups(), departures: departures, pendingReplicaCounts: map[*region]int{}}
-		c.pass.hotGroups = c.fleet.SelectHotGroups(now, observer)
+		c.pass = c.startPass(now)
 	}
 	pass := c.pass
 	count := min(maxGroupCount, len(pass.remaining))
@@ -79,7 +77,7 @@ func (c *Coordinator) planChanges(maxGroupCount int) {
 }
 
 // planGroups compares each group with what it should be, and starts the tasks that close the difference.
-func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Duration) {
+func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Duration) (actionCount int) {
 	placement := c.newPlacement(now)
 	var recoveries []*recovery
 	var promotions nodeBatches[*group]
@@ -127,8 +125,12 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
 		} else if !g.isMoveQueued && c.findMove(g, now) != nil {
 			c.moves.waiting, g.isMoveQueued = append(c.moves.waiting, g), true
+			actionCount++
+		} else if c.isSteady(g, now) {
+			delete(c.activeGroups, g.record.Id)
 		}
 	}
+	actionCount += len(recoveries) + len(promotions.nodes) + len(changed) + inspections.countBatches()
 	c.startPromotions(promotions)
 	// An owner has few partners, so a batch in this order calls few nodes.
 	slices.SortStableFunc(recoveries, func(a, b *recovery) int { return strings.Compare(a.record.Owner.Node, b.record.Owner.Node) })
@@ -148,6 +150,7 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 		})
 	}
 	c.startInspections(&inspections)
+	return actionCount
 }
 
 func setBusy(groups []*group, isBusy bool) {

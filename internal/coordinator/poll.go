@@ -6,10 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/epochvol/epochvol/internal/eventloop"
-	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -49,7 +46,9 @@ type pollState struct {
 	// changedGroups holds the revision of each change that the node has not applied.
 	changedGroups map[uint64]int64
 	floors        *wire.FloorRecord
-	nextFloorTime time.Duration
+	// hasNewFloors means that an owned group may have a higher floor than floors.
+	hasNewFloors bool
+	report       groupReport
 
 	status    *wire.NodeStatus
 	lastError string
@@ -144,6 +143,7 @@ func (c *Coordinator) createPollRequest(n *node, now time.Duration) *wire.Synchr
 		}
 	}
 	request.IncludeGroups, n.isRefreshRequested = n.isRefreshRequested || now-n.groupRequestTime >= groupPollInterval, false
+	request.BaseReportId = n.report.id
 	if !request.IncludeGroups {
 		request.GroupIds = slices.Sorted(maps.Keys(n.eagerPollEnds))
 	}
@@ -172,7 +172,6 @@ func (c *Coordinator) pollNode(task *eventloop.Task, n *node) {
 			c.registerNode(task, n)
 			c.announceStop(task, n)
 		}
-		c.publishFloors(n, request.IncludeGroups && response.GetStatus() != nil)
 		if err != nil {
 			task.SleepFor(pollInterval / 2)
 			continue
@@ -249,15 +248,9 @@ func (c *Coordinator) applyStatus(n *node, status *wire.NodeStatus, hasGroups bo
 	}
 	if hasGroups {
 		n.groupRequestTime = requestTime
-	}
-	for _, groupStatus := range status.Groups {
-		if g := c.groups[groupStatus.Id]; g != nil && g.record.Epoch == groupStatus.Epoch {
-			g.status, g.statusTime, g.floor = groupStatus, now, max(g.floor, groupStatus.Confirmed)
-			c.fleet.ApplyMeasurement(g.record.Id, groupStatus.Load)
-			isStandbyUnusable := !groupStatus.IsStandbyCurrent || groupStatus.IsStandbyOutOfSpace
-			g.standbyFailTime = trackFailure(g.standbyFailTime, isStandbyUnusable, now)
-			g.mirrorFailTime = trackFailure(g.mirrorFailTime, groupStatus.IsMirrorUnresponsive, now)
-		}
+		c.applyGroupReport(n, status, now)
+	} else {
+		c.applyGroupStatuses(status.Groups, now)
 	}
 	status.Groups = nil
 }
@@ -280,34 +273,6 @@ func (c *Coordinator) getStatus(g *group, now time.Duration) *wire.GroupStatus {
 		return nil
 	}
 	return g.status
-}
-
-// publishFloors stores the node's progress in the quorum, as one value and at most once a second.
-// That includes what its peers have heard of a node that does not answer.
-func (c *Coordinator) publishFloors(n *node, hasGroups bool) {
-	now := c.getTime()
-	isDue := hasGroups
-	if !n.isReachable(now) {
-		isDue = n.storePosition > n.getPublishedPosition()
-	}
-	if !isDue || now < n.nextFloorTime {
-		return
-	}
-	floors := &wire.FloorRecord{StoreId: n.record.StoreId, StorePosition: n.getStorePosition()}
-	for _, id := range slices.Sorted(maps.Keys(n.ownedGroups)) {
-		if g := n.ownedGroups[id]; g.floor > g.record.Floor {
-			floors.GroupIds, floors.Epochs, floors.Floors = append(floors.GroupIds, id), append(floors.Epochs, g.record.Epoch), append(floors.Floors, g.floor)
-		}
-	}
-	if proto.Equal(floors, n.floors) {
-		return
-	}
-	n.nextFloorTime = math.MaxInt64 // A slow quorum would otherwise get floors faster than it commits them.
-	key := quorum.TableFloors.GetKey(n.record.Name)
-	c.SpawnTask(func(task *eventloop.Task) {
-		c.commitTransactions(task, createPut(key, c.keyRevisions[key], floors))
-		n.nextFloorTime = now + groupPollInterval*9/10
-	})
 }
 
 func (c *Coordinator) getMaxStatusAge() time.Duration {

@@ -128,6 +128,7 @@ func (c *Coordinator) finishRecoveries(recoveries []*recovery) {
 				failed = append(failed, r)
 			}
 			r.group.blockedReason = r.err.Error()
+			c.activateGroup(r.group)
 		}
 	}
 	if len(committed) > 0 && !committed[0].isPreview {

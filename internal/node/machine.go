@@ -24,6 +24,11 @@ const (
 	resolveCached = 0x20
 	// stallSampleInterval is well below the period of a CPU quota, which is 100 ms by default.
 	stallSampleInterval = 10 * time.Millisecond
+	// Once no sample has been late by minStallTime for stallMemoryTime, sparseSampleInterval
+	// applies. Its multiples spread evenly over a quota's period, so a stall is soon sampled.
+	sparseSampleInterval = 62 * time.Millisecond
+	minStallTime         = 10 * time.Millisecond
+	stallMemoryTime      = 3 * time.Second
 )
 
 // machine implements replication.Machine for one open store.
@@ -125,11 +130,19 @@ func (m *machine) GetStalledTime() time.Duration {
 // measureStalls sums how late a timer fires, until ctx is done. Unlike the kernel's counters, that
 // covers a quota, steal, other processes and signals alike.
 func (m *machine) measureStalls(ctx context.Context) {
+	interval, lastStallTime := stallSampleInterval, time.Now()
 	for ctx.Err() == nil {
-		time.Sleep(stallSampleInterval)
+		time.Sleep(interval)
 		m.stallMutex.Lock()
-		m.stalledTime += max(0, time.Since(m.dueTime))
-		m.dueTime = time.Now().Add(stallSampleInterval)
+		now := time.Now()
+		delay := max(0, now.Sub(m.dueTime))
+		if delay >= minStallTime {
+			interval, lastStallTime = stallSampleInterval, now
+		} else if now.Sub(lastStallTime) > stallMemoryTime {
+			interval = sparseSampleInterval
+		}
+		m.stalledTime += delay
+		m.dueTime = now.Add(interval)
 		m.stallMutex.Unlock()
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 const backlogBytes = 256 << 10
@@ -143,7 +144,9 @@ func TestLargeAppendIsSplitIntoConsecutiveParts(t *testing.T) {
 	}
 	type part struct{ index, logTerm, firstIndex, entryCount, term, commit uint64 }
 	var parts []part
-	for _, p := range splitAppend(message) {
+	var filter appendFilter
+	filter.openStreams.Store(rafthttp.RaftStreamPrefix+"/msgapp/0", &openStream{})
+	for _, p := range filter.filterAppend(message, tracker.Progress{State: tracker.StateReplicate}) {
 		parts = append(parts, part{p.GetIndex(), p.GetLogTerm(), p.Entries[0].GetIndex(), uint64(len(p.Entries)), p.GetTerm(), p.GetCommit()})
 	}
 	if expected := []part{{10, 1, 11, 2, 9, 12}, {12, 3, 13, 1, 9, 12}, {13, 4, 14, 2, 9, 12}}; !slices.Equal(parts, expected) {

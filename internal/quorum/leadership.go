@@ -12,6 +12,8 @@ const (
 	confirmationInterval = 200 * time.Millisecond
 	// confirmationValidity bounds how old the state of a leader that is cut off or paused can be when it answers.
 	confirmationValidity = 2 * time.Second
+	// etcd announces a new leader. Its start, its stop and a loss of the leader need a poll.
+	leaderPollInterval = heartbeatInterval
 )
 
 // Leadership is one uninterrupted period in which the member is the Raft leader.
@@ -25,13 +27,27 @@ type Leadership struct {
 // ctx is done. The Leadership ends when the member loses it or ctx is done.
 func (m *Member) WaitForLeadership(ctx context.Context) *Leadership {
 	leadership := &Leadership{done: make(chan struct{})}
-	for clock.SleepFor(ctx, statePollInterval) {
+	for m.server.Load().waitForLeaderChange(ctx) {
 		if server := m.server.Load(); server != nil && server.isLeader() && leadership.confirmWithMajority(ctx, server) {
 			go leadership.monitorServer(ctx, server)
 			return leadership
 		}
 	}
 	return nil
+}
+
+// waitForLeaderChange waits for at most leaderPollInterval, and returns false if ctx is done. s may be nil.
+func (s *runningServer) waitForLeaderChange(ctx context.Context) bool {
+	var changed <-chan struct{}
+	if s != nil {
+		changed = s.LeaderChangedNotify()
+	}
+	select {
+	case <-ctx.Done():
+	case <-changed:
+	case <-time.After(clock.GetTickDelay(leaderPollInterval)):
+	}
+	return ctx.Err() == nil
 }
 
 // Done is closed when the leadership has ended.
@@ -47,12 +63,12 @@ func (l *Leadership) monitorServer(ctx context.Context, server *runningServer) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		for clock.SleepFor(ctx, confirmationInterval) {
+		for clock.WaitForTick(ctx, confirmationInterval) {
 			l.confirmWithMajority(ctx, server)
 		}
 	}()
 	for server.isLeader() {
-		if !clock.SleepFor(ctx, statePollInterval) {
+		if !server.waitForLeaderChange(ctx) {
 			return
 		}
 	}

@@ -98,7 +98,7 @@ func (m *Member) isPeerLagging(name string) bool {
 func (m *Member) saveObservations(ctx context.Context) error {
 	var savedIndexes map[uint64]uint64
 	for isRunning := true; isRunning; {
-		isRunning = clock.SleepFor(ctx, observationSaveInterval)
+		isRunning = clock.WaitForTick(ctx, observationSaveInterval)
 		m.mutex.Lock()
 		observedIndexes := maps.Clone(m.observedIndexes)
 		m.mutex.Unlock()

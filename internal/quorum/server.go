@@ -130,7 +130,7 @@ func (s *runningServer) stopServer() {
 // maintainServer promotes learners, defragments the database and has a corrupt one replaced, until ctx is done,
 // server stops, or server must restart.
 func (m *Member) maintainServer(ctx context.Context, server *runningServer) {
-	for clock.SleepFor(ctx, maintenanceInterval) && !isClosed(server.StoppingNotify()) {
+	for clock.WaitForTick(ctx, maintenanceInterval) && !isClosed(server.StoppingNotify()) {
 		if authorities := m.readAuthorities(); authorities != "" && authorities != server.authorities {
 			m.logger.Info("the trusted certificate authorities changed, and etcd reads them only at its start")
 			return

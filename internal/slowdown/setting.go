@@ -118,7 +118,7 @@ func (s Settings) SaveFile(path string) error {
 func FollowFile(ctx context.Context, path string, applySettings func(Settings)) {
 	defer applySettings(nil)
 	warnings := rate.Sometimes{Interval: time.Minute}
-	for isRunning := true; isRunning; isRunning = clock.SleepFor(ctx, pollInterval) {
+	for isRunning := true; isRunning; isRunning = clock.WaitForTick(ctx, pollInterval) {
 		if settings, err := LoadSettings(path); err == nil {
 			applySettings(settings)
 		} else {

@@ -482,8 +482,10 @@ type SynchronizeRequest struct {
 	MayStop bool `protobuf:"varint,6,opt,name=may_stop,json=mayStop,proto3" json:"may_stop,omitempty"`
 	// The node's region is neither failed nor resyncing.
 	IsRegionActive bool `protobuf:"varint,7,opt,name=is_region_active,json=isRegionActive,proto3" json:"is_region_active,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The GroupReport.id that the caller received last, or 0. It permits an incremental report.
+	BaseReportId  uint64 `protobuf:"fixed64,8,opt,name=base_report_id,json=baseReportId,proto3" json:"base_report_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SynchronizeRequest) Reset() {
@@ -563,6 +565,13 @@ func (x *SynchronizeRequest) GetIsRegionActive() bool {
 		return x.IsRegionActive
 	}
 	return false
+}
+
+func (x *SynchronizeRequest) GetBaseReportId() uint64 {
+	if x != nil {
+		return x.BaseReportId
+	}
+	return 0
 }
 
 type Registration struct {
@@ -795,8 +804,10 @@ type NodeStatus struct {
 	MaxFormatVersion uint32 `protobuf:"varint,40,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
 	// verification_count omits these VerifyRequests, which have is_background.
 	BackgroundVerificationCount uint32 `protobuf:"varint,41,opt,name=background_verification_count,json=backgroundVerificationCount,proto3" json:"background_verification_count,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// Set in answer to include_groups. If it is absent then, groups is complete.
+	GroupReport   *GroupReport `protobuf:"bytes,42,opt,name=group_report,json=groupReport,proto3" json:"group_report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1060,6 +1071,76 @@ func (x *NodeStatus) GetBackgroundVerificationCount() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetGroupReport() *GroupReport {
+	if x != nil {
+		return x.GroupReport
+	}
+	return nil
+}
+
+// Describes NodeStatus.groups.
+type GroupReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The node owns the same groups as in the report base_report_id, and omits unchanged ones.
+	IsIncremental bool `protobuf:"varint,2,opt,name=is_incremental,json=isIncremental,proto3" json:"is_incremental,omitempty"`
+	// The present GroupLoad.monotonic_nanoseconds of each omitted group.
+	LoadNanoseconds int64 `protobuf:"varint,3,opt,name=load_nanoseconds,json=loadNanoseconds,proto3" json:"load_nanoseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GroupReport) Reset() {
+	*x = GroupReport{}
+	mi := &file_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupReport) ProtoMessage() {}
+
+func (x *GroupReport) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
+func (*GroupReport) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GroupReport) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GroupReport) GetIsIncremental() bool {
+	if x != nil {
+		return x.IsIncremental
+	}
+	return false
+}
+
+func (x *GroupReport) GetLoadNanoseconds() int64 {
+	if x != nil {
+		return x.LoadNanoseconds
+	}
+	return 0
+}
+
 // What a node measured of its own speed during about one second.
 type HealthSample struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1082,7 +1163,7 @@ type HealthSample struct {
 
 func (x *HealthSample) Reset() {
 	*x = HealthSample{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1175,7 @@ func (x *HealthSample) String() string {
 func (*HealthSample) ProtoMessage() {}
 
 func (x *HealthSample) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1188,7 @@ func (x *HealthSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthSample.ProtoReflect.Descriptor instead.
 func (*HealthSample) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HealthSample) GetEndNanoseconds() int64 {
@@ -1171,7 +1252,7 @@ type FoundStore struct {
 
 func (x *FoundStore) Reset() {
 	*x = FoundStore{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1264,7 @@ func (x *FoundStore) String() string {
 func (*FoundStore) ProtoMessage() {}
 
 func (x *FoundStore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1277,7 @@ func (x *FoundStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundStore.ProtoReflect.Descriptor instead.
 func (*FoundStore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FoundStore) GetStoreId() uint64 {
@@ -1235,7 +1316,7 @@ type PeerContact struct {
 
 func (x *PeerContact) Reset() {
 	*x = PeerContact{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1328,7 @@ func (x *PeerContact) String() string {
 func (*PeerContact) ProtoMessage() {}
 
 func (x *PeerContact) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1341,7 @@ func (x *PeerContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerContact.ProtoReflect.Descriptor instead.
 func (*PeerContact) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerContact) GetNode() string {
@@ -1355,7 +1436,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1448,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1461,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupStatus) GetId() uint64 {
@@ -1610,7 +1691,7 @@ type GroupLoad struct {
 
 func (x *GroupLoad) Reset() {
 	*x = GroupLoad{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1703,7 @@ func (x *GroupLoad) String() string {
 func (*GroupLoad) ProtoMessage() {}
 
 func (x *GroupLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1716,7 @@ func (x *GroupLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLoad.ProtoReflect.Descriptor instead.
 func (*GroupLoad) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupLoad) GetDataBytes() uint64 {
@@ -1683,7 +1764,7 @@ type BackfillProgress struct {
 
 func (x *BackfillProgress) Reset() {
 	*x = BackfillProgress{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1776,7 @@ func (x *BackfillProgress) String() string {
 func (*BackfillProgress) ProtoMessage() {}
 
 func (x *BackfillProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1789,7 @@ func (x *BackfillProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillProgress.ProtoReflect.Descriptor instead.
 func (*BackfillProgress) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackfillProgress) GetTotalTransferredBytes() uint64 {
@@ -1770,7 +1851,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1863,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1876,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SealRequest) GetRecords() []*GroupRecord {
@@ -1855,7 +1936,7 @@ type SealResult struct {
 
 func (x *SealResult) Reset() {
 	*x = SealResult{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1948,7 @@ func (x *SealResult) String() string {
 func (*SealResult) ProtoMessage() {}
 
 func (x *SealResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1961,7 @@ func (x *SealResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResult.ProtoReflect.Descriptor instead.
 func (*SealResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SealResult) GetIsSuperseded() bool {
@@ -1978,7 +2059,7 @@ type SealTimes struct {
 
 func (x *SealTimes) Reset() {
 	*x = SealTimes{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2071,7 @@ func (x *SealTimes) String() string {
 func (*SealTimes) ProtoMessage() {}
 
 func (x *SealTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2084,7 @@ func (x *SealTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealTimes.ProtoReflect.Descriptor instead.
 func (*SealTimes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SealTimes) GetProcessId() uint64 {
@@ -2060,7 +2141,7 @@ type FetchSource struct {
 
 func (x *FetchSource) Reset() {
 	*x = FetchSource{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2153,7 @@ func (x *FetchSource) String() string {
 func (*FetchSource) ProtoMessage() {}
 
 func (x *FetchSource) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2166,7 @@ func (x *FetchSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSource.ProtoReflect.Descriptor instead.
 func (*FetchSource) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchSource) GetNode() string {
@@ -2128,7 +2209,7 @@ type GroupFetch struct {
 
 func (x *GroupFetch) Reset() {
 	*x = GroupFetch{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2221,7 @@ func (x *GroupFetch) String() string {
 func (*GroupFetch) ProtoMessage() {}
 
 func (x *GroupFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2234,7 @@ func (x *GroupFetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupFetch.ProtoReflect.Descriptor instead.
 func (*GroupFetch) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupFetch) GetGroupId() uint64 {
@@ -2195,7 +2276,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2288,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2301,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchRequest) GetGroups() []*GroupFetch {
@@ -2252,7 +2333,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2345,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2358,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VerifyRequest) GetGroupIds() []uint64 {
@@ -2351,7 +2432,7 @@ type GroupResult struct {
 
 func (x *GroupResult) Reset() {
 	*x = GroupResult{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2444,7 @@ func (x *GroupResult) String() string {
 func (*GroupResult) ProtoMessage() {}
 
 func (x *GroupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2457,7 @@ func (x *GroupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupResult.ProtoReflect.Descriptor instead.
 func (*GroupResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupResult) GetError() string {
@@ -2461,7 +2542,7 @@ type CopyDifference struct {
 
 func (x *CopyDifference) Reset() {
 	*x = CopyDifference{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2554,7 @@ func (x *CopyDifference) String() string {
 func (*CopyDifference) ProtoMessage() {}
 
 func (x *CopyDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2567,7 @@ func (x *CopyDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDifference.ProtoReflect.Descriptor instead.
 func (*CopyDifference) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CopyDifference) GetNode() string {
@@ -2517,7 +2598,7 @@ type ArchiveQuery struct {
 
 func (x *ArchiveQuery) Reset() {
 	*x = ArchiveQuery{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2610,7 @@ func (x *ArchiveQuery) String() string {
 func (*ArchiveQuery) ProtoMessage() {}
 
 func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2623,7 @@ func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveQuery.ProtoReflect.Descriptor instead.
 func (*ArchiveQuery) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ArchiveQuery) GetGroupId() uint64 {
@@ -2590,7 +2671,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2683,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2696,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ArchiveRequest) GetQueries() []*ArchiveQuery {
@@ -2642,7 +2723,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2735,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2748,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LogRecord) GetSequence() uint64 {
@@ -2749,7 +2830,7 @@ type ArchivePage struct {
 
 func (x *ArchivePage) Reset() {
 	*x = ArchivePage{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2842,7 @@ func (x *ArchivePage) String() string {
 func (*ArchivePage) ProtoMessage() {}
 
 func (x *ArchivePage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2855,7 @@ func (x *ArchivePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePage.ProtoReflect.Descriptor instead.
 func (*ArchivePage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ArchivePage) GetIsReady() bool {
@@ -2858,7 +2939,7 @@ type CopyArchivesRequest struct {
 
 func (x *CopyArchivesRequest) Reset() {
 	*x = CopyArchivesRequest{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2870,7 +2951,7 @@ func (x *CopyArchivesRequest) String() string {
 func (*CopyArchivesRequest) ProtoMessage() {}
 
 func (x *CopyArchivesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +2964,7 @@ func (x *CopyArchivesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyArchivesRequest.ProtoReflect.Descriptor instead.
 func (*CopyArchivesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CopyArchivesRequest) GetCopies() []*ArchiveCopy {
@@ -2903,7 +2984,7 @@ type ArchiveCopy struct {
 
 func (x *ArchiveCopy) Reset() {
 	*x = ArchiveCopy{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2915,7 +2996,7 @@ func (x *ArchiveCopy) String() string {
 func (*ArchiveCopy) ProtoMessage() {}
 
 func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +3009,7 @@ func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCopy.ProtoReflect.Descriptor instead.
 func (*ArchiveCopy) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ArchiveCopy) GetRecord() *GroupRecord {
@@ -2957,7 +3038,7 @@ type DrillRequest struct {
 
 func (x *DrillRequest) Reset() {
 	*x = DrillRequest{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3050,7 @@ func (x *DrillRequest) String() string {
 func (*DrillRequest) ProtoMessage() {}
 
 func (x *DrillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3063,7 @@ func (x *DrillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrillRequest.ProtoReflect.Descriptor instead.
 func (*DrillRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DrillRequest) GetGroupId() uint64 {
@@ -3023,7 +3104,7 @@ type DrillResult struct {
 
 func (x *DrillResult) Reset() {
 	*x = DrillResult{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3116,7 @@ func (x *DrillResult) String() string {
 func (*DrillResult) ProtoMessage() {}
 
 func (x *DrillResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3129,7 @@ func (x *DrillResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrillResult.ProtoReflect.Descriptor instead.
 func (*DrillResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DrillResult) GetSequence() uint64 {
@@ -3074,7 +3155,7 @@ type DumpRequest struct {
 
 func (x *DumpRequest) Reset() {
 	*x = DumpRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3167,7 @@ func (x *DumpRequest) String() string {
 func (*DumpRequest) ProtoMessage() {}
 
 func (x *DumpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3180,7 @@ func (x *DumpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpRequest.ProtoReflect.Descriptor instead.
 func (*DumpRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 type DumpResult struct {
@@ -3114,7 +3195,7 @@ type DumpResult struct {
 
 func (x *DumpResult) Reset() {
 	*x = DumpResult{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3207,7 @@ func (x *DumpResult) String() string {
 func (*DumpResult) ProtoMessage() {}
 
 func (x *DumpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3220,7 @@ func (x *DumpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpResult.ProtoReflect.Descriptor instead.
 func (*DumpResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DumpResult) GetNode() *NodeMetadata {
@@ -3173,7 +3254,7 @@ type SealDeletionsRequest struct {
 
 func (x *SealDeletionsRequest) Reset() {
 	*x = SealDeletionsRequest{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3266,7 @@ func (x *SealDeletionsRequest) String() string {
 func (*SealDeletionsRequest) ProtoMessage() {}
 
 func (x *SealDeletionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3279,7 @@ func (x *SealDeletionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealDeletionsRequest.ProtoReflect.Descriptor instead.
 func (*SealDeletionsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SealDeletionsRequest) GetRecords() []*GroupRecord {
@@ -3223,7 +3304,7 @@ type ReadLease struct {
 
 func (x *ReadLease) Reset() {
 	*x = ReadLease{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3316,7 @@ func (x *ReadLease) String() string {
 func (*ReadLease) ProtoMessage() {}
 
 func (x *ReadLease) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3329,7 @@ func (x *ReadLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLease.ProtoReflect.Descriptor instead.
 func (*ReadLease) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReadLease) GetProcessId() uint64 {
@@ -3313,7 +3394,7 @@ const file_control_proto_rawDesc = "" +
 	"\barchives\x18\x05 \x03(\v2\x1a.epochvol.wire.ArchivePageR\barchives\x120\n" +
 	"\x05drill\x18\x06 \x01(\v2\x1a.epochvol.wire.DrillResultR\x05drill\x12-\n" +
 	"\x04dump\x18\a \x01(\v2\x19.epochvol.wire.DumpResultR\x04dump\x12%\n" +
-	"\x0estore_position\x18\b \x01(\x04R\rstorePosition\"\xd2\x02\n" +
+	"\x0estore_position\x18\b \x01(\x04R\rstorePosition\"\xf8\x02\n" +
 	"\x12SynchronizeRequest\x12?\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1b.epochvol.wire.RegistrationR\fregistration\x129\n" +
 	"\n" +
@@ -3324,7 +3405,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"read_lease\x18\x05 \x01(\v2\x18.epochvol.wire.ReadLeaseR\treadLease\x12\x19\n" +
 	"\bmay_stop\x18\x06 \x01(\bR\amayStop\x12(\n" +
-	"\x10is_region_active\x18\a \x01(\bR\x0eisRegionActive\"j\n" +
+	"\x10is_region_active\x18\a \x01(\bR\x0eisRegionActive\x12$\n" +
+	"\x0ebase_report_id\x18\b \x01(\x06R\fbaseReportId\"j\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x19\n" +
@@ -3340,7 +3422,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11removed_group_ids\x18\x06 \x03(\x06R\x0fremovedGroupIds\x12/\n" +
 	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\x12\x17\n" +
 	"\aterm_id\x18\b \x01(\x06R\x06termId\x12*\n" +
-	"\x11deleted_group_ids\x18\t \x03(\x06R\x0fdeletedGroupIds\"\xcd\v\n" +
+	"\x11deleted_group_ids\x18\t \x03(\x06R\x0fdeletedGroupIds\"\x8c\f\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -3379,7 +3461,12 @@ const file_control_proto_rawDesc = "" +
 	"isStopping\x127\n" +
 	"\x18index_memory_limit_bytes\x18\x1f \x01(\x04R\x15indexMemoryLimitBytes\x12,\n" +
 	"\x12max_format_version\x18( \x01(\rR\x10maxFormatVersion\x12B\n" +
-	"\x1dbackground_verification_count\x18) \x01(\rR\x1bbackgroundVerificationCount\"\xcc\x03\n" +
+	"\x1dbackground_verification_count\x18) \x01(\rR\x1bbackgroundVerificationCount\x12=\n" +
+	"\fgroup_report\x18* \x01(\v2\x1a.epochvol.wire.GroupReportR\vgroupReport\"o\n" +
+	"\vGroupReport\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
+	"\x0eis_incremental\x18\x02 \x01(\bR\risIncremental\x12)\n" +
+	"\x10load_nanoseconds\x18\x03 \x01(\x03R\x0floadNanoseconds\"\xcc\x03\n" +
 	"\fHealthSample\x12'\n" +
 	"\x0fend_nanoseconds\x18\x01 \x01(\x03R\x0eendNanoseconds\x121\n" +
 	"\x14duration_nanoseconds\x18\x02 \x01(\x03R\x13durationNanoseconds\x12-\n" +
@@ -3606,7 +3693,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_control_proto_goTypes = []any{
 	(Protection)(0),              // 0: epochvol.wire.Protection
 	(*RelayRequest)(nil),         // 1: epochvol.wire.RelayRequest
@@ -3616,108 +3703,110 @@ var file_control_proto_goTypes = []any{
 	(*Registration)(nil),         // 5: epochvol.wire.Registration
 	(*Assignment)(nil),           // 6: epochvol.wire.Assignment
 	(*NodeStatus)(nil),           // 7: epochvol.wire.NodeStatus
-	(*HealthSample)(nil),         // 8: epochvol.wire.HealthSample
-	(*FoundStore)(nil),           // 9: epochvol.wire.FoundStore
-	(*PeerContact)(nil),          // 10: epochvol.wire.PeerContact
-	(*GroupStatus)(nil),          // 11: epochvol.wire.GroupStatus
-	(*GroupLoad)(nil),            // 12: epochvol.wire.GroupLoad
-	(*BackfillProgress)(nil),     // 13: epochvol.wire.BackfillProgress
-	(*SealRequest)(nil),          // 14: epochvol.wire.SealRequest
-	(*SealResult)(nil),           // 15: epochvol.wire.SealResult
-	(*SealTimes)(nil),            // 16: epochvol.wire.SealTimes
-	(*FetchSource)(nil),          // 17: epochvol.wire.FetchSource
-	(*GroupFetch)(nil),           // 18: epochvol.wire.GroupFetch
-	(*FetchRequest)(nil),         // 19: epochvol.wire.FetchRequest
-	(*VerifyRequest)(nil),        // 20: epochvol.wire.VerifyRequest
-	(*GroupResult)(nil),          // 21: epochvol.wire.GroupResult
-	(*CopyDifference)(nil),       // 22: epochvol.wire.CopyDifference
-	(*ArchiveQuery)(nil),         // 23: epochvol.wire.ArchiveQuery
-	(*ArchiveRequest)(nil),       // 24: epochvol.wire.ArchiveRequest
-	(*LogRecord)(nil),            // 25: epochvol.wire.LogRecord
-	(*ArchivePage)(nil),          // 26: epochvol.wire.ArchivePage
-	(*CopyArchivesRequest)(nil),  // 27: epochvol.wire.CopyArchivesRequest
-	(*ArchiveCopy)(nil),          // 28: epochvol.wire.ArchiveCopy
-	(*DrillRequest)(nil),         // 29: epochvol.wire.DrillRequest
-	(*DrillResult)(nil),          // 30: epochvol.wire.DrillResult
-	(*DumpRequest)(nil),          // 31: epochvol.wire.DumpRequest
-	(*DumpResult)(nil),           // 32: epochvol.wire.DumpResult
-	(*SealDeletionsRequest)(nil), // 33: epochvol.wire.SealDeletionsRequest
-	(*ReadLease)(nil),            // 34: epochvol.wire.ReadLease
-	nil,                          // 35: epochvol.wire.HealthSample.RoundTripNanosecondsEntry
-	(*GroupRecord)(nil),          // 36: epochvol.wire.GroupRecord
-	(*NodeRecord)(nil),           // 37: epochvol.wire.NodeRecord
-	(*OwnerPosition)(nil),        // 38: epochvol.wire.OwnerPosition
-	(*SnapshotPin)(nil),          // 39: epochvol.wire.SnapshotPin
-	(*OptionalCopy)(nil),         // 40: epochvol.wire.OptionalCopy
-	(*SequenceRange)(nil),        // 41: epochvol.wire.SequenceRange
-	(*VolumeLoss)(nil),           // 42: epochvol.wire.VolumeLoss
-	(*OwnerCut)(nil),             // 43: epochvol.wire.OwnerCut
-	(*NodeMetadata)(nil),         // 44: epochvol.wire.NodeMetadata
-	(*ReplicaMetadata)(nil),      // 45: epochvol.wire.ReplicaMetadata
+	(*GroupReport)(nil),          // 8: epochvol.wire.GroupReport
+	(*HealthSample)(nil),         // 9: epochvol.wire.HealthSample
+	(*FoundStore)(nil),           // 10: epochvol.wire.FoundStore
+	(*PeerContact)(nil),          // 11: epochvol.wire.PeerContact
+	(*GroupStatus)(nil),          // 12: epochvol.wire.GroupStatus
+	(*GroupLoad)(nil),            // 13: epochvol.wire.GroupLoad
+	(*BackfillProgress)(nil),     // 14: epochvol.wire.BackfillProgress
+	(*SealRequest)(nil),          // 15: epochvol.wire.SealRequest
+	(*SealResult)(nil),           // 16: epochvol.wire.SealResult
+	(*SealTimes)(nil),            // 17: epochvol.wire.SealTimes
+	(*FetchSource)(nil),          // 18: epochvol.wire.FetchSource
+	(*GroupFetch)(nil),           // 19: epochvol.wire.GroupFetch
+	(*FetchRequest)(nil),         // 20: epochvol.wire.FetchRequest
+	(*VerifyRequest)(nil),        // 21: epochvol.wire.VerifyRequest
+	(*GroupResult)(nil),          // 22: epochvol.wire.GroupResult
+	(*CopyDifference)(nil),       // 23: epochvol.wire.CopyDifference
+	(*ArchiveQuery)(nil),         // 24: epochvol.wire.ArchiveQuery
+	(*ArchiveRequest)(nil),       // 25: epochvol.wire.ArchiveRequest
+	(*LogRecord)(nil),            // 26: epochvol.wire.LogRecord
+	(*ArchivePage)(nil),          // 27: epochvol.wire.ArchivePage
+	(*CopyArchivesRequest)(nil),  // 28: epochvol.wire.CopyArchivesRequest
+	(*ArchiveCopy)(nil),          // 29: epochvol.wire.ArchiveCopy
+	(*DrillRequest)(nil),         // 30: epochvol.wire.DrillRequest
+	(*DrillResult)(nil),          // 31: epochvol.wire.DrillResult
+	(*DumpRequest)(nil),          // 32: epochvol.wire.DumpRequest
+	(*DumpResult)(nil),           // 33: epochvol.wire.DumpResult
+	(*SealDeletionsRequest)(nil), // 34: epochvol.wire.SealDeletionsRequest
+	(*ReadLease)(nil),            // 35: epochvol.wire.ReadLease
+	nil,                          // 36: epochvol.wire.HealthSample.RoundTripNanosecondsEntry
+	(*GroupRecord)(nil),          // 37: epochvol.wire.GroupRecord
+	(*NodeRecord)(nil),           // 38: epochvol.wire.NodeRecord
+	(*OwnerPosition)(nil),        // 39: epochvol.wire.OwnerPosition
+	(*SnapshotPin)(nil),          // 40: epochvol.wire.SnapshotPin
+	(*OptionalCopy)(nil),         // 41: epochvol.wire.OptionalCopy
+	(*SequenceRange)(nil),        // 42: epochvol.wire.SequenceRange
+	(*VolumeLoss)(nil),           // 43: epochvol.wire.VolumeLoss
+	(*OwnerCut)(nil),             // 44: epochvol.wire.OwnerCut
+	(*NodeMetadata)(nil),         // 45: epochvol.wire.NodeMetadata
+	(*ReplicaMetadata)(nil),      // 46: epochvol.wire.ReplicaMetadata
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.RelayRequest.request:type_name -> epochvol.wire.NodeRequest
 	4,  // 1: epochvol.wire.NodeRequest.synchronize:type_name -> epochvol.wire.SynchronizeRequest
-	14, // 2: epochvol.wire.NodeRequest.seal:type_name -> epochvol.wire.SealRequest
-	19, // 3: epochvol.wire.NodeRequest.fetch:type_name -> epochvol.wire.FetchRequest
-	20, // 4: epochvol.wire.NodeRequest.verify:type_name -> epochvol.wire.VerifyRequest
-	24, // 5: epochvol.wire.NodeRequest.archive:type_name -> epochvol.wire.ArchiveRequest
-	29, // 6: epochvol.wire.NodeRequest.drill:type_name -> epochvol.wire.DrillRequest
-	31, // 7: epochvol.wire.NodeRequest.dump:type_name -> epochvol.wire.DumpRequest
-	27, // 8: epochvol.wire.NodeRequest.copy_archives:type_name -> epochvol.wire.CopyArchivesRequest
-	33, // 9: epochvol.wire.NodeRequest.seal_deletions:type_name -> epochvol.wire.SealDeletionsRequest
+	15, // 2: epochvol.wire.NodeRequest.seal:type_name -> epochvol.wire.SealRequest
+	20, // 3: epochvol.wire.NodeRequest.fetch:type_name -> epochvol.wire.FetchRequest
+	21, // 4: epochvol.wire.NodeRequest.verify:type_name -> epochvol.wire.VerifyRequest
+	25, // 5: epochvol.wire.NodeRequest.archive:type_name -> epochvol.wire.ArchiveRequest
+	30, // 6: epochvol.wire.NodeRequest.drill:type_name -> epochvol.wire.DrillRequest
+	32, // 7: epochvol.wire.NodeRequest.dump:type_name -> epochvol.wire.DumpRequest
+	28, // 8: epochvol.wire.NodeRequest.copy_archives:type_name -> epochvol.wire.CopyArchivesRequest
+	34, // 9: epochvol.wire.NodeRequest.seal_deletions:type_name -> epochvol.wire.SealDeletionsRequest
 	7,  // 10: epochvol.wire.NodeResponse.status:type_name -> epochvol.wire.NodeStatus
-	15, // 11: epochvol.wire.NodeResponse.seals:type_name -> epochvol.wire.SealResult
-	21, // 12: epochvol.wire.NodeResponse.results:type_name -> epochvol.wire.GroupResult
-	26, // 13: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
-	30, // 14: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
-	32, // 15: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
+	16, // 11: epochvol.wire.NodeResponse.seals:type_name -> epochvol.wire.SealResult
+	22, // 12: epochvol.wire.NodeResponse.results:type_name -> epochvol.wire.GroupResult
+	27, // 13: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
+	31, // 14: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
+	33, // 15: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
 	5,  // 16: epochvol.wire.SynchronizeRequest.registration:type_name -> epochvol.wire.Registration
 	6,  // 17: epochvol.wire.SynchronizeRequest.assignment:type_name -> epochvol.wire.Assignment
-	34, // 18: epochvol.wire.SynchronizeRequest.read_lease:type_name -> epochvol.wire.ReadLease
-	36, // 19: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
-	37, // 20: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
-	9,  // 21: epochvol.wire.NodeStatus.found:type_name -> epochvol.wire.FoundStore
-	10, // 22: epochvol.wire.NodeStatus.contacts:type_name -> epochvol.wire.PeerContact
-	11, // 23: epochvol.wire.NodeStatus.groups:type_name -> epochvol.wire.GroupStatus
-	34, // 24: epochvol.wire.NodeStatus.read_lease_request:type_name -> epochvol.wire.ReadLease
-	38, // 25: epochvol.wire.NodeStatus.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	8,  // 26: epochvol.wire.NodeStatus.health_sample:type_name -> epochvol.wire.HealthSample
-	35, // 27: epochvol.wire.HealthSample.round_trip_nanoseconds:type_name -> epochvol.wire.HealthSample.RoundTripNanosecondsEntry
-	0,  // 28: epochvol.wire.GroupStatus.protection:type_name -> epochvol.wire.Protection
-	39, // 29: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
-	13, // 30: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
-	12, // 31: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
-	40, // 32: epochvol.wire.GroupStatus.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	13, // 33: epochvol.wire.GroupStatus.mirror_backfill:type_name -> epochvol.wire.BackfillProgress
-	40, // 34: epochvol.wire.BackfillProgress.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	36, // 35: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
-	41, // 36: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
-	16, // 37: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
-	41, // 38: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
-	17, // 39: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
-	18, // 40: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
-	22, // 41: epochvol.wire.GroupResult.differences:type_name -> epochvol.wire.CopyDifference
-	23, // 42: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
-	41, // 43: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
-	25, // 44: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
-	42, // 45: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
-	43, // 46: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
-	28, // 47: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
-	36, // 48: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
-	44, // 49: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
-	45, // 50: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
-	37, // 51: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
-	36, // 52: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
-	2,  // 53: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
-	1,  // 54: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
-	3,  // 55: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
-	3,  // 56: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
-	55, // [55:57] is the sub-list for method output_type
-	53, // [53:55] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	35, // 18: epochvol.wire.SynchronizeRequest.read_lease:type_name -> epochvol.wire.ReadLease
+	37, // 19: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
+	38, // 20: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
+	10, // 21: epochvol.wire.NodeStatus.found:type_name -> epochvol.wire.FoundStore
+	11, // 22: epochvol.wire.NodeStatus.contacts:type_name -> epochvol.wire.PeerContact
+	12, // 23: epochvol.wire.NodeStatus.groups:type_name -> epochvol.wire.GroupStatus
+	35, // 24: epochvol.wire.NodeStatus.read_lease_request:type_name -> epochvol.wire.ReadLease
+	39, // 25: epochvol.wire.NodeStatus.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	9,  // 26: epochvol.wire.NodeStatus.health_sample:type_name -> epochvol.wire.HealthSample
+	8,  // 27: epochvol.wire.NodeStatus.group_report:type_name -> epochvol.wire.GroupReport
+	36, // 28: epochvol.wire.HealthSample.round_trip_nanoseconds:type_name -> epochvol.wire.HealthSample.RoundTripNanosecondsEntry
+	0,  // 29: epochvol.wire.GroupStatus.protection:type_name -> epochvol.wire.Protection
+	40, // 30: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
+	14, // 31: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
+	13, // 32: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
+	41, // 33: epochvol.wire.GroupStatus.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	14, // 34: epochvol.wire.GroupStatus.mirror_backfill:type_name -> epochvol.wire.BackfillProgress
+	41, // 35: epochvol.wire.BackfillProgress.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	37, // 36: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
+	42, // 37: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
+	17, // 38: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
+	42, // 39: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
+	18, // 40: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
+	19, // 41: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
+	23, // 42: epochvol.wire.GroupResult.differences:type_name -> epochvol.wire.CopyDifference
+	24, // 43: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
+	42, // 44: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
+	26, // 45: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
+	43, // 46: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
+	44, // 47: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
+	29, // 48: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
+	37, // 49: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
+	45, // 50: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
+	46, // 51: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
+	38, // 52: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
+	37, // 53: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
+	2,  // 54: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
+	1,  // 55: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
+	3,  // 56: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
+	3,  // 57: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
+	56, // [56:58] is the sub-list for method output_type
+	54, // [54:56] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3737,14 +3826,14 @@ func file_control_proto_init() {
 		(*NodeRequest_CopyArchives)(nil),
 		(*NodeRequest_SealDeletions)(nil),
 	}
-	file_control_proto_msgTypes[15].OneofWrappers = []any{}
+	file_control_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

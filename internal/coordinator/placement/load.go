@@ -80,7 +80,7 @@ func (m *loadMeter) applyMeasurement(measurement *wire.GroupLoad) Load {
 	if measurement == nil || previous != nil && interval <= 0 {
 		return Load{}
 	}
-	m.lastMeasurement = measurement
+	defer m.keepMeasurement(measurement)
 	if previous == nil {
 		return Load{}
 	}
@@ -99,4 +99,14 @@ func (m *loadMeter) applyMeasurement(measurement *wire.GroupLoad) Load {
 	}
 	m.load = m.load.AddLoad(change)
 	return change
+}
+
+// keepMeasurement copies the counters, since the caller may change measurement.
+func (m *loadMeter) keepMeasurement(measurement *wire.GroupLoad) {
+	if m.lastMeasurement == nil {
+		m.lastMeasurement = &wire.GroupLoad{}
+	}
+	last := m.lastMeasurement
+	last.LogBytes, last.ReadBytes = measurement.LogBytes, measurement.ReadBytes
+	last.MonotonicNanoseconds = measurement.MonotonicNanoseconds
 }

@@ -1,0 +1,132 @@
+package coordinator
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// The planner visits only active groups. A group becomes inactive when a visit changes nothing and
+// finds it steady: in a state in which no timeout runs and no step waits for space or for a node.
+// Whatever can end that state activates it: a change of its record, of its status, of one of its
+// nodes, or of the cluster.
+
+func (c *cache) activateGroup(g *group) {
+	if !g.isDeleted {
+		c.activeGroups[g.record.Id] = g
+	}
+}
+
+// trackSteadyNodes activates the groups of each node that has ceased to be steady.
+func (c *Coordinator) trackSteadyNodes(now time.Duration) {
+	for _, n := range c.nodeList {
+		isLeaving := n.record.IsDraining || n.record.IsStopping() || n.isStopping() || n.isSlow()
+		hasReport := now-n.report.time < replyTimeout
+		isSteady := n.isUp(now) && n.region.isActive() && hasReport && !isLeaving
+		if n.isSteady && !isSteady {
+			maps.Copy(c.activeGroups, n.groups)
+		}
+		n.isSteady = isSteady
+	}
+}
+
+func isStatusSteady(status *wire.GroupStatus, record *wire.GroupRecord) bool {
+	isStandbySteady := status.IsStandbyComplete && status.IsStandbyCurrent &&
+		!status.IsStandbyOutOfSpace && status.MissingBytes == 0
+	isMirrorSteady := !status.IsMirrorUnresponsive && !status.MirrorBackfill.GetIsOutOfSpace()
+	return status.IsServing && status.Version == record.Version &&
+		isStandbySteady && isMirrorSteady && len(status.ConfirmedSnapshots) == 0
+}
+
+// isSteady requires that the group has a status.
+func (c *Coordinator) isSteady(g *group, now time.Duration) bool {
+	record := g.record
+	isMoving := record.TargetRegion != "" || record.ReturnRegion != "" ||
+		record.VacatedNode != "" || record.PreferredOwner != ""
+	hasTask := g.isMoveQueued || g.isInspecting ||
+		g.verifiedStandby != nil || record.VerifiedStandby.GetIsPartial()
+	return !isMoving && !hasTask && isStatusSteady(g.status, record) &&
+		c.areMembersSteady(record) && c.areReportsSteady(g, now)
+}
+
+// areMembersSteady reports whether the record names exactly the replicas that it needs, on steady nodes.
+func (c *Coordinator) areMembersSteady(record *wire.GroupRecord) bool {
+	owner := c.findStore(record.Owner)
+	if owner == nil || !owner.isSteady {
+		return false
+	}
+	for _, follower := range record.Followers {
+		n := c.findStore(follower.Member)
+		isCounted := follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED
+		if n == nil || !n.isSteady || !isCounted || follower.IsSuccessor || follower.ReplacedNode != "" {
+			return false
+		}
+		if follower.Role == wire.Role_ROLE_MIRROR && follower.HoldsCopy != record.NeedsMirrorCopy() {
+			return false
+		}
+	}
+	expectedCount := 2
+	if c.options.Cluster.Replication.Mirror && len(owner.region.nodes) > 1 {
+		expectedCount++
+	}
+	return len(record.Followers) == expectedCount
+}
+
+func (c *Coordinator) areReportsSteady(g *group, now time.Duration) bool {
+	for _, report := range g.record.Reports {
+		// Any later status of the old mirror can show that such a cut is outdated.
+		mayGetNote := report.ItemizationNote == "" && report.OwnerCut != nil && report.OwnerCut.StartPosition != nil
+		if isDue, _ := c.planItemization(g, report, now); isDue || mayGetNote || isItemizable(report) {
+			return false
+		}
+	}
+	isUnsteady := func(name string) bool { return c.nodes[name] != nil && !c.nodes[name].isSteady }
+	return len(g.record.Reports) == 0 ||
+		c.findMovableReport(g.record, now) == nil && !slices.ContainsFunc(g.record.ListNodes(), isUnsteady)
+}
+
+// startPass returns a pass over the active groups and those that rebalancing selects.
+func (c *Coordinator) startPass(now time.Duration) *planPass {
+	observer := placementObserver{coordinator: c, now: now}
+	pass := &planPass{pendingReplicaCounts: map[*region]int{}}
+	pass.departures = c.fleet.SelectDepartures(now, observer)
+	pass.hotGroups = c.fleet.SelectHotGroups(now, observer)
+	for id := range pass.departures {
+		c.activateGroup(c.groups[id])
+	}
+	for id := range pass.hotGroups {
+		c.activateGroup(c.groups[id])
+	}
+	if c.needsFullPass {
+		c.needsFullPass = false
+		maps.Copy(c.activeGroups, c.groups)
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.activeGroups)) {
+		pass.remaining = append(pass.remaining, c.activeGroups[id])
+	}
+	if c.options.ChecksIdleGroups {
+		c.checkInactiveGroups(now)
+	}
+	return pass
+}
+
+// checkInactiveGroups plans the groups that a pass skips, and panics if that has any effect.
+func (c *Coordinator) checkInactiveGroups(now time.Duration) {
+	var skipped []*group
+	for _, g := range c.listGroups() {
+		if c.activeGroups[g.record.Id] != nil {
+			continue
+		}
+		if c.getStatus(g, now) == nil || !c.isSteady(g, now) || g.blockedReason != "" || g.detection != nil {
+			panic(fmt.Sprintf("group %x is inactive and not steady: %+v", g.record.Id, *g))
+		}
+		skipped = append(skipped, g)
+	}
+	pass := &planPass{pendingReplicaCounts: map[*region]int{}}
+	if len(skipped) > 0 && c.planGroups(skipped, pass, now)+len(pass.pendingReplicaCounts) > 0 {
+		panic(fmt.Sprintf("one of %d inactive groups needs a change", len(skipped)))
+	}
+}
