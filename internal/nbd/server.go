@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -71,10 +72,13 @@ type Server struct {
 	limits    Limits
 	bytePool  *bytePool
 	warnings  rate.Sometimes
+	// scanCount is the clock of logSlowRequests.
+	scanCount atomic.Uint64
 
 	mutex           sync.Mutex
 	connectionCount int
 	accounts        map[string]*clientAccount
+	watched         map[*connection]struct{}
 }
 
 // clientAccount is what the connections of one client share.
@@ -96,6 +100,7 @@ func NewServer(options ServerOptions) *Server {
 		bytePool:  newBytePool(limits.MaxServerBytes),
 		warnings:  rate.Sometimes{First: 10, Interval: warningInterval},
 		accounts:  map[string]*clientAccount{},
+		watched:   map[*connection]struct{}{},
 	}
 }
 
@@ -113,6 +118,7 @@ func (s *Server) GetPooledBytes() int64 {
 
 // ServeConnections accepts connections until ctx ends, and then returns nil. Before it returns, it closes
 // listener, every connection and every export. It does not wait for pending requests.
+// A server has one listener at a time.
 func (s *Server) ServeConnections(ctx context.Context, listener net.Listener) error {
 	var connections sync.WaitGroup
 	defer connections.Wait()
@@ -120,6 +126,7 @@ func (s *Server) ServeConnections(ctx context.Context, listener net.Listener) er
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	defer listener.Close()
+	connections.Go(func() { s.logSlowRequests(ctx) })
 	for {
 		socket, err := listener.Accept()
 		switch {

@@ -33,13 +33,19 @@ type connection struct {
 	reader, writer *reactor.Handler
 
 	// The handshake sets these.
-	export   Export
-	info     ExportInfo
-	features negotiatedFeatures
+	export     Export
+	exportName string
+	info       ExportInfo
+	features   negotiatedFeatures
 
 	mutex      sync.Mutex
 	completed  []*serverRequest
 	isStopping bool
+	// waits is the sentinel of a circular list.
+	waits requestWait
+
+	// nextWarningScan belongs to Server.logSlowRequests.
+	nextWarningScan uint64
 }
 
 type negotiatedFeatures struct {
@@ -58,6 +64,7 @@ func (f negotiatedFeatures) getRequestHeaderBytes() int {
 
 func newConnection(server *Server, socket net.Conn, account *clientAccount) *connection {
 	c := &connection{server: server, socket: socket, stream: socket, account: account}
+	c.waits.previous, c.waits.next = &c.waits, &c.waits
 	c.reader, c.writer = reactor.GetHandlers(socket)
 	c.stopContext, c.cancel = context.WithCancel(context.Background())
 	return c
@@ -82,6 +89,7 @@ func (c *connection) serveClient(ctx context.Context) {
 		serverPool: c.server.bytePool,
 		released:   make(chan struct{}, 1),
 	}
+	defer c.server.watchConnection(c)()
 	var sender sync.WaitGroup
 	sender.Go(c.sendReplies)
 
@@ -158,6 +166,7 @@ func (r *serverRequest) enqueueReply(*Request) {
 		c.stopConnection()
 	}
 	c.mutex.Lock()
+	r.wait.unlinkWait()
 	if c.isStopping {
 		c.mutex.Unlock()
 		c.budget.releaseUsage(r.usage)

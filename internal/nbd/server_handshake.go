@@ -237,7 +237,7 @@ func (h *serverHandshake) openExport(ctx context.Context, name string) (ExportIn
 	if err != nil {
 		return ExportInfo{}, err
 	}
-	h.export, h.info = export, export.GetInfo()
+	h.export, h.exportName, h.info = export, name, export.GetInfo()
 	h.features.hasBlockStatus = h.features.hasBlockStatus && name == h.statusExportName
 	return h.info, nil
 }

@@ -104,7 +104,10 @@ func (d *requestDecoder) startRequest() error {
 		return d.admitRequest(header, refusal, usage)
 	}
 	return reactor.BlockingWork(func() error {
+		var wait requestWait
+		c.beginWait(&wait, stageRequestLimits, header, nil)
 		usage, err := c.budget.awaitRequest(c.stopContext, costBytes)
+		c.endWait(&wait)
 		if err != nil {
 			return err
 		}
@@ -127,10 +130,11 @@ func (d *requestDecoder) admitRequest(header requestHeader, refusal error, usage
 
 // advancePayload accounts for byteCount received bytes, and submits the request once it is complete.
 func (d *requestDecoder) advancePayload(byteCount int) error {
+	c, request := d.connection, d.partial
 	if d.missingBytes -= uint32(byteCount); d.missingBytes > 0 {
+		c.beginWait(&request.wait, stageReceivePayload, request.header, nil)
 		return nil
 	}
-	c, request := d.connection, d.partial
 	if c.stopContext.Err() != nil {
 		return context.Cause(c.stopContext)
 	}
@@ -138,6 +142,7 @@ func (d *requestDecoder) advancePayload(byteCount int) error {
 	if request.Err != nil {
 		request.CompleteRequest(request.Err)
 	} else {
+		c.beginWait(&request.wait, stageExport, request.header, &request.Request)
 		c.export.SubmitRequest(&request.Request)
 	}
 	return nil
@@ -145,6 +150,7 @@ func (d *requestDecoder) advancePayload(byteCount int) error {
 
 func (d *requestDecoder) discardPartialRequest() {
 	if d.partial != nil {
+		d.connection.endWait(&d.partial.wait)
 		d.connection.budget.releaseUsage(d.partial.usage)
 		d.partial = nil
 	}

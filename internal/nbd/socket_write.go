@@ -81,6 +81,9 @@ type replySender struct {
 	batch                 outputBatch
 	batchUsage            budgetUsage
 	deadline              time.Time
+	// wait is in the connection's list while isBlocked is true.
+	wait      requestWait
+	isBlocked bool
 }
 
 // sendReplies returns once the connection is stopping and every queued reply is sent or discarded.
@@ -136,7 +139,13 @@ func (s *replySender) sendBatch() bool {
 	c := s.connection
 	err := s.batch.sendMessages(c.stream)
 	if errors.Is(err, reactor.ErrWouldBlock) {
+		s.isBlocked = true
+		c.beginWait(&s.wait, stageSendReply, s.requests[s.batchIndex].header, nil)
 		return false
+	}
+	if s.isBlocked {
+		s.isBlocked = false
+		c.endWait(&s.wait)
 	}
 	if err != nil {
 		c.logFailure("NBD connection failed", fmt.Errorf("send replies: %w", err))

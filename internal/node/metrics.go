@@ -48,6 +48,18 @@ func (s metricSink) addHistogram(name, help string, histogram *replication.Histo
 	s <- prometheus.MustNewConstHistogram(prometheus.NewDesc("epochvol_"+name, help, nil, nil), histogram.Count, histogram.Sum.Seconds(), histogram.GetCumulativeCounts())
 }
 
+func (s metricSink) addSlowestWrites(totals *replication.StageTotals) {
+	description := prometheus.NewDesc("epochvol_slowest_writes_total",
+		"The slowest 1% of the writes of each second.", nil, nil)
+	s <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, totals.WriteCount)
+	description = prometheus.NewDesc("epochvol_slowest_write_seconds_total",
+		"Time that the writes of epochvol_slowest_writes_total spent in each stage.", []string{"stage"}, nil)
+	for index, stage := range replication.WriteStageNames {
+		seconds := totals.Durations[index].Seconds()
+		s <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, seconds, stage)
+	}
+}
+
 // collectEngineMetrics fails the scrape if the loop does not respond, so that a stalled node does not look healthy.
 func (i *instance) collectEngineMetrics(s metricSink) {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
@@ -82,6 +94,7 @@ func (i *instance) collectEngineMetrics(s metricSink) {
 	s.addGauge("retained_log_bytes", "Log that the owned groups hold in memory.", float64(m.RetainedLogBytes))
 	s.addHistogram("store_commit_seconds", "Duration of a group commit.", &m.CommitDurations)
 	s.addHistogram("mirror_round_trip_seconds", "Time from sending a batch to a mirror until its confirmation.", &m.MirrorDurations)
+	s.addSlowestWrites(&m.SlowestWrites)
 	for _, peer := range m.Peers {
 		s.addPeerGauge("peer_in_flight_bytes", "Log that was sent to the peer and is not confirmed.", peer.Name, float64(peer.InFlightBytes))
 		s.addPeerGauge("peer_exposed_bytes", "Log that is acknowledged and that the peer has not confirmed.", peer.Name, float64(peer.ExposedBytes))

@@ -58,7 +58,7 @@ func (e *Engine) admitWrites(now time.Duration) {
 			o.isAdmitting = false // A confirmation or a tick schedules it again.
 		default:
 			w := o.waitingWrites.popFront()
-			o.admitWrite(w, isFull || !e.store.CanFit(uint64(len(w.record.Data))) || o.findFollowerSpace(w, now) == store.SpaceFull)
+			o.admitWrite(w, isFull || !e.store.CanFit(uint64(len(w.record.Data))) || o.findFollowerSpace(w, now) == store.SpaceFull, now)
 			writes.ReleaseObject(w)
 			a.owners.pushBack(o)
 		}
@@ -79,7 +79,7 @@ func (o *owner) isLightAfter(sequence store.Sequence) bool {
 	return o.getEndBytes(o.appended)-o.getEndBytes(sequence)+uint64(len((*o.waitingWrites.getItem(0)).record.Data)) <= lightGroupBytes
 }
 
-func (o *owner) admitWrite(w *write, isStoreFull bool) {
+func (o *owner) admitWrite(w *write, isStoreFull bool, now time.Duration) {
 	defer o.releaseEdges(w)
 	if w.record.Kind == store.KindWrite && isStoreFull {
 		w.request.CompleteRequest(nbd.ErrNoSpace)
@@ -90,7 +90,10 @@ func (o *owner) admitWrite(w *write, isStoreFull bool) {
 		return
 	}
 	needsConfirmation := w.request.IsFUA && w.export.isSynchronous
-	o.appendRecord(logEntry{record: w.record.RetainRecord(), request: w.request, needsConfirmation: needsConfirmation})
+	o.appendRecord(logEntry{
+		record: w.record.RetainRecord(), request: w.request, needsConfirmation: needsConfirmation,
+		times: writeTimes{arrivalTime: w.arrivalTime, appendTime: now},
+	})
 	o.updateEdgeBlocks(&w.record)
 	o.engine.metrics.WriteCount++
 	o.engine.metrics.WrittenBlockCount += uint64(len(w.record.Checksums))

@@ -9,9 +9,9 @@ import (
 
 // commitState is the group commit. One commit runs at a time, and the next collects what arrives meanwhile.
 type commitState struct {
-	isRunning       bool
-	startTime       time.Duration
-	durablePosition store.Position
+	isRunning          bool
+	startTime, endTime time.Duration
+	durablePosition    store.Position
 
 	// What waits for the next commit.
 	pendingBytes int
@@ -58,7 +58,8 @@ func (e *Engine) startCommit(now time.Duration) {
 			return
 		}
 		c.isRunning, c.durablePosition = false, e.getReportedPosition(position)
-		e.metrics.CommitDurations.addDuration(e.getTime() - now)
+		c.endTime = e.getTime()
+		e.metrics.CommitDurations.addDuration(c.endTime - now)
 		for _, o := range owners {
 			o.finishCommit()
 		}

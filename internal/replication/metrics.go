@@ -19,6 +19,9 @@ type Metrics struct {
 	UnrepairedBlockCount, DigestMismatchCount uint64
 	// The parts of a write's latency: a group commit, and a batch's round trip to a mirror.
 	CommitDurations, MirrorDurations Histogram
+	// SlowestWrites covers the slowest 1% of the writes of each second.
+	SlowestWrites StageTotals
+	slowestWrites slowestWrites
 
 	// MaxLag is the worst lag of the groups that the node serves.
 	MaxLag                                          time.Duration
@@ -49,6 +52,8 @@ type PeerMetrics struct {
 func (e *Engine) GetMetrics() Metrics {
 	now, metrics := e.getTime(), e.metrics
 	metrics.ReplicaCount, metrics.BackfillingGroupCount, metrics.RetainedLogBytes = len(e.groups), len(e.backfill.groups), e.admission.retainedBytes
+	metrics.slowestWrites.finishInterval(now)
+	metrics.SlowestWrites = metrics.slowestWrites.totals
 	metrics.MirrorTailBytes = e.mirrors.tailBytes
 	metrics.ScrubCompletedRatio = e.scrub.getCompletedRatio(e.store.GetUsage().LiveBytes)
 	if e.scrub.isOverdue(e.scheduler.GetWallTime()) {

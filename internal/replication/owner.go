@@ -69,6 +69,7 @@ type logEntry struct {
 	// needsConfirmation is true for a FUA write in synchronous mode.
 	needsConfirmation bool
 	acknowledgeTime   time.Duration
+	times             writeTimes
 	// endBytes is the weight of the epoch's log through this record.
 	endBytes uint64
 }
@@ -269,6 +270,7 @@ func (o *owner) finishCommit() {
 	if o.isFenced {
 		return
 	}
+	o.recordCommitTimes()
 	o.durable = o.committing
 	o.standby.scheduleSend()
 	o.witness.scheduleSend()
@@ -328,6 +330,7 @@ func (o *owner) acknowledgeRequests(now time.Duration) {
 		o.updateExposure()
 		if request := entry.request; request != nil {
 			entry.request = nil
+			o.engine.metrics.slowestWrites.addWrite(&entry.times, now)
 			request.Epoch, request.Sequence = uint64(o.epoch), uint64(sequence)
 			request.CompleteRequest(nil)
 		}

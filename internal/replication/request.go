@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/store"
@@ -20,8 +22,9 @@ type submission struct {
 // write is a write, trim or write-zeroes that has no sequence yet.
 type write struct {
 	pool.Counter
-	request *nbd.Request
-	export  *Export
+	request     *nbd.Request
+	export      *Export
+	arrivalTime time.Duration
 	// record has its own reference to its buffer.
 	record store.Record
 	// edges are the blocks that the request covers in part. Their array is edgeStorage.
@@ -82,6 +85,7 @@ func (s *submission) dispatchRequest() {
 	case w != nil && o == nil:
 		request.CompleteRequest(nbd.ErrNotPermitted)
 	case w != nil:
+		w.arrivalTime = o.engine.getTime()
 		o.submitWrite(w)
 	case request.Command != nbd.CommandFlush && request.Length > 0:
 		x.serveRead(request)

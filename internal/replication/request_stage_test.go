@@ -1,0 +1,47 @@
+package replication
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/nbd"
+)
+
+func TestStageFollowsWrite(t *testing.T) {
+	o, request := &owner{engine: &Engine{}, mirror: &stream{}}, &nbd.Request{}
+	for _, step := range []struct {
+		expectedStage string
+		advanceWrite  func()
+	}{
+		{"unknown", func() {}},
+		{"store_space", func() {
+			o.waitingWrites.pushBack(&write{request: request})
+			o.engine.admission.isWaitingForSpace = true
+		}},
+		{"commit_queue", func() {
+			o.log.pushBack(logEntry{request: o.waitingWrites.popFront().request})
+			o.appended = 1
+		}},
+		{"disk_commit", func() { o.committing = 1 }},
+		{"mirror", func() { o.durable = 1 }},
+		{"loss_window", func() { o.mirror.end = 1 }},
+		{"remote_confirmation", func() { o.getEntry(1).needsConfirmation = true }},
+	} {
+		step.advanceWrite()
+		if stage := o.findStage(request); stage != step.expectedStage {
+			t.Errorf("stage is %s, expected %s", stage, step.expectedStage)
+		}
+	}
+}
+
+func TestStalledLoopIsNamedAsStage(t *testing.T) {
+	engine := &Engine{scheduler: eventloop.NewScheduler(eventloop.NewRunner(nil))}
+	export := &Export{group: &group{engine: engine}}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	if stage := export.FindStage(ctx, &nbd.Request{}, nbd.CommandRead); stage != "event_loop" {
+		t.Errorf("stage is %s, expected event_loop", stage)
+	}
+}
