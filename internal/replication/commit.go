@@ -21,6 +21,7 @@ type commitState struct {
 	// mirrorBytes is the weight of the records of mirror copies.
 	mirrorBytes         int
 	isRequestedByMirror bool
+	follower            followerCommit
 }
 
 // callWhenDurable calls callback once every mutation of the store so far is durable.
@@ -40,8 +41,15 @@ func (e *Engine) startCommit(now time.Duration) {
 	if c.isRunning || len(c.owners)+len(c.receivers)+len(c.callbacks) == 0 {
 		return
 	}
+	if len(c.owners)+len(c.callbacks) == 0 && e.delayFollowerCommit(now) {
+		return
+	}
+	c.follower.recordCommitStart(len(c.owners) > 0, now)
 	owners, receivers, callbacks := c.owners, c.receivers, c.callbacks
-	*c = commitState{isRunning: true, startTime: now, durablePosition: c.durablePosition, owners: make([]*owner, 0, len(owners))}
+	*c = commitState{
+		isRunning: true, startTime: now, durablePosition: c.durablePosition,
+		owners: make([]*owner, 0, len(owners)), follower: c.follower,
+	}
 	for _, o := range owners {
 		o.isAwaitingCommit, o.committing = false, o.appended
 		o.mirror.scheduleSend()

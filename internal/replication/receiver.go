@@ -66,6 +66,9 @@ func (r *receiver) applyHeldBatches() {
 		for index := range message.fragments {
 			r.applyFragment(&message.fragments[index])
 		}
+		if r.link.peer.isRemote() {
+			e.commit.follower.pendingBytes += len(message.payload)
+		}
 		r.appliedBytes = logBatch.SentBytes
 		r.link.peer.saveOwnerPosition(r.link.incarnation, message.header)
 		messages.ReleaseObject(message)
@@ -130,8 +133,11 @@ func (r *receiver) applyFragment(fragment *receivedFragment) {
 	g.receiveData(&fragment.record)
 	if g.mirror != nil {
 		g.advanceMirror(fragment.horizon)
-	} else {
-		g.raiseHorizon(fragment.horizon)
+		return
+	}
+	g.raiseHorizon(fragment.horizon)
+	if g.hasSynchronousVolume() {
+		r.engine.commit.follower.hasSynchronousRecord = true
 	}
 }
 

@@ -1,0 +1,49 @@
+package replication
+
+import "time"
+
+const (
+	// followerCommitDelay is how long a remote follower's records wait for a commit that an owner
+	// starts. A commit of their own would make the owners' next writes wait for it.
+	followerCommitDelay = 5 * time.Millisecond
+	// maxDelayedFollowerBytes bounds what the delay adds to an owner's commit.
+	maxDelayedFollowerBytes = 512 << 10
+)
+
+// followerCommit decides when the remote followers' records need a commit of their own.
+type followerCommit struct {
+	// deadline is followerCommitDelay after the start of the last commit with an owner's record.
+	// A node whose owners do not write therefore delays nothing.
+	deadline   time.Duration
+	isTimerSet bool
+	// pendingBytes and hasSynchronousRecord describe the records for the next commit.
+	pendingBytes         int
+	hasSynchronousRecord bool
+}
+
+func (f *followerCommit) isDue(now time.Duration) bool {
+	return now >= f.deadline || f.hasSynchronousRecord || f.pendingBytes >= maxDelayedFollowerBytes
+}
+
+func (f *followerCommit) recordCommitStart(hasOwnerRecord bool, now time.Duration) {
+	f.pendingBytes, f.hasSynchronousRecord = 0, false
+	if hasOwnerRecord {
+		f.deadline = now + followerCommitDelay
+	}
+}
+
+// delayFollowerCommit returns false if the commit is due, and otherwise schedules another attempt.
+func (e *Engine) delayFollowerCommit(now time.Duration) bool {
+	f := &e.commit.follower
+	if f.isDue(now) {
+		return false
+	}
+	if !f.isTimerSet {
+		f.isTimerSet = true
+		e.scheduler.PostAfter(f.deadline-now, func() {
+			f.isTimerSet = false
+			e.scheduleWork()
+		})
+	}
+	return true
+}
