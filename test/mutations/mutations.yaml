@@ -1843,3 +1843,53 @@
     - file: internal/store/inherited_deficit.go
       old: "freedBytes/2"
       new: "freedBytes*0"
+
+# Buffer pools.
+- name: hole-shows-recycled-bytes
+  rule: A read's buffer is zeroed, because nothing overwrites a hole
+  test: TestSeeds
+  edits:
+    - file: internal/store/read_async.go
+      old: "r.buffer = pool.AllocateBuffer("
+      new: "r.buffer = pool.AllocateDirtyBuffer("
+- name: partial-block-keeps-recycled-bytes
+  rule: The buffer of an unaligned write or trim is zeroed
+  test: TestSeeds
+  edits:
+    - file: internal/replication/partial.go
+      old: "pool.AllocateBuffer("
+      new: "pool.AllocateDirtyBuffer("
+- name: log-borrows-payload
+  rule: The owner's log has its own reference to a payload
+  test: TestSeeds
+  edits:
+    - file: internal/replication/admission.go
+      old: "w.record.RetainRecord()"
+      new: "w.record"
+    - file: internal/replication/owner.go
+      old: "o.log.popFront().record.Buffer.ReleaseBuffer()"
+      new: "o.log.popFront()"
+- name: returned-record-is-recycled
+  rule: ReadRecords copies cached data
+  package: ./internal/store
+  test: TestReadRecordsOutliveTheirFold
+  edits:
+    - file: internal/store/read.go
+      old: "slices.Clone(cached.Data)"
+      new: "cached.Data"
+- name: eviction-ignores-readers
+  rule: An evicted record is recycled only if no reader holds the index's lock
+  package: ./internal/store
+  test: TestEvictionRecyclesABufferOnlyWithoutReaders
+  edits:
+    - file: internal/store/cached_record.go
+      old: " && s.indexMutex.TryLock() {\n\t\ts.indexMutex.Unlock()"
+      new: " {"
+- name: request-keeps-its-payload
+  rule: An answered request returns its buffer to the pool
+  package: ./internal/node
+  test: TestRequestsReuseTheirMemory
+  edits:
+    - file: internal/nbd/server_request_pool.go
+      old: "\tr.Buffer.ReleaseBuffer()\n"
+      new: ""
