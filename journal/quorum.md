@@ -144,3 +144,20 @@ The read timeout is restored, and a test with half-open streams fails without it
 Without a stream of appends, one part of up to 32 KiB at a time goes with the heartbeats; a larger entry waits for the stream. Those two changes were not measured alone.
 
 The same logs had 280 to 350 aborted TLS handshakes in three minutes. A call that timed out closed its host's idle connections, which in net/http also cancels a handshake in progress. It now does so only if it had a connection.
+
+## Which workarounds remain necessary
+[One batch of floors a second](idle.md#floors) removed most of the steady proposals. etcd keeps about 1,100 entries, not the 1,000 to 2,000 stated above, so they had filled its log in 3.5 s on 300 nodes.
+Each workaround was then disabled alone, and the tests of slow links were run once. None could go: a failover or an outage still creates a backlog, and the tests create theirs without floors.
+
+| Disabled | Tests that fail |
+|---|---|
+| The whole append filter (reflection) | `TestBacklogCrossesASlowLinkOnce`, `TestStaleRejectionsDoNotRepeatTheBacklog`, `TestBacklogStaysOffTheStreamOfHeartbeats` |
+| Probes without entries | `TestProbeCarriesNoEntries`, `TestCommitsContinueWithoutAppendStreams` |
+| Dropping repeats | `TestStaleRejectionsDoNotRepeatTheBacklog` |
+| The limit on the stream of heartbeats | `TestBacklogStaysOffTheStreamOfHeartbeats` |
+| The streams' read timeout (reflection) | `TestHalfOpenStreamsAreReplaced` |
+| The wait after a proposal's timeout | `TestSlowEntryIsSentOnce` |
+| Splitting appends | None, because its test called the function directly. It now goes through the filter |
+
+Splitting stays because its stall was measured above (no commit in 100 s), and does not depend on floors.
+Two other uses of reflection were not disabled, since they are no workarounds for load. Raft's `Match` exposes a restored member, and the dialers check the peers' names.
