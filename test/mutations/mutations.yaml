@@ -851,9 +851,16 @@
   rule: One floor record of a node is in flight at a time
   test: TestSlowQuorumGetsOneFloorOfANodeAtATime
   edits:
-    - file: internal/coordinator/poll.go
-      old: "n.nextFloorTime = math.MaxInt64"
-      new: "n.nextFloorTime = min(now+groupPollInterval, math.MaxInt64)"
+    - file: internal/coordinator/floors.go
+      old: "c.commitTransactions(task, transactions...)"
+      new: "c.SpawnTask(func(task *eventloop.Task) { c.commitTransactions(task, transactions...) })"
+- name: planner-ignores-unsteady-node
+  rule: A node that ceases to be steady activates its groups
+  test: TestSeeds
+  edits:
+    - file: internal/coordinator/active_groups.go
+      old: "if n.isSteady && !isSteady {"
+      new: "if n.isSteady && !isSteady && now < 0 {"
 - name: fetch-awaits-lost-node
   rule: A recovery stops waiting for a fetch on a lost node
   test: TestMoveEndsWhenItsTargetIsLostDuringTheFetch
@@ -990,9 +997,9 @@
   rule: The quorum stores what peers heard of a silent node
   test: TestRestoredOwnerOfLostRegionDoesNotCompleteReport
   edits:
-    - file: internal/coordinator/poll.go
-      old: "isDue = n.storePosition > n.getPublishedPosition()"
-      new: "isDue = false"
+    - file: internal/coordinator/floors.go
+      old: "n.createFloorRecord(); floors != nil {"
+      new: "n.createFloorRecord(); floors != nil && n.isReachable(startTime) {"
 - name: registration-before-peers
   rule: A store keeps its ID only after its peers have reported
   test: TestUncommittedRegistrationsDoNotHideRestore
