@@ -26,9 +26,10 @@ import (
 
 const (
 	// defaultTimeout bounds each command and each wait. It detects a hang, and measures no speed.
-	defaultTimeout  = 2 * time.Minute
-	pollInterval    = 100 * time.Millisecond
-	coresPerCluster = 2
+	defaultTimeout = 2 * time.Minute
+	pollInterval   = 100 * time.Millisecond
+	// coresPerCluster includes the cluster's load generator, which runs in this process under the race detector.
+	coresPerCluster = 4
 	// logDirectoryVariable selects where the logs of failed tests are kept. The default is the temporary directory.
 	logDirectoryVariable = "EPOCHVOL_TEST_LOG_DIRECTORY"
 	logTailLineCount     = 15
@@ -59,7 +60,10 @@ func executeProgram(environment []string, program string, arguments ...string) c
 	command := exec.CommandContext(ctx, program, arguments...)
 	// Without EPOCHVOL_CONFIG, a test could reach the developer's own cluster.
 	command.Env = slices.Concat(os.Environ(), []string{"EPOCHVOL_CONFIG=", "EPOCHVOL_IDENTITY="}, environment)
-	command.Stdout, command.Stderr, command.WaitDelay = &stdout, &stderr, time.Second
+	command.Stdout, command.Stderr = &stdout, &stderr
+	// WaitDelay detects a child process that keeps the pipes open. It also bounds the time in which
+	// this process must read the output after a normal exit.
+	command.WaitDelay = defaultTimeout
 	err := errors.Join(command.Run(), ctx.Err())
 	return commandResult{filepath.Base(program) + " " + strings.Join(arguments, " "), stdout.String(), stderr.String(), err}
 }
