@@ -215,6 +215,7 @@ func (e *Engine) runTick() {
 	e.tickCount++
 	e.updateSpaceState()
 	if e.IsReady() {
+		e.updateRegionBacklogs(now)
 		for _, p := range e.peerList {
 			p.runTick(now)
 		}

@@ -20,7 +20,9 @@ type sender struct {
 	overdue []*stream
 	// overdueAge was the lag of the first of them, or 0.
 	overdueAge time.Duration
-	// isYielding means that the link leaves its bandwidth to another link to the same region.
+	// regionBacklog is that of the peer's region, as of the last tick.
+	regionBacklog flow.RegionBacklog
+	// isYielding means that the link leaves its bandwidth to the older writes of regionBacklog.
 	isYielding bool
 	// isUrgent means that a client may be waiting for the ready streams.
 	isUrgent, isScheduled, isTimerSet bool
@@ -58,7 +60,8 @@ func (s *sender) addStripeIfStalled(now time.Duration) {
 func (s *sender) reopenIfStalled(now time.Duration) {
 	isCheap := s.flow.GetExposedBytes() <= flow.MinBudgetBytes && s.flow.GetQueueDelay() < flow.QueueTime
 	isStalled := s.flow.GetSilence(now) > flow.MaxFollowerLag+2*s.peer.minRoundTrip
-	if isCheap && isStalled && !s.hasFailed && s.peer.isReachable(now) {
+	if isCheap && isStalled && !s.hasFailed && s.peer.isReachable(now) &&
+		!s.link.session.IsCongested(flow.MaxFollowerLag) {
 		s.peer.engine.closeLink(s.link)
 	}
 }
@@ -86,7 +89,7 @@ func (s *sender) runTick(now time.Duration) {
 		}
 	}
 	s.collectOverdueStreams(now)
-	s.isYielding = s.link != nil && s.shouldYield(now)
+	s.isYielding = s.link != nil && s.regionBacklog.ShouldYield(s.overdueAge)
 	if s.ready.count > 0 {
 		s.scheduleSend()
 	}
@@ -98,7 +101,8 @@ func (s *sender) collectOverdueStreams(now time.Duration) {
 	getAge := func(next *stream) time.Duration { return next.owner.getLag(now) }
 	s.overdue = nil
 	for index := range s.ready.count {
-		if next := *s.ready.getItem(index); next.share.UnsentBytes > 0 && getAge(next) >= flow.BudgetTime {
+		next := *s.ready.getItem(index)
+		if next.share.UnsentBytes > 0 && getAge(next) >= flow.BudgetTime && !next.isDeferred(now) {
 			s.overdue = append(s.overdue, next)
 		}
 	}
@@ -107,14 +111,6 @@ func (s *sender) collectOverdueStreams(now time.Duration) {
 	if len(s.overdue) > 0 {
 		s.overdueAge = getAge(s.overdue[0])
 	}
-}
-
-// shouldYield compares the link with the node's other responsive links to the same region.
-func (s *sender) shouldYield(now time.Duration) bool {
-	return slices.ContainsFunc(s.peer.engine.peerList, func(other *peer) bool {
-		return flow.ShouldYield(s.overdueAge, other.sender.overdueAge) &&
-			other.record.GetRegion() == s.peer.record.GetRegion() && other.sender.isResponsive(now)
-	})
 }
 
 // appendOverdueEntries fills b to about limitBytes with the acknowledged writes of the overdue streams.
@@ -136,6 +132,7 @@ func (s *sender) resetSession() {
 		for _, next := range o.getStreamSlots() {
 			if next != nil && next.peer == s.peer && !next.isClosed {
 				next.isSynchronized, next.minReceivedBytes = false, 0
+				next.lastRecordBytes = 0
 				next.restartStream()
 			}
 		}

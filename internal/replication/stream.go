@@ -28,6 +28,8 @@ type stream struct {
 	position      store.Sequence
 	fragmentBytes int
 	sentHorizon   store.Sequence
+	// A record is in flight while the session has confirmed less than lastRecordBytes.
+	lastRecordBytes uint64
 	// share is the stream's part of its link's load.
 	share flow.Share
 	// catchUpBytes grows with what is sent, and shrinks with what is acknowledged on the witness's pace.
@@ -147,6 +149,9 @@ func (s *stream) getLimit() store.Sequence {
 	if s.isMirror() {
 		return max(s.owner.committing, s.owner.durable)
 	}
+	if s.isDeferred(s.owner.engine.getTime()) {
+		return s.position
+	}
 	return s.owner.durable
 }
 
@@ -240,6 +245,7 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 			s.fragmentBytes = 0
 			s.position++
 		}
+		s.lastRecordBytes = s.peer.sender.flow.GetSentBytes() + 1
 		// The follower applies a horizon only up to its end.
 		s.sentHorizon = min(horizon, s.position)
 		s.catchUpBytes = min(s.catchUpBytes+(len(data)+entryOverheadBytes)/2, flow.MinWindowBytes)

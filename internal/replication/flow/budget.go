@@ -61,7 +61,7 @@ func (l *Link) CanAcknowledge(write Write, now time.Duration) bool {
 		return true
 	}
 	hasMinBudget := !l.IsSuspended(now) && !write.IsStandbySuspended
-	return hasMinBudget && backlogBytes+write.GroupBytes <= l.getMinBudgetBytes()
+	return hasMinBudget && backlogBytes+write.GroupBytes <= l.getMinBudgetBytes(now)
 }
 
 func (l *Link) isWithinMeasuredBudget(backlogBytes, groupBytes uint64, now time.Duration) bool {
@@ -84,9 +84,13 @@ func (l *Link) getBorrowedBudgetBytes() uint64 {
 }
 
 // getMinBudgetBytes returns the part of MinBudgetBytes that the node's other links do not use.
-func (l *Link) getMinBudgetBytes() uint64 {
+// A late batch may mean that their bandwidth has fallen too, so their measured budgets then cover nothing.
+func (l *Link) getMinBudgetBytes(now time.Duration) uint64 {
 	otherExposedBytes := subtractSaturating(l.node.exposedBytes, l.load.ExposedBytes)
 	otherBudgetBytes := l.node.measuredBudgetBytes - l.measuredBudgetBytes
+	if l.hasLateBatch(now) {
+		otherBudgetBytes = 0
+	}
 	usedBytes := subtractSaturating(otherExposedBytes, otherBudgetBytes)
 	return subtractSaturating(MinBudgetBytes, usedBytes)
 }

@@ -95,7 +95,10 @@ func (l *Link) CanSend(path Path, now time.Duration) bool {
 // CanSendOverdue reports whether the link takes a batch of writes that are hedged, or exposed for
 // BudgetTime. Those may follow a late batch, and exceed the window, up to the link's budget.
 func (l *Link) CanSendOverdue(path Path, now time.Duration) bool {
-	budgetBytes := max(l.measuredBudgetBytes, MinBudgetBytes)
+	budgetBytes := l.measuredBudgetBytes
+	if !l.hasLateBatch(now) {
+		budgetBytes = max(budgetBytes, MinBudgetBytes)
+	}
 	return l.CanSend(path, now) || l.GetInFlightBytes() < MinWindowBytes+budgetBytes
 }
 

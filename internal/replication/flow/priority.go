@@ -2,9 +2,33 @@ package flow
 
 import "time"
 
-// ShouldYield reports whether a link must pause for another link to the same region, since they
-// share its bandwidth. Each age is that of the link's oldest exposed write that is not sent yet.
+// RegionBacklog describes the exposed writes that a node's links to one region have yet to deliver,
+// sent or not. Those links share the region's bandwidth, which the budget assigns to these writes.
+type RegionBacklog struct {
+	// age is that of the oldest write, and standbyAge that of the oldest whose standby is in the region.
+	age, standbyAge time.Duration
+}
+
+// AddGroup returns the backlog with a group whose standby or witness is in the region.
+func (b RegionBacklog) AddGroup(lag time.Duration, isStandby bool) RegionBacklog {
+	b.age = max(b.age, lag)
+	if isStandby {
+		b.standbyAge = max(b.standbyAge, lag)
+	}
+	return b
+}
+
+// ShouldYield reports whether a link must pause for the region's older writes. unsentAge is that of
+// the link's oldest exposed write that is not sent yet, or 0.
 // The busiest link would otherwise get only an equal share for the largest backlog.
-func ShouldYield(ownAge, otherAge time.Duration) bool {
-	return otherAge > max(StallTimeout, ownAge+SilenceTimeout)
+func (b RegionBacklog) ShouldYield(unsentAge time.Duration) bool {
+	return b.age > max(StallTimeout, unsentAge+SilenceTimeout)
+}
+
+// ShouldDeferDuplicate reports whether the link to a witness must omit a group whose standby lacks
+// a write of standbyLag. It must while its region is late with writes of about that age for its own
+// standbys. If both regions become slow, each would otherwise have to receive the backlog of both.
+func (l *Link) ShouldDeferDuplicate(backlog RegionBacklog, standbyLag, now time.Duration) bool {
+	isLate := backlog.standbyAge > BudgetTime || backlog.standbyAge > 0 && l.hasLateBatch(now)
+	return isLate && standbyLag < backlog.standbyAge+SilenceTimeout
 }

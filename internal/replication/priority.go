@@ -1,0 +1,49 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/epochvol/epochvol/internal/replication/flow"
+)
+
+// A node's links to one region share its bandwidth. This file applies the priorities of package flow to them.
+
+// updateRegionBacklogs gives each sender the backlog of its peer's region.
+func (e *Engine) updateRegionBacklogs(now time.Duration) {
+	backlogs := map[string]flow.RegionBacklog{}
+	for _, o := range e.owners {
+		if s := o.witness; s != nil && s.isFlowing() && s.position < o.durable {
+			s.enqueueStream() // A deferred stream has left its sender's queue.
+		}
+		for _, s := range [...]*stream{o.standby, o.witness} {
+			if s.isDelivering(now) && s.share.ExposedBytes > 0 {
+				region := s.peer.record.GetRegion()
+				backlogs[region] = backlogs[region].AddGroup(o.getLag(now), s == o.standby)
+			}
+		}
+	}
+	for _, p := range e.peerList {
+		p.sender.regionBacklog = backlogs[p.record.GetRegion()]
+	}
+}
+
+// isDelivering reports whether the stream has records unsent or in flight, on a link that may only
+// be slow. After a fall of the bandwidth, TCP's backoff exceeds the timeout of isResponsive.
+// It accepts a nil stream.
+func (s *stream) isDelivering(now time.Duration) bool {
+	if s == nil || !s.isFlowing() {
+		return false
+	}
+	sender := &s.peer.sender
+	hasBacklog := s.share.UnsentBytes > 0 || sender.flow.GetConfirmedBytes() < s.lastRecordBytes
+	return hasBacklog && !sender.hasFailed && s.peer.isReachable(now) &&
+		(sender.flow.GetSilence(now) < flow.MaxFollowerLag || sender.link.session.IsCongested(flow.MaxFollowerLag))
+}
+
+// isDeferred reports whether the stream is a witness's whose records must wait, because the standby
+// receives them too and the witness's region needs its bandwidth for other groups.
+func (s *stream) isDeferred(now time.Duration) bool {
+	o, sender := s.owner, &s.peer.sender
+	return s == o.witness && o.standby.isDelivering(now) && o.standby.end >= o.logStart &&
+		sender.flow.ShouldDeferDuplicate(sender.regionBacklog, o.getAgeAfter(o.standby.end, now), now)
+}
