@@ -42,7 +42,9 @@ func TestCheckAppliesFaultTimes(t *testing.T) {
 	if err := os.WriteFile(path, encoded.Bytes(), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	expectSetupOutput(t, "check "+path, 0, "lost_writes=1")
+	expectSetupOutput(t, "check "+path, 0, "lost_writes=1 max_loss_seconds=0.000..60.000")
+	expectSetupOutput(t, "check "+path, 0, "undecided loss_window")
+	expectSetupOutput(t, "check --fault-time 2027-01-01T00:00:04Z "+path, 0, "max_loss_seconds=4.000\n")
 	expectSetupOutput(t, "check --json --fault-time 2027-01-01T00:00:04,5+00:00 "+path, 0, `"max_loss_seconds": 4.5`)
 	expectSetupOutput(t, "check --fault-time 2027-01-01T00:00:06Z "+path, 1, "VIOLATED  loss_window")
 	expectSetupOutput(t, "check --fault-time noon "+path, 1, "expected an RFC 3339 time")

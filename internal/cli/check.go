@@ -20,7 +20,7 @@ func newCheckCommand(app *application) *cobra.Command {
 		Args: requireArgumentRange(1, math.MaxInt),
 	}
 	faultTexts := command.Flags().StringArray("fault-time", nil,
-		"when a fault was injected, as an RFC 3339 `time` from date -Ins; repeatable (default: the old epoch's last acknowledgement)")
+		"when a fault was injected, as an RFC 3339 `time` from date -Ins; repeatable; without it the loss window can stay undecided")
 	isJSON := addJSONFlag(command)
 	command.RunE = func(_ *cobra.Command, paths []string) error {
 		var faultTimes []time.Time

@@ -11,7 +11,7 @@ func (r *replay) checkFailover(report *Report, previous *era) {
 		r.result.addViolation(PromiseSynchronousDurability, r.durableProof.connection.volume,
 			"%s covered sequence=%d, but newEpoch=%d has lastSurvivingSequence=%d", r.durableProof, r.durableSequence, report.NewEpoch, fork)
 	}
-	failureTime := r.findFailureTime(report)
+	failureTime, latestFailureTime := r.findFailureTimes(report)
 	for _, operation := range previous.operations {
 		if operation.isAcknowledgedMutation() && failureTime-operation.completeTime >= LossWindow && !report.IsForced {
 			r.result.countCase(PromiseLossWindow)
@@ -20,6 +20,11 @@ func (r *replay) checkFailover(report *Report, previous *era) {
 	for _, write := range r.lineage[r.countWrites(fork):] {
 		age := failureTime - write.completeTime
 		r.result.MaxLossSeconds = max(r.result.MaxLossSeconds, age.Seconds())
+		maxAge := latestFailureTime - write.completeTime
+		r.result.MaxLossUpperBoundSeconds = max(r.result.MaxLossUpperBoundSeconds, maxAge.Seconds())
+		if age < LossWindow && maxAge >= LossWindow && !report.IsForced {
+			r.result.Promises[PromiseLossWindow].UndecidedCount++
+		}
 		if age >= LossWindow && !report.IsForced {
 			r.result.addViolation(PromiseLossWindow, write.connection.volume, "%s was acknowledged %s before the failure, but newEpoch=%d has lastSurvivingSequence=%d",
 				write, age, report.NewEpoch, fork)
@@ -27,10 +32,11 @@ func (r *replay) checkFailover(report *Report, previous *era) {
 	}
 }
 
-// findFailureTime returns the time of the fault that caused report: the first fault of the old
+// findFailureTimes bounds the time of the fault that caused report. It is the first fault of the old
 // region between LossWindow before the last acknowledgement and the first sign of the new epoch.
-// An earlier fault evidently did not stop the owner. Without a fault it is the last acknowledgement.
-func (r *replay) findFailureTime(report *Report) time.Duration {
+// An earlier fault evidently did not stop the owner. Without a fault it is anywhere between those two
+// events, since a throttled or idle owner acknowledges nothing long before it fails.
+func (r *replay) findFailureTimes(report *Report) (earliestTime, latestTime time.Duration) {
 	var lastAcknowledgementTime time.Duration
 	for _, write := range r.lineage[r.countWrites(max(report.LastSurvivingSequence, 1)-1):] {
 		lastAcknowledgementTime = max(lastAcknowledgementTime, write.completeTime)
@@ -43,9 +49,9 @@ func (r *replay) findFailureTime(report *Report) time.Duration {
 		}
 	}
 	if failureTime == infiniteTime {
-		return lastAcknowledgementTime
+		return lastAcknowledgementTime, max(lastAcknowledgementTime, min(newEpochTime, report.ReplyTime))
 	}
-	return failureTime
+	return failureTime, failureTime
 }
 
 // checkForkExists checks that enough operations were sent to reach the reported sequence.

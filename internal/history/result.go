@@ -59,6 +59,8 @@ type PromiseResult struct {
 	Description    string `json:"description"`
 	CaseCount      uint64 `json:"case_count"`
 	ViolationCount uint64 `json:"violation_count"`
+	// UndecidedCount counts the cases whose outcome depends on an unknown failure time.
+	UndecidedCount uint64 `json:"undecided_count"`
 	// Examples describes the first few violations.
 	Examples []string `json:"examples"`
 }
@@ -72,8 +74,10 @@ type Result struct {
 	// LostWriteCount counts the acknowledged writes beyond a reported last surviving sequence.
 	LostWriteCount uint64 `json:"lost_write_count"`
 	// MaxLossSeconds is the longest time from the acknowledgement of a lost write to the failure.
-	MaxLossSeconds float64                     `json:"max_loss_seconds"`
-	Promises       [promiseCount]PromiseResult `json:"promises"`
+	// Without a failure time it is a lower bound, and differs from MaxLossUpperBoundSeconds.
+	MaxLossSeconds           float64                     `json:"max_loss_seconds"`
+	MaxLossUpperBoundSeconds float64                     `json:"max_loss_upper_bound_seconds"`
+	Promises                 [promiseCount]PromiseResult `json:"promises"`
 }
 
 // ErrViolation is wrapped by the error of Result.GetError.
@@ -95,15 +99,22 @@ func (r *Result) GetError() error {
 
 // WriteText prints each promise with its counts and example violations.
 func (r *Result) WriteText(output io.Writer) error {
-	text := fmt.Appendf(nil, "volumes=%d operations=%d failovers=%d lost_writes=%d max_loss_seconds=%.3f\n",
+	text := fmt.Appendf(nil, "volumes=%d operations=%d failovers=%d lost_writes=%d max_loss_seconds=%.3f",
 		r.VolumeCount, r.OperationCount, r.FailoverCount, r.LostWriteCount, r.MaxLossSeconds)
+	if r.MaxLossUpperBoundSeconds > r.MaxLossSeconds {
+		text = fmt.Appendf(text, "..%.3f (a failure time is unknown; pass --fault-time)", r.MaxLossUpperBoundSeconds)
+	}
+	text = append(text, '\n')
 	const rowFormat = "%-9s %-23s %10v %10v  %s\n"
 	text = fmt.Appendf(text, rowFormat, "RESULT", "PROMISE", "CASES", "VIOLATIONS", "DESCRIPTION")
 	for _, promise := range r.Promises {
 		outcome := "ok"
-		if promise.ViolationCount > 0 {
+		switch {
+		case promise.ViolationCount > 0:
 			outcome = "VIOLATED"
-		} else if promise.CaseCount == 0 {
+		case promise.UndecidedCount > 0:
+			outcome = "undecided"
+		case promise.CaseCount == 0:
 			outcome = "untested"
 		}
 		text = fmt.Appendf(text, rowFormat, outcome, promise.Name, promise.CaseCount, promise.ViolationCount, promise.Description)
@@ -141,10 +152,12 @@ func (r *Result) mergeResult(other *Result) {
 	r.FailoverCount += other.FailoverCount
 	r.LostWriteCount += other.LostWriteCount
 	r.MaxLossSeconds = max(r.MaxLossSeconds, other.MaxLossSeconds)
+	r.MaxLossUpperBoundSeconds = max(r.MaxLossUpperBoundSeconds, other.MaxLossUpperBoundSeconds)
 	for promise, addition := range other.Promises {
 		entry := &r.Promises[promise]
 		entry.CaseCount += addition.CaseCount
 		entry.ViolationCount += addition.ViolationCount
+		entry.UndecidedCount += addition.UndecidedCount
 		entry.Examples = append(entry.Examples, addition.Examples[:min(len(addition.Examples), maxExampleCount-len(entry.Examples))]...)
 	}
 }
