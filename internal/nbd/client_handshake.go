@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/network"
 	"github.com/epochvol/epochvol/internal/reactor"
 )
 
@@ -75,13 +76,13 @@ func DialExport(ctx context.Context, uri string, options DialOptions) (*Client, 
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	if options.DialContext == nil {
-		options.DialContext = new(net.Dialer).DialContext
+		options.DialContext = network.NewDialer().DialContext
 	}
-	network := "tcp"
+	protocol := "tcp"
 	if parsed.IsUnix {
-		network = "unix"
+		protocol = "unix"
 	}
-	socket, err := options.DialContext(ctx, network, parsed.Address)
+	socket, err := options.DialContext(ctx, protocol, parsed.Address)
 	if err == nil && options.UsesReactor {
 		socket, err = reactor.AdoptConnection(socket)
 	}

@@ -65,8 +65,24 @@ func tuneConnection(connection net.Conn, congestionControl string) {
 					"congestion_control", congestionControl, "error", err)
 			})
 		}
-		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxRetransmissionTimeout.Milliseconds()))
+		return limitRetransmissionTimeout(descriptor)
 	})
+}
+
+// NewDialer returns a dialer with keepAlive and maxRetransmissionTimeout. Without that limit, TCP's
+// backoff can stall a connection for minutes after a few lost packets, even within a region.
+func NewDialer() *net.Dialer {
+	control := func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			_ = limitRetransmissionTimeout(int(descriptor)) // Fails before Linux 6.15, and on a Unix socket.
+		})
+	}
+	return &net.Dialer{KeepAliveConfig: keepAlive, Control: control}
+}
+
+func limitRetransmissionTimeout(descriptor int) error {
+	milliseconds := int(maxRetransmissionTimeout.Milliseconds())
+	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, milliseconds)
 }
 
 // LimitUnsentBytes makes a write block while the kernel holds more than byteCount bytes that it has not yet sent.

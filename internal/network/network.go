@@ -122,7 +122,7 @@ func (n *Network) isOtherRegion(region string) bool {
 }
 
 func (n *Network) dialTCP(ctx context.Context, region, address string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAliveConfig: keepAlive}
+	dialer := NewDialer()
 	if n.cluster.Emulation == nil || !n.isOtherRegion(region) {
 		return dialer.DialContext(ctx, "tcp", address)
 	}
