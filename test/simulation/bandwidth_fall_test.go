@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
 )
@@ -69,6 +71,23 @@ func TestLossWindowHoldsWhenBandwidthFallsToASixteenth(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each region is then the standby of half of the load, and the witness of the other half.
+func TestLossWindowHoldsWhenBothLoadedLinksFallToASixteenth(t *testing.T) {
+	const linkBytesPerSecond = 8_000_000
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.prepareLinks(fastBytesPerSecond)
+		_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).CreateVolumes, &epochvolv1.CreateVolumesRequest{
+			Names: []string{"second", "third"}, SizeBytes: 8 * store.BlockSizeBytes,
+			Region: regionNames[east], StandbyRegion: regionNames[west],
+		})
+		c.requireSuccess(err)
+		c.startMixedLoad(2*linkBytesPerSecond, 4*time.Second)
+		c.task.SleepFor(1500 * time.Millisecond)
+		c.network.wanBytesPerSecond = linkBytesPerSecond / 16
+		c.requireLossWindowFor(3 * lossWindow)
+	})
 }
 
 func TestLossWindowHoldsWhenTheRemainingLinkIsTwelveTimesSlower(t *testing.T) {
