@@ -10,6 +10,7 @@ import (
 
 // updateRegionBacklogs gives each sender the backlog of its peer's region.
 func (e *Engine) updateRegionBacklogs(now time.Duration) {
+	e.detectCongestedRegions(now)
 	backlogs := map[string]flow.RegionBacklog{}
 	for _, o := range e.owners {
 		if s := o.witness; s != nil && s.isFlowing() && s.position < o.durable {
@@ -27,6 +28,21 @@ func (e *Engine) updateRegionBacklogs(now time.Duration) {
 	}
 }
 
+// detectCongestedRegions finds the regions to which a session is very late although TCP delivers its
+// bytes. Another session to such a region can lose every packet for seconds without being broken.
+func (e *Engine) detectCongestedRegions(now time.Duration) {
+	isCongested := map[string]bool{}
+	for _, p := range e.peerList {
+		s := &p.sender
+		if s.link != nil && s.flow.IsSuspended(now) && s.link.session.IsCongested(flow.MaxFollowerLag) {
+			isCongested[p.record.GetRegion()] = true
+		}
+	}
+	for _, p := range e.peerList {
+		p.sender.isRegionCongested = isCongested[p.record.GetRegion()]
+	}
+}
+
 // isDelivering reports whether the stream has records unsent or in flight, on a link that may only
 // be slow. After a fall of the bandwidth, TCP's backoff exceeds the timeout of isResponsive.
 // It accepts a nil stream.
@@ -36,8 +52,9 @@ func (s *stream) isDelivering(now time.Duration) bool {
 	}
 	sender := &s.peer.sender
 	hasBacklog := s.share.UnsentBytes > 0 || sender.flow.GetConfirmedBytes() < s.lastRecordBytes
-	return hasBacklog && !sender.hasFailed && s.peer.isReachable(now) &&
-		(sender.flow.GetSilence(now) < flow.MaxFollowerLag || sender.link.session.IsCongested(flow.MaxFollowerLag))
+	isAlive := !sender.hasFailed && s.peer.isReachable(now) &&
+		sender.flow.GetSilence(now) < flow.MaxFollowerLag
+	return hasBacklog && (isAlive || sender.isRegionCongested)
 }
 
 // isDeferred reports whether the stream is a witness's whose records must wait, because the standby

@@ -20,8 +20,9 @@ type sender struct {
 	overdue []*stream
 	// overdueAge was the lag of the first of them, or 0.
 	overdueAge time.Duration
-	// regionBacklog is that of the peer's region, as of the last tick.
-	regionBacklog flow.RegionBacklog
+	// The state of the peer's region, as of the last tick.
+	regionBacklog     flow.RegionBacklog
+	isRegionCongested bool
 	// isYielding means that the link leaves its bandwidth to the older writes of regionBacklog.
 	isYielding bool
 	// isUrgent means that a client may be waiting for the ready streams.
@@ -60,8 +61,7 @@ func (s *sender) addStripeIfStalled(now time.Duration) {
 func (s *sender) reopenIfStalled(now time.Duration) {
 	isCheap := s.flow.GetExposedBytes() <= flow.MinBudgetBytes && s.flow.GetQueueDelay() < flow.QueueTime
 	isStalled := s.flow.GetSilence(now) > flow.MaxFollowerLag+2*s.peer.minRoundTrip
-	if isCheap && isStalled && !s.hasFailed && s.peer.isReachable(now) &&
-		!s.link.session.IsCongested(flow.MaxFollowerLag) {
+	if isCheap && isStalled && !s.hasFailed && s.peer.isReachable(now) && !s.isRegionCongested {
 		s.peer.engine.closeLink(s.link)
 	}
 }
