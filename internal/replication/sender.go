@@ -59,11 +59,15 @@ func (s *sender) addStripeIfStalled(now time.Duration) {
 // reopenIfStalled is the second action, and only where it is cheap: a handshake takes seconds on a saturated link,
 // and a new session sends the backlog again in slow start. It gets all of LossWindow for its first confirmation.
 func (s *sender) reopenIfStalled(now time.Duration) {
-	isCheap := s.flow.GetExposedBytes() <= flow.MinBudgetBytes && s.flow.GetQueueDelay() < flow.QueueTime
-	isStalled := s.flow.GetSilence(now) > flow.MaxFollowerLag+2*s.peer.minRoundTrip
-	if isCheap && isStalled && !s.hasFailed && s.peer.isReachable(now) && !s.isRegionCongested {
+	if s.shouldReopen(now) {
 		s.peer.engine.closeLink(s.link)
 	}
+}
+
+func (s *sender) shouldReopen(now time.Duration) bool {
+	isCheap := s.flow.GetExposedBytes() <= flow.MinBudgetBytes && s.flow.GetQueueDelay() < flow.QueueTime
+	isStalled := s.flow.GetSilence(now) > flow.MaxFollowerLag+2*s.peer.minRoundTrip
+	return isCheap && isStalled && !s.hasFailed && s.peer.isReachable(now) && !s.isRegionCongested
 }
 
 func (s *sender) scheduleSend() {

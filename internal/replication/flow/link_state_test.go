@@ -37,3 +37,16 @@ func TestBorrowedBudgetIsBoundedForTheLinkAndByTheOtherLinks(t *testing.T) {
 		}
 	}
 }
+
+func TestLateLinksDoNotAddTheMinimumBudgetToTheirMeasuredBudgets(t *testing.T) {
+	node := &Node{}
+	links := []*linkModel{newTimelyLink(node, 3e6), newTimelyLink(node, 3e6), newTimelyLink(node, 3e6)}
+	for _, m := range links {
+		m.RecordBatch(1, m.now)
+		m.now += BudgetTime
+		m.fillBudget(false)
+	}
+	if node.exposedBytes == 0 || node.exposedBytes > MinBudgetBytes+node.measuredBudgetBytes/3 {
+		t.Errorf("exposedBytes=%d, expected at most the minimum and two halved budgets", node.exposedBytes)
+	}
+}
