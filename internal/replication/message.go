@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -31,6 +32,8 @@ type Session interface {
 	SendMessage(vector *pool.Vector)
 	// AddStripe adds a connection to a session that this node opened, so that either side can bypass those that stall.
 	AddStripe()
+	// IsCongested reports whether a connection that is late has delivered any byte within interval.
+	IsCongested(interval time.Duration) bool
 	Close()
 }
 

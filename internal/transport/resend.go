@@ -53,6 +53,8 @@ type transmission struct {
 	// endBytes is the stripe's writtenBytes after this chunk's write, and 0 until that write has returned.
 	endBytes            int64
 	isLate, isDuplicate bool
+	// socketBytes is what the socket held at the last poll at which this was its oldest transmission.
+	socketBytes int
 }
 
 // resendState is guarded by Session.mutex, as are the fields of stripeWriter that this file uses.
@@ -64,7 +66,7 @@ type resendState struct {
 	// duplicateCreditBytes must be positive for a further duplicate. Each poll sets it.
 	duplicateCreditBytes int
 	isPolling            bool
-	// lateProgressTime is when the peer last acknowledged a late transmission.
+	// lateProgressTime is when the peer last acknowledged any byte of a late stripe.
 	lateProgressTime time.Time
 }
 
@@ -95,6 +97,14 @@ func (s *Session) canResendChunk() bool { return len(s.lateChunks) > 0 && s.dupl
 // getSilence returns for how long the session has received nothing.
 func (s *Session) getSilence() time.Duration {
 	return time.Since(s.startTime) - time.Duration(s.lastReceiveOffset.Load())
+}
+
+// IsCongested reports whether the session is late, but not stalled: the peer's TCP has acknowledged
+// bytes of a late stripe within interval.
+func (s *Session) IsCongested(interval time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.lateProgressTime) < interval
 }
 
 // countLateStripeBytes returns the bytes on late stripes of which the peer has acknowledged no copy.
@@ -215,12 +225,15 @@ func (w *stripeWriter) releaseTransmissions(now time.Time, lateDelay time.Durati
 			break
 		}
 		releasedCount++
-		if next.isLate {
-			w.session.lateProgressTime = now
-		}
 		next.chunk.markAcknowledged()
 		// One stall releases many chunks at once, so each counts for at most lateDelay.
 		w.session.acknowledgementDelay += (min(now.Sub(next.startTime), lateDelay) - w.session.acknowledgementDelay) / averagedChunkCount
 	}
+	// A chunk can take seconds on a congested link, so a part of one counts as progress.
+	oldest := &w.transmissions[0]
+	if oldest.isLate && (releasedCount > 0 || unacknowledgedBytes < oldest.socketBytes) {
+		w.session.lateProgressTime = now
+	}
+	oldest.socketBytes = unacknowledgedBytes
 	w.transmissions = slices.Delete(w.transmissions, 0, releasedCount)
 }

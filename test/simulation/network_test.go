@@ -129,6 +129,9 @@ func (e *endpoint) SendMessage(vector *pool.Vector) {
 
 func (e *endpoint) AddStripe() { e.hasAddedStripe, e.remote.hasAddedStripe = true, true }
 
+// IsCongested is false, since a simulated link has no TCP that could report progress.
+func (*endpoint) IsCongested(time.Duration) bool { return false }
+
 func (e *endpoint) Close() {
 	if !e.instance.isDead {
 		e.closeEndpoint()

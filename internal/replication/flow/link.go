@@ -30,6 +30,8 @@ type Link struct {
 	saturationDeadline time.Duration
 	// measuredBudgetBytes is the link's part of Node.measuredBudgetBytes.
 	measuredBudgetBytes uint64
+	// sampleBudgetBytes is BudgetTime of the last sample, which exceeds the average while the load grows.
+	sampleBudgetBytes uint64
 	// Until suspensionDeadline the link has no minimum budget.
 	suspensionDeadline time.Duration
 }
@@ -84,9 +86,11 @@ func (l *Link) GetWindowBytes(path Path) uint64 {
 }
 
 // CanSend reports whether the link takes another batch of any records. A session has several
-// connections, so later bytes also delay an exposed write. They therefore wait once a batch is late.
+// connections, so later bytes also delay an exposed write. They therefore wait once a batch is late,
+// or the link holds BudgetTime of its rate. The window alone remembers the rate of an earlier burst.
 func (l *Link) CanSend(path Path, now time.Duration) bool {
-	if l.load.ExposedBytes > 0 && l.hasLateBatch(now) {
+	safeBytes := MinWindowBytes + max(l.measuredBudgetBytes, l.sampleBudgetBytes)
+	if l.load.ExposedBytes > 0 && (l.hasLateBatch(now) || l.GetInFlightBytes() >= safeBytes) {
 		return false
 	}
 	return l.GetInFlightBytes() < l.GetWindowBytes(path)
@@ -205,6 +209,7 @@ func (l *Link) addSample(bytesPerSecond float64, queueDelay time.Duration, path 
 	}
 	replaceTerm(&l.node.measuredBudgetBytes, l.measuredBudgetBytes, budgetBytes)
 	l.measuredBudgetBytes = budgetBytes
+	l.sampleBudgetBytes = uint64(bytesPerSecond * BudgetTime.Seconds())
 }
 
 // getSampleWeight returns the weight in a moving average of a sample that covers interval.
