@@ -889,8 +889,36 @@
   package: ./internal/replication
   edits:
     - file: internal/replication/flow/priority.go
-      old: "return otherAge"
-      new: "return false && otherAge"
+      old: "return b.age >"
+      new: "return false && b.age >"
+- name: witness-copy-is-never-deferred
+  rule: A witness's copy waits while its region is late with the writes of its own standbys
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/flow/priority.go
+      old: "return isLate"
+      new: "return false && isLate"
+- name: late-links-add-minimum-budget
+  rule: A late link has only the minimum budget that the node's exposed bytes leave
+  package: ./internal/replication/flow
+  edits:
+    - file: internal/replication/flow/budget.go
+      old: "otherBudgetBytes = 0"
+      new: ""
+- name: burst-window-beside-exposed-write
+  rule: The bytes in flight beside an exposed write are bounded by the present rate
+  package: ./internal/replication/flow
+  edits:
+    - file: internal/replication/flow/link.go
+      old: ">= safeBytes"
+      new: ">= 100*safeBytes"
+- name: congested-session-is-reopened
+  rule: A silent session to a congested region is not reopened
+  package: ./internal/replication
+  edits:
+    - file: internal/replication/sender.go
+      old: " && !s.isRegionCongested"
+      new: ""
 - name: long-budget
   rule: The budget survives a fall of the bandwidth to a sixteenth
   test: TestLossWindowHoldsWhenTheRemainingLinkIsTwelveTimesSlower
@@ -925,7 +953,7 @@
   test: TestLinksOfANodeShareTheMinimumBudget
   edits:
     - file: internal/replication/flow/budget.go
-      old: "<= l.getMinBudgetBytes()"
+      old: "<= l.getMinBudgetBytes(now)"
       new: "<= MinBudgetBytes"
 - name: unanswered-write-is-lag
   rule: An inherited write counts as lag only if it was answered

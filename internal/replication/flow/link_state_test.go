@@ -50,3 +50,17 @@ func TestLateLinksDoNotAddTheMinimumBudgetToTheirMeasuredBudgets(t *testing.T) {
 		t.Errorf("exposedBytes=%d, expected at most the minimum and two halved budgets", node.exposedBytes)
 	}
 }
+
+func TestWindowOfAnEarlierBurstIsNotUsedBesideAnExposedWrite(t *testing.T) {
+	m := newTimelyLink(&Node{}, 1e6)
+	m.addSample(20e6, 0, m.path, m.now)
+	m.addSample(1e6, 0, m.path, m.now)
+	m.RecordBatch(MinWindowBytes+m.measuredBudgetBytes, m.now)
+	if !m.CanSend(m.path, m.now) {
+		t.Error("a link without an exposed write refuses a batch within its window")
+	}
+	m.ReplaceShare(Share{}, Share{ExposedBytes: writeBytes})
+	if m.CanSend(m.path, m.now) {
+		t.Errorf("inFlightBytes=%d may grow beyond the budget", m.GetInFlightBytes())
+	}
+}
