@@ -933,13 +933,6 @@
     - file: internal/replication/flow/limits.go
       old: "lateFraction = 0.5"
       new: "lateFraction = 1.0"
-- name: unbounded-borrowed-budget
-  rule: A borrowed budget drains within the loss window at a sixteenth of the link's peak rate
-  package: ./internal/replication/flow
-  edits:
-    - file: internal/replication/flow/budget.go
-      old: "peakBytes+peakBytes/8"
-      new: "2*peakBytes"
 - name: no-hedge
   rule: The witness gets the log as soon as the standby is silent
   test: TestSilentStandbyStallsWritesOnlyBriefly

@@ -71,16 +71,7 @@ func (l *Link) isWithinMeasuredBudget(backlogBytes, groupBytes uint64, now time.
 	case l.hasLateBatch(now):
 		return float64(backlogBytes+groupBytes) <= lateFraction*float64(l.measuredBudgetBytes)
 	}
-	return backlogBytes <= max(l.measuredBudgetBytes, l.getBorrowedBudgetBytes())
-}
-
-// getBorrowedBudgetBytes returns the budget with what the node's other links do not use, since their
-// large writes seldom coincide. At a sixteenth of the link's peak rate it takes at most 4.7 s.
-func (l *Link) getBorrowedBudgetBytes() uint64 {
-	otherExposedBytes := subtractSaturating(l.node.exposedBytes, l.load.ExposedBytes)
-	unusedBytes := subtractSaturating(l.node.measuredBudgetBytes, otherExposedBytes)
-	peakBytes := uint64(l.peakBytesPerSecond * BudgetTime.Seconds())
-	return min(unusedBytes, peakBytes+peakBytes/8)
+	return backlogBytes <= l.measuredBudgetBytes
 }
 
 // getMinBudgetBytes returns the part of MinBudgetBytes that the node's other links do not use.

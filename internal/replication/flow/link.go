@@ -23,8 +23,6 @@ type Link struct {
 	bytesPerSecond         float64
 	queueDelay, sampleTime time.Duration
 	measuredWindowBytes    float64
-	// peakBytesPerSecond is a decaying maximum of bytesPerSecond.
-	peakBytesPerSecond float64
 	// roundTrip is Path.RoundTrip at sampleTime.
 	roundTrip          time.Duration
 	saturationDeadline time.Duration
@@ -179,8 +177,6 @@ func (l *Link) addSample(bytesPerSecond float64, queueDelay time.Duration, path 
 	interval := now - l.sampleTime
 	l.sampleTime, l.roundTrip = now, path.RoundTrip
 	l.bytesPerSecond += (bytesPerSecond - l.bytesPerSecond) * getSampleWeight(interval)
-	excessRate := max(l.peakBytesPerSecond-l.bytesPerSecond, 0)
-	l.peakBytesPerSecond = l.bytesPerSecond + excessRate*(1-getSampleWeight(interval/4))
 
 	// One stall is not a standing queue, so its weight is limited.
 	weight := getSampleWeight(min(interval, QueueTime))

@@ -23,21 +23,6 @@ func TestLateBatchHalvesTheBudget(t *testing.T) {
 	}
 }
 
-func TestBorrowedBudgetIsBoundedForTheLinkAndByTheOtherLinks(t *testing.T) {
-	for _, isOtherFull := range []bool{false, true} {
-		node := &Node{}
-		m, other := newTimelyLink(node, 20e6), newTimelyLink(node, 200e6)
-		if isOtherFull {
-			other.fillBudget(false)
-		}
-		exposedBytes := m.fillBudget(false)
-		hasBorrowed, drainTime := exposedBytes > m.measuredBudgetBytes, 16*m.getTransferTime(exposedBytes)
-		if hasBorrowed == isOtherFull || drainTime > LossWindow-2*m.path.RoundTrip {
-			t.Errorf("isOtherFull=%t hasBorrowed=%t drainTime=%s", isOtherFull, hasBorrowed, drainTime)
-		}
-	}
-}
-
 func TestLateLinksDoNotAddTheMinimumBudgetToTheirMeasuredBudgets(t *testing.T) {
 	node := &Node{}
 	links := []*linkModel{newTimelyLink(node, 3e6), newTimelyLink(node, 3e6), newTimelyLink(node, 3e6)}
