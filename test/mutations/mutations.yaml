@@ -946,7 +946,7 @@
   test: TestLinksOfANodeShareTheMinimumBudget
   edits:
     - file: internal/replication/flow/budget.go
-      old: "<= l.getMinBudgetBytes(now)"
+      old: "<= l.getMinBudgetBytes(backlogBytes, now)"
       new: "<= MinBudgetBytes"
 - name: unanswered-write-is-lag
   rule: An inherited write counts as lag only if it was answered

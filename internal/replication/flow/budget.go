@@ -61,7 +61,7 @@ func (l *Link) CanAcknowledge(write Write, now time.Duration) bool {
 		return true
 	}
 	hasMinBudget := !l.IsSuspended(now) && !write.IsStandbySuspended
-	return hasMinBudget && backlogBytes+write.GroupBytes <= l.getMinBudgetBytes(now)
+	return hasMinBudget && backlogBytes+write.GroupBytes <= l.getMinBudgetBytes(backlogBytes, now)
 }
 
 func (l *Link) isWithinMeasuredBudget(backlogBytes, groupBytes uint64, now time.Duration) bool {
@@ -76,10 +76,11 @@ func (l *Link) isWithinMeasuredBudget(backlogBytes, groupBytes uint64, now time.
 
 // getMinBudgetBytes returns the part of MinBudgetBytes that the node's other links do not use.
 // A late batch may mean that their bandwidth has fallen too, so their measured budgets then cover nothing.
-func (l *Link) getMinBudgetBytes(now time.Duration) uint64 {
+// The same holds beyond half of the minimum, or each link could expose a large write at one time.
+func (l *Link) getMinBudgetBytes(backlogBytes uint64, now time.Duration) uint64 {
 	otherExposedBytes := subtractSaturating(l.node.exposedBytes, l.load.ExposedBytes)
 	otherBudgetBytes := l.node.measuredBudgetBytes - l.measuredBudgetBytes
-	if l.hasLateBatch(now) {
+	if l.hasLateBatch(now) || backlogBytes > MinBudgetBytes/2 {
 		otherBudgetBytes = 0
 	}
 	usedBytes := subtractSaturating(otherExposedBytes, otherBudgetBytes)

@@ -28,7 +28,9 @@ func (b RegionBacklog) ShouldYield(unsentAge time.Duration) bool {
 // ShouldDeferDuplicate reports whether the link to a witness must omit a group whose standby lacks
 // a write of standbyLag. It must while its region is late with writes of about that age for its own
 // standbys. If both regions become slow, each would otherwise have to receive the backlog of both.
+// That region may become slow a moment later, so a timely link gives copies only half of its budget.
 func (l *Link) ShouldDeferDuplicate(backlog RegionBacklog, standbyLag, now time.Duration) bool {
-	isLate := backlog.standbyAge > BudgetTime || backlog.standbyAge > 0 && l.hasLateBatch(now)
+	isBusy := l.hasLateBatch(now) || l.GetInFlightBytes() >= MinWindowBytes+l.measuredBudgetBytes/2
+	isLate := backlog.standbyAge > BudgetTime || backlog.standbyAge > 0 && isBusy
 	return isLate && standbyLag < backlog.standbyAge+SilenceTimeout
 }
