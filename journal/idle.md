@@ -52,6 +52,9 @@ Their rates set the time of failure detection, so they stay. The active controll
 
 One second of the fleet model with 40,000 volumes on 300 nodes (`BenchmarkSteadyFleet`, with complete reports and the model's own work) took 689, 552 and 565 ms before, and 416, 243 and 253 ms after.
 
+`BenchmarkFailback` with 40,000 volumes took 391 s before and 512 s after, in one run each. It charges wall time, and the machine's load average rose to 165 meanwhile, so it needs a repeat on a quiet machine.
+With 8,000 volumes and no such charge, the failback took 112 s before and 114 s after, the longest pause 2.3 and 1.5 s, and three runs used 64 to 66 s and 56 to 58 s of CPU time.
+
 ## Floors
 Each node's floors were a proposal of their own, 300 a second on 300 nodes.
 
