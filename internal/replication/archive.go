@@ -90,7 +90,7 @@ func (g *group) addLostWrites(task *eventloop.Task, page *wire.ArchivePage, quer
 	}
 	records, err := g.readArchive(task, query.NewEpoch, store.Sequence(query.AfterSequence), pageBytes)
 	if err != nil {
-		page.Error = describeError(err)
+		page.Error = wire.DescribeError(err)
 	}
 	task.RunBlocking(func() {
 		for _, record := range records {

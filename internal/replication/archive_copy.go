@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -40,10 +41,10 @@ func (g *group) deleteArchiveCopy(newEpoch uint64) {
 
 func (e *Engine) copyArchives(task *eventloop.Task, request *wire.CopyArchivesRequest) *wire.NodeResponse {
 	results := make([]*wire.GroupResult, len(request.Copies))
-	task.RunParallel(len(results), maxFetchTaskCount, func(task *eventloop.Task, index int) {
+	task.RunParallel(len(results), transfer.MaxFetchTaskCount, func(task *eventloop.Task, index int) {
 		results[index] = &wire.GroupResult{}
 		if err := e.copyArchive(task, request.Copies[index]); err != nil {
-			results[index].Error = describeError(err)
+			results[index].Error = wire.DescribeError(err)
 		}
 	})
 	e.awaitDurable(task)
@@ -55,7 +56,7 @@ func (e *Engine) copyArchive(task *eventloop.Task, request *wire.ArchiveCopy) er
 	g, newEpoch := e.adoptRecord(request.Record), request.NewEpoch
 	switch {
 	case g == nil || g.metadata.Record.FindReport(newEpoch) == nil:
-		return errReplicaChanged
+		return transfer.ErrReplicaChanged
 	case g.metadata.ArchiveCopies[newEpoch]:
 		return nil
 	case g.isCopyingArchive:
@@ -67,10 +68,9 @@ func (e *Engine) copyArchive(task *eventloop.Task, request *wire.ArchiveCopy) er
 	g.saveArchiveCopyState(newEpoch, false)
 	source := request.Record.FindReport(newEpoch).FindArchiveHolder().Node
 	changeCount := g.changeCount
-	job := &fetchJob{rank: uint64(e.getTime())}
-	job.runFetch = func(task *eventloop.Task, queue *fetchQueue) error {
+	runFetch := func(task *eventloop.Task, queue *transfer.FetchQueue) error {
 		if g.changeCount != changeCount || g.metadata.Record.FindReport(newEpoch) == nil {
-			return errReplicaChanged
+			return transfer.ErrReplicaChanged
 		}
 		err := g.fetchArchive(task, source, newEpoch, queue)
 		if err == nil {
@@ -78,7 +78,7 @@ func (e *Engine) copyArchive(task *eventloop.Task, request *wire.ArchiveCopy) er
 		}
 		return err
 	}
-	return e.getPeer(source).source.backgroundFetches.runJob(task, job)
+	return e.getPeer(source).source.RunBackgroundFetch(task, runFetch)
 }
 
 func (g *group) saveArchiveCopyState(newEpoch uint64, isFinished bool) {
@@ -90,13 +90,13 @@ func (g *group) saveArchiveCopyState(newEpoch uint64, isFinished bool) {
 }
 
 // fetchArchive appends the source's records to the copy's replica, and then cuts them into its archive.
-func (g *group) fetchArchive(task *eventloop.Task, source string, newEpoch uint64, queue *fetchQueue) error {
+func (g *group) fetchArchive(task *eventloop.Task, source string, newEpoch uint64, queue *transfer.FetchQueue) error {
 	e, copyID, changeCount := g.engine, g.getArchiveCopyID(newEpoch), g.changeCount
 	var start, end store.Sequence
 	for remainingCount := g.metadata.Record.FindReport(newEpoch).LostWriteCount; remainingCount > 0; {
-		result, err := g.callSource(task, source, &wire.SourceRequest{
+		result, err := g.transfer.CallSource(task, source, &wire.SourceRequest{
 			Operation: wire.SourceOperation_SOURCE_OPERATION_ARCHIVE,
-			After:     uint64(end), Through: newEpoch, MaxBytes: uint32(queue.getRequestBytes()),
+			After:     uint64(end), Through: newEpoch, MaxBytes: uint32(queue.GetRequestBytes()),
 		})
 		if err != nil {
 			return err
@@ -104,17 +104,17 @@ func (g *group) fetchArchive(task *eventloop.Task, source string, newEpoch uint6
 		e.awaitSpace(task)
 		switch {
 		case g.changeCount != changeCount:
-			return errReplicaChanged
+			return transfer.ErrReplicaChanged
 		case e.isFull():
 			return fmt.Errorf("node %s is full", e.options.NodeName)
-		case len(result.records) == 0:
+		case len(result.DecodedRecords) == 0:
 			return fmt.Errorf("node %s lacks %d writes after sequence %d", source, remainingCount, end)
 		case end == 0:
-			start = result.records[0].Sequence - 1
+			start = result.DecodedRecords[0].Sequence - 1
 			end = start
 			e.store.AddRange(copyID, store.Range{Start: start, End: start})
 		}
-		for _, record := range result.records {
+		for _, record := range result.DecodedRecords {
 			if record.Sequence != end+1 {
 				return fmt.Errorf("node %s sent sequence %d after sequence %d", source, record.Sequence, end)
 			}

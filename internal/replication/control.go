@@ -15,7 +15,7 @@ import (
 // HandleRequest serves a controller's call. It may never call reply if the engine stops.
 func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeResponse)) {
 	if err := e.checkRequest(request); err != nil {
-		reply(&wire.NodeResponse{Error: describeError(err)})
+		reply(&wire.NodeResponse{Error: wire.DescribeError(err)})
 		return
 	}
 	switch kind := request.Kind.(type) {
@@ -28,15 +28,15 @@ func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeR
 	case *wire.NodeRequest_SealDeletions:
 		e.sealDeletions(kind.SealDeletions, reply)
 	case *wire.NodeRequest_Fetch:
-		e.scheduler.SpawnTask(func(task *eventloop.Task) { reply(e.fetchGroups(task, kind.Fetch)) })
+		e.scheduler.SpawnTask(func(task *eventloop.Task) { reply(e.transfers.FetchGroups(task, kind.Fetch)) })
 	case *wire.NodeRequest_Verify:
 		e.scheduler.SpawnTask(func(task *eventloop.Task) {
 			count := &e.verificationCount
 			if kind.Verify.IsBackground {
-				count = &e.backfill.backgroundVerificationCount
+				count = &e.backgroundVerificationCount
 			}
 			*count++
-			reply(e.verifyGroups(task, kind.Verify))
+			reply(e.transfers.VerifyGroups(task, kind.Verify))
 			*count--
 		})
 	case *wire.NodeRequest_Archive:
@@ -45,7 +45,7 @@ func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeR
 		e.scheduler.SpawnTask(func(task *eventloop.Task) { reply(e.copyArchives(task, kind.CopyArchives)) })
 	case *wire.NodeRequest_Drill:
 		if result, err := e.updateDrill(kind.Drill); err != nil {
-			reply(&wire.NodeResponse{Error: describeError(err)})
+			reply(&wire.NodeResponse{Error: wire.DescribeError(err)})
 		} else {
 			reply(&wire.NodeResponse{Drill: result})
 		}
@@ -100,7 +100,7 @@ func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, reply func(*w
 	response := &wire.NodeResponse{}
 	if request.Assignment != nil {
 		if err := e.applyAssignment(request.Assignment); err != nil {
-			response.Error = describeError(err)
+			response.Error = wire.DescribeError(err)
 		}
 	}
 	if request.IsRegionActive && e.IsReady() {

@@ -1,5 +1,5 @@
 // Package replication is the protocol of one storage node: the owner and follower state machines,
-// leases, seals, admission, backfill and the exports. It runs on one event loop and reaches time,
+// leases, seals, admission and the exports. It runs on one event loop and reaches time,
 // the network and the disk only through its Options, so that a simulation runs the same code.
 //
 // A write passes through export.go (validation, checksums), admission.go (its sequence), commit.go
@@ -7,7 +7,7 @@
 // budget.go (the loss window) and owner.go (the acknowledgement). routing.go selects the followers that receive it.
 //
 // The relay (relay_witness.go) bounds what a failover must fetch.
-// A failover passes through suspicion.go (before the detection), seal.go, fetch.go, group.go (the new record)
+// A failover passes through suspicion.go (before the detection), seal.go, transfer/fetch.go, group.go (the new record)
 // and fork_confirmation.go.
 package replication
 
@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -103,11 +104,14 @@ type Engine struct {
 	classSpace classSpace
 	commit     commitState
 	reads      readState
-	backfill   backfillState
+	transfers  *transfer.Manager
 	mirrors    mirrorState
 	health     healthState
 	scrub      scrubSchedule
 	metrics    Metrics
+
+	// backgroundVerificationCount counts the running full comparisons that follow a resynchronization.
+	backgroundVerificationCount uint32
 
 	verificationCount uint32
 	nextLoadTime      time.Duration
@@ -128,6 +132,7 @@ func NewEngine(options Options) (*Engine, error) {
 		sealedCatalogs:    map[store.GroupID]*wire.ExportCatalog{},
 		peers:             map[string]*peer{}, sessions: map[Session]*link{},
 	}
+	e.transfers = e.newTransferManager()
 	if err := e.loadIdentity(); err != nil {
 		return nil, err
 	}
@@ -225,7 +230,7 @@ func (e *Engine) runTick() {
 		}
 		e.requestForks(now)
 		e.maintainMirrors(now)
-		e.advanceBackfills()
+		e.transfers.AdvanceBackfills()
 		e.advanceRelays(now)
 		e.prepareFailovers(now)
 		e.measureHealth(now)

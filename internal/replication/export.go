@@ -182,7 +182,7 @@ func (x *Export) bindPin(name, suffix string, volume *wire.VolumeRecord) error {
 	if pin := g.findTemporaryPin(func(pin *temporaryPin) bool {
 		return pin.drillID != 0 && volume.GetDrillExportName(pin.drillID) == name
 	}); pin != nil {
-		x.pinnedSequence = pin.sequence
+		x.pinnedSequence = pin.Sequence
 		x.isSourceHeld = func() bool { return g.hasTemporaryPin(pin) && !g.engine.isStopped }
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -37,10 +38,10 @@ type group struct {
 	inbound      inboundStream
 	mirror       *mirrorTail
 	mirrorCopy   mirrorCopy
-	backfill     groupBackfill
-	fetch        groupFetch
+	transfer     *transfer.Group
 	witnessRelay witnessRelay
-	repairWait   repairWait
+	// relayWitness is the source of a standby's latest relay.
+	relayWitness *peer
 
 	isCopyingArchive bool
 
@@ -48,8 +49,15 @@ type group struct {
 	exports       []*Export
 }
 
+func (e *Engine) newGroup(id store.GroupID) *group {
+	g := &group{engine: e, id: id, metadata: &wire.ReplicaMetadata{}}
+	g.transfer = e.transfers.NewGroup(id, transferReplica{g})
+	return g
+}
+
 func (e *Engine) loadGroup(id store.GroupID) error {
-	g := &group{engine: e, id: id, metadata: &wire.ReplicaMetadata{}, leaseExpiry: e.startTime + leaseWait}
+	g := e.newGroup(id)
+	g.leaseExpiry = e.startTime + leaseWait
 	if err := proto.Unmarshal(e.store.GetReplica(id).Metadata, g.metadata); err != nil {
 		return fmt.Errorf("decode metadata of group %x: %w: %w", id, store.ErrInconsistent, err)
 	}
@@ -68,6 +76,10 @@ func (e *Engine) loadGroup(id store.GroupID) error {
 func (g *group) getEpoch() store.Epoch { return store.Epoch(g.metadata.Record.GetEpoch()) }
 
 func (g *group) isSealed() bool { return store.Epoch(g.metadata.SealedEpoch) >= g.getEpoch() }
+
+func (g *group) isStandby() bool {
+	return g.membership != nil && g.membership.Role == wire.Role_ROLE_STANDBY
+}
 
 func (g *group) saveMetadata() { g.engine.store.SetMetadata(g.id, wire.MarshalMessage(g.metadata)) }
 
@@ -135,7 +147,7 @@ func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
 			return nil
 		}
 		if g == nil {
-			g = &group{engine: e, id: id, metadata: &wire.ReplicaMetadata{}}
+			g = e.newGroup(id)
 			e.groups[id] = g
 		}
 	}
@@ -181,7 +193,7 @@ func (g *group) cutToHistory(adoptedEpoch store.Epoch, record *wire.GroupRecord)
 
 func (g *group) cutAfter(fork store.Sequence, archive store.Epoch) {
 	g.metadata.Pins = slices.DeleteFunc(g.metadata.Pins, func(pin *wire.SnapshotPin) bool { return store.Sequence(pin.Sequence) > fork })
-	g.temporaryPins = slices.DeleteFunc(g.temporaryPins, func(pin *temporaryPin) bool { return pin.sequence > fork })
+	g.temporaryPins = slices.DeleteFunc(g.temporaryPins, func(pin *temporaryPin) bool { return pin.Sequence > fork })
 	if fork < g.horizon && archive != 0 {
 		if g.metadata.CutHorizons == nil {
 			g.metadata.CutHorizons = map[uint64]uint64{}

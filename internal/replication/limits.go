@@ -58,17 +58,3 @@ const (
 	maintenanceInterval    = 20 * time.Millisecond
 	maxTemporaryPinCount   = 16
 )
-
-// Backfill and other reads from peers.
-const (
-	maxBackfillTaskCount = 64
-	minSourceBytes       = 256 << 10
-	maxSourceBytes       = 16 << 20
-	// A backfill yields to the live log once that queues for backfillQueueDelay on the same link.
-	backfillQueueDelay = 50 * time.Millisecond
-	// Backfilled data enters the store in pieces of this size, one for each commit, so that commits stay short.
-	backfillCommitBytes = 512 << 10
-	sourceTimeout       = 20 * time.Second
-	retryInterval       = 250 * time.Millisecond
-	digestPinLifetime   = 30 * time.Second
-)

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -168,13 +167,3 @@ func (m *Message) GetClaimedNode() (name string, isHello bool) {
 func encodeRange(r store.Range) *wire.SequenceRange {
 	return &wire.SequenceRange{Start: uint64(r.Start), End: uint64(r.End)}
 }
-
-func encodeRanges(ranges []store.Range) (encoded []*wire.SequenceRange) {
-	for _, r := range ranges {
-		encoded = append(encoded, encodeRange(r))
-	}
-	return encoded
-}
-
-// describeError returns the text of err for a message, which must be UTF-8 although a path need not be.
-func describeError(err error) string { return strings.ToValidUTF8(err.Error(), "?") }

@@ -3,20 +3,20 @@ package replication
 import (
 	"math/bits"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/replication/transfer"
 )
 
 // Metrics are a node's counters and gauges.
 type Metrics struct {
+	transfer.Metrics
 	// MirrorFallbackCount counts the mirror copies that were interrupted for memory or dropped for space.
 	MirrorFallbackCount uint64
 
 	// Counters since the process started. Writes and reads are the clients' requests to this node.
-	WriteCount, WrittenBlockCount, ReadCount  uint64
-	BackfilledBytes                           uint64
-	LagBreachCount                            uint64
-	ScrubbedBytes                             uint64
-	CorruptBlockCount, RepairedBlockCount     uint64
-	UnrepairedBlockCount, DigestMismatchCount uint64
+	WriteCount, WrittenBlockCount, ReadCount uint64
+	LagBreachCount                           uint64
+	ScrubbedBytes                            uint64
 	// The parts of a write's latency: a group commit, and a batch's round trip to a mirror.
 	CommitDurations, MirrorDurations Histogram
 	// SlowestWrites covers the slowest 1% of the writes of each second.
@@ -51,7 +51,8 @@ type PeerMetrics struct {
 // GetMetrics returns the present values.
 func (e *Engine) GetMetrics() Metrics {
 	now, metrics := e.getTime(), e.metrics
-	metrics.ReplicaCount, metrics.BackfillingGroupCount, metrics.RetainedLogBytes = len(e.groups), len(e.backfill.groups), e.admission.retainedBytes
+	metrics.Metrics = e.transfers.GetMetrics()
+	metrics.ReplicaCount, metrics.BackfillingGroupCount, metrics.RetainedLogBytes = len(e.groups), e.transfers.GetBackfillCount(), e.admission.retainedBytes
 	metrics.slowestWrites.finishInterval(now)
 	metrics.SlowestWrites = metrics.slowestWrites.totals
 	metrics.MirrorTailBytes = e.mirrors.tailBytes

@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -23,8 +24,6 @@ const (
 	mirrorResumeDelay = 2 * time.Second
 	// A copy with maxMirrorRangeCount ranges is cut to the first before it begins another.
 	maxMirrorRangeCount = 64
-	// maxMirrorBackfillCount leaves most of maxBackfillTaskCount to the standbys.
-	maxMirrorBackfillCount = maxBackfillTaskCount / 4
 )
 
 // mirrorState is what the mirrors of a node share.
@@ -34,10 +33,6 @@ type mirrorState struct {
 	// waiting are the groups whose tail may have records for the store. They take turns.
 	waiting                     queue[*group]
 	isAwaitingSpace, isTimerSet bool
-
-	backfillCount int
-	// nextRequestTime enforces the rate limit of backfills within the region.
-	nextRequestTime time.Duration
 
 	// copyBytes is the sum of the groups' mirrorCopy.sizeBytes.
 	copyBytes           uint64
@@ -188,7 +183,7 @@ func (g *group) describeMirror() *wire.SealResult {
 	m, replica := g.mirror, g.engine.store.GetReplica(g.id)
 	isCounted := g.membership.State == wire.FollowerState_FOLLOWER_STATE_COUNTED
 	result := &wire.SealResult{
-		Ranges: encodeRanges(replica.Ranges), Horizon: uint64(replica.Horizon),
+		Ranges: transfer.EncodeRanges(replica.Ranges), Horizon: uint64(replica.Horizon),
 		EndUnixNanoseconds:   replica.EndUnixNanoseconds,
 		IsMirrorSynchronized: isCounted && g.isMirrorSynchronized(),
 		IsMirrorComplete:     g.isMirrorComplete(),

@@ -104,7 +104,7 @@ func (g *group) isMirrorCopyEvicted() bool {
 
 func (g *group) getMirrorProgress() *wire.BackfillProgress {
 	if g.isMirrorCopyEvicted() && g.membership.HoldsCopy {
-		return &wire.BackfillProgress{TotalTransferredBytes: g.backfill.totalBytes, IsOutOfSpace: true}
+		return &wire.BackfillProgress{TotalTransferredBytes: g.transfer.GetTotalBackfilledBytes(), IsOutOfSpace: true}
 	}
-	return g.getBackfillProgress()
+	return g.transfer.GetBackfillProgress()
 }

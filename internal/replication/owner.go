@@ -6,6 +6,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -102,8 +103,8 @@ func (o *owner) loadLog(task *eventloop.Task) {
 	for o.appended < o.fork {
 		var records []*store.Record
 		after := o.appended
-		err := o.group.readForCopy(task, func() (err error) {
-			records, err = e.store.ReadRecords(o.group.id, after, o.fork, maxSourceBytes)
+		err := o.group.transfer.ReadForCopy(task, func() (err error) {
+			records, err = e.store.ReadRecords(o.group.id, after, o.fork, transfer.MaxSourceBytes)
 			return err
 		})
 		if o.isFenced {

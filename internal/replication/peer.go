@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/replication/flow"
+	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -30,8 +31,10 @@ type peer struct {
 	leaseState
 	grantState
 	sender sender
-	source sourceClient
+	source *transfer.Source
 	relay  peerRelay
+	// sourceLink is the session of source, or nil.
+	sourceLink *link
 	// accepted holds the newest session of each lane that the peer opened.
 	accepted [LaneBulk + 1]*link
 }
@@ -55,7 +58,7 @@ func (e *Engine) getPeer(name string) *peer {
 	if p == nil {
 		p = &peer{engine: e, name: name, grantState: grantState{lastGrantTime: e.startTime, earlierGrantTime: e.startTime}}
 		p.sender = sender{peer: p, flow: flow.NewLink(&e.admission.flow)}
-		p.source.recoveryFetches.peer, p.source.backgroundFetches.peer = p, p
+		p.source = e.transfers.NewSource(transferPeer{p})
 		e.peers[name] = p
 		e.peerList = append(e.peerList, p)
 	}
@@ -109,10 +112,10 @@ func (p *peer) runTick(now time.Duration) {
 		p.requestLease(now)
 	}
 	p.sender.runTick(now)
-	p.source.runTick(p, now)
+	p.source.RunTick(now)
 	for _, l := range p.accepted {
 		// Only an owner that has requested no lease for this long can have left a dead session behind.
-		if l != nil && l.lane != LaneBulk && min(p.getSilence(now), now-l.acceptTime) > sourceTimeout {
+		if l != nil && l.lane != LaneBulk && min(p.getSilence(now), now-l.acceptTime) > transfer.SourceTimeout {
 			p.engine.closeLink(l)
 		}
 	}
@@ -140,7 +143,7 @@ func (l *link) sendMessage(header *wire.PeerMessage, payload *pool.Vector) {
 }
 
 func (p *peer) closeSessions() {
-	for _, l := range append([]*link{p.leaseLink, p.sender.link, p.source.link}, p.accepted[:]...) {
+	for _, l := range append([]*link{p.leaseLink, p.sender.link, p.sourceLink}, p.accepted[:]...) {
 		p.engine.closeLink(l)
 	}
 }
@@ -158,8 +161,9 @@ func (e *Engine) closeLink(l *link) {
 		p.leaseLink = nil
 	case p.sender.link:
 		p.sender.resetSession()
-	case p.source.link:
-		p.source.resetSession()
+	case p.sourceLink:
+		p.sourceLink = nil
+		p.source.FailCalls()
 	case p.accepted[l.lane]:
 		p.accepted[l.lane] = nil
 	}
@@ -201,7 +205,7 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 	case *wire.PeerMessage_SourceRequest:
 		e.serveSource(l, kind.SourceRequest)
 	case *wire.PeerMessage_SourceReply:
-		p.source.applyReply(e.getTime(), message)
+		p.source.ApplyReply(e.getTime(), decodeSourceReply(message))
 		return // Versions have no reference to the buffer, so it is never recycled.
 	case *wire.PeerMessage_Offer:
 		e.acceptOffer(l, kind.Offer)

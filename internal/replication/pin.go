@@ -6,20 +6,21 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // temporaryPin keeps the state at a sequence for a digest or a drill. It ends with the process.
 type temporaryPin struct {
-	sequence store.Sequence
+	transfer.Pin
 	// drillID is 0 for a digest.
 	drillID         uint64
 	unixNanoseconds int64
-	expiry          time.Duration
-	// readerCount is the number of digests that a standby is computing at the pin.
-	readerCount int
-	isReleased  bool
+}
+
+func newTemporaryPin(sequence store.Sequence, expiry time.Duration) *temporaryPin {
+	return &temporaryPin{Pin: transfer.Pin{Sequence: sequence, Expiry: expiry}}
 }
 
 func (g *group) applyPins() { g.engine.store.SetPins(g.id, g.listPins()) }
@@ -30,7 +31,7 @@ func (g *group) listPins() []store.Sequence {
 		sequences = append(sequences, store.Sequence(pin.Sequence))
 	}
 	for _, pin := range g.temporaryPins {
-		sequences = append(sequences, pin.sequence)
+		sequences = append(sequences, pin.Sequence)
 	}
 	slices.Sort(sequences)
 	return slices.Compact(sequences)
@@ -71,7 +72,7 @@ func (g *group) applySnapshots() {
 	g.applyPins()
 }
 
-// addTemporaryPin pins pin.sequence, which is at or above the horizon, until pin.expiry.
+// addTemporaryPin pins pin.Sequence, which is at or above the horizon, until pin.Expiry.
 func (g *group) addTemporaryPin(pin *temporaryPin) error {
 	if len(g.temporaryPins) >= maxTemporaryPinCount {
 		return fmt.Errorf("the group has reached the limit of %d drills and verifications at a time", maxTemporaryPinCount)
@@ -79,7 +80,7 @@ func (g *group) addTemporaryPin(pin *temporaryPin) error {
 	g.temporaryPins = append(g.temporaryPins, pin)
 	g.applyPins()
 	g.engine.scheduler.SpawnTask(func(task *eventloop.Task) {
-		for g.hasTemporaryPin(pin) && g.engine.getTime() < pin.expiry {
+		for g.hasTemporaryPin(pin) && g.engine.getTime() < pin.Expiry {
 			task.SleepFor(time.Second)
 		}
 		g.removeTemporaryPin(pin)
@@ -108,7 +109,7 @@ func (g *group) removeTemporaryPin(pin *temporaryPin) {
 // begins with an empty range at its end, and the first range stays that state until the round ends.
 func (g *group) canOpenDrill() bool {
 	ranges := g.getRanges()
-	isInRelayRound := g.fetch.relayJob.isPending() && len(ranges) == 2 && ranges[1].Start == ranges[1].End &&
+	isInRelayRound := g.transfer.IsRelayPending() && len(ranges) == 2 && ranges[1].Start == ranges[1].End &&
 		ranges[0].End > 0 && !g.engine.store.HasUnpinnedRanges(g.id)
 	return (len(ranges) == 1 || isInRelayRound) && uint64(ranges[0].End) >= g.metadata.Record.Floor
 }
@@ -138,19 +139,20 @@ func (e *Engine) updateDrill(request *wire.DrillRequest) (*wire.DrillResult, err
 		g.removeTemporaryPin(pin)
 		return &wire.DrillResult{}, nil
 	case pin != nil:
-		pin.expiry = expiry
+		pin.Expiry = expiry
 	case request.IsRenewal:
 		return nil, fmt.Errorf("drill %x has closed on node %s", request.DrillId, e.options.NodeName)
 	case !g.canOpenDrill():
 		return nil, fmt.Errorf("the replica on node %s is not complete yet", e.options.NodeName)
 	default:
-		pin = &temporaryPin{sequence: g.getCompleteEnd(), drillID: request.DrillId, expiry: expiry}
-		if pin.sequence == g.end {
+		pin = newTemporaryPin(g.getCompleteEnd(), expiry)
+		pin.drillID = request.DrillId
+		if pin.Sequence == g.end {
 			pin.unixNanoseconds = g.convertOwnerTime(e.store.GetReplica(g.id).EndUnixNanoseconds)
 		}
 		if err := g.addTemporaryPin(pin); err != nil {
 			return nil, err
 		}
 	}
-	return &wire.DrillResult{Sequence: uint64(pin.sequence), UnixNanoseconds: pin.unixNanoseconds}, nil
+	return &wire.DrillResult{Sequence: uint64(pin.Sequence), UnixNanoseconds: pin.unixNanoseconds}, nil
 }

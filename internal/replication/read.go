@@ -42,7 +42,7 @@ func (e *Engine) runReads() {
 			}
 			e.scheduler.SpawnTask(func(task *eventloop.Task) {
 				defer func() { next.done(err) }() // Also when the engine stops during the repair.
-				_, err = next.group.retryAfterRepair(task, next.read, err)
+				_, err = next.group.transfer.RetryAfterRepair(task, next.read, err)
 				next.group.closeExportsIfStoreFailed(err)
 			})
 		})

@@ -121,7 +121,7 @@ func (r *receiver) applyCommand(command *wire.StreamCommand) {
 		g.discardData()
 		g.stopStream()
 	case command.PinSequence != nil && g.inbound.isFlowing:
-		g.pinForDigest(store.Sequence(*command.PinSequence))
+		g.transfer.PinForDigest(store.Sequence(*command.PinSequence))
 	}
 }
 
@@ -264,12 +264,12 @@ func (r *receiver) prepareReply() {
 			confirmation.IsMirrorSynchronized = g.isMirrorSynchronized()
 			confirmation.IsMirrorComplete, confirmation.Backfill = g.isMirrorComplete(), g.getMirrorProgress()
 		case g.isStandby() && len(g.metadata.Holes) == 0:
-			confirmation.RangeBounds, confirmation.Backfill = append(confirmation.RangeBounds, 0, uint64(g.end)), g.getBackfillProgress()
+			confirmation.RangeBounds, confirmation.Backfill = append(confirmation.RangeBounds, 0, uint64(g.end)), g.transfer.GetBackfillProgress()
 		default:
 			for _, held := range g.getRanges() {
 				confirmation.RangeBounds = append(confirmation.RangeBounds, uint64(held.Start), uint64(held.End))
 			}
-			confirmation.Backfill = g.getBackfillProgress()
+			confirmation.Backfill = g.transfer.GetBackfillProgress()
 		}
 		r.reply.AppendConfirmation(&confirmation)
 	}

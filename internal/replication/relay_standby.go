@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -24,7 +24,7 @@ type peerRelay struct {
 
 // acceptOffer starts to fetch from the witness at l, and reports the progress once that is durable.
 func (e *Engine) acceptOffer(l *link, offer *wire.FetchRequest) {
-	report := &wire.RelayReport{BytesPerSecond: l.peer.source.rate.getBytesPerSecond()}
+	report := &wire.RelayReport{BytesPerSecond: l.peer.source.GetBytesPerSecond()}
 	for _, fetch := range offer.Groups {
 		g := e.groups[store.GroupID(fetch.GroupId)]
 		if g.isUnsealedStandby(fetch.Epoch) && len(fetch.Sources) == 1 {
@@ -43,11 +43,11 @@ func (g *group) isUnsealedStandby(epoch uint64) bool {
 func (g *group) acceptGroupOffer(witness *peer, fetch *wire.GroupFetch) *wire.RelayProgress {
 	source, completeEnd := fetch.Sources[0], g.getCompleteEnd()
 	source.Node = witness.name
-	fetch.Fork = wire.GetChainEnd(append(encodeRanges(g.getRanges()), source.Ranges...))
+	fetch.Fork = wire.GetChainEnd(append(transfer.EncodeRanges(g.getRanges()), source.Ranges...))
 	hasSpace := g.getMaxPieceBytes() > 0
 	isSupplied := g.isSuppliedByOwner(witness)
 	switch {
-	case isSupplied && g.fetch.isRunning:
+	case isSupplied && g.transfer.IsFetching():
 		g.changeCount++ // Ends the relay. The backfill resumes at its cursor.
 	case !isSupplied && hasSpace && store.Sequence(fetch.Fork) > completeEnd:
 		g.startRelay(witness, fetch)
@@ -60,10 +60,10 @@ func (g *group) acceptGroupOffer(witness *peer, fetch *wire.GroupFetch) *wire.Re
 	}
 	hasHole := len(g.metadata.Holes) > 0
 	if hasHole {
-		progress.ReceivedBytes = max(g.fetch.scannedBytes, g.backfill.transferredBytes)
+		progress.ReceivedBytes = g.transfer.GetReceivedHoleBytes()
 	}
 	// A hole is fetched from the witness after a failover, even if the owner fills it until then.
-	dependsOnWitness := !isSupplied || hasHole && witness.source.rate.getBytesPerSecond() > 0
+	dependsOnWitness := !isSupplied || hasHole && witness.source.GetBytesPerSecond() > 0
 	progress.IsRelayed = dependsOnWitness && hasSpace && fetch.Fork >= source.Horizon
 	return progress
 }
@@ -79,36 +79,25 @@ func (g *group) isSuppliedByOwner(witness *peer) bool {
 		return now-r.lastBatchTime < suspicionTimeout
 	}
 	// A backfill without a measurement has not been limited by its link.
-	ownerRate := cmp.Or(r.link.peer.source.rate.getBytesPerSecond(), math.MaxUint64)
-	witnessRate := cmp.Or(witness.source.rate.getBytesPerSecond(), math.MaxUint64)
+	ownerRate := cmp.Or(r.link.peer.source.GetBytesPerSecond(), math.MaxUint64)
+	witnessRate := cmp.Or(witness.source.GetBytesPerSecond(), math.MaxUint64)
 	return ownerRate >= min(witnessRate, g.engine.options.BackfillBytesPerSecond)/relayAdvantage
 }
 
 // isRelayEnding reports whether a relay runs that the witness's next offer will end.
 // A backfill that started now would request the same versions again.
 func (g *group) isRelayEnding(now time.Duration) bool {
-	f := &g.fetch
-	return f.isRunning && f.relayJob.isPending() &&
-		f.relayWitness.isReachable(now) && g.isSuppliedByOwner(f.relayWitness)
+	return g.transfer.IsFetching() && g.transfer.IsRelayPending() &&
+		g.relayWitness.isReachable(now) && g.isSuppliedByOwner(g.relayWitness)
 }
 
 // startRelay queues a fetch of the offer, unless an earlier one is in progress. A seal ends it.
 func (g *group) startRelay(witness *peer, fetch *wire.GroupFetch) {
-	if g.fetch.relayJob.isPending() {
+	if g.transfer.IsRelayPending() {
 		return
 	}
-	// Offers recur, so the jobs run in order of arrival: small ones first would starve a large one.
-	g.fetch.relayJob = &fetchJob{rank: uint64(g.engine.getTime())}
-	g.fetch.relayWitness = witness
-	g.fetch.relayJob.runFetch = func(task *eventloop.Task, queue *fetchQueue) error {
-		if !g.isUnsealedStandby(fetch.Epoch) || g.fetch.isRunning || g.isSuppliedByOwner(witness) {
-			return errReplicaChanged
-		}
-		err := g.fetchThroughFork(task, fetch, queue)
-		if err != nil {
-			g.engine.logger.Debug("a relay ended early", "group", g.id, "error", err)
-		}
-		return err
-	}
-	witness.source.backgroundFetches.addJob(g.fetch.relayJob)
+	g.relayWitness = witness
+	g.transfer.StartRelay(witness.source, fetch, func() bool {
+		return g.isUnsealedStandby(fetch.Epoch) && !g.isSuppliedByOwner(witness)
+	})
 }

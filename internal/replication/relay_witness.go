@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -73,7 +74,7 @@ func (e *Engine) advanceRelays(now time.Duration) {
 			groupsByStandby[standby] = append(groupsByStandby[standby], g)
 		}
 		// A sealed witness keeps its pin, so that the recovery's fetch continues the relay's scan.
-		if !g.isSealed() && (standby == nil || standby.getSilence(now) > sourceTimeout) {
+		if !g.isSealed() && (standby == nil || standby.getSilence(now) > transfer.SourceTimeout) {
 			g.removeTemporaryPin(g.witnessRelay.pin)
 		}
 	}
@@ -185,19 +186,19 @@ func (g *group) createOffer(now time.Duration) *wire.GroupFetch {
 	r := &g.witnessRelay
 	relayedEnd := store.Sequence(g.getRelayProgress().GetCompleteEnd())
 	// A pin that a full standby does not use would keep trimmed and overwritten versions.
-	isUnused := r.pin == nil || r.pin.sequence <= relayedEnd || r.progress != nil && !r.progress.IsRelayed
-	if !g.hasTemporaryPin(r.pin) || isUnused && r.pin.sequence < g.horizon {
+	isUnused := r.pin == nil || r.pin.Sequence <= relayedEnd || r.progress != nil && !r.progress.IsRelayed
+	if !g.hasTemporaryPin(r.pin) || isUnused && r.pin.Sequence < g.horizon {
 		g.removeTemporaryPin(r.pin)
-		r.pin = &temporaryPin{sequence: g.horizon, expiry: math.MaxInt64}
+		r.pin = newTemporaryPin(g.horizon, math.MaxInt64)
 		// Without the pin, the standby ends its scan once the horizon has risen.
 		_ = g.addTemporaryPin(r.pin)
 	}
 	// The records above the horizon are offered only while no owner raises it.
-	end := r.pin.sequence
+	end := r.pin.Sequence
 	if end == g.horizon && (!g.inbound.isFlowing || g.isOwnerSuspected(now)) {
 		end = g.end
 	}
-	source := &wire.FetchSource{Horizon: uint64(r.pin.sequence)}
+	source := &wire.FetchSource{Horizon: uint64(r.pin.Sequence)}
 	for _, held := range g.getRanges() {
 		if held.End = min(held.End, end); held.Start < held.End {
 			source.Ranges = append(source.Ranges, encodeRange(held))
@@ -211,7 +212,7 @@ func (g *group) createOffer(now time.Duration) *wire.GroupFetch {
 // getScanHorizon returns the highest sequence whose write may have discarded a version that a scan
 // through end needs. That is end itself if the replica keeps the state there.
 func (g *group) getScanHorizon(end store.Sequence) store.Sequence {
-	if pin := g.witnessRelay.pin; g.hasTemporaryPin(pin) && pin.sequence == end {
+	if pin := g.witnessRelay.pin; g.hasTemporaryPin(pin) && pin.Sequence == end {
 		return end
 	}
 	if slices.ContainsFunc(g.getRanges(), func(held store.Range) bool { return held.End == end }) {
@@ -223,9 +224,7 @@ func (g *group) getScanHorizon(end store.Sequence) store.Sequence {
 // applyRelayReport stores the answer of the standby p to an offer.
 func (p *peer) applyRelayReport(report *wire.RelayReport) {
 	p.relay.reportedBytesPerSecond = report.BytesPerSecond
-	if len(p.source.calls) == 0 {
-		p.source.progressTime = p.engine.getTime() // The session is not idle.
-	}
+	p.source.ResetIdleTime()
 	for _, progress := range report.Groups {
 		g := p.engine.groups[store.GroupID(progress.GroupId)]
 		if g != nil && g.isRelaySource() && g.findFollowerPeer(wire.Role_ROLE_STANDBY) == p {

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
-	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // A returning region waits only for a comparison of what its standbys have received since they returned.
@@ -40,14 +38,4 @@ func (e *Engine) clearResyncStarts() {
 		g.metadata.ResyncStart = nil
 		g.saveMetadata()
 	}
-}
-
-// fetchResyncStart returns 0, which selects a full comparison, if the standby does not know the operation.
-func (g *group) fetchResyncStart(task *eventloop.Task, standby *stream) store.Sequence {
-	request := &wire.SourceRequest{Operation: wire.SourceOperation_SOURCE_OPERATION_RESYNC_START}
-	reply, err := g.callSource(task, standby.peer.name, request)
-	if err != nil {
-		return 0
-	}
-	return store.Sequence(reply.ResyncStart)
 }

@@ -92,7 +92,7 @@ func (e *Engine) runScrubStep(task *eventloop.Task) time.Duration {
 	}
 	for _, corruption := range result.Corruptions {
 		if g := e.groups[corruption.Group]; g != nil {
-			_ = g.repairBlock(task, corruption) // It has logged the failure, and the next pass tries again.
+			_ = g.transfer.RepairBlock(task, corruption) // It has logged the failure, and the next pass tries again.
 		}
 	}
 	e.metrics.ScrubbedBytes += result.ReadBytes

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -70,7 +71,7 @@ func (g *group) describeReplica(now time.Duration) *wire.SealResult {
 	}
 	replica := g.engine.store.GetReplica(g.id)
 	result := &wire.SealResult{
-		Ranges: encodeRanges(replica.Ranges), Horizon: uint64(replica.Horizon), EndUnixNanoseconds: replica.EndUnixNanoseconds,
+		Ranges: transfer.EncodeRanges(replica.Ranges), Horizon: uint64(replica.Horizon), EndUnixNanoseconds: replica.EndUnixNanoseconds,
 		HasUnpinnedRanges:         g.engine.store.HasUnpinnedRanges(g.id),
 		LeaseRemainingNanoseconds: int64(max(0, g.leaseExpiry-now)), Times: g.describeSealTimes(now),
 	}

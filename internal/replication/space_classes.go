@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -83,8 +84,8 @@ func (e *Engine) isFullForCopies() bool {
 	if e.isFull() || e.getFreeBytes(capacity.ClassStandby) == 0 {
 		return true
 	}
-	hasCatchUp := slices.ContainsFunc(e.backfill.groups, func(g *group) bool {
-		return len(g.metadata.Holes) > 0 && g.getBackfillClass() == capacity.ClassStandby
+	hasCatchUp := e.transfers.HasBackfill(func(id store.GroupID) bool {
+		return e.groups[id].getBackfillClass() == capacity.ClassStandby
 	})
 	return hasCatchUp && e.updateBackfillSpace(capacity.ClassStandby) == 0
 }
@@ -117,11 +118,11 @@ func (g *group) canStoreRecord(record *store.Record) bool {
 }
 
 // updateBackfillSpace returns what the backfills of class may still add. A pause lasts until
-// backfillCommitBytes fit: a scan's cursor advances only past a whole reply, so a reply that does
+// transfer.BackfillCommitBytes fit: a scan's cursor advances only past a whole reply, so a reply that does
 // not fit would repeat.
 func (e *Engine) updateBackfillSpace(class capacity.Class) uint64 {
 	freeBytes, isPaused := e.getUnclaimedBytes(class), &e.classSpace.isBackfillPaused[class]
-	*isPaused = freeBytes == 0 || *isPaused && freeBytes < backfillCommitBytes
+	*isPaused = freeBytes == 0 || *isPaused && freeBytes < transfer.BackfillCommitBytes
 	if *isPaused {
 		return 0
 	}
@@ -146,9 +147,9 @@ func (g *group) getMaxPieceBytes() int {
 	case g.engine.store.GetSpaceState() == store.SpaceFull:
 		return 0
 	case g.isSealed():
-		return backfillCommitBytes
+		return transfer.BackfillCommitBytes
 	case g.metadata.OptionalCopy.GetIsEvicted():
 		return 0
 	}
-	return int(min(g.engine.updateBackfillSpace(g.getBackfillClass()), backfillCommitBytes))
+	return int(min(g.engine.updateBackfillSpace(g.getBackfillClass()), transfer.BackfillCommitBytes))
 }

@@ -33,21 +33,21 @@
   rule: A trim is a version, which backfill sends
   test: TestSeeds
   edits:
-    - file: internal/replication/source_server.go
-      old: "for _, version := range result.versions {\n"
-      new: "for _, version := range result.versions {\n\t\t\tif version.Data == nil {\n\t\t\t\tcontinue\n\t\t\t}\n"
+    - file: internal/replication/transfer_node.go
+      old: "for _, version := range result.DecodedVersions {\n"
+      new: "for _, version := range result.DecodedVersions {\n\t\t\tif version.Data == nil {\n\t\t\t\tcontinue\n\t\t\t}\n"
 - name: backfill-newest-only
   rule: Backfill sends every retained version of a hole, not only each block's newest
   test: TestSeeds
   edits:
-    - file: internal/replication/source_server.go
-      old: "for _, version := range result.versions {\n"
-      new: "for _, version := range result.versions {\n\t\t\tisOverwritten := false\n\t\t\tfor _, other := range result.versions {\n\t\t\t\tisOverwritten = isOverwritten || other.Volume == version.Volume && other.Sequence > version.Sequence &&\n\t\t\t\t\tother.Block <= version.Block && other.Block+other.BlockCount >= version.Block+version.BlockCount\n\t\t\t}\n\t\t\tif isOverwritten {\n\t\t\t\tcontinue\n\t\t\t}\n"
+    - file: internal/replication/transfer_node.go
+      old: "for _, version := range result.DecodedVersions {\n"
+      new: "for _, version := range result.DecodedVersions {\n\t\t\tisOverwritten := false\n\t\t\tfor _, other := range result.DecodedVersions {\n\t\t\t\tisOverwritten = isOverwritten || other.Volume == version.Volume && other.Sequence > version.Sequence &&\n\t\t\t\t\tother.Block <= version.Block && other.Block+other.BlockCount >= version.Block+version.BlockCount\n\t\t\t}\n\t\t\tif isOverwritten {\n\t\t\t\tcontinue\n\t\t\t}\n"
 - name: hole-closes-early
   rule: A hole closes only when the follower holds what overwrote its versions during the scan
   test: TestHoleStaysOpenUntilOverwritesArrive
   edits:
-    - file: internal/replication/backfill.go
+    - file: internal/replication/transfer/backfill.go
       old: "hole.RequiredEnd = max(hole.RequiredEnd, result.Horizon)"
       new: ""
 - name: witness-drops-early
@@ -92,9 +92,9 @@
   rule: A fetch only adds data; it does not treat its fork as final
   test: TestSeeds
   edits:
-    - file: internal/replication/fetch.go
+    - file: internal/replication/transfer/fetch.go
       old: "\t\t\treturn err\n\t\t}\n\t}\n\treturn nil\n}\n\n// fetchNextRange"
-      new: "\t\t\treturn err\n\t\t}\n\t}\n\tg.raiseHorizon(store.Sequence(fetch.Fork))\n\treturn nil\n}\n\n// fetchNextRange"
+      new: "\t\t\treturn err\n\t\t}\n\t}\n\tg.replica.RaiseHorizon(store.Sequence(fetch.Fork))\n\treturn nil\n}\n\n// fetchNextRange"
 - name: floor-not-raised
   rule: A new epoch raises the floor to the initial `confirmed`
   test: TestSeeds
@@ -292,16 +292,16 @@
   package: ./internal/replication
   test: TestMirrorClosesHoleOnlyWithStoredRecords
   edits:
-    - file: internal/replication/backfill.go
-      old: "g.end < requiredEnd"
-      new: "g.end < requiredEnd && (g.mirror == nil || g.mirror.getEnd() < requiredEnd)"
+    - file: internal/replication/transfer/backfill.go
+      old: "state.End < requiredEnd"
+      new: "state.End < requiredEnd && (!g.replica.GetState().IsMirror || len(g.replica.GetTailRecords(store.Range{Start: requiredEnd - 1, End: requiredEnd}, 1)) == 0)"
 - name: fetch-omits-mirror-tail
   rule: A fetch stores the tail of a mirror
   package: ./internal/replication
   test: TestFetchStoresTheTailOfAMirror
   edits:
-    - file: internal/replication/fetch.go
-      old: "g.storeMirrorTail()"
+    - file: internal/replication/transfer/fetch.go
+      old: "g.replica.StoreMirrorTail()"
       new: ""
 - name: mirror-tail-unbounded
   rule: A node bounds the memory of its mirrors
@@ -384,8 +384,8 @@
   rule: The candidate's fetched records are durable before the commit
   test: TestSeeds
   edits:
-    - file: internal/replication/fetch.go
-      old: "\te.awaitDurable(task)\n"
+    - file: internal/replication/transfer/fetch.go
+      old: "\tm.node.AwaitDurable(task)\n"
       new: ""
 - name: flush-before-confirmed
   rule: A synchronous flush waits for a remote follower
@@ -462,9 +462,9 @@
   rule: A fetch pins the end of the range that it fills
   test: TestRandomFaultsOnFullNodes
   edits:
-    - file: internal/replication/fetch.go
-      old: "return pin, g.addTemporaryPin(pin)"
-      new: "return pin, nil"
+    - file: internal/replication/transfer/fetch.go
+      old: "return g.replica.AddPin(end, math.MaxInt64)"
+      new: "return &Pin{Sequence: end, Expiry: math.MaxInt64}, nil"
 - name: mirror-seal-not-delivered
   rule: A mirror's seal reaches the owner
   test: TestMirrorSealedAloneEndsTheEpoch
@@ -1081,14 +1081,14 @@
   rule: A copy waits for a silent replica that may hold a corrupt block
   test: TestBackfillWaitsForAbsentCopyOfCorruptBlock
   edits:
-    - file: internal/replication/repair.go
+    - file: internal/replication/transfer/repair.go
       old: "return now-w.startTime >= repairTimeout"
       new: "return true"
 - name: repair-stops-at-first-block
   rule: A read repairs every corrupt block that it meets
   test: TestReadRepairsTheBlocksAfterAnUnrepairableOne
   edits:
-    - file: internal/replication/repair.go
+    - file: internal/replication/transfer/repair.go
       old: "slices.Clone(corruptions), func"
       new: "slices.Clone(corruptions[:1]), func"
 - name: placeholder-as-edge
@@ -1116,15 +1116,15 @@
   rule: A fetch refuses a source that no longer has the state at the end of the scan
   test: TestRelayRefusesWitnessThatHasLostTheOfferedState
   edits:
-    - file: internal/replication/fetch_versions.go
+    - file: internal/replication/transfer/fetch_versions.go
       old: "case !g.canCloseHole(hole, result.Horizon):"
       new: "case false:"
 - name: relay-beside-stream
   rule: A relayed record is dropped if the owner's stream has delivered it
   test: TestRelayedRecordArrivesAfterTheOwnersStream
   edits:
-    - file: internal/replication/fetch.go
-      old: "case end > g.horizon:"
+    - file: internal/replication/transfer/fetch.go
+      old: "case end > g.replica.GetState().Horizon:"
       new: "case false:"
 - name: relay-without-pin
   rule: A witness keeps the state that it has offered
@@ -1188,7 +1188,7 @@
   test: TestPausedFirstCopyStaysPausedWhileNoReplyFits
   edits:
     - file: internal/replication/space_classes.go
-      old: " || *isPaused && freeBytes < backfillCommitBytes"
+      old: " || *isPaused && freeBytes < transfer.BackfillCommitBytes"
       new: ""
 - name: witness-fills-its-node
   rule: An owner admits no write that would take the witness's node past its limit
@@ -1389,16 +1389,16 @@
   rule: A scan copies the receipts of its hole
   test: TestResentWritesThatOnlyTheWitnessHoldsTakeEffectOnce
   edits:
-    - file: internal/replication/backfill.go
-      old: "g.engine.store.MergeReceipts(g.id, new(receipts.CopyRange(hole.Start, hole.End)))"
+    - file: internal/replication/transfer/backfill.go
+      old: "g.manager.store.MergeReceipts(g.id, new(receipts.CopyRange(hole.Start, hole.End)))"
       new: "_ = receipts"
 - name: fetch-without-receipts
   rule: Records that are fetched into a hole keep their receipts
-  package: ./internal/replication
+  package: ./internal/replication/transfer
   test: TestRecordsFetchedIntoAHoleKeepTheirReceipts
   edits:
-    - file: internal/replication/fetch.go
-      old: "g.engine.store.MergeReceipts(g.id, &receipts)"
+    - file: internal/replication/transfer/fetch.go
+      old: "g.manager.store.MergeReceipts(g.id, &receipts)"
       new: "_ = receipts"
 - name: command-reads-stale-cache
   rule: A command waits until the cache has every earlier commit
@@ -1523,8 +1523,8 @@
   rule: A standby without space for its holes unpins its ranges
   test: TestFreedSpaceReachesAFullStandby
   edits:
-    - file: internal/replication/unpinning.go
-      old: "g.engine.store.UnpinRanges(g.id)"
+    - file: internal/replication/transfer/unpinning.go
+      old: "g.manager.store.UnpinRanges(g.id)"
       new: ""
 - name: fork-in-unpinned-range
   rule: An unpinned range counts only in a chain that reaches its horizon
@@ -1537,7 +1537,7 @@
   rule: The only remote state of a group stays pinned
   test: TestFullStandbyKeepsTheOnlyRemoteState
   edits:
-    - file: internal/replication/unpinning.go
+    - file: internal/replication/transfer/unpinning.go
       old: "case protection == wire.Protection_PROTECTION_EXPOSED && g.getCompleteEnd() > 0:"
       new: "case false:"
 - name: unused-relay-pin
@@ -1609,18 +1609,18 @@
   rule: A fetch carries the source's horizon
   test: TestSeeds
   edits:
-    - file: internal/replication/fetch_versions.go
-      old: "\tg.raiseHorizon(span.End)\n"
+    - file: internal/replication/transfer/fetch_versions.go
+      old: "\tg.replica.RaiseHorizon(span.End)\n"
       new: ""
-    - file: internal/replication/fetch_versions.go
-      old: "\tg.raiseHorizon(store.Sequence(hole.RequiredEnd))\n"
+    - file: internal/replication/transfer/fetch_versions.go
+      old: "\tg.replica.RaiseHorizon(store.Sequence(hole.RequiredEnd))\n"
       new: ""
 - name: backfill-omits-horizon
   rule: A backfill carries the source's horizon
   test: TestBackfillCarriesHorizonToMirror
   edits:
-    - file: internal/replication/backfill.go
-      old: "\tg.raiseHorizon(requiredEnd)\n"
+    - file: internal/replication/transfer/backfill.go
+      old: "\tg.replica.RaiseHorizon(requiredEnd)\n"
       new: ""
 - name: recovery-drops-lost-follower
   rule: A recovery within the region keeps every remote follower, also a lost one

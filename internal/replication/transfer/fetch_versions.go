@@ -1,9 +1,8 @@
-package replication
+package transfer
 
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,7 +14,7 @@ import (
 var errVersionsDiscarded = errors.New("the source may have discarded versions that the replica needs")
 
 // findRange returns the range that contains or borders sequence, or an empty range at sequence.
-func (g *group) findRange(sequence store.Sequence) store.Range {
+func (g *Group) findRange(sequence store.Sequence) store.Range {
 	for _, held := range g.getRanges() {
 		if held.Start <= sequence && sequence <= held.End {
 			return held
@@ -26,15 +25,15 @@ func (g *group) findRange(sequence store.Sequence) store.Range {
 
 // canCloseHole reports whether the range after hole has every write through requiredEnd. Those may
 // have hidden a version from the hole's scan.
-func (g *group) canCloseHole(hole *wire.Hole, requiredEnd uint64) bool {
+func (g *Group) canCloseHole(hole *wire.Hole, requiredEnd uint64) bool {
 	return store.Sequence(requiredEnd) <= g.findRange(store.Sequence(hole.End)).End
 }
 
 // fetchVersions adds span, or its first part, from the index of source. It continues the scan that a
 // backfill or an earlier fetch has begun if it can, so that a failover does not repeat their work.
-func (g *group) fetchVersions(task *eventloop.Task, source *wire.FetchSource, span store.Range, queue *fetchQueue) error {
-	if len(g.metadata.Holes) > 0 {
-		first := g.metadata.Holes[0]
+func (g *Group) fetchVersions(task *eventloop.Task, source *wire.FetchSource, span store.Range, queue *FetchQueue) error {
+	if len(g.getHoles()) > 0 {
+		first := g.getHoles()[0]
 		hasProgress := first.RequiredEnd > 0 && store.Sequence(first.Start) == span.Start
 		if hasProgress && store.Sequence(first.End) <= span.End && g.canCloseHole(first, first.RequiredEnd) {
 			if err := g.fillHole(task, source, proto.CloneOf(first), 0, queue); !errors.Is(err, errVersionsDiscarded) {
@@ -42,30 +41,27 @@ func (g *group) fetchVersions(task *eventloop.Task, source *wire.FetchSource, sp
 			}
 		}
 	}
-	g.beginRange(span.End)
-	g.raiseHorizon(span.End)
+	g.replica.BeginRange(span.End)
+	g.replica.RaiseHorizon(span.End)
 	hole := &wire.Hole{Start: uint64(span.Start), End: uint64(span.End)}
 	return g.fillHole(task, source, hole, source.Horizon, queue)
 }
 
 // fillHole scans the rest of hole from source, and adds it to the replica's ranges. The source is known
 // to have the state at the hole's end while its horizon does not exceed knownHorizon.
-func (g *group) fillHole(task *eventloop.Task, source *wire.FetchSource, hole *wire.Hole, knownHorizon uint64, queue *fetchQueue) error {
+func (g *Group) fillHole(task *eventloop.Task, source *wire.FetchSource, hole *wire.Hole, knownHorizon uint64, queue *FetchQueue) error {
 	span := store.Range{Start: store.Sequence(hole.Start), End: store.Sequence(hole.End)}
-	changeCount := g.changeCount
+	changeCount := g.getChangeCount()
 	// The source has not kept the state at a digest's pin.
-	g.temporaryPins = slices.DeleteFunc(g.temporaryPins, func(pin *temporaryPin) bool {
-		return span.Start < pin.sequence && pin.sequence < span.End
-	})
-	g.applyPins()
+	g.replica.RemovePinsInside(span)
 	pin, err := g.pinRangeEnd(span.End)
 	if err != nil {
 		return err
 	}
-	defer g.removeTemporaryPin(pin)
+	defer g.replica.RemovePin(pin)
 	defer func() { g.fetch.scannedBytes = 0 }()
-	requestNext := func(task *eventloop.Task, cursor store.Cursor) (*sourceResult, error) {
-		request := createScanRequest(hole, cursor, queue.getRequestBytes())
+	requestNext := func(task *eventloop.Task, cursor store.Cursor) (*Result, error) {
+		request := createScanRequest(hole, cursor, queue.GetRequestBytes())
 		request.AcceptsUnpinnedRange = source.HasUnpinnedRanges
 		result, err := g.requestScan(task, source.Node, request)
 		switch {
@@ -80,34 +76,34 @@ func (g *group) fillHole(task *eventloop.Task, source *wire.FetchSource, hole *w
 		return result, nil
 	}
 	if !hole.IsScanned {
-		err = g.scanHole(task, hole, requestNext, func(result *sourceResult) {
-			g.fetch.scannedBytes += uint64(result.dataBytes)
+		err = g.scanHole(task, hole, requestNext, func(result *Result) {
+			g.fetch.scannedBytes += uint64(result.DataBytes)
 			g.saveScanProgress(hole)
 		})
 	}
-	if g.changeCount != changeCount {
-		return errReplicaChanged
+	if g.getChangeCount() != changeCount {
+		return ErrReplicaChanged
 	}
 	if err != nil || !hole.IsScanned {
 		return err
 	}
-	g.raiseHorizon(store.Sequence(hole.RequiredEnd))
-	g.addRange(span)
+	g.replica.RaiseHorizon(store.Sequence(hole.RequiredEnd))
+	g.replica.AddRange(span)
 	return nil
 }
 
 // saveScanProgress copies the cursor of scanned to the replica's first hole, if scanned covers that.
-func (g *group) saveScanProgress(scanned *wire.Hole) {
-	if len(g.metadata.Holes) == 0 {
+func (g *Group) saveScanProgress(scanned *wire.Hole) {
+	if len(g.getHoles()) == 0 {
 		return
 	}
-	hole := g.metadata.Holes[0]
+	hole := g.getHoles()[0]
 	isAhead := scanned.IsScanned || scanned.CursorVolume > hole.CursorVolume ||
 		scanned.CursorVolume == hole.CursorVolume && scanned.CursorBlock > hole.CursorBlock
 	if isAhead && !hole.IsScanned && scanned.Start <= hole.Start && hole.End <= scanned.End {
 		hole.CursorVolume, hole.CursorBlock = scanned.CursorVolume, scanned.CursorBlock
 		hole.IsScanned = scanned.IsScanned
 		hole.RequiredEnd = max(hole.RequiredEnd, scanned.RequiredEnd)
-		g.saveMetadata()
+		g.replica.SaveMetadata()
 	}
 }

@@ -1,4 +1,4 @@
-package replication
+package transfer
 
 import (
 	"cmp"
@@ -12,14 +12,14 @@ import (
 
 // comparison computes the digests of a group's states on its owner and on some followers.
 type comparison struct {
-	group *group
-	pin   *temporaryPin
+	group *Group
+	pin   *Pin
 	mode  digestMode
 	// prefersChanges compares the changes since the standby's resync start, and all blocks only if those
 	// differ. It needs a single state and a single follower.
 	prefersChanges, hasDifferentChanges bool
 	// followers starts with the standby.
-	followers []*stream
+	followers []Follower
 	// states is sorted by sequence, and ends with the state at pin.
 	states []comparedState
 	// err is the first failure, which stops the digests of all replicas.
@@ -39,9 +39,9 @@ type comparedState struct {
 // addSnapshots adds the ready snapshots, of one volume or, if volumeID is 0, of all.
 func (c *comparison) addSnapshots(volumeID uint32) {
 	compareSequences := func(a, b *wire.SnapshotRecord) int { return cmp.Compare(a.Sequence, b.Sequence) }
-	for _, snapshot := range slices.SortedFunc(slices.Values(c.group.metadata.Record.Snapshots), compareSequences) {
+	for _, snapshot := range slices.SortedFunc(slices.Values(c.group.getRecord().Snapshots), compareSequences) {
 		sequence := store.Sequence(snapshot.Sequence)
-		isReady := sequence != 0 && sequence <= c.pin.sequence && !snapshot.IsDeleting
+		isReady := sequence != 0 && sequence <= c.pin.Sequence && !snapshot.IsDeleting
 		if isReady && (volumeID == 0 || snapshot.SizeBytesByVolume[volumeID] != 0) {
 			c.addState(snapshot, sequence, volumeID)
 		}
@@ -54,7 +54,7 @@ func (c *comparison) addState(snapshot *wire.SnapshotRecord, sequence store.Sequ
 	if len(c.states) > 0 {
 		state.span.Start = c.states[len(c.states)-1].span.End
 	}
-	for _, volume := range c.group.metadata.Record.Volumes {
+	for _, volume := range c.group.getRecord().Volumes {
 		if volumeID == 0 || volumeID == volume.Id {
 			state.volumes = append(state.volumes, store.VolumeID(volume.Id))
 		}
@@ -64,9 +64,9 @@ func (c *comparison) addState(snapshot *wire.SnapshotRecord, sequence store.Sequ
 
 // computeDigests fills the digests of all states, on all replicas in parallel.
 func (c *comparison) computeDigests(task *eventloop.Task) error {
-	g, sequence := c.group, uint64(c.pin.sequence)
+	g, sequence := c.group, uint64(c.pin.Sequence)
 	for _, follower := range c.followers {
-		follower.sendCommand(&wire.StreamCommand{PinSequence: new(sequence)})
+		follower.SendCommand(&wire.StreamCommand{PinSequence: new(sequence)})
 	}
 	if c.prefersChanges {
 		c.compareChanges(task)
@@ -75,16 +75,16 @@ func (c *comparison) computeDigests(task *eventloop.Task) error {
 		c.computeInParallel(task)
 	}
 	for _, follower := range c.followers {
-		g.engine.scheduler.SpawnTask(func(task *eventloop.Task) {
+		g.manager.options.Scheduler.SpawnTask(func(task *eventloop.Task) {
 			// If this fails, the pin expires.
-			_, _ = g.callSource(task, follower.peer.name, &wire.SourceRequest{
+			_, _ = g.CallSource(task, follower.GetNodeName(), &wire.SourceRequest{
 				Operation: wire.SourceOperation_SOURCE_OPERATION_UNPIN, Through: sequence,
 			})
 		})
 	}
-	if slices.ContainsFunc(c.followers, func(follower *stream) bool { return follower.isClosed }) ||
-		slices.ContainsFunc(c.states[0].volumes, g.isVolumeDeleted) {
-		return cmp.Or(c.err, errReplicaChanged)
+	if slices.ContainsFunc(c.followers, func(follower Follower) bool { return follower.IsClosed() }) ||
+		slices.ContainsFunc(c.states[0].volumes, g.replica.IsVolumeDeleted) {
+		return cmp.Or(c.err, ErrReplicaChanged)
 	}
 	return c.err
 }
@@ -132,14 +132,14 @@ func (c *comparison) runStep(task *eventloop.Task, replicaIndex int, request dig
 	if replicaIndex == 0 {
 		return c.group.computeDigest(task, c.pin, request)
 	}
-	c.pin.expiry = c.group.engine.getTime() + digestPinLifetime
+	c.pin.Expiry = c.group.manager.getTime() + digestPinLifetime
 	operation := wire.SourceOperation_SOURCE_OPERATION_DIGEST
 	if request.coversOnlyChanges {
 		operation = wire.SourceOperation_SOURCE_OPERATION_CHANGE_DIGEST
 	}
-	reply, err := c.group.callSource(task, c.followers[replicaIndex-1].peer.name, &wire.SourceRequest{
+	reply, err := c.group.CallSource(task, c.followers[replicaIndex-1].GetNodeName(), &wire.SourceRequest{
 		Operation: operation, ReadsData: request.readsData, IsBackground: request.isBackground,
-		After: uint64(request.span.Start), Through: uint64(request.span.End), PinSequence: uint64(c.pin.sequence),
+		After: uint64(request.span.Start), Through: uint64(request.span.End), PinSequence: uint64(c.pin.Sequence),
 		CursorVolume: uint32(request.cursor.Volume), CursorBlock: request.cursor.Block,
 	})
 	if err != nil {
@@ -158,9 +158,19 @@ func (c *comparison) fillResult(result *wire.GroupResult) {
 	for _, state := range c.states {
 		for index, follower := range c.followers {
 			if state.digests[1+index].Sum != state.digests[0].Sum {
-				difference := &wire.CopyDifference{Node: follower.peer.name, Snapshot: state.snapshot.GetName()}
+				difference := &wire.CopyDifference{Node: follower.GetNodeName(), Snapshot: state.snapshot.GetName()}
 				result.Differences = append(result.Differences, difference)
 			}
 		}
 	}
+}
+
+// fetchResyncStart returns 0, which selects a full comparison, if the standby does not know the operation.
+func (g *Group) fetchResyncStart(task *eventloop.Task, standby Follower) store.Sequence {
+	request := &wire.SourceRequest{Operation: wire.SourceOperation_SOURCE_OPERATION_RESYNC_START}
+	reply, err := g.CallSource(task, standby.GetNodeName(), request)
+	if err != nil {
+		return 0
+	}
+	return store.Sequence(reply.ResyncStart)
 }

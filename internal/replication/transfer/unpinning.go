@@ -1,4 +1,4 @@
-package replication
+package transfer
 
 import (
 	"errors"
@@ -24,37 +24,38 @@ const maxTrimReplyBytes = 64 << 10
 var errOnlyRemoteState = errors.New("the first range is the only state outside the owner's region")
 
 // updateSpaceShortage notes whether the backfill waits for space, and tells the owner of a change.
-func (g *group) updateSpaceShortage() {
-	isOutOfSpace := len(g.metadata.Holes) > 0 && g.getMaxPieceBytes() == 0
+func (g *Group) updateSpaceShortage() {
+	isOutOfSpace := len(g.getHoles()) > 0 && g.replica.GetMaxPieceBytes() == 0
 	if isOutOfSpace != g.backfill.isOutOfSpace {
 		g.backfill.isOutOfSpace = isOutOfSpace
-		g.scheduleConfirmation()
+		g.replica.ScheduleConfirmation()
 	}
 }
 
 // getLastHoleEnd returns 0 if there is no hole.
-func (g *group) getLastHoleEnd() uint64 {
-	if holes := g.metadata.Holes; len(holes) > 0 {
+func (g *Group) getLastHoleEnd() uint64 {
+	if holes := g.getHoles(); len(holes) > 0 {
 		return holes[len(holes)-1].End
 	}
 	return 0
 }
 
 // needsUnpinning does not require a flowing stream, since a full standby stops that.
-func (g *group) needsUnpinning() bool {
-	hasOwner := g.inbound.receiver != nil && !g.inbound.receiver.link.isClosed && !g.fetch.isRunning
-	return hasOwner && g.isStandby() && g.backfill.isOutOfSpace && g.metadata.OptionalCopy == nil &&
+func (g *Group) needsUnpinning() bool {
+	state := g.replica.GetState()
+	hasOwner := state.HasOwnerSession && !g.fetch.isRunning
+	return hasOwner && state.IsStandby && g.backfill.isOutOfSpace && g.replica.GetMetadata().OptionalCopy == nil &&
 		g.backfill.trimmedThrough < g.getLastHoleEnd()
 }
 
 // unpinAndTrim unpins the ranges, and inserts the zeroed runs that the holes have gained since its last call.
-func (g *group) unpinAndTrim(task *eventloop.Task) error {
-	start := max(g.metadata.Holes[0].Start, g.backfill.trimmedThrough)
+func (g *Group) unpinAndTrim(task *eventloop.Task) error {
+	start := max(g.getHoles()[0].Start, g.backfill.trimmedThrough)
 	span := &wire.Hole{Start: start, End: g.getLastHoleEnd()}
 	for isFirstReply := true; !span.IsScanned; isFirstReply = false {
 		request := createScanRequest(span, getHoleCursor(span), maxTrimReplyBytes)
 		request.OmitsData = true
-		result, err := g.requestScan(task, g.metadata.Record.Owner.Node, request)
+		result, err := g.requestScan(task, g.getRecord().Owner.Node, request)
 		if err == nil && isFirstReply {
 			err = g.unpinRanges(span.End, result.Protection)
 		}
@@ -70,28 +71,20 @@ func (g *group) unpinAndTrim(task *eventloop.Task) error {
 }
 
 // unpinRanges requires that the replica has the pins of all snapshots through pinnedThrough.
-func (g *group) unpinRanges(pinnedThrough uint64, protection wire.Protection) error {
+func (g *Group) unpinRanges(pinnedThrough uint64, protection wire.Protection) error {
 	switch {
 	case g.getLastHoleEnd() != pinnedThrough || protection == wire.Protection_PROTECTION_UNKNOWN:
-		return errReplicaChanged
+		return ErrReplicaChanged
 	case protection == wire.Protection_PROTECTION_EXPOSED && g.getCompleteEnd() > 0:
 		return errOnlyRemoteState
 	}
-	g.engine.store.UnpinRanges(g.id)
+	g.manager.store.UnpinRanges(g.id)
 	return nil
 }
 
-// getKnownProtection is getProtection, except that it assumes nothing of a standby without a confirmation.
-func (o *owner) getKnownProtection() wire.Protection {
-	if o.standby == nil || !o.standby.hasConfirmation {
-		return wire.Protection_PROTECTION_UNKNOWN
-	}
-	return o.getProtection(o.engine.getTime())
-}
-
 // checkScanIsPinned refuses to serve an unpinned range to a reader that would take it for a whole one.
-func (g *group) checkScanIsPinned(request *wire.SourceRequest) error {
-	if request.AcceptsUnpinnedRange || !g.engine.store.HasUnpinnedRanges(g.id) {
+func (g *Group) checkScanIsPinned(request *wire.SourceRequest) error {
+	if request.AcceptsUnpinnedRange || !g.manager.store.HasUnpinnedRanges(g.id) {
 		return nil
 	}
 	if ranges := g.getRanges(); store.Sequence(request.After) < ranges[len(ranges)-1].Start {
@@ -110,8 +103,8 @@ func listUnpinnedRanges(source *wire.FetchSource) []*wire.SequenceRange {
 
 // getFetchStart returns the end of the chain of the replica's ranges and the sources' unpinned ones.
 // A fetch leaves those for last, so that it never forms a range that lacks a version.
-func (g *group) getFetchStart(fetch *wire.GroupFetch) store.Sequence {
-	ranges := encodeRanges(g.getRanges())
+func (g *Group) getFetchStart(fetch *wire.GroupFetch) store.Sequence {
+	ranges := EncodeRanges(g.getRanges())
 	for _, source := range fetch.Sources {
 		ranges = append(ranges, listUnpinnedRanges(source)...)
 	}
@@ -119,8 +112,8 @@ func (g *group) getFetchStart(fetch *wire.GroupFetch) store.Sequence {
 }
 
 // fetchUnpinnedRange extends the range that reaches the fork toward sequence 0.
-func (g *group) fetchUnpinnedRange(task *eventloop.Task, fetch *wire.GroupFetch, queue *fetchQueue) error {
-	ranges := encodeRanges(g.getRanges())
+func (g *Group) fetchUnpinnedRange(task *eventloop.Task, fetch *wire.GroupFetch, queue *FetchQueue) error {
+	ranges := EncodeRanges(g.getRanges())
 	index := slices.IndexFunc(ranges, func(held *wire.SequenceRange) bool { return held.End >= fetch.Fork })
 	for _, source := range fetch.Sources {
 		for _, held := range listUnpinnedRanges(source) {
@@ -128,7 +121,7 @@ func (g *group) fetchUnpinnedRange(task *eventloop.Task, fetch *wire.GroupFetch,
 			if !isAdjacent || source.Horizon > fetch.Fork {
 				continue
 			}
-			g.raiseHorizon(store.Sequence(source.Horizon))
+			g.replica.RaiseHorizon(store.Sequence(source.Horizon))
 			hole := &wire.Hole{Start: max(held.Start, ranges[index-1].End), End: ranges[index].Start}
 			return g.fillHole(task, source, hole, source.Horizon, queue)
 		}

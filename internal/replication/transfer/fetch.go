@@ -1,4 +1,4 @@
-package replication
+package transfer
 
 import (
 	"fmt"
@@ -22,38 +22,37 @@ const (
 // groupFetch is the state of a replica's fetches, for a recovery and for the relay.
 type groupFetch struct {
 	recoveryJob, relayJob *fetchJob
-	relayWitness          *peer
 	// isRunning means that one of them is changing the replica.
 	isRunning bool
 	// scannedBytes is what the present scan has received.
 	scannedBytes uint64
 }
 
-// fetchGroups completes each candidate replica through its fork, from sealed replicas. It only adds
+// FetchGroups completes each candidate replica through its fork, from sealed replicas. It only adds
 // data, since another recovery may commit a different fork. Unfinished fetches continue after it returns.
-func (e *Engine) fetchGroups(task *eventloop.Task, request *wire.FetchRequest) *wire.NodeResponse {
+func (m *Manager) FetchGroups(task *eventloop.Task, request *wire.FetchRequest) *wire.NodeResponse {
 	jobs := make([]*fetchJob, len(request.Groups))
 	for index, fetch := range request.Groups {
-		jobs[index] = e.startRecoveryFetch(fetch)
+		jobs[index] = m.startRecoveryFetch(fetch)
 	}
-	task.WaitUntil(&e.stateChanged, fetchReplyDelay, func() bool {
+	task.WaitUntil(m.options.StateChanged, fetchReplyDelay, func() bool {
 		return !slices.ContainsFunc(jobs, (*fetchJob).isPending)
 	})
-	task.WaitUntil(&e.stateChanged, maxFetchReplyDelay, func() bool {
+	task.WaitUntil(m.options.StateChanged, maxFetchReplyDelay, func() bool {
 		return slices.ContainsFunc(jobs, func(job *fetchJob) bool { return !job.isPending() })
 	})
 	results := make([]*wire.GroupResult, len(jobs))
 	for index, fetch := range request.Groups {
-		results[index] = e.describeFetch(fetch, jobs[index])
+		results[index] = m.describeFetch(fetch, jobs[index])
 	}
-	e.awaitDurable(task)
+	m.node.AwaitDurable(task)
 	return &wire.NodeResponse{Results: results}
 }
 
 // findCandidate returns the sealed replica that fetch refers to, or nil.
-func (e *Engine) findCandidate(fetch *wire.GroupFetch) *group {
-	g := e.groups[store.GroupID(fetch.GroupId)]
-	if g == nil || g.getEpoch() != store.Epoch(fetch.Epoch) || !g.isSealed() {
+func (m *Manager) findCandidate(fetch *wire.GroupFetch) *Group {
+	g := m.node.FindGroup(store.GroupID(fetch.GroupId))
+	if g == nil || g.getEpoch() != store.Epoch(fetch.Epoch) || !g.replica.GetState().IsSealed {
 		return nil
 	}
 	return g
@@ -61,10 +60,10 @@ func (e *Engine) findCandidate(fetch *wire.GroupFetch) *group {
 
 // startRecoveryFetch returns the group's job, which an earlier request may have started.
 // It returns nil if there is nothing to fetch.
-func (e *Engine) startRecoveryFetch(fetch *wire.GroupFetch) *fetchJob {
-	g := e.findCandidate(fetch)
+func (m *Manager) startRecoveryFetch(fetch *wire.GroupFetch) *fetchJob {
+	g := m.findCandidate(fetch)
 	if g != nil {
-		g.storeMirrorTail()
+		g.replica.StoreMirrorTail()
 	}
 	if g == nil || g.getCompleteEnd() >= store.Sequence(fetch.Fork) {
 		return nil
@@ -78,42 +77,69 @@ func (e *Engine) startRecoveryFetch(fetch *wire.GroupFetch) *fetchJob {
 	}
 	// The group that lacks the fewest sequences starts first.
 	job := &fetchJob{rank: fetch.Fork - uint64(g.getCompleteEnd())}
-	job.runFetch = func(task *eventloop.Task, queue *fetchQueue) error {
-		if !task.WaitUntil(&e.stateChanged, sourceTimeout, func() bool { return !g.fetch.isRunning }) {
-			return fmt.Errorf("an earlier fetch on node %s has not ended within %s", e.options.NodeName, sourceTimeout)
+	job.runFetch = func(task *eventloop.Task, queue *FetchQueue) error {
+		isIdle := func() bool { return !g.fetch.isRunning }
+		if !task.WaitUntil(m.options.StateChanged, SourceTimeout, isIdle) {
+			return fmt.Errorf("an earlier fetch on node %s has not ended within %s", m.options.NodeName, SourceTimeout)
 		}
-		if e.findCandidate(fetch) != g {
-			return errReplicaChanged
+		if m.findCandidate(fetch) != g {
+			return ErrReplicaChanged
 		}
 		return g.fetchThroughFork(task, fetch, queue)
 	}
 	g.fetch.recoveryJob = job
-	e.getPeer(source.Node).source.recoveryFetches.addJob(job)
+	m.node.GetSource(source.Node).recoveryFetches.addJob(job)
 	return job
 }
 
 // describeFetch judges by the replica, since job may have been started for another fork.
-func (e *Engine) describeFetch(fetch *wire.GroupFetch, job *fetchJob) *wire.GroupResult {
-	switch g := e.findCandidate(fetch); {
+func (m *Manager) describeFetch(fetch *wire.GroupFetch, job *fetchJob) *wire.GroupResult {
+	switch g := m.findCandidate(fetch); {
 	case g != nil && g.getCompleteEnd() >= store.Sequence(fetch.Fork):
 		return &wire.GroupResult{}
 	case g == nil || job == nil:
-		return &wire.GroupResult{Error: describeError(errReplicaChanged)}
+		return &wire.GroupResult{Error: wire.DescribeError(ErrReplicaChanged)}
 	case job.err != nil:
-		return &wire.GroupResult{Error: describeError(job.err)}
+		return &wire.GroupResult{Error: wire.DescribeError(job.err)}
 	}
-	text := fmt.Sprintf("node %s is still fetching the writes through sequence %d", e.options.NodeName, fetch.Fork)
+	text := fmt.Sprintf("node %s is still fetching the writes through sequence %d", m.options.NodeName, fetch.Fork)
 	return &wire.GroupResult{Error: text, IsPending: true}
 }
 
-// fetchThroughFork ends when g.changeCount changes. A stream and a backfill may run beside it.
-func (g *group) fetchThroughFork(task *eventloop.Task, fetch *wire.GroupFetch, queue *fetchQueue) error {
+// StartRelay queues a fetch from witness, which runs only if isNeeded still holds at its turn.
+// It requires that no relay is pending.
+func (g *Group) StartRelay(witness *Source, fetch *wire.GroupFetch, isNeeded func() bool) {
+	g.fetch.relayJob = witness.addBackgroundFetch(func(task *eventloop.Task, queue *FetchQueue) error {
+		if g.fetch.isRunning || !isNeeded() {
+			return ErrReplicaChanged
+		}
+		err := g.fetchThroughFork(task, fetch, queue)
+		if err != nil {
+			g.manager.options.Logger.Debug("a relay ended early", "group", g.id, "error", err)
+		}
+		return err
+	})
+}
+
+// IsRelayPending reports whether the fetch of StartRelay is queued or running.
+func (g *Group) IsRelayPending() bool { return g.fetch.relayJob.isPending() }
+
+// IsFetching reports whether a relay or a recovery's fetch is changing the replica.
+func (g *Group) IsFetching() bool { return g.fetch.isRunning }
+
+// GetReceivedHoleBytes returns what a fetch or the backfill has received of the open holes.
+func (g *Group) GetReceivedHoleBytes() uint64 {
+	return max(g.fetch.scannedBytes, g.backfill.transferredBytes)
+}
+
+// fetchThroughFork ends when ReplicaState.ChangeCount changes. A stream and a backfill may run beside it.
+func (g *Group) fetchThroughFork(task *eventloop.Task, fetch *wire.GroupFetch, queue *FetchQueue) error {
 	g.fetch.isRunning = true
 	defer func() { g.fetch.isRunning = false }()
 	for g.getCompleteEnd() < store.Sequence(fetch.Fork) {
 		err := g.fetchNextRange(task, fetch, queue)
-		g.reconcileHoles()
-		g.scheduleConfirmation()
+		g.replica.ReconcileHoles()
+		g.replica.ScheduleConfirmation()
 		if err != nil {
 			return err
 		}
@@ -122,12 +148,12 @@ func (g *group) fetchThroughFork(task *eventloop.Task, fetch *wire.GroupFetch, q
 }
 
 // fetchNextRange extends the chain of ranges that starts at 0.
-func (g *group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, queue *fetchQueue) error {
+func (g *Group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, queue *FetchQueue) error {
 	start := g.getFetchStart(fetch)
 	if start >= store.Sequence(fetch.Fork) {
 		return g.fetchUnpinnedRange(task, fetch, queue)
 	}
-	g.beginRange(start)
+	g.replica.BeginRange(start)
 	source, end, err := selectSource(fetch, start)
 	if err != nil {
 		return err
@@ -141,14 +167,14 @@ func (g *group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, que
 			end = min(end, held.Start)
 		}
 	}
-	result, err := g.callSource(task, source.Node, &wire.SourceRequest{
+	result, err := g.CallSource(task, source.Node, &wire.SourceRequest{
 		Operation: wire.SourceOperation_SOURCE_OPERATION_RECORDS, After: uint64(start), Through: uint64(end),
-		MaxBytes: uint32(queue.getRequestBytes()),
+		MaxBytes: uint32(queue.GetRequestBytes()),
 	})
 	if err != nil {
 		return err
 	}
-	return g.addFetchedRecords(task, start, result.records)
+	return g.addFetchedRecords(task, start, result.DecodedRecords)
 }
 
 // selectSource returns the source that reaches furthest from start, and how far, up to the fork.
@@ -170,34 +196,34 @@ func selectSource(fetch *wire.GroupFetch, start store.Sequence) (*wire.FetchSour
 }
 
 // addFetchedRecords appends the records after start, or inserts them as versions if they lie in a hole.
-func (g *group) addFetchedRecords(task *eventloop.Task, start store.Sequence, records []*store.Record) error {
+func (g *Group) addFetchedRecords(task *eventloop.Task, start store.Sequence, records []*store.Record) error {
 	for index, record := range records {
 		if record.Sequence != start+store.Sequence(index)+1 {
 			return fmt.Errorf("fetched sequence %d at index %d after sequence %d", record.Sequence, index, start)
 		}
 	}
 	end := start + store.Sequence(len(records))
-	changeCount := g.changeCount
-	g.engine.awaitSpace(task)
+	changeCount := g.getChangeCount()
+	g.manager.node.AwaitSpace(task)
 	switch {
-	case g.changeCount != changeCount || len(records) == 0:
-		return errReplicaChanged
-	case start == g.end:
+	case g.getChangeCount() != changeCount || len(records) == 0:
+		return ErrReplicaChanged
+	case start == g.replica.GetState().End:
 		for _, record := range records {
-			if !g.isSealed() && !g.canStoreRecord(record) {
+			if !g.replica.GetState().IsSealed && !g.replica.CanStoreRecord(record) {
 				return errStoreFull
 			}
-			g.appendRecord(record)
+			g.replica.AppendRecord(record)
 		}
 		return nil
-	case end > g.horizon: // The owner's stream has moved the replica's end meanwhile.
-		return errReplicaChanged
+	case end > g.replica.GetState().Horizon: // The owner's stream has moved the replica's end meanwhile.
+		return ErrReplicaChanged
 	}
 	var versions []store.Version
 	var receipts receipt.Table
 	for _, record := range records {
 		if record.Kind == store.KindMarker {
-			g.pinSnapshot(record.Offset, record.Sequence)
+			g.replica.PinSnapshot(record.Offset, record.Sequence)
 		}
 		versions = record.AppendVersions(versions)
 		receipts.AddWrite(record.Origin, uint64(record.Epoch), uint64(record.Sequence))
@@ -206,22 +232,21 @@ func (g *group) addFetchedRecords(task *eventloop.Task, start store.Sequence, re
 	if err != nil {
 		return err
 	}
-	defer g.removeTemporaryPin(pin)
+	defer g.replica.RemovePin(pin)
 	if err := g.insertVersions(task, versions); err != nil {
 		return err
 	}
-	g.engine.store.MergeReceipts(g.id, &receipts)
-	g.addRange(store.Range{Start: start, End: end})
+	g.manager.store.MergeReceipts(g.id, &receipts)
+	g.replica.AddRange(store.Range{Start: start, End: end})
 	return nil
 }
 
 // pinRangeEnd keeps the state at end while the range that will end there is filled. Otherwise the store may discard
 // a version as it arrives, because a later one overwrites it. The pin is nil if a range with data
 // contains end. An empty range does not suffice, since the start of a stream replaces it.
-func (g *group) pinRangeEnd(end store.Sequence) (*temporaryPin, error) {
+func (g *Group) pinRangeEnd(end store.Sequence) (*Pin, error) {
 	if held := g.findRange(end); held.Start < held.End {
 		return nil, nil
 	}
-	pin := &temporaryPin{sequence: end, expiry: math.MaxInt64}
-	return pin, g.addTemporaryPin(pin)
+	return g.replica.AddPin(end, math.MaxInt64)
 }

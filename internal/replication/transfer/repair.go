@@ -1,4 +1,4 @@
-package replication
+package transfer
 
 import (
 	"errors"
@@ -18,19 +18,19 @@ const (
 )
 
 // readWithRepair runs read outside the loop, and repairs each corrupt block that it reports.
-func (g *group) readWithRepair(task *eventloop.Task, read func() error) (mayHaveCopy bool, err error) {
+func (g *Group) readWithRepair(task *eventloop.Task, read func() error) (mayHaveCopy bool, err error) {
 	task.RunBlocking(func() { err = read() })
-	return g.retryAfterRepair(task, read, err)
+	return g.RetryAfterRepair(task, read, err)
 }
 
-// retryAfterRepair tries once to repair each corrupt block that err lists, and repeats read until it meets no other.
+// RetryAfterRepair tries once to repair each corrupt block that err lists, and repeats read until it meets no other.
 // mayHaveCopy is true if a replica that may have a copy of one did not answer.
-func (g *group) retryAfterRepair(task *eventloop.Task, read func() error, err error) (mayHaveCopy bool, _ error) {
+func (g *Group) RetryAfterRepair(task *eventloop.Task, read func() error, err error) (mayHaveCopy bool, _ error) {
 	isAttempted := map[store.CorruptionError]bool{}
 	for {
 		corruptions := store.ListCorruptions(err)
 		if corruptions == nil {
-			return false, g.engine.checkStoreError(err)
+			return false, g.manager.node.CheckStoreError(err)
 		}
 		corruptions = slices.DeleteFunc(slices.Clone(corruptions), func(corruption *store.CorruptionError) bool { return isAttempted[*corruption] })
 		if len(corruptions) == 0 {
@@ -38,7 +38,7 @@ func (g *group) retryAfterRepair(task *eventloop.Task, read func() error, err er
 		}
 		task.RunParallel(len(corruptions), maxRepairTaskCount, func(task *eventloop.Task, index int) {
 			isAttempted[*corruptions[index]] = true
-			if g.repairBlock(task, corruptions[index]) != nil {
+			if g.RepairBlock(task, corruptions[index]) != nil {
 				mayHaveCopy = true
 			}
 		})
@@ -47,12 +47,12 @@ func (g *group) retryAfterRepair(task *eventloop.Task, read func() error, err er
 	}
 }
 
-// readForCopy is readWithRepair for data that goes to another replica. A block without a good copy must not
+// ReadForCopy is readWithRepair for data that goes to another replica. A block without a good copy must not
 // stop the group, so read succeeds with a placeholder for it. This replica keeps its own bytes, which may
 // become readable again. While a replica that may have a copy does not answer, it fails for up to repairTimeout.
-func (g *group) readForCopy(task *eventloop.Task, read func() error) error {
+func (g *Group) ReadForCopy(task *eventloop.Task, read func() error) error {
 	mayHaveCopy, err := g.readWithRepair(task, read)
-	if store.ListCorruptions(err) == nil || mayHaveCopy && !g.repairWait.noteFailure(g.engine.getTime()) {
+	if store.ListCorruptions(err) == nil || mayHaveCopy && !g.repairWait.noteFailure(g.manager.getTime()) {
 		return err
 	}
 	return nil
@@ -70,37 +70,37 @@ func (w *repairWait) noteFailure(now time.Duration) (hasTimedOut bool) {
 	return now-w.startTime >= repairTimeout
 }
 
-// repairBlock replaces one version of a block with the first good copy that another replica returns.
+// RepairBlock replaces one version of a block with the first good copy that another replica returns.
 // If none does, it returns the errors of the replicas that did not say whether they have one.
-func (g *group) repairBlock(task *eventloop.Task, corruption *store.CorruptionError) (errs error) {
-	e, record := g.engine, g.metadata.Record
+func (g *Group) RepairBlock(task *eventloop.Task, corruption *store.CorruptionError) (errs error) {
+	m, record := g.manager, g.getRecord()
 	if record == nil {
-		return errReplicaChanged
+		return ErrReplicaChanged
 	}
-	e.metrics.CorruptBlockCount++
+	m.metrics.CorruptBlockCount++
 	for _, node := range record.ListNodes() {
-		if node == e.options.NodeName {
+		if node == m.options.NodeName {
 			continue
 		}
-		if p := e.getPeer(node); !p.isReachable(e.getTime()) && p.heartbeatStartTime != 0 {
+		if m.node.GetSource(node).peer.IsUnreachable(m.getTime()) {
 			errs = errors.Join(errs, fmt.Errorf("node %s is unreachable", node))
 			continue
 		}
-		result, err := g.callSource(task, node, &wire.SourceRequest{
+		result, err := g.CallSource(task, node, &wire.SourceRequest{
 			Operation: wire.SourceOperation_SOURCE_OPERATION_BLOCK, Through: uint64(corruption.Sequence),
 			CursorVolume: uint32(corruption.Volume), CursorBlock: corruption.Block,
 		})
-		if err == nil && len(result.versions) == 1 && len(result.versions[0].Checksums) == 1 {
-			e.store.RepairBlock(g.id, result.versions[0])
-			e.awaitDurable(task)
-			e.metrics.RepairedBlockCount++
-			e.logger.Warn("repaired a corrupt block", "corruption", corruption.Error(), "source", node)
+		if err == nil && len(result.DecodedVersions) == 1 && len(result.DecodedVersions[0].Checksums) == 1 {
+			m.store.RepairBlock(g.id, result.DecodedVersions[0])
+			m.node.AwaitDurable(task)
+			m.metrics.RepairedBlockCount++
+			m.options.Logger.Warn("repaired a corrupt block", "corruption", corruption.Error(), "source", node)
 			return nil
 		}
 		errs = errors.Join(errs, err)
 	}
-	e.metrics.UnrepairedBlockCount++
-	e.logger.Error("no replica could repair a corrupt block; its reads fail until it is overwritten",
+	m.metrics.UnrepairedBlockCount++
+	m.options.Logger.Error("no replica could repair a corrupt block; its reads fail until it is overwritten",
 		"volume", record.FindVolumeByID(uint32(corruption.Volume)).GetName(), "offset", corruption.Block*store.BlockSizeBytes,
 		"corruption", corruption, "error", errs)
 	return errs

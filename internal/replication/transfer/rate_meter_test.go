@@ -1,4 +1,4 @@
-package replication
+package transfer
 
 import (
 	"testing"
@@ -6,6 +6,7 @@ import (
 )
 
 func TestRateMeterMeasuresOnlyLongTransfers(t *testing.T) {
+	const tickInterval = 100 * time.Millisecond
 	var meter rateMeter
 	var now time.Duration
 	for _, phase := range []struct {

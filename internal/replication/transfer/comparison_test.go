@@ -1,4 +1,4 @@
-package replication
+package transfer
 
 import (
 	"testing"
@@ -11,7 +11,7 @@ import (
 
 func TestComparisonNamesEachDifferingCopy(t *testing.T) {
 	c := comparison{
-		followers: []*stream{{peer: &peer{name: "standby"}}, {peer: &peer{name: "mirror"}}},
+		followers: []Follower{&testNode{name: "standby"}, &testNode{name: "mirror"}},
 		states: []comparedState{
 			{snapshot: &wire.SnapshotRecord{Name: "nightly"}, digests: []store.Digest{{Sum: 1}, {Sum: 2}, {Sum: 1}}},
 			{digests: []store.Digest{{Sum: 3}, {Sum: 3}, {Sum: 4}}},

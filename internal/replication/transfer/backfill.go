@@ -1,0 +1,364 @@
+package transfer
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/receipt"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A standby that lacks history receives the live log at once, in a new range, and fills the holes
+// between its ranges from the owner's index. First copy, catch-up and resynchronization are all this.
+
+type backfillState struct {
+	// groups are the standbys and mirrors that have holes.
+	groups    []*Group
+	taskCount int
+	// nextRequestTime enforces the node's rate limit.
+	nextRequestTime time.Duration
+	// isInserting holds back further data once pendingBytes fills a piece, until that is committed.
+	pendingBytes int
+	isInserting  bool
+	insertDone   eventloop.Signal
+	// The backfills of mirrors stay within the region, and have their own limits.
+	mirrorTaskCount       int
+	nextMirrorRequestTime time.Duration
+}
+
+type groupBackfill struct {
+	isListed, isRunning bool
+	retryTime           time.Duration
+	totalBytes          uint64
+	// The progress of the holes that are open now.
+	startTime        time.Duration
+	transferredBytes uint64
+	isOutOfSpace     bool
+	// The replica has the trims of its holes through trimmedThrough.
+	trimmedThrough uint64
+}
+
+// ReconcileHoles makes the holes match the gaps between the ranges, and keeps the progress of
+// unchanged ones. Only a replica that holdsCopy, as a standby does, has holes.
+func (g *Group) ReconcileHoles(holdsCopy bool) {
+	metadata := g.replica.GetMetadata()
+	previous := metadata.Holes
+	metadata.Holes = nil
+	if !holdsCopy {
+		return
+	}
+	ranges := g.getRanges()
+	for index := 1; index < len(ranges); index++ {
+		hole := &wire.Hole{Start: uint64(ranges[index-1].End), End: uint64(ranges[index].Start)}
+		for _, candidate := range previous {
+			if candidate.Start == hole.Start && candidate.End == hole.End {
+				hole = candidate
+			}
+		}
+		metadata.Holes = append(metadata.Holes, hole)
+	}
+	if m := g.manager; len(g.getHoles()) > 0 && !g.backfill.isListed {
+		g.backfill = groupBackfill{isListed: true, isRunning: g.backfill.isRunning, totalBytes: g.backfill.totalBytes, startTime: m.getTime()}
+		m.backfill.groups = append(m.backfill.groups, g)
+	}
+}
+
+// GetBackfillCount returns the number of groups that had holes at the last AdvanceBackfills or since.
+func (m *Manager) GetBackfillCount() int { return len(m.backfill.groups) }
+
+// HasBackfill reports whether a group that has holes satisfies isMatch.
+func (m *Manager) HasBackfill(isMatch func(store.GroupID) bool) bool {
+	return slices.ContainsFunc(m.backfill.groups, func(g *Group) bool {
+		return len(g.getHoles()) > 0 && isMatch(g.id)
+	})
+}
+
+// GetTotalBackfilledBytes returns what all of the replica's backfills have received in this process.
+func (g *Group) GetTotalBackfilledBytes() uint64 { return g.backfill.totalBytes }
+
+// GetBackfillProgress returns nil if there is nothing to report.
+func (g *Group) GetBackfillProgress() *wire.BackfillProgress {
+	b := &g.backfill
+	switch {
+	case len(g.getHoles()) > 0:
+		estimatedBytes := b.transferredBytes
+		for _, hole := range g.getHoles() {
+			if !hole.IsScanned {
+				estimatedBytes += hole.RemainingBytes
+			}
+		}
+		return &wire.BackfillProgress{
+			TotalTransferredBytes: b.totalBytes, TransferredBytes: b.transferredBytes,
+			EstimatedTotalBytes: estimatedBytes, ElapsedNanoseconds: int64(max(1, g.manager.getTime()-b.startTime)),
+			IsOutOfSpace: b.isOutOfSpace, OptionalCopy: g.replica.GetMetadata().OptionalCopy,
+		}
+	case b.totalBytes > 0 || g.replica.GetMetadata().OptionalCopy != nil:
+		return &wire.BackfillProgress{TotalTransferredBytes: b.totalBytes, OptionalCopy: g.replica.GetMetadata().OptionalCopy}
+	}
+	return nil
+}
+
+// AdvanceBackfills closes the holes that are filled, and starts scans for the others.
+func (m *Manager) AdvanceBackfills() {
+	now := m.getTime()
+	m.backfill.groups = slices.DeleteFunc(m.backfill.groups, func(g *Group) bool {
+		g.CloseHoles()
+		g.updateSpaceShortage()
+		g.backfill.isListed = len(g.getHoles()) > 0
+		return !g.backfill.isListed
+	})
+	next := 0
+	takeGroup := func() *Group {
+		for ; next < len(m.backfill.groups); next++ {
+			if g := m.backfill.groups[next]; g.canStartBackfill(now) {
+				return g
+			}
+		}
+		return nil
+	}
+	for m.backfill.taskCount < maxBackfillTaskCount && takeGroup() != nil {
+		m.backfill.taskCount++
+		m.options.Scheduler.SpawnTask(func(task *eventloop.Task) {
+			for g := takeGroup(); g != nil; g = takeGroup() {
+				g.runBackfill(task)
+			}
+			m.backfill.taskCount--
+		})
+	}
+}
+
+func (g *Group) canStartBackfill(now time.Duration) bool {
+	hasWork := g.findUnscannedHole() != nil || g.needsUnpinning()
+	return !g.backfill.isRunning && g.backfill.retryTime <= now && hasWork && !g.replica.IsRelayEnding(now) &&
+		(!g.replica.GetState().IsMirror || g.manager.backfill.mirrorTaskCount < maxMirrorBackfillCount)
+}
+
+// findUnscannedHole returns nil unless the owner's stream is flowing, since a scan needs the owner, and the store has space.
+func (g *Group) findUnscannedHole() *wire.Hole {
+	index := slices.IndexFunc(g.getHoles(), func(hole *wire.Hole) bool { return !hole.IsScanned })
+	if index < 0 || !g.replica.GetState().IsReceivingLog || g.replica.GetMaxPieceBytes() == 0 {
+		return nil
+	}
+	return g.getHoles()[index]
+}
+
+func (g *Group) runBackfill(task *eventloop.Task) {
+	m := g.manager
+	g.backfill.isRunning = true
+	defer func() { g.backfill.isRunning = false }()
+	if g.replica.GetState().IsMirror {
+		m.backfill.mirrorTaskCount++
+		defer func() { m.backfill.mirrorTaskCount-- }()
+	}
+	var err error
+	if g.needsUnpinning() {
+		err = g.unpinAndTrim(task)
+	}
+	for hole := g.findUnscannedHole(); hole != nil && err == nil; hole = g.findUnscannedHole() {
+		err = g.backfillHole(task, hole)
+	}
+	if err != nil {
+		if !errors.Is(err, ErrReplicaChanged) {
+			m.options.Logger.Debug("backfill will be retried", "group", g.id, "error", err)
+		}
+		g.backfill.retryTime = m.getTime() + retryInterval
+		return
+	}
+	g.CloseHoles()
+}
+
+// backfillHole scans hole to its end, or until the owner's stream stops.
+func (g *Group) backfillHole(task *eventloop.Task, hole *wire.Hole) error {
+	requestBytes := minSourceBytes
+	requestNext := func(task *eventloop.Task, cursor store.Cursor) (*Result, error) {
+		return g.requestPacedScan(task, hole, cursor, &requestBytes)
+	}
+	return g.scanHole(task, hole, requestNext, func(result *Result) { g.recordProgress(hole, result) })
+}
+
+// scanRequester reads the versions from cursor on. It returns no result to end the scan early.
+type scanRequester func(task *eventloop.Task, cursor store.Cursor) (*Result, error)
+
+// scanHole inserts each reply during the request for the next one, and then calls noteProgress.
+// The hole's cursor advances only past inserted versions.
+func (g *Group) scanHole(task *eventloop.Task, hole *wire.Hole, requestNext scanRequester, noteProgress func(*Result)) error {
+	changeCount, cursor := g.getChangeCount(), getHoleCursor(hole)
+	var received *Result
+	for {
+		var next *Result
+		var errs [2]error
+		task.RunParallel(len(errs), len(errs), func(task *eventloop.Task, index int) {
+			switch {
+			case g.getChangeCount() != changeCount:
+				errs[index] = ErrReplicaChanged
+			case index == 0 && (received == nil || !received.IsDone):
+				next, errs[index] = requestNext(task, cursor)
+			case index == 1 && received != nil:
+				if errs[index] = g.applyScan(task, hole, received); errs[index] == nil {
+					noteProgress(received)
+				}
+			}
+		})
+		if err := errors.Join(errs[:]...); err != nil || next == nil {
+			return err
+		}
+		received, cursor = next, store.Cursor{Volume: store.VolumeID(next.CursorVolume), Block: next.CursorBlock}
+	}
+}
+
+// requestPacedScan waits for the node's rate limit, and adapts requestBytes to the reply's latency.
+// It returns no result if hole is no longer the one to scan.
+func (g *Group) requestPacedScan(task *eventloop.Task, hole *wire.Hole, cursor store.Cursor, requestBytes *int) (*Result, error) {
+	m := g.manager
+	rate := float64(max(m.options.BackfillBytesPerSecond, store.BlockSizeBytes))
+	getTransferTime := func(byteCount int) time.Duration {
+		return time.Duration(float64(byteCount) / rate * float64(time.Second))
+	}
+	nextRequestTime := &m.backfill.nextRequestTime
+	if g.replica.GetState().IsMirror {
+		nextRequestTime = &m.backfill.nextMirrorRequestTime
+	}
+	// The request's size is reserved from the rate limit, and what it leaves unused is returned.
+	maxBytes := min(*requestBytes, int(rate/4), max(minSourceBytes, 2*MaxSourceBytes/m.backfill.taskCount))
+	now := m.getTime()
+	startTime := max(*nextRequestTime, now)
+	*nextRequestTime = startTime + getTransferTime(maxBytes)
+	if startTime > now {
+		task.SleepFor(startTime - now)
+	}
+	if g.findUnscannedHole() != hole {
+		return nil, nil
+	}
+	result, err := g.requestScan(task, g.getRecord().Owner.Node, createScanRequest(hole, cursor, maxBytes))
+	if err != nil {
+		return nil, err
+	}
+	*nextRequestTime -= getTransferTime(maxBytes - result.DataBytes)
+	if m.getTime()-startTime < time.Second {
+		*requestBytes = min(2*maxBytes, MaxSourceBytes)
+	} else {
+		*requestBytes = max(maxBytes/2, minSourceBytes)
+	}
+	return result, nil
+}
+
+func (g *Group) recordProgress(hole *wire.Hole, result *Result) {
+	hole.RemainingBytes = max(hole.RemainingBytes, result.EstimatedBytes, uint64(result.DataBytes)) - uint64(result.DataBytes)
+	g.backfill.transferredBytes += uint64(result.DataBytes)
+	g.backfill.totalBytes += uint64(result.DataBytes)
+	g.replica.SaveMetadata()
+	g.replica.ScheduleConfirmation()
+}
+
+func getHoleCursor(hole *wire.Hole) store.Cursor {
+	return store.Cursor{Volume: store.VolumeID(hole.CursorVolume), Block: hole.CursorBlock}
+}
+
+func createScanRequest(hole *wire.Hole, cursor store.Cursor, maxBytes int) *wire.SourceRequest {
+	return &wire.SourceRequest{
+		Operation: wire.SourceOperation_SOURCE_OPERATION_SCAN, After: hole.Start, Through: hole.End,
+		CursorVolume: uint32(cursor.Volume), CursorBlock: cursor.Block, MaxBytes: uint32(maxBytes),
+	}
+}
+
+// requestScan reads versions from node, and adopts its pins.
+func (g *Group) requestScan(task *eventloop.Task, node string, request *wire.SourceRequest) (*Result, error) {
+	result, err := g.CallSource(task, node, request)
+	if err != nil {
+		return nil, err
+	}
+	for _, pin := range result.Pins {
+		if pin.Sequence <= request.Through {
+			g.replica.PinSnapshot(pin.SnapshotId, store.Sequence(pin.Sequence))
+		}
+	}
+	return result, nil
+}
+
+func (g *Group) applyScan(task *eventloop.Task, hole *wire.Hole, result *Result) error {
+	if err := g.insertVersions(task, result.DecodedVersions); err != nil {
+		return err
+	}
+	receipts, err := receipt.DecodeTable(result.Receipts)
+	if err != nil {
+		return err
+	}
+	g.manager.store.MergeReceipts(g.id, new(receipts.CopyRange(hole.Start, hole.End)))
+	hole.CursorVolume, hole.CursorBlock, hole.IsScanned = result.CursorVolume, result.CursorBlock, result.IsDone
+	hole.RequiredEnd = max(hole.RequiredEnd, result.Horizon)
+	return nil
+}
+
+var errStoreFull = errors.New("the store is full")
+
+// insertVersions adds versions to the replica's holes, a small piece in each commit.
+func (g *Group) insertVersions(task *eventloop.Task, versions []store.Version) error {
+	m, changeCount := g.manager, g.getChangeCount()
+	b := &m.backfill
+	for len(versions) > 0 {
+		if m.node.AwaitSpace(task); b.isInserting {
+			task.WaitUntil(&b.insertDone, SourceTimeout, func() bool { return !b.isInserting })
+			continue
+		}
+		maxPieceBytes := BackfillCommitBytes // Zeroed runs alone need no space.
+		if slices.ContainsFunc(versions, func(version store.Version) bool { return len(version.Data) > 0 }) {
+			maxPieceBytes = g.replica.GetMaxPieceBytes()
+		}
+		switch {
+		case g.getChangeCount() != changeCount:
+			return ErrReplicaChanged
+		case maxPieceBytes == 0:
+			return errStoreFull
+		}
+		var piece []store.Version
+		pieceBytes, horizon := 0, g.replica.GetState().Horizon
+		for ; len(versions) > 0 && pieceBytes < maxPieceBytes; versions = versions[1:] {
+			if version := versions[0]; version.Sequence <= horizon && !g.replica.IsVolumeDeleted(version.Volume) {
+				piece = append(piece, version)
+				pieceBytes += len(version.Data) + versionOverheadBytes
+			}
+		}
+		m.store.InsertVersions(g.id, piece)
+		m.metrics.BackfilledBytes += uint64(pieceBytes - len(piece)*versionOverheadBytes)
+		if b.pendingBytes += pieceBytes; b.pendingBytes >= BackfillCommitBytes {
+			b.isInserting = true
+			m.node.AwaitDurable(task)
+			b.isInserting, b.pendingBytes = false, 0
+			b.insertDone.NotifyWaiters()
+		}
+	}
+	if g.getChangeCount() != changeCount {
+		return ErrReplicaChanged
+	}
+	return nil
+}
+
+// CloseHoles joins the ranges once every hole is scanned. The owner may have discarded versions of a hole
+// that were overwritten during the scan, so the replica must also hold everything that overwrote them.
+func (g *Group) CloseHoles() {
+	var requiredEnd store.Sequence
+	for _, hole := range g.getHoles() {
+		if !hole.IsScanned {
+			return
+		}
+		requiredEnd = max(requiredEnd, store.Sequence(hole.RequiredEnd))
+	}
+	state := g.replica.GetState()
+	if len(g.getHoles()) == 0 || state.End < requiredEnd || state.IsSealed {
+		return
+	}
+	g.replica.RaiseHorizon(requiredEnd)
+	// From the top, so that a crash in between leaves no range that lacks what a later hole holds.
+	for _, hole := range slices.Backward(g.getHoles()) {
+		g.replica.AddRange(store.Range{Start: store.Sequence(hole.Start), End: store.Sequence(hole.End)})
+	}
+	g.replica.GetMetadata().Holes = nil
+	g.replica.SaveMetadata()
+	g.replica.ScheduleConfirmation()
+	if g.replica.GetState().IsMirror {
+		g.replica.ScheduleMirrorCommit() // Its confirmation starts no commit.
+	}
+}

@@ -1,0 +1,98 @@
+package transfer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+)
+
+const (
+	// A queue has in flight what its source delivers in fetchWindowTime, up to maxFetchBytes.
+	fetchWindowTime = 500 * time.Millisecond
+	maxFetchBytes   = 4 * MaxSourceBytes
+	// MaxFetchTaskCount bounds the running jobs of one queue.
+	MaxFetchTaskCount = 256
+	minRequestBytes   = 8 << 10
+)
+
+// fetchJob is the fetch of one group.
+type fetchJob struct {
+	// Jobs start in the order of their ranks.
+	rank     uint64
+	runFetch func(*eventloop.Task, *FetchQueue) error
+	isDone   bool
+	err      error
+}
+
+// isPending accepts a nil job.
+func (j *fetchJob) isPending() bool { return j != nil && !j.isDone }
+
+// FetchQueue runs the fetches from one peer, and divides a window among those that
+// run. A group has at most one job in a queue.
+type FetchQueue struct {
+	source       *Source
+	waiting      []*fetchJob
+	runningCount int
+}
+
+func (q *FetchQueue) getWindowBytes() int {
+	meter := &q.source.rate
+	windowBytes := int(float64(meter.getBytesPerSecond()) * fetchWindowTime.Seconds())
+	// Until the meter takes a sample, the window triples in each round trip, like TCP's slow start.
+	return min(max(windowBytes, minSourceBytes)+2*meter.getUnsampledBytes(), maxFetchBytes)
+}
+
+func (q *FetchQueue) getMaxRunningCount() int {
+	return min(q.getWindowBytes()/minRequestBytes, MaxFetchTaskCount)
+}
+
+// GetRequestBytes returns the size of a running job's next request.
+func (q *FetchQueue) GetRequestBytes() int {
+	jobCount := min(q.runningCount+len(q.waiting), q.getMaxRunningCount())
+	return min(q.getWindowBytes()/jobCount, MaxSourceBytes)
+}
+
+// addJob starts job after the present callback, so that all jobs of one message are sorted first.
+func (q *FetchQueue) addJob(job *fetchJob) {
+	if len(q.waiting) == 0 {
+		q.source.manager.options.Scheduler.PostCallback(q.startJobs)
+	}
+	index, _ := slices.BinarySearchFunc(q.waiting, job, func(a, b *fetchJob) int {
+		return cmp.Compare(a.rank, b.rank)
+	})
+	q.waiting = slices.Insert(q.waiting, index, job)
+}
+
+// addBackgroundFetch queues jobs in order of arrival. They recur, so small ones first would starve a large one.
+func (c *Source) addBackgroundFetch(runFetch func(*eventloop.Task, *FetchQueue) error) *fetchJob {
+	job := &fetchJob{rank: uint64(c.manager.getTime()), runFetch: runFetch}
+	c.backgroundFetches.addJob(job)
+	return job
+}
+
+// RunBackgroundFetch queues runFetch with the relays from the peer, and returns its result.
+func (c *Source) RunBackgroundFetch(task *eventloop.Task, runFetch func(*eventloop.Task, *FetchQueue) error) error {
+	job := c.addBackgroundFetch(runFetch)
+	for !job.isDone {
+		task.WaitUntil(c.manager.options.StateChanged, SourceTimeout, func() bool { return job.isDone })
+	}
+	return job.err
+}
+
+func (q *FetchQueue) startJobs() {
+	m := q.source.manager
+	for len(q.waiting) > 0 && q.runningCount < q.getMaxRunningCount() {
+		job := q.waiting[0]
+		q.waiting = q.waiting[1:]
+		q.runningCount++
+		m.options.Scheduler.SpawnTask(func(task *eventloop.Task) {
+			job.err = job.runFetch(task, q)
+			job.isDone = true
+			q.runningCount--
+			m.options.Scheduler.PostCallback(q.startJobs)
+			m.options.StateChanged.NotifyWaiters()
+		})
+	}
+}

@@ -1,0 +1,143 @@
+package transfer
+
+import (
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// Node is the storage node on which a Manager runs.
+type Node interface {
+	// FindGroup returns nil if the node has no replica of id.
+	FindGroup(id store.GroupID) *Group
+	GetSource(nodeName string) *Source
+	// AwaitSpace returns once the store accepts more data.
+	AwaitSpace(task *eventloop.Task)
+	// AwaitDurable returns once every earlier mutation of the store is committed.
+	AwaitDurable(task *eventloop.Task)
+	// CheckStoreError stops the node if err means that the store is unusable, and returns err.
+	CheckStoreError(err error) error
+}
+
+// Peer is the node from which a Source reads.
+type Peer interface {
+	// CanConnect reports whether SendRequest may be called.
+	CanConnect() bool
+	// SendRequest opens a session if there is none. Source.ApplyReply or Source.FailCalls follows.
+	SendRequest(request *wire.SourceRequest)
+	// CloseSession does nothing if there is no session.
+	CloseSession()
+	// IsUnreachable reports whether the peer has missed its recent heartbeats.
+	IsUnreachable(now time.Duration) bool
+	// IsDisconnected reports whether both the heartbeats and a call, which has had no progress
+	// for callSilence, have been silent for long enough to abandon the session.
+	IsDisconnected(now, callSilence time.Duration) bool
+	// GetLogLoad describes the live log that this node sends to the peer.
+	GetLogLoad() (queueDelay time.Duration, bytesPerSecond float64)
+}
+
+// Replica is a node's replica of one group.
+type Replica interface {
+	// GetMetadata returns the present metadata. A Group changes only its Holes.
+	GetMetadata() *wire.ReplicaMetadata
+	GetState() ReplicaState
+	IsVolumeDeleted(volume store.VolumeID) bool
+	ReplicaWriter
+	ReplicaReader
+	PinSet
+}
+
+// ReplicaState is valid until the replica changes or the task waits.
+type ReplicaState struct {
+	End, Horizon store.Sequence
+	// ChangeCount is incremented whenever work in progress on the replica becomes invalid.
+	ChangeCount                  uint64
+	IsSealed                     bool
+	IsOwner, IsStandby, IsMirror bool
+	// IsReceivingLog means that the owner's stream is flowing, which implies HasOwnerSession.
+	HasOwnerSession, IsReceivingLog bool
+}
+
+// ReplicaWriter is what a backfill or a fetch needs to add data to a replica.
+type ReplicaWriter interface {
+	SaveMetadata()
+	AppendRecord(record *store.Record)
+	// BeginRange adds an empty range at position, if that exceeds the replica's end.
+	BeginRange(position store.Sequence)
+	AddRange(added store.Range)
+	RaiseHorizon(horizon store.Sequence)
+	// ReconcileHoles calls Group.ReconcileHoles, and updates what depends on the holes.
+	ReconcileHoles()
+	// ScheduleConfirmation reports the replica's state to the owner once it is durable.
+	ScheduleConfirmation()
+	ScheduleMirrorCommit()
+	// StoreMirrorTail appends what a mirror holds only in memory to the store.
+	StoreMirrorTail()
+	// GetMaxPieceBytes returns how much data may be inserted next, or 0 if there is no space.
+	GetMaxPieceBytes() int
+	CanStoreRecord(record *store.Record) bool
+	// IsRelayEnding reports whether a relay runs that the witness's next offer will end.
+	IsRelayEnding(now time.Duration) bool
+}
+
+// ReplicaReader is what a peer's request or a verification needs besides the store.
+type ReplicaReader interface {
+	// GetTailRecords returns the first records of span from memory. It requires a mirror.
+	GetTailRecords(span store.Range, maxBytes int) []*store.Record
+	// FindTailBlock reports whether a mirror's tail covers sequence.
+	// If so, data is nil unless that record has a good copy of block.
+	FindTailBlock(block store.Cursor, sequence store.Sequence) (data []byte, isInTail bool)
+	// ReadArchive returns the saved writes that newEpoch did not inherit.
+	ReadArchive(
+		task *eventloop.Task, newEpoch uint64, after store.Sequence, maxBytes int,
+	) ([]*store.Record, error)
+	// GetScanHorizon returns the last sequence that may hide a version from a scan through end.
+	GetScanHorizon(end store.Sequence) store.Sequence
+	// GetResyncStart returns the end of the prefix that a resynchronization has left unchanged.
+	GetResyncStart() store.Sequence
+	// GetKnownProtection assumes nothing of a standby without a confirmation. It requires an owner.
+	GetKnownProtection() wire.Protection
+	// IsOwnerSuspected reports whether the owner's silence makes a failover likely.
+	IsOwnerSuspected(now time.Duration) bool
+	// PlanVerification may wait for the standby. It returns nil unless the node serves the group.
+	PlanVerification(task *eventloop.Task, includesMirror bool) *VerificationPlan
+}
+
+// VerificationPlan selects the state and the followers that an owner compares.
+type VerificationPlan struct {
+	Sequence store.Sequence
+	// Followers has the standby, and then at most the mirror. It is empty if the standby is not current.
+	Followers []Follower
+}
+
+// Follower is an owner's stream to one follower.
+type Follower interface {
+	GetNodeName() string
+	SendCommand(command *wire.StreamCommand)
+	IsClosed() bool
+}
+
+// Pin keeps a replica's state at Sequence until the monotonic time Expiry.
+type Pin struct {
+	Sequence store.Sequence
+	Expiry   time.Duration
+	// readerCount is the number of digests that a follower is computing at the pin.
+	readerCount int
+	isReleased  bool
+}
+
+// PinSet is the set of states that a replica retains.
+type PinSet interface {
+	PinSnapshot(snapshotID uint64, sequence store.Sequence)
+	AddPin(sequence store.Sequence, expiry time.Duration) (*Pin, error)
+	// FindPin returns the first match that does not belong to a drill, or nil.
+	FindPin(isMatch func(*Pin) bool) *Pin
+	// RemovePin accepts nil, and a pin that is already removed.
+	RemovePin(pin *Pin)
+	// RemovePinsInside keeps the pins of snapshots, and those at the bounds of span.
+	RemovePinsInside(span store.Range)
+	// ListPins includes the sequences of snapshots.
+	ListPins() []store.Sequence
+}

@@ -1,0 +1,119 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// Source reads from one peer's replicas, for backfill, recovery, verification and repair.
+// It also serves the reads of that peer.
+type Source struct {
+	manager      *Manager
+	peer         Peer
+	calls        []*sourceCall
+	lastNumber   uint64
+	progressTime time.Duration
+	// backfillTime paces the scans that this node serves to the peer while the live log needs the link.
+	backfillTime time.Duration
+
+	rate rateMeter
+	// A recovery does not wait for relays or for copies of archives.
+	recoveryFetches, backgroundFetches FetchQueue
+}
+
+type sourceCall struct {
+	number uint64
+	wake   func()
+	// reply stays nil if the session ends first.
+	reply *Result
+}
+
+// Result is a decoded wire.SourceReply.
+type Result struct {
+	*wire.SourceReply
+	DecodedVersions []store.Version
+	DecodedRecords  []*store.Record
+	DataBytes       int
+}
+
+// ErrReplicaChanged means that work in progress no longer applies to the replica.
+var ErrReplicaChanged = errors.New("the replica changed its epoch or role")
+
+// NewSource returns the Source of peer. The caller runs its RunTick periodically.
+func (m *Manager) NewSource(peer Peer) *Source {
+	c := &Source{manager: m, peer: peer}
+	c.recoveryFetches.source, c.backgroundFetches.source = c, c
+	return c
+}
+
+// RunTick measures the rate, and closes a session that is idle or makes no progress.
+func (c *Source) RunTick(now time.Duration) {
+	c.rate.advanceTime(now, len(c.calls)+c.recoveryFetches.runningCount+c.backgroundFetches.runningCount > 0)
+	silence := now - c.progressTime
+	if silence > SourceTimeout || len(c.calls) > 0 && c.peer.IsDisconnected(now, silence) {
+		c.peer.CloseSession()
+	}
+}
+
+// ResetIdleTime notes other traffic on the session. It does not extend the timeout of a call.
+func (c *Source) ResetIdleTime() {
+	if len(c.calls) == 0 {
+		c.progressTime = c.manager.getTime()
+	}
+}
+
+// GetBytesPerSecond returns the rate of the reads from the peer, or 0 if there is no measurement.
+func (c *Source) GetBytesPerSecond() uint64 { return c.rate.getBytesPerSecond() }
+
+// FailCalls ends the calls in progress, after the session has closed.
+func (c *Source) FailCalls() {
+	calls := c.calls
+	c.calls = nil
+	for _, call := range calls {
+		call.wake()
+	}
+}
+
+// ApplyReply ends the call that reply answers, if there is one.
+func (c *Source) ApplyReply(now time.Duration, reply *Result) {
+	number := reply.RequestNumber
+	if index := slices.IndexFunc(c.calls, func(call *sourceCall) bool { return call.number == number }); index >= 0 {
+		c.rate.addBytes(reply.DataBytes)
+		call := c.calls[index]
+		c.calls, c.progressTime, call.reply = slices.Delete(c.calls, index, index+1), now, reply
+		call.wake()
+	}
+}
+
+// CallSource sends request for the group's epoch to node. It returns ErrReplicaChanged
+// if the reply no longer applies to this replica.
+func (g *Group) CallSource(task *eventloop.Task, node string, request *wire.SourceRequest) (*Result, error) {
+	c, changeCount := g.manager.node.GetSource(node), g.getChangeCount()
+	if !c.peer.CanConnect() {
+		return nil, fmt.Errorf("read from node %s: it is not in the list of nodes", node)
+	}
+	c.ResetIdleTime()
+	c.lastNumber++
+	call := &sourceCall{number: c.lastNumber}
+	request.RequestNumber, request.GroupId, request.Epoch = call.number, uint64(g.id), uint64(g.getEpoch())
+	task.AwaitCallback(func(wake func()) {
+		call.wake = wake
+		c.calls = append(c.calls, call)
+		c.peer.SendRequest(request)
+	})
+	switch {
+	case g.getChangeCount() != changeCount:
+		return nil, ErrReplicaChanged
+	case call.reply == nil:
+		return nil, fmt.Errorf("read from node %s: the session ended", node)
+	case call.reply.Error != "":
+		return nil, fmt.Errorf("read from node %s: %s", node, call.reply.Error)
+	}
+	return call.reply, nil
+}

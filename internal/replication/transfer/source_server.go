@@ -1,0 +1,148 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// backfillShare is the fraction of a saturated link's drain rate that backfill gets, so that it still converges.
+const backfillShare = 0.25
+
+// ServeRequest answers the peer's read from a replica. The caller encodes the result's
+// DecodedVersions and DecodedRecords.
+func (c *Source) ServeRequest(task *eventloop.Task, request *wire.SourceRequest) *Result {
+	result := &Result{SourceReply: &wire.SourceReply{}}
+	if err := c.manager.readSource(task, c, request, result); err != nil {
+		result = &Result{SourceReply: &wire.SourceReply{Error: wire.DescribeError(err)}}
+	}
+	result.RequestNumber = request.RequestNumber
+	return result
+}
+
+func (m *Manager) readSource(task *eventloop.Task, reader *Source, request *wire.SourceRequest, result *Result) error {
+	g := m.node.FindGroup(store.GroupID(request.GroupId))
+	if g == nil || g.getRecord() == nil || g.getEpoch() != store.Epoch(request.Epoch) {
+		return fmt.Errorf("no replica of group %x in epoch %d", request.GroupId, request.Epoch)
+	}
+	changeCount := g.getChangeCount()
+	span := store.Range{Start: store.Sequence(request.After), End: store.Sequence(request.Through)}
+	cursor := store.Cursor{Volume: store.VolumeID(request.CursorVolume), Block: request.CursorBlock}
+	maxBytes := int(min(max(request.MaxBytes, store.BlockSizeBytes), MaxSourceBytes))
+	var err error
+	switch request.Operation {
+	case wire.SourceOperation_SOURCE_OPERATION_SCAN:
+		if err = g.checkScanIsPinned(request); err == nil {
+			err = g.scanVersions(task, reader, span, cursor, maxBytes, request.OmitsData, result)
+		}
+	case wire.SourceOperation_SOURCE_OPERATION_RECORDS:
+		result.DecodedRecords, err = g.readRecords(task, span, maxBytes)
+	case wire.SourceOperation_SOURCE_OPERATION_ARCHIVE:
+		result.DecodedRecords, err = g.replica.ReadArchive(task, request.Through, span.Start, maxBytes)
+	case wire.SourceOperation_SOURCE_OPERATION_DIGEST, wire.SourceOperation_SOURCE_OPERATION_CHANGE_DIGEST:
+		pinSequence := max(span.End, store.Sequence(request.PinSequence))
+		mode := digestMode{readsData: request.ReadsData, isBackground: request.IsBackground}
+		mode.coversOnlyChanges = request.Operation == wire.SourceOperation_SOURCE_OPERATION_CHANGE_DIGEST
+		err = g.serveDigest(task, pinSequence, digestRequest{span, cursor, mode}, result)
+	case wire.SourceOperation_SOURCE_OPERATION_RESYNC_START:
+		result.ResyncStart = uint64(g.replica.GetResyncStart())
+	case wire.SourceOperation_SOURCE_OPERATION_UNPIN:
+		g.releaseDigestPin(task, span.End)
+	case wire.SourceOperation_SOURCE_OPERATION_BLOCK:
+		result.DecodedVersions, err = g.readVersion(task, cursor, span.End)
+	default:
+		err = fmt.Errorf("unknown operation %d", request.Operation)
+	}
+	if err == nil && g.getChangeCount() != changeCount {
+		return ErrReplicaChanged
+	}
+	return err
+}
+
+// checkIndexed returns an error unless the replica holds span in its index.
+func (g *Group) checkIndexed(span store.Range) error {
+	isHeld := g.findRange(span.End).Start <= span.Start
+	if !isHeld || span.Start >= span.End || span.End > g.replica.GetState().Horizon {
+		return fmt.Errorf("the sequences (%d, %d] are not in the index: ranges=%v horizon=%d", span.Start, span.End, g.getRanges(), g.replica.GetState().Horizon)
+	}
+	return nil
+}
+
+func (g *Group) scanVersions(task *eventloop.Task, reader *Source, span store.Range, cursor store.Cursor, maxBytes int,
+	omitsData bool, result *Result,
+) error {
+	m := g.manager
+	if err := g.checkIndexed(span); err != nil {
+		return err
+	}
+	// A scan yields to the live log on the same link, unless a failover is waiting for it.
+	isUrgent := g.replica.GetState().IsSealed || g.replica.IsOwnerSuspected(m.getTime())
+	queueDelay, logBytesPerSecond := reader.peer.GetLogLoad()
+	if !isUrgent && queueDelay > backfillQueueDelay {
+		maxBytes = min(maxBytes, minSourceBytes)
+		now, rate := m.getTime(), max(logBytesPerSecond*backfillShare, minSourceBytes)
+		delay := min(max(reader.backfillTime-now, 0), SourceTimeout/2)
+		reader.backfillTime = now + delay + time.Duration(float64(maxBytes)/rate*float64(time.Second))
+		task.SleepFor(delay)
+	}
+	scan := m.store.ScanVersions
+	if omitsData && g.replica.GetState().IsOwner {
+		scan, result.Protection = m.store.ScanZeroRuns, g.replica.GetKnownProtection()
+	}
+	var next store.Cursor
+	err := g.ReadForCopy(task, func() (err error) {
+		if result.DecodedVersions, next, result.IsDone, err = scan(g.id, span, cursor, maxBytes); err == nil && cursor == (store.Cursor{}) && !result.IsDone {
+			result.EstimatedBytes, err = m.store.EstimateScanBytes(g.id, span)
+		}
+		return err
+	})
+	result.CursorVolume, result.CursorBlock = uint32(next.Volume), next.Block
+	result.Horizon, result.Pins = uint64(g.replica.GetScanHorizon(span.End)), g.replica.GetMetadata().Pins
+	if result.IsDone {
+		result.Receipts = m.store.CopyReceipts(g.id, span).EncodeTable()
+	}
+	// A witness may have discarded the span during the read.
+	return errors.Join(err, g.checkIndexed(span))
+}
+
+func (g *Group) readRecords(task *eventloop.Task, span store.Range, maxBytes int) (records []*store.Record, err error) {
+	if g.replica.GetState().IsMirror {
+		records = g.replica.GetTailRecords(span, maxBytes)
+		span.End = min(span.End, g.replica.GetState().End)
+	}
+	if len(records) == 0 && span.Start < span.End && span.End <= g.replica.GetState().End {
+		err = g.ReadForCopy(task, func() (err error) {
+			records, err = g.manager.store.ReadRecords(g.id, span.Start, span.End, maxBytes)
+			return err
+		})
+	}
+	if err == nil && len(records) == 0 {
+		err = fmt.Errorf("the records (%d, %d] are not held", span.Start, span.End)
+	}
+	return records, err
+}
+
+// readVersion returns no version and no error if the replica has no good copy.
+func (g *Group) readVersion(task *eventloop.Task, address store.Cursor, sequence store.Sequence) ([]store.Version, error) {
+	data, isInTail := g.replica.FindTailBlock(address, sequence)
+	if !isInTail {
+		var version store.Version
+		var err error
+		task.RunBlocking(func() { version, err = g.manager.store.ReadVersion(g.id, address.Volume, address.Block, sequence) })
+		if errors.Is(err, store.ErrNotRetained) || store.ListCorruptions(err) != nil {
+			return nil, nil
+		}
+		return []store.Version{version}, g.manager.node.CheckStoreError(err)
+	}
+	if data == nil {
+		return nil, nil
+	}
+	return []store.Version{{
+		Volume: address.Volume, Block: address.Block, BlockCount: 1, Sequence: sequence,
+		Data: data, Checksums: store.ComputeBlockChecksums(data),
+	}}, nil
+}

@@ -1,0 +1,161 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/replication/flow"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const (
+	maxVerifyTaskCount = 64
+	// digestCallTime is how long a standby computes before it answers with a partial digest.
+	digestCallTime = time.Second
+	// backgroundStepDelay follows each step of 32 leaves, so a background digest reads under 25 MB/s.
+	backgroundStepDelay = 5 * time.Millisecond
+)
+
+// VerifyGroups compares each group's digests with its followers', while writes continue.
+func (m *Manager) VerifyGroups(task *eventloop.Task, request *wire.VerifyRequest) *wire.NodeResponse {
+	results := make([]*wire.GroupResult, len(request.GroupIds))
+	task.RunParallel(len(results), maxVerifyTaskCount, func(task *eventloop.Task, index int) {
+		results[index] = &wire.GroupResult{}
+		if err := m.verifyGroup(task, m.node.FindGroup(store.GroupID(request.GroupIds[index])), request, results[index]); err != nil {
+			results[index].Error = wire.DescribeError(err)
+		}
+	})
+	return &wire.NodeResponse{Results: results}
+}
+
+func (m *Manager) verifyGroup(task *eventloop.Task, g *Group, request *wire.VerifyRequest, result *wire.GroupResult) error {
+	var plan *VerificationPlan
+	if g != nil {
+		plan = g.replica.PlanVerification(task, request.CoversAllCopies)
+	}
+	if plan == nil {
+		return fmt.Errorf("node %s does not serve the group", m.options.NodeName)
+	}
+	if len(plan.Followers) == 0 {
+		return errors.New("the standby is unreachable or not complete yet")
+	}
+	pin, err := g.replica.AddPin(plan.Sequence, m.getTime()+digestPinLifetime)
+	if err != nil {
+		return err
+	}
+	defer g.replica.RemovePin(pin)
+	result.Sequence = uint64(pin.Sequence)
+
+	c := comparison{group: g, pin: pin, followers: plan.Followers, prefersChanges: request.PrefersChanges}
+	c.mode = digestMode{readsData: request.ReadsData, isBackground: request.IsBackground}
+	if request.CoversAllCopies {
+		if len(plan.Followers) > 1 {
+			result.MirrorNode = plan.Followers[1].GetNodeName()
+		}
+		c.addSnapshots(request.VolumeId)
+	}
+	c.addState(nil, pin.Sequence, request.VolumeId)
+	if err := c.computeDigests(task); err != nil {
+		return err
+	}
+	c.fillResult(result)
+	if len(result.Differences) > 0 || c.hasDifferentChanges {
+		m.metrics.DigestMismatchCount++
+		m.options.Logger.Error("a replica's digest differs from the owner's", "group", g.id,
+			"sequence", result.Sequence, "differences", result.Differences)
+	}
+	if request.ResetsOnMismatch && result.OwnerDigest != result.StandbyDigest {
+		plan.Followers[0].SendCommand(&wire.StreamCommand{IsReset: true})
+	}
+	return nil
+}
+
+type digestMode struct {
+	// readsData reads the blocks written in the span. coversOnlyChanges omits all other blocks.
+	readsData, coversOnlyChanges bool
+	isBackground                 bool
+}
+
+// digestRequest selects the state at span.End.
+type digestRequest struct {
+	span   store.Range
+	cursor store.Cursor
+	digestMode
+}
+
+// computeDigest runs one step of the digest at pin or at a snapshot, and renews pin.
+func (g *Group) computeDigest(task *eventloop.Task, pin *Pin, request digestRequest) (digest store.Digest, err error) {
+	pin.Expiry = g.manager.getTime() + digestPinLifetime
+	span := request.span
+	_, err = g.readWithRepair(task, func() (err error) {
+		if request.coversOnlyChanges {
+			digest, err = g.manager.store.ComputeChangeDigest(g.id, span.Start, span.End, request.cursor)
+		} else {
+			digest, err = g.manager.store.ComputeDigestAfter(g.id, span.Start, span.End, request.cursor, request.readsData)
+		}
+		return err
+	})
+	if request.isBackground {
+		task.SleepFor(backgroundStepDelay)
+	}
+	switch {
+	case err != nil:
+	case !g.hasPin(pin) || g.replica.IsVolumeDeleted(request.cursor.Volume):
+		err = ErrReplicaChanged
+	case !slices.Contains(g.replica.ListPins(), span.End):
+		err = fmt.Errorf("node %s has no snapshot at sequence %d", g.manager.options.NodeName, span.End)
+	}
+	return digest, err
+}
+
+func (g *Group) hasPin(pin *Pin) bool {
+	return g.replica.FindPin(func(held *Pin) bool { return held == pin }) != nil
+}
+
+// PinForDigest keeps a follower's state at sequence for the owner's verification.
+func (g *Group) PinForDigest(sequence store.Sequence) {
+	if sequence >= g.replica.GetState().Horizon {
+		// Without the pin, the owner's request for the digest fails with a message.
+		_, _ = g.replica.AddPin(sequence, g.manager.getTime()+digestPinLifetime)
+	}
+}
+
+func (g *Group) findDigestPin(sequence store.Sequence) *Pin {
+	return g.replica.FindPin(func(pin *Pin) bool { return pin.Sequence == sequence && !pin.isReleased })
+}
+
+// releaseDigestPin removes one pin of sequence. Concurrent verifications share pins, so it waits for the pin's readers.
+func (g *Group) releaseDigestPin(task *eventloop.Task, sequence store.Sequence) {
+	if pin := g.findDigestPin(sequence); pin != nil {
+		pin.isReleased = true
+		task.WaitUntil(g.manager.options.StateChanged, digestPinLifetime, func() bool { return pin.readerCount == 0 })
+		g.replica.RemovePin(pin)
+	}
+}
+
+func (g *Group) serveDigest(task *eventloop.Task, sequence store.Sequence, request digestRequest, result *Result) error {
+	m := g.manager
+	// The pin and the last records travel on the log's session, which this request may overtake.
+	isHeld := func() bool { return g.findDigestPin(sequence) != nil && g.getCompleteEnd() >= sequence }
+	if !task.WaitUntil(m.options.StateChanged, flow.LossWindow, isHeld) {
+		return fmt.Errorf("the replica does not hold the state at sequence %d", sequence)
+	}
+	pin := g.findDigestPin(sequence)
+	pin.readerCount++
+	defer func() { pin.readerCount-- }()
+	for deadline := m.getTime() + digestCallTime; !result.IsDone && m.getTime() < deadline; {
+		step, err := g.computeDigest(task, pin, request)
+		if err != nil {
+			return err
+		}
+		request.cursor, result.IsDone = step.Next, step.IsDone
+		result.Digest += step.Sum
+		result.BlockCount += step.BlockCount
+	}
+	result.CursorBlock = request.cursor.Block
+	return nil
+}

@@ -1,0 +1,102 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/replication/transfer"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+func (e *Engine) newTransferManager() *transfer.Manager {
+	return transfer.NewManager(transfer.Options{
+		Node: transferNode{e}, Scheduler: e.scheduler, Store: e.store, Logger: e.logger,
+		StateChanged: &e.stateChanged, NodeName: e.options.NodeName,
+		BackfillBytesPerSecond: e.options.BackfillBytesPerSecond,
+	})
+}
+
+// transferNode implements transfer.Node.
+type transferNode struct{ engine *Engine }
+
+func (n transferNode) AwaitSpace(task *eventloop.Task)   { n.engine.awaitSpace(task) }
+func (n transferNode) AwaitDurable(task *eventloop.Task) { n.engine.awaitDurable(task) }
+func (n transferNode) CheckStoreError(err error) error   { return n.engine.checkStoreError(err) }
+
+func (n transferNode) GetSource(nodeName string) *transfer.Source {
+	return n.engine.getPeer(nodeName).source
+}
+
+func (n transferNode) FindGroup(id store.GroupID) *transfer.Group {
+	if g := n.engine.groups[id]; g != nil {
+		return g.transfer
+	}
+	return nil
+}
+
+// transferPeer implements transfer.Peer.
+type transferPeer struct{ *peer }
+
+func (p transferPeer) CanConnect() bool { return p.record != nil && p.engine.IsReady() }
+func (p transferPeer) CloseSession()    { p.engine.closeLink(p.sourceLink) }
+
+func (p transferPeer) SendRequest(request *wire.SourceRequest) {
+	message := &wire.PeerMessage{Kind: &wire.PeerMessage_SourceRequest{SourceRequest: request}}
+	p.getSourceLink().sendMessage(message, nil)
+}
+
+func (p transferPeer) IsUnreachable(now time.Duration) bool {
+	return !p.isReachable(now) && p.heartbeatStartTime != 0
+}
+
+func (p transferPeer) IsDisconnected(now, callSilence time.Duration) bool {
+	return p.heartbeatStartTime != 0 && min(callSilence, p.getSilence(now)) > isolationTimeout
+}
+
+func (p transferPeer) GetLogLoad() (time.Duration, float64) {
+	return p.sender.flow.GetQueueDelay(), p.sender.flow.GetBytesPerSecond()
+}
+
+// getSourceLink returns the session of p.source, which it opens if there is none.
+func (p *peer) getSourceLink() *link {
+	if p.sourceLink == nil {
+		p.sourceLink = p.openLink(LaneBulk)
+		p.source.ResetIdleTime()
+	}
+	return p.sourceLink
+}
+
+// serveSource answers a peer's read from a replica.
+func (e *Engine) serveSource(l *link, request *wire.SourceRequest) {
+	e.scheduler.SpawnTask(func(task *eventloop.Task) {
+		result := l.peer.source.ServeRequest(task, request)
+		var records batch
+		for _, record := range result.DecodedRecords {
+			records.appendFragment(createFirstFragment(record), record.Data, record.Buffer)
+		}
+		result.Records = &records.header
+		for _, version := range result.DecodedVersions {
+			result.Versions = append(result.Versions, &wire.BlockVersion{
+				VolumeId: uint32(version.Volume), Block: version.Block, BlockCount: version.BlockCount,
+				Sequence: uint64(version.Sequence), Checksums: version.Checksums,
+			})
+			records.appendPayload(version.Data, nil)
+		}
+		reply := &wire.PeerMessage_SourceReply{SourceReply: result.SourceReply}
+		l.sendMessage(&wire.PeerMessage{Kind: reply}, records.payload)
+	})
+}
+
+// decodeSourceReply returns a result that refers to the buffer of message.
+func decodeSourceReply(message *Message) *transfer.Result {
+	result := &transfer.Result{
+		SourceReply:     message.header.GetSourceReply(),
+		DecodedVersions: message.versions, DataBytes: len(message.payload),
+	}
+	for index := range message.fragments {
+		record := message.fragments[index].record.DetachRecord()
+		result.DecodedRecords = append(result.DecodedRecords, record)
+	}
+	return result
+}
