@@ -5,18 +5,19 @@ import (
 	"fmt"
 
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/node/exports"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/security"
 )
 
-// backend implements nbd.Backend over the engine.
+// backend implements nbd.Backend over package exports.
 type backend struct{ instance *instance }
 
 // authorizeClient restricts a tenant to its own volumes. Without TLS there are no tenants.
-func authorizeClient(info nbd.ClientInfo, usesTLS bool) (replication.Client, error) {
-	client := replication.Client{
+func authorizeClient(info nbd.ClientInfo, usesTLS bool) (exports.Client, error) {
+	client := exports.Client{Connection: replication.Connection{
 		SessionID: info.SessionID, ConnectionNumber: info.ConnectionNumber, MinResentSequence: info.MinResentSequence,
-	}
+	}}
 	if !usesTLS {
 		return client, nil
 	}
@@ -40,7 +41,7 @@ func (b backend) ListExports(ctx context.Context, info nbd.ClientInfo) ([]string
 	if err != nil {
 		return nil, err
 	}
-	return callEngine(ctx, b.instance, func(reply func([]string)) { reply(b.instance.engine.ListExports(client)) })
+	return callEngine(ctx, b.instance, func(reply func([]string)) { reply(b.instance.exports.ListExports(client)) })
 }
 
 func (b backend) OpenExport(ctx context.Context, name string, info nbd.ClientInfo, disconnect func()) (nbd.Export, error) {
@@ -49,9 +50,9 @@ func (b backend) OpenExport(ctx context.Context, name string, info nbd.ClientInf
 		return nil, err
 	}
 	// It waits even if ctx ends, since an export that opened afterwards would never be closed. The engine bounds the wait.
-	var export *replication.Export
+	var export *exports.Export
 	openErr, err := callEngine(context.WithoutCancel(ctx), b.instance, func(reply func(error)) {
-		b.instance.engine.OpenExport(name, client, disconnect, func(opened *replication.Export, err error) {
+		b.instance.exports.OpenExport(name, client, disconnect, func(opened *exports.Export, err error) {
 			export = opened
 			reply(err)
 		})

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/node/exports"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/security"
 	"github.com/epochvol/epochvol/internal/store"
@@ -31,6 +32,7 @@ type instance struct {
 	store     *store.Store
 	machine   *machine
 	engine    *replication.Engine
+	exports   exports.Directory
 	transport *transport.Transport
 	nbdServer *nbd.Server
 	// sessionWarnings keeps the retries to an unreachable peer from flooding the log.
@@ -101,6 +103,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 	}); err != nil {
 		return fmt.Errorf("load %s: %w", p.directory.getStorePath(), err)
 	}
+	i.exports = exports.Directory{Engine: i.engine, Loop: i.loop, NodeName: p.Name}
 	if err := marker.markRunning(); err != nil {
 		return err
 	}

@@ -89,7 +89,7 @@ func (o *owner) admitWrite(w *write, isStoreFull bool, now time.Duration) {
 		w.request.CompleteRequest(err)
 		return
 	}
-	needsConfirmation := w.request.IsFUA && w.export.isSynchronous
+	needsConfirmation := w.request.IsFUA && w.handle.isSynchronous
 	o.appendRecord(logEntry{
 		record: w.record.RetainRecord(), request: w.request, needsConfirmation: needsConfirmation,
 		times: writeTimes{arrivalTime: w.arrivalTime, appendTime: now},
@@ -99,10 +99,10 @@ func (o *owner) admitWrite(w *write, isStoreFull bool, now time.Duration) {
 	o.engine.metrics.WrittenBlockCount += uint64(len(w.record.Checksums))
 }
 
-// cancelWrites drops the waiting writes of a closed export, so that none takes effect after a later connection's.
-func (o *owner) cancelWrites(export *Export) {
+// cancelWrites drops the waiting writes of a closed handle, so that none takes effect after a later connection's.
+func (o *owner) cancelWrites(handle *Handle) {
 	for range o.waitingWrites.count {
-		if w := o.waitingWrites.popFront(); w.export != export {
+		if w := o.waitingWrites.popFront(); w.handle != handle {
 			o.waitingWrites.pushBack(w)
 		} else {
 			o.releaseEdges(w)

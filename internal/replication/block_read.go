@@ -13,8 +13,8 @@ type blockRead struct {
 	address    blockAddress
 	blockCount uint64
 	at         store.Sequence
-	// The read serves either request of export, or edge of owner.
-	export  *Export
+	// The read serves either request of handle, or edge of owner.
+	handle  *Handle
 	request *nbd.Request
 	owner   *owner
 	edge    *edgeBlock
@@ -80,5 +80,5 @@ func (r *blockRead) finishRead(err error) {
 		request.Buffer = result
 		request.Data = result.Data[request.Offset%store.BlockSizeBytes:][:request.Length]
 	}
-	r.export.finishRead(r.request, err)
+	r.handle.finishRead(r.request, err)
 }

@@ -53,7 +53,7 @@ func (e *Engine) applyCatalogSeal(id store.GroupID, catalog *wire.ExportCatalog)
 	}
 	e.sealedCatalogs[id] = catalog
 	if g := e.groups[id]; g != nil {
-		g.closeInvalidExports()
+		g.closeInvalidHandles()
 	}
 }
 
@@ -65,6 +65,6 @@ func (g *group) getCatalog() *wire.ExportCatalog {
 	return g.metadata.Record.CreateCatalog()
 }
 
-func (x *Export) isDeleted() bool {
-	return x.group.metadata.Record == nil || !x.group.getCatalog().HasExport(uint32(x.volume), x.snapshotID)
+func (h *Handle) isDeleted() bool {
+	return h.group.metadata.Record == nil || !h.group.getCatalog().HasExport(uint32(h.volume), h.snapshotID)
 }

@@ -1,8 +1,8 @@
 // Package replication is the protocol of one storage node: the owner and follower state machines,
-// leases, seals, admission and the exports. It runs on one event loop and reaches time,
+// leases, seals and admission. It runs on one event loop and reaches time,
 // the network and the disk only through its Options, so that a simulation runs the same code.
 //
-// A write passes through export.go (validation, checksums), admission.go (its sequence), commit.go
+// A write passes through request.go (checksums), admission.go (its sequence), commit.go
 // (the owner's disk), stream.go and sender.go (the wire), receiver.go (the follower's disk),
 // budget.go (the loss window) and owner.go (the acknowledgement). routing.go selects the followers that receive it.
 //
@@ -292,7 +292,7 @@ func (e *Engine) ShutDownEngine(done func()) {
 	})
 }
 
-// StopEngine ends all activity at once: it closes every export and session. It must not be called from a task.
+// StopEngine ends all activity at once: it closes every handle and session. It must not be called from a task.
 func (e *Engine) StopEngine() {
 	if e.isStopped {
 		return
@@ -300,7 +300,7 @@ func (e *Engine) StopEngine() {
 	e.isStopped = true
 	for _, g := range e.listGroups() {
 		g.stopOwner()
-		g.closeInvalidExports()
+		g.closeInvalidHandles()
 	}
 	for _, p := range e.peerList {
 		p.closeSessions()

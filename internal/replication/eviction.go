@@ -94,7 +94,7 @@ func (g *group) evictCopy(task *eventloop.Task) (err error) {
 	e.store.DropPrefix(g.id, store.Sequence(end))
 	g.applyPins()
 	g.reconcileHoles()
-	g.closeInvalidExports()
+	g.closeInvalidHandles()
 	g.scheduleConfirmation()
 	for isDone := false; !isDone && err == nil; {
 		task.RunBlocking(func() { isDone, err = e.store.FreeDroppedVersions(g.id) })

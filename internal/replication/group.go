@@ -46,7 +46,7 @@ type group struct {
 	isCopyingArchive bool
 
 	temporaryPins []*temporaryPin
-	exports       []*Export
+	handles       []*Handle
 }
 
 func (e *Engine) newGroup(id store.GroupID) *group {
@@ -134,7 +134,7 @@ func (g *group) discardAfter(end store.Sequence) {
 	g.engine.store.CutReplica(g.id, end, 0)
 	g.reloadRanges()
 	g.applyPins()
-	g.closeInvalidExports()
+	g.closeInvalidHandles()
 }
 
 // adoptRecord applies a committed record, from any source. It returns the group, or nil if
@@ -167,7 +167,7 @@ func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
 	g.applyRole()
 	g.synchronizeFormerOwner(previous)
 	g.saveMetadata()
-	g.closeInvalidExports()
+	g.closeInvalidHandles()
 	e.stateChanged.NotifyWaiters()
 	return g
 }
@@ -312,7 +312,7 @@ func (e *Engine) removeGroup(g *group) {
 	g.releaseMirrorTail()
 	g.membership, g.inbound, g.temporaryPins, g.end, g.horizon = nil, inboundStream{}, nil, 0, 0
 	g.changeCount++
-	g.closeInvalidExports()
+	g.closeInvalidHandles()
 	delete(e.sealedOwnerEpochs, g.id)
 	delete(e.sealedCatalogs, g.id)
 	if len(g.metadata.PendingSeals) == 0 {

@@ -24,8 +24,7 @@ const (
 	pauseThreshold   = time.Second
 	diskStallTimeout = 2 * time.Second
 
-	shutdownTimeout   = 2 * time.Second
-	openExportTimeout = 5 * time.Second
+	shutdownTimeout = 2 * time.Second
 )
 
 // The loss window. Package flow has its other constants.

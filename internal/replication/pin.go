@@ -101,7 +101,7 @@ func (g *group) removeTemporaryPin(pin *temporaryPin) {
 	if index := slices.Index(g.temporaryPins, pin); index >= 0 {
 		g.temporaryPins = slices.Delete(g.temporaryPins, index, index+1)
 		g.applyPins()
-		g.closeInvalidExports()
+		g.closeInvalidHandles()
 	}
 }
 

@@ -43,27 +43,27 @@ func (e *Engine) runReads() {
 			e.scheduler.SpawnTask(func(task *eventloop.Task) {
 				defer func() { next.done(err) }() // Also when the engine stops during the repair.
 				_, err = next.group.transfer.RetryAfterRepair(task, next.read, err)
-				next.group.closeExportsIfStoreFailed(err)
+				next.group.closeHandlesIfStoreFailed(err)
 			})
 		})
 	}
 }
 
-// closeExportsIfStoreFailed makes clients reconnect instead of getting EIO for data that other
+// closeHandlesIfStoreFailed makes clients reconnect instead of getting EIO for data that other
 // replicas hold. The engine of a node with missing files outlives its store.
-func (g *group) closeExportsIfStoreFailed(readError error) {
+func (g *group) closeHandlesIfStoreFailed(readError error) {
 	if errors.Is(readError, store.ErrFailed) || errors.Is(readError, store.ErrInconsistent) {
-		for _, x := range slices.Clone(g.exports) {
-			x.closeExport()
+		for _, h := range slices.Clone(g.handles) {
+			h.Close()
 		}
 	}
 }
 
-// serveRead answers a read or a block status request from the acknowledged state, or from the export's pin.
-func (x *Export) serveRead(request *nbd.Request) {
-	g, at := x.group, x.pinnedSequence
-	if x.owner != nil {
-		at = max(x.owner.acknowledged, x.owner.fork)
+// ServeRead answers a read or a block status request from the acknowledged state, or from the handle's pin.
+func (h *Handle) ServeRead(request *nbd.Request) {
+	g, at := h.group, h.pinnedSequence
+	if h.owner != nil {
+		at = max(h.owner.acknowledged, h.owner.fork)
 	}
 	skippedBytes := request.Offset % store.BlockSizeBytes
 	block := request.Offset / store.BlockSizeBytes
@@ -71,28 +71,28 @@ func (x *Export) serveRead(request *nbd.Request) {
 	g.engine.metrics.ReadCount++
 	if request.Command == nbd.CommandBlockStatus {
 		g.queueBlockingRead(func() error {
-			runs, err := g.engine.store.GetAllocation(g.id, x.volume, block, blockCount, at)
+			runs, err := g.engine.store.GetAllocation(g.id, h.volume, block, blockCount, at)
 			request.Extents = convertAllocation(runs, skippedBytes, uint64(request.Length))
 			return err
-		}, func(err error) { x.finishRead(request, err) })
+		}, func(err error) { h.finishRead(request, err) })
 		return
 	}
-	r := g.newBlockRead(blockAddress{x.volume, block}, blockCount, at)
-	r.export, r.request = x, request
+	r := g.newBlockRead(blockAddress{h.volume, block}, blockCount, at)
+	r.handle, r.request = h, request
 	r.startRead()
 }
 
-func (x *Export) finishRead(request *nbd.Request, err error) {
+func (h *Handle) finishRead(request *nbd.Request, err error) {
 	switch {
-	case x.isClosed: // The replica may have been cut or deleted during the read.
+	case h.isClosed: // The replica may have been cut or deleted during the read.
 		request.CompleteRequest(nbd.ErrDisconnected)
 	case err != nil:
 		request.CompleteRequest(err)
-	case x.owner == nil:
-		x.replyUnderReadLease(request)
+	case h.owner == nil:
+		h.replyUnderReadLease(request)
 	default:
-		x.owner.readBytes += uint64(len(request.Data))
-		x.owner.replyWhenServing(request, 0)
+		h.owner.readBytes += uint64(len(request.Data))
+		h.owner.replyWhenServing(request, 0)
 	}
 }
 

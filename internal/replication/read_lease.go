@@ -53,20 +53,20 @@ func (g *group) checkReadLease() bool {
 
 // replyUnderReadLease answers a successful read of a snapshot or a drill once the node has a lease.
 // The NBD server's limits on requests in flight bound the reads that wait.
-func (x *Export) replyUnderReadLease(request *nbd.Request) {
-	if x.group.checkReadLease() {
+func (h *Handle) replyUnderReadLease(request *nbd.Request) {
+	if h.group.checkReadLease() {
 		request.CompleteRequest(nil)
 		return
 	}
-	e := x.group.engine
+	e := h.group.engine
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
 		err := nbd.ErrDisconnected
 		defer func() { request.CompleteRequest(err) }() // Also when the engine stops.
-		isDue := func() bool { return x.isClosed || x.group.checkReadLease() }
+		isDue := func() bool { return h.isClosed || h.group.checkReadLease() }
 		for !isDue() {
 			task.WaitUntil(&e.stateChanged, wire.ReadLeaseDuration, isDue)
 		}
-		if !x.isClosed {
+		if !h.isClosed {
 			err = nil
 		}
 	})

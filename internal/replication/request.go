@@ -8,22 +8,14 @@ import (
 	"github.com/epochvol/epochvol/internal/store"
 )
 
-// submission is a client's request on its way to the loop.
-type submission struct {
-	pool.Counter
-	export  *Export
-	request *nbd.Request
-	// write is nil unless the request is a modification.
-	write *write
-	// onLoop is dispatchRequest, bound once for all uses of the object.
-	onLoop func()
-}
+// PreparedWrite is a modification with its checksums, for Handle.SubmitWrite.
+type PreparedWrite struct{ write *write }
 
 // write is a write, trim or write-zeroes that has no sequence yet.
 type write struct {
 	pool.Counter
 	request     *nbd.Request
-	export      *Export
+	handle      *Handle
 	arrivalTime time.Duration
 	// record has its own reference to its buffer.
 	record store.Record
@@ -32,13 +24,7 @@ type write struct {
 	edgeStorage [2]writeEdge
 }
 
-var (
-	submissions pool.Pool[submission, *submission]
-	writes      pool.Pool[write, *write]
-)
-
-// ResetObject implements pool.Object.
-func (s *submission) ResetObject() { *s = submission{onLoop: s.onLoop} }
+var writes pool.Pool[write, *write]
 
 // ResetObject implements pool.Object.
 func (w *write) ResetObject() {
@@ -46,54 +32,31 @@ func (w *write) ResetObject() {
 	*w = write{}
 }
 
-// SubmitRequest implements nbd.Export. It computes a write's checksums on the caller's goroutine.
-// The Data of a write must be all of its Buffer.
-func (x *Export) SubmitRequest(request *nbd.Request) {
-	s := submissions.AllocateObject()
-	if s.onLoop == nil {
-		s.onLoop = s.dispatchRequest
-	}
-	s.export, s.request = x, request
-	if request.Command.IsModification() {
-		s.write = x.newWrite(request)
-	}
-	x.group.engine.scheduler.PostCallback(s.onLoop)
-}
-
-func (x *Export) newWrite(request *nbd.Request) *write {
+// PrepareWrite creates the record of request. Unlike the other methods, it may run on any goroutine.
+func (h *Handle) PrepareWrite(request *nbd.Request, kind store.RecordKind) PreparedWrite {
 	w := writes.AllocateObject()
-	w.request, w.export = request, x
+	w.request, w.handle = request, h
 	w.record = store.Record{
-		Kind: store.KindZero, Volume: x.volume, Offset: request.Offset, Length: uint64(request.Length),
+		Kind: kind, Volume: h.volume, Offset: request.Offset, Length: uint64(request.Length),
 	}
-	w.record.Origin = x.getOrigin(request)
-	if request.Command == nbd.CommandWrite {
-		w.record.Kind = store.KindWrite
-	}
+	w.record.Origin = h.getOrigin(request)
 	if request.Length > 0 {
 		w.prepareRecord()
 	}
-	return w
+	return PreparedWrite{w}
 }
 
-func (s *submission) dispatchRequest() {
-	x, request, w := s.export, s.request, s.write
-	submissions.ReleaseObject(s)
-	switch o := x.owner; {
-	case x.isClosed:
-		request.CompleteRequest(nbd.ErrDisconnected)
-	case w != nil && o == nil:
-		request.CompleteRequest(nbd.ErrNotPermitted)
-	case w != nil:
-		w.arrivalTime = o.engine.getTime()
-		o.submitWrite(w)
-	case request.Command != nbd.CommandFlush && request.Length > 0:
-		x.serveRead(request)
-	case o == nil:
-		request.CompleteRequest(nil)
-	case x.isSynchronous:
+// SubmitWrite queues prepared for a sequence. It requires an open handle of a live volume.
+func (h *Handle) SubmitWrite(prepared PreparedWrite) {
+	prepared.write.arrivalTime = h.owner.engine.getTime()
+	h.owner.submitWrite(prepared.write)
+}
+
+// ServeFlush requires an open handle of a live volume.
+func (h *Handle) ServeFlush(request *nbd.Request) {
+	if o := h.owner; h.isSynchronous {
 		o.replyWhenServing(request, o.acknowledged)
-	default:
+	} else {
 		o.replyWhenServing(request, 0) // Every acknowledged write is already durable.
 	}
 }

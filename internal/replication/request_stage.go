@@ -1,15 +1,12 @@
 package replication
 
 import (
-	"context"
-
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/store"
 )
 
 // The stages that can hold a request. docs/runbook.md explains them.
 const (
-	stageEventLoop     = "event_loop"
 	stageLease         = "lease"
 	stageDiskRead      = "disk_read"
 	stageStoreSpace    = "store_space"
@@ -24,24 +21,13 @@ const (
 	stageUnknown = "unknown"
 )
 
-// FindStage implements nbd.StageFinder. It searches the owner's queues, so that a request that
-// is not slow records nothing.
-func (x *Export) FindStage(ctx context.Context, request *nbd.Request, command nbd.Command) string {
-	stages := make(chan string, 1)
-	x.group.engine.scheduler.PostCallback(func() { stages <- x.findStage(request, command) })
-	select {
-	case stage := <-stages:
-		return stage
-	case <-ctx.Done():
-		return stageEventLoop
-	}
-}
-
-func (x *Export) findStage(request *nbd.Request, command nbd.Command) string {
-	switch o := x.owner; {
-	case x.isClosed:
+// FindStage returns the stage that holds request. It searches the owner's queues, so that a
+// request that is not slow records nothing.
+func (h *Handle) FindStage(request *nbd.Request, command nbd.Command) string {
+	switch o := h.owner; {
+	case h.isClosed:
 		return stageUnknown
-	case o == nil && !x.group.checkReadLease(), o != nil && !o.canServe(o.engine.getTime()):
+	case o == nil && !h.group.checkReadLease(), o != nil && !o.canServe(o.engine.getTime()):
 		return stageLease
 	case o == nil, command == nbd.CommandRead, command == nbd.CommandBlockStatus:
 		return stageDiskRead

@@ -1,11 +1,8 @@
 package replication
 
 import (
-	"context"
 	"testing"
-	"time"
 
-	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/nbd"
 )
 
@@ -33,15 +30,5 @@ func TestStageFollowsWrite(t *testing.T) {
 		if stage := o.findStage(request); stage != step.expectedStage {
 			t.Errorf("stage is %s, expected %s", stage, step.expectedStage)
 		}
-	}
-}
-
-func TestStalledLoopIsNamedAsStage(t *testing.T) {
-	engine := &Engine{scheduler: eventloop.NewScheduler(eventloop.NewRunner(nil))}
-	export := &Export{group: &group{engine: engine}}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
-	defer cancel()
-	if stage := export.FindStage(ctx, &nbd.Request{}, nbd.CommandRead); stage != "event_loop" {
-		t.Errorf("stage is %s, expected event_loop", stage)
 	}
 }

@@ -14,33 +14,33 @@ import (
 // already has from their receipts. journal/resent-writes.md compares the designs.
 
 // getOrigin returns the zero value unless the client numbers its writes.
-func (x *Export) getOrigin(request *nbd.Request) receipt.Origin {
-	if x.client.SessionID == 0 || request.WriteNumber == 0 {
+func (h *Handle) getOrigin(request *nbd.Request) receipt.Origin {
+	if h.connection.SessionID == 0 || request.WriteNumber == 0 {
 		return receipt.Origin{}
 	}
 	return receipt.Origin{
-		SessionID: x.client.SessionID, Number: request.WriteNumber, OldestUnanswered: request.OldestUnanswered,
+		SessionID: h.connection.SessionID, Number: request.WriteNumber, OldestUnanswered: request.OldestUnanswered,
 	}
 }
 
 // loadReceipts requires that the session's earlier connections are closed, so that they add no more.
-func (x *Export) loadReceipts() error {
-	minSequence := store.Sequence(x.client.MinResentSequence)
+func (h *Handle) loadReceipts() error {
+	minSequence := store.Sequence(h.connection.MinResentSequence)
 	if minSequence == 0 {
 		return nil
 	}
-	receipts, isComplete := x.group.engine.store.ListReceipts(x.group.id, x.client.SessionID, minSequence)
+	receipts, isComplete := h.group.engine.store.ListReceipts(h.group.id, h.connection.SessionID, minSequence)
 	if !isComplete {
 		return fmt.Errorf("%w: since sequence %d the group has had more than %d sessions or %d unanswered writes",
 			nbd.ErrOutcomeUnknown, minSequence, receipt.MaxSessionCount, receipt.MaxReceiptCount)
 	}
-	x.receipts = receipts
+	h.receipts = receipts
 	return nil
 }
 
 // submitWrite queues w for a sequence, unless an earlier attempt has one.
 func (o *owner) submitWrite(w *write) {
-	receipts := w.export.receipts
+	receipts := w.handle.receipts
 	index, isInLog := slices.BinarySearchFunc(receipts, w.record.Origin.Number, func(r receipt.Receipt, number uint64) int {
 		return cmp.Compare(r.Number, number)
 	})

@@ -57,7 +57,7 @@ func (g *group) sealEpoch() {
 	g.inbound = inboundStream{}
 	g.changeCount++
 	g.stopOwner()
-	g.closeInvalidExports()
+	g.closeInvalidHandles()
 	// A mirror tells the owner too, or a recovery that sealed nothing else would leave the group without one.
 	if record.Owner.Node != e.options.NodeName {
 		g.addPendingSeal(nil)
@@ -121,6 +121,6 @@ func (e *Engine) applySeal(id store.GroupID, epoch store.Epoch) {
 	e.sealedOwnerEpochs[id] = max(e.sealedOwnerEpochs[id], epoch)
 	if g != nil {
 		g.stopOwner()
-		g.closeInvalidExports()
+		g.closeInvalidHandles()
 	}
 }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/node/exports"
 	"github.com/epochvol/epochvol/internal/pool"
-	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -38,7 +38,7 @@ type connection struct {
 	// session is nil if the client resends nothing.
 	session *clientSession
 
-	export *replication.Export
+	export *exports.Export
 	epoch  *epochModel
 	// A snapshot or a drill shows the state at pinnedSequence.
 	isPinned       bool
@@ -145,10 +145,10 @@ func (s *simulation) openRandomExport(g *groupModel) {
 
 // openExport returns a connection that ends if the node refuses it. Otherwise bind checks it and completes it.
 func (s *simulation) openExport(n *node, g *groupModel, volume *wire.VolumeRecord, name string, bind func(*connection)) *connection {
-	return s.openExportAs(replication.Client{}, n, g, volume, name, bind)
+	return s.openExportAs(exports.Client{}, n, g, volume, name, bind)
 }
 
-func (s *simulation) openExportAs(client replication.Client, n *node, g *groupModel, volume *wire.VolumeRecord, name string, bind func(*connection)) *connection {
+func (s *simulation) openExportAs(client exports.Client, n *node, g *groupModel, volume *wire.VolumeRecord, name string, bind func(*connection)) *connection {
 	i := n.instance
 	c := &connection{instance: i, group: g, volume: volume.Id, name: name, isSynchronous: volume.IsSynchronous, isClosed: i == nil}
 	if i == nil {
@@ -156,7 +156,7 @@ func (s *simulation) openExportAs(client replication.Client, n *node, g *groupMo
 	}
 	s.clients.connections = append(s.clients.connections, c)
 	i.PostCallback(func() {
-		i.engine.OpenExport(name, client, func() { c.isClosed = true }, func(export *replication.Export, err error) {
+		i.exports.OpenExport(name, client, func() { c.isClosed = true }, func(export *exports.Export, err error) {
 			if errors.Is(err, nbd.ErrExportRefused) {
 				s.countPath("outdated export name refused")
 			}

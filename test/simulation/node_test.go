@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/node/exports"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/vfs"
@@ -63,6 +64,7 @@ type instance struct {
 	node      *node
 	store     *store.Store
 	engine    *replication.Engine
+	exports   exports.Directory
 	endpoints []*endpoint
 	hasServed bool
 	// isTerminating is true once the process has received SIGTERM.
@@ -139,6 +141,7 @@ func (n *node) startProcess() {
 		s.reportFailure("start node %s: %v", n.name, err)
 		return
 	}
+	i.exports = exports.Directory{Engine: i.engine, Loop: i, NodeName: n.name}
 	i.afterCallback, i.observedPosition = i.inspectInstance, i.store.GetPosition()
 	n.disk.SetFaultInjector(i.injectDiskFault)
 	n.instance, n.isPoweredOff = i, false

@@ -7,6 +7,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/node/exports"
 	"github.com/epochvol/epochvol/internal/receipt"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/vfs"
@@ -194,7 +195,7 @@ func TestSessionWithEvictedReceiptsIsRefused(t *testing.T) {
 			client.MinResentSequence = test.minSequence
 			i, actual := c.owner.instance, errors.New("no reply")
 			i.PostCallback(func() {
-				i.engine.OpenExport("first", client, func() {}, func(_ *replication.Export, err error) { actual = err })
+				i.exports.OpenExport("first", client, func() {}, func(_ *exports.Export, err error) { actual = err })
 			})
 			if c.task.SleepFor(time.Second); !errors.Is(actual, test.expected) {
 				c.reportFailure("MinResentSequence=%d gave the error %v, expected %v", test.minSequence, actual, test.expected)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
-	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/node/exports"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -14,7 +14,7 @@ type clientSession struct {
 	group  *groupModel
 	volume *wire.VolumeRecord
 	// client is that of connection, the newest one.
-	client     replication.Client
+	client     exports.Client
 	connection *connection
 	lastNumber uint64
 	// unanswered holds the last attempt of each write without a reply, in order.
@@ -25,7 +25,8 @@ type clientSession struct {
 
 func (s *simulation) openSession(g *groupModel, volume *wire.VolumeRecord) *clientSession {
 	s.clients.lastSessionID++
-	session := &clientSession{group: g, volume: volume, client: replication.Client{SessionID: s.clients.lastSessionID}}
+	session := &clientSession{group: g, volume: volume}
+	session.client.SessionID = s.clients.lastSessionID
 	s.reconnectSession(session)
 	return session
 }

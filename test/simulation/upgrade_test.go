@@ -8,8 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/node/exports"
 	"github.com/epochvol/epochvol/internal/quorum"
-	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -72,8 +72,8 @@ func TestOldOwnerRedirectsToMirror(t *testing.T) {
 		c.drainNode(c.owner)
 		c.waitUntilTrue("the seal closes the connection", func() bool { return !c.connection.isUsable() })
 		var refusal error
-		c.owner.instance.engine.OpenExport("first", replication.Client{}, func() {},
-			func(_ *replication.Export, err error) { refusal = err })
+		c.owner.instance.exports.OpenExport("first", exports.Client{}, func() {},
+			func(_ *exports.Export, err error) { refusal = err })
 		c.waitUntilTrue("the old owner answers", func() bool { return refusal != nil })
 		expected := nbd.NewRedirectError("first", mirror.name, c.quorum.nodes[mirror.name].NbdAddress)
 		if !errors.Is(refusal, nbd.ErrUnknownExport) || refusal.Error() != expected.Error() {

@@ -1,0 +1,128 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/receipt"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// Connection identifies a client's connection within its session.
+type Connection struct {
+	// A connection replaces those with the same SessionID, if that is not 0, and a lower ConnectionNumber.
+	SessionID, ConnectionNumber uint64
+	// MinResentSequence is that of nbd.ClientInfo.
+	MinResentSequence uint64
+}
+
+// Target selects a live volume, or its state in a snapshot or a drill.
+type Target struct {
+	GroupID uint64
+	Volume  *wire.VolumeRecord
+	// At most one of SnapshotID and DrillID is not 0.
+	SnapshotID, DrillID uint64
+}
+
+// Handle is one connection's access to a Target.
+type Handle struct {
+	group         *group
+	volume        store.VolumeID
+	isSynchronous bool
+	connection    Connection
+	disconnect    func()
+	// receipts are those of the writes that the session's earlier connections left in the log.
+	receipts []receipt.Receipt
+
+	// owner serves a live volume. It is nil for a read-only handle of pinnedSequence.
+	owner          *owner
+	pinnedSequence store.Sequence
+	// snapshotID is 0 unless the target is a snapshot.
+	snapshotID uint64
+	// isSourceHeld reports whether the replica still holds what the handle serves.
+	isSourceHeld func() bool
+	isClosed     bool
+}
+
+// OpenHandle requires that the present GroupView has target, and CanServe unless that is a drill.
+// The engine calls disconnect when it closes the handle itself.
+func (e *Engine) OpenHandle(target Target, connection Connection, disconnect func()) (*Handle, error) {
+	g := e.groups[store.GroupID(target.GroupID)]
+	h := &Handle{
+		group: g, volume: store.VolumeID(target.Volume.Id), isSynchronous: target.Volume.IsSynchronous,
+		snapshotID: target.SnapshotID, connection: connection, disconnect: disconnect,
+	}
+	h.bindSource(target.DrillID)
+	if err := h.closeEarlierConnections(); err != nil {
+		return nil, err
+	}
+	if err := h.loadReceipts(); err != nil {
+		return nil, err
+	}
+	g.handles = append(g.handles, h)
+	return h, nil
+}
+
+func (h *Handle) bindSource(drillID uint64) {
+	switch g := h.group; {
+	case drillID != 0:
+		pin := g.findTemporaryPin(func(pin *temporaryPin) bool { return pin.drillID == drillID })
+		h.pinnedSequence = pin.Sequence
+		h.isSourceHeld = func() bool { return g.hasTemporaryPin(pin) }
+	case h.snapshotID != 0:
+		h.pinnedSequence = g.findSnapshotPin(h.snapshotID)
+		h.isSourceHeld = func() bool {
+			isPinned := g.findSnapshotPin(h.snapshotID) == h.pinnedSequence
+			return isPinned && g.getCompleteEnd() >= h.pinnedSequence
+		}
+	default:
+		h.owner = g.owner
+		h.isSourceHeld = func() bool { return !h.owner.isFenced }
+	}
+}
+
+// closeEarlierConnections fails if the session has a later connection to the volume.
+func (h *Handle) closeEarlierConnections() error {
+	sessionID, number := h.connection.SessionID, h.connection.ConnectionNumber
+	for _, other := range slices.Clone(h.group.handles) {
+		if sessionID == 0 || other.connection.SessionID != sessionID || other.volume != h.volume {
+			continue
+		}
+		if other.connection.ConnectionNumber > number {
+			return fmt.Errorf("%w: connection %d of the session has replaced connection %d",
+				nbd.ErrExportRefused, other.connection.ConnectionNumber, number)
+		}
+		if other.connection.ConnectionNumber < number {
+			other.Close()
+			other.disconnect()
+		}
+	}
+	return nil
+}
+
+// closeInvalidHandles disconnects the clients of a fenced epoch, a deleted volume or a released pin.
+func (g *group) closeInvalidHandles() {
+	for _, h := range slices.Clone(g.handles) {
+		if g.engine.isStopped || h.isDeleted() || !h.isSourceHeld() {
+			h.Close()
+			h.disconnect()
+		}
+	}
+}
+
+// IsClosed reports whether the handle has stopped accepting requests.
+func (h *Handle) IsClosed() bool { return h.isClosed }
+
+// Close drops the handle's writes that have no sequence yet. It may be called more than once.
+func (h *Handle) Close() {
+	if h.isClosed {
+		return
+	}
+	h.isClosed = true
+	h.group.handles = slices.DeleteFunc(h.group.handles, func(other *Handle) bool { return other == h })
+	if h.owner != nil {
+		h.owner.cancelWrites(h)
+	}
+}
