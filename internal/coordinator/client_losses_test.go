@@ -61,6 +61,7 @@ func (m *fleetModel) uploadLists(interval time.Duration, requests ...*epochvolv1
 }
 
 func TestUploadsOfWholeRegionAreBounded(t *testing.T) {
+	t.Parallel()
 	const volumeCount, writeCount = 4000, 1000
 	m, requests := createLossRequests(t, volumeCount, writeCount)
 	c, startTime, committedBytes := m.coordinator, m.now, 0

@@ -43,6 +43,7 @@ func countLegacyTrees(s *Store) (count uint64) {
 
 // The capacity is 1.5 times the live data, so it has no room for a second copy.
 func TestMigrationSurvivesPowerLossAtEveryOperation(t *testing.T) {
+	t.Parallel()
 	original, expected := loadFormat1Store(t)
 	for name, options := range map[string]Options{
 		"default":     {},

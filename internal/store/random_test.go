@@ -104,6 +104,7 @@ func runSeeds(t *testing.T, count uint64, run func(t *testing.T, seed uint64)) {
 }
 
 func TestStoreMatchesModel(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, *seedCount, func(t *testing.T, seed uint64) {
 		h := newHistory(seed)
 		h.store = openStore(t, h.options)
@@ -146,6 +147,7 @@ func newBusyHistory(seed uint64) *history {
 // The store is recovered from a crash before each operation that changes the filesystem,
 // and, for some of them, from a second crash before each operation of that recovery.
 func TestCrashAtEveryOperation(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, max(*seedCount/4, 1), func(t *testing.T, seed uint64) {
 		type crash struct {
 			filesystem  *vfs.Memory

@@ -101,6 +101,7 @@ func TestSlotReuseBoundsCopies(t *testing.T) {
 }
 
 func TestSlotReuseSurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, max(*seedCount/2, 2), func(t *testing.T, seed uint64) {
 		l := startOverwriteLoad(t, seed)
 		for range 12 / workloadDivisor {

@@ -36,6 +36,7 @@ func fillStore(t *testing.T, s *Store, blockCount uint64) {
 }
 
 func TestWritingTenTimesCapacityStaysFlat(t *testing.T) {
+	t.Parallel()
 	for _, livePercent := range []uint64{10, 75} {
 		t.Run(fmt.Sprintf("livePercent=%d", livePercent), func(t *testing.T) {
 			t.Parallel()
@@ -61,6 +62,7 @@ func TestWritingTenTimesCapacityStaysFlat(t *testing.T) {
 }
 
 func TestFullStoreKeepsWorkingAndRecovers(t *testing.T) {
+	t.Parallel()
 	for _, capacityBytes := range []uint64{2 << 20, 4 << 20, 16 << 20} {
 		options := makeTestOptions(vfs.NewMemory())
 		options.CapacityBytes = capacityBytes
@@ -173,6 +175,7 @@ func TestThrottledCallerWaitsForOneVictim(t *testing.T) {
 }
 
 func TestStoreShrinksToALowerCapacity(t *testing.T) {
+	t.Parallel()
 	for _, lowerCapacityBytes := range []uint64{16 << 20, 24 << 20, 32 << 20} {
 		filesystem := vfs.NewMemory()
 		options := makeTestOptions(filesystem)

@@ -86,6 +86,7 @@ func checkBitmaps(t *testing.T, s *Store) {
 }
 
 func TestMaintenanceRequestsAreSmallAndFilesAreRecycled(t *testing.T) {
+	t.Parallel()
 	for _, livePercent := range []uint64{10, 60} {
 		t.Run(fmt.Sprintf("livePercent=%d", livePercent), func(t *testing.T) {
 			t.Parallel()

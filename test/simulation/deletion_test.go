@@ -181,6 +181,7 @@ func TestStaleCoordinatorGrantsNoReadLease(t *testing.T) {
 
 // The former standby never learns that the record has dropped it.
 func TestDeletionFencesDrillOnFormerStandby(t *testing.T) {
+	t.Parallel()
 	for _, step := range []string{"none", "election", "node removal"} {
 		t.Run(step, func(t *testing.T) {
 			runScenario(t, 2, time.Minute, func(c *scenario) {
@@ -226,6 +227,7 @@ func TestDeletionSucceedsWithDeadOwner(t *testing.T) {
 }
 
 func TestDeletionSucceedsWithFailedRegion(t *testing.T) {
+	t.Parallel()
 	for region, name := range regionNames {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 1, 5*time.Second, func(c *scenario) {

@@ -105,6 +105,7 @@ func (c *reuseScenario) blockBackfillsExceptTo(n *node) {
 }
 
 func TestRebootCopiesOnlyChangedBlocks(t *testing.T) {
+	t.Parallel()
 	for _, nodesPerRegion := range []int{2, 3} {
 		for _, name := range []string{"owner", "mirror", "standby"} {
 			t.Run(fmt.Sprintf("%s of %d nodes", name, nodesPerRegion), func(t *testing.T) {
@@ -149,6 +150,7 @@ func (c *reuseScenario) waitUntilReplaced(n *node, role wire.Role) (replacement 
 }
 
 func TestAbsentReplicaIsRebuiltInItsRegionAfterRebuildDelay(t *testing.T) {
+	t.Parallel()
 	runForMirrorAndStandby(t, func(c *reuseScenario, n *node, role wire.Role) {
 		c.cluster.Timeouts.RebuildDelay = shortRebuildDelay
 		powerOn, failureTime := c.powerOffNode(n), c.now
@@ -167,6 +169,7 @@ func TestAbsentReplicaIsRebuiltInItsRegionAfterRebuildDelay(t *testing.T) {
 }
 
 func TestLostDiskIsRebuiltBeforeRebuildDelay(t *testing.T) {
+	t.Parallel()
 	runForMirrorAndStandby(t, func(c *reuseScenario, n *node, role wire.Role) {
 		powerOn := c.powerOffNode(n)
 		c.changeBlocks()
@@ -190,6 +193,7 @@ func (c *reuseScenario) checkReuseAfterRebuildDelay(n *node, role wire.Role) {
 }
 
 func TestReturningDiskOvertakesItsReplacement(t *testing.T) {
+	t.Parallel()
 	runForMirrorAndStandby(t, (*reuseScenario).checkReuseAfterRebuildDelay)
 }
 
@@ -200,6 +204,7 @@ func TestReturningStandbyOvertakesRebuildInThirdRegion(t *testing.T) {
 }
 
 func TestReplacementThatFinishesFirstStays(t *testing.T) {
+	t.Parallel()
 	runForMirrorAndStandby(t, func(c *reuseScenario, n *node, role wire.Role) {
 		c.cluster.Timeouts.RebuildDelay = shortRebuildDelay
 		c.blockBackfills()

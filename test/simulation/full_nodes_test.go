@@ -7,6 +7,7 @@ import (
 
 // Nodes fill up to where they evict optional copies, and to where standbys unpin their ranges.
 func TestRandomFaultsOnFullNodes(t *testing.T) {
+	t.Parallel()
 	var requiredPaths []string
 	if *seedCount >= 3000 { // Few seeds reach these paths, which the scenarios always do.
 		requiredPaths = []string{"ranges unpinned", "optional copy evicted"}

@@ -22,6 +22,7 @@ func (c *scenario) abandonMove() {
 
 // The next epoch inherits one unconfirmed write. Its client has a reply unless it is a FUA write.
 func TestInheritedWriteIsABreachOnlyIfItWasAcknowledged(t *testing.T) {
+	t.Parallel()
 	for cause, endEpoch := range map[string]func(*scenario){
 		"restart":        func(c *scenario) { c.restartNode(c.owner) },
 		"abandoned move": (*scenario).abandonMove,

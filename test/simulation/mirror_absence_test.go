@@ -8,6 +8,7 @@ import (
 )
 
 func TestMirrorRebuildDelayOutlastsLeaderAndEpoch(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range map[string]func(*reuseScenario){
 		"new leader": func(c *reuseScenario) { c.electLeader(0) },
 		"new epoch":  func(c *reuseScenario) { c.restartNode(c.owner) },
@@ -29,6 +30,7 @@ func TestMirrorRebuildDelayOutlastsLeaderAndEpoch(t *testing.T) {
 }
 
 func TestGroupWithoutMirrorCopyLeavesSlowOwner(t *testing.T) {
+	t.Parallel()
 	for cause, inject := range slowFaults {
 		t.Run(string(cause), func(t *testing.T) {
 			runScenario(t, 2, 5*time.Second, func(c *scenario) {

@@ -9,6 +9,7 @@ import (
 
 // The first stall is shorter than the window, and must end all exposure before the second, which is longer.
 func TestOverloadedLinkThatHasStalledExposesNothing(t *testing.T) {
+	t.Parallel()
 	t.Run("standby just lost", func(t *testing.T) { checkOverloadedWitnessLink(t, 0) })
 	t.Run("standby lost long before", func(t *testing.T) { checkOverloadedWitnessLink(t, 40*time.Second) })
 }

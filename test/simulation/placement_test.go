@@ -217,6 +217,7 @@ func (s *simulation) runFillerScript(task *eventloop.Task, fillers fillerSetting
 }
 
 func TestRandomFaultsDuringRebalancing(t *testing.T) {
+	t.Parallel()
 	runSeedsWithFillers(t, 2, fillerSettings{[]uint64{76, 86}, 8 * time.Second}, "group vacates a node")
 }
 

@@ -82,6 +82,7 @@ func (c *scenario) hangOwnerDisk() {
 }
 
 func TestMirrorReplacesFailedOwner(t *testing.T) {
+	t.Parallel()
 	for _, fault := range ownerFaults {
 		for _, failedRegion := range []string{"no region", regionNames[north], regionNames[west]} {
 			t.Run(fault.name+", "+failedRegion+" failed", func(t *testing.T) {

@@ -57,6 +57,7 @@ func TestStandbyOpensSessionsToWitnessBeforePromotion(t *testing.T) {
 }
 
 func TestMoveEndsWhenItsTargetIsLostDuringTheFetch(t *testing.T) {
+	t.Parallel()
 	t.Run("region", func(t *testing.T) {
 		checkInterruptedMove(t, func(c *scenario) { c.cutRegionPower(c.standby.region, untilEnd) })
 	})

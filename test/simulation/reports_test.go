@@ -117,6 +117,7 @@ func TestReportCountsEachVolumeOfGroup(t *testing.T) {
 }
 
 func TestReportKeepsFirstDetection(t *testing.T) {
+	t.Parallel()
 	for name, changesLeader := range map[string]bool{"same leader": false, "new leader": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 1, 3*time.Second, func(c *scenario) {
@@ -204,6 +205,7 @@ func (c *scenario) restoreOwnerBehindPartition() {
 
 // The mirror loses power with the owner.
 func TestOwnerRestoredBehindPartitionDoesNotCompleteReport(t *testing.T) {
+	t.Parallel()
 	for name, mirrorDelay := range map[string]time.Duration{"with its mirror": 0, "before its mirror": 20 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 2, 3*time.Second, func(c *scenario) {

@@ -42,6 +42,7 @@ func requireDurableBlocks(t *testing.T, s *simulation, disk *vfs.Memory, end uin
 
 // A killed process leaves unsynced writes, which the next one reads and then reports to other nodes as durable.
 func TestPowerLossAfterKillKeepsWhatTheRestartFound(t *testing.T) {
+	t.Parallel()
 	const blockCount = 24
 	s := &simulation{settings: settings{capacityBytes: smallCapacityBytes, checkpointBytes: 64 << 10}}
 	type kill struct {

@@ -52,6 +52,7 @@ func (c *scenario) crashRegionAndRestoreOwner(mirrorDelay, ownerDelay time.Durat
 }
 
 func TestOwnerRestoredAfterRegionCrashIsReported(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		mirrorDelay, ownerDelay time.Duration
 		restartsAgain           bool

@@ -19,7 +19,6 @@ import (
 
 const (
 	east, north, west = 0, 1, 2
-	scenarioSeedCount = 4
 	// untilEnd is the duration of a fault that lasts until endAllFaults.
 	untilEnd = time.Hour
 )

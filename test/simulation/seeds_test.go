@@ -226,6 +226,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedReproducesRun(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

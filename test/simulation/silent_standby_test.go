@@ -12,6 +12,7 @@ import (
 )
 
 func TestSilentStandbyStallsWritesOnlyBriefly(t *testing.T) {
+	t.Parallel()
 	const writeBytes = 8 * store.BlockSizeBytes
 	// At the higher rate, the window of the witness's idle link must grow first.
 	for bytesPerSecond, maxStall := range map[time.Duration]time.Duration{

@@ -61,6 +61,7 @@ func (c *scenario) requireCause(n *node, cause health.Cause) {
 }
 
 func TestSlowNodeIsRelievedAndUsedAgain(t *testing.T) {
+	t.Parallel()
 	for cause, inject := range slowFaults {
 		for _, role := range []string{"owner", "mirror"} {
 			t.Run(fmt.Sprint(role, " ", cause), func(t *testing.T) {
@@ -120,6 +121,7 @@ func TestOwnerWaitsForSlowMirrorUntilRecordRetiresIt(t *testing.T) {
 }
 
 func TestFailedMirrorStallsCommitsBriefly(t *testing.T) {
+	t.Parallel()
 	for name, inject := range map[string]func(*scenario, *node){
 		"kill":  (*scenario).stopNode,
 		"pause": func(c *scenario, n *node) { c.pauseProcess(n.instance.process, untilEnd) },
@@ -165,6 +167,7 @@ func TestWitnessConfirmsInPlaceOfSlowStandby(t *testing.T) {
 }
 
 func TestGeneralSlownessMovesNothing(t *testing.T) {
+	t.Parallel()
 	for cause, inject := range slowFaults {
 		t.Run(string(cause), func(t *testing.T) {
 			runScenario(t, 2, 5*time.Second, func(c *scenario) {

@@ -95,6 +95,7 @@ func isOwnerChanged(previous, next *wire.GroupRecord) bool {
 
 // The owner fails when the quorum has committed a planned change, and before it has read that record.
 func TestOwnerFailureDuringPlannedChange(t *testing.T) {
+	t.Parallel()
 	for name, isExpected := range map[string]recordPredicate{
 		"learner": isLearnerAdded, "swap": isLearnerSwapped, "handover": isOwnerChanged,
 	} {
@@ -120,6 +121,7 @@ func TestOwnerFailureDuringPlannedChange(t *testing.T) {
 
 // The counted mirror holds only the tail, and the copy is on a node that has just returned.
 func TestUncountedCopyIsPromotedWithTheMirrorsTail(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"retired", "learner", "learner beside a rebuild"} {
 		isLearner := name != "retired"
 		t.Run(name, func(t *testing.T) {
