@@ -5,6 +5,7 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -26,6 +27,15 @@ func (c *scenario) rebuildOnWitness(outage time.Duration) {
 	c.task.SleepFor(lossWindow)
 }
 
+// checkEvictedCopy checks the witness's replica as soon as its copy is evicted.
+// runReplicaChecks can miss that state, which ends when the coordinator undoes the rebuild.
+func (c *scenario) checkEvictedCopy(task *eventloop.Task) {
+	for !c.witness.instance.getReplica(c.group).OptionalCopy.GetIsEvicted() {
+		task.SleepFor(10 * time.Millisecond)
+	}
+	c.witness.instance.checkReplica(c.group)
+}
+
 func TestRebuiltCopyGivesItsSpaceToWrites(t *testing.T) {
 	t.Parallel()
 	for name, region := range map[string]int{"of another region": east, "of its own node": west} {
@@ -36,8 +46,10 @@ func TestRebuiltCopyGivesItsSpaceToWrites(t *testing.T) {
 					Region: regionNames[region], StandbyRegion: regionNames[north],
 				})
 				c.rebuildOnWitness(100 * time.Second)
+				c.tasks.SpawnTask(c.checkEvictedCopy)
 				c.applyToVolumes(growing, nbd.CommandWrite, growing.record.Volumes)
 				c.requirePath("log: writes need the space of a rebuilt standby, which becomes a witness again")
+				c.requirePath("optional copy evicted")
 
 				// The former standby and the log that the witness's node has kept rebuild the group.
 				c.blockBackfills()
