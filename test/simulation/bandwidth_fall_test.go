@@ -57,6 +57,7 @@ func (c *scenario) prepareLinks(bytesPerSecond int) {
 }
 
 func TestLossWindowHoldsWhenBandwidthFallsToASixteenth(t *testing.T) {
+	t.Parallel()
 	for name, rates := range map[string]struct{ link, load int }{
 		"spare capacity": {fastBytesPerSecond, 33_000_000},
 		"saturated":      {33_000_000, 99_000_000},

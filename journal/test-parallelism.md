@@ -1,0 +1,40 @@
+# Parallelism of the test suite
+
+A run of `scripts/test` at 585449d failed ten end-to-end tests. It had 32 cores, shared with other work,
+at a load of about 150. All times below are single runs under such a load.
+
+## Cause
+
+All load generators run in the test process, under the race detector. By `/proc/PID/task/*/schedstat`,
+its threads had run for 1,031 s and waited for a core for 9,079 s. With scheduler autogroups, each
+cluster process (about 140, each in its own session) has the same weight as all test binaries together.
+
+- Six tests failed because the harness did not read a finished command's output within 1 s.
+- Four timed out waiting for the load. In two of them the controller had recovered every group within
+  10 s of the fault, and in one the nodes logged that clients sent no NBD option in time.
+  For the other two, the evidence is only the wait time of the process.
+
+The simulation ran its table tests one after another, since their parents were not parallel.
+The first one took 694 s under the race detector, and 40 s without it.
+
+## Changes
+
+| Change | Result |
+|---|---|
+| Four cores for a cluster, and `WaitDelay` of 2 minutes | The ten tests passed in one run, two at a time. |
+| One seed for a scenario under the race detector; CI also runs four without it | 187 s instead of 694 s for that test. |
+| Parallel parent tests | Not measured alone. |
+| `nice` and half of the cores for the CPU-bound packages | Not measured alone. |
+
+The duration of the whole suite on an idle machine has not been measured.
+
+A wrong guess was that poisoning makes the simulation slow under the race detector. The top of the
+profile is the detector's own checks. Starting cluster processes in the test's session was not tried:
+it would move the starvation to the nodes, whose timeouts are shorter.
+
+## The path "optional copy evicted"
+
+Of 1,000 seeds of `TestRandomFaultsOnFullNodes`, 10 evicted a copy, the random replica check saw that in 5,
+and 161 unpinned ranges. At 0.5%, 300 seeds miss the path with a probability of 22%, and 3,000 with 3e-7.
+The requirement now starts at 3,000 seeds (`-seeds 30000`), and `TestRebuiltCopyGivesItsSpaceToWrites`
+checks the evicted replica in every run.
