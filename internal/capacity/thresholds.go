@@ -14,12 +14,13 @@ const (
 	// PlacementLimit is the fill up to which a node takes any new replica.
 	PlacementLimit Percent = 70
 	// MirrorCopyLimit is the fill above which a node drops mirrors' full copies. It is below every
-	// alert and every limit of another class of replica.
-	MirrorCopyLimit Percent = 78
+	// alert and every limit of another class of replica. It is 72% of the capacity, so copies stay
+	// in a store that is 70% full and still counts some overwritten blocks as live.
+	MirrorCopyLimit Percent = 85
 	// WarningAlert is the threshold of the alert EpochvolStoreFilling.
-	WarningAlert Percent = 80
+	WarningAlert Percent = 86
 	// UrgentRebalancing is the fill from which witnesses and owners leave a node too.
-	UrgentRebalancing Percent = 85
+	UrgentRebalancing Percent = 87
 	// CopyStartLimit is the fill that a copy may be planned to reach if no node is within its
 	// placement limit.
 	CopyStartLimit Percent = 88

@@ -74,3 +74,13 @@ func TestAlertRulesUseTheThresholds(t *testing.T) {
 		t.Errorf("no alert rule has the thresholds %v", thresholdsBySeverity)
 	}
 }
+
+func TestMirrorCopyStaysAtSeventyPercentOfTheCapacity(t *testing.T) {
+	const capacityBytes = 1 << 40
+	// Under random overwrites a store reports up to 3% more live bytes than it holds.
+	liveBytes := Percent(103).GetBytes(Percent(70).GetBytes(capacityBytes))
+	usage := Usage{UsableBytes: Usable.GetBytes(capacityBytes)}
+	if limitBytes := usage.GetLimitBytes(ClassMirrorCopy); limitBytes < liveBytes {
+		t.Errorf("limitBytes=%d, expected at least liveBytes=%d", limitBytes, liveBytes)
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -111,10 +112,11 @@ func (m *testMirror) commitStore() {
 	m.engine.commit = commitState{}
 }
 
-// fillStore adds the data of another group until 80% of the store is used.
+// fillStore adds the data of another group until the store is 2% above capacity.MirrorCopyLimit.
 func (m *testMirror) fillStore() {
 	s := m.engine.store
-	for sequence := store.Sequence(1); s.GetUsage().LiveBytes < s.GetUsage().UsableBytes/5*4; sequence++ {
+	targetBytes := (capacity.MirrorCopyLimit + 2).GetBytes(s.GetUsage().UsableBytes)
+	for sequence := store.Sequence(1); s.GetUsage().LiveBytes < targetBytes; sequence++ {
 		s.AppendRecord(testMirrorGroup+1, createTestWrite(sequence))
 		if sequence%128 == 0 {
 			m.commitStore()

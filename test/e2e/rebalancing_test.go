@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/config"
 )
 
@@ -25,6 +26,7 @@ func (c *testCluster) resizeNode(name string, capacityBytes config.ByteSize) {
 func TestReplicasLeaveAFillingNode(t *testing.T) {
 	markParallel(t)
 	const volumeCount, totalChunkCount = 32, 128
+	maxFill := capacity.UrgentRebalancing.GetFraction()
 	requirePrograms(t, "qemu-io")
 	for name, test := range map[string]struct {
 		region, standbyRegion, localCopies string
@@ -44,11 +46,11 @@ func TestReplicasLeaveAFillingNode(t *testing.T) {
 			c.runCommand("node", "drain", "west-2", "--cancel")
 			for index := range volumeCount {
 				name := fmt.Sprint("db-", index+1)
-				waitUntil(t, "west-1 has room", func() error { return c.checkFill("west-1", 0.85) })
+				waitUntil(t, "west-1 has room", func() error { return c.checkFill("west-1", maxFill) })
 				_, err := c.writeChunks(name, totalChunkCount/volumeCount)
 				requireSuccess(t, err)
 			}
-			waitUntil(t, "west-1 has room", func() error { return c.checkFill("west-1", 0.85) })
+			waitUntil(t, "west-1 has room", func() error { return c.checkFill("west-1", maxFill) })
 			c.waitForVolumes("its regions and a complete standby", func(v *volume) bool {
 				return v.GetRegion() == test.region && v.GetStandbyRegion() == test.standbyRegion && v.GetTargetRegion() == "" && hasCompleteStandby(v)
 			})

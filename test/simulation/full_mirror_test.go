@@ -111,7 +111,7 @@ func TestOwnerRepairsBlockFromMirrorCopy(t *testing.T) {
 func TestMirrorCopyGivesWayAndReturns(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		mirror := c.waitForMirrorCopy()
-		c.fillNode(mirror, 82)
+		c.fillNode(mirror, mirrorEvictionPercent)
 		c.waitUntilTrue("the record has no mirror copy", func() bool { return !c.hasMirrorCopy() })
 		c.waitUntilMirrorCompleteIs(false)
 		c.writeBlocks(2, 3)

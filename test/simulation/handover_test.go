@@ -51,7 +51,7 @@ func TestOwnerLeavesItsNodeThroughTheMirror(t *testing.T) {
 	t.Parallel()
 	for name, startMove := range map[string]func(*scenario){
 		"drain": func(c *scenario) { c.drainNode(c.owner) },
-		"space": func(c *scenario) { c.fillNode(c.owner, 86) },
+		"space": func(c *scenario) { c.fillNode(c.owner, urgentFillPercent) },
 		"drain with one local copy": func(c *scenario) {
 			c.commitLocalCopies(1)
 			c.waitUntilMirrorCompleteIs(false)
@@ -61,7 +61,10 @@ func TestOwnerLeavesItsNodeThroughTheMirror(t *testing.T) {
 			for _, n := range c.nodes[:c.nodesPerRegion] {
 				c.fillNode(n, 80)
 			}
+			c.commitLocalCopies(1) // At this fill an existing copy would stay, but no new one starts.
 			c.task.SleepFor(15 * time.Second)
+			c.commitLocalCopies(2)
+			c.task.SleepFor(5 * time.Second)
 			c.waitUntilMirrorCompleteIs(false)
 			c.drainNode(c.owner)
 		},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/store"
@@ -16,6 +17,12 @@ import (
 )
 
 // Scenarios of rebalancing, planned moves and the return of a region.
+
+// Arguments of fillNode that exceed a threshold by one point.
+const (
+	mirrorEvictionPercent = uint64(capacity.MirrorCopyLimit) + 1
+	urgentFillPercent     = uint64(capacity.UrgentRebalancing) + 1
+)
 
 // fillNode begins to fill percent of the node's store, slowly enough that it overshoots by one append at most.
 func (c *scenario) fillNode(n *node, percent uint64) {
@@ -87,7 +94,7 @@ func TestStandbyWithAnEmptyDiskIsRefilled(t *testing.T) {
 
 func TestWitnessLeavesNearlyFullNode(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
-		c.fillNode(c.witness, 86)
+		c.fillNode(c.witness, urgentFillPercent)
 		c.waitUntilVacated(c.witness)
 		c.writeBlocks(2)
 	})
@@ -97,7 +104,7 @@ func TestOwnerLeavesOnlyNearlyFullNode(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		c.fillNode(c.owner, 77)
 		c.requireStableRecord()
-		c.fillNode(c.owner, 86)
+		c.fillNode(c.owner, urgentFillPercent)
 		c.waitUntilVacated(c.owner)
 		if record := c.group.record; record.Owner.Region != regionNames[east] || len(record.Reports) > 0 {
 			c.reportFailure("the group is not in its region again without a failover: %s", describeRecord(record))
@@ -108,7 +115,7 @@ func TestOwnerLeavesOnlyNearlyFullNode(t *testing.T) {
 func TestNothingMovesInRegionWithoutRoom(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		for _, n := range c.nodes {
-			c.fillNode(n, 86)
+			c.fillNode(n, urgentFillPercent)
 		}
 		c.requireStableRecord()
 	})
