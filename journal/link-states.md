@@ -1,5 +1,7 @@
 # Latency under packet loss, beside bulk load and through a silent standby
 
+The borrowed budget was later removed, and the hedge limited: see [loss-window-on-real-tcp.md](loss-window-on-real-tcp.md).
+
 ## Problem
 The single admission rule ([flow.md](flow.md)) held the window, but at 80 ms and 0.1% loss the mix had a commit p99 of 175 ms, and light
 volumes beside bulk load 230 to 300 ms. A silent standby stalled its groups for 0.5 to 1.3 s.

@@ -2,7 +2,7 @@
 
 An independent check of promotion, slow nodes and the loss window. No node fault lost an acknowledged write or changed an export name. Three faults were fixed. These remain:
 
-1. A fall of both links to 2 MB/s, followed by the region's loss, lost writes up to 5.21 s old.
+1. A fall of both links to 2 MB/s, followed by the region's loss, lost writes up to 5.21 s old. [loss-window-on-real-tcp.md](loss-window-on-real-tcp.md) has the later fix.
 2. A saturated node can be declared `network_slow`, and its groups then overload another.
 3. Twice, 6 volumes were not promoted and waited for their owner. The cause is not established.
 4. Several targets for stalls and latency were missed; the tables have the figures.
