@@ -20,6 +20,7 @@ type admissionState struct {
 }
 
 func (o *owner) enqueueWrite(w *write) {
+	o.activateOwner()
 	o.waitingWrites.pushBack(w)
 	o.loadEdges(w)
 	o.scheduleAdmission()

@@ -53,7 +53,7 @@ func (e *Engine) createConfirmationBound(receipt grantReceipt, now time.Duration
 		return nil
 	}
 	writes := slices.Clone(e.fencedWrites)
-	for _, o := range e.owners {
+	for _, o := range e.activeOwners {
 		writes = o.appendUnconfirmedWrite(writes, now)
 	}
 	return encodeConfirmationBound(receipt, writes)

@@ -50,6 +50,9 @@ type Options struct {
 	// Beyond MaxRetainedBytes of log in memory, only light groups get sequences. 0 selects the default.
 	// The tails of the node's mirrors have the same limit.
 	MaxRetainedBytes uint64
+	// ChecksIdleGroups makes each tick and report also visit the groups that it skips, and panic if one
+	// needed the visit. It is for the simulation: it costs what skipping saves (journal/idle.md).
+	ChecksIdleGroups bool
 	// OnFailure is called once, after the engine has stopped because the store failed.
 	OnFailure func(error)
 }
@@ -77,6 +80,10 @@ type Engine struct {
 	groupsByVolume map[string]*group
 	// owners lists the groups that this process serves; a tick removes the fenced ones.
 	owners []*owner
+	// activeOwners are those that get a tick.
+	activeOwners []*owner
+	// roleIndex is nil after a record has changed.
+	roleIndex *roleIndex
 	// fencedWrites holds what fenced owners left unconfirmed, until their groups adopt the next epoch.
 	fencedWrites []unconfirmedWrite
 	// sealedOwnerEpochs holds the seals that lease grants delivered, also for unknown groups and epochs.
@@ -115,6 +122,9 @@ type Engine struct {
 
 	verificationCount uint32
 	nextLoadTime      time.Duration
+	// loadTime is the start of the last finished measurement of the owners' loads.
+	loadTime time.Duration
+	report   reportState
 }
 
 // nodeMetadataGroup is the store key of the node's own metadata. Store.ListGroups omits it.
@@ -126,7 +136,7 @@ func NewEngine(options Options) (*Engine, error) {
 	now := options.Loop.GetMonotonicTime()
 	e := &Engine{
 		options: options, scheduler: eventloop.NewScheduler(options.Loop), store: options.Store, logger: options.Logger,
-		startTime: now, lastTickTime: now,
+		startTime: now, lastTickTime: now, report: reportState{id: options.ProcessID},
 		groups: map[store.GroupID]*group{}, groupsByVolume: map[string]*group{},
 		sealedOwnerEpochs: map[store.GroupID]store.Epoch{},
 		sealedCatalogs:    map[store.GroupID]*wire.ExportCatalog{},
@@ -224,10 +234,7 @@ func (e *Engine) runTick() {
 		for _, p := range e.peerList {
 			p.runTick(now)
 		}
-		e.owners = slices.DeleteFunc(e.owners, func(o *owner) bool { return o.isFenced })
-		for _, o := range e.owners {
-			o.runTick(now)
-		}
+		e.tickOwners(now)
 		e.requestForks(now)
 		e.maintainMirrors(now)
 		e.transfers.AdvanceBackfills()

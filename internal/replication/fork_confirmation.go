@@ -15,7 +15,7 @@ import (
 // requestForks asks each remote follower that is to receive the log for the forks that are not confirmed.
 func (e *Engine) requestForks(now time.Duration) {
 	forks := map[*peer][]*wire.GroupFork{}
-	for _, o := range e.owners {
+	for _, o := range e.activeOwners {
 		if o.isForkConfirmed || o.logStart < o.fork {
 			continue
 		}

@@ -42,6 +42,7 @@ type group struct {
 	witnessRelay witnessRelay
 	// relayWitness is the source of a standby's latest relay.
 	relayWitness *peer
+	size         sizeEstimate
 
 	isCopyingArchive bool
 
@@ -91,6 +92,7 @@ func (g *group) getCompleteEnd() store.Sequence { return g.getRanges()[0].End }
 func (g *group) reloadRanges() {
 	replica := g.engine.store.GetReplica(g.id)
 	g.end, g.horizon = replica.Ranges[len(replica.Ranges)-1].End, replica.Horizon
+	g.activateMirror()
 }
 
 func (g *group) raiseHorizon(horizon store.Sequence) {
@@ -166,6 +168,8 @@ func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
 	g.applyCatalog(previous)
 	g.applyRole()
 	g.synchronizeFormerOwner(previous)
+	g.activateMirror()
+	e.roleIndex = nil
 	g.saveMetadata()
 	g.closeInvalidHandles()
 	e.stateChanged.NotifyWaiters()
@@ -303,6 +307,7 @@ func (g *group) applyRole() {
 
 // removeGroup deletes the replica of a group whose record no longer names this node. Its seals remain.
 func (e *Engine) removeGroup(g *group) {
+	e.roleIndex = nil
 	g.stopOwner()
 	g.unregisterVolumes(g.metadata.Record)
 	for _, report := range g.metadata.Record.GetReports() {

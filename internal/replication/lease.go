@@ -26,6 +26,8 @@ type leaseState struct {
 	hasContact              bool
 	lastContactTime         time.Duration
 	roundTrip, minRoundTrip time.Duration
+	// condition is what observePeers saw last.
+	condition peerCondition
 }
 
 // grantState is what a node has granted to one peer.

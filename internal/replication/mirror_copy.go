@@ -34,9 +34,14 @@ type mirrorState struct {
 	waiting                     queue[*group]
 	isAwaitingSpace, isTimerSet bool
 
+	// active are the mirrors that get a tick.
+	active []*group
+
 	// copyBytes is the sum of the groups' mirrorCopy.sizeBytes.
 	copyBytes           uint64
 	nextMeasurementTime time.Duration
+	// summedIndex lists the groups of copyBytes. It is nil after one of their sizes has changed.
+	summedIndex *roleIndex
 	// lastLiveBytes is the store's live bytes at the previous tick.
 	lastLiveBytes uint64
 	// freeingBytes is the part of the evicted copies that is still live, until freeingDeadline.
@@ -46,6 +51,8 @@ type mirrorState struct {
 
 // mirrorCopy is the volatile state of one group's copy.
 type mirrorCopy struct {
+	// isActive means that the group is in mirrorState.active.
+	isActive   bool
 	isWaiting  bool
 	resumeTime time.Duration
 	// sizeBytes is the last measurement.
@@ -76,6 +83,7 @@ func (g *group) isMirrorCopyObsolete(entry *wire.Follower) bool {
 func (g *group) advanceMirror(horizon store.Sequence) {
 	e := g.engine
 	g.mirror.horizon = max(g.mirror.horizon, horizon)
+	g.activateMirror()
 	if !g.mirrorCopy.isWaiting && g.canExtendMirrorCopy() {
 		g.mirrorCopy.isWaiting = true
 		e.mirrors.waiting.pushBack(g)

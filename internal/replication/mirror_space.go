@@ -20,28 +20,24 @@ const mirrorFreeingTimeout = 30 * time.Second
 
 // maintainMirrors measures, evicts and resumes the node's mirror copies.
 func (e *Engine) maintainMirrors(now time.Duration) {
-	var mirrors []*group
-	for _, g := range e.groups {
-		if g.metadata.Record.FindFollower(e.options.NodeName).GetRole() == wire.Role_ROLE_MIRROR {
-			mirrors = append(mirrors, g)
+	index := e.getRoleIndex()
+	e.evictMirrorCopies(index.mirrors, now)
+	e.tickMirrors()
+	if s := &e.mirrors; s.summedIndex != index {
+		s.summedIndex, s.copyBytes = index, 0
+		for _, g := range index.mirrors {
+			if !g.isSuccessor() {
+				s.copyBytes += g.mirrorCopy.sizeBytes
+			}
 		}
 	}
-	// This is the order of eviction: incomplete copies first, and then the largest.
-	slices.SortFunc(mirrors, func(a, b *group) int {
-		return cmp.Or(cmp.Compare(len(b.metadata.Holes), len(a.metadata.Holes)),
-			cmp.Compare(b.mirrorCopy.sizeBytes, a.mirrorCopy.sizeBytes), cmp.Compare(a.id, b.id))
-	})
-	e.evictMirrorCopies(mirrors, now)
-	e.mirrors.copyBytes = 0
-	for _, g := range mirrors {
-		if g.mirror != nil && !g.isSealed() {
-			g.advanceMirror(0)
-		}
-		if !g.isSuccessor() {
-			e.mirrors.copyBytes += g.mirrorCopy.sizeBytes
-		}
-	}
-	e.measureMirrorCopies(mirrors, now)
+	e.measureMirrorCopies(index.mirrors, now)
+}
+
+// compareForEviction orders incomplete copies first, and then the largest.
+func compareForEviction(a, b *group) int {
+	return cmp.Or(cmp.Compare(len(b.metadata.Holes), len(a.metadata.Holes)),
+		cmp.Compare(b.mirrorCopy.sizeBytes, a.mirrorCopy.sizeBytes), cmp.Compare(a.id, b.id))
 }
 
 func (e *Engine) measureMirrorCopies(mirrors []*group, now time.Duration) {
@@ -53,7 +49,9 @@ func (e *Engine) measureMirrorCopies(mirrors []*group, now time.Duration) {
 		dataBytes, err := e.estimateDataBytes(task, mirrors)
 		if e.mirrors.nextMeasurementTime = now + loadInterval; err == nil {
 			for index, g := range mirrors {
-				g.mirrorCopy.sizeBytes = dataBytes[index]
+				if g.mirrorCopy.sizeBytes != dataBytes[index] {
+					g.mirrorCopy.sizeBytes, e.mirrors.summedIndex = dataBytes[index], nil
+				}
 			}
 		}
 	})
@@ -70,7 +68,10 @@ func (e *Engine) evictMirrorCopies(mirrors []*group, now time.Duration) {
 		s.freeingBytes = 0
 	}
 	limitBytes := capacity.Usage{UsableBytes: usage.UsableBytes}.GetLimitBytes(capacity.ClassMirrorCopy)
-	for _, g := range mirrors {
+	if usage.LiveBytes <= limitBytes+s.freeingBytes {
+		return
+	}
+	for _, g := range slices.SortedFunc(slices.Values(mirrors), compareForEviction) {
 		if usage.LiveBytes > limitBytes+s.freeingBytes && !g.isSuccessor() && g.canEvictMirrorCopy() {
 			e.logger.Warn("dropped a mirror's full copy, because other data needs the space", "group", g.id)
 			e.metrics.MirrorFallbackCount++

@@ -58,8 +58,14 @@ type owner struct {
 	isAcknowledgeScheduled, isAwaitingCommit, isAdmitting bool
 	lastThrottleTime                                      time.Duration
 	lagState
-	// load is the last measurement for the coordinator, or nil.
-	load *wire.GroupLoad
+	load groupLoad
+
+	// isActive means that the owner is in Engine.activeOwners.
+	isActive bool
+	// isReported means that the last report of all groups still describes the owner.
+	isReported bool
+	// reportedStatus is that description, if Options.ChecksIdleGroups is set.
+	reportedStatus *wire.GroupStatus
 }
 
 type logEntry struct {
@@ -134,6 +140,7 @@ func (g *group) stopOwner() {
 	}
 	g.engine.fencedWrites = o.appendUnconfirmedWrite(g.engine.fencedWrites, g.engine.getTime())
 	g.owner, o.isFenced = nil, true
+	o.activateOwner() // The next tick removes it.
 	g.replyMark = o.getReplyMark()
 	o.updateExposure()
 	for _, s := range o.listStreams() {
@@ -156,6 +163,7 @@ func (g *group) stopOwner() {
 
 // applyRecord follows the record's counted followers and its learner, and starts its pending snapshots.
 func (o *owner) applyRecord() {
+	o.activateOwner()
 	record := o.group.metadata.Record
 	previous := o.listStreams()
 	findOrCreateStream := func(follower *wire.Follower) *stream {
@@ -241,6 +249,7 @@ func (o *owner) canServe(now time.Duration) bool {
 }
 
 func (o *owner) appendEntry(entry logEntry) {
+	o.activateOwner()
 	weight := uint64(len(entry.record.Data) + entryOverheadBytes)
 	entry.endBytes = o.getEndBytes(o.appended) + weight
 	o.log.pushBack(entry)
@@ -280,6 +289,7 @@ func (o *owner) finishCommit() {
 }
 
 func (o *owner) scheduleAcknowledge() {
+	o.activateOwner()
 	if !o.isAcknowledgeScheduled {
 		o.isAcknowledgeScheduled = true
 		o.engine.acknowledgingOwners = append(o.engine.acknowledgingOwners, o)

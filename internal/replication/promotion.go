@@ -25,16 +25,9 @@ func (e *Engine) preparePromotions(now time.Duration) {
 	if e.tickCount%offerTickCount != 0 {
 		return
 	}
-	for _, g := range e.listGroups() {
-		if g.membership.GetRole() != wire.Role_ROLE_MIRROR || !g.membership.HoldsCopy {
-			continue
-		}
-		for _, follower := range g.metadata.Record.Followers {
-			p := e.peers[follower.Member.Node]
-			isRetired := follower.State == wire.FollowerState_FOLLOWER_STATE_RETIRED
-			if p != nil && p.isRemote() && !isRetired {
-				p.prepareSessions(now)
-			}
+	for _, name := range e.getRoleIndex().promotionPeerNames {
+		if p := e.peers[name]; p != nil && p.isRemote() {
+			p.prepareSessions(now)
 		}
 	}
 }

@@ -67,7 +67,10 @@ func (e *Engine) advanceRelays(now time.Duration) {
 		return
 	}
 	groupsByStandby := map[*peer][]*group{}
-	for _, g := range e.listGroups() {
+	for _, g := range e.getRoleIndex().witnesses {
+		if g.end == 0 && len(g.temporaryPins) == 0 {
+			continue
+		}
 		var standby *peer
 		if g.isRelaySource() {
 			standby = g.findFollowerPeer(wire.Role_ROLE_STANDBY)

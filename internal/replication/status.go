@@ -2,18 +2,12 @@ package replication
 
 import (
 	"cmp"
-	"math"
-	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/capacity"
-	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
-
-// loadInterval is the least time between two measurements of the groups' sizes and logs.
-const loadInterval = 900 * time.Millisecond
 
 func (o *owner) isThrottled(now time.Duration) bool {
 	return o.lastThrottleTime != 0 && now-o.lastThrottleTime < time.Second
@@ -53,53 +47,17 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 			})
 		}
 	}
-	var groups []*group
 	if request.IncludeGroups {
-		groups = e.listGroups()
+		e.reportGroups(status, request.BaseReportId, now)
 		e.startLoadMeasurement(now)
 	}
 	for _, id := range request.GroupIds {
-		groups = append(groups, e.groups[store.GroupID(id)])
-	}
-	for _, g := range groups {
-		if g != nil && g.isNamedOwner() {
+		if g := e.groups[store.GroupID(id)]; g != nil && g.isNamedOwner() {
 			status.Groups = append(status.Groups, g.getStatus(now))
+			e.report.roleIndex = nil // The coordinator no longer has only the last report's statuses.
 		}
 	}
 	return status
-}
-
-// startLoadMeasurement measures every served group for the next status. The store's index may block, so this runs in a task.
-func (e *Engine) startLoadMeasurement(now time.Duration) {
-	if now < e.nextLoadTime || len(e.owners) == 0 {
-		return
-	}
-	e.nextLoadTime = math.MaxInt64
-	owners := slices.DeleteFunc(slices.Clone(e.owners), func(o *owner) bool { return o.isFenced || o.isLoading })
-	groups, loads := make([]*group, len(owners)), make([]*wire.GroupLoad, len(owners))
-	for index, o := range owners {
-		groups[index], loads[index] = o.group, &wire.GroupLoad{LogBytes: o.getEndBytes(o.appended), MonotonicNanoseconds: int64(now)}
-		loads[index].ReadBytes = o.readBytes
-	}
-	e.scheduler.SpawnTask(func(task *eventloop.Task) {
-		dataBytes, err := e.estimateDataBytes(task, groups)
-		if e.nextLoadTime = now + loadInterval; err == nil {
-			for index, o := range owners {
-				loads[index].DataBytes, o.load = dataBytes[index], loads[index]
-			}
-		}
-	})
-}
-
-// estimateDataBytes returns the stored bytes of each of groups. It needs a task because the store's index may block.
-func (e *Engine) estimateDataBytes(task *eventloop.Task, groups []*group) (dataBytes []uint64, err error) {
-	dataBytes = make([]uint64, len(groups))
-	task.RunBlocking(func() {
-		for index := 0; index < len(groups) && err == nil; index++ {
-			dataBytes[index], err = e.store.EstimateScanBytes(groups[index].id, store.Range{End: math.MaxInt64})
-		}
-	})
-	return dataBytes, e.checkStoreError(err)
 }
 
 func (g *group) getStatus(now time.Duration) *wire.GroupStatus {
@@ -112,7 +70,7 @@ func (g *group) getStatus(now time.Duration) *wire.GroupStatus {
 	status.LagNanoseconds, status.IsThrottled, status.Protection = int64(o.getLag(now)), o.isThrottled(now), o.getProtection(now)
 	status.FetchNanoseconds = o.getRelayStatus().GetFetchNanoseconds()
 	status.IsWitnessNeeded = o.witness != nil && (o.witness.isActive || o.witness.end > 0)
-	status.IsWitnessComplete, status.Load = o.witness.hasCopy(), o.load
+	status.IsWitnessComplete, status.Load = o.witness.hasCopy(), o.describeLoad()
 	if s := o.standby; s != nil {
 		status.StandbyNumber, status.IsStandbyComplete, status.IsStandbyCurrent = s.follower.Number, s.hasCopy(), s.hasConfirmation && s.isCurrent(now)
 		status.OptionalCopy = s.backfill.GetOptionalCopy()
@@ -123,7 +81,7 @@ func (g *group) getStatus(now time.Duration) *wire.GroupStatus {
 	}
 	if s := cmp.Or(o.learner, o.standby); s != nil {
 		if status.Backfill = s.backfill; s.getCompleteEnd() == 0 && !s.isComplete() {
-			status.MissingBytes = o.load.GetDataBytes() - min(o.load.GetDataBytes(), s.backfill.GetTransferredBytes())
+			status.MissingBytes = o.load.dataBytes - min(o.load.dataBytes, s.backfill.GetTransferredBytes())
 		}
 	}
 	if s := o.mirror; s != nil {

@@ -167,6 +167,7 @@ func (s *stream) scheduleSend() {
 }
 
 func (s *stream) enqueueStream() {
+	s.owner.activateOwner()
 	sender := &s.peer.sender
 	if s.isStopped || s.owner.isLoading {
 		return

@@ -1,0 +1,102 @@
+package replication
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// loadInterval is the least time between two measurements of the groups' sizes and logs.
+const loadInterval = 900 * time.Millisecond
+
+// groupLoad is an owner's measurement at Engine.loadTime.
+type groupLoad struct {
+	isMeasured                     bool
+	dataBytes, logBytes, readBytes uint64
+}
+
+// storeVersion changes with each mutation of the store, and with the progress of its maintenance.
+type storeVersion struct {
+	position                                store.Position
+	liveBytes, unappliedBytes, writtenBytes uint64
+}
+
+// sizeEstimate is a group's stored bytes at one version of the store.
+type sizeEstimate struct {
+	version   storeVersion
+	dataBytes uint64
+}
+
+func (e *Engine) getStoreVersion() storeVersion {
+	usage := e.store.GetUsage()
+	return storeVersion{e.store.GetPosition(), usage.LiveBytes, usage.UnappliedBytes, usage.WrittenBytes}
+}
+
+// describeLoad returns nil until the group has been measured.
+func (o *owner) describeLoad() *wire.GroupLoad {
+	if !o.load.isMeasured {
+		return nil
+	}
+	return &wire.GroupLoad{
+		DataBytes: o.load.dataBytes, LogBytes: o.load.logBytes, ReadBytes: o.load.readBytes,
+		MonotonicNanoseconds: int64(o.engine.loadTime),
+	}
+}
+
+// startLoadMeasurement measures every served group for the next status.
+func (e *Engine) startLoadMeasurement(now time.Duration) {
+	if now < e.nextLoadTime || len(e.owners) == 0 {
+		return
+	}
+	e.nextLoadTime = math.MaxInt64
+	owners := slices.DeleteFunc(slices.Clone(e.owners), func(o *owner) bool { return o.isFenced || o.isLoading })
+	groups, loads := make([]*group, len(owners)), make([]groupLoad, len(owners))
+	for index, o := range owners {
+		groups[index] = o.group
+		loads[index] = groupLoad{isMeasured: true, logBytes: o.getEndBytes(o.appended), readBytes: o.readBytes}
+	}
+	e.scheduler.SpawnTask(func(task *eventloop.Task) {
+		dataBytes, err := e.estimateDataBytes(task, groups)
+		e.nextLoadTime = now + loadInterval
+		if err != nil {
+			return
+		}
+		e.loadTime = now
+		for index, o := range owners {
+			loads[index].dataBytes = dataBytes[index]
+			if o.load != loads[index] {
+				o.load, o.isReported = loads[index], false
+			}
+		}
+	})
+}
+
+// estimateDataBytes returns the stored bytes of each of groups. Unless the store is unchanged
+// since their last estimate, it reads the index, which may block.
+func (e *Engine) estimateDataBytes(task *eventloop.Task, groups []*group) (dataBytes []uint64, err error) {
+	dataBytes = make([]uint64, len(groups))
+	version, isCurrent := e.getStoreVersion(), true
+	for index, g := range groups {
+		dataBytes[index] = g.size.dataBytes
+		isCurrent = isCurrent && g.size.version == version
+	}
+	if isCurrent {
+		return dataBytes, nil
+	}
+	task.RunBlocking(func() {
+		for index := 0; index < len(groups) && err == nil; index++ {
+			dataBytes[index], err = e.store.EstimateScanBytes(groups[index].id, store.Range{End: math.MaxInt64})
+		}
+	})
+	if err != nil {
+		return dataBytes, e.checkStoreError(err)
+	}
+	for index, g := range groups {
+		g.size = sizeEstimate{version, dataBytes[index]}
+	}
+	return dataBytes, nil
+}

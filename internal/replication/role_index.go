@@ -1,0 +1,51 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// roleIndex lists the node's groups by role, in the order of their IDs, so that periodic work
+// reads no records. It is immutable, and a change of any record discards it.
+type roleIndex struct {
+	namedOwners, mirrors []*group
+	// witnesses includes each former witness that has had a relay pin.
+	witnesses []*group
+	// promotionPeerNames are the followers of the groups whose mirror copy this node holds.
+	promotionPeerNames []string
+}
+
+// getRoleIndex requires that the engine is ready, since its identity may change until then.
+func (e *Engine) getRoleIndex() *roleIndex {
+	if e.roleIndex == nil {
+		index := &roleIndex{}
+		for _, g := range e.listGroups() {
+			index.addGroup(g)
+		}
+		e.roleIndex = index
+	}
+	return e.roleIndex
+}
+
+func (x *roleIndex) addGroup(g *group) {
+	if g.isNamedOwner() {
+		x.namedOwners = append(x.namedOwners, g)
+	}
+	role := g.metadata.Record.FindFollower(g.engine.options.NodeName).GetRole()
+	if role == wire.Role_ROLE_MIRROR {
+		x.mirrors = append(x.mirrors, g)
+	}
+	if role == wire.Role_ROLE_WITNESS || g.witnessRelay.pin != nil {
+		x.witnesses = append(x.witnesses, g)
+	}
+	if g.membership.GetRole() != wire.Role_ROLE_MIRROR || !g.membership.HoldsCopy {
+		return
+	}
+	for _, follower := range g.metadata.Record.Followers {
+		isRetired := follower.State == wire.FollowerState_FOLLOWER_STATE_RETIRED
+		if name := follower.Member.Node; !isRetired && !slices.Contains(x.promotionPeerNames, name) {
+			x.promotionPeerNames = append(x.promotionPeerNames, name)
+		}
+	}
+}
