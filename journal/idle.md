@@ -9,10 +9,6 @@ Six nodes and three controllers with 4,000 attached, idle volumes used 0.93 core
 | Active controller | The planner, 53%: it visited every group ten times a second |
 | Other controllers | Go's scheduler and sysmon, 65% |
 
-## State
-The planner, the floors and the timers are merged. **The node's part is not**: idle owners and mirrors, incremental reports and the sleeping store.
-It is on the branch `idle-node`, and the coordinator already accepts its reports. The measurements below include it; the merged part was not measured alone.
-
 ## Options
 | Option | Result |
 |---|---|

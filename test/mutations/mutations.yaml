@@ -252,7 +252,7 @@
   package: ./internal/replication
   test: TestSealedMirrorShortOfMemoryKeepsItsTail
   edits:
-    - file: internal/replication/mirror_space.go
+    - file: internal/replication/idle.go
       old: "g.mirror != nil && !g.isSealed() {"
       new: "g.mirror != nil {"
 - name: seal-claims-unstored-tail
@@ -854,6 +854,27 @@
     - file: internal/coordinator/floors.go
       old: "c.commitTransactions(task, transactions...)"
       new: "c.SpawnTask(func(task *eventloop.Task) { c.commitTransactions(task, transactions...) })"
+- name: idle-owner-ignores-peers
+  rule: A change of a peer's condition activates the idle owners
+  test: TestSeeds
+  edits:
+    - file: internal/replication/idle.go
+      old: "isChanged = isChanged || condition != p.condition"
+      new: "isChanged = isChanged && condition != p.condition"
+- name: idle-mirror-ignores-records
+  rule: A mirror with records in its tail gets ticks
+  test: TestSeeds
+  edits:
+    - file: internal/replication/idle.go
+      old: "g.mirrorCopy.isActive = !g.isMirrorIdle()"
+      new: "g.mirrorCopy.isActive = false"
+- name: incremental-report-after-lost-one
+  rule: A report omits groups only if the coordinator has the previous one
+  test: TestReportOmitsAnIdleGroupOnlyIfTheCallerHasItsStatus
+  edits:
+    - file: internal/replication/group_report.go
+      old: "baseID != 0 && baseID == e.report.id"
+      new: "baseID != 0"
 - name: planner-ignores-unsteady-node
   rule: A node that ceases to be steady activates its groups
   test: TestSeeds
