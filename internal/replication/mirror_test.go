@@ -136,6 +136,10 @@ func (m *testMirror) expectRanges(bounds ...uint64) {
 	}
 }
 
+func (m *testMirror) setFollowerState(state wire.FollowerState) {
+	m.changeRecord(func(record *wire.GroupRecord) { record.Followers[0].State = state })
+}
+
 func (m *testMirror) expectSynchronized(expected bool) {
 	m.t.Helper()
 	if actual := m.describeMirror().IsMirrorSynchronized; actual != expected {
@@ -160,17 +164,24 @@ func TestRestartedMirrorKeepsItsCopyAndIsNotSynchronized(t *testing.T) {
 	m.expectRanges(0, 7)
 }
 
+func TestMirrorLearnerAtItsTargetIsSynchronizedOnlyOnceItIsCounted(t *testing.T) {
+	m := startTestMirror(t)
+	m.setFollowerState(wire.FollowerState_FOLLOWER_STATE_LEARNER)
+	m.startStream(0, 0)
+	m.receiveWrites(2, 0)
+	m.expectSynchronized(false)
+	m.setFollowerState(wire.FollowerState_FOLLOWER_STATE_COUNTED)
+	m.expectSynchronized(true)
+}
+
 func TestMirrorLearnerKeepsItsTargetWhenItIsCounted(t *testing.T) {
 	m := startTestMirror(t)
-	setState := func(state wire.FollowerState) {
-		m.changeRecord(func(record *wire.GroupRecord) { record.Followers[0].State = state })
-	}
 	m.restartAfterPowerLoss()
-	setState(wire.FollowerState_FOLLOWER_STATE_LEARNER)
+	m.setFollowerState(wire.FollowerState_FOLLOWER_STATE_LEARNER)
 	m.startStream(0, 3)
 	m.receiveWrites(2, 0)
 	m.expectSynchronized(false)
-	setState(wire.FollowerState_FOLLOWER_STATE_COUNTED)
+	m.setFollowerState(wire.FollowerState_FOLLOWER_STATE_COUNTED)
 	m.expectSynchronized(false)
 	m.receiveWrites(3, 0)
 	m.expectSynchronized(true)
