@@ -244,3 +244,68 @@ The fourth check's schedule then ran on machines at 3db2aff, once at 9 and once 
 
 At 9 Mbit/s under three to five times the load that fits, a 1 MiB write waited 61 to 125 s within one epoch. A stall of 123 s and an outage of 106 s there, at 379a99b, were not traced.
 This check did not cover `attach`, snapshots, resizes, corrupt blocks, restored disks or a rebuild of the quorum. Its local stores were mostly on tmpfs.
+
+# The sixth check
+
+It followed full mirrors and their promotion, resent writes, the new index, slot reuse, io_uring commits, pooled buffers and flow control. **It found no lost data and no wrong answer.** All runs were on one shared 32-core machine, at a load average of 33 to 206.
+
+## Method
+A new NBD client and verifier in Go import nothing from the product. The client records each request, its reply and a checksum of every 4 KiB that it reads. The verifier replays the record into a byte-exact model. It detected each of 25 deliberate corruptions of a record, such as another volume's bytes, a write that is applied twice and a report's sequence that is wrong by one.
+
+Each cluster had three nodes a region, default timeouts, 0.1% loss and `--index-memory 1MiB`. Its stores of 128 to 704 MiB were on the real disk, most of them 50 to 80% full. In two runs they were up to 97% full. In each run of the final commit, garbage collection relocated at least 1.1 GB.
+
+Of the 30 volumes, 15 were synchronous, 6 were in consistency groups and 9 were used through `attach`. Each had up to 8 requests in flight: reads and writes of any alignment, trims, zeroes, FUA and flushes. The client read the whole volume after each reconnect.
+
+| Target | Faults |
+|---|---|
+| A node | Killed, wiped, paused or isolated; a hung or slow disk; a slow network or processor |
+| Several nodes | Four or five failures in a row, 0 to 4 s after the last node's return; eight quick restarts; two at once; all processes at once; SIGTERM in turn |
+| Links | One cut and another at 3 MB/s; nodes or a region killed behind 2 MB/s |
+| A region | Killed, cut or paused, also just after a node's failure; then its return and a failback |
+
+| Promise | Check |
+|---|---|
+| 1, one writer | Sequences are unique and follow real time. An old connection that is still open answers no read or write |
+| 2, exact prefix | The volume equals the model at the reported sequence, plus some of the writes in flight |
+| 3, loss window | The age of each lost write at the fault |
+| 4, true report | Both time bounds hold. `failover export` has each lost write and its data. The list from `attach` explains the volume |
+| 5, synchronous mode | No lost write has FUA, or precedes an acknowledged flush of its group |
+| 6, no silent rollback | Nothing is missing within a generation, and the old name is refused |
+| 7, resynchronization | Only indirectly: the volume after each failback, and `volume verify` at the end |
+| 8, node failures | Only a region's failure changes a generation. The longest time between two acknowledged writes |
+| 9, errors and resends | No refused write is readable. Behind `attach`, the last sequence equals the count of writes, and no connection closes within a generation |
+| 10, reads | Every read equals the model. Each write has its own data |
+| 11, deletions | An open connection to a deleted snapshot answers no read |
+| Snapshots | One is taken before each scenario and read after it. It equals the model at a point within the command |
+| Writable within two minutes | The same time between writes |
+
+## Results
+| Code | Runs | Scenarios | Requests | Reports | Lost writes, all listed | `ENOSPC` replies | Oldest lost write | Longest outage by a region's loss | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 702d801, 8401461, 1b44be1 | 7 | 67 | 5.9 million | 576 | 1,869 | 35,729 | 1 ms | 13.5 s | 0 |
+| 5ea9ca1, the final code | 5 | 51 | 4.4 million | 364 | 1,571 | 117,957 | 1.2 s | 12.8 s | 0 |
+
+Only the final code lost a region behind narrow links. The outages include the client's search for the owner and its read of the whole volume. SIGTERM paused a volume for at most 1.7 s, and a hung disk for 6.6 s.
+
+| Bad result | Cause | Outcome |
+|---|---|---|
+| **A volume with a complete mirror waited 9.3 s for its killed owner**, at 702d801 and a load of 162 | The mirror's node reached 78% and dropped that copy 0.3 s after the kill. Eviction does not consider whether a copy's owner is silent | Not changed. Nothing was lost |
+| Other volumes waited for their owner's return: up to 21 s, over three successive kills | They had no complete mirror. At this fill, typically 1 to 10 of the 30 lacked one, and 17 just after a slow node | Documented. The bound of 6 s needs more free space than these stores had |
+| Outages of 6.0 s with a complete mirror, at loads of 33 to 116 | Three times a node that ran for 3% of the time, and once successive kills | Not separated from the client's own time |
+| Outages of 6.3 and 7.9 s with a complete mirror, at loads of 98 and 61 | Links of 2 MB/s had stalled the writes before the kill, in the second case for 2.9 s | That promotion took 3.8 s |
+| In both overfull runs, volumes stayed `degraded`, and `volume verify` refused 10 and 9 of them | Their standbys were incomplete, with nodes at 91 to 97% | Documented. The records were right, but those replicas were not compared |
+
+Every logged lag breach came from a node that was cut off or paused.
+
+## Review of the promotion of uncounted copies
+Reading [that change](successive-failures.md) found no fault. Its safety rests on three facts. A retired mirror returns with a new follower number, so no target outlives a time in which the owner did not wait for it. Only the counted mirror proves that a fork is lossless. A retired copy is cut to the record's history before it answers a seal. The change's two mutations are caught.
+
+| Changed test | Judgement |
+|---|---|
+| `checkRecoveryWithinRegion` | As strict for safety. It accepts another copy only for `node_loss` and beside a counted mirror. It still checks durability, and the model checks for lost writes without trusting the report |
+| TestMirrorLearnerKeepsItsTargetWhenItIsCounted | Right for the new rule, but weaker in one point: its learner is below its target, so the package's mirror tests passed without `isCounted` in `describeMirror`. A new test fails without it. No coordinator code reads that flag of a learner |
+
+## Not covered
+- Power loss: a kill keeps the page cache, so these runs do not show that an io_uring commit is durable.
+- An index far larger than its memory. 1 MiB is at least 7 bytes for each block of these stores, and about 16 cache the whole index. No metric showed how often a slot was reused.
+- Concurrent writes to the same bytes, clock drift, TLS, restored disks, corrupt blocks, resizes, drains, deleted volumes, promise 12, mixed versions and separate machines.
