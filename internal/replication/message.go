@@ -33,6 +33,8 @@ type Session interface {
 	AddStripe()
 	// IsCongested reports whether a connection that is late has delivered any byte within interval.
 	IsCongested(interval time.Duration) bool
+	// SetPathCongested stops the duplicates that silence causes, while isCongested is true.
+	SetPathCongested(isCongested bool)
 	Close()
 }
 

@@ -40,6 +40,9 @@ func (e *Engine) detectCongestedRegions(now time.Duration) {
 	}
 	for _, p := range e.peerList {
 		p.sender.isRegionCongested = isCongested[p.record.GetRegion()]
+		if p.sender.link != nil {
+			p.sender.link.session.SetPathCongested(p.sender.isRegionCongested)
+		}
 	}
 }
 

@@ -14,6 +14,8 @@ type congestedSession struct{ Session }
 
 func (congestedSession) IsCongested(time.Duration) bool { return true }
 
+func (congestedSession) SetPathCongested(bool) {}
+
 // addBacklog adds a standby in region that lacks a write, which was acknowledged at time 0.
 func (e *Engine) addBacklog(t *testing.T, name, region string) *stream {
 	t.Helper()

@@ -68,6 +68,7 @@ type resendState struct {
 	isPolling            bool
 	// lateProgressTime is when the peer last acknowledged any byte of a late stripe.
 	lateProgressTime time.Time
+	isPathCongested  bool
 }
 
 // getJoinIndex returns the index in writers of a stripe that joins. A session that has received nothing for stalledDelay
@@ -107,6 +108,14 @@ func (s *Session) IsCongested(interval time.Duration) bool {
 	return time.Since(s.lateProgressTime) < interval
 }
 
+// SetPathCongested states whether the session shares its path with a congested session. Its silence
+// then indicates a full queue, not a broken stripe, and duplicates would only take bandwidth.
+func (s *Session) SetPathCongested(isCongested bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isPathCongested = isCongested
+}
+
 // countLateStripeBytes returns the bytes on late stripes of which the peer has acknowledged no copy.
 func (s *Session) countLateStripeBytes() (byteCount int) {
 	for _, w := range s.writers[s.countTimelyStripes():] {
@@ -122,7 +131,7 @@ func (s *Session) countLateStripeBytes() (byteCount int) {
 // updateDuplicateCredit leaves a silent session one chunk if every duplicate is late itself, so that no stall is permanent.
 func (s *Session) updateDuplicateCredit() {
 	creditBytes, minCreditBytes := max(int(s.sendRate*duplicateTime.Seconds()), crossRegionChunkBytes), crossRegionChunkBytes
-	isSilent := min(s.getSilence(), time.Since(s.lateProgressTime)) >= silentDelay
+	isSilent := !s.isPathCongested && min(s.getSilence(), time.Since(s.lateProgressTime)) >= silentDelay
 	if s.countLateStripeBytes() > creditBytes && !isSilent {
 		s.duplicateCreditBytes = 0
 		return

@@ -31,5 +31,10 @@ func TestLargeLateBacklogIsResentOnlyByASilentSession(t *testing.T) {
 		if isResent := s.canResendChunk(); isResent != test.isResent {
 			t.Errorf("isResent=%t, expected %+v", isResent, test)
 		}
+		s.SetPathCongested(true)
+		s.updateDuplicateCredit()
+		if isResent := s.canResendChunk(); isResent != (test.lateChunkCount == 1) {
+			t.Errorf("isResent=%t on a congested path, expected it only for one chunk: %+v", isResent, test)
+		}
 	}
 }

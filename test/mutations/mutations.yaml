@@ -933,6 +933,21 @@
     - file: internal/replication/flow/link.go
       old: ">= safeBytes"
       new: ">= 100*safeBytes"
+- name: node-backlog-is-unlimited
+  rule: The backlogs of a node's links leave a reserve in the sum of their budgets
+  package: ./internal/replication/flow
+  edits:
+    - file: internal/replication/flow/node_limit.go
+      old: "return l.isRemote"
+      new: "return false && l.isRemote"
+- name: resend-on-congested-path
+  rule: Silence on a congested path causes no duplicates of a large backlog
+  package: ./internal/transport
+  test: TestLargeLateBacklogIsResentOnlyByASilentSession
+  edits:
+    - file: internal/transport/resend.go
+      old: "!s.isPathCongested && "
+      new: ""
 - name: congested-session-is-reopened
   rule: A silent session to a congested region is not reopened
   package: ./internal/replication

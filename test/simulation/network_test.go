@@ -132,6 +132,8 @@ func (e *endpoint) AddStripe() { e.hasAddedStripe, e.remote.hasAddedStripe = tru
 // IsCongested is false, since a simulated link has no TCP that could report progress.
 func (*endpoint) IsCongested(time.Duration) bool { return false }
 
+func (*endpoint) SetPathCongested(bool) {}
+
 func (e *endpoint) Close() {
 	if !e.instance.isDead {
 		e.closeEndpoint()

@@ -8,6 +8,7 @@
 //
 // The budget is what the link delivers in BudgetTime, or what is left of the node's MinBudgetBytes
 // if that is more. Bytes that are acknowledged and not confirmed are called exposed.
+// The links of a node cannot all use their whole budgets at once: see exceedsNodeLimit.
 package flow
 
 import (
@@ -19,6 +20,8 @@ import (
 type Node struct {
 	exposedBytes        uint64
 	measuredBudgetBytes uint64
+	// unexposedBytes are in flight to other regions, and not part of exposedBytes.
+	unexposedBytes uint64
 }
 
 // Share is one group's part of a link's load.
@@ -48,6 +51,7 @@ func (n *Node) ReplaceExposedBytes(previousBytes, nextBytes uint64) {
 func (l *Link) ReplaceShare(previous, next Share) {
 	replaceTerm(&l.load.ExposedBytes, previous.ExposedBytes, next.ExposedBytes)
 	replaceTerm(&l.load.UnsentBytes, previous.UnsentBytes, next.UnsentBytes)
+	l.updateNodeBacklog()
 }
 
 // GetExposedBytes returns the sum over the link's shares.
@@ -57,6 +61,11 @@ func (l *Link) GetExposedBytes() uint64 { return l.load.ExposedBytes }
 // leave room in proportion to what it has outstanding, so the heaviest groups stop first.
 func (l *Link) CanAcknowledge(write Write, now time.Duration) bool {
 	backlogBytes := l.GetInFlightBytes() + l.load.UnsentBytes + write.UnsentBytes
+	// The allowance lets light groups proceed while a large write holds the node at its limit.
+	nodeBytes := subtractSaturating(l.node.getBacklogBytes()+write.UnsentBytes, 2*MinWindowBytes)
+	if l.exceedsNodeLimit(backlogBytes, nodeBytes) {
+		return false
+	}
 	if l.isWithinMeasuredBudget(backlogBytes, write.GroupBytes, now) {
 		return true
 	}
@@ -69,7 +78,7 @@ func (l *Link) isWithinMeasuredBudget(backlogBytes, groupBytes uint64, now time.
 	case l.isSaturated():
 		return backlogBytes+groupBytes/4 <= l.measuredBudgetBytes
 	case l.hasLateBatch(now):
-		return float64(backlogBytes+groupBytes) <= lateFraction*float64(l.measuredBudgetBytes)
+		return float64(backlogBytes+groupBytes) <= lateFraction*float64(min(l.measuredBudgetBytes, l.node.getLimitBytes()))
 	}
 	return backlogBytes <= l.measuredBudgetBytes
 }

@@ -30,6 +30,9 @@ type Link struct {
 	measuredBudgetBytes uint64
 	// sampleBudgetBytes is BudgetTime of the last sample, which exceeds the average while the load grows.
 	sampleBudgetBytes uint64
+	// unexposedBytes is the link's part of Node.unexposedBytes. It is 0 until a sample sets isRemote.
+	unexposedBytes uint64
+	isRemote       bool
 	// Until suspensionDeadline the link has no minimum budget.
 	suspensionDeadline time.Duration
 }
@@ -91,6 +94,11 @@ func (l *Link) CanSend(path Path, now time.Duration) bool {
 	if l.load.ExposedBytes > 0 && (l.hasLateBatch(now) || l.GetInFlightBytes() >= safeBytes) {
 		return false
 	}
+	// Sending exposed bytes does not raise the backlog. Other bytes delay the writes of every link.
+	nodeBytes := subtractSaturating(l.node.getBacklogBytes(), l.load.UnsentBytes)
+	if l.node.exposedBytes > 0 && l.exceedsNodeLimit(l.GetInFlightBytes(), nodeBytes) {
+		return false
+	}
 	return l.GetInFlightBytes() < l.GetWindowBytes(path)
 }
 
@@ -138,6 +146,7 @@ func (l *Link) RecordBatch(byteCount uint64, now time.Duration) {
 	l.batches = append(l.batches, batch{
 		sendTime: now, startTime: l.progressTime, startBytes: l.confirmedBytes, endBytes: l.sentBytes,
 	})
+	l.updateNodeBacklog()
 }
 
 // RecordConfirmation notes that the peer holds the session's first confirmedBytes, and returns the
@@ -171,11 +180,15 @@ func (l *Link) RecordIdleTime(path Path, now time.Duration) {
 }
 
 // ResetSession forgets the bytes in flight. The measurements and the shares remain.
-func (l *Link) ResetSession() { l.sentBytes, l.confirmedBytes, l.batches = 0, 0, nil }
+func (l *Link) ResetSession() {
+	l.sentBytes, l.confirmedBytes, l.batches = 0, 0, nil
+	l.updateNodeBacklog()
+}
 
 func (l *Link) addSample(bytesPerSecond float64, queueDelay time.Duration, path Path, now time.Duration) {
 	interval := now - l.sampleTime
-	l.sampleTime, l.roundTrip = now, path.RoundTrip
+	l.sampleTime, l.roundTrip, l.isRemote = now, path.RoundTrip, !path.IsLocal
+	l.updateNodeBacklog()
 	l.bytesPerSecond += (bytesPerSecond - l.bytesPerSecond) * getSampleWeight(interval)
 
 	// One stall is not a standing queue, so its weight is limited.
