@@ -45,3 +45,15 @@ func TestWindowOfAnEarlierBurstIsNotUsedBesideAnExposedWriteOfAnotherLink(t *tes
 		t.Error("a link with nothing in flight refuses a batch")
 	}
 }
+
+func TestLateLinkHasNoMinimumBudgetBesideExposedBytesWithinTheNodeLimit(t *testing.T) {
+	node := &Node{}
+	newTimelyLink(node, 100e6)
+	node.ReplaceExposedBytes(0, MinBudgetBytes)
+	late := newTimelyLink(node, 0)
+	late.RecordBatch(1, late.now)
+	late.now += BudgetTime
+	if exposedBytes := late.fillBudget(false); exposedBytes != 0 {
+		t.Errorf("exposedBytes=%d, expected 0", exposedBytes)
+	}
+}
