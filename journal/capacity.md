@@ -76,3 +76,11 @@ Wrong guesses:
 ## What remains
 - An `exposed` group whose standby lacks room for both versions waits for space, or for the rebuild.
 - A witness that holds several ranges keeps their pins, so a trim frees its older ranges only when they are released.
+
+## A standby at its limit beside a full witness
+One of about 10,000 random seeds on full nodes kept an acknowledged write in one region for over 5 s. The standby reached its
+limit after the write was admitted, and left the write to the witness, whose store was full. A standby goes beyond its limit
+only if the witness is unresponsive, and the witness looked responsive whenever both streams were retried in one tick.
+The witness now counts only if it has also reported space for the unconfirmed log. Remembering that the witness had refused
+would have needed another state of the stream. A scripted scenario did not reproduce the fault, probably since its two streams were
+retried in different ticks, so the regression test is a unit test.

@@ -115,10 +115,15 @@ func (s *stream) needsRestart(now time.Duration) bool {
 
 // getRequiredEnd returns the last admitted record if only this standby can confirm it, and otherwise 0.
 func (s *stream) getRequiredEnd(now time.Duration) store.Sequence {
-	if s != s.owner.standby || s.owner.witness.isResponsive(now) {
+	witness := s.owner.witness
+	if s != s.owner.standby || witness.isResponsive(now) && witness.hasSpaceForUnconfirmedLog() {
 		return 0
 	}
 	return s.owner.appended
+}
+
+func (s *stream) hasSpaceForUnconfirmedLog() bool {
+	return s.unconfirmedBytes <= s.peer.space.GetFreeBytes()
 }
 
 // getPendingBytes returns what the peer may still have to store for this node, beyond its last report.
