@@ -126,12 +126,13 @@ func (r *reactor) runWorker() {
 	for r.activeCount <= r.workerLimit {
 		now := time.Since(r.startTime)
 		r.updateWorkerLimit(now)
+		if r.isPolling && r.head == nil {
+			break
+		}
 		if !r.isPolling && (r.head == nil || now-r.lastPollTime > pollInterval) {
 			r.pollSockets()
-		} else if r.head != nil {
-			r.runNextHandler(now)
 		} else {
-			break
+			r.runNextHandler(now)
 		}
 	}
 	r.activeCount--
