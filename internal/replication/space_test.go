@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/vfs"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // steppedLoop runs its callbacks, and its timers, only when the test asks.
@@ -75,5 +77,24 @@ func TestThrottledStoreIsSharedInTurns(t *testing.T) {
 	}
 	if counts := []store.Sequence{ends[0] - firstEnd, ends[1]}; slices.Min(counts) < 24 || slices.Max(counts)-slices.Min(counts) > 4 || ends[2] != 1 {
 		t.Fatalf("the writers added %v records and the task %d, expected equal shares of about 64, and 1", counts, ends[2])
+	}
+}
+
+func TestStandbyMustStoreTheLogForWhichTheWitnessHasNoSpace(t *testing.T) {
+	const unconfirmedBytes = 8192
+	o := &owner{appended: 7, confirmed: 6}
+	witnessPeer := &peer{record: &wire.NodeRecord{}}
+	witnessPeer.sender = sender{peer: witnessPeer, flow: flow.NewLink(&flow.Node{})}
+	o.standby = &stream{owner: o}
+	o.witness = &stream{owner: o, peer: witnessPeer, unconfirmedBytes: unconfirmedBytes}
+	for freeBytes, expected := range map[uint64]store.Sequence{
+		0:                    o.appended,
+		unconfirmedBytes - 1: o.appended,
+		unconfirmedBytes:     0,
+	} {
+		witnessPeer.space = &wire.FollowerSpace{FreeBytes: freeBytes}
+		if actual := o.standby.getRequiredEnd(0); actual != expected {
+			t.Errorf("freeBytes=%d: the required end is %d, expected %d", freeBytes, actual, expected)
+		}
 	}
 }

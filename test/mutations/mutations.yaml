@@ -1957,3 +1957,11 @@
     - file: internal/nbd/server_request_pool.go
       old: "\tr.Buffer.ReleaseBuffer()\n"
       new: ""
+- name: standby-relies-on-full-witness
+  rule: A standby stores an admitted write for which the witness has no space
+  package: ./internal/replication
+  test: TestStandbyMustStoreTheLogForWhichTheWitnessHasNoSpace
+  edits:
+    - file: internal/replication/space.go
+      old: " && witness.hasSpaceForUnconfirmedLog()"
+      new: ""
