@@ -4,7 +4,7 @@
 With 33 MB/s of load, a fall of both links to 2 MB/s and then the region's loss cost writes that were 5.21 s old
 ([node-failures-on-separate-machines.md](node-failures-on-separate-machines.md)). The hedge of [link-states.md](link-states.md) then raised the lag to 6.3 s.
 
-That case now has a worst lag of 3.26 s. **One case still breaks the window: a fall of the only link to a sixteenth, at a round trip of 80 ms.**
+That case now has a worst lag of 3.26 s. One case still broke the window: a fall of the only link to a sixteenth, at a round trip of 80 ms. [node-backlog-limit.md](node-backlog-limit.md) has its later fix.
 
 ## Method
 - Three clusters ran side by side, each with nine storage machines and a generator. They were virtual machines of 3 or 4 cores on shared hosts, whose speeds can differ by a factor of two.
