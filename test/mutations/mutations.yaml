@@ -1965,3 +1965,11 @@
     - file: internal/replication/space.go
       old: " && witness.hasSpaceForUnconfirmedLog()"
       new: ""
+- name: synchronous-follower-waits
+  rule: A synchronous volume's records do not wait for an owner's commit
+  package: ./internal/replication
+  test: TestSynchronousVolumeDoesNotWaitForOwnerCommit
+  edits:
+    - file: internal/replication/follower_commit.go
+      old: " || f.hasSynchronousRecord"
+      new: ""
