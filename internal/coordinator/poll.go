@@ -156,6 +156,9 @@ func (c *Coordinator) pollNode(task *eventloop.Task, n *node) {
 		request := c.createPollRequest(n, startTime)
 		timeout := pollTimeout + recordTimeout*time.Duration(len(request.Assignment.GetGroups()))
 		response, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Synchronize{Synchronize: request}}, timeout)
+		if n.isRemoved {
+			return // The cache and the placement no longer have the node that the reply describes.
+		}
 		if response.GetError() != n.lastError && response != nil {
 			if n.lastError = response.Error; err != nil {
 				c.logger.Warn("a node refused its records", "error", err)
