@@ -91,23 +91,25 @@ func (f *fixture) scanChanges(v *volume, start store.Sequence, expectedCount int
 	}
 }
 
-func (f *fixture) computeDigests() {
-	for _, v := range f.volumes {
-		digestedCount := 0
-		for digest := (store.Digest{Next: store.Cursor{Volume: volumeID}}); !digest.IsDone; {
-			var err error
-			digest, err = f.store.ComputeDigest(v.group, v.end, digest.Next, false)
-			f.requireSuccess(err)
-			digestedCount += int(digest.BlockCount)
-		}
-		if digestedCount != len(v.tags) {
-			f.tb.Fatalf("group=%d: digestedCount=%d, expected %d", v.group, digestedCount, len(v.tags))
-		}
+// digestVolume calls computePart until it has covered v, which must give expectedCount blocks.
+func (f *fixture) digestVolume(
+	v *volume, expectedCount int, computePart func(store.Cursor) (store.Digest, error),
+) {
+	digestedCount := 0
+	for digest := (store.Digest{Next: store.Cursor{Volume: volumeID}}); !digest.IsDone; {
+		var err error
+		digest, err = computePart(digest.Next)
+		f.requireSuccess(err)
+		digestedCount += int(digest.BlockCount)
+	}
+	if digestedCount != expectedCount {
+		f.tb.Fatalf("group=%d: digestedCount=%d, expected %d", v.group, digestedCount, expectedCount)
 	}
 }
 
 // measureResynchronization changes changedBytes, and then does the work of a backfill's source.
-func (f *fixture) measureResynchronization(result figures, prefix string) {
+// A returning region waits for the scan and the change digest, but not for the full digest.
+func (f *fixture) measureResynchronization(result figures) {
 	starts, changedBlocks := map[*volume]store.Sequence{}, map[*volume]map[int]bool{}
 	for _, v := range f.volumes {
 		starts[v], changedBlocks[v] = v.end, map[int]bool{}
@@ -118,14 +120,27 @@ func (f *fixture) measureResynchronization(result figures, prefix string) {
 		changedBlocks[v][block] = true
 	}
 	f.commitWrites()
-	units := []string{"us", "cpu-us", "reads", "read-B"}
+	units := []string{"us", "cpu-us", "reads", "index-reads", "read-B"}
 	f.runWithoutMaintenance(func() {
-		f.measureCosts(result, prefix+"scan", 1, func() {
+		f.measureCosts(result, "scan", 1, func() {
 			for _, v := range f.volumes {
 				f.scanChanges(v, starts[v], len(changedBlocks[v]))
 			}
 		}, units...)
-		f.measureCosts(result, prefix+"digest", 1, f.computeDigests, units...)
+		f.measureCosts(result, "change-digest", 1, func() {
+			for _, v := range f.volumes {
+				f.digestVolume(v, len(changedBlocks[v]), func(cursor store.Cursor) (store.Digest, error) {
+					return f.store.ComputeChangeDigest(v.group, starts[v], v.end, cursor)
+				})
+			}
+		}, units...)
+		f.measureCosts(result, "full-digest", 1, func() {
+			for _, v := range f.volumes {
+				f.digestVolume(v, len(v.tags), func(cursor store.Cursor) (store.Digest, error) {
+					return f.store.ComputeDigest(v.group, v.end, cursor, false)
+				})
+			}
+		}, units...)
 	})
 }
 
@@ -146,12 +161,12 @@ func measureFullSize(tb testing.TB, sizeBytes uint64) figures {
 	f.measureOverwrites(result, "block", overwrittenCount)
 	result["index-memory-B/stored"] = float64(f.maxIndexMemoryBytes) / float64(f.blockCount)
 	result["index-size-B/stored"] = float64(f.store.GetUsage().IndexBytes) / float64(f.blockCount)
-	f.measureResynchronization(result, "")
+	f.measureResynchronization(result)
 	count := min(readCount, overwrittenCount)
 	f.runWithoutMaintenance(func() {
 		f.measureCosts(result, "read", count, func() { f.verifyRandomBlocks(count) }, "us", "reads")
 	})
-	for range restartCount {
+	for index := range restartCount {
 		// The kill is at a random distance from the last checkpoint.
 		f.overwriteBlocks(f.random.IntN(min(overwrittenCount, checkpointBlockCount)))
 		f.measureCosts(result, "restart", restartCount, func() {
@@ -159,10 +174,11 @@ func measureFullSize(tb testing.TB, sizeBytes uint64) figures {
 			result["s/restart"] += seconds / restartCount
 			result["max-s/restart"] = max(result["max-s/restart"], seconds)
 		}, "cpu-us", "reads", "read-B")
+		if index == 0 { // These writes exceed the restart reserve, so they cover the whole rebuild.
+			f.measureOverwrites(result, "block-after-restart", 2*overwrittenCount)
+		}
 	}
-	f.measureOverwrites(result, "block-after-restart", overwrittenCount/4)
-	f.waitUntilMerged()
-	f.measureResynchronization(result, "idle-")
+	f.measureOverwrites(result, "block-after-restarts", overwrittenCount/4)
 	f.verifyRandomBlocks(count)
 	return result
 }

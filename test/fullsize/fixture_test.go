@@ -22,9 +22,7 @@ const (
 	maxRecordBlockCount = 256
 	commitBlockCount    = 512
 	maintenanceInterval = 20 * time.Millisecond
-	// idleDetectionTime exceeds the two windows after which a store counts as idle.
-	idleDetectionTime = 6 * time.Second
-	volumeID          = store.VolumeID(1)
+	volumeID            = store.VolumeID(1)
 )
 
 // volume is the one volume of a group.
@@ -126,16 +124,6 @@ func (f *fixture) runWithoutMaintenance(run func()) {
 	f.indexMutex.Lock()
 	defer f.indexMutex.Unlock()
 	run()
-}
-
-// waitUntilMerged returns once the idle store has stopped reading leaves to empty its buffers.
-func (f *fixture) waitUntilMerged() {
-	f.collectionMutex.Lock() // It would copy a tenth of the data.
-	defer f.collectionMutex.Unlock()
-	for previousCount := uint64(0); previousCount != f.filesystem.readCount.Load(); {
-		previousCount = f.filesystem.readCount.Load()
-		time.Sleep(idleDetectionTime)
-	}
 }
 
 // killStore closes the store without any further write, as SIGKILL would.
