@@ -37,7 +37,7 @@ Backfills of mirrors have their own rate limit, and a quarter of the tasks. Afte
 they must not delay a standby.
 
 ## Space
-A node drops copies by itself above 78%, since that cannot wait for a controller. Only the planner starts one, within 70%.
+A node drops copies by itself above 78% (later 85%: `real-size.md`), since that cannot wait for a controller. Only the planner starts one, within 70%.
 A node that resumed by itself would have to remember the size at the eviction, and would never notice a trim. So the node
 reports the eviction, the planner clears `holds_copy`, and the copy returns as one of an upgraded volume does.
 
