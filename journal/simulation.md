@@ -116,3 +116,13 @@ The owner still held its last confirmation, took it for complete, and released t
 The owner now counts a witness as empty from the batch that carries the release, and ignores the confirmations of earlier batches. Forgetting the ranges alone would not do,
 since a confirmation in flight would bring them back. The race itself has no directed test; `TestReleasedWitnessCountsAsEmptyBeforeItAnswers` covers the forgetting, and the seed passes.
 After that fix, at df1f4a2, seeds 8,100,000 to 8,199,999 pass.
+
+## Long runs after the full mirror and the buffered tree
+100,000 seeds passed at 5ea9ca1. One of the 10,000 further seeds on full nodes failed; [capacity.md](capacity.md) has the cause.
+A second run, at dac8044, found two faults that the first had missed. Each seed passes with its fix, but neither fault has a
+scripted scenario yet.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 31017451, 31041352, 31051815 | A node was removed while its poll was in flight. Its health sample then made the controller panic in `RelieveOverload`. | The reply of a removed node is ignored. |
+| 31045171 | One plan gave the standby's role back to a returned node, and declared its region active, since the region had no standby when the plan began. | Such a group is pending for that region until the role is decided. |

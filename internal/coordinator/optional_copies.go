@@ -53,6 +53,19 @@ func (c *Coordinator) planOptionalCopy(g *group, status *wire.GroupStatus, edit 
 	}
 }
 
+// findReturningStandbyRegion returns the region of a former standby that has returned, until
+// planOptionalCopy has decided whether it is the standby again. That region must not become active
+// meanwhile. The result is nil if there is no such standby, or if its region is active.
+func (c *Coordinator) findReturningStandbyRegion(g *group, p *placementBatch) *region {
+	standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+	former := g.record.FindFollower(standby.GetReplacedNode())
+	n := c.findStore(former.GetMember())
+	if n == nil || n.region.isActive() || c.getStatus(g, p.now) == nil || c.isAway(g.record, former, p) {
+		return nil
+	}
+	return n.region
+}
+
 // restoreStandby makes former the standby again, and standby the witness.
 func (e *recordEdit) restoreStandby(standby, former *wire.Follower) {
 	switch witness := e.record.FindCountedFollower(wire.Role_ROLE_WITNESS); {

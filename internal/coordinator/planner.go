@@ -89,6 +89,9 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			continue
 		}
 		c.planInspections(g, &inspections, now)
+		if r := c.findReturningStandbyRegion(g, placement); r != nil {
+			pass.pendingReplicaCounts[r]++
+		}
 		if g.isBusy || now < g.retryTime {
 			continue
 		}
