@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/rand"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -17,42 +16,40 @@ import (
 const (
 	// A burst is so long that the allocations for each commit and each peer message count for little.
 	burstRequestCount = 512
-	burstCount        = 33
+	// The warm-up writes 32 MiB, the pool's limit of free buffers, so these cannot hide a missed release.
+	warmUpBurstCount      = 16
+	maxMeasuredBurstCount = 128
 
 	// One payload that is not recycled exceeds maxBytesPerRequest.
 	maxBytesPerRequest = store.BlockSizeBytes
 )
 
-// measureBursts submits the requests burstCount times, and returns the process's allocations for
-// each request. They are those of the lower quartile, which has no growing pool and no maintenance.
-func measureBursts(t *testing.T, client *nbd.Client, requests []nbd.Request) (allocationCount, byteCount float64) {
+// measureBurst submits the requests once, and returns the process's allocations for each request.
+func measureBurst(t *testing.T, client *nbd.Client, requests []nbd.Request) (allocationCount, byteCount float64) {
 	t.Helper()
 	var pending sync.WaitGroup
 	onComplete := func(*nbd.Request) { pending.Done() }
-	var allocationCounts, byteCounts []float64
-	for range burstCount {
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		pending.Add(len(requests))
-		for index := range requests {
-			requests[index].OnComplete = onComplete
-			client.SubmitRequest(&requests[index])
-		}
-		pending.Wait()
-		requireSuccess(t, client.FlushWrites(t.Context()))
-		runtime.ReadMemStats(&after)
-		for index := range requests {
-			requireSuccess(t, requests[index].Err)
-		}
-		allocationCounts = append(allocationCounts, float64(after.Mallocs-before.Mallocs)/burstRequestCount)
-		byteCounts = append(byteCounts, float64(after.TotalAlloc-before.TotalAlloc)/burstRequestCount)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	pending.Add(len(requests))
+	for index := range requests {
+		requests[index].OnComplete = onComplete
+		client.SubmitRequest(&requests[index])
 	}
-	slices.Sort(allocationCounts)
-	slices.Sort(byteCounts)
-	return allocationCounts[burstCount/4], byteCounts[burstCount/4]
+	pending.Wait()
+	requireSuccess(t, client.FlushWrites(t.Context()))
+	runtime.ReadMemStats(&after)
+	for index := range requests {
+		requireSuccess(t, requests[index].Err)
+	}
+	allocationCount = float64(after.Mallocs-before.Mallocs) / burstRequestCount
+	byteCount = float64(after.TotalAlloc-before.TotalAlloc) / burstRequestCount
+	return allocationCount, byteCount
 }
 
-// The process holds the client, the owner, the mirror and the standby.
+// The process holds the client, the owner, the mirror and the standby. Pool growth and background
+// work depend on scheduling, and only add to a burst's allocations. An allocation for each request
+// occurs in every burst, so one burst within the limits excludes it.
 func TestRequestsReuseTheirMemory(t *testing.T) {
 	cluster := createCluster(t, "east-2")
 	cluster.Security = config.Security{} // crypto/tls allocates for each record.
@@ -84,9 +81,16 @@ func TestRequestsReuseTheirMemory(t *testing.T) {
 				Data: test.data[offset:][:test.length],
 			}
 		}
-		allocationCount, byteCount := measureBursts(t, client, requests)
-		t.Logf("%s: allocationCount=%.2f byteCount=%.0f", test.name, allocationCount, byteCount)
-		if allocationCount > test.maxCount || byteCount > maxBytesPerRequest {
+		for range warmUpBurstCount {
+			measureBurst(t, client, requests)
+		}
+		isWithinLimits := false
+		for burstIndex := 0; burstIndex < maxMeasuredBurstCount && !isWithinLimits; burstIndex++ {
+			allocationCount, byteCount := measureBurst(t, client, requests)
+			t.Logf("%s: allocationCount=%.2f byteCount=%.0f", test.name, allocationCount, byteCount)
+			isWithinLimits = allocationCount <= test.maxCount && byteCount <= maxBytesPerRequest
+		}
+		if !isWithinLimits {
 			t.Errorf("%s: expected at most %v allocations and %d bytes for each request",
 				test.name, test.maxCount, maxBytesPerRequest)
 		}
