@@ -318,6 +318,10 @@ func replaceDeadline(current *atomic.Pointer[deadline], dueTime time.Time, handl
 	if previous := current.Swap(next); previous != nil {
 		previous.timer.Stop()
 	}
+	// If the timer fired before the swap, the step that it caused may have loaded the previous deadline.
+	if next != nil && next.hasPassed.Load() {
+		handler.SendWakeup()
+	}
 }
 
 // SetDeadline implements net.Conn.
