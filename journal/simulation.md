@@ -119,10 +119,11 @@ After that fix, at df1f4a2, seeds 8,100,000 to 8,199,999 pass.
 
 ## Long runs after the full mirror and the buffered tree
 100,000 seeds passed at 5ea9ca1. One of the 10,000 further seeds on full nodes failed; [capacity.md](capacity.md) has the cause.
-A second run, at dac8044, found two faults that the first had missed. Each seed passes with its fix, but neither fault has a
+Later runs found three faults that the first had missed. Each seed passes with its fix, but none of these faults has a
 scripted scenario yet.
 
 | Seeds | Cause | Fix |
 |---|---|---|
 | 31017451, 31041352, 31051815 | A node was removed while its poll was in flight. Its health sample then made the controller panic in `RelieveOverload`. | The reply of a removed node is ignored. |
 | 31045171 | One plan gave the standby's role back to a returned node, and declared its region active, since the region had no standby when the plan began. | Such a group is pending for that region until the role is decided. |
+| 41010024, on full nodes | A standby with an open drill became the witness, and dropped the prefix that it had relayed. The drill then read zeros. | Dropping that prefix closes the drills, as a release and an eviction do. |

@@ -156,3 +156,12 @@ func (e *Engine) updateDrill(request *wire.DrillRequest) (*wire.DrillResult, err
 	}
 	return &wire.DrillResult{Sequence: uint64(pin.Sequence), UnixNanoseconds: pin.unixNanoseconds}, nil
 }
+
+// closeDrills ends every drill of the replica, and disconnects its clients.
+func (g *group) closeDrills() {
+	for _, pin := range slices.Clone(g.temporaryPins) {
+		if pin.drillID != 0 {
+			g.removeTemporaryPin(pin)
+		}
+	}
+}
