@@ -127,3 +127,10 @@ scripted scenario yet.
 | 31017451, 31041352, 31051815 | A node was removed while its poll was in flight. Its health sample then made the controller panic in `RelieveOverload`. | The reply of a removed node is ignored. |
 | 31045171 | One plan gave the standby's role back to a returned node, and declared its region active, since the region had no standby when the plan began. | Such a group is pending for that region until the role is decided. |
 | 41010024, on full nodes | A standby with an open drill became the witness, and dropped the prefix that it had relayed. The drill then read zeros. | Dropping that prefix closes the drills, as a release and an eviction do. |
+
+Two seeds still fail at 4244399.
+
+| Seed | Failure |
+|---|---|
+| 41030044, on full nodes | An acknowledged write is in no other region after 5 s. The witness restarts repeatedly, and the standby takes a few records at each retry, probably because it is at its space limit. |
+| 51017992 | An owner finds that its standby's digest differs. The cause is unknown. |
