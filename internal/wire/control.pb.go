@@ -1583,8 +1583,10 @@ type GroupStatus struct {
 	// The mirror has not confirmed outstanding records for a while.
 	IsMirrorUnresponsive bool `protobuf:"varint,15,opt,name=is_mirror_unresponsive,json=isMirrorUnresponsive,proto3" json:"is_mirror_unresponsive,omitempty"`
 	// The snapshots that the record lists as pending and whose marker is confirmed.
-	ConfirmedSnapshots []*SnapshotPin    `protobuf:"bytes,16,rep,name=confirmed_snapshots,json=confirmedSnapshots,proto3" json:"confirmed_snapshots,omitempty"`
-	Backfill           *BackfillProgress `protobuf:"bytes,17,opt,name=backfill,proto3" json:"backfill,omitempty"`
+	ConfirmedSnapshots []*SnapshotPin `protobuf:"bytes,16,rep,name=confirmed_snapshots,json=confirmedSnapshots,proto3" json:"confirmed_snapshots,omitempty"`
+	// The last sequence that the owner has assigned.
+	Appended uint64            `protobuf:"varint,90,opt,name=appended,proto3" json:"appended,omitempty"`
+	Backfill *BackfillProgress `protobuf:"bytes,17,opt,name=backfill,proto3" json:"backfill,omitempty"`
 	// The follower number of the standby that the status describes.
 	StandbyNumber uint64 `protobuf:"varint,18,opt,name=standby_number,json=standbyNumber,proto3" json:"standby_number,omitempty"`
 	// The same of the witness, as is true of a former standby.
@@ -1757,6 +1759,13 @@ func (x *GroupStatus) GetConfirmedSnapshots() []*SnapshotPin {
 		return x.ConfirmedSnapshots
 	}
 	return nil
+}
+
+func (x *GroupStatus) GetAppended() uint64 {
+	if x != nil {
+		return x.Appended
+	}
+	return 0
 }
 
 func (x *GroupStatus) GetBackfill() *BackfillProgress {
@@ -3704,7 +3713,7 @@ const file_control_proto_rawDesc = "" +
 	"\x13silence_nanoseconds\x18\x02 \x01(\x03R\x12silenceNanoseconds\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x03 \x01(\x03R\x14roundTripNanoseconds\x12\x19\n" +
 	"\bstore_id\x18\x04 \x01(\x06R\astoreId\x12%\n" +
-	"\x0estore_position\x18\x05 \x01(\x04R\rstorePosition\"\x8d\v\n" +
+	"\x0estore_position\x18\x05 \x01(\x04R\rstorePosition\"\xa9\v\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3725,7 +3734,8 @@ const file_control_proto_rawDesc = "" +
 	"\x11is_witness_needed\x18\r \x01(\bR\x0fisWitnessNeeded\x124\n" +
 	"\x16is_mirror_synchronized\x18\x0e \x01(\bR\x14isMirrorSynchronized\x124\n" +
 	"\x16is_mirror_unresponsive\x18\x0f \x01(\bR\x14isMirrorUnresponsive\x12K\n" +
-	"\x13confirmed_snapshots\x18\x10 \x03(\v2\x1a.epochvol.wire.SnapshotPinR\x12confirmedSnapshots\x12;\n" +
+	"\x13confirmed_snapshots\x18\x10 \x03(\v2\x1a.epochvol.wire.SnapshotPinR\x12confirmedSnapshots\x12\x1a\n" +
+	"\bappended\x18Z \x01(\x04R\bappended\x12;\n" +
 	"\bbackfill\x18\x11 \x01(\v2\x1f.epochvol.wire.BackfillProgressR\bbackfill\x12%\n" +
 	"\x0estandby_number\x18\x12 \x01(\x04R\rstandbyNumber\x12.\n" +
 	"\x13is_witness_complete\x18\x13 \x01(\bR\x11isWitnessComplete\x12,\n" +

@@ -1161,7 +1161,9 @@ type SnapshotRecord struct {
 	SizeBytesByVolume     map[uint32]uint64 `protobuf:"bytes,5,rep,name=size_bytes_by_volume,json=sizeBytesByVolume,proto3" json:"size_bytes_by_volume,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	RequestId             uint64            `protobuf:"fixed64,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// True from the request to delete the snapshot until no process can serve it.
-	IsDeleting    bool `protobuf:"varint,7,opt,name=is_deleting,json=isDeleting,proto3" json:"is_deleting,omitempty"`
+	IsDeleting bool `protobuf:"varint,7,opt,name=is_deleting,json=isDeleting,proto3" json:"is_deleting,omitempty"`
+	// The marker is confirmed, and the remote followers still lack some of the data before it.
+	IsExposed     bool `protobuf:"varint,8,opt,name=is_exposed,json=isExposed,proto3" json:"is_exposed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1245,6 +1247,13 @@ func (x *SnapshotRecord) GetIsDeleting() bool {
 	return false
 }
 
+func (x *SnapshotRecord) GetIsExposed() bool {
+	if x != nil {
+		return x.IsExposed
+	}
+	return false
+}
+
 type FailoverReport struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	NewEpoch       uint64                 `protobuf:"varint,1,opt,name=new_epoch,json=newEpoch,proto3" json:"new_epoch,omitempty"`
@@ -1288,9 +1297,11 @@ type FailoverReport struct {
 	OldOwnerIncarnation uint64    `protobuf:"varint,28,opt,name=old_owner_incarnation,json=oldOwnerIncarnation,proto3" json:"old_owner_incarnation,omitempty"`
 	OwnerCut            *OwnerCut `protobuf:"bytes,29,opt,name=owner_cut,json=ownerCut,proto3" json:"owner_cut,omitempty"`
 	// IncidentHeader.id, or 0.
-	IncidentId    uint64 `protobuf:"varint,30,opt,name=incident_id,json=incidentId,proto3" json:"incident_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IncidentId uint64 `protobuf:"varint,30,opt,name=incident_id,json=incidentId,proto3" json:"incident_id,omitempty"`
+	// The lost writes may include those of a tenant that the group no longer has.
+	HasFormerTenantWrites bool `protobuf:"varint,40,opt,name=has_former_tenant_writes,json=hasFormerTenantWrites,proto3" json:"has_former_tenant_writes,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *FailoverReport) Reset() {
@@ -1531,6 +1542,13 @@ func (x *FailoverReport) GetIncidentId() uint64 {
 		return x.IncidentId
 	}
 	return 0
+}
+
+func (x *FailoverReport) GetHasFormerTenantWrites() bool {
+	if x != nil {
+		return x.HasFormerTenantWrites
+	}
+	return false
 }
 
 type VolumeLoss struct {
@@ -2024,8 +2042,10 @@ type GroupRecord struct {
 	FencedAttachmentVersion uint64 `protobuf:"varint,35,opt,name=fenced_attachment_version,json=fencedAttachmentVersion,proto3" json:"fenced_attachment_version,omitempty"`
 	// The preferred_owner with which the group left its home region, until it returns there.
 	HomePreferredOwner string `protobuf:"bytes,36,opt,name=home_preferred_owner,json=homePreferredOwner,proto3" json:"home_preferred_owner,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// No write of an earlier tenant has a higher sequence.
+	LastFormerTenantSequence uint64 `protobuf:"varint,50,opt,name=last_former_tenant_sequence,json=lastFormerTenantSequence,proto3" json:"last_former_tenant_sequence,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -2287,6 +2307,13 @@ func (x *GroupRecord) GetHomePreferredOwner() string {
 		return x.HomePreferredOwner
 	}
 	return ""
+}
+
+func (x *GroupRecord) GetLastFormerTenantSequence() uint64 {
+	if x != nil {
+		return x.LastFormerTenantSequence
+	}
+	return 0
 }
 
 // The standby whose digest last matched the owner's. It counts only while its region's record
@@ -3326,7 +3353,7 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"EpochEntry\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\xf5\x02\n" +
+	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\x94\x03\n" +
 	"\x0eSnapshotRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -3336,10 +3363,12 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x06 \x01(\x06R\trequestId\x12\x1f\n" +
 	"\vis_deleting\x18\a \x01(\bR\n" +
-	"isDeleting\x1aD\n" +
+	"isDeleting\x12\x1d\n" +
+	"\n" +
+	"is_exposed\x18\b \x01(\bR\tisExposed\x1aD\n" +
 	"\x16SizeBytesByVolumeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe3\v\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9c\f\n" +
 	"\x0eFailoverReport\x12\x1b\n" +
 	"\tnew_epoch\x18\x01 \x01(\x04R\bnewEpoch\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x122\n" +
@@ -3375,7 +3404,8 @@ const file_records_proto_rawDesc = "" +
 	"\x15old_owner_incarnation\x18\x1c \x01(\x04R\x13oldOwnerIncarnation\x124\n" +
 	"\towner_cut\x18\x1d \x01(\v2\x17.epochvol.wire.OwnerCutR\bownerCut\x12\x1f\n" +
 	"\vincident_id\x18\x1e \x01(\x04R\n" +
-	"incidentIdB\x1f\n" +
+	"incidentId\x127\n" +
+	"\x18has_former_tenant_writes\x18( \x01(\bR\x15hasFormerTenantWritesB\x1f\n" +
 	"\x1d_clock_correction_nanoseconds\"i\n" +
 	"\n" +
 	"VolumeLoss\x12\x1b\n" +
@@ -3411,7 +3441,7 @@ const file_records_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"\x91\v\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\xd0\v\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -3447,7 +3477,8 @@ const file_records_proto_rawDesc = "" +
 	"\x16pending_update_version\x18\x1e \x01(\x04R\x14pendingUpdateVersion\x12(\n" +
 	"\x10next_home_region\x18\x1f \x01(\tR\x0enextHomeRegion\x12:\n" +
 	"\x19fenced_attachment_version\x18# \x01(\x04R\x17fencedAttachmentVersion\x120\n" +
-	"\x14home_preferred_owner\x18$ \x01(\tR\x12homePreferredOwner\"\x9f\x01\n" +
+	"\x14home_preferred_owner\x18$ \x01(\tR\x12homePreferredOwner\x12=\n" +
+	"\x1blast_former_tenant_sequence\x182 \x01(\x04R\x18lastFormerTenantSequence\"\x9f\x01\n" +
 	"\x0fVerifiedStandby\x12'\n" +
 	"\x0ffollower_number\x18\x01 \x01(\x04R\x0efollowerNumber\x12\x1b\n" +
 	"\tquorum_id\x18\x02 \x01(\x06R\bquorumId\x12'\n" +

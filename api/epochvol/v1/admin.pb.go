@@ -1191,7 +1191,9 @@ func (x *DeleteVolumesRequest) GetForce() bool {
 }
 
 type DeleteVolumesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The names that were skipped, because they now have another ID.
+	SkippedNames  []string `protobuf:"bytes,1,rep,name=skipped_names,json=skippedNames,proto3" json:"skipped_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1224,6 +1226,13 @@ func (x *DeleteVolumesResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use DeleteVolumesResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVolumesResponse) Descriptor() ([]byte, []int) {
 	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DeleteVolumesResponse) GetSkippedNames() []string {
+	if x != nil {
+		return x.SkippedNames
+	}
+	return nil
 }
 
 type ResizeVolumeRequest struct {
@@ -1744,9 +1753,13 @@ type PromoteVolumeRequest struct {
 	// Report what would be lost, and change nothing.
 	IsPreview bool `protobuf:"varint,4,opt,name=is_preview,json=isPreview,proto3" json:"is_preview,omitempty"`
 	// A random value that the caller keeps across retries of one request.
-	RequestId     uint64 `protobuf:"varint,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestId uint64 `protobuf:"varint,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Volume.id, or empty for any. Another ID is the error `not_found`.
+	VolumeId string `protobuf:"bytes,6,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	// The outcome of a preview. A promotion with a worse one is the error `failed_precondition`.
+	AcceptedOutcome *PromotionOutcome `protobuf:"bytes,7,opt,name=accepted_outcome,json=acceptedOutcome,proto3" json:"accepted_outcome,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PromoteVolumeRequest) Reset() {
@@ -1814,9 +1827,25 @@ func (x *PromoteVolumeRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *PromoteVolumeRequest) GetVolumeId() string {
+	if x != nil {
+		return x.VolumeId
+	}
+	return ""
+}
+
+func (x *PromoteVolumeRequest) GetAcceptedOutcome() *PromotionOutcome {
+	if x != nil {
+		return x.AcceptedOutcome
+	}
+	return nil
+}
+
 type PromoteVolumeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Failover      *Failover              `protobuf:"bytes,1,opt,name=failover,proto3" json:"failover,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Failover *Failover              `protobuf:"bytes,1,opt,name=failover,proto3" json:"failover,omitempty"`
+	// Present in a preview.
+	Outcome       *PromotionOutcome `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1854,6 +1883,84 @@ func (*PromoteVolumeResponse) Descriptor() ([]byte, []int) {
 func (x *PromoteVolumeResponse) GetFailover() *Failover {
 	if x != nil {
 		return x.Failover
+	}
+	return nil
+}
+
+func (x *PromoteVolumeResponse) GetOutcome() *PromotionOutcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
+// What a promotion keeps, and which guarantees it voids.
+type PromotionOutcome struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	LastSurvivingSequence uint64                 `protobuf:"varint,1,opt,name=last_surviving_sequence,json=lastSurvivingSequence,proto3" json:"last_surviving_sequence,omitempty"`
+	IsLossPossible        bool                   `protobuf:"varint,2,opt,name=is_loss_possible,json=isLossPossible,proto3" json:"is_loss_possible,omitempty"`
+	// Writes that another region had confirmed are lost.
+	LosesConfirmedWrites bool `protobuf:"varint,3,opt,name=loses_confirmed_writes,json=losesConfirmedWrites,proto3" json:"loses_confirmed_writes,omitempty"`
+	// The followers that the promotion needs and cannot seal.
+	UnsealedNodes []string `protobuf:"bytes,4,rep,name=unsealed_nodes,json=unsealedNodes,proto3" json:"unsealed_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PromotionOutcome) Reset() {
+	*x = PromotionOutcome{}
+	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PromotionOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PromotionOutcome) ProtoMessage() {}
+
+func (x *PromotionOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PromotionOutcome.ProtoReflect.Descriptor instead.
+func (*PromotionOutcome) Descriptor() ([]byte, []int) {
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *PromotionOutcome) GetLastSurvivingSequence() uint64 {
+	if x != nil {
+		return x.LastSurvivingSequence
+	}
+	return 0
+}
+
+func (x *PromotionOutcome) GetIsLossPossible() bool {
+	if x != nil {
+		return x.IsLossPossible
+	}
+	return false
+}
+
+func (x *PromotionOutcome) GetLosesConfirmedWrites() bool {
+	if x != nil {
+		return x.LosesConfirmedWrites
+	}
+	return false
+}
+
+func (x *PromotionOutcome) GetUnsealedNodes() []string {
+	if x != nil {
+		return x.UnsealedNodes
 	}
 	return nil
 }
@@ -1909,7 +2016,7 @@ type Failover struct {
 
 func (x *Failover) Reset() {
 	*x = Failover{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2028,7 @@ func (x *Failover) String() string {
 func (*Failover) ProtoMessage() {}
 
 func (x *Failover) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[24]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2041,7 @@ func (x *Failover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failover.ProtoReflect.Descriptor instead.
 func (*Failover) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Failover) GetVolume() string {
@@ -2136,7 +2243,7 @@ type ListFailoversRequest struct {
 
 func (x *ListFailoversRequest) Reset() {
 	*x = ListFailoversRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2255,7 @@ func (x *ListFailoversRequest) String() string {
 func (*ListFailoversRequest) ProtoMessage() {}
 
 func (x *ListFailoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[25]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2268,7 @@ func (x *ListFailoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFailoversRequest.ProtoReflect.Descriptor instead.
 func (*ListFailoversRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListFailoversRequest) GetName() string {
@@ -2180,7 +2287,7 @@ type ListFailoversResponse struct {
 
 func (x *ListFailoversResponse) Reset() {
 	*x = ListFailoversResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2299,7 @@ func (x *ListFailoversResponse) String() string {
 func (*ListFailoversResponse) ProtoMessage() {}
 
 func (x *ListFailoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[26]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2312,7 @@ func (x *ListFailoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFailoversResponse.ProtoReflect.Descriptor instead.
 func (*ListFailoversResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListFailoversResponse) GetFailovers() []*Failover {
@@ -2241,7 +2348,7 @@ type LostWrite struct {
 
 func (x *LostWrite) Reset() {
 	*x = LostWrite{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2360,7 @@ func (x *LostWrite) String() string {
 func (*LostWrite) ProtoMessage() {}
 
 func (x *LostWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[27]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2373,7 @@ func (x *LostWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostWrite.ProtoReflect.Descriptor instead.
 func (*LostWrite) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LostWrite) GetSequence() uint64 {
@@ -2354,13 +2461,15 @@ type ListLostWritesRequest struct {
 	// 0 for the first page, then next_after_sequence.
 	AfterSequence uint64 `protobuf:"varint,3,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	IncludeData   bool   `protobuf:"varint,4,opt,name=include_data,json=includeData,proto3" json:"include_data,omitempty"`
+	// If true, a report that may have another tenant's writes is `permission_denied`. A tenant's certificate sets it.
+	IsForTenant   bool `protobuf:"varint,5,opt,name=is_for_tenant,json=isForTenant,proto3" json:"is_for_tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListLostWritesRequest) Reset() {
 	*x = ListLostWritesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2481,7 @@ func (x *ListLostWritesRequest) String() string {
 func (*ListLostWritesRequest) ProtoMessage() {}
 
 func (x *ListLostWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[28]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2494,7 @@ func (x *ListLostWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostWritesRequest.ProtoReflect.Descriptor instead.
 func (*ListLostWritesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListLostWritesRequest) GetName() string {
@@ -2416,6 +2525,13 @@ func (x *ListLostWritesRequest) GetIncludeData() bool {
 	return false
 }
 
+func (x *ListLostWritesRequest) GetIsForTenant() bool {
+	if x != nil {
+		return x.IsForTenant
+	}
+	return false
+}
+
 type ListLostWritesResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	LostWrites []*LostWrite           `protobuf:"bytes,1,rep,name=lost_writes,json=lostWrites,proto3" json:"lost_writes,omitempty"`
@@ -2427,7 +2543,7 @@ type ListLostWritesResponse struct {
 
 func (x *ListLostWritesResponse) Reset() {
 	*x = ListLostWritesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2555,7 @@ func (x *ListLostWritesResponse) String() string {
 func (*ListLostWritesResponse) ProtoMessage() {}
 
 func (x *ListLostWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[29]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2568,7 @@ func (x *ListLostWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLostWritesResponse.ProtoReflect.Descriptor instead.
 func (*ListLostWritesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListLostWritesResponse) GetLostWrites() []*LostWrite {
@@ -2488,7 +2604,7 @@ type AddLostWritesRequest struct {
 
 func (x *AddLostWritesRequest) Reset() {
 	*x = AddLostWritesRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2616,7 @@ func (x *AddLostWritesRequest) String() string {
 func (*AddLostWritesRequest) ProtoMessage() {}
 
 func (x *AddLostWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[30]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2629,7 @@ func (x *AddLostWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLostWritesRequest.ProtoReflect.Descriptor instead.
 func (*AddLostWritesRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AddLostWritesRequest) GetName() string {
@@ -2575,7 +2691,7 @@ type AddLostWritesResponse struct {
 
 func (x *AddLostWritesResponse) Reset() {
 	*x = AddLostWritesResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2703,7 @@ func (x *AddLostWritesResponse) String() string {
 func (*AddLostWritesResponse) ProtoMessage() {}
 
 func (x *AddLostWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[31]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2716,7 @@ func (x *AddLostWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLostWritesResponse.ProtoReflect.Descriptor instead.
 func (*AddLostWritesResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AddLostWritesResponse) GetIsStored() bool {
@@ -2630,7 +2746,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2758,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[32]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2771,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Region) GetName() string {
@@ -2739,7 +2855,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2867,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[33]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2880,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Node) GetName() string {
@@ -2899,7 +3015,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3027,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[34]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3040,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Link) GetFromRegion() string {
@@ -2963,7 +3079,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3091,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[35]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3104,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type GetStatusResponse struct {
@@ -3027,7 +3143,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3155,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[36]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3168,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetStatusResponse) GetActiveController() string {
@@ -3202,7 +3318,7 @@ type Controller struct {
 
 func (x *Controller) Reset() {
 	*x = Controller{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3330,7 @@ func (x *Controller) String() string {
 func (*Controller) ProtoMessage() {}
 
 func (x *Controller) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[37]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3343,7 @@ func (x *Controller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controller.ProtoReflect.Descriptor instead.
 func (*Controller) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Controller) GetName() string {
@@ -3272,7 +3388,7 @@ type LagBreach struct {
 
 func (x *LagBreach) Reset() {
 	*x = LagBreach{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3400,7 @@ func (x *LagBreach) String() string {
 func (*LagBreach) ProtoMessage() {}
 
 func (x *LagBreach) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[38]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3413,7 @@ func (x *LagBreach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagBreach.ProtoReflect.Descriptor instead.
 func (*LagBreach) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LagBreach) GetTime() *timestamppb.Timestamp {
@@ -3335,7 +3451,7 @@ type VolumeActivity struct {
 
 func (x *VolumeActivity) Reset() {
 	*x = VolumeActivity{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3463,7 @@ func (x *VolumeActivity) String() string {
 func (*VolumeActivity) ProtoMessage() {}
 
 func (x *VolumeActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[39]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3476,7 @@ func (x *VolumeActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeActivity.ProtoReflect.Descriptor instead.
 func (*VolumeActivity) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *VolumeActivity) GetName() string {
@@ -3418,7 +3534,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3546,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[40]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3559,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Snapshot) GetName() string {
@@ -3510,6 +3626,7 @@ func (x *Snapshot) GetId() uint64 {
 }
 
 // A snapshot covers every volume of a group. `target` names a volume or a group.
+// A name that a volume and another group share needs the prefix "volume:" or "group:".
 type CreateSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A random value that the caller keeps across retries of one request.
@@ -3522,7 +3639,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3651,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[41]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3664,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CreateSnapshotRequest) GetRequestId() uint64 {
@@ -3572,14 +3689,16 @@ func (x *CreateSnapshotRequest) GetName() string {
 }
 
 type CreateSnapshotResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Snapshot.id.
+	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateSnapshotResponse) Reset() {
 	*x = CreateSnapshotResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3591,7 +3710,7 @@ func (x *CreateSnapshotResponse) String() string {
 func (*CreateSnapshotResponse) ProtoMessage() {}
 
 func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[42]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3604,7 +3723,14 @@ func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *CreateSnapshotResponse) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 type ListSnapshotsRequest struct {
@@ -3617,7 +3743,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3755,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[43]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3768,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListSnapshotsRequest) GetTarget() string {
@@ -3661,7 +3787,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3673,7 +3799,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[44]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3686,7 +3812,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -3711,7 +3837,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3849,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[45]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +3862,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DeleteSnapshotRequest) GetTarget() string {
@@ -3775,7 +3901,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +3913,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[46]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +3926,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 type UpdateDrillRequest struct {
@@ -3812,14 +3938,16 @@ type UpdateDrillRequest struct {
 	// The drill closes this long after the call; 0 closes it now.
 	LifetimeSeconds uint32 `protobuf:"varint,3,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
 	// True after the first call: fail if the drill has closed, instead of opening another.
-	IsRenewal     bool `protobuf:"varint,4,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	IsRenewal bool `protobuf:"varint,4,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	// After the first call: UpdateDrillResponse.node. Empty: the present standby.
+	Node          string `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateDrillRequest) Reset() {
 	*x = UpdateDrillRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3831,7 +3959,7 @@ func (x *UpdateDrillRequest) String() string {
 func (*UpdateDrillRequest) ProtoMessage() {}
 
 func (x *UpdateDrillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[47]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3844,7 +3972,7 @@ func (x *UpdateDrillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDrillRequest.ProtoReflect.Descriptor instead.
 func (*UpdateDrillRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *UpdateDrillRequest) GetTarget() string {
@@ -3875,6 +4003,13 @@ func (x *UpdateDrillRequest) GetIsRenewal() bool {
 	return false
 }
 
+func (x *UpdateDrillRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
 type UpdateDrillResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Read-only NBD URIs by volume name.
@@ -3892,7 +4027,7 @@ type UpdateDrillResponse struct {
 
 func (x *UpdateDrillResponse) Reset() {
 	*x = UpdateDrillResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[48]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +4039,7 @@ func (x *UpdateDrillResponse) String() string {
 func (*UpdateDrillResponse) ProtoMessage() {}
 
 func (x *UpdateDrillResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[48]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +4052,7 @@ func (x *UpdateDrillResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDrillResponse.ProtoReflect.Descriptor instead.
 func (*UpdateDrillResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *UpdateDrillResponse) GetUris() map[string]string {
@@ -3986,7 +4121,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[49]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3998,7 +4133,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[49]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4011,7 +4146,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AddNodeRequest) GetName() string {
@@ -4071,7 +4206,7 @@ type AddNodeResponse struct {
 
 func (x *AddNodeResponse) Reset() {
 	*x = AddNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[50]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4218,7 @@ func (x *AddNodeResponse) String() string {
 func (*AddNodeResponse) ProtoMessage() {}
 
 func (x *AddNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[50]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4231,7 @@ func (x *AddNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeResponse.ProtoReflect.Descriptor instead.
 func (*AddNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 type DrainNodeRequest struct {
@@ -4111,7 +4246,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4123,7 +4258,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[51]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4136,7 +4271,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -4168,7 +4303,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4180,7 +4315,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[52]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4193,7 +4328,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 type RemoveNodeRequest struct {
@@ -4209,7 +4344,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4221,7 +4356,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[53]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4234,7 +4369,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -4266,7 +4401,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4278,7 +4413,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[54]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4291,7 +4426,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 type RebuildQuorumRequest struct {
@@ -4306,7 +4441,7 @@ type RebuildQuorumRequest struct {
 
 func (x *RebuildQuorumRequest) Reset() {
 	*x = RebuildQuorumRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4318,7 +4453,7 @@ func (x *RebuildQuorumRequest) String() string {
 func (*RebuildQuorumRequest) ProtoMessage() {}
 
 func (x *RebuildQuorumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[55]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4331,7 +4466,7 @@ func (x *RebuildQuorumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildQuorumRequest.ProtoReflect.Descriptor instead.
 func (*RebuildQuorumRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RebuildQuorumRequest) GetRequestId() uint64 {
@@ -4359,7 +4494,7 @@ type RebuildQuorumResponse struct {
 
 func (x *RebuildQuorumResponse) Reset() {
 	*x = RebuildQuorumResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4371,7 +4506,7 @@ func (x *RebuildQuorumResponse) String() string {
 func (*RebuildQuorumResponse) ProtoMessage() {}
 
 func (x *RebuildQuorumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[56]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4384,7 +4519,7 @@ func (x *RebuildQuorumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildQuorumResponse.ProtoReflect.Descriptor instead.
 func (*RebuildQuorumResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RebuildQuorumResponse) GetVolumeCount() uint32 {
@@ -4427,7 +4562,7 @@ type UpdateVolumeRequest struct {
 
 func (x *UpdateVolumeRequest) Reset() {
 	*x = UpdateVolumeRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4439,7 +4574,7 @@ func (x *UpdateVolumeRequest) String() string {
 func (*UpdateVolumeRequest) ProtoMessage() {}
 
 func (x *UpdateVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[57]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4452,7 +4587,7 @@ func (x *UpdateVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVolumeRequest.ProtoReflect.Descriptor instead.
 func (*UpdateVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *UpdateVolumeRequest) GetRequestId() uint64 {
@@ -4543,7 +4678,7 @@ type UpdateVolumeResponse struct {
 
 func (x *UpdateVolumeResponse) Reset() {
 	*x = UpdateVolumeResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4555,7 +4690,7 @@ func (x *UpdateVolumeResponse) String() string {
 func (*UpdateVolumeResponse) ProtoMessage() {}
 
 func (x *UpdateVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[58]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4568,7 +4703,7 @@ func (x *UpdateVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateVolumeResponse.ProtoReflect.Descriptor instead.
 func (*UpdateVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *UpdateVolumeResponse) GetWarnings() []string {
@@ -4607,7 +4742,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4619,7 +4754,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[59]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4632,7 +4767,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Tenant) GetName() string {
@@ -4714,7 +4849,7 @@ type CreateTenantRequest struct {
 
 func (x *CreateTenantRequest) Reset() {
 	*x = CreateTenantRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4726,7 +4861,7 @@ func (x *CreateTenantRequest) String() string {
 func (*CreateTenantRequest) ProtoMessage() {}
 
 func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[60]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4739,7 +4874,7 @@ func (x *CreateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantRequest.ProtoReflect.Descriptor instead.
 func (*CreateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CreateTenantRequest) GetRequestId() uint64 {
@@ -4786,7 +4921,7 @@ type CreateTenantResponse struct {
 
 func (x *CreateTenantResponse) Reset() {
 	*x = CreateTenantResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4798,7 +4933,7 @@ func (x *CreateTenantResponse) String() string {
 func (*CreateTenantResponse) ProtoMessage() {}
 
 func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[61]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4811,7 +4946,7 @@ func (x *CreateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTenantResponse.ProtoReflect.Descriptor instead.
 func (*CreateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CreateTenantResponse) GetWarnings() []string {
@@ -4829,7 +4964,7 @@ type ListTenantsRequest struct {
 
 func (x *ListTenantsRequest) Reset() {
 	*x = ListTenantsRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4841,7 +4976,7 @@ func (x *ListTenantsRequest) String() string {
 func (*ListTenantsRequest) ProtoMessage() {}
 
 func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[62]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4854,7 +4989,7 @@ func (x *ListTenantsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantsRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 type ListTenantsResponse struct {
@@ -4866,7 +5001,7 @@ type ListTenantsResponse struct {
 
 func (x *ListTenantsResponse) Reset() {
 	*x = ListTenantsResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4878,7 +5013,7 @@ func (x *ListTenantsResponse) String() string {
 func (*ListTenantsResponse) ProtoMessage() {}
 
 func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[63]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4891,7 +5026,7 @@ func (x *ListTenantsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantsResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantsResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListTenantsResponse) GetTenants() []*Tenant {
@@ -4916,7 +5051,7 @@ type UpdateTenantRequest struct {
 
 func (x *UpdateTenantRequest) Reset() {
 	*x = UpdateTenantRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4928,7 +5063,7 @@ func (x *UpdateTenantRequest) String() string {
 func (*UpdateTenantRequest) ProtoMessage() {}
 
 func (x *UpdateTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[64]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4941,7 +5076,7 @@ func (x *UpdateTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTenantRequest.ProtoReflect.Descriptor instead.
 func (*UpdateTenantRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *UpdateTenantRequest) GetRequestId() uint64 {
@@ -4988,7 +5123,7 @@ type UpdateTenantResponse struct {
 
 func (x *UpdateTenantResponse) Reset() {
 	*x = UpdateTenantResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5000,7 +5135,7 @@ func (x *UpdateTenantResponse) String() string {
 func (*UpdateTenantResponse) ProtoMessage() {}
 
 func (x *UpdateTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[65]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5013,7 +5148,7 @@ func (x *UpdateTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateTenantResponse.ProtoReflect.Descriptor instead.
 func (*UpdateTenantResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *UpdateTenantResponse) GetWarnings() []string {
@@ -5034,7 +5169,7 @@ type DeleteTenantRequest struct {
 
 func (x *DeleteTenantRequest) Reset() {
 	*x = DeleteTenantRequest{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5046,7 +5181,7 @@ func (x *DeleteTenantRequest) String() string {
 func (*DeleteTenantRequest) ProtoMessage() {}
 
 func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[66]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5059,7 +5194,7 @@ func (x *DeleteTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTenantRequest) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *DeleteTenantRequest) GetRequestId() uint64 {
@@ -5084,7 +5219,7 @@ type DeleteTenantResponse struct {
 
 func (x *DeleteTenantResponse) Reset() {
 	*x = DeleteTenantResponse{}
-	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5096,7 +5231,7 @@ func (x *DeleteTenantResponse) String() string {
 func (*DeleteTenantResponse) ProtoMessage() {}
 
 func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_epochvol_v1_admin_proto_msgTypes[67]
+	mi := &file_epochvol_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5109,7 +5244,7 @@ func (x *DeleteTenantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTenantResponse.ProtoReflect.Descriptor instead.
 func (*DeleteTenantResponse) Descriptor() ([]byte, []int) {
-	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_epochvol_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
@@ -5241,8 +5376,9 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x05force\x18\x04 \x01(\bR\x05force\x1a6\n" +
 	"\bIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x17\n" +
-	"\x15DeleteVolumesResponse\"g\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"<\n" +
+	"\x15DeleteVolumesResponse\x12#\n" +
+	"\rskipped_names\x18\x01 \x03(\tR\fskippedNames\"g\n" +
 	"\x13ResizeVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -5283,7 +5419,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"+\n" +
 	"\x13MoveVolumesResponse\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\x94\x01\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xfb\x01\n" +
 	"\x14PromoteVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -5291,9 +5427,17 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"is_preview\x18\x04 \x01(\bR\tisPreview\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\x04R\trequestId\"J\n" +
+	"request_id\x18\x05 \x01(\x04R\trequestId\x12\x1b\n" +
+	"\tvolume_id\x18\x06 \x01(\tR\bvolumeId\x12H\n" +
+	"\x10accepted_outcome\x18\a \x01(\v2\x1d.epochvol.v1.PromotionOutcomeR\x0facceptedOutcome\"\x83\x01\n" +
 	"\x15PromoteVolumeResponse\x121\n" +
-	"\bfailover\x18\x01 \x01(\v2\x15.epochvol.v1.FailoverR\bfailover\"\xc9\n" +
+	"\bfailover\x18\x01 \x01(\v2\x15.epochvol.v1.FailoverR\bfailover\x127\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x1d.epochvol.v1.PromotionOutcomeR\aoutcome\"\xd1\x01\n" +
+	"\x10PromotionOutcome\x126\n" +
+	"\x17last_surviving_sequence\x18\x01 \x01(\x04R\x15lastSurvivingSequence\x12(\n" +
+	"\x10is_loss_possible\x18\x02 \x01(\bR\x0eisLossPossible\x124\n" +
+	"\x16loses_confirmed_writes\x18\x03 \x01(\bR\x14losesConfirmedWrites\x12%\n" +
+	"\x0eunsealed_nodes\x18\x04 \x03(\tR\runsealedNodes\"\xc9\n" +
 	"\n" +
 	"\bFailover\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x1b\n" +
@@ -5347,12 +5491,13 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x04data\x18\t \x01(\fR\x04data\x12\x16\n" +
 	"\x06source\x18\n" +
 	" \x01(\tR\x06source\x12@\n" +
-	"\x0eold_owner_time\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\foldOwnerTime\"\x92\x01\n" +
+	"\x0eold_owner_time\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\foldOwnerTime\"\xb6\x01\n" +
 	"\x15ListLostWritesRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tnew_epoch\x18\x02 \x01(\x04R\bnewEpoch\x12%\n" +
 	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\x12!\n" +
-	"\finclude_data\x18\x04 \x01(\bR\vincludeData\"\x81\x01\n" +
+	"\finclude_data\x18\x04 \x01(\bR\vincludeData\x12\"\n" +
+	"\ris_for_tenant\x18\x05 \x01(\bR\visForTenant\"\x81\x01\n" +
 	"\x16ListLostWritesResponse\x127\n" +
 	"\vlost_writes\x18\x01 \x03(\v2\x16.epochvol.v1.LostWriteR\n" +
 	"lostWrites\x12.\n" +
@@ -5462,8 +5607,9 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"\x18\n" +
-	"\x16CreateSnapshotResponse\".\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"(\n" +
+	"\x16CreateSnapshotResponse\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\".\n" +
 	"\x14ListSnapshotsRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\"L\n" +
 	"\x15ListSnapshotsResponse\x123\n" +
@@ -5474,13 +5620,14 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\x04R\trequestId\"\x18\n" +
-	"\x16DeleteSnapshotResponse\"\x91\x01\n" +
+	"\x16DeleteSnapshotResponse\"\xa5\x01\n" +
 	"\x12UpdateDrillRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12\x19\n" +
 	"\bdrill_id\x18\x02 \x01(\x04R\adrillId\x12)\n" +
 	"\x10lifetime_seconds\x18\x03 \x01(\rR\x0flifetimeSeconds\x12\x1d\n" +
 	"\n" +
-	"is_renewal\x18\x04 \x01(\bR\tisRenewal\"\xa7\x03\n" +
+	"is_renewal\x18\x04 \x01(\bR\tisRenewal\x12\x12\n" +
+	"\x04node\x18\x05 \x01(\tR\x04node\"\xa7\x03\n" +
 	"\x13UpdateDrillResponse\x12>\n" +
 	"\x04uris\x18\x01 \x03(\v2*.epochvol.v1.UpdateDrillResponse.UrisEntryR\x04uris\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
@@ -5633,7 +5780,7 @@ func file_epochvol_v1_admin_proto_rawDescGZIP() []byte {
 	return file_epochvol_v1_admin_proto_rawDescData
 }
 
-var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*Volume)(nil),                    // 0: epochvol.v1.Volume
 	(*Attachment)(nil),                // 1: epochvol.v1.Attachment
@@ -5659,160 +5806,163 @@ var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*MoveVolumesResponse)(nil),       // 21: epochvol.v1.MoveVolumesResponse
 	(*PromoteVolumeRequest)(nil),      // 22: epochvol.v1.PromoteVolumeRequest
 	(*PromoteVolumeResponse)(nil),     // 23: epochvol.v1.PromoteVolumeResponse
-	(*Failover)(nil),                  // 24: epochvol.v1.Failover
-	(*ListFailoversRequest)(nil),      // 25: epochvol.v1.ListFailoversRequest
-	(*ListFailoversResponse)(nil),     // 26: epochvol.v1.ListFailoversResponse
-	(*LostWrite)(nil),                 // 27: epochvol.v1.LostWrite
-	(*ListLostWritesRequest)(nil),     // 28: epochvol.v1.ListLostWritesRequest
-	(*ListLostWritesResponse)(nil),    // 29: epochvol.v1.ListLostWritesResponse
-	(*AddLostWritesRequest)(nil),      // 30: epochvol.v1.AddLostWritesRequest
-	(*AddLostWritesResponse)(nil),     // 31: epochvol.v1.AddLostWritesResponse
-	(*Region)(nil),                    // 32: epochvol.v1.Region
-	(*Node)(nil),                      // 33: epochvol.v1.Node
-	(*Link)(nil),                      // 34: epochvol.v1.Link
-	(*GetStatusRequest)(nil),          // 35: epochvol.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 36: epochvol.v1.GetStatusResponse
-	(*Controller)(nil),                // 37: epochvol.v1.Controller
-	(*LagBreach)(nil),                 // 38: epochvol.v1.LagBreach
-	(*VolumeActivity)(nil),            // 39: epochvol.v1.VolumeActivity
-	(*Snapshot)(nil),                  // 40: epochvol.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),     // 41: epochvol.v1.CreateSnapshotRequest
-	(*CreateSnapshotResponse)(nil),    // 42: epochvol.v1.CreateSnapshotResponse
-	(*ListSnapshotsRequest)(nil),      // 43: epochvol.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),     // 44: epochvol.v1.ListSnapshotsResponse
-	(*DeleteSnapshotRequest)(nil),     // 45: epochvol.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),    // 46: epochvol.v1.DeleteSnapshotResponse
-	(*UpdateDrillRequest)(nil),        // 47: epochvol.v1.UpdateDrillRequest
-	(*UpdateDrillResponse)(nil),       // 48: epochvol.v1.UpdateDrillResponse
-	(*AddNodeRequest)(nil),            // 49: epochvol.v1.AddNodeRequest
-	(*AddNodeResponse)(nil),           // 50: epochvol.v1.AddNodeResponse
-	(*DrainNodeRequest)(nil),          // 51: epochvol.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),         // 52: epochvol.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),         // 53: epochvol.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),        // 54: epochvol.v1.RemoveNodeResponse
-	(*RebuildQuorumRequest)(nil),      // 55: epochvol.v1.RebuildQuorumRequest
-	(*RebuildQuorumResponse)(nil),     // 56: epochvol.v1.RebuildQuorumResponse
-	(*UpdateVolumeRequest)(nil),       // 57: epochvol.v1.UpdateVolumeRequest
-	(*UpdateVolumeResponse)(nil),      // 58: epochvol.v1.UpdateVolumeResponse
-	(*Tenant)(nil),                    // 59: epochvol.v1.Tenant
-	(*CreateTenantRequest)(nil),       // 60: epochvol.v1.CreateTenantRequest
-	(*CreateTenantResponse)(nil),      // 61: epochvol.v1.CreateTenantResponse
-	(*ListTenantsRequest)(nil),        // 62: epochvol.v1.ListTenantsRequest
-	(*ListTenantsResponse)(nil),       // 63: epochvol.v1.ListTenantsResponse
-	(*UpdateTenantRequest)(nil),       // 64: epochvol.v1.UpdateTenantRequest
-	(*UpdateTenantResponse)(nil),      // 65: epochvol.v1.UpdateTenantResponse
-	(*DeleteTenantRequest)(nil),       // 66: epochvol.v1.DeleteTenantRequest
-	(*DeleteTenantResponse)(nil),      // 67: epochvol.v1.DeleteTenantResponse
-	nil,                               // 68: epochvol.v1.DeleteVolumesRequest.IdsEntry
-	nil,                               // 69: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	nil,                               // 70: epochvol.v1.UpdateDrillResponse.UrisEntry
-	(*timestamppb.Timestamp)(nil),     // 71: google.protobuf.Timestamp
-	(*ListEventsRequest)(nil),         // 72: epochvol.v1.ListEventsRequest
-	(*ListIncidentsRequest)(nil),      // 73: epochvol.v1.ListIncidentsRequest
-	(*ListEventsResponse)(nil),        // 74: epochvol.v1.ListEventsResponse
-	(*ListIncidentsResponse)(nil),     // 75: epochvol.v1.ListIncidentsResponse
+	(*PromotionOutcome)(nil),          // 24: epochvol.v1.PromotionOutcome
+	(*Failover)(nil),                  // 25: epochvol.v1.Failover
+	(*ListFailoversRequest)(nil),      // 26: epochvol.v1.ListFailoversRequest
+	(*ListFailoversResponse)(nil),     // 27: epochvol.v1.ListFailoversResponse
+	(*LostWrite)(nil),                 // 28: epochvol.v1.LostWrite
+	(*ListLostWritesRequest)(nil),     // 29: epochvol.v1.ListLostWritesRequest
+	(*ListLostWritesResponse)(nil),    // 30: epochvol.v1.ListLostWritesResponse
+	(*AddLostWritesRequest)(nil),      // 31: epochvol.v1.AddLostWritesRequest
+	(*AddLostWritesResponse)(nil),     // 32: epochvol.v1.AddLostWritesResponse
+	(*Region)(nil),                    // 33: epochvol.v1.Region
+	(*Node)(nil),                      // 34: epochvol.v1.Node
+	(*Link)(nil),                      // 35: epochvol.v1.Link
+	(*GetStatusRequest)(nil),          // 36: epochvol.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 37: epochvol.v1.GetStatusResponse
+	(*Controller)(nil),                // 38: epochvol.v1.Controller
+	(*LagBreach)(nil),                 // 39: epochvol.v1.LagBreach
+	(*VolumeActivity)(nil),            // 40: epochvol.v1.VolumeActivity
+	(*Snapshot)(nil),                  // 41: epochvol.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),     // 42: epochvol.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil),    // 43: epochvol.v1.CreateSnapshotResponse
+	(*ListSnapshotsRequest)(nil),      // 44: epochvol.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),     // 45: epochvol.v1.ListSnapshotsResponse
+	(*DeleteSnapshotRequest)(nil),     // 46: epochvol.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),    // 47: epochvol.v1.DeleteSnapshotResponse
+	(*UpdateDrillRequest)(nil),        // 48: epochvol.v1.UpdateDrillRequest
+	(*UpdateDrillResponse)(nil),       // 49: epochvol.v1.UpdateDrillResponse
+	(*AddNodeRequest)(nil),            // 50: epochvol.v1.AddNodeRequest
+	(*AddNodeResponse)(nil),           // 51: epochvol.v1.AddNodeResponse
+	(*DrainNodeRequest)(nil),          // 52: epochvol.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),         // 53: epochvol.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),         // 54: epochvol.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),        // 55: epochvol.v1.RemoveNodeResponse
+	(*RebuildQuorumRequest)(nil),      // 56: epochvol.v1.RebuildQuorumRequest
+	(*RebuildQuorumResponse)(nil),     // 57: epochvol.v1.RebuildQuorumResponse
+	(*UpdateVolumeRequest)(nil),       // 58: epochvol.v1.UpdateVolumeRequest
+	(*UpdateVolumeResponse)(nil),      // 59: epochvol.v1.UpdateVolumeResponse
+	(*Tenant)(nil),                    // 60: epochvol.v1.Tenant
+	(*CreateTenantRequest)(nil),       // 61: epochvol.v1.CreateTenantRequest
+	(*CreateTenantResponse)(nil),      // 62: epochvol.v1.CreateTenantResponse
+	(*ListTenantsRequest)(nil),        // 63: epochvol.v1.ListTenantsRequest
+	(*ListTenantsResponse)(nil),       // 64: epochvol.v1.ListTenantsResponse
+	(*UpdateTenantRequest)(nil),       // 65: epochvol.v1.UpdateTenantRequest
+	(*UpdateTenantResponse)(nil),      // 66: epochvol.v1.UpdateTenantResponse
+	(*DeleteTenantRequest)(nil),       // 67: epochvol.v1.DeleteTenantRequest
+	(*DeleteTenantResponse)(nil),      // 68: epochvol.v1.DeleteTenantResponse
+	nil,                               // 69: epochvol.v1.DeleteVolumesRequest.IdsEntry
+	nil,                               // 70: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	nil,                               // 71: epochvol.v1.UpdateDrillResponse.UrisEntry
+	(*timestamppb.Timestamp)(nil),     // 72: google.protobuf.Timestamp
+	(*ListEventsRequest)(nil),         // 73: epochvol.v1.ListEventsRequest
+	(*ListIncidentsRequest)(nil),      // 74: epochvol.v1.ListIncidentsRequest
+	(*ListEventsResponse)(nil),        // 75: epochvol.v1.ListEventsResponse
+	(*ListIncidentsResponse)(nil),     // 76: epochvol.v1.ListIncidentsResponse
 }
 var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: epochvol.v1.Volume.backfill:type_name -> epochvol.v1.Backfill
 	6,  // 1: epochvol.v1.Volume.forks:type_name -> epochvol.v1.Fork
 	7,  // 2: epochvol.v1.Volume.mirror_backfill:type_name -> epochvol.v1.Backfill
 	1,  // 3: epochvol.v1.Volume.attachments:type_name -> epochvol.v1.Attachment
-	71, // 4: epochvol.v1.Attachment.attach_time:type_name -> google.protobuf.Timestamp
+	72, // 4: epochvol.v1.Attachment.attach_time:type_name -> google.protobuf.Timestamp
 	1,  // 5: epochvol.v1.AttachmentChange.added:type_name -> epochvol.v1.Attachment
 	2,  // 6: epochvol.v1.UpdateAttachmentsRequest.changes:type_name -> epochvol.v1.AttachmentChange
 	3,  // 7: epochvol.v1.UpdateAttachmentsResponse.results:type_name -> epochvol.v1.AttachmentResult
 	0,  // 8: epochvol.v1.ListVolumesResponse.volumes:type_name -> epochvol.v1.Volume
-	68, // 9: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
+	69, // 9: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
 	18, // 10: epochvol.v1.VerifyVolumeResponse.differences:type_name -> epochvol.v1.CopyDifference
 	20, // 11: epochvol.v1.MoveVolumesRequest.tenant_failback:type_name -> epochvol.v1.TenantFailback
-	24, // 12: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
-	71, // 13: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	71, // 14: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
-	71, // 15: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
-	71, // 16: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
-	71, // 17: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
-	71, // 18: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
-	71, // 19: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
-	24, // 20: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
-	71, // 21: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
-	71, // 22: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
-	27, // 23: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
-	27, // 24: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
-	32, // 25: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
-	33, // 26: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
-	34, // 27: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
-	69, // 28: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	7,  // 29: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
-	39, // 30: epochvol.v1.GetStatusResponse.busiest_volumes:type_name -> epochvol.v1.VolumeActivity
-	39, // 31: epochvol.v1.GetStatusResponse.slowest_volumes:type_name -> epochvol.v1.VolumeActivity
-	37, // 32: epochvol.v1.GetStatusResponse.controllers:type_name -> epochvol.v1.Controller
-	38, // 33: epochvol.v1.GetStatusResponse.lag_breaches:type_name -> epochvol.v1.LagBreach
-	71, // 34: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
-	71, // 35: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	40, // 36: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
-	70, // 37: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
-	71, // 38: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	0,  // 39: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
-	59, // 40: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
-	8,  // 41: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
-	10, // 42: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
-	12, // 43: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
-	14, // 44: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
-	57, // 45: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
-	4,  // 46: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
-	16, // 47: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
-	19, // 48: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
-	22, // 49: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
-	25, // 50: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
-	28, // 51: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
-	30, // 52: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
-	35, // 53: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
-	72, // 54: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
-	73, // 55: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
-	41, // 56: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
-	43, // 57: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
-	45, // 58: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
-	47, // 59: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
-	60, // 60: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
-	62, // 61: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
-	64, // 62: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
-	66, // 63: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
-	49, // 64: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
-	51, // 65: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
-	53, // 66: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
-	55, // 67: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
-	9,  // 68: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
-	11, // 69: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
-	13, // 70: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
-	15, // 71: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
-	58, // 72: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
-	5,  // 73: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
-	17, // 74: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
-	21, // 75: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
-	23, // 76: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
-	26, // 77: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
-	29, // 78: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
-	31, // 79: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
-	36, // 80: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
-	74, // 81: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
-	75, // 82: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
-	42, // 83: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
-	44, // 84: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
-	46, // 85: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
-	48, // 86: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
-	61, // 87: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
-	63, // 88: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
-	65, // 89: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
-	67, // 90: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
-	50, // 91: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
-	52, // 92: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
-	54, // 93: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
-	56, // 94: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
-	68, // [68:95] is the sub-list for method output_type
-	41, // [41:68] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	24, // 12: epochvol.v1.PromoteVolumeRequest.accepted_outcome:type_name -> epochvol.v1.PromotionOutcome
+	25, // 13: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
+	24, // 14: epochvol.v1.PromoteVolumeResponse.outcome:type_name -> epochvol.v1.PromotionOutcome
+	72, // 15: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	72, // 16: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
+	72, // 17: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
+	72, // 18: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
+	72, // 19: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
+	72, // 20: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
+	72, // 21: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
+	25, // 22: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
+	72, // 23: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
+	72, // 24: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
+	28, // 25: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
+	28, // 26: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
+	33, // 27: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
+	34, // 28: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
+	35, // 29: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
+	70, // 30: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	7,  // 31: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
+	40, // 32: epochvol.v1.GetStatusResponse.busiest_volumes:type_name -> epochvol.v1.VolumeActivity
+	40, // 33: epochvol.v1.GetStatusResponse.slowest_volumes:type_name -> epochvol.v1.VolumeActivity
+	38, // 34: epochvol.v1.GetStatusResponse.controllers:type_name -> epochvol.v1.Controller
+	39, // 35: epochvol.v1.GetStatusResponse.lag_breaches:type_name -> epochvol.v1.LagBreach
+	72, // 36: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
+	72, // 37: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	41, // 38: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
+	71, // 39: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
+	72, // 40: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	0,  // 41: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
+	60, // 42: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
+	8,  // 43: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
+	10, // 44: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
+	12, // 45: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
+	14, // 46: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
+	58, // 47: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
+	4,  // 48: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
+	16, // 49: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
+	19, // 50: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
+	22, // 51: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
+	26, // 52: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
+	29, // 53: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
+	31, // 54: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
+	36, // 55: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
+	73, // 56: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
+	74, // 57: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
+	42, // 58: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
+	44, // 59: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
+	46, // 60: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
+	48, // 61: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
+	61, // 62: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
+	63, // 63: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
+	65, // 64: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
+	67, // 65: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
+	50, // 66: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
+	52, // 67: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
+	54, // 68: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
+	56, // 69: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
+	9,  // 70: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
+	11, // 71: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
+	13, // 72: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
+	15, // 73: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
+	59, // 74: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
+	5,  // 75: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
+	17, // 76: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
+	21, // 77: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
+	23, // 78: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
+	27, // 79: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
+	30, // 80: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
+	32, // 81: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
+	37, // 82: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
+	75, // 83: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
+	76, // 84: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
+	43, // 85: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
+	45, // 86: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
+	47, // 87: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
+	49, // 88: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
+	62, // 89: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
+	64, // 90: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
+	66, // 91: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
+	68, // 92: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
+	51, // 93: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
+	53, // 94: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
+	55, // 95: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
+	57, // 96: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
+	70, // [70:97] is the sub-list for method output_type
+	43, // [43:70] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_epochvol_v1_admin_proto_init() }
@@ -5824,18 +5974,18 @@ func file_epochvol_v1_admin_proto_init() {
 	file_epochvol_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
 	file_epochvol_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[24].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[34].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[48].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[57].OneofWrappers = []any{}
-	file_epochvol_v1_admin_proto_msgTypes[64].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[25].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[35].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[49].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[58].OneofWrappers = []any{}
+	file_epochvol_v1_admin_proto_msgTypes[65].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_epochvol_v1_admin_proto_rawDesc), len(file_epochvol_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   71,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
