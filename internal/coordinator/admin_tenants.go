@@ -48,8 +48,7 @@ func (c *Coordinator) checkUpgraded(feature string) error {
 		return nil
 	}
 	return createError(connect.CodeFailedPrecondition,
-		"%s need format version %d: finish the upgrade that `epochvol status` describes",
-		feature, wire.FormatVersion)
+		"%s need format version 2: finish the upgrade that `epochvol status` describes", feature)
 }
 
 func (c *Coordinator) findTenant(name string) (*wire.TenantRecord, error) {

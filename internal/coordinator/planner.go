@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 const (
@@ -43,7 +44,7 @@ func (c *Coordinator) runPlanner(task *eventloop.Task) {
 			c.observationStart = c.getTime() // No node counts as up meanwhile, which is not its downtime.
 		case c.cluster == nil:
 			c.initializeQuorum(task)
-		case c.isUpgrading() && len(c.listOutdatedProcesses(now)) == 0:
+		case !c.hasFormatVersion(wire.FormatVersion) && len(c.listOutdatedProcesses(now)) == 0:
 			c.raiseFormatVersion(task)
 		default:
 			c.planChanges(maxPlanGroupCount)

@@ -26,8 +26,11 @@ func (c *Coordinator) getFormatVersion() uint32 {
 	return cmp.Or(c.cluster.GetFormatVersion(), wire.FormatVersion)
 }
 
-// isUpgrading reports whether the records must stay valid for an earlier release.
-func (c *Coordinator) isUpgrading() bool { return c.getFormatVersion() < wire.FormatVersion }
+// hasFormatVersion reports whether every process supports what version has introduced.
+func (c *Coordinator) hasFormatVersion(version uint32) bool { return c.getFormatVersion() >= version }
+
+// isUpgrading reports whether the records must stay valid for a process of format version 1.
+func (c *Coordinator) isUpgrading() bool { return !c.hasFormatVersion(2) }
 
 // listOutdatedProcesses returns the processes that are not known to support wire.FormatVersion.
 // A node that has never registered has no role, and is omitted.
@@ -58,11 +61,14 @@ func (c *Coordinator) raiseFormatVersion(task *eventloop.Task) {
 
 func (c *Coordinator) listUpgradeWarnings(now time.Duration) []string {
 	names := c.listOutdatedProcesses(now)
-	if !c.isUpgrading() || len(names) == 0 {
+	if c.hasFormatVersion(wire.FormatVersion) || len(names) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf(
-		"the upgrade to format version %d waits for processes that run an earlier release or are down: "+
-			"%d, including %s. Until then no mirror gets a full copy, and no drain moves an owner",
-		wire.FormatVersion, len(names), strings.Join(names[:min(len(names), maxListedProcessCount)], ", "))}
+	warning := fmt.Sprintf(
+		"the upgrade to format version %d waits for processes that run an earlier release or are down: %d, including %s",
+		wire.FormatVersion, len(names), strings.Join(names[:min(len(names), maxListedProcessCount)], ", "))
+	if c.isUpgrading() {
+		warning += ". Until then no mirror gets a full copy, and no drain moves an owner"
+	}
+	return []string{warning}
 }

@@ -15,7 +15,7 @@ import (
 // A cluster's version rises to FormatVersion once every process supports that.
 const (
 	MinFormatVersion = 1
-	FormatVersion    = 2
+	FormatVersion    = 3
 )
 
 // PeerFormatVersion is the version of the messages between nodes.

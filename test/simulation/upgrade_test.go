@@ -22,15 +22,37 @@ func (c *scenario) readClusterRecord() *wire.ClusterRecord {
 	return record
 }
 
+// startUpgradeFrom sets the cluster's format version, which stays until outdatedControllers is cleared.
+func (c *scenario) startUpgradeFrom(version uint32) {
+	c.quorum.outdatedControllers = []string{"old-controller"}
+	record := c.readClusterRecord()
+	record.FormatVersion = version
+	lastTerm := record.Terms[len(record.Terms)-1]
+	lastTerm.StartRevision = c.quorum.values[quorum.TableCluster.GetKey("")].Revision
+	change := quorum.Change{Key: quorum.TableCluster.GetKey(""), Value: wire.MarshalMessage(record)}
+	c.applyTransaction(c.quorum.leader, quorum.Transaction{Changes: []quorum.Change{change}})
+}
+
+func TestVersion2FeaturesWorkDuringUpgrade(t *testing.T) {
+	runScenario(t, 2, 5*time.Second, func(c *scenario) {
+		c.startUpgradeFrom(2)
+		c.waitUntilWarning("1, including old-controller")
+		update := &epochvolv1.UpdateVolumeRequest{Name: "first", Mode: "sync"}
+		c.requireSuccess(retryCommand(c, (*coordinator.Coordinator).UpdateVolume, update))
+		c.waitUntilMirrorComplete()
+		c.drainNode(c.owner)
+		c.waitUntilEpoch(2)
+		if actual := c.readClusterRecord().FormatVersion; actual != 2 {
+			c.reportFailure("the format version is %d, expected 2", actual)
+		}
+		c.quorum.outdatedControllers = nil
+		c.waitUntilTrue("the format version rises", func() bool { return c.readClusterRecord().FormatVersion == wire.FormatVersion })
+	})
+}
+
 func TestFormatVersionRisesOnceEveryProcessSupportsIt(t *testing.T) {
 	runScenario(t, 2, 5*time.Second, func(c *scenario) {
-		c.quorum.outdatedControllers = []string{"old-controller"}
-		record := c.readClusterRecord()
-		record.FormatVersion = wire.MinFormatVersion
-		lastTerm := record.Terms[len(record.Terms)-1]
-		lastTerm.StartRevision = c.quorum.values[quorum.TableCluster.GetKey("")].Revision
-		change := quorum.Change{Key: quorum.TableCluster.GetKey(""), Value: wire.MarshalMessage(record)}
-		c.applyTransaction(c.quorum.leader, quorum.Transaction{Changes: []quorum.Change{change}})
+		c.startUpgradeFrom(wire.MinFormatVersion)
 		c.selectNewVolume(reusedBlockCount, wire.DefaultLocalCopies)
 		update := &epochvolv1.UpdateVolumeRequest{Name: "first", Mode: "sync"}
 		c.requireCode(retryCommand(c, (*coordinator.Coordinator).UpdateVolume, update), connect.CodeFailedPrecondition)
