@@ -402,6 +402,7 @@ func (x *Volume) GetAttachmentVersion() uint64 {
 type Attachment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and never added twice. 0 once a rebuild of the quorum has fenced the process.
+	// A client that resumes an attachment keeps the upper 32 bits, and recognizes its own by them.
 	Id        uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Host      string `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	ProcessId uint32 `protobuf:"varint,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
@@ -514,8 +515,10 @@ type AttachmentChange struct {
 	Added *Attachment `protobuf:"bytes,4,opt,name=added,proto3" json:"added,omitempty"`
 	// With added: Volume.attachment_version. If that has changed, the result is `aborted`.
 	AttachmentVersion uint64 `protobuf:"varint,5,opt,name=attachment_version,json=attachmentVersion,proto3" json:"attachment_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Without added: no addition with this attachment_version takes effect afterwards.
+	CancelsAddition bool `protobuf:"varint,6,opt,name=cancels_addition,json=cancelsAddition,proto3" json:"cancels_addition,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AttachmentChange) Reset() {
@@ -583,11 +586,19 @@ func (x *AttachmentChange) GetAttachmentVersion() uint64 {
 	return 0
 }
 
+func (x *AttachmentChange) GetCancelsAddition() bool {
+	if x != nil {
+		return x.CancelsAddition
+	}
+	return false
+}
+
 type AttachmentResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A Connect error code, or 0 for success. After `unavailable`, repeat the change.
-	ErrorCode         uint32 `protobuf:"varint,1,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
-	ErrorMessage      string `protobuf:"bytes,2,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	ErrorCode    uint32 `protobuf:"varint,1,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage string `protobuf:"bytes,2,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	// With `unavailable`, not 0 if the change is committed and only its fence is pending.
 	AttachmentVersion uint64 `protobuf:"varint,3,opt,name=attachment_version,json=attachmentVersion,proto3" json:"attachment_version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -744,9 +755,11 @@ func (x *UpdateAttachmentsResponse) GetResults() []*AttachmentResult {
 }
 
 type Fork struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The epoch kept the generation. Every other fork raised it by 1, and is listed while its report is kept.
+	IsLossless    bool `protobuf:"varint,3,opt,name=is_lossless,json=isLossless,proto3" json:"is_lossless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -793,6 +806,13 @@ func (x *Fork) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *Fork) GetIsLossless() bool {
+	if x != nil {
+		return x.IsLossless
+	}
+	return false
 }
 
 type Backfill struct {
@@ -5319,14 +5339,15 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"machine_id\x18\x06 \x01(\x06R\tmachineId\x12\x17\n" +
 	"\aboot_id\x18\a \x01(\x06R\x06bootId\x12!\n" +
-	"\fnamespace_id\x18\b \x01(\x06R\vnamespaceId\"\xc2\x01\n" +
+	"\fnamespace_id\x18\b \x01(\x06R\vnamespaceId\"\xed\x01\n" +
 	"\x10AttachmentChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\tR\bvolumeId\x12\x1f\n" +
 	"\vremoved_ids\x18\x03 \x03(\x06R\n" +
 	"removedIds\x12-\n" +
 	"\x05added\x18\x04 \x01(\v2\x17.epochvol.v1.AttachmentR\x05added\x12-\n" +
-	"\x12attachment_version\x18\x05 \x01(\x04R\x11attachmentVersion\"\x85\x01\n" +
+	"\x12attachment_version\x18\x05 \x01(\x04R\x11attachmentVersion\x12)\n" +
+	"\x10cancels_addition\x18\x06 \x01(\bR\x0fcancelsAddition\"\x85\x01\n" +
 	"\x10AttachmentResult\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x01 \x01(\rR\terrorCode\x12#\n" +
@@ -5336,10 +5357,12 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\achanges\x18\x01 \x03(\v2\x1d.epochvol.v1.AttachmentChangeR\achanges\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"T\n" +
 	"\x19UpdateAttachmentsResponse\x127\n" +
-	"\aresults\x18\x01 \x03(\v2\x1d.epochvol.v1.AttachmentResultR\aresults\"8\n" +
+	"\aresults\x18\x01 \x03(\v2\x1d.epochvol.v1.AttachmentResultR\aresults\"Y\n" +
 	"\x04Fork\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xd0\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vis_lossless\x18\x03 \x01(\bR\n" +
+	"isLossless\"\xd0\x01\n" +
 	"\bBackfill\x12+\n" +
 	"\x11transferred_bytes\x18\x01 \x01(\x04R\x10transferredBytes\x122\n" +
 	"\x15estimated_total_bytes\x18\x02 \x01(\x04R\x13estimatedTotalBytes\x12C\n" +
