@@ -63,6 +63,11 @@ func (h *Handle) ServeRead(request *blockio.Request) {
 }
 
 func (h *Handle) finishRead(request *blockio.Request, err error) {
+	isSourceLost := errors.Is(err, store.ErrNotRetained) || h.owner == nil && !h.isSourceHeld()
+	if isSourceLost && !h.isClosed {
+		h.Close()
+		h.disconnect()
+	}
 	switch {
 	case h.isClosed: // The replica may have been cut or deleted during the read.
 		request.CompleteRequest(blockio.ErrDisconnected)

@@ -111,6 +111,7 @@ func (r transferReplica) RemovePinsInside(span store.Range) {
 		return span.Start < pin.Sequence && pin.Sequence < span.End
 	})
 	r.applyPins()
+	r.closeInvalidHandles()
 }
 
 func (r transferReplica) PlanVerification(task *eventloop.Task, includesMirror bool) *transfer.VerificationPlan {

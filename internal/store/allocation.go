@@ -48,7 +48,7 @@ func (s *Store) GetAllocation(group GroupID, volume VolumeID, block, blockCount 
 		runs[len(runs)-1].BlockCount += end - block
 		block = end
 	}
-	err = s.readReplica(group, viewRequirement{usesIndex: true}, func(view *replicaView, _ *readPlan) error {
+	err = s.readReplica(group, requireState(at), func(view *replicaView, _ *readPlan) error {
 		denseEnd, err := findDenseEnd(view, volume, blocks, at)
 		if err != nil {
 			return err

@@ -5,7 +5,7 @@ import "github.com/epochvol/epochvol/internal/store/index"
 // ComputeChangeDigest is ComputeDigest for only the blocks that were written or zeroed in (after, at].
 // It reads only the leaves that hold a version above after, and no data.
 func (s *Store) ComputeChangeDigest(group GroupID, after, at Sequence, cursor Cursor) (digest Digest, err error) {
-	err = s.readReplica(group, viewRequirement{usesIndex: true}, func(view *replicaView, _ *readPlan) error {
+	err = s.readReplica(group, requireState(at), func(view *replicaView, _ *readPlan) error {
 		blocks := index.MakeRange(cursor.Block, maxBlockCount)
 		changes, end, err := listChanges(view, Range{after, at}, cursor.Volume, blocks)
 		digest = Digest{Next: Cursor{cursor.Volume, end}, IsDone: end == maxBlockCount}

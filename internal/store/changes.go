@@ -23,7 +23,7 @@ func (s *Store) GetChanges(
 		return nil, 0, fmt.Errorf("get changes: %w", err)
 	}
 	var versions []index.Version
-	err = s.readReplica(group, viewRequirement{usesIndex: true}, func(view *replicaView, _ *readPlan) error {
+	err = s.readReplica(group, requireState(span.End), func(view *replicaView, _ *readPlan) error {
 		versions, end, err = listChanges(view, span, volume, blocks)
 		return err
 	})

@@ -36,7 +36,7 @@ func (s *Store) ComputeDigestAfter(group GroupID, after, at Sequence, cursor Cur
 			digest.BlockCount += summary.VisibleCount
 		}
 	}
-	err = s.readReplica(group, viewRequirement{usesIndex: true}, func(view *replicaView, plan *readPlan) error {
+	err = s.readReplica(group, requireState(at), func(view *replicaView, plan *readPlan) error {
 		digest = Digest{}
 		visible, end, err := listVisibleBlocks(view, query)
 		digest.BlockCount += uint64(len(visible))

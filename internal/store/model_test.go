@@ -290,7 +290,7 @@ func (r *modelReplica) checkReads(t testing.TB, s *Store, group GroupID, random 
 	}
 	// Below the horizon and without a pin, any later state is permitted, and no earlier one.
 	at, block := Sequence(random.Uint64N(uint64(r.horizon+1))), random.Uint64N(modelBlockCount)
-	data, err := s.ReadBlocks(group, 0, block, 1, at)
+	data, err := s.InspectBlocks(group, 0, block, 1, at)
 	requireNoError(t, err)
 	isPermitted := r.readVolume(0, at)[block].value == codec.ByteOrder.Uint64(data)
 	for _, version := range r.versions {
@@ -327,6 +327,18 @@ func checkRecords(t testing.TB, expected []*Record, after Sequence, deletedVolum
 func (r *modelReplica) checkVolume(t testing.TB, s *Store, group GroupID, volume VolumeID, at Sequence, random *rand.Rand) {
 	t.Helper()
 	expected, start := r.readVolume(volume, at), random.Uint64N(modelBlockCount/2)*random.Uint64N(2)
+	if at > r.ranges[0].End {
+		requireStateRefused(t, s, group, volume, at)
+		stored, err := s.InspectBlocks(group, volume, 0, modelBlockCount, at)
+		requireNoError(t, err)
+		for index, block := range expected {
+			if actual := getBlockData(stored, index); !bytes.Equal(actual, makeData(block.value, 1)) {
+				t.Fatalf("group=%d volume=%d block=%d at=%d: value=%x, expected %+v", group, volume, index, at, actual[:8], block)
+			}
+		}
+		checkVersion(t, s, group, expected[start])
+		return
+	}
 	var data []byte
 	var err error
 	if start%2 == 0 { // The in-memory filesystem completes the read before StartRead returns.
@@ -363,8 +375,13 @@ func (r *modelReplica) checkVolume(t testing.TB, s *Store, group GroupID, volume
 	if actualSum != expectedSum {
 		t.Fatalf("group=%d volume=%d at=%d: digest is %x, expected %x", group, volume, at, actualSum, expectedSum)
 	}
-	if block := expected[start]; block.sequence != 0 {
-		version, err := s.ReadVersion(group, volume, start, block.sequence)
+	checkVersion(t, s, group, expected[start])
+}
+
+func checkVersion(t testing.TB, s *Store, group GroupID, block blockVersion) {
+	t.Helper()
+	if block.sequence != 0 {
+		version, err := s.ReadVersion(group, block.volume, block.block, block.sequence)
 		requireNoError(t, err)
 		if actual := splitVersion(version); !slices.Equal(actual, []blockVersion{block}) {
 			t.Fatalf("group=%d: version is %+v, expected %+v", group, actual, block)

@@ -13,8 +13,18 @@ import (
 // ReadBlocks returns the newest version at or below at of each block, committed or not, or zeros.
 // If at is below the horizon and is not pinned, each block has a state between at and the horizon.
 // It returns a *CorruptionError if a block is unreadable or fails its checksum.
+// It returns ErrNotRetained unless the replica holds the whole state at that sequence.
 func (s *Store) ReadBlocks(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) ([]byte, error) {
-	buffer, err := s.ReadBuffer(group, volume, block, blockCount, at)
+	return getBufferData(s.ReadBuffer(group, volume, block, blockCount, at))
+}
+
+// InspectBlocks is ReadBlocks for a check of a replica that may have holes. It returns an older
+// version or zeros for a block that the replica lacks, so its result must never reach a client.
+func (s *Store) InspectBlocks(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) ([]byte, error) {
+	return getBufferData(s.readBuffer(group, volume, block, blockCount, at, requireState(0)))
+}
+
+func getBufferData(buffer *pool.Buffer, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -23,6 +33,12 @@ func (s *Store) ReadBlocks(group GroupID, volume VolumeID, block, blockCount uin
 
 // ReadBuffer is ReadBlocks for a caller that releases the result.
 func (s *Store) ReadBuffer(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) (*pool.Buffer, error) {
+	return s.readBuffer(group, volume, block, blockCount, at, requireState(at))
+}
+
+func (s *Store) readBuffer(
+	group GroupID, volume VolumeID, block, blockCount uint64, at Sequence, requirement viewRequirement,
+) (*pool.Buffer, error) {
 	blocks, err := checkBlockRange(block, blockCount)
 	if err != nil {
 		return nil, fmt.Errorf("read blocks: %w", err)
@@ -32,7 +48,7 @@ func (s *Store) ReadBuffer(group GroupID, volume VolumeID, block, blockCount uin
 	}
 	buffer := pool.AllocateBuffer(int(blockCount) * BlockSizeBytes)
 	isRetry := false
-	err = s.readReplica(group, viewRequirement{usesIndex: true}, func(view *replicaView, plan *readPlan) error {
+	err = s.readReplica(group, requirement, func(view *replicaView, plan *readPlan) error {
 		if plan.buffer = buffer.Data; isRetry {
 			clear(plan.buffer)
 		}

@@ -107,7 +107,10 @@ func (r *startedRead) continueRead() {
 
 func (r *startedRead) planRead(plan *readPlan) error {
 	s := r.store
-	view, requiredPosition := s.captureView(r.group, viewRequirement{usesIndex: true}, true)
+	view, requiredPosition := s.captureView(r.group, requireState(r.at), true)
+	if view.stateError != nil {
+		return view.stateError
+	}
 	if s.getFailure() != nil || requiredPosition > Position(s.appliedPosition.Load()) {
 		return errReadWouldBlock
 	}

@@ -86,7 +86,9 @@ func TestDroppedPrefixIsFreedAcrossRestarts(t *testing.T) {
 	s = reopenStore(t, reopenStore(t, s))
 	requireRanges(t, s, Range{}, Range{end, end + 2})
 	requireIndexedBlockCount(t, s, 8)
-	requireBlocks(t, s, 10, kept.Data)
+	if actual, err := s.InspectBlocks(1, 1, 10, 5, kept.Sequence); err != nil || !slices.Equal(actual, kept.Data) {
+		t.Fatalf("the blocks after the dropped prefix differ: err=%v", err)
+	}
 	if isDone, err := s.FreeDroppedVersions(1); err != nil || !isDone {
 		t.Fatalf("isDone=%t err=%v, expected no more work", isDone, err)
 	}

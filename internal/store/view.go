@@ -21,6 +21,8 @@ type replicaView struct {
 	applied *replica
 	// reader belongs to the request, and keeps its index pages between attempts.
 	reader *index.Reader
+	// stateError is not nil if the replica does not hold viewRequirement.stateAt.
+	stateError error
 }
 
 // viewRequirement says what a reader needs of the index.
@@ -29,6 +31,8 @@ type viewRequirement struct {
 	usesIndex bool
 	// foldedThrough is the sequence through which the records must have left the tail.
 	foldedThrough Sequence
+	// stateAt is the sequence at which the replica must hold every block. Every replica holds 0.
+	stateAt Sequence
 }
 
 // blockSource is where one block's data is: in memory if data is not nil, else on disk.
@@ -115,6 +119,10 @@ func (s *Store) lockView(group GroupID, requirement viewRequirement) (replicaVie
 			return replicaView{}, err
 		}
 		view, requiredPosition := s.captureView(group, requirement, isFirstAttempt)
+		if view.stateError != nil {
+			s.indexMutex.RUnlock()
+			return replicaView{}, view.stateError
+		}
 		if requiredPosition <= Position(s.appliedPosition.Load()) {
 			return view, nil
 		}
@@ -131,12 +139,15 @@ func (s *Store) captureView(group GroupID, requirement viewRequirement, isFirstA
 	defer s.mutex.Unlock()
 	r := s.replicas[group]
 	if r == nil {
-		return replicaView{group: group}, 0
+		return replicaView{group: group, stateError: newReplica(group).checkStateHeld(requirement.stateAt)}, 0
 	}
 	if r.overlay == nil && len(r.tail) > maxLinearSearchCount {
 		r.overlay = &overlay{}
 	}
-	view := replicaView{group, r.horizon, r.tail, r.overlay, r.archives, r.deletedVolumes, s.applied.replicas[group], nil}
+	view := replicaView{
+		group: group, horizon: r.horizon, tail: r.tail, overlay: r.overlay, archives: r.archives,
+		deletedVolumes: r.deletedVolumes, applied: s.applied.replicas[group], stateError: r.checkStateHeld(requirement.stateAt),
+	}
 	requiredPosition := Position(0)
 	if isFirstAttempt { // Insertions and repairs that follow the start of the read need not be visible.
 		requiredPosition = r.indexPosition

@@ -128,12 +128,12 @@ func (i *instance) compareTail(e *epochModel, replica replicaView) error {
 
 // readVolume omits only the blocks whose errors a bit flip explains, so that the others are still compared.
 func (i *instance) readVolume(group store.GroupID, volume store.VolumeID, blockCount uint64, at store.Sequence) (data []byte, unreadableBlocks map[uint64]bool, err error) {
-	if data, err = i.store.ReadBlocks(group, volume, 0, blockCount, at); err == nil {
+	if data, err = i.store.InspectBlocks(group, volume, 0, blockCount, at); err == nil {
 		return data, nil, nil
 	}
 	data, unreadableBlocks = make([]byte, blockCount*store.BlockSizeBytes), map[uint64]bool{}
 	for block := range blockCount {
-		blockData, err := i.store.ReadBlocks(group, volume, block, 1, at)
+		blockData, err := i.store.InspectBlocks(group, volume, block, 1, at)
 		if i.filterReadError(err) != nil {
 			return nil, nil, err
 		}
