@@ -66,7 +66,8 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		return err
 	}
 	i := &instance{process: p, loop: loop, sessionWarnings: rate.Sometimes{First: 10, Interval: 10 * time.Second}}
-	marker, isMarkedRunning := p.directory.getRunMarker(), false
+	marker := p.directory.getRunMarker()
+	var running *runningMarker
 	isStoreCopied, err := marker.detectCopy()
 	if err != nil {
 		return err
@@ -80,8 +81,8 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		if closeErr := i.store.Close(); err == nil {
 			err = closeErr
 		}
-		if isMarkedRunning {
-			err = errors.Join(err, marker.markStopped())
+		if running != nil {
+			err = errors.Join(err, running.markStopped(i.machine.CheckFiles))
 		}
 	}()
 	if i.machine, err = p.newMachine(); err != nil {
@@ -107,10 +108,9 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		return fmt.Errorf("load %s: %w", p.directory.getStorePath(), err)
 	}
 	i.exports = exports.Directory{Engine: i.engine, Loop: i.loop, NodeName: p.Name}
-	if err := marker.markRunning(); err != nil {
+	if running, err = marker.markRunning(); err != nil {
 		return err
 	}
-	isMarkedRunning = true
 	p.Logger.Info("node started", "region", settings.Region, "data_directory", settings.DataDirectory,
 		"nbd_address", nbdListener.Addr().String(), "peer_address", peerListener.Addr().String(), "control_address", controlListener.Addr().String(),
 		"uses_cluster_tls", p.network.UsesClusterTLS(), "uses_nbd_tls", p.network.UsesNBDTLS())

@@ -10,15 +10,17 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/epochvol/epochvol/internal/atomicfile"
-	"github.com/epochvol/epochvol/internal/vfs"
 )
 
 const (
 	// While a process uses the store, its marker is "running INODE GENERATION" with the marker's own values.
 	runningPrefix = "running "
-	stoppedMarker = "stopped\n"
+	// A second line says that reservedBytes are allocated beyond the marker's end. A copy over the
+	// marker keeps its inode, but truncates it, which frees them. A change of owner or mode does not.
+	reservedLine  = "reserved\n"
+	reservedBytes = 256 << 10
+	// statBlockBytes is the unit of st_blocks in stat(2).
+	statBlockBytes = 512
 	// ioctlGetGeneration is FS_IOC_GETVERSION of linux/fs.h.
 	ioctlGetGeneration = 0x80087601
 )
@@ -44,7 +46,11 @@ func formatRunningMarker(file *os.File) (string, error) {
 	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
 		return "", fmt.Errorf("stat %s: %w", file.Name(), err)
 	}
-	return fmt.Sprintf("%s%d %d\n", runningPrefix, status.Ino, generation), nil
+	content := fmt.Sprintf("%s%d %d\n", runningPrefix, status.Ino, generation)
+	if status.Blocks*statBlockBytes >= reservedBytes {
+		content += reservedLine
+	}
+	return content, nil
 }
 
 // isIoctlUnsupported accepts ENOTTY, and the ENOSYS and EINVAL that some subsystems return instead (Linux,
@@ -53,7 +59,7 @@ func isIoctlUnsupported(err error) bool {
 	return errors.Is(err, unix.ENOTTY) || errors.Is(err, unix.EINVAL) || errors.Is(err, errors.ErrUnsupported)
 }
 
-// detectCopy reports whether the marker of an open store records another inode or generation than its file has.
+// detectCopy reports whether the marker of an open store records an inode, a generation or a reservation that its file lacks.
 // A copy loses its store ID, so a second read must confirm it.
 func (m runMarker) detectCopy() (bool, error) {
 	if isMismatch, err := m.readMismatch(); !isMismatch || err != nil {
@@ -77,23 +83,54 @@ func (m runMarker) readMismatch() (bool, error) {
 		return false, err
 	}
 	expected, err := formatRunningMarker(file)
-	return string(content) != expected, err
+	return string(content) != expected && string(content)+reservedLine != expected, err
 }
 
 // markRunning is called after a detected copy has lost its store ID, and before the node serves.
-func (m runMarker) markRunning() error {
-	file, err := os.OpenFile(string(m), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+func (m runMarker) markRunning() (*runningMarker, error) {
+	directory, err := os.Open(filepath.Dir(string(m)))
 	if err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(string(m), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err == nil {
+		err = errors.Join(writeRunningMarker(file), file.Close(), directory.Sync())
+	}
+	if err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return &runningMarker{m, directory}, nil
+}
+
+func writeRunningMarker(file *os.File) error {
+	// If the filesystem cannot reserve space, the content has no reservedLine.
+	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, reservedBytes, reservedBytes)
+	if err := file.Sync(); err != nil {
 		return err
 	}
 	content, err := formatRunningMarker(file)
 	if err == nil {
 		_, err = file.WriteString(content)
 	}
-	return errors.Join(err, file.Sync(), file.Close(), vfs.NewOS().SyncDirectory(filepath.Dir(string(m))))
+	return errors.Join(err, file.Sync())
 }
 
-// markStopped uses a new inode, so that an earlier marker does not match even if it is restored in place.
-func (m runMarker) markStopped() error {
-	return atomicfile.WriteFile(string(m), []byte(stoppedMarker), 0o600)
+// runningMarker is the marker of an open store. Its directory stays open, since a copy may take the path.
+type runningMarker struct {
+	runMarker
+	directory *os.File
+}
+
+// markStopped removes the marker, so that an earlier one does not match even if it is restored in place.
+// If a copy has replaced the marker, or checkFiles fails, the marker stays for the next start to judge.
+func (m *runningMarker) markStopped(checkFiles func() error) error {
+	defer m.directory.Close()
+	if isCopy, err := m.detectCopy(); isCopy || err != nil || checkFiles() != nil {
+		return err
+	}
+	err := unix.Unlinkat(int(m.directory.Fd()), filepath.Base(string(m.runMarker)), 0)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("remove %s: %w", m.runMarker, err)
+	}
+	return m.directory.Sync()
 }

@@ -2,12 +2,15 @@ package node
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 func TestRunMarkerExposesOnlyCopiesOfOpenStores(t *testing.T) {
@@ -19,22 +22,29 @@ func TestRunMarkerExposesOnlyCopiesOfOpenStores(t *testing.T) {
 			t.Errorf("%s: detectCopy returned %t, %v, expected %t", description, actual, err, expected)
 		}
 	}
-	expectCopy("no marker", false)
-	requireSuccess(t, marker.markRunning())
-	expectCopy("after a crash", false)
-	running, err := os.ReadFile(path)
-	if requireSuccess(t, err); strings.HasSuffix(string(running), " 0 0\n") {
-		t.Skip("the filesystem has no inode generations")
+	markRunning := func() *runningMarker {
+		opened, err := marker.markRunning()
+		requireSuccess(t, err)
+		return opened
 	}
-	requireSuccess(t, marker.markStopped())
+	expectCopy("no marker", false)
+	opened := markRunning()
+	expectCopy("after a crash", false)
+	running := readMarkerWithGeneration(t, path)
+	requireSuccess(t, opened.markStopped(func() error { return nil }))
 	expectCopy("after a stop", false)
 	requireSuccess(t, os.WriteFile(path, running, 0o600))
 	expectCopy("restored in place after a stop", true)
 
-	requireSuccess(t, marker.markRunning())
+	markRunning()
 	expectCopy("after a crash of the restored store", false)
-	running, err = os.ReadFile(path)
-	requireSuccess(t, err)
+	running = readMarkerWithGeneration(t, path)
+	requireSuccess(t, os.Chmod(path, 0o640))
+	expectCopy("after a change of mode", false)
+	requireSuccess(t, os.WriteFile(path, running, 0o600))
+	expectCopy("restored in place after a crash", true)
+	requireSuccess(t, os.WriteFile(path, []byte(strings.TrimSuffix(string(running), reservedLine)), 0o600))
+	expectCopy("after a crash of a release that reserves nothing", false)
 	requireSuccess(t, os.Remove(path))
 	requireSuccess(t, os.WriteFile(path, running, 0o600)) // ext4 and XFS reuse the inode number.
 	expectCopy("removed and restored", true)
@@ -55,5 +65,41 @@ func TestRunningMarkerIsConstantOnlyIfTheIoctlIsUnsupported(t *testing.T) {
 	defer file.Close()
 	if content, err := formatRunningMarker(file); !errors.Is(err, unix.EBADF) {
 		t.Errorf("the marker is %q (err=%v), expected %v", content, err, unix.EBADF)
+	}
+}
+
+func readMarkerWithGeneration(t *testing.T, path string) []byte {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	if requireSuccess(t, err); strings.HasSuffix(string(content), " 0 0\n") {
+		t.Skip("the filesystem has no inode generations")
+	}
+	return content
+}
+
+func TestCopyThatReplacesARunningStoreLosesItsStoreID(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		cluster := createCluster(t)
+		node := cluster.Nodes[0]
+		stopNode := cluster.startNode(node)
+		record := cluster.registerNode(node, 7)
+		cluster.sendAssignment(&wire.Assignment{QuorumId: 1, Revision: 1, Nodes: []*wire.NodeRecord{record}}, node)
+		expectedID := record.StoreId
+		if directory := node.DataDirectory; isReplaced {
+			readMarkerWithGeneration(t, filepath.Join(directory, "store", "run-marker"))
+			requireSuccess(t, os.CopyFS(directory+".copy", os.DirFS(directory)))
+			requireSuccess(t, os.Rename(directory, directory+".original"))
+			requireSuccess(t, os.Rename(directory+".copy", directory))
+			waitUntil(t, func() error {
+				return cluster.checkResponse(nodeIdentity, node, "/readyz", http.StatusServiceUnavailable, "files_missing")
+			})
+			expectedID = 0
+		}
+		stopNode()
+		cluster.startNode(node)
+		status, err := cluster.synchronizeNode(controllerIdentity, node, &wire.SynchronizeRequest{})
+		if requireSuccess(t, err); status.Found.StoreId != expectedID {
+			t.Errorf("isReplaced=%t: the node found storeID=%d, expected %d", isReplaced, status.Found.StoreId, expectedID)
+		}
 	}
 }
