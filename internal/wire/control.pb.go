@@ -1615,8 +1615,10 @@ type GroupStatus struct {
 	MirrorBackfill *BackfillProgress `protobuf:"bytes,30,opt,name=mirror_backfill,json=mirrorBackfill,proto3" json:"mirror_backfill,omitempty"`
 	// When a remote follower confirmed the fork, after which the owner serves, on its monotonic clock. 0 until then.
 	ForkConfirmedNanoseconds int64 `protobuf:"varint,60,opt,name=fork_confirmed_nanoseconds,json=forkConfirmedNanoseconds,proto3" json:"fork_confirmed_nanoseconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The highest block_count and all awaited_nodes of the owner and its followers. Absent without damage.
+	Damage        *Damage `protobuf:"bytes,110,opt,name=damage,proto3" json:"damage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
@@ -1873,6 +1875,13 @@ func (x *GroupStatus) GetForkConfirmedNanoseconds() int64 {
 	return 0
 }
 
+func (x *GroupStatus) GetDamage() *Damage {
+	if x != nil {
+		return x.Damage
+	}
+	return nil
+}
+
 // One measurement of a group. Two of one epoch give its write rate.
 type GroupLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1966,6 +1975,7 @@ type BackfillProgress struct {
 	// The follower's node has no space for the rest of the holes.
 	IsOutOfSpace  bool          `protobuf:"varint,5,opt,name=is_out_of_space,json=isOutOfSpace,proto3" json:"is_out_of_space,omitempty"`
 	OptionalCopy  *OptionalCopy `protobuf:"bytes,6,opt,name=optional_copy,json=optionalCopy,proto3" json:"optional_copy,omitempty"`
+	Damage        *Damage       `protobuf:"bytes,110,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2042,6 +2052,67 @@ func (x *BackfillProgress) GetOptionalCopy() *OptionalCopy {
 	return nil
 }
 
+func (x *BackfillProgress) GetDamage() *Damage {
+	if x != nil {
+		return x.Damage
+	}
+	return nil
+}
+
+// The corrupt blocks of a replica that no other replica has repaired yet.
+type Damage struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	BlockCount uint64                 `protobuf:"varint,1,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	// The nodes that have not said whether they have a good copy. Their replicas must be kept.
+	AwaitedNodes  []string `protobuf:"bytes,2,rep,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Damage) Reset() {
+	*x = Damage{}
+	mi := &file_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Damage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Damage) ProtoMessage() {}
+
+func (x *Damage) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Damage.ProtoReflect.Descriptor instead.
+func (*Damage) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Damage) GetBlockCount() uint64 {
+	if x != nil {
+		return x.BlockCount
+	}
+	return 0
+}
+
+func (x *Damage) GetAwaitedNodes() []string {
+	if x != nil {
+		return x.AwaitedNodes
+	}
+	return nil
+}
+
 // The node adopts each record and seals its epoch.
 type SealRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2059,7 +2130,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2142,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2155,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SealRequest) GetRecords() []*GroupRecord {
@@ -2138,13 +2209,18 @@ type SealResult struct {
 	IsMirrorComplete bool `protobuf:"varint,10,opt,name=is_mirror_complete,json=isMirrorComplete,proto3" json:"is_mirror_complete,omitempty"`
 	// The mirror has stored all of `ranges` durably, for SealRequest.stores_mirror_tail.
 	IsMirrorTailStored bool `protobuf:"varint,11,opt,name=is_mirror_tail_stored,json=isMirrorTailStored,proto3" json:"is_mirror_tail_stored,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The highest StreamStart.confirmed that this process has received in the epoch.
+	OwnerConfirmed uint64 `protobuf:"varint,90,opt,name=owner_confirmed,json=ownerConfirmed,proto3" json:"owner_confirmed,omitempty"`
+	// The store was not closed before this process started, and no owner has sent StreamStart.confirmed
+	// since. A restore of the disk may then have removed confirmed records unnoticed.
+	IsEndUnproven bool `protobuf:"varint,91,opt,name=is_end_unproven,json=isEndUnproven,proto3" json:"is_end_unproven,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SealResult) Reset() {
 	*x = SealResult{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2232,7 @@ func (x *SealResult) String() string {
 func (*SealResult) ProtoMessage() {}
 
 func (x *SealResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2245,7 @@ func (x *SealResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResult.ProtoReflect.Descriptor instead.
 func (*SealResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SealResult) GetIsSuperseded() bool {
@@ -2249,6 +2325,20 @@ func (x *SealResult) GetIsMirrorTailStored() bool {
 	return false
 }
 
+func (x *SealResult) GetOwnerConfirmed() uint64 {
+	if x != nil {
+		return x.OwnerConfirmed
+	}
+	return 0
+}
+
+func (x *SealResult) GetIsEndUnproven() bool {
+	if x != nil {
+		return x.IsEndUnproven
+	}
+	return false
+}
+
 // What a follower knows of when the owner acknowledged writes, on the follower's monotonic clock.
 type SealTimes struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2267,7 +2357,7 @@ type SealTimes struct {
 
 func (x *SealTimes) Reset() {
 	*x = SealTimes{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2369,7 @@ func (x *SealTimes) String() string {
 func (*SealTimes) ProtoMessage() {}
 
 func (x *SealTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2382,7 @@ func (x *SealTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealTimes.ProtoReflect.Descriptor instead.
 func (*SealTimes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SealTimes) GetProcessId() uint64 {
@@ -2349,7 +2439,7 @@ type FetchSource struct {
 
 func (x *FetchSource) Reset() {
 	*x = FetchSource{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2451,7 @@ func (x *FetchSource) String() string {
 func (*FetchSource) ProtoMessage() {}
 
 func (x *FetchSource) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2464,7 @@ func (x *FetchSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSource.ProtoReflect.Descriptor instead.
 func (*FetchSource) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FetchSource) GetNode() string {
@@ -2417,7 +2507,7 @@ type GroupFetch struct {
 
 func (x *GroupFetch) Reset() {
 	*x = GroupFetch{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2519,7 @@ func (x *GroupFetch) String() string {
 func (*GroupFetch) ProtoMessage() {}
 
 func (x *GroupFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2532,7 @@ func (x *GroupFetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupFetch.ProtoReflect.Descriptor instead.
 func (*GroupFetch) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupFetch) GetGroupId() uint64 {
@@ -2484,7 +2574,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2586,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2599,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FetchRequest) GetGroups() []*GroupFetch {
@@ -2541,7 +2631,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2643,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2656,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VerifyRequest) GetGroupIds() []uint64 {
@@ -2640,7 +2730,7 @@ type GroupResult struct {
 
 func (x *GroupResult) Reset() {
 	*x = GroupResult{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2742,7 @@ func (x *GroupResult) String() string {
 func (*GroupResult) ProtoMessage() {}
 
 func (x *GroupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2755,7 @@ func (x *GroupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupResult.ProtoReflect.Descriptor instead.
 func (*GroupResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GroupResult) GetError() string {
@@ -2750,7 +2840,7 @@ type CopyDifference struct {
 
 func (x *CopyDifference) Reset() {
 	*x = CopyDifference{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2852,7 @@ func (x *CopyDifference) String() string {
 func (*CopyDifference) ProtoMessage() {}
 
 func (x *CopyDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2865,7 @@ func (x *CopyDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDifference.ProtoReflect.Descriptor instead.
 func (*CopyDifference) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CopyDifference) GetNode() string {
@@ -2806,7 +2896,7 @@ type ArchiveQuery struct {
 
 func (x *ArchiveQuery) Reset() {
 	*x = ArchiveQuery{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +2908,7 @@ func (x *ArchiveQuery) String() string {
 func (*ArchiveQuery) ProtoMessage() {}
 
 func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +2921,7 @@ func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveQuery.ProtoReflect.Descriptor instead.
 func (*ArchiveQuery) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ArchiveQuery) GetGroupId() uint64 {
@@ -2879,7 +2969,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +2981,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +2994,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ArchiveRequest) GetQueries() []*ArchiveQuery {
@@ -2931,7 +3021,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3033,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3046,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LogRecord) GetSequence() uint64 {
@@ -3038,7 +3128,7 @@ type ArchivePage struct {
 
 func (x *ArchivePage) Reset() {
 	*x = ArchivePage{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3140,7 @@ func (x *ArchivePage) String() string {
 func (*ArchivePage) ProtoMessage() {}
 
 func (x *ArchivePage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3153,7 @@ func (x *ArchivePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePage.ProtoReflect.Descriptor instead.
 func (*ArchivePage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ArchivePage) GetIsReady() bool {
@@ -3147,7 +3237,7 @@ type CopyArchivesRequest struct {
 
 func (x *CopyArchivesRequest) Reset() {
 	*x = CopyArchivesRequest{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3249,7 @@ func (x *CopyArchivesRequest) String() string {
 func (*CopyArchivesRequest) ProtoMessage() {}
 
 func (x *CopyArchivesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3262,7 @@ func (x *CopyArchivesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyArchivesRequest.ProtoReflect.Descriptor instead.
 func (*CopyArchivesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CopyArchivesRequest) GetCopies() []*ArchiveCopy {
@@ -3192,7 +3282,7 @@ type ArchiveCopy struct {
 
 func (x *ArchiveCopy) Reset() {
 	*x = ArchiveCopy{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3294,7 @@ func (x *ArchiveCopy) String() string {
 func (*ArchiveCopy) ProtoMessage() {}
 
 func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3307,7 @@ func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCopy.ProtoReflect.Descriptor instead.
 func (*ArchiveCopy) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ArchiveCopy) GetRecord() *GroupRecord {
@@ -3246,7 +3336,7 @@ type DrillRequest struct {
 
 func (x *DrillRequest) Reset() {
 	*x = DrillRequest{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3348,7 @@ func (x *DrillRequest) String() string {
 func (*DrillRequest) ProtoMessage() {}
 
 func (x *DrillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3361,7 @@ func (x *DrillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrillRequest.ProtoReflect.Descriptor instead.
 func (*DrillRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DrillRequest) GetGroupId() uint64 {
@@ -3312,7 +3402,7 @@ type DrillResult struct {
 
 func (x *DrillResult) Reset() {
 	*x = DrillResult{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3414,7 @@ func (x *DrillResult) String() string {
 func (*DrillResult) ProtoMessage() {}
 
 func (x *DrillResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3427,7 @@ func (x *DrillResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrillResult.ProtoReflect.Descriptor instead.
 func (*DrillResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DrillResult) GetSequence() uint64 {
@@ -3363,7 +3453,7 @@ type DumpRequest struct {
 
 func (x *DumpRequest) Reset() {
 	*x = DumpRequest{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3465,7 @@ func (x *DumpRequest) String() string {
 func (*DumpRequest) ProtoMessage() {}
 
 func (x *DumpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3478,7 @@ func (x *DumpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpRequest.ProtoReflect.Descriptor instead.
 func (*DumpRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 type DumpResult struct {
@@ -3403,7 +3493,7 @@ type DumpResult struct {
 
 func (x *DumpResult) Reset() {
 	*x = DumpResult{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3505,7 @@ func (x *DumpResult) String() string {
 func (*DumpResult) ProtoMessage() {}
 
 func (x *DumpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3518,7 @@ func (x *DumpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpResult.ProtoReflect.Descriptor instead.
 func (*DumpResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DumpResult) GetNode() *NodeMetadata {
@@ -3462,7 +3552,7 @@ type SealDeletionsRequest struct {
 
 func (x *SealDeletionsRequest) Reset() {
 	*x = SealDeletionsRequest{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3564,7 @@ func (x *SealDeletionsRequest) String() string {
 func (*SealDeletionsRequest) ProtoMessage() {}
 
 func (x *SealDeletionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3487,7 +3577,7 @@ func (x *SealDeletionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealDeletionsRequest.ProtoReflect.Descriptor instead.
 func (*SealDeletionsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SealDeletionsRequest) GetRecords() []*GroupRecord {
@@ -3512,7 +3602,7 @@ type ReadLease struct {
 
 func (x *ReadLease) Reset() {
 	*x = ReadLease{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3614,7 @@ func (x *ReadLease) String() string {
 func (*ReadLease) ProtoMessage() {}
 
 func (x *ReadLease) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3627,7 @@ func (x *ReadLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLease.ProtoReflect.Descriptor instead.
 func (*ReadLease) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadLease) GetProcessId() uint64 {
@@ -3713,7 +3803,7 @@ const file_control_proto_rawDesc = "" +
 	"\x13silence_nanoseconds\x18\x02 \x01(\x03R\x12silenceNanoseconds\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x03 \x01(\x03R\x14roundTripNanoseconds\x12\x19\n" +
 	"\bstore_id\x18\x04 \x01(\x06R\astoreId\x12%\n" +
-	"\x0estore_position\x18\x05 \x01(\x04R\rstorePosition\"\xa9\v\n" +
+	"\x0estore_position\x18\x05 \x01(\x04R\rstorePosition\"\xd8\v\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3750,7 +3840,8 @@ const file_control_proto_rawDesc = "" +
 	"\x12is_mirror_complete\x18\x1c \x01(\bR\x10isMirrorComplete\x125\n" +
 	"\x17is_mirror_learner_ready\x18\x1d \x01(\bR\x14isMirrorLearnerReady\x12H\n" +
 	"\x0fmirror_backfill\x18\x1e \x01(\v2\x1f.epochvol.wire.BackfillProgressR\x0emirrorBackfill\x12<\n" +
-	"\x1afork_confirmed_nanoseconds\x18< \x01(\x03R\x18forkConfirmedNanoseconds\"\xa9\x02\n" +
+	"\x1afork_confirmed_nanoseconds\x18< \x01(\x03R\x18forkConfirmedNanoseconds\x12-\n" +
+	"\x06damage\x18n \x01(\v2\x15.epochvol.wire.DamageR\x06damage\"\xa9\x02\n" +
 	"\tGroupLoad\x12\x1d\n" +
 	"\n" +
 	"data_bytes\x18\x01 \x01(\x04R\tdataBytes\x12\x1b\n" +
@@ -3761,20 +3852,25 @@ const file_control_proto_rawDesc = "" +
 	"\fvolume_bytes\x18\x05 \x03(\v2).epochvol.wire.GroupLoad.VolumeBytesEntryR\vvolumeBytes\x1a>\n" +
 	"\x10VolumeBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc5\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf4\x02\n" +
 	"\x10BackfillProgress\x126\n" +
 	"\x17total_transferred_bytes\x18\x01 \x01(\x04R\x15totalTransferredBytes\x12+\n" +
 	"\x11transferred_bytes\x18\x02 \x01(\x04R\x10transferredBytes\x122\n" +
 	"\x15estimated_total_bytes\x18\x03 \x01(\x04R\x13estimatedTotalBytes\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x04 \x01(\x03R\x12elapsedNanoseconds\x12%\n" +
 	"\x0fis_out_of_space\x18\x05 \x01(\bR\fisOutOfSpace\x12@\n" +
-	"\roptional_copy\x18\x06 \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\"\xab\x01\n" +
+	"\roptional_copy\x18\x06 \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\x12-\n" +
+	"\x06damage\x18n \x01(\v2\x15.epochvol.wire.DamageR\x06damage\"N\n" +
+	"\x06Damage\x12\x1f\n" +
+	"\vblock_count\x18\x01 \x01(\x04R\n" +
+	"blockCount\x12#\n" +
+	"\rawaited_nodes\x18\x02 \x03(\tR\fawaitedNodes\"\xab\x01\n" +
 	"\vSealRequest\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.epochvol.wire.GroupRecordR\arecords\x12\x1d\n" +
 	"\n" +
 	"is_preview\x18\x02 \x01(\bR\tisPreview\x12\x19\n" +
 	"\bis_fence\x18\x03 \x01(\bR\aisFence\x12,\n" +
-	"\x12stores_mirror_tail\x18\x04 \x01(\bR\x10storesMirrorTail\"\x9c\x04\n" +
+	"\x12stores_mirror_tail\x18\x04 \x01(\bR\x10storesMirrorTail\"\xed\x04\n" +
 	"\n" +
 	"SealResult\x12#\n" +
 	"\ris_superseded\x18\x01 \x01(\bR\fisSuperseded\x124\n" +
@@ -3788,7 +3884,9 @@ const file_control_proto_rawDesc = "" +
 	"\x13has_unpinned_ranges\x18\t \x01(\bR\x11hasUnpinnedRanges\x12,\n" +
 	"\x12is_mirror_complete\x18\n" +
 	" \x01(\bR\x10isMirrorComplete\x121\n" +
-	"\x15is_mirror_tail_stored\x18\v \x01(\bR\x12isMirrorTailStored\"\xfa\x02\n" +
+	"\x15is_mirror_tail_stored\x18\v \x01(\bR\x12isMirrorTailStored\x12'\n" +
+	"\x0fowner_confirmed\x18Z \x01(\x04R\x0eownerConfirmed\x12&\n" +
+	"\x0fis_end_unproven\x18[ \x01(\bR\risEndUnproven\"\xfa\x02\n" +
 	"\tSealTimes\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12'\n" +
@@ -3922,7 +4020,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_control_proto_goTypes = []any{
 	(Protection)(0),              // 0: epochvol.wire.Protection
 	(*RelayRequest)(nil),         // 1: epochvol.wire.RelayRequest
@@ -3941,108 +4039,111 @@ var file_control_proto_goTypes = []any{
 	(*GroupStatus)(nil),          // 14: epochvol.wire.GroupStatus
 	(*GroupLoad)(nil),            // 15: epochvol.wire.GroupLoad
 	(*BackfillProgress)(nil),     // 16: epochvol.wire.BackfillProgress
-	(*SealRequest)(nil),          // 17: epochvol.wire.SealRequest
-	(*SealResult)(nil),           // 18: epochvol.wire.SealResult
-	(*SealTimes)(nil),            // 19: epochvol.wire.SealTimes
-	(*FetchSource)(nil),          // 20: epochvol.wire.FetchSource
-	(*GroupFetch)(nil),           // 21: epochvol.wire.GroupFetch
-	(*FetchRequest)(nil),         // 22: epochvol.wire.FetchRequest
-	(*VerifyRequest)(nil),        // 23: epochvol.wire.VerifyRequest
-	(*GroupResult)(nil),          // 24: epochvol.wire.GroupResult
-	(*CopyDifference)(nil),       // 25: epochvol.wire.CopyDifference
-	(*ArchiveQuery)(nil),         // 26: epochvol.wire.ArchiveQuery
-	(*ArchiveRequest)(nil),       // 27: epochvol.wire.ArchiveRequest
-	(*LogRecord)(nil),            // 28: epochvol.wire.LogRecord
-	(*ArchivePage)(nil),          // 29: epochvol.wire.ArchivePage
-	(*CopyArchivesRequest)(nil),  // 30: epochvol.wire.CopyArchivesRequest
-	(*ArchiveCopy)(nil),          // 31: epochvol.wire.ArchiveCopy
-	(*DrillRequest)(nil),         // 32: epochvol.wire.DrillRequest
-	(*DrillResult)(nil),          // 33: epochvol.wire.DrillResult
-	(*DumpRequest)(nil),          // 34: epochvol.wire.DumpRequest
-	(*DumpResult)(nil),           // 35: epochvol.wire.DumpResult
-	(*SealDeletionsRequest)(nil), // 36: epochvol.wire.SealDeletionsRequest
-	(*ReadLease)(nil),            // 37: epochvol.wire.ReadLease
-	nil,                          // 38: epochvol.wire.HealthSample.RoundTripNanosecondsEntry
-	nil,                          // 39: epochvol.wire.GroupLoad.VolumeBytesEntry
-	(*GroupRecord)(nil),          // 40: epochvol.wire.GroupRecord
-	(*NodeRecord)(nil),           // 41: epochvol.wire.NodeRecord
-	(*OwnerPosition)(nil),        // 42: epochvol.wire.OwnerPosition
-	(*SnapshotPin)(nil),          // 43: epochvol.wire.SnapshotPin
-	(*OptionalCopy)(nil),         // 44: epochvol.wire.OptionalCopy
-	(*SequenceRange)(nil),        // 45: epochvol.wire.SequenceRange
-	(*VolumeLoss)(nil),           // 46: epochvol.wire.VolumeLoss
-	(*OwnerCut)(nil),             // 47: epochvol.wire.OwnerCut
-	(*NodeMetadata)(nil),         // 48: epochvol.wire.NodeMetadata
-	(*ReplicaMetadata)(nil),      // 49: epochvol.wire.ReplicaMetadata
+	(*Damage)(nil),               // 17: epochvol.wire.Damage
+	(*SealRequest)(nil),          // 18: epochvol.wire.SealRequest
+	(*SealResult)(nil),           // 19: epochvol.wire.SealResult
+	(*SealTimes)(nil),            // 20: epochvol.wire.SealTimes
+	(*FetchSource)(nil),          // 21: epochvol.wire.FetchSource
+	(*GroupFetch)(nil),           // 22: epochvol.wire.GroupFetch
+	(*FetchRequest)(nil),         // 23: epochvol.wire.FetchRequest
+	(*VerifyRequest)(nil),        // 24: epochvol.wire.VerifyRequest
+	(*GroupResult)(nil),          // 25: epochvol.wire.GroupResult
+	(*CopyDifference)(nil),       // 26: epochvol.wire.CopyDifference
+	(*ArchiveQuery)(nil),         // 27: epochvol.wire.ArchiveQuery
+	(*ArchiveRequest)(nil),       // 28: epochvol.wire.ArchiveRequest
+	(*LogRecord)(nil),            // 29: epochvol.wire.LogRecord
+	(*ArchivePage)(nil),          // 30: epochvol.wire.ArchivePage
+	(*CopyArchivesRequest)(nil),  // 31: epochvol.wire.CopyArchivesRequest
+	(*ArchiveCopy)(nil),          // 32: epochvol.wire.ArchiveCopy
+	(*DrillRequest)(nil),         // 33: epochvol.wire.DrillRequest
+	(*DrillResult)(nil),          // 34: epochvol.wire.DrillResult
+	(*DumpRequest)(nil),          // 35: epochvol.wire.DumpRequest
+	(*DumpResult)(nil),           // 36: epochvol.wire.DumpResult
+	(*SealDeletionsRequest)(nil), // 37: epochvol.wire.SealDeletionsRequest
+	(*ReadLease)(nil),            // 38: epochvol.wire.ReadLease
+	nil,                          // 39: epochvol.wire.HealthSample.RoundTripNanosecondsEntry
+	nil,                          // 40: epochvol.wire.GroupLoad.VolumeBytesEntry
+	(*GroupRecord)(nil),          // 41: epochvol.wire.GroupRecord
+	(*NodeRecord)(nil),           // 42: epochvol.wire.NodeRecord
+	(*OwnerPosition)(nil),        // 43: epochvol.wire.OwnerPosition
+	(*SnapshotPin)(nil),          // 44: epochvol.wire.SnapshotPin
+	(*OptionalCopy)(nil),         // 45: epochvol.wire.OptionalCopy
+	(*SequenceRange)(nil),        // 46: epochvol.wire.SequenceRange
+	(*VolumeLoss)(nil),           // 47: epochvol.wire.VolumeLoss
+	(*OwnerCut)(nil),             // 48: epochvol.wire.OwnerCut
+	(*NodeMetadata)(nil),         // 49: epochvol.wire.NodeMetadata
+	(*ReplicaMetadata)(nil),      // 50: epochvol.wire.ReplicaMetadata
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.RelayRequest.request:type_name -> epochvol.wire.NodeRequest
 	4,  // 1: epochvol.wire.NodeRequest.synchronize:type_name -> epochvol.wire.SynchronizeRequest
-	17, // 2: epochvol.wire.NodeRequest.seal:type_name -> epochvol.wire.SealRequest
-	22, // 3: epochvol.wire.NodeRequest.fetch:type_name -> epochvol.wire.FetchRequest
-	23, // 4: epochvol.wire.NodeRequest.verify:type_name -> epochvol.wire.VerifyRequest
-	27, // 5: epochvol.wire.NodeRequest.archive:type_name -> epochvol.wire.ArchiveRequest
-	32, // 6: epochvol.wire.NodeRequest.drill:type_name -> epochvol.wire.DrillRequest
-	34, // 7: epochvol.wire.NodeRequest.dump:type_name -> epochvol.wire.DumpRequest
-	30, // 8: epochvol.wire.NodeRequest.copy_archives:type_name -> epochvol.wire.CopyArchivesRequest
-	36, // 9: epochvol.wire.NodeRequest.seal_deletions:type_name -> epochvol.wire.SealDeletionsRequest
+	18, // 2: epochvol.wire.NodeRequest.seal:type_name -> epochvol.wire.SealRequest
+	23, // 3: epochvol.wire.NodeRequest.fetch:type_name -> epochvol.wire.FetchRequest
+	24, // 4: epochvol.wire.NodeRequest.verify:type_name -> epochvol.wire.VerifyRequest
+	28, // 5: epochvol.wire.NodeRequest.archive:type_name -> epochvol.wire.ArchiveRequest
+	33, // 6: epochvol.wire.NodeRequest.drill:type_name -> epochvol.wire.DrillRequest
+	35, // 7: epochvol.wire.NodeRequest.dump:type_name -> epochvol.wire.DumpRequest
+	31, // 8: epochvol.wire.NodeRequest.copy_archives:type_name -> epochvol.wire.CopyArchivesRequest
+	37, // 9: epochvol.wire.NodeRequest.seal_deletions:type_name -> epochvol.wire.SealDeletionsRequest
 	7,  // 10: epochvol.wire.NodeResponse.status:type_name -> epochvol.wire.NodeStatus
-	18, // 11: epochvol.wire.NodeResponse.seals:type_name -> epochvol.wire.SealResult
-	24, // 12: epochvol.wire.NodeResponse.results:type_name -> epochvol.wire.GroupResult
-	29, // 13: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
-	33, // 14: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
-	35, // 15: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
+	19, // 11: epochvol.wire.NodeResponse.seals:type_name -> epochvol.wire.SealResult
+	25, // 12: epochvol.wire.NodeResponse.results:type_name -> epochvol.wire.GroupResult
+	30, // 13: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
+	34, // 14: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
+	36, // 15: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
 	5,  // 16: epochvol.wire.SynchronizeRequest.registration:type_name -> epochvol.wire.Registration
 	6,  // 17: epochvol.wire.SynchronizeRequest.assignment:type_name -> epochvol.wire.Assignment
-	37, // 18: epochvol.wire.SynchronizeRequest.read_lease:type_name -> epochvol.wire.ReadLease
-	40, // 19: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
-	41, // 20: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
+	38, // 18: epochvol.wire.SynchronizeRequest.read_lease:type_name -> epochvol.wire.ReadLease
+	41, // 19: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
+	42, // 20: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
 	12, // 21: epochvol.wire.NodeStatus.found:type_name -> epochvol.wire.FoundStore
 	13, // 22: epochvol.wire.NodeStatus.contacts:type_name -> epochvol.wire.PeerContact
 	14, // 23: epochvol.wire.NodeStatus.groups:type_name -> epochvol.wire.GroupStatus
-	37, // 24: epochvol.wire.NodeStatus.read_lease_request:type_name -> epochvol.wire.ReadLease
-	42, // 25: epochvol.wire.NodeStatus.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	38, // 24: epochvol.wire.NodeStatus.read_lease_request:type_name -> epochvol.wire.ReadLease
+	43, // 25: epochvol.wire.NodeStatus.owner_positions:type_name -> epochvol.wire.OwnerPosition
 	11, // 26: epochvol.wire.NodeStatus.health_sample:type_name -> epochvol.wire.HealthSample
 	9,  // 27: epochvol.wire.NodeStatus.group_report:type_name -> epochvol.wire.GroupReport
 	8,  // 28: epochvol.wire.NodeStatus.lag_breaches:type_name -> epochvol.wire.LagBreach
 	10, // 29: epochvol.wire.GroupReport.busiest_volumes:type_name -> epochvol.wire.VolumeActivity
 	10, // 30: epochvol.wire.GroupReport.slowest_volumes:type_name -> epochvol.wire.VolumeActivity
-	38, // 31: epochvol.wire.HealthSample.round_trip_nanoseconds:type_name -> epochvol.wire.HealthSample.RoundTripNanosecondsEntry
+	39, // 31: epochvol.wire.HealthSample.round_trip_nanoseconds:type_name -> epochvol.wire.HealthSample.RoundTripNanosecondsEntry
 	0,  // 32: epochvol.wire.GroupStatus.protection:type_name -> epochvol.wire.Protection
-	43, // 33: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
+	44, // 33: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
 	16, // 34: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
 	15, // 35: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
-	44, // 36: epochvol.wire.GroupStatus.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	45, // 36: epochvol.wire.GroupStatus.optional_copy:type_name -> epochvol.wire.OptionalCopy
 	16, // 37: epochvol.wire.GroupStatus.mirror_backfill:type_name -> epochvol.wire.BackfillProgress
-	39, // 38: epochvol.wire.GroupLoad.volume_bytes:type_name -> epochvol.wire.GroupLoad.VolumeBytesEntry
-	44, // 39: epochvol.wire.BackfillProgress.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	40, // 40: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
-	45, // 41: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
-	19, // 42: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
-	45, // 43: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
-	20, // 44: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
-	21, // 45: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
-	25, // 46: epochvol.wire.GroupResult.differences:type_name -> epochvol.wire.CopyDifference
-	26, // 47: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
-	45, // 48: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
-	28, // 49: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
-	46, // 50: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
-	47, // 51: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
-	31, // 52: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
-	40, // 53: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
-	48, // 54: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
-	49, // 55: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
-	41, // 56: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
-	40, // 57: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
-	2,  // 58: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
-	1,  // 59: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
-	3,  // 60: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
-	3,  // 61: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
-	60, // [60:62] is the sub-list for method output_type
-	58, // [58:60] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	17, // 38: epochvol.wire.GroupStatus.damage:type_name -> epochvol.wire.Damage
+	40, // 39: epochvol.wire.GroupLoad.volume_bytes:type_name -> epochvol.wire.GroupLoad.VolumeBytesEntry
+	45, // 40: epochvol.wire.BackfillProgress.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	17, // 41: epochvol.wire.BackfillProgress.damage:type_name -> epochvol.wire.Damage
+	41, // 42: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
+	46, // 43: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
+	20, // 44: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
+	46, // 45: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
+	21, // 46: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
+	22, // 47: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
+	26, // 48: epochvol.wire.GroupResult.differences:type_name -> epochvol.wire.CopyDifference
+	27, // 49: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
+	46, // 50: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
+	29, // 51: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
+	47, // 52: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
+	48, // 53: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
+	32, // 54: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
+	41, // 55: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
+	49, // 56: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
+	50, // 57: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
+	42, // 58: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
+	41, // 59: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
+	2,  // 60: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
+	1,  // 61: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
+	3,  // 62: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
+	3,  // 63: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
+	62, // [62:64] is the sub-list for method output_type
+	60, // [60:62] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4062,14 +4163,14 @@ func file_control_proto_init() {
 		(*NodeRequest_CopyArchives)(nil),
 		(*NodeRequest_SealDeletions)(nil),
 	}
-	file_control_proto_msgTypes[18].OneofWrappers = []any{}
+	file_control_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

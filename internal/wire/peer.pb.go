@@ -1028,8 +1028,10 @@ type StreamStart struct {
 	FollowerNumber uint64 `protobuf:"varint,5,opt,name=follower_number,json=followerNumber,proto3" json:"follower_number,omitempty"`
 	// The confirmation of the records through this sequence is overdue, so a standby stores them beyond its limit.
 	RequiredThrough uint64 `protobuf:"varint,6,opt,name=required_through,json=requiredThrough,proto3" json:"required_through,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The owner's `confirmed`. Absent in an earlier release.
+	Confirmed     *uint64 `protobuf:"varint,90,opt,name=confirmed,proto3,oneof" json:"confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamStart) Reset() {
@@ -1100,6 +1102,13 @@ func (x *StreamStart) GetFollowerNumber() uint64 {
 func (x *StreamStart) GetRequiredThrough() uint64 {
 	if x != nil {
 		return x.RequiredThrough
+	}
+	return 0
+}
+
+func (x *StreamStart) GetConfirmed() uint64 {
+	if x != nil && x.Confirmed != nil {
+		return *x.Confirmed
 	}
 	return 0
 }
@@ -1799,9 +1808,11 @@ type RelayProgress struct {
 	// What the standby has received of the offer, and need not fetch again.
 	ReceivedBytes uint64 `protobuf:"varint,4,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	// The standby depends on the witness's ranges, and is able to fetch them.
-	IsRelayed     bool `protobuf:"varint,5,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRelayed bool `protobuf:"varint,5,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
+	// The standby has a corrupt block of which the witness may have a good copy.
+	IsWitnessAwaited bool `protobuf:"varint,90,opt,name=is_witness_awaited,json=isWitnessAwaited,proto3" json:"is_witness_awaited,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RelayProgress) Reset() {
@@ -1865,6 +1876,13 @@ func (x *RelayProgress) GetReceivedBytes() uint64 {
 func (x *RelayProgress) GetIsRelayed() bool {
 	if x != nil {
 		return x.IsRelayed
+	}
+	return false
+}
+
+func (x *RelayProgress) GetIsWitnessAwaited() bool {
+	if x != nil {
+		return x.IsWitnessAwaited
 	}
 	return false
 }
@@ -2104,14 +2122,17 @@ const file_peer_proto_rawDesc = "" +
 	"\vGrowthShare\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x14\n" +
-	"\x05share\x18\x03 \x01(\x01R\x05share\"\xe9\x01\n" +
+	"\x05share\x18\x03 \x01(\x01R\x05share\"\x9a\x02\n" +
 	"\vStreamStart\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\towner_end\x18\x03 \x01(\x04R\bownerEnd\x12\x19\n" +
 	"\bis_probe\x18\x04 \x01(\bR\aisProbe\x12'\n" +
 	"\x0ffollower_number\x18\x05 \x01(\x04R\x0efollowerNumber\x12)\n" +
-	"\x10required_through\x18\x06 \x01(\x04R\x0frequiredThrough\"\xef\x01\n" +
+	"\x10required_through\x18\x06 \x01(\x04R\x0frequiredThrough\x12!\n" +
+	"\tconfirmed\x18Z \x01(\x04H\x00R\tconfirmed\x88\x01\x01B\f\n" +
+	"\n" +
+	"_confirmed\"\xef\x01\n" +
 	"\rStreamCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -2179,14 +2200,15 @@ const file_peer_proto_rawDesc = "" +
 	"\fresync_start\x18\x0f \x01(\x04R\vresyncStart\"m\n" +
 	"\vRelayReport\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.epochvol.wire.RelayProgressR\x06groups\x12(\n" +
-	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xad\x01\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xdb\x01\n" +
 	"\rRelayProgress\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
 	"\fcomplete_end\x18\x03 \x01(\x04R\vcompleteEnd\x12%\n" +
 	"\x0ereceived_bytes\x18\x04 \x01(\x04R\rreceivedBytes\x12\x1d\n" +
 	"\n" +
-	"is_relayed\x18\x05 \x01(\bR\tisRelayed\"\xb2\x01\n" +
+	"is_relayed\x18\x05 \x01(\bR\tisRelayed\x12,\n" +
+	"\x12is_witness_awaited\x18Z \x01(\bR\x10isWitnessAwaited\"\xb2\x01\n" +
 	"\vRelayStatus\x123\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1b.epochvol.wire.RelayedGroupR\x06groups\x12#\n" +
 	"\rbacklog_bytes\x18\x02 \x01(\x04R\fbacklogBytes\x12(\n" +
@@ -2314,6 +2336,7 @@ func file_peer_proto_init() {
 		(*PeerMessage_RelayReport)(nil),
 		(*PeerMessage_RelayStatus)(nil),
 	}
+	file_peer_proto_msgTypes[10].OneofWrappers = []any{}
 	file_peer_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

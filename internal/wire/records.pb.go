@@ -2044,8 +2044,10 @@ type GroupRecord struct {
 	HomePreferredOwner string `protobuf:"bytes,36,opt,name=home_preferred_owner,json=homePreferredOwner,proto3" json:"home_preferred_owner,omitempty"`
 	// No write of an earlier tenant has a higher sequence.
 	LastFormerTenantSequence uint64 `protobuf:"varint,50,opt,name=last_former_tenant_sequence,json=lastFormerTenantSequence,proto3" json:"last_former_tenant_sequence,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The followers whose replica was in a failed region, and has not matched the owner's since. Sorted.
+	UnverifiedNodes []string `protobuf:"bytes,90,rep,name=unverified_nodes,json=unverifiedNodes,proto3" json:"unverified_nodes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -2314,6 +2316,13 @@ func (x *GroupRecord) GetLastFormerTenantSequence() uint64 {
 		return x.LastFormerTenantSequence
 	}
 	return 0
+}
+
+func (x *GroupRecord) GetUnverifiedNodes() []string {
+	if x != nil {
+		return x.UnverifiedNodes
+	}
+	return nil
 }
 
 // The standby whose digest last matched the owner's. It counts only while its region's record
@@ -2732,9 +2741,11 @@ type ReplicaMetadata struct {
 	ReplyMark    *ReplyMark    `protobuf:"bytes,10,opt,name=reply_mark,json=replyMark,proto3" json:"reply_mark,omitempty"`
 	OptionalCopy *OptionalCopy `protobuf:"bytes,11,opt,name=optional_copy,json=optionalCopy,proto3" json:"optional_copy,omitempty"`
 	// The end of the shortest complete prefix since the replica was last complete in an active region.
-	ResyncStart   *uint64 `protobuf:"varint,12,opt,name=resync_start,json=resyncStart,proto3,oneof" json:"resync_start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ResyncStart *uint64 `protobuf:"varint,12,opt,name=resync_start,json=resyncStart,proto3,oneof" json:"resync_start,omitempty"`
+	// Covers every block that the replica has found corrupt, or holds as a placeholder.
+	DamagedExtents []*DamagedExtent `protobuf:"bytes,90,rep,name=damaged_extents,json=damagedExtents,proto3" json:"damaged_extents,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaMetadata) Reset() {
@@ -2851,6 +2862,98 @@ func (x *ReplicaMetadata) GetResyncStart() uint64 {
 	return 0
 }
 
+func (x *ReplicaMetadata) GetDamagedExtents() []*DamagedExtent {
+	if x != nil {
+		return x.DamagedExtents
+	}
+	return nil
+}
+
+// The versions from the first to the last volume and block whose sequence is in (after, through].
+type DamagedExtent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstVolume   uint32                 `protobuf:"varint,1,opt,name=first_volume,json=firstVolume,proto3" json:"first_volume,omitempty"`
+	FirstBlock    uint64                 `protobuf:"varint,2,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
+	LastVolume    uint32                 `protobuf:"varint,3,opt,name=last_volume,json=lastVolume,proto3" json:"last_volume,omitempty"`
+	LastBlock     uint64                 `protobuf:"varint,4,opt,name=last_block,json=lastBlock,proto3" json:"last_block,omitempty"`
+	After         uint64                 `protobuf:"varint,5,opt,name=after,proto3" json:"after,omitempty"`
+	Through       uint64                 `protobuf:"varint,6,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DamagedExtent) Reset() {
+	*x = DamagedExtent{}
+	mi := &file_records_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DamagedExtent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DamagedExtent) ProtoMessage() {}
+
+func (x *DamagedExtent) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DamagedExtent.ProtoReflect.Descriptor instead.
+func (*DamagedExtent) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *DamagedExtent) GetFirstVolume() uint32 {
+	if x != nil {
+		return x.FirstVolume
+	}
+	return 0
+}
+
+func (x *DamagedExtent) GetFirstBlock() uint64 {
+	if x != nil {
+		return x.FirstBlock
+	}
+	return 0
+}
+
+func (x *DamagedExtent) GetLastVolume() uint32 {
+	if x != nil {
+		return x.LastVolume
+	}
+	return 0
+}
+
+func (x *DamagedExtent) GetLastBlock() uint64 {
+	if x != nil {
+		return x.LastBlock
+	}
+	return 0
+}
+
+func (x *DamagedExtent) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *DamagedExtent) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
 // The unconfirmed writes of epoch through sequence had been answered for at least age_nanoseconds.
 type ReplyMark struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2863,7 +2966,7 @@ type ReplyMark struct {
 
 func (x *ReplyMark) Reset() {
 	*x = ReplyMark{}
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +2978,7 @@ func (x *ReplyMark) String() string {
 func (*ReplyMark) ProtoMessage() {}
 
 func (x *ReplyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +2991,7 @@ func (x *ReplyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyMark.ProtoReflect.Descriptor instead.
 func (*ReplyMark) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{28}
+	return file_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplyMark) GetEpoch() uint64 {
@@ -2939,7 +3042,7 @@ type NodeMetadata struct {
 
 func (x *NodeMetadata) Reset() {
 	*x = NodeMetadata{}
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3054,7 @@ func (x *NodeMetadata) String() string {
 func (*NodeMetadata) ProtoMessage() {}
 
 func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3067,7 @@ func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMetadata.ProtoReflect.Descriptor instead.
 func (*NodeMetadata) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{29}
+	return file_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeMetadata) GetFormatVersion() uint32 {
@@ -3071,7 +3174,7 @@ type ExportCatalog struct {
 
 func (x *ExportCatalog) Reset() {
 	*x = ExportCatalog{}
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3186,7 @@ func (x *ExportCatalog) String() string {
 func (*ExportCatalog) ProtoMessage() {}
 
 func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3199,7 @@ func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCatalog.ProtoReflect.Descriptor instead.
 func (*ExportCatalog) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{30}
+	return file_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportCatalog) GetVersion() uint64 {
@@ -3139,7 +3242,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3151,7 +3254,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3164,7 +3267,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{31}
+	return file_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RequestRecord) GetErrorCode() uint32 {
@@ -3197,7 +3300,7 @@ type TenantRecord struct {
 
 func (x *TenantRecord) Reset() {
 	*x = TenantRecord{}
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3312,7 @@ func (x *TenantRecord) String() string {
 func (*TenantRecord) ProtoMessage() {}
 
 func (x *TenantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3325,7 @@ func (x *TenantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantRecord.ProtoReflect.Descriptor instead.
 func (*TenantRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{32}
+	return file_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TenantRecord) GetQuotaBytes() uint64 {
@@ -3441,7 +3544,7 @@ const file_records_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"\xd0\v\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\xfb\v\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -3478,7 +3581,8 @@ const file_records_proto_rawDesc = "" +
 	"\x10next_home_region\x18\x1f \x01(\tR\x0enextHomeRegion\x12:\n" +
 	"\x19fenced_attachment_version\x18# \x01(\x04R\x17fencedAttachmentVersion\x120\n" +
 	"\x14home_preferred_owner\x18$ \x01(\tR\x12homePreferredOwner\x12=\n" +
-	"\x1blast_former_tenant_sequence\x182 \x01(\x04R\x18lastFormerTenantSequence\"\x9f\x01\n" +
+	"\x1blast_former_tenant_sequence\x182 \x01(\x04R\x18lastFormerTenantSequence\x12)\n" +
+	"\x10unverified_nodes\x18Z \x03(\tR\x0funverifiedNodes\"\x9f\x01\n" +
 	"\x0fVerifiedStandby\x12'\n" +
 	"\x0ffollower_number\x18\x01 \x01(\x04R\x0efollowerNumber\x12\x1b\n" +
 	"\tquorum_id\x18\x02 \x01(\x06R\bquorumId\x12'\n" +
@@ -3510,7 +3614,7 @@ const file_records_proto_rawDesc = "" +
 	"\fOptionalCopy\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x12\x1d\n" +
 	"\n" +
-	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\xac\a\n" +
+	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\xf3\a\n" +
 	"\x0fReplicaMetadata\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12!\n" +
 	"\fsealed_epoch\x18\x02 \x01(\x04R\vsealedEpoch\x12?\n" +
@@ -3527,7 +3631,8 @@ const file_records_proto_rawDesc = "" +
 	"reply_mark\x18\n" +
 	" \x01(\v2\x18.epochvol.wire.ReplyMarkR\treplyMark\x12@\n" +
 	"\roptional_copy\x18\v \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\x12&\n" +
-	"\fresync_start\x18\f \x01(\x04H\x00R\vresyncStart\x88\x01\x01\x1a>\n" +
+	"\fresync_start\x18\f \x01(\x04H\x00R\vresyncStart\x88\x01\x01\x12E\n" +
+	"\x0fdamaged_extents\x18Z \x03(\v2\x1c.epochvol.wire.DamagedExtentR\x0edamagedExtents\x1a>\n" +
 	"\x10CutHorizonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aU\n" +
@@ -3537,7 +3642,17 @@ const file_records_proto_rawDesc = "" +
 	"\x12ArchiveCopiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01B\x0f\n" +
-	"\r_resync_start\"f\n" +
+	"\r_resync_start\"\xc3\x01\n" +
+	"\rDamagedExtent\x12!\n" +
+	"\ffirst_volume\x18\x01 \x01(\rR\vfirstVolume\x12\x1f\n" +
+	"\vfirst_block\x18\x02 \x01(\x04R\n" +
+	"firstBlock\x12\x1f\n" +
+	"\vlast_volume\x18\x03 \x01(\rR\n" +
+	"lastVolume\x12\x1d\n" +
+	"\n" +
+	"last_block\x18\x04 \x01(\x04R\tlastBlock\x12\x14\n" +
+	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x06 \x01(\x04R\athrough\"f\n" +
 	"\tReplyMark\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
@@ -3600,7 +3715,7 @@ func file_records_proto_rawDescGZIP() []byte {
 }
 
 var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_records_proto_goTypes = []any{
 	(RegionState)(0),         // 0: epochvol.wire.RegionState
 	(Role)(0),                // 1: epochvol.wire.Role
@@ -3633,15 +3748,16 @@ var file_records_proto_goTypes = []any{
 	(*Hole)(nil),             // 28: epochvol.wire.Hole
 	(*OptionalCopy)(nil),     // 29: epochvol.wire.OptionalCopy
 	(*ReplicaMetadata)(nil),  // 30: epochvol.wire.ReplicaMetadata
-	(*ReplyMark)(nil),        // 31: epochvol.wire.ReplyMark
-	(*NodeMetadata)(nil),     // 32: epochvol.wire.NodeMetadata
-	(*ExportCatalog)(nil),    // 33: epochvol.wire.ExportCatalog
-	(*RequestRecord)(nil),    // 34: epochvol.wire.RequestRecord
-	(*TenantRecord)(nil),     // 35: epochvol.wire.TenantRecord
-	nil,                      // 36: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
-	nil,                      // 37: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	nil,                      // 38: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	nil,                      // 39: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	(*DamagedExtent)(nil),    // 31: epochvol.wire.DamagedExtent
+	(*ReplyMark)(nil),        // 32: epochvol.wire.ReplyMark
+	(*NodeMetadata)(nil),     // 33: epochvol.wire.NodeMetadata
+	(*ExportCatalog)(nil),    // 34: epochvol.wire.ExportCatalog
+	(*RequestRecord)(nil),    // 35: epochvol.wire.RequestRecord
+	(*TenantRecord)(nil),     // 36: epochvol.wire.TenantRecord
+	nil,                      // 37: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	nil,                      // 38: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	nil,                      // 39: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	nil,                      // 40: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: epochvol.wire.ClusterRecord.terms:type_name -> epochvol.wire.CoordinatorTerm
@@ -3651,7 +3767,7 @@ var file_records_proto_depIdxs = []int32{
 	1,  // 4: epochvol.wire.Follower.role:type_name -> epochvol.wire.Role
 	2,  // 5: epochvol.wire.Follower.state:type_name -> epochvol.wire.FollowerState
 	12, // 6: epochvol.wire.VolumeRecord.attachments:type_name -> epochvol.wire.AttachmentRecord
-	36, // 7: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	37, // 7: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
 	9,  // 8: epochvol.wire.FailoverReport.old_owner:type_name -> epochvol.wire.Member
 	9,  // 9: epochvol.wire.FailoverReport.new_owner:type_name -> epochvol.wire.Member
 	16, // 10: epochvol.wire.FailoverReport.volume_losses:type_name -> epochvol.wire.VolumeLoss
@@ -3667,24 +3783,25 @@ var file_records_proto_depIdxs = []int32{
 	15, // 20: epochvol.wire.GroupRecord.reports:type_name -> epochvol.wire.FailoverReport
 	18, // 21: epochvol.wire.GroupRecord.detection:type_name -> epochvol.wire.FailureDetection
 	24, // 22: epochvol.wire.GroupRecord.verified_standby:type_name -> epochvol.wire.VerifiedStandby
-	33, // 23: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	34, // 23: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
 	23, // 24: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
 	27, // 25: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
 	26, // 26: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
 	28, // 27: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
-	37, // 28: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	38, // 29: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	39, // 30: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
-	31, // 31: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
+	38, // 28: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	39, // 29: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	40, // 30: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	32, // 31: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
 	29, // 32: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	22, // 33: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	11, // 34: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
-	17, // 35: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	31, // 33: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
+	22, // 34: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	11, // 35: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
+	17, // 36: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -3701,7 +3818,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
