@@ -50,14 +50,21 @@ func (c *Coordinator) AddLostWrites(_ *eventloop.Task, request *epochvolv1.AddLo
 	}
 	key := clientLossKey{g.record.Id, report.NewEpoch, volume.Id}
 	isListedByOwner := c.isReportComplete(g, report) && request.LastSequence <= report.LastKnownSequence
-	switch {
-	case isListedByOwner || c.clientLosses.hasClient(key, request.ClientId):
+	if isListedByOwner {
 		return &epochvolv1.AddLostWritesResponse{IsStored: true}, nil
-	case len(c.clientLosses.entries[key].clients) >= maxReportingClientCount:
+	}
+	stored := c.clientLosses.findClient(key, request.ClientId)
+	loss, err := c.extendClientLoss(key, stored, request)
+	switch {
+	case err != nil:
+		return nil, err
+	case stored != nil && loss.ListedCount == stored.ListedCount:
+		return &epochvolv1.AddLostWritesResponse{IsStored: true}, nil
+	case stored == nil && len(c.clientLosses.entries[key].clients) >= maxReportingClientCount:
 		return nil, createError(connect.CodeResourceExhausted,
 			"the report of volume %s already has the lists of %d clients", volume.Name, maxReportingClientCount)
 	case c.uploads.losses[key] == nil:
-		c.enqueueUpload(key, request)
+		c.enqueueUpload(key, loss)
 	}
 	return &epochvolv1.AddLostWritesResponse{}, nil
 }
@@ -93,15 +100,24 @@ func validateClientLoss(request *epochvolv1.AddLostWritesRequest, volume *wire.V
 	return nil
 }
 
-func (c *Coordinator) enqueueUpload(key clientLossKey, request *epochvolv1.AddLostWritesRequest) {
-	q, maxListedCount := &c.uploads, epochvolv1.MaxClientWriteCount
+// extendClientLoss returns stored, which may be nil, with as many new writes of request as the limits permit.
+func (c *Coordinator) extendClientLoss(
+	key clientLossKey, stored *wire.ClientLoss, request *epochvolv1.AddLostWritesRequest,
+) (*wire.ClientLoss, error) {
+	maxAddedCount := epochvolv1.MaxClientWriteCount
 	for _, other := range c.clientLosses.entries[key].clients {
-		maxListedCount -= int(other.ListedCount)
+		maxAddedCount -= int(other.ListedCount)
 	}
-	loss := encodeClientLoss(request, max(maxListedCount, 0))
-	if c.clientLosses.sizeBytes+q.sizeBytes+len(loss.EncodedWrites) > maxClientLossBytes {
-		loss = encodeClientLoss(request, 0)
+	loss, err := encodeClientLoss(stored, request, maxAddedCount)
+	addedBytes := len(loss.GetEncodedWrites()) - len(stored.GetEncodedWrites())
+	if c.clientLosses.sizeBytes+c.uploads.sizeBytes+addedBytes > maxClientLossBytes {
+		return encodeClientLoss(stored, request, 0)
 	}
+	return loss, err
+}
+
+func (c *Coordinator) enqueueUpload(key clientLossKey, loss *wire.ClientLoss) {
+	q := &c.uploads
 	if q.losses == nil {
 		q.losses = map[clientLossKey]*wire.ClientLoss{}
 	}

@@ -107,7 +107,8 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 	}
 	// A client may know of a lost write that the cluster does not, if the owner's disk was restored.
 	if record.Epoch > 1 && !record.FindReport(record.Epoch).GetIsLossPossible() {
-		described.Forks = append(described.Forks, &epochvolv1.Fork{Epoch: record.Epoch, Sequence: record.GetFork()})
+		present := &epochvolv1.Fork{Epoch: record.Epoch, Sequence: record.GetFork(), IsLossless: true}
+		described.Forks = append(described.Forks, present)
 	}
 	return described
 }

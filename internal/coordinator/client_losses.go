@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -57,8 +56,14 @@ func (t *clientLossTable) applyEvent(name string, event quorum.Event) (key clien
 	return key, nil
 }
 
-func (t *clientLossTable) hasClient(key clientLossKey, clientID uint64) bool {
-	return slices.ContainsFunc(t.entries[key].clients, func(loss *wire.ClientLoss) bool { return loss.ClientId == clientID })
+// findClient returns nil if the client has no list.
+func (t *clientLossTable) findClient(key clientLossKey, clientID uint64) *wire.ClientLoss {
+	for _, loss := range t.entries[key].clients {
+		if loss.ClientId == clientID {
+			return loss
+		}
+	}
+	return nil
 }
 
 // findLastSequence returns the highest lost sequence that a client of any volume of record has reported, or 0.
@@ -90,10 +95,25 @@ func (t *clientLossTable) listWrites(key clientLossKey, volumeName string) ([]*e
 	return writes, nil
 }
 
-// encodeClientLoss keeps the first maxListedCount writes of request.
-func encodeClientLoss(request *epochvolv1.AddLostWritesRequest, maxListedCount int) *wire.ClientLoss {
+// encodeClientLoss appends to stored, which may be nil, the first maxAddedCount writes of request
+// that follow it. The first request fixes the count and the last sequence.
+func encodeClientLoss(
+	stored *wire.ClientLoss, request *epochvolv1.AddLostWritesRequest, maxAddedCount int,
+) (*wire.ClientLoss, error) {
+	if stored != nil && (stored.WriteCount != request.LostWriteCount || stored.LastSequence != request.LastSequence) {
+		return stored, nil
+	}
 	list := &wire.ClientWriteList{}
-	for _, write := range request.LostWrites[:min(len(request.LostWrites), maxListedCount)] {
+	if err := proto.Unmarshal(stored.GetEncodedWrites(), list); err != nil {
+		return nil, fmt.Errorf("decode the lost writes of client %x: %w", request.ClientId, err)
+	}
+	storedCount := len(list.Sequences)
+	maxListedCount := min(storedCount+maxAddedCount, int(request.LostWriteCount))
+	for _, write := range request.LostWrites {
+		isStored := storedCount > 0 && write.Sequence <= list.Sequences[storedCount-1]
+		if isStored || len(list.Sequences) >= maxListedCount {
+			continue
+		}
 		list.Sequences = append(list.Sequences, write.Sequence)
 		list.Epochs = append(list.Epochs, write.Epoch)
 		list.Offsets = append(list.Offsets, write.Offset)
@@ -103,5 +123,5 @@ func encodeClientLoss(request *epochvolv1.AddLostWritesRequest, maxListedCount i
 	return &wire.ClientLoss{
 		ClientId: request.ClientId, WriteCount: request.LostWriteCount, LastSequence: request.LastSequence,
 		EncodedWrites: wire.MarshalMessage(list), ListedCount: uint32(len(list.Sequences)),
-	}
+	}, nil
 }

@@ -136,3 +136,19 @@ func TestGroupTotalIsNotShownForOneOfSeveralVolumes(t *testing.T) {
 		t.Errorf("the loss of one of two volumes is %v, expected nil", loss)
 	}
 }
+
+func TestPagesOfOneClientFormOneList(t *testing.T) {
+	const writeCount = 5000
+	m, requests := createLossRequests(t, 1, writeCount)
+	request, key := requests[0], clientLossKey{1, 2, 1}
+	pages := slices.Collect(slices.Chunk(request.LostWrites, 2000))
+	for _, page := range append(pages, pages[1]) { // The last is a delayed copy.
+		request.LostWrites = page
+		m.uploadLists(0, request)
+	}
+	writes, err := m.coordinator.clientLosses.listWrites(key, request.Name)
+	clientCount := len(m.coordinator.clientLosses.entries[key].clients)
+	if err != nil || len(writes) != writeCount || clientCount != 1 {
+		t.Errorf("%d writes of %d clients are stored (err=%v), expected %d of 1", len(writes), clientCount, err, writeCount)
+	}
+}
