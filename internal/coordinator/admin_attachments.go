@@ -42,7 +42,7 @@ type attachmentChange struct {
 	// finish is called once the other fields hold the result.
 	finish func()
 	group  *group
-	// version is the volume's attachment version with the change.
+	// version is the volume's attachment version with the change, or 0 after a failure to commit it.
 	version uint64
 	err     error
 }
@@ -84,7 +84,9 @@ func createAttachmentResult(version uint64, err error) *epochvolv1.AttachmentRes
 	if err == nil {
 		return &epochvolv1.AttachmentResult{AttachmentVersion: version}
 	}
-	result := &epochvolv1.AttachmentResult{ErrorCode: uint32(connect.CodeOf(err)), ErrorMessage: err.Error()}
+	result := &epochvolv1.AttachmentResult{
+		ErrorCode: uint32(connect.CodeOf(err)), ErrorMessage: err.Error(), AttachmentVersion: version,
+	}
 	if refusal, isRefusal := errors.AsType[*connect.Error](err); isRefusal {
 		result.ErrorMessage = refusal.Message()
 	}
@@ -109,6 +111,7 @@ func (c *Coordinator) executeAttachmentChange(task *eventloop.Task, change *atta
 		}
 	})
 	if change.err != nil {
+		change.version = 0
 		return change.err
 	}
 	g := change.group
@@ -216,6 +219,9 @@ func (c *Coordinator) changeAttachments(change *attachmentChange, volume *wire.V
 		return slices.Contains(request.RemovedIds, attachment.Id)
 	})
 	switch {
+	case added == nil && request.CancelsAddition && request.AttachmentVersion == volume.AttachmentVersion:
+		volume.AttachmentVersion++ // The caller assigns the final version to a record that has changed.
+		return c.takeAttachmentToken(change, volume)
 	case added == nil:
 		return nil
 	case request.AttachmentVersion != volume.AttachmentVersion:
@@ -230,10 +236,8 @@ func (c *Coordinator) changeAttachments(change *attachmentChange, volume *wire.V
 		return createError(connect.CodeResourceExhausted, "volume %s has %d attachments, which is the limit",
 			volume.Name, len(volume.Attachments))
 	}
-	if change.tenant != "" {
-		if err := change.group.attachmentLimiters.takeToken(volume, c.getTime()); err != nil {
-			return err
-		}
+	if err := c.takeAttachmentToken(change, volume); err != nil {
+		return err
 	}
 	volume.Attachments = append(volume.Attachments, &wire.AttachmentRecord{
 		Id: added.Id, Host: added.Host, ProcessId: added.ProcessId, IsShared: added.IsShared,
@@ -241,6 +245,13 @@ func (c *Coordinator) changeAttachments(change *attachmentChange, volume *wire.V
 		MachineId: added.MachineId, BootId: added.BootId, NamespaceId: added.NamespaceId,
 	})
 	return nil
+}
+
+func (c *Coordinator) takeAttachmentToken(change *attachmentChange, volume *wire.VolumeRecord) error {
+	if change.tenant == "" {
+		return nil
+	}
+	return change.group.attachmentLimiters.takeToken(volume, c.getTime())
 }
 
 func convertAttachments(records []*wire.AttachmentRecord) (attachments []*epochvolv1.Attachment) {

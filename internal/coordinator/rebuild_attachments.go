@@ -5,12 +5,13 @@ import (
 	"slices"
 )
 
-// fenceUncertainAttachments fences each attachment whose takeover only an unreachable node might
-// know. The volume stays reserved for its host. It requires the records' new versions.
+// fenceUncertainAttachments fences each attachment whose takeover only an unreachable node or the
+// owner's lost disk might know. The volume stays reserved for its host. It requires the records' new versions.
 func (p *rebuildPlan) fenceUncertainAttachments(dumps []nodeDump) {
 	hasAnswered, servedEpochs := map[string]bool{}, map[uint64]uint64{}
+	storeIDs := map[string]uint64{}
 	for _, dump := range dumps {
-		hasAnswered[dump.Node.NodeName] = true
+		hasAnswered[dump.Node.NodeName], storeIDs[dump.Node.NodeName] = true, dump.Node.StoreId
 		for _, status := range dump.status.Groups {
 			if status.IsServing {
 				servedEpochs[status.Id] = max(servedEpochs[status.Id], status.Epoch)
@@ -21,7 +22,8 @@ func (p *rebuildPlan) fenceUncertainAttachments(dumps []nodeDump) {
 	fencedCount := 0
 	for _, g := range p.groups {
 		record := g.record
-		if servedEpochs[record.Id] == record.Epoch || !slices.ContainsFunc(record.ListNodes(), isSilent) {
+		hasOwnerStore := storeIDs[record.Owner.Node] == record.Owner.StoreId
+		if servedEpochs[record.Id] == record.Epoch || hasOwnerStore && !slices.ContainsFunc(record.ListNodes(), isSilent) {
 			continue
 		}
 		for _, volume := range record.Volumes {
@@ -33,6 +35,6 @@ func (p *rebuildPlan) fenceUncertainAttachments(dumps []nodeDump) {
 	}
 	if fencedCount > 0 {
 		p.warnings = append(p.warnings, fmt.Sprintf("%d attachments were fenced, since a node that did not answer "+
-			"may know of a takeover; their hosts can attach again", fencedCount))
+			"or has lost its disk may have known of a takeover; their hosts can attach again", fencedCount))
 	}
 }

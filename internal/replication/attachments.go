@@ -1,13 +1,14 @@
 package replication
 
 import (
+	"github.com/epochvol/epochvol/internal/blockio"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // A write that had its sequence when its client was fenced still takes effect, and reads see it only
-// once it is acknowledged. The owner accepts no connection until then, or the volume would change
-// under the next holder or tenant.
+// once it is acknowledged. Until then the owner accepts no connection and starts no read of that
+// volume, or the volume would change under its remaining clients and its next holder or tenant.
 
 type attachmentState struct {
 	// version is the highest attachment version that the owner has applied.
@@ -16,16 +17,61 @@ type attachmentState struct {
 	tenant string
 	// lastFencedSequence is the last sequence when version or tenant last changed.
 	lastFencedSequence store.Sequence
+	// fencedSequences holds each volume's last write that was unacknowledged at a change of its clients.
+	fencedSequences map[store.VolumeID]store.Sequence
+	// The NBD server's limits on requests in flight bound deferredReads.
+	deferredReads []deferredRead
+}
+
+type deferredRead struct {
+	handle  *Handle
+	request *blockio.Request
 }
 
 // noteAttachments requires that the handles which catalog revokes are closed.
 func (o *owner) noteAttachments(catalog *wire.ExportCatalog) {
-	version := max(wire.GetAttachmentVersion(catalog.Volumes), o.attachments.version)
-	if version > o.attachments.version || catalog.Tenant != o.attachments.tenant {
-		o.attachments = attachmentState{version: version, tenant: catalog.Tenant, lastFencedSequence: o.appended}
+	a := &o.attachments
+	version := max(wire.GetAttachmentVersion(catalog.Volumes), a.version)
+	if version == a.version && catalog.Tenant == a.tenant {
+		return
 	}
+	if !o.hasPendingFencedWrite() {
+		a.fencedSequences = map[store.VolumeID]store.Sequence{}
+	}
+	for sequence := o.acknowledged + 1; sequence <= o.appended; sequence++ {
+		volumeID := o.getEntry(sequence).record.Volume
+		if catalog.Tenant != a.tenant || catalog.FindVolume(uint32(volumeID)).GetAttachmentVersion() > a.version {
+			a.fencedSequences[volumeID] = sequence
+		}
+	}
+	a.version, a.tenant, a.lastFencedSequence = version, catalog.Tenant, o.appended
 }
 
 func (o *owner) hasPendingFencedWrite() bool {
 	return o.acknowledged < o.attachments.lastFencedSequence
+}
+
+// deferRead holds request and returns true if the volume may have a fenced write that is not yet
+// readable. An owner without a lease may not know of a fence that has already ended.
+func (o *owner) deferRead(h *Handle, request *blockio.Request) bool {
+	a := &o.attachments
+	isDeferred := o.acknowledged < o.appended &&
+		(o.acknowledged < a.fencedSequences[h.volume] || !o.canServe(o.engine.getTime()))
+	if isDeferred {
+		a.deferredReads = append(a.deferredReads, deferredRead{h, request})
+	}
+	return isDeferred
+}
+
+// resumeDeferredReads follows each acknowledgement, and the end of the ownership.
+func (o *owner) resumeDeferredReads() {
+	reads := o.attachments.deferredReads
+	o.attachments.deferredReads = nil
+	for _, read := range reads {
+		if o.isFenced || read.handle.isClosed {
+			read.request.CompleteRequest(blockio.ErrDisconnected)
+		} else {
+			read.handle.ServeRead(read.request)
+		}
+	}
 }

@@ -169,6 +169,7 @@ func (g *group) stopOwner() {
 		held.request.CompleteRequest(blockio.ErrDisconnected)
 	}
 	o.heldReplies, o.edgeBlocks = nil, nil
+	o.resumeDeferredReads()
 }
 
 // applyRecord follows the record's counted followers and its learner, and starts its pending snapshots.
@@ -366,6 +367,7 @@ func (o *owner) acknowledgeRequests(now time.Duration) {
 			o.completeRequest(request, now)
 		}
 	}
+	o.resumeDeferredReads()
 	o.trimLog(now)
 }
 

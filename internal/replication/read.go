@@ -42,6 +42,9 @@ func (g *group) closeHandlesIfStoreFailed(readError error) {
 
 // ServeRead answers a read or a block status request from the acknowledged state, or from the handle's pin.
 func (h *Handle) ServeRead(request *blockio.Request) {
+	if h.owner != nil && h.owner.deferRead(h, request) {
+		return
+	}
 	h.startRequest(request)
 	g, at := h.group, h.pinnedSequence
 	if h.owner != nil {

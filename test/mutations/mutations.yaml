@@ -2781,7 +2781,7 @@
   test: TestNextTenantWaitsForFencedWrites
   edits:
     - file: internal/replication/attachments.go
-      old: " || catalog.Tenant != o.attachments.tenant"
+      old: " && catalog.Tenant == a.tenant"
       new: ""
 - name: incident-ignores-later-epoch
   rule: An incident counts a volume as writable when a later epoch serves it
