@@ -1114,58 +1114,6 @@ func (x *NodeStatus) GetLagBreaches() []*LagBreach {
 	return nil
 }
 
-type LagBreach struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	UnixNanoseconds int64                  `protobuf:"varint,1,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	Volume          string                 `protobuf:"bytes,2,opt,name=volume,proto3" json:"volume,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *LagBreach) Reset() {
-	*x = LagBreach{}
-	mi := &file_control_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LagBreach) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LagBreach) ProtoMessage() {}
-
-func (x *LagBreach) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LagBreach.ProtoReflect.Descriptor instead.
-func (*LagBreach) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *LagBreach) GetUnixNanoseconds() int64 {
-	if x != nil {
-		return x.UnixNanoseconds
-	}
-	return 0
-}
-
-func (x *LagBreach) GetVolume() string {
-	if x != nil {
-		return x.Volume
-	}
-	return ""
-}
-
 // Describes NodeStatus.groups.
 type GroupReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1182,7 +1130,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1142,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1155,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupReport) GetId() uint64 {
@@ -1259,7 +1207,7 @@ type VolumeActivity struct {
 
 func (x *VolumeActivity) Reset() {
 	*x = VolumeActivity{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1219,7 @@ func (x *VolumeActivity) String() string {
 func (*VolumeActivity) ProtoMessage() {}
 
 func (x *VolumeActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1232,7 @@ func (x *VolumeActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeActivity.ProtoReflect.Descriptor instead.
 func (*VolumeActivity) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VolumeActivity) GetName() string {
@@ -1344,7 +1292,7 @@ type HealthSample struct {
 
 func (x *HealthSample) Reset() {
 	*x = HealthSample{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1304,7 @@ func (x *HealthSample) String() string {
 func (*HealthSample) ProtoMessage() {}
 
 func (x *HealthSample) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1317,7 @@ func (x *HealthSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthSample.ProtoReflect.Descriptor instead.
 func (*HealthSample) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HealthSample) GetEndNanoseconds() int64 {
@@ -1433,7 +1381,7 @@ type FoundStore struct {
 
 func (x *FoundStore) Reset() {
 	*x = FoundStore{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1393,7 @@ func (x *FoundStore) String() string {
 func (*FoundStore) ProtoMessage() {}
 
 func (x *FoundStore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1406,7 @@ func (x *FoundStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundStore.ProtoReflect.Descriptor instead.
 func (*FoundStore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FoundStore) GetStoreId() uint64 {
@@ -1497,7 +1445,7 @@ type PeerContact struct {
 
 func (x *PeerContact) Reset() {
 	*x = PeerContact{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1457,7 @@ func (x *PeerContact) String() string {
 func (*PeerContact) ProtoMessage() {}
 
 func (x *PeerContact) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1470,7 @@ func (x *PeerContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerContact.ProtoReflect.Descriptor instead.
 func (*PeerContact) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerContact) GetNode() string {
@@ -1623,7 +1571,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1583,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1596,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupStatus) GetId() uint64 {
@@ -1901,7 +1849,7 @@ type GroupLoad struct {
 
 func (x *GroupLoad) Reset() {
 	*x = GroupLoad{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +1861,7 @@ func (x *GroupLoad) String() string {
 func (*GroupLoad) ProtoMessage() {}
 
 func (x *GroupLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +1874,7 @@ func (x *GroupLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLoad.ProtoReflect.Descriptor instead.
 func (*GroupLoad) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupLoad) GetDataBytes() uint64 {
@@ -1982,7 +1930,7 @@ type BackfillProgress struct {
 
 func (x *BackfillProgress) Reset() {
 	*x = BackfillProgress{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +1942,7 @@ func (x *BackfillProgress) String() string {
 func (*BackfillProgress) ProtoMessage() {}
 
 func (x *BackfillProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +1955,7 @@ func (x *BackfillProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillProgress.ProtoReflect.Descriptor instead.
 func (*BackfillProgress) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BackfillProgress) GetTotalTransferredBytes() uint64 {
@@ -2071,7 +2019,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2031,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2044,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Damage) GetBlockCount() uint64 {
@@ -2130,7 +2078,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2090,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2103,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SealRequest) GetRecords() []*GroupRecord {
@@ -2220,7 +2168,7 @@ type SealResult struct {
 
 func (x *SealResult) Reset() {
 	*x = SealResult{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2180,7 @@ func (x *SealResult) String() string {
 func (*SealResult) ProtoMessage() {}
 
 func (x *SealResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2193,7 @@ func (x *SealResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResult.ProtoReflect.Descriptor instead.
 func (*SealResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SealResult) GetIsSuperseded() bool {
@@ -2357,7 +2305,7 @@ type SealTimes struct {
 
 func (x *SealTimes) Reset() {
 	*x = SealTimes{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2317,7 @@ func (x *SealTimes) String() string {
 func (*SealTimes) ProtoMessage() {}
 
 func (x *SealTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2330,7 @@ func (x *SealTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealTimes.ProtoReflect.Descriptor instead.
 func (*SealTimes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SealTimes) GetProcessId() uint64 {
@@ -2439,7 +2387,7 @@ type FetchSource struct {
 
 func (x *FetchSource) Reset() {
 	*x = FetchSource{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2399,7 @@ func (x *FetchSource) String() string {
 func (*FetchSource) ProtoMessage() {}
 
 func (x *FetchSource) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2412,7 @@ func (x *FetchSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSource.ProtoReflect.Descriptor instead.
 func (*FetchSource) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchSource) GetNode() string {
@@ -2507,7 +2455,7 @@ type GroupFetch struct {
 
 func (x *GroupFetch) Reset() {
 	*x = GroupFetch{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2467,7 @@ func (x *GroupFetch) String() string {
 func (*GroupFetch) ProtoMessage() {}
 
 func (x *GroupFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2480,7 @@ func (x *GroupFetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupFetch.ProtoReflect.Descriptor instead.
 func (*GroupFetch) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupFetch) GetGroupId() uint64 {
@@ -2574,7 +2522,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2534,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2547,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FetchRequest) GetGroups() []*GroupFetch {
@@ -2631,7 +2579,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2591,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2604,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VerifyRequest) GetGroupIds() []uint64 {
@@ -2730,7 +2678,7 @@ type GroupResult struct {
 
 func (x *GroupResult) Reset() {
 	*x = GroupResult{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2690,7 @@ func (x *GroupResult) String() string {
 func (*GroupResult) ProtoMessage() {}
 
 func (x *GroupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2703,7 @@ func (x *GroupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupResult.ProtoReflect.Descriptor instead.
 func (*GroupResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GroupResult) GetError() string {
@@ -2840,7 +2788,7 @@ type CopyDifference struct {
 
 func (x *CopyDifference) Reset() {
 	*x = CopyDifference{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2852,7 +2800,7 @@ func (x *CopyDifference) String() string {
 func (*CopyDifference) ProtoMessage() {}
 
 func (x *CopyDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2865,7 +2813,7 @@ func (x *CopyDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDifference.ProtoReflect.Descriptor instead.
 func (*CopyDifference) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CopyDifference) GetNode() string {
@@ -2896,7 +2844,7 @@ type ArchiveQuery struct {
 
 func (x *ArchiveQuery) Reset() {
 	*x = ArchiveQuery{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +2856,7 @@ func (x *ArchiveQuery) String() string {
 func (*ArchiveQuery) ProtoMessage() {}
 
 func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +2869,7 @@ func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveQuery.ProtoReflect.Descriptor instead.
 func (*ArchiveQuery) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ArchiveQuery) GetGroupId() uint64 {
@@ -2969,7 +2917,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2981,7 +2929,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2994,7 +2942,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ArchiveRequest) GetQueries() []*ArchiveQuery {
@@ -3021,7 +2969,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +2981,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +2994,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LogRecord) GetSequence() uint64 {
@@ -3128,7 +3076,7 @@ type ArchivePage struct {
 
 func (x *ArchivePage) Reset() {
 	*x = ArchivePage{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3088,7 @@ func (x *ArchivePage) String() string {
 func (*ArchivePage) ProtoMessage() {}
 
 func (x *ArchivePage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3101,7 @@ func (x *ArchivePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePage.ProtoReflect.Descriptor instead.
 func (*ArchivePage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ArchivePage) GetIsReady() bool {
@@ -3237,7 +3185,7 @@ type CopyArchivesRequest struct {
 
 func (x *CopyArchivesRequest) Reset() {
 	*x = CopyArchivesRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3197,7 @@ func (x *CopyArchivesRequest) String() string {
 func (*CopyArchivesRequest) ProtoMessage() {}
 
 func (x *CopyArchivesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3210,7 @@ func (x *CopyArchivesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyArchivesRequest.ProtoReflect.Descriptor instead.
 func (*CopyArchivesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CopyArchivesRequest) GetCopies() []*ArchiveCopy {
@@ -3282,7 +3230,7 @@ type ArchiveCopy struct {
 
 func (x *ArchiveCopy) Reset() {
 	*x = ArchiveCopy{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3294,7 +3242,7 @@ func (x *ArchiveCopy) String() string {
 func (*ArchiveCopy) ProtoMessage() {}
 
 func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3307,7 +3255,7 @@ func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCopy.ProtoReflect.Descriptor instead.
 func (*ArchiveCopy) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ArchiveCopy) GetRecord() *GroupRecord {
@@ -3336,7 +3284,7 @@ type DrillRequest struct {
 
 func (x *DrillRequest) Reset() {
 	*x = DrillRequest{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3296,7 @@ func (x *DrillRequest) String() string {
 func (*DrillRequest) ProtoMessage() {}
 
 func (x *DrillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3309,7 @@ func (x *DrillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrillRequest.ProtoReflect.Descriptor instead.
 func (*DrillRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DrillRequest) GetGroupId() uint64 {
@@ -3402,7 +3350,7 @@ type DrillResult struct {
 
 func (x *DrillResult) Reset() {
 	*x = DrillResult{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3362,7 @@ func (x *DrillResult) String() string {
 func (*DrillResult) ProtoMessage() {}
 
 func (x *DrillResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3375,7 @@ func (x *DrillResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrillResult.ProtoReflect.Descriptor instead.
 func (*DrillResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DrillResult) GetSequence() uint64 {
@@ -3453,7 +3401,7 @@ type DumpRequest struct {
 
 func (x *DumpRequest) Reset() {
 	*x = DumpRequest{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3413,7 @@ func (x *DumpRequest) String() string {
 func (*DumpRequest) ProtoMessage() {}
 
 func (x *DumpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3426,7 @@ func (x *DumpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpRequest.ProtoReflect.Descriptor instead.
 func (*DumpRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 type DumpResult struct {
@@ -3493,7 +3441,7 @@ type DumpResult struct {
 
 func (x *DumpResult) Reset() {
 	*x = DumpResult{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3505,7 +3453,7 @@ func (x *DumpResult) String() string {
 func (*DumpResult) ProtoMessage() {}
 
 func (x *DumpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3518,7 +3466,7 @@ func (x *DumpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpResult.ProtoReflect.Descriptor instead.
 func (*DumpResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DumpResult) GetNode() *NodeMetadata {
@@ -3552,7 +3500,7 @@ type SealDeletionsRequest struct {
 
 func (x *SealDeletionsRequest) Reset() {
 	*x = SealDeletionsRequest{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3564,7 +3512,7 @@ func (x *SealDeletionsRequest) String() string {
 func (*SealDeletionsRequest) ProtoMessage() {}
 
 func (x *SealDeletionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3577,7 +3525,7 @@ func (x *SealDeletionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealDeletionsRequest.ProtoReflect.Descriptor instead.
 func (*SealDeletionsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SealDeletionsRequest) GetRecords() []*GroupRecord {
@@ -3602,7 +3550,7 @@ type ReadLease struct {
 
 func (x *ReadLease) Reset() {
 	*x = ReadLease{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3614,7 +3562,7 @@ func (x *ReadLease) String() string {
 func (*ReadLease) ProtoMessage() {}
 
 func (x *ReadLease) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3627,7 +3575,7 @@ func (x *ReadLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLease.ProtoReflect.Descriptor instead.
 func (*ReadLease) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadLease) GetProcessId() uint64 {
@@ -3764,10 +3712,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0efastest_grower\x182 \x01(\tR\rfastestGrower\x125\n" +
 	"\x17has_evicted_mirror_copy\x183 \x01(\bR\x14hasEvictedMirrorCopy\x12%\n" +
 	"\x0ebinary_version\x18F \x01(\tR\rbinaryVersion\x12;\n" +
-	"\flag_breaches\x18< \x03(\v2\x18.epochvol.wire.LagBreachR\vlagBreaches\"N\n" +
-	"\tLagBreach\x12)\n" +
-	"\x10unix_nanoseconds\x18\x01 \x01(\x03R\x0funixNanoseconds\x12\x16\n" +
-	"\x06volume\x18\x02 \x01(\tR\x06volume\"\xff\x01\n" +
+	"\flag_breaches\x18< \x03(\v2\x18.epochvol.wire.LagBreachR\vlagBreaches\"\xff\x01\n" +
 	"\vGroupReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0eis_incremental\x18\x02 \x01(\bR\risIncremental\x12)\n" +
@@ -4020,7 +3965,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_control_proto_goTypes = []any{
 	(Protection)(0),              // 0: epochvol.wire.Protection
 	(*RelayRequest)(nil),         // 1: epochvol.wire.RelayRequest
@@ -4030,42 +3975,42 @@ var file_control_proto_goTypes = []any{
 	(*Registration)(nil),         // 5: epochvol.wire.Registration
 	(*Assignment)(nil),           // 6: epochvol.wire.Assignment
 	(*NodeStatus)(nil),           // 7: epochvol.wire.NodeStatus
-	(*LagBreach)(nil),            // 8: epochvol.wire.LagBreach
-	(*GroupReport)(nil),          // 9: epochvol.wire.GroupReport
-	(*VolumeActivity)(nil),       // 10: epochvol.wire.VolumeActivity
-	(*HealthSample)(nil),         // 11: epochvol.wire.HealthSample
-	(*FoundStore)(nil),           // 12: epochvol.wire.FoundStore
-	(*PeerContact)(nil),          // 13: epochvol.wire.PeerContact
-	(*GroupStatus)(nil),          // 14: epochvol.wire.GroupStatus
-	(*GroupLoad)(nil),            // 15: epochvol.wire.GroupLoad
-	(*BackfillProgress)(nil),     // 16: epochvol.wire.BackfillProgress
-	(*Damage)(nil),               // 17: epochvol.wire.Damage
-	(*SealRequest)(nil),          // 18: epochvol.wire.SealRequest
-	(*SealResult)(nil),           // 19: epochvol.wire.SealResult
-	(*SealTimes)(nil),            // 20: epochvol.wire.SealTimes
-	(*FetchSource)(nil),          // 21: epochvol.wire.FetchSource
-	(*GroupFetch)(nil),           // 22: epochvol.wire.GroupFetch
-	(*FetchRequest)(nil),         // 23: epochvol.wire.FetchRequest
-	(*VerifyRequest)(nil),        // 24: epochvol.wire.VerifyRequest
-	(*GroupResult)(nil),          // 25: epochvol.wire.GroupResult
-	(*CopyDifference)(nil),       // 26: epochvol.wire.CopyDifference
-	(*ArchiveQuery)(nil),         // 27: epochvol.wire.ArchiveQuery
-	(*ArchiveRequest)(nil),       // 28: epochvol.wire.ArchiveRequest
-	(*LogRecord)(nil),            // 29: epochvol.wire.LogRecord
-	(*ArchivePage)(nil),          // 30: epochvol.wire.ArchivePage
-	(*CopyArchivesRequest)(nil),  // 31: epochvol.wire.CopyArchivesRequest
-	(*ArchiveCopy)(nil),          // 32: epochvol.wire.ArchiveCopy
-	(*DrillRequest)(nil),         // 33: epochvol.wire.DrillRequest
-	(*DrillResult)(nil),          // 34: epochvol.wire.DrillResult
-	(*DumpRequest)(nil),          // 35: epochvol.wire.DumpRequest
-	(*DumpResult)(nil),           // 36: epochvol.wire.DumpResult
-	(*SealDeletionsRequest)(nil), // 37: epochvol.wire.SealDeletionsRequest
-	(*ReadLease)(nil),            // 38: epochvol.wire.ReadLease
-	nil,                          // 39: epochvol.wire.HealthSample.RoundTripNanosecondsEntry
-	nil,                          // 40: epochvol.wire.GroupLoad.VolumeBytesEntry
-	(*GroupRecord)(nil),          // 41: epochvol.wire.GroupRecord
-	(*NodeRecord)(nil),           // 42: epochvol.wire.NodeRecord
-	(*OwnerPosition)(nil),        // 43: epochvol.wire.OwnerPosition
+	(*GroupReport)(nil),          // 8: epochvol.wire.GroupReport
+	(*VolumeActivity)(nil),       // 9: epochvol.wire.VolumeActivity
+	(*HealthSample)(nil),         // 10: epochvol.wire.HealthSample
+	(*FoundStore)(nil),           // 11: epochvol.wire.FoundStore
+	(*PeerContact)(nil),          // 12: epochvol.wire.PeerContact
+	(*GroupStatus)(nil),          // 13: epochvol.wire.GroupStatus
+	(*GroupLoad)(nil),            // 14: epochvol.wire.GroupLoad
+	(*BackfillProgress)(nil),     // 15: epochvol.wire.BackfillProgress
+	(*Damage)(nil),               // 16: epochvol.wire.Damage
+	(*SealRequest)(nil),          // 17: epochvol.wire.SealRequest
+	(*SealResult)(nil),           // 18: epochvol.wire.SealResult
+	(*SealTimes)(nil),            // 19: epochvol.wire.SealTimes
+	(*FetchSource)(nil),          // 20: epochvol.wire.FetchSource
+	(*GroupFetch)(nil),           // 21: epochvol.wire.GroupFetch
+	(*FetchRequest)(nil),         // 22: epochvol.wire.FetchRequest
+	(*VerifyRequest)(nil),        // 23: epochvol.wire.VerifyRequest
+	(*GroupResult)(nil),          // 24: epochvol.wire.GroupResult
+	(*CopyDifference)(nil),       // 25: epochvol.wire.CopyDifference
+	(*ArchiveQuery)(nil),         // 26: epochvol.wire.ArchiveQuery
+	(*ArchiveRequest)(nil),       // 27: epochvol.wire.ArchiveRequest
+	(*LogRecord)(nil),            // 28: epochvol.wire.LogRecord
+	(*ArchivePage)(nil),          // 29: epochvol.wire.ArchivePage
+	(*CopyArchivesRequest)(nil),  // 30: epochvol.wire.CopyArchivesRequest
+	(*ArchiveCopy)(nil),          // 31: epochvol.wire.ArchiveCopy
+	(*DrillRequest)(nil),         // 32: epochvol.wire.DrillRequest
+	(*DrillResult)(nil),          // 33: epochvol.wire.DrillResult
+	(*DumpRequest)(nil),          // 34: epochvol.wire.DumpRequest
+	(*DumpResult)(nil),           // 35: epochvol.wire.DumpResult
+	(*SealDeletionsRequest)(nil), // 36: epochvol.wire.SealDeletionsRequest
+	(*ReadLease)(nil),            // 37: epochvol.wire.ReadLease
+	nil,                          // 38: epochvol.wire.HealthSample.RoundTripNanosecondsEntry
+	nil,                          // 39: epochvol.wire.GroupLoad.VolumeBytesEntry
+	(*GroupRecord)(nil),          // 40: epochvol.wire.GroupRecord
+	(*NodeRecord)(nil),           // 41: epochvol.wire.NodeRecord
+	(*OwnerPosition)(nil),        // 42: epochvol.wire.OwnerPosition
+	(*LagBreach)(nil),            // 43: epochvol.wire.LagBreach
 	(*SnapshotPin)(nil),          // 44: epochvol.wire.SnapshotPin
 	(*OptionalCopy)(nil),         // 45: epochvol.wire.OptionalCopy
 	(*SequenceRange)(nil),        // 46: epochvol.wire.SequenceRange
@@ -4077,64 +4022,64 @@ var file_control_proto_goTypes = []any{
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.RelayRequest.request:type_name -> epochvol.wire.NodeRequest
 	4,  // 1: epochvol.wire.NodeRequest.synchronize:type_name -> epochvol.wire.SynchronizeRequest
-	18, // 2: epochvol.wire.NodeRequest.seal:type_name -> epochvol.wire.SealRequest
-	23, // 3: epochvol.wire.NodeRequest.fetch:type_name -> epochvol.wire.FetchRequest
-	24, // 4: epochvol.wire.NodeRequest.verify:type_name -> epochvol.wire.VerifyRequest
-	28, // 5: epochvol.wire.NodeRequest.archive:type_name -> epochvol.wire.ArchiveRequest
-	33, // 6: epochvol.wire.NodeRequest.drill:type_name -> epochvol.wire.DrillRequest
-	35, // 7: epochvol.wire.NodeRequest.dump:type_name -> epochvol.wire.DumpRequest
-	31, // 8: epochvol.wire.NodeRequest.copy_archives:type_name -> epochvol.wire.CopyArchivesRequest
-	37, // 9: epochvol.wire.NodeRequest.seal_deletions:type_name -> epochvol.wire.SealDeletionsRequest
+	17, // 2: epochvol.wire.NodeRequest.seal:type_name -> epochvol.wire.SealRequest
+	22, // 3: epochvol.wire.NodeRequest.fetch:type_name -> epochvol.wire.FetchRequest
+	23, // 4: epochvol.wire.NodeRequest.verify:type_name -> epochvol.wire.VerifyRequest
+	27, // 5: epochvol.wire.NodeRequest.archive:type_name -> epochvol.wire.ArchiveRequest
+	32, // 6: epochvol.wire.NodeRequest.drill:type_name -> epochvol.wire.DrillRequest
+	34, // 7: epochvol.wire.NodeRequest.dump:type_name -> epochvol.wire.DumpRequest
+	30, // 8: epochvol.wire.NodeRequest.copy_archives:type_name -> epochvol.wire.CopyArchivesRequest
+	36, // 9: epochvol.wire.NodeRequest.seal_deletions:type_name -> epochvol.wire.SealDeletionsRequest
 	7,  // 10: epochvol.wire.NodeResponse.status:type_name -> epochvol.wire.NodeStatus
-	19, // 11: epochvol.wire.NodeResponse.seals:type_name -> epochvol.wire.SealResult
-	25, // 12: epochvol.wire.NodeResponse.results:type_name -> epochvol.wire.GroupResult
-	30, // 13: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
-	34, // 14: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
-	36, // 15: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
+	18, // 11: epochvol.wire.NodeResponse.seals:type_name -> epochvol.wire.SealResult
+	24, // 12: epochvol.wire.NodeResponse.results:type_name -> epochvol.wire.GroupResult
+	29, // 13: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
+	33, // 14: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
+	35, // 15: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
 	5,  // 16: epochvol.wire.SynchronizeRequest.registration:type_name -> epochvol.wire.Registration
 	6,  // 17: epochvol.wire.SynchronizeRequest.assignment:type_name -> epochvol.wire.Assignment
-	38, // 18: epochvol.wire.SynchronizeRequest.read_lease:type_name -> epochvol.wire.ReadLease
-	41, // 19: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
-	42, // 20: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
-	12, // 21: epochvol.wire.NodeStatus.found:type_name -> epochvol.wire.FoundStore
-	13, // 22: epochvol.wire.NodeStatus.contacts:type_name -> epochvol.wire.PeerContact
-	14, // 23: epochvol.wire.NodeStatus.groups:type_name -> epochvol.wire.GroupStatus
-	38, // 24: epochvol.wire.NodeStatus.read_lease_request:type_name -> epochvol.wire.ReadLease
-	43, // 25: epochvol.wire.NodeStatus.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	11, // 26: epochvol.wire.NodeStatus.health_sample:type_name -> epochvol.wire.HealthSample
-	9,  // 27: epochvol.wire.NodeStatus.group_report:type_name -> epochvol.wire.GroupReport
-	8,  // 28: epochvol.wire.NodeStatus.lag_breaches:type_name -> epochvol.wire.LagBreach
-	10, // 29: epochvol.wire.GroupReport.busiest_volumes:type_name -> epochvol.wire.VolumeActivity
-	10, // 30: epochvol.wire.GroupReport.slowest_volumes:type_name -> epochvol.wire.VolumeActivity
-	39, // 31: epochvol.wire.HealthSample.round_trip_nanoseconds:type_name -> epochvol.wire.HealthSample.RoundTripNanosecondsEntry
+	37, // 18: epochvol.wire.SynchronizeRequest.read_lease:type_name -> epochvol.wire.ReadLease
+	40, // 19: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
+	41, // 20: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
+	11, // 21: epochvol.wire.NodeStatus.found:type_name -> epochvol.wire.FoundStore
+	12, // 22: epochvol.wire.NodeStatus.contacts:type_name -> epochvol.wire.PeerContact
+	13, // 23: epochvol.wire.NodeStatus.groups:type_name -> epochvol.wire.GroupStatus
+	37, // 24: epochvol.wire.NodeStatus.read_lease_request:type_name -> epochvol.wire.ReadLease
+	42, // 25: epochvol.wire.NodeStatus.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	10, // 26: epochvol.wire.NodeStatus.health_sample:type_name -> epochvol.wire.HealthSample
+	8,  // 27: epochvol.wire.NodeStatus.group_report:type_name -> epochvol.wire.GroupReport
+	43, // 28: epochvol.wire.NodeStatus.lag_breaches:type_name -> epochvol.wire.LagBreach
+	9,  // 29: epochvol.wire.GroupReport.busiest_volumes:type_name -> epochvol.wire.VolumeActivity
+	9,  // 30: epochvol.wire.GroupReport.slowest_volumes:type_name -> epochvol.wire.VolumeActivity
+	38, // 31: epochvol.wire.HealthSample.round_trip_nanoseconds:type_name -> epochvol.wire.HealthSample.RoundTripNanosecondsEntry
 	0,  // 32: epochvol.wire.GroupStatus.protection:type_name -> epochvol.wire.Protection
 	44, // 33: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
-	16, // 34: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
-	15, // 35: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
+	15, // 34: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
+	14, // 35: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
 	45, // 36: epochvol.wire.GroupStatus.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	16, // 37: epochvol.wire.GroupStatus.mirror_backfill:type_name -> epochvol.wire.BackfillProgress
-	17, // 38: epochvol.wire.GroupStatus.damage:type_name -> epochvol.wire.Damage
-	40, // 39: epochvol.wire.GroupLoad.volume_bytes:type_name -> epochvol.wire.GroupLoad.VolumeBytesEntry
+	15, // 37: epochvol.wire.GroupStatus.mirror_backfill:type_name -> epochvol.wire.BackfillProgress
+	16, // 38: epochvol.wire.GroupStatus.damage:type_name -> epochvol.wire.Damage
+	39, // 39: epochvol.wire.GroupLoad.volume_bytes:type_name -> epochvol.wire.GroupLoad.VolumeBytesEntry
 	45, // 40: epochvol.wire.BackfillProgress.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	17, // 41: epochvol.wire.BackfillProgress.damage:type_name -> epochvol.wire.Damage
-	41, // 42: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
+	16, // 41: epochvol.wire.BackfillProgress.damage:type_name -> epochvol.wire.Damage
+	40, // 42: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
 	46, // 43: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
-	20, // 44: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
+	19, // 44: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
 	46, // 45: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
-	21, // 46: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
-	22, // 47: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
-	26, // 48: epochvol.wire.GroupResult.differences:type_name -> epochvol.wire.CopyDifference
-	27, // 49: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
+	20, // 46: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
+	21, // 47: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
+	25, // 48: epochvol.wire.GroupResult.differences:type_name -> epochvol.wire.CopyDifference
+	26, // 49: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
 	46, // 50: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
-	29, // 51: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
+	28, // 51: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
 	47, // 52: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
 	48, // 53: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
-	32, // 54: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
-	41, // 55: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
+	31, // 54: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
+	40, // 55: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
 	49, // 56: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
 	50, // 57: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
-	42, // 58: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
-	41, // 59: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
+	41, // 58: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
+	40, // 59: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
 	2,  // 60: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
 	1,  // 61: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
 	3,  // 62: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
@@ -4163,14 +4108,14 @@ func file_control_proto_init() {
 		(*NodeRequest_CopyArchives)(nil),
 		(*NodeRequest_SealDeletions)(nil),
 	}
-	file_control_proto_msgTypes[19].OneofWrappers = []any{}
+	file_control_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

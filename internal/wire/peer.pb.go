@@ -111,6 +111,7 @@ type PeerMessage struct {
 	//	*PeerMessage_ForkReply
 	//	*PeerMessage_RelayReport
 	//	*PeerMessage_RelayStatus
+	//	*PeerMessage_FinalReplyMark
 	Kind isPeerMessage_Kind `protobuf_oneof:"kind"`
 	// The sender's store and its durable position. The receiver reports them to the controller.
 	StoreId       uint64 `protobuf:"fixed64,8,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -264,6 +265,15 @@ func (x *PeerMessage) GetRelayStatus() *RelayStatus {
 	return nil
 }
 
+func (x *PeerMessage) GetFinalReplyMark() *FinalReplyMark {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_FinalReplyMark); ok {
+			return x.FinalReplyMark
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetStoreId() uint64 {
 	if x != nil {
 		return x.StoreId
@@ -332,6 +342,10 @@ type PeerMessage_RelayStatus struct {
 	RelayStatus *RelayStatus `protobuf:"bytes,14,opt,name=relay_status,json=relayStatus,proto3,oneof"`
 }
 
+type PeerMessage_FinalReplyMark struct {
+	FinalReplyMark *FinalReplyMark `protobuf:"bytes,20,opt,name=final_reply_mark,json=finalReplyMark,proto3,oneof"`
+}
+
 func (*PeerMessage_Hello) isPeerMessage_Kind() {}
 
 func (*PeerMessage_LeaseRequest) isPeerMessage_Kind() {}
@@ -355,6 +369,8 @@ func (*PeerMessage_ForkReply) isPeerMessage_Kind() {}
 func (*PeerMessage_RelayReport) isPeerMessage_Kind() {}
 
 func (*PeerMessage_RelayStatus) isPeerMessage_Kind() {}
+
+func (*PeerMessage_FinalReplyMark) isPeerMessage_Kind() {}
 
 type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1288,7 +1304,9 @@ type LogReply struct {
 	Confirmations []uint64            `protobuf:"varint,1,rep,packed,name=confirmations,proto3" json:"confirmations,omitempty"`
 	Backfills     []*BackfillProgress `protobuf:"bytes,4,rep,name=backfills,proto3" json:"backfills,omitempty"`
 	// The sent_bytes of the last batch that is applied and durable.
-	ReceivedBytes uint64         `protobuf:"varint,2,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	ReceivedBytes uint64 `protobuf:"varint,2,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	// The part of received_bytes that compression has removed on the wire.
+	SavedBytes    uint64         `protobuf:"varint,5,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
 	Space         *FollowerSpace `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1341,6 +1359,13 @@ func (x *LogReply) GetBackfills() []*BackfillProgress {
 func (x *LogReply) GetReceivedBytes() uint64 {
 	if x != nil {
 		return x.ReceivedBytes
+	}
+	return 0
+}
+
+func (x *LogReply) GetSavedBytes() uint64 {
+	if x != nil {
+		return x.SavedBytes
 	}
 	return 0
 }
@@ -2044,12 +2069,65 @@ func (x *RelayedGroup) GetFetchNanoseconds() int64 {
 	return 0
 }
 
+// From an owner that has stopped to its mirror.
+type FinalReplyMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Mark          *ReplyMark             `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalReplyMark) Reset() {
+	*x = FinalReplyMark{}
+	mi := &file_peer_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalReplyMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalReplyMark) ProtoMessage() {}
+
+func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalReplyMark.ProtoReflect.Descriptor instead.
+func (*FinalReplyMark) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *FinalReplyMark) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *FinalReplyMark) GetMark() *ReplyMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\repochvol.wire\x1a\rcontrol.proto\x1a\rrecords.proto\"\xae\x06\n" +
+	"peer.proto\x12\repochvol.wire\x1a\rcontrol.proto\x1a\rrecords.proto\"\xf9\x06\n" +
 	"\vPeerMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.epochvol.wire.HelloH\x00R\x05hello\x12B\n" +
 	"\rlease_request\x18\x02 \x01(\v2\x1b.epochvol.wire.LeaseRequestH\x00R\fleaseRequest\x12<\n" +
@@ -2065,7 +2143,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"fork_reply\x18\f \x01(\v2\x17.epochvol.wire.ForkListH\x00R\tforkReply\x12?\n" +
 	"\frelay_report\x18\r \x01(\v2\x1a.epochvol.wire.RelayReportH\x00R\vrelayReport\x12?\n" +
-	"\frelay_status\x18\x0e \x01(\v2\x1a.epochvol.wire.RelayStatusH\x00R\vrelayStatus\x12\x19\n" +
+	"\frelay_status\x18\x0e \x01(\v2\x1a.epochvol.wire.RelayStatusH\x00R\vrelayStatus\x12I\n" +
+	"\x10final_reply_mark\x18\x14 \x01(\v2\x1d.epochvol.wire.FinalReplyMarkH\x00R\x0efinalReplyMark\x12\x19\n" +
 	"\bstore_id\x18\b \x01(\x06R\astoreId\x12%\n" +
 	"\x0estore_position\x18\t \x01(\x04R\rstorePositionB\x06\n" +
 	"\x04kind\"\xc2\x01\n" +
@@ -2147,11 +2226,13 @@ const file_peer_proto_rawDesc = "" +
 	"sent_bytes\x18\x02 \x01(\x04R\tsentBytes\x12\x1c\n" +
 	"\tfragments\x18\x03 \x03(\x04R\tfragments\x12\x1c\n" +
 	"\tchecksums\x18\x04 \x03(\aR\tchecksums\x12\x18\n" +
-	"\aorigins\x18\x05 \x03(\x04R\aorigins\"\xca\x01\n" +
+	"\aorigins\x18\x05 \x03(\x04R\aorigins\"\xeb\x01\n" +
 	"\bLogReply\x12$\n" +
 	"\rconfirmations\x18\x01 \x03(\x04R\rconfirmations\x12=\n" +
 	"\tbackfills\x18\x04 \x03(\v2\x1f.epochvol.wire.BackfillProgressR\tbackfills\x12%\n" +
-	"\x0ereceived_bytes\x18\x02 \x01(\x04R\rreceivedBytes\x122\n" +
+	"\x0ereceived_bytes\x18\x02 \x01(\x04R\rreceivedBytes\x12\x1f\n" +
+	"\vsaved_bytes\x18\x05 \x01(\x04R\n" +
+	"savedBytes\x122\n" +
 	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"\xf6\x03\n" +
 	"\rSourceRequest\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12<\n" +
@@ -2222,7 +2303,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x14standby_complete_end\x18\x04 \x01(\x04R\x12standbyCompleteEnd\x12\x1d\n" +
 	"\n" +
 	"is_relayed\x18\x05 \x01(\bR\tisRelayed\x12+\n" +
-	"\x11fetch_nanoseconds\x18\x06 \x01(\x03R\x10fetchNanoseconds*\x84\x02\n" +
+	"\x11fetch_nanoseconds\x18\x06 \x01(\x03R\x10fetchNanoseconds\"Y\n" +
+	"\x0eFinalReplyMark\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12,\n" +
+	"\x04mark\x18\x02 \x01(\v2\x18.epochvol.wire.ReplyMarkR\x04mark*\x84\x02\n" +
 	"\x0fSourceOperation\x12\x19\n" +
 	"\x15SOURCE_OPERATION_SCAN\x10\x00\x12\x1c\n" +
 	"\x18SOURCE_OPERATION_RECORDS\x10\x01\x12\x1b\n" +
@@ -2246,7 +2330,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_peer_proto_goTypes = []any{
 	(SourceOperation)(0),      // 0: epochvol.wire.SourceOperation
 	(*PeerMessage)(nil),       // 1: epochvol.wire.PeerMessage
@@ -2270,12 +2354,14 @@ var file_peer_proto_goTypes = []any{
 	(*RelayProgress)(nil),     // 19: epochvol.wire.RelayProgress
 	(*RelayStatus)(nil),       // 20: epochvol.wire.RelayStatus
 	(*RelayedGroup)(nil),      // 21: epochvol.wire.RelayedGroup
-	(*FetchRequest)(nil),      // 22: epochvol.wire.FetchRequest
-	(*ExportCatalog)(nil),     // 23: epochvol.wire.ExportCatalog
-	(*GroupRecord)(nil),       // 24: epochvol.wire.GroupRecord
-	(*BackfillProgress)(nil),  // 25: epochvol.wire.BackfillProgress
-	(*SnapshotPin)(nil),       // 26: epochvol.wire.SnapshotPin
-	(Protection)(0),           // 27: epochvol.wire.Protection
+	(*FinalReplyMark)(nil),    // 22: epochvol.wire.FinalReplyMark
+	(*FetchRequest)(nil),      // 23: epochvol.wire.FetchRequest
+	(*ExportCatalog)(nil),     // 24: epochvol.wire.ExportCatalog
+	(*GroupRecord)(nil),       // 25: epochvol.wire.GroupRecord
+	(*BackfillProgress)(nil),  // 26: epochvol.wire.BackfillProgress
+	(*SnapshotPin)(nil),       // 27: epochvol.wire.SnapshotPin
+	(Protection)(0),           // 28: epochvol.wire.Protection
+	(*ReplyMark)(nil),         // 29: epochvol.wire.ReplyMark
 }
 var file_peer_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
@@ -2285,34 +2371,36 @@ var file_peer_proto_depIdxs = []int32{
 	14, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
 	15, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
 	17, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
-	22, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
+	23, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
 	8,  // 8: epochvol.wire.PeerMessage.fork_request:type_name -> epochvol.wire.ForkList
 	8,  // 9: epochvol.wire.PeerMessage.fork_reply:type_name -> epochvol.wire.ForkList
 	18, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
 	20, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
-	4,  // 12: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
-	23, // 13: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
-	5,  // 14: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
-	9,  // 15: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
-	7,  // 16: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
-	10, // 17: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
-	24, // 18: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
-	11, // 19: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
-	12, // 20: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
-	25, // 21: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
-	9,  // 22: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
-	0,  // 23: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
-	16, // 24: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
-	13, // 25: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
-	26, // 26: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	27, // 27: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
-	19, // 28: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
-	21, // 29: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	22, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
+	4,  // 13: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
+	24, // 14: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	5,  // 15: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
+	9,  // 16: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
+	7,  // 17: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
+	10, // 18: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
+	25, // 19: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
+	11, // 20: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
+	12, // 21: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
+	26, // 22: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
+	9,  // 23: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
+	0,  // 24: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
+	16, // 25: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
+	13, // 26: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
+	27, // 27: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	28, // 28: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
+	19, // 29: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
+	21, // 30: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
+	29, // 31: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2335,6 +2423,7 @@ func file_peer_proto_init() {
 		(*PeerMessage_ForkReply)(nil),
 		(*PeerMessage_RelayReport)(nil),
 		(*PeerMessage_RelayStatus)(nil),
+		(*PeerMessage_FinalReplyMark)(nil),
 	}
 	file_peer_proto_msgTypes[10].OneofWrappers = []any{}
 	file_peer_proto_msgTypes[11].OneofWrappers = []any{}
@@ -2344,7 +2433,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

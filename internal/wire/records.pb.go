@@ -2954,19 +2954,73 @@ func (x *DamagedExtent) GetThrough() uint64 {
 	return 0
 }
 
-// The unconfirmed writes of epoch through sequence had been answered for at least age_nanoseconds.
+type LagBreach struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	UnixNanoseconds int64                  `protobuf:"varint,1,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
+	Volume          string                 `protobuf:"bytes,2,opt,name=volume,proto3" json:"volume,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LagBreach) Reset() {
+	*x = LagBreach{}
+	mi := &file_records_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LagBreach) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LagBreach) ProtoMessage() {}
+
+func (x *LagBreach) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LagBreach.ProtoReflect.Descriptor instead.
+func (*LagBreach) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *LagBreach) GetUnixNanoseconds() int64 {
+	if x != nil {
+		return x.UnixNanoseconds
+	}
+	return 0
+}
+
+func (x *LagBreach) GetVolume() string {
+	if x != nil {
+		return x.Volume
+	}
+	return ""
+}
+
+// The unconfirmed writes of epoch through sequence had been answered, the oldest for age_nanoseconds.
 type ReplyMark struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Epoch          uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Sequence       uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	AgeNanoseconds int64                  `protobuf:"varint,3,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The later writes through unanswered_end get no reply before their confirmation.
+	UnansweredEnd uint64 `protobuf:"varint,4,opt,name=unanswered_end,json=unansweredEnd,proto3" json:"unanswered_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplyMark) Reset() {
 	*x = ReplyMark{}
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3032,7 @@ func (x *ReplyMark) String() string {
 func (*ReplyMark) ProtoMessage() {}
 
 func (x *ReplyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3045,7 @@ func (x *ReplyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyMark.ProtoReflect.Descriptor instead.
 func (*ReplyMark) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{29}
+	return file_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReplyMark) GetEpoch() uint64 {
@@ -3011,6 +3065,13 @@ func (x *ReplyMark) GetSequence() uint64 {
 func (x *ReplyMark) GetAgeNanoseconds() int64 {
 	if x != nil {
 		return x.AgeNanoseconds
+	}
+	return 0
+}
+
+func (x *ReplyMark) GetUnansweredEnd() uint64 {
+	if x != nil {
+		return x.UnansweredEnd
 	}
 	return 0
 }
@@ -3036,13 +3097,16 @@ type NodeMetadata struct {
 	OwnerPositions []*OwnerPosition `protobuf:"bytes,12,rep,name=owner_positions,json=ownerPositions,proto3" json:"owner_positions,omitempty"`
 	// The latest groups that the quorum deleted while their record named this node, oldest first.
 	DeletedGroupIds []uint64 `protobuf:"fixed64,13,rep,packed,name=deleted_group_ids,json=deletedGroupIds,proto3" json:"deleted_group_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// All breaches of the loss window on this node, and the latest of them.
+	LagBreachCount uint64       `protobuf:"varint,20,opt,name=lag_breach_count,json=lagBreachCount,proto3" json:"lag_breach_count,omitempty"`
+	LagBreaches    []*LagBreach `protobuf:"bytes,21,rep,name=lag_breaches,json=lagBreaches,proto3" json:"lag_breaches,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeMetadata) Reset() {
 	*x = NodeMetadata{}
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3054,7 +3118,7 @@ func (x *NodeMetadata) String() string {
 func (*NodeMetadata) ProtoMessage() {}
 
 func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3067,7 +3131,7 @@ func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMetadata.ProtoReflect.Descriptor instead.
 func (*NodeMetadata) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{30}
+	return file_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeMetadata) GetFormatVersion() uint32 {
@@ -3161,6 +3225,20 @@ func (x *NodeMetadata) GetDeletedGroupIds() []uint64 {
 	return nil
 }
 
+func (x *NodeMetadata) GetLagBreachCount() uint64 {
+	if x != nil {
+		return x.LagBreachCount
+	}
+	return 0
+}
+
+func (x *NodeMetadata) GetLagBreaches() []*LagBreach {
+	if x != nil {
+		return x.LagBreaches
+	}
+	return nil
+}
+
 // The volumes and snapshots that may be served, and their settings, as of one version of a group's record.
 type ExportCatalog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3174,7 +3252,7 @@ type ExportCatalog struct {
 
 func (x *ExportCatalog) Reset() {
 	*x = ExportCatalog{}
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3186,7 +3264,7 @@ func (x *ExportCatalog) String() string {
 func (*ExportCatalog) ProtoMessage() {}
 
 func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3199,7 +3277,7 @@ func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCatalog.ProtoReflect.Descriptor instead.
 func (*ExportCatalog) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{31}
+	return file_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExportCatalog) GetVersion() uint64 {
@@ -3242,7 +3320,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3332,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3345,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{32}
+	return file_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RequestRecord) GetErrorCode() uint32 {
@@ -3300,7 +3378,7 @@ type TenantRecord struct {
 
 func (x *TenantRecord) Reset() {
 	*x = TenantRecord{}
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3390,7 @@ func (x *TenantRecord) String() string {
 func (*TenantRecord) ProtoMessage() {}
 
 func (x *TenantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3403,7 @@ func (x *TenantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantRecord.ProtoReflect.Descriptor instead.
 func (*TenantRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{33}
+	return file_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TenantRecord) GetQuotaBytes() uint64 {
@@ -3652,11 +3730,15 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"last_block\x18\x04 \x01(\x04R\tlastBlock\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x06 \x01(\x04R\athrough\"f\n" +
+	"\athrough\x18\x06 \x01(\x04R\athrough\"N\n" +
+	"\tLagBreach\x12)\n" +
+	"\x10unix_nanoseconds\x18\x01 \x01(\x03R\x0funixNanoseconds\x12\x16\n" +
+	"\x06volume\x18\x02 \x01(\tR\x06volume\"\x8d\x01\n" +
 	"\tReplyMark\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fage_nanoseconds\x18\x03 \x01(\x03R\x0eageNanoseconds\"\xb1\x04\n" +
+	"\x0fage_nanoseconds\x18\x03 \x01(\x03R\x0eageNanoseconds\x12%\n" +
+	"\x0eunanswered_end\x18\x04 \x01(\x04R\runansweredEnd\"\x98\x05\n" +
 	"\fNodeMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3672,7 +3754,9 @@ const file_records_proto_rawDesc = "" +
 	" \x01(\x04R\x14registrationPosition\x12@\n" +
 	"\x1cposition_before_registration\x18\v \x01(\x04R\x1apositionBeforeRegistration\x12E\n" +
 	"\x0fowner_positions\x18\f \x03(\v2\x1c.epochvol.wire.OwnerPositionR\x0eownerPositions\x12*\n" +
-	"\x11deleted_group_ids\x18\r \x03(\x06R\x0fdeletedGroupIds\"\x9b\x01\n" +
+	"\x11deleted_group_ids\x18\r \x03(\x06R\x0fdeletedGroupIds\x12(\n" +
+	"\x10lag_breach_count\x18\x14 \x01(\x04R\x0elagBreachCount\x12;\n" +
+	"\flag_breaches\x18\x15 \x03(\v2\x18.epochvol.wire.LagBreachR\vlagBreaches\"\x9b\x01\n" +
 	"\rExportCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fsnapshot_ids\x18\x03 \x03(\x04R\vsnapshotIds\x125\n" +
@@ -3715,7 +3799,7 @@ func file_records_proto_rawDescGZIP() []byte {
 }
 
 var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_records_proto_goTypes = []any{
 	(RegionState)(0),         // 0: epochvol.wire.RegionState
 	(Role)(0),                // 1: epochvol.wire.Role
@@ -3749,15 +3833,16 @@ var file_records_proto_goTypes = []any{
 	(*OptionalCopy)(nil),     // 29: epochvol.wire.OptionalCopy
 	(*ReplicaMetadata)(nil),  // 30: epochvol.wire.ReplicaMetadata
 	(*DamagedExtent)(nil),    // 31: epochvol.wire.DamagedExtent
-	(*ReplyMark)(nil),        // 32: epochvol.wire.ReplyMark
-	(*NodeMetadata)(nil),     // 33: epochvol.wire.NodeMetadata
-	(*ExportCatalog)(nil),    // 34: epochvol.wire.ExportCatalog
-	(*RequestRecord)(nil),    // 35: epochvol.wire.RequestRecord
-	(*TenantRecord)(nil),     // 36: epochvol.wire.TenantRecord
-	nil,                      // 37: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
-	nil,                      // 38: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	nil,                      // 39: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	nil,                      // 40: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	(*LagBreach)(nil),        // 32: epochvol.wire.LagBreach
+	(*ReplyMark)(nil),        // 33: epochvol.wire.ReplyMark
+	(*NodeMetadata)(nil),     // 34: epochvol.wire.NodeMetadata
+	(*ExportCatalog)(nil),    // 35: epochvol.wire.ExportCatalog
+	(*RequestRecord)(nil),    // 36: epochvol.wire.RequestRecord
+	(*TenantRecord)(nil),     // 37: epochvol.wire.TenantRecord
+	nil,                      // 38: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	nil,                      // 39: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	nil,                      // 40: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	nil,                      // 41: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: epochvol.wire.ClusterRecord.terms:type_name -> epochvol.wire.CoordinatorTerm
@@ -3767,7 +3852,7 @@ var file_records_proto_depIdxs = []int32{
 	1,  // 4: epochvol.wire.Follower.role:type_name -> epochvol.wire.Role
 	2,  // 5: epochvol.wire.Follower.state:type_name -> epochvol.wire.FollowerState
 	12, // 6: epochvol.wire.VolumeRecord.attachments:type_name -> epochvol.wire.AttachmentRecord
-	37, // 7: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	38, // 7: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
 	9,  // 8: epochvol.wire.FailoverReport.old_owner:type_name -> epochvol.wire.Member
 	9,  // 9: epochvol.wire.FailoverReport.new_owner:type_name -> epochvol.wire.Member
 	16, // 10: epochvol.wire.FailoverReport.volume_losses:type_name -> epochvol.wire.VolumeLoss
@@ -3783,25 +3868,26 @@ var file_records_proto_depIdxs = []int32{
 	15, // 20: epochvol.wire.GroupRecord.reports:type_name -> epochvol.wire.FailoverReport
 	18, // 21: epochvol.wire.GroupRecord.detection:type_name -> epochvol.wire.FailureDetection
 	24, // 22: epochvol.wire.GroupRecord.verified_standby:type_name -> epochvol.wire.VerifiedStandby
-	34, // 23: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	35, // 23: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
 	23, // 24: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
 	27, // 25: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
 	26, // 26: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
 	28, // 27: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
-	38, // 28: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	39, // 29: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	40, // 30: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
-	32, // 31: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
+	39, // 28: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	40, // 29: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	41, // 30: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	33, // 31: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
 	29, // 32: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
 	31, // 33: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
 	22, // 34: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	11, // 35: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
-	17, // 36: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	32, // 35: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
+	11, // 36: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
+	17, // 37: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -3818,7 +3904,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

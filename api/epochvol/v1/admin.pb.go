@@ -2039,8 +2039,10 @@ type Failover struct {
 	ReportingClientCount uint32 `protobuf:"varint,26,opt,name=reporting_client_count,json=reportingClientCount,proto3" json:"reporting_client_count,omitempty"`
 	// The old owner has saved lost writes of this volume or its group, with their data.
 	HasSavedWrites bool `protobuf:"varint,27,opt,name=has_saved_writes,json=hasSavedWrites,proto3" json:"has_saved_writes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A lost write may have been acknowledged more than 5 s before last_contact_time. Absent if unknown.
+	MayExceedLossWindow *bool `protobuf:"varint,28,opt,name=may_exceed_loss_window,json=mayExceedLossWindow,proto3,oneof" json:"may_exceed_loss_window,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Failover) Reset() {
@@ -2258,6 +2260,13 @@ func (x *Failover) GetReportingClientCount() uint32 {
 func (x *Failover) GetHasSavedWrites() bool {
 	if x != nil {
 		return x.HasSavedWrites
+	}
+	return false
+}
+
+func (x *Failover) GetMayExceedLossWindow() bool {
+	if x != nil && x.MayExceedLossWindow != nil {
+		return *x.MayExceedLossWindow
 	}
 	return false
 }
@@ -5470,8 +5479,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x17last_surviving_sequence\x18\x01 \x01(\x04R\x15lastSurvivingSequence\x12(\n" +
 	"\x10is_loss_possible\x18\x02 \x01(\bR\x0eisLossPossible\x124\n" +
 	"\x16loses_confirmed_writes\x18\x03 \x01(\bR\x14losesConfirmedWrites\x12%\n" +
-	"\x0eunsealed_nodes\x18\x04 \x03(\tR\runsealedNodes\"\xc9\n" +
-	"\n" +
+	"\x0eunsealed_nodes\x18\x04 \x03(\tR\runsealedNodes\"\x9e\v\n" +
 	"\bFailover\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x1b\n" +
 	"\told_epoch\x18\x02 \x01(\x04R\boldEpoch\x12\x1b\n" +
@@ -5504,10 +5512,12 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x1care_flushed_writes_preserved\x18\x18 \x01(\bR\x19areFlushedWritesPreserved\x124\n" +
 	"\x14min_lost_write_count\x18\x19 \x01(\x04H\x02R\x11minLostWriteCount\x88\x01\x01\x124\n" +
 	"\x16reporting_client_count\x18\x1a \x01(\rR\x14reportingClientCount\x12(\n" +
-	"\x10has_saved_writes\x18\x1b \x01(\bR\x0ehasSavedWritesB\x13\n" +
+	"\x10has_saved_writes\x18\x1b \x01(\bR\x0ehasSavedWrites\x128\n" +
+	"\x16may_exceed_loss_window\x18\x1c \x01(\bH\x03R\x13mayExceedLossWindow\x88\x01\x01B\x13\n" +
 	"\x11_lost_write_countB\r\n" +
 	"\v_lost_bytesB\x17\n" +
-	"\x15_min_lost_write_count\"*\n" +
+	"\x15_min_lost_write_countB\x19\n" +
+	"\x17_may_exceed_loss_window\"*\n" +
 	"\x14ListFailoversRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"L\n" +
 	"\x15ListFailoversResponse\x123\n" +
