@@ -26,7 +26,7 @@ func (o *owner) enqueueWrite(w *write) {
 	o.activateOwner()
 	o.group.recordWrite()
 	o.waitingWrites.pushBack(w)
-	o.loadEdges(w)
+	o.loadEdges(o.waitingWrites.count - 1)
 	o.scheduleAdmission()
 }
 
@@ -88,6 +88,7 @@ func (e *Engine) admitWrites(now time.Duration) {
 			o.announceNextWrite()
 			o.admitWrite(w, isFull || !e.store.CanFit(uint64(len(w.record.Data))) || o.findFollowerSpace(w, now) == store.SpaceFull, now)
 			writes.ReleaseObject(w)
+			o.loadEdges(maxPreparedWriteCount - 1)
 		}
 	}
 }
@@ -98,6 +99,9 @@ func (o *owner) hasWriteReady(now time.Duration) bool {
 		return false
 	}
 	w := *o.waitingWrites.getItem(0)
+	if w.record.Kind != store.KindWrite {
+		return w.hasEdgesLoaded() && o.reduceZeroing(w) && o.decideZeroingSpace(w, now)
+	}
 	return w.hasEdgesLoaded() && o.findFollowerSpace(w, now) != store.SpaceThrottled &&
 		o.decideGrowth(w, now)
 }
@@ -177,6 +181,9 @@ func (o *owner) cancelWrites(handle *Handle) {
 			o.releaseEdges(w)
 			w.request.CompleteRequest(blockio.ErrDisconnected)
 		}
+	}
+	for index := range maxPreparedWriteCount {
+		o.loadEdges(index)
 	}
 	o.scheduleAdmission()
 }

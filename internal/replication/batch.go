@@ -104,6 +104,6 @@ func (m *Message) decodeFragments(payload *payloadReader) error {
 
 // isValidRecord checks the values of f, since their conversion to the fields of record may have truncated them.
 func isValidRecord(f *wire.Fragment, record *store.Record) bool {
-	return f.Kind >= uint64(store.KindWrite) && f.Kind <= uint64(store.KindMarker) && f.VolumeID == uint64(record.Volume) &&
+	return f.Kind >= uint64(store.KindWrite) && f.Kind <= uint64(store.MaxRecordKind) && f.VolumeID == uint64(record.Volume) &&
 		f.Offset <= maxByteOffset && f.Length <= maxByteOffset && len(f.Checksums) <= maxRecordBlocks && record.CountDataBlocks() == uint64(len(f.Checksums))
 }

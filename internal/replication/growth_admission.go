@@ -19,6 +19,8 @@ type writeEffect uint8
 const (
 	effectUnknown writeEffect = iota
 	effectLookupRunning
+	// effectReduction is a trim or write-zeroes that frees more than it stores.
+	effectReduction
 	effectOverwrite
 	effectGrowth
 )
@@ -26,6 +28,16 @@ const (
 type writeGrowth struct {
 	effect    writeEffect
 	isRefused bool
+	// growthBytes is what a trim or write-zeroes adds to a replica, index included, once effect is known.
+	growthBytes uint64
+}
+
+// getRequiredBytes returns the space that w needs in a replica.
+func (w *write) getRequiredBytes() uint64 {
+	if len(w.record.Data) == 0 && w.growth.effect == effectUnknown {
+		return store.BlockSizeBytes
+	}
+	return max(uint64(len(w.record.Data)), w.growth.growthBytes)
 }
 
 // nodeFill is the state of one node for one class of replica.
@@ -50,13 +62,14 @@ func (f nodeFill) findGrowthSpace(dataBytes uint64, share float64) store.SpaceSt
 
 // decideGrowth sets w.growth.isRefused for the first waiting write. It returns false if w must wait.
 func (o *owner) decideGrowth(w *write, now time.Duration) (isDecided bool) {
-	if w.record.Kind != store.KindWrite || w.growth.effect == effectOverwrite {
+	if w.growth.effect == effectOverwrite || w.growth.effect == effectReduction {
+		w.growth.isRefused = false
 		return true
 	}
 	if w.growth.effect == effectLookupRunning {
 		return false
 	}
-	dataBytes := uint64(len(w.record.Data))
+	dataBytes := w.getRequiredBytes()
 	state := max(o.findLocalGrowthSpace(dataBytes), o.findRemoteGrowthSpace(dataBytes, now))
 	if state != store.SpaceAvailable && w.growth.effect == effectUnknown {
 		o.lookUpEffect(w)
@@ -122,6 +135,10 @@ func (s *stream) findGrowthSpace(dataBytes uint64, now time.Duration) (state sto
 // limits of the classes apply to w.
 func (o *owner) lookUpEffect(w *write) {
 	w.growth.effect = effectLookupRunning
+	if w.record.Kind != store.KindWrite {
+		o.lookUpZeroingEffect(w)
+		return
+	}
 	g, volume := o.group, w.record.Volume
 	block, blockCount := w.record.Offset/store.BlockSizeBytes, uint64(len(w.record.Checksums))
 	pinnedEnd, end := g.getLastSnapshotPin(), g.end

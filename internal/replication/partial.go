@@ -45,6 +45,10 @@ type writeEdge struct {
 // that appends to its log in sectors finds the block in one of the last records.
 const recentRecordCount = 32
 
+// maxPreparedWriteCount is how many of a group's first waiting writes have their edges loaded. It
+// bounds the memory of the edges, and the work of updateEdgeBlocks.
+const maxPreparedWriteCount = 64
+
 var zeroBlock = make([]byte, store.BlockSizeBytes)
 
 // prepareRecord fills the record's data and checksums, except for what its edges lack. It runs outside the loop.
@@ -101,8 +105,13 @@ func findBlockData(record *store.Record, address blockAddress) []byte {
 	return nil
 }
 
-func (o *owner) loadEdges(w *write) {
-	for index := range w.edges {
+// loadEdges starts to load the edges of the waiting write at queueIndex, if that is due and not yet done.
+func (o *owner) loadEdges(queueIndex int) {
+	if queueIndex >= min(o.waitingWrites.count, maxPreparedWriteCount) {
+		return
+	}
+	w := *o.waitingWrites.getItem(queueIndex)
+	for index := 0; index < len(w.edges) && w.edges[index].content == nil; index++ {
 		address := blockAddress{w.record.Volume, w.edges[index].block}
 		content := o.edgeBlocks[address]
 		if content == nil {
@@ -197,6 +206,9 @@ func (o *owner) updateEdgeBlocks(record *store.Record) {
 
 func (o *owner) releaseEdges(w *write) {
 	for _, edge := range w.edges {
+		if edge.content == nil {
+			continue
+		}
 		if edge.content.referenceCount--; edge.content.referenceCount == 0 {
 			delete(o.edgeBlocks, edge.content.address)
 			edge.content.setContent(nil, nil)

@@ -15,6 +15,7 @@ type write struct {
 	request *blockio.Request
 	handle  *Handle
 	growth  writeGrowth
+	zeroing zeroingState
 	// record has its own reference to its buffer.
 	record store.Record
 	// edges are the blocks that the request covers in part. Their array is edgeStorage.

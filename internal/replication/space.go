@@ -66,7 +66,7 @@ func (e *Engine) pollSpace() {
 // SpaceThrottled if that depends on the space that the node's unconfirmed writes will take, or
 // that an eviction, there or on this node, will free.
 func (o *owner) findFollowerSpace(w *write, now time.Duration) store.SpaceState {
-	dataBytes, state := uint64(len(w.record.Data)), store.SpaceFull
+	dataBytes, state := w.getRequiredBytes(), store.SpaceFull
 	if dataBytes == 0 {
 		return store.SpaceAvailable
 	}
@@ -80,7 +80,11 @@ func (o *owner) findFollowerSpace(w *write, now time.Duration) store.SpaceState 
 		if !s.hasLease(now) {
 			continue
 		}
-		switch freeBytes := s.getFreeBytes(now); {
+		freeBytes := s.getFreeBytes(now)
+		if w.growth.effect == effectReduction { // It needs the follower's reserve only until it is applied.
+			freeBytes = s.peer.space.GetFreeBytes() + s.peer.space.GetBeyondLimitBytes()
+		}
+		switch {
 		case s.peer.getPendingBytes()+dataBytes <= freeBytes:
 			return store.SpaceAvailable
 		case dataBytes <= freeBytes || s.peer.space.GetIsEvicting():

@@ -122,7 +122,7 @@ func (e *Engine) describeSpace() *wire.FollowerSpace {
 func (g *group) canStoreRecord(record *store.Record) bool {
 	e, dataBytes := g.engine, uint64(len(record.Data))
 	switch {
-	case record.Kind != store.KindWrite:
+	case dataBytes == 0:
 		return true
 	case g.isStandby() && record.Sequence > g.inbound.requiredThrough:
 		return dataBytes <= e.getUnclaimedBytes(capacity.ClassStandby)

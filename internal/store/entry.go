@@ -75,11 +75,17 @@ type entryLayout struct{ start, zeroStart, zeroEnd, end uint64 }
 func (e *entry) getLayout() entryLayout { return computeLayout(e.kind, e.offset, e.length) }
 
 func computeLayout(kind RecordKind, offset, length uint64) entryLayout {
-	if kind == KindMarker || length == 0 {
+	if kind == KindMarker || kind == KindZeroRedundant || length == 0 {
 		return entryLayout{}
 	}
 	start, end := offset/BlockSizeBytes, codec.DivideRoundingUp(offset+length, BlockSizeBytes)
 	zeroStart, zeroEnd := codec.DivideRoundingUp(offset, BlockSizeBytes), (offset+length)/BlockSizeBytes
+	if kind == KindZeroHead || kind == KindZeroEdges {
+		zeroStart = start
+	}
+	if kind == KindZeroTail || kind == KindZeroEdges {
+		zeroEnd = end
+	}
 	if kind == KindWrite || zeroStart >= zeroEnd {
 		return entryLayout{start, end, end, end}
 	}
@@ -111,7 +117,7 @@ func (l entryLayout) findDataIndex(block uint64) (dataIndex int, hasData bool) {
 // isAddressable reports whether the entry's kind and byte range are within the store's limits.
 func (e *entry) isAddressable() bool {
 	const maxVolumeBytes = maxBlockCount * BlockSizeBytes
-	if e.kind != KindWrite && e.kind != KindZero {
+	if e.kind == KindMarker || e.kind < KindWrite || e.kind > MaxRecordKind {
 		return e.kind == KindMarker
 	}
 	return e.offset <= maxVolumeBytes && e.length <= maxVolumeBytes-e.offset &&

@@ -54,6 +54,10 @@ func writeFixture(t *testing.T) {
 		t.Fatal("the checkpoint has no buffered update")
 	}
 	foldRecord(s, KindWrite, 50, 2)
+	for kind := KindZeroRedundant; kind <= MaxRecordKind; kind++ {
+		offset := uint64(kind)<<20 + 512
+		s.AppendRecord(1, fillRecord(Record{Sequence: getEnd(s, 1) + 1, Kind: kind, Volume: 1, Offset: offset, Length: 16 << 10}, 1))
+	}
 	appendRecord(s, 1, KindWrite, 5, 3)
 	commitStore(t, s)
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "description"), []byte(describeStore(t, s)), 0o600))
@@ -68,7 +72,13 @@ func TestFixtureOfThePresentFormatOpensWhole(t *testing.T) {
 	if *writesFixture {
 		writeFixture(t)
 	}
-	filesystem, expected := loadFixtureStore(t, formatVersion)
+	checkFixture(t, formatVersion)
+}
+
+func TestFixtureOfFormat2OpensWhole(t *testing.T) { checkFixture(t, 2) }
+
+func checkFixture(t *testing.T, version int) {
+	filesystem, expected := loadFixtureStore(t, version)
 	s := openStore(t, Options{Filesystem: filesystem, Directory: testDirectory, CapacityBytes: fixtureCapacityBytes})
 	if actual := describeStore(t, s); actual != expected {
 		t.Fatalf("the store has:\n%s\nexpected:\n%s", actual, expected)

@@ -25,6 +25,15 @@ const (
 	KindZero
 	// KindMarker takes a sequence and changes no block. The store does not interpret Offset.
 	KindMarker
+	// KindZeroRedundant is a KindZero of a range that already reads as zeros. It changes no block.
+	KindZeroRedundant
+	// KindZeroHead, KindZeroTail and KindZeroEdges are KindZero, but zero the first, the last or both
+	// of the partly covered blocks whole, since the rest of those is zeros. Data omits such a block.
+	KindZeroHead
+	KindZeroTail
+	KindZeroEdges
+	// MaxRecordKind is the highest valid kind.
+	MaxRecordKind = KindZeroEdges
 )
 
 // Record is one entry of a group's log. It is immutable once appended.
@@ -76,36 +85,37 @@ type Range struct{ Start, End Sequence }
 // AppendVersions appends the at most three versions that r creates, in block order.
 // They share r's Data and Checksums.
 func (r *Record) AppendVersions(versions []Version) []Version {
-	if r.Kind == KindMarker || r.Length == 0 {
-		return versions
-	}
-	endOffset := r.Offset + r.Length
-	block, endBlock := r.Offset/BlockSizeBytes, (endOffset+BlockSizeBytes-1)/BlockSizeBytes
-	dataIndex := uint64(0)
-	appendData := func(blockCount uint64) {
+	layout := computeLayout(r.Kind, r.Offset, r.Length)
+	appendData := func(block, dataIndex, blockCount uint64) {
 		versions = append(versions, Version{
 			Volume: r.Volume, Block: block, BlockCount: blockCount, Sequence: r.Sequence,
 			Data:      r.Data[dataIndex*BlockSizeBytes : (dataIndex+blockCount)*BlockSizeBytes],
 			Checksums: r.Checksums[dataIndex : dataIndex+blockCount],
 		})
-		block += blockCount
-		dataIndex += blockCount
 	}
-	if r.Kind == KindWrite {
-		appendData(endBlock - block)
-		return versions
+	headCount := layout.zeroStart - layout.start
+	if headCount > 0 {
+		appendData(layout.start, 0, headCount)
 	}
-	if r.Offset%BlockSizeBytes != 0 {
-		appendData(1)
+	if zeroCount := layout.zeroEnd - layout.zeroStart; zeroCount > 0 {
+		versions = append(versions, Version{Volume: r.Volume, Block: layout.zeroStart, BlockCount: zeroCount, Sequence: r.Sequence})
 	}
-	if zeroEnd := endOffset / BlockSizeBytes; zeroEnd > block {
-		versions = append(versions, Version{Volume: r.Volume, Block: block, BlockCount: zeroEnd - block, Sequence: r.Sequence})
-		block = zeroEnd
-	}
-	if block < endBlock {
-		appendData(1)
+	if layout.zeroEnd < layout.end {
+		appendData(layout.zeroEnd, headCount, layout.end-layout.zeroEnd)
 	}
 	return versions
+}
+
+// GetZeroedBlocks returns the blocks that r leaves without data. The range can be empty.
+func (r *Record) GetZeroedBlocks() BlockRange {
+	layout := computeLayout(r.Kind, r.Offset, r.Length)
+	return BlockRange{Start: layout.zeroStart, End: layout.zeroEnd}
+}
+
+// HasZeroedBlocks reports whether GetZeroedBlocks is not empty.
+func (r *Record) HasZeroedBlocks() bool {
+	blocks := r.GetZeroedBlocks()
+	return blocks.Start < blocks.End
 }
 
 // CountDataBlocks returns the number of blocks that Data must hold, given Kind, Offset and Length.

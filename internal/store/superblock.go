@@ -23,7 +23,8 @@ const (
 	// Version 2 adds the origins of records, receipts, the mutations of reclamation.go, and buffered
 	// trees. All data of version 1 is valid in it (index/legacy.go), so OpenStore upgrades a directory
 	// by rewriting its superblock.
-	formatVersion       = 2
+	// Version 3 adds the record kinds above KindMarker. All data of version 2 is valid in it.
+	formatVersion       = 3
 	minFormatVersion    = 1
 	superblockFileName  = "superblock"
 	superblockMagic     = "epochvol"

@@ -28,20 +28,18 @@ func (s *Store) HasDataAfter(
 	group GroupID, volume VolumeID, block, blockCount uint64, after, at Sequence,
 ) (bool, error) {
 	blocks, err := checkBlockRange(block, blockCount)
-	hasData := true
-	for err == nil && hasData && blocks.Start < blocks.End {
-		query := visibleQuery{volume: volume, blocks: blocks, at: at, maxCount: stepBlockCount}
-		err = s.readReplica(group, viewRequirement{usesIndex: true}, func(view *replicaView, _ *readPlan) error {
-			visible, end, err := listVisibleBlocks(view, query)
-			blocks.Start = end
-			hasData = uint64(len(visible)) == end-query.blocks.Start
-			for _, found := range visible {
-				hasData = hasData && found.sequence > after
-			}
-			return err
-		})
+	if err != nil {
+		return false, err
 	}
-	return hasData, err
+	nextBlock := block
+	err = s.visitVisibleBlocks(group, volume, blocks, at, func(found visibleBlock) bool {
+		isNext := found.block == nextBlock && found.sequence > after
+		if isNext {
+			nextBlock++
+		}
+		return isNext
+	})
+	return nextBlock == blocks.End, err
 }
 
 // GetUsableBytes returns Usage.UsableBytes, which is constant.

@@ -159,6 +159,14 @@ func (s *simulation) compareRecord(e *epochModel, record *store.Record) error {
 	case written == nil || !written.matchesRecord(record):
 		return fmt.Errorf("sequence %d of %s is not the request that got it", record.Sequence, e)
 	}
+	if record.Kind == store.KindZeroRedundant {
+		return e.compareData(uint32(record.Volume), uint64(record.Sequence-1), record.Offset, make([]byte, record.Length))
+	}
+	zeroed := record.GetZeroedBlocks()
+	zeros := make([]byte, (zeroed.End-zeroed.Start)*store.BlockSizeBytes)
+	if err := e.compareData(uint32(record.Volume), uint64(record.Sequence), zeroed.Start*store.BlockSizeBytes, zeros); err != nil {
+		return err
+	}
 	for _, version := range record.AppendVersions(nil) {
 		for index, checksum := range version.Checksums {
 			block, data := version.Block+uint64(index), version.Data[index*store.BlockSizeBytes:][:store.BlockSizeBytes]

@@ -1,0 +1,135 @@
+package simulation
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// zeroRangesOfVolumes sends one request of lengthBytes for each strideBytes of each volume, from
+// firstOffset on. It checks the volumes' content, and returns how many requests got ENOSPC.
+func (c *scenario) zeroRangesOfVolumes(volumes []*wire.VolumeRecord, firstOffset, lengthBytes, strideBytes uint64) (refusedCount int) {
+	for index, volume := range volumes {
+		connection := c.openVolume(c.findNode(c.group.record.Owner.Node), c.group, volume)
+		c.requireSuccess(c.awaitConnection(c.task, connection))
+		command := []nbd.Command{nbd.CommandTrim, nbd.CommandWriteZeroes}[index%2]
+		for offset := firstOffset; offset+lengthBytes <= maxVolumeBytes; offset += strideBytes {
+			zeroing := c.submitRequest(connection, nbd.Request{Command: command, Offset: offset, Length: uint32(lengthBytes)})
+			if err := c.awaitOperation(c.task, zeroing); errors.Is(zeroing.request.Err, nbd.ErrNoSpace) {
+				refusedCount++
+			} else {
+				c.requireSuccess(err)
+			}
+		}
+		c.requireSuccess(c.awaitOperation(c.task, c.submitFullRead(connection)))
+		connection.closeConnection()
+	}
+	return refusedCount
+}
+
+func (c *scenario) requireNoRefusal(refusedCount int) {
+	if refusedCount > 0 {
+		c.reportFailure("refusedCount=%d, expected no ENOSPC", refusedCount)
+	}
+}
+
+func (c *scenario) waitUntilStoredBytes(maxBytes uint64) {
+	for _, n := range []*node{c.owner, c.standby} {
+		c.waitUntilTrue("node "+n.name+" stores no zeroed block", func() bool {
+			storedBytes, _, err := n.instance.store.CountStoredBytes(c.group.id)
+			return err == nil && storedBytes <= maxBytes
+		})
+	}
+}
+
+func TestZeroingOfUnwrittenRangesTakesNoSpace(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.faults.allowsFullDisk = true
+		volumes := c.useLargeGroup(10)
+		for _, n := range c.nodes {
+			c.fillNodeExactly(n, 97)
+		}
+		c.requireNoRefusal(c.zeroRangesOfVolumes(volumes, 7*sectorBytes, 10*sectorBytes, 4*store.BlockSizeBytes))
+		c.waitUntilStoredBytes(0)
+		span := c.owner.instance.getReplica(c.group).Ranges[0]
+		changed, _, err := c.owner.instance.store.GetChanges(c.group.id, store.VolumeID(volumes[0].Id), 0, maxVolumeBlocks, span)
+		if err != nil || len(changed) > 0 {
+			c.reportFailure("changed=%v err=%v, expected no version", changed, err)
+		}
+	})
+}
+
+func TestZeroingOfSectorsFreesTheBlocksOfAFullOwner(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.faults.allowsFullDisk = true
+		volumes := c.useLargeGroup(10)[:1]
+		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
+		c.fillNodeExactly(c.owner, 97)
+		c.requireNoRefusal(c.zeroRangesOfVolumes(volumes, 0, 4*sectorBytes, 4*sectorBytes))
+		c.waitUntilStoredBytes(0)
+	})
+}
+
+func TestUnalignedZeroingFreesSpaceWhenEveryNodeIsFull(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.faults.allowsFullDisk = true
+		volumes := c.useLargeGroup(30)
+		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
+		for _, n := range c.nodes {
+			c.fillNodeExactly(n, 97)
+		}
+		c.requireNoRefusal(c.zeroRangesOfVolumes(volumes, sectorBytes, maxVolumeBytes-2*sectorBytes, maxVolumeBytes))
+		c.waitUntilStoredBytes(uint64(len(volumes)) * 2 * store.BlockSizeBytes)
+	})
+}
+
+// A snapshot retains the blocks, so each request stores two more.
+func TestZeroingThatStoresBlocksObeysTheLimits(t *testing.T) {
+	t.Parallel()
+	for name, listFullNodes := range map[string]func(*scenario) []*node{
+		"owner":     func(c *scenario) []*node { return []*node{c.owner} },
+		"standby":   func(c *scenario) []*node { return []*node{c.standby} },
+		"followers": func(c *scenario) []*node { return []*node{c.standby, c.witness} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 1, time.Minute, func(c *scenario) {
+				c.faults.allowsFullDisk = true
+				volumes := c.useLargeGroup(30)
+				c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
+				c.snapshotLargeGroup()
+				for _, n := range listFullNodes(c) {
+					c.fillNodeExactly(n, 85)
+				}
+				c.zeroRangesOfVolumes(volumes, 7*sectorBytes, 2*sectorBytes, 2*store.BlockSizeBytes)
+				for _, n := range c.nodes {
+					if usage := n.instance.store.GetUsage(); usage.LiveBytes > usage.UsableBytes {
+						c.reportFailure("node %s has liveBytes=%d, expected at most usableBytes=%d", n.name, usage.LiveBytes, usage.UsableBytes)
+					}
+				}
+			})
+		})
+	}
+}
+
+// The requests exceed the number of waiting writes whose edges and lookups the owner prepares.
+func TestQueuedZeroingsSeeTheWritesBeforeThem(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.connectToOwner()
+		for range 20 {
+			var last *operation
+			for range 150 {
+				last = c.submitRequest(c.connection, nbd.Request{
+					Command: chooseItem(c.simulation, nbd.CommandWrite, nbd.CommandTrim, nbd.CommandWriteZeroes),
+					Offset:  c.random.Uint64N(2*blockSectorCount) * sectorBytes,
+					Length:  (1 + c.random.Uint32N(2*blockSectorCount)) * sectorBytes,
+				})
+			}
+			c.requireSuccess(c.awaitOperation(c.task, last))
+			c.requireSuccess(c.awaitOperation(c.task, c.submitFullRead(c.connection)))
+		}
+	})
+}
