@@ -483,9 +483,13 @@ type SynchronizeRequest struct {
 	// The node's region is neither failed nor resyncing.
 	IsRegionActive bool `protobuf:"varint,7,opt,name=is_region_active,json=isRegionActive,proto3" json:"is_region_active,omitempty"`
 	// The GroupReport.id that the caller received last, or 0. It permits an incremental report.
-	BaseReportId  uint64 `protobuf:"fixed64,8,opt,name=base_report_id,json=baseReportId,proto3" json:"base_report_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BaseReportId uint64 `protobuf:"fixed64,8,opt,name=base_report_id,json=baseReportId,proto3" json:"base_report_id,omitempty"`
+	// A process that serves with a lower incarnation restarts, and then registers again.
+	MinIncarnation uint64 `protobuf:"varint,35,opt,name=min_incarnation,json=minIncarnation,proto3" json:"min_incarnation,omitempty"`
+	// Those of NodeStatus.unlisted_groups that the node may remove.
+	ObsoleteGroups []*UnlistedGroup `protobuf:"bytes,36,rep,name=obsolete_groups,json=obsoleteGroups,proto3" json:"obsolete_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SynchronizeRequest) Reset() {
@@ -574,6 +578,98 @@ func (x *SynchronizeRequest) GetBaseReportId() uint64 {
 	return 0
 }
 
+func (x *SynchronizeRequest) GetMinIncarnation() uint64 {
+	if x != nil {
+		return x.MinIncarnation
+	}
+	return 0
+}
+
+func (x *SynchronizeRequest) GetObsoleteGroups() []*UnlistedGroup {
+	if x != nil {
+		return x.ObsoleteGroups
+	}
+	return nil
+}
+
+// A replica that a node keeps and does not serve, with the values of its last record.
+type UnlistedGroup struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Epoch           uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Version         uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	FirstVolumeName string                 `protobuf:"bytes,4,opt,name=first_volume_name,json=firstVolumeName,proto3" json:"first_volume_name,omitempty"`
+	// Set by the controller: the quorum has the group's tombstone.
+	IsDeleted     bool `protobuf:"varint,5,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnlistedGroup) Reset() {
+	*x = UnlistedGroup{}
+	mi := &file_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnlistedGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnlistedGroup) ProtoMessage() {}
+
+func (x *UnlistedGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnlistedGroup.ProtoReflect.Descriptor instead.
+func (*UnlistedGroup) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UnlistedGroup) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *UnlistedGroup) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *UnlistedGroup) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *UnlistedGroup) GetFirstVolumeName() string {
+	if x != nil {
+		return x.FirstVolumeName
+	}
+	return ""
+}
+
+func (x *UnlistedGroup) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
+}
+
 type Registration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The NodeStatus.process_id that this answers.
@@ -586,7 +682,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +694,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +707,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{4}
+	return file_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Registration) GetProcessId() uint64 {
@@ -651,13 +747,19 @@ type Assignment struct {
 	TermId uint64 `protobuf:"fixed64,8,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
 	// Those of removed_group_ids that the quorum has deleted.
 	DeletedGroupIds []uint64 `protobuf:"fixed64,9,rep,packed,name=deleted_group_ids,json=deletedGroupIds,proto3" json:"deleted_group_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The node keeps the groups that a complete assignment omits. True from format version 3.
+	KeepsUnlistedGroups bool `protobuf:"varint,30,opt,name=keeps_unlisted_groups,json=keepsUnlistedGroups,proto3" json:"keeps_unlisted_groups,omitempty"`
+	// The groups of which the quorum no longer has a record, and has no tombstone.
+	UnlistedGroupIds []uint64 `protobuf:"fixed64,31,rep,packed,name=unlisted_group_ids,json=unlistedGroupIds,proto3" json:"unlisted_group_ids,omitempty"`
+	// Every node has removed every group that was deleted through `revision`.
+	AreDeletionsApplied bool `protobuf:"varint,32,opt,name=are_deletions_applied,json=areDeletionsApplied,proto3" json:"are_deletions_applied,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +771,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +784,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{5}
+	return file_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Assignment) GetQuorumId() uint64 {
@@ -746,6 +848,27 @@ func (x *Assignment) GetDeletedGroupIds() []uint64 {
 		return x.DeletedGroupIds
 	}
 	return nil
+}
+
+func (x *Assignment) GetKeepsUnlistedGroups() bool {
+	if x != nil {
+		return x.KeepsUnlistedGroups
+	}
+	return false
+}
+
+func (x *Assignment) GetUnlistedGroupIds() []uint64 {
+	if x != nil {
+		return x.UnlistedGroupIds
+	}
+	return nil
+}
+
+func (x *Assignment) GetAreDeletionsApplied() bool {
+	if x != nil {
+		return x.AreDeletionsApplied
+	}
+	return false
 }
 
 type NodeStatus struct {
@@ -813,14 +936,15 @@ type NodeStatus struct {
 	// For display only.
 	BinaryVersion string `protobuf:"bytes,70,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
 	// The latest of lag_breach_count, oldest first.
-	LagBreaches   []*LagBreach `protobuf:"bytes,60,rep,name=lag_breaches,json=lagBreaches,proto3" json:"lag_breaches,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LagBreaches    []*LagBreach     `protobuf:"bytes,60,rep,name=lag_breaches,json=lagBreaches,proto3" json:"lag_breaches,omitempty"`
+	UnlistedGroups []*UnlistedGroup `protobuf:"bytes,95,rep,name=unlisted_groups,json=unlistedGroups,proto3" json:"unlisted_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +956,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +969,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeStatus) GetProcessId() uint64 {
@@ -1114,6 +1238,13 @@ func (x *NodeStatus) GetLagBreaches() []*LagBreach {
 	return nil
 }
 
+func (x *NodeStatus) GetUnlistedGroups() []*UnlistedGroup {
+	if x != nil {
+		return x.UnlistedGroups
+	}
+	return nil
+}
+
 // Describes NodeStatus.groups.
 type GroupReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1130,7 +1261,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1273,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1286,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupReport) GetId() uint64 {
@@ -1207,7 +1338,7 @@ type VolumeActivity struct {
 
 func (x *VolumeActivity) Reset() {
 	*x = VolumeActivity{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1350,7 @@ func (x *VolumeActivity) String() string {
 func (*VolumeActivity) ProtoMessage() {}
 
 func (x *VolumeActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1363,7 @@ func (x *VolumeActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeActivity.ProtoReflect.Descriptor instead.
 func (*VolumeActivity) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VolumeActivity) GetName() string {
@@ -1292,7 +1423,7 @@ type HealthSample struct {
 
 func (x *HealthSample) Reset() {
 	*x = HealthSample{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1435,7 @@ func (x *HealthSample) String() string {
 func (*HealthSample) ProtoMessage() {}
 
 func (x *HealthSample) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1448,7 @@ func (x *HealthSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthSample.ProtoReflect.Descriptor instead.
 func (*HealthSample) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HealthSample) GetEndNanoseconds() int64 {
@@ -1381,7 +1512,7 @@ type FoundStore struct {
 
 func (x *FoundStore) Reset() {
 	*x = FoundStore{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1524,7 @@ func (x *FoundStore) String() string {
 func (*FoundStore) ProtoMessage() {}
 
 func (x *FoundStore) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1537,7 @@ func (x *FoundStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundStore.ProtoReflect.Descriptor instead.
 func (*FoundStore) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FoundStore) GetStoreId() uint64 {
@@ -1445,7 +1576,7 @@ type PeerContact struct {
 
 func (x *PeerContact) Reset() {
 	*x = PeerContact{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1588,7 @@ func (x *PeerContact) String() string {
 func (*PeerContact) ProtoMessage() {}
 
 func (x *PeerContact) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1601,7 @@ func (x *PeerContact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerContact.ProtoReflect.Descriptor instead.
 func (*PeerContact) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerContact) GetNode() string {
@@ -1571,7 +1702,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1714,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1727,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GroupStatus) GetId() uint64 {
@@ -1849,7 +1980,7 @@ type GroupLoad struct {
 
 func (x *GroupLoad) Reset() {
 	*x = GroupLoad{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1992,7 @@ func (x *GroupLoad) String() string {
 func (*GroupLoad) ProtoMessage() {}
 
 func (x *GroupLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +2005,7 @@ func (x *GroupLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupLoad.ProtoReflect.Descriptor instead.
 func (*GroupLoad) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupLoad) GetDataBytes() uint64 {
@@ -1930,7 +2061,7 @@ type BackfillProgress struct {
 
 func (x *BackfillProgress) Reset() {
 	*x = BackfillProgress{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2073,7 @@ func (x *BackfillProgress) String() string {
 func (*BackfillProgress) ProtoMessage() {}
 
 func (x *BackfillProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2086,7 @@ func (x *BackfillProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillProgress.ProtoReflect.Descriptor instead.
 func (*BackfillProgress) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackfillProgress) GetTotalTransferredBytes() uint64 {
@@ -2019,7 +2150,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2162,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2175,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Damage) GetBlockCount() uint64 {
@@ -2078,7 +2209,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2221,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2234,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SealRequest) GetRecords() []*GroupRecord {
@@ -2168,7 +2299,7 @@ type SealResult struct {
 
 func (x *SealResult) Reset() {
 	*x = SealResult{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2311,7 @@ func (x *SealResult) String() string {
 func (*SealResult) ProtoMessage() {}
 
 func (x *SealResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2324,7 @@ func (x *SealResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResult.ProtoReflect.Descriptor instead.
 func (*SealResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SealResult) GetIsSuperseded() bool {
@@ -2305,7 +2436,7 @@ type SealTimes struct {
 
 func (x *SealTimes) Reset() {
 	*x = SealTimes{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2448,7 @@ func (x *SealTimes) String() string {
 func (*SealTimes) ProtoMessage() {}
 
 func (x *SealTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2461,7 @@ func (x *SealTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealTimes.ProtoReflect.Descriptor instead.
 func (*SealTimes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SealTimes) GetProcessId() uint64 {
@@ -2387,7 +2518,7 @@ type FetchSource struct {
 
 func (x *FetchSource) Reset() {
 	*x = FetchSource{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2530,7 @@ func (x *FetchSource) String() string {
 func (*FetchSource) ProtoMessage() {}
 
 func (x *FetchSource) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2543,7 @@ func (x *FetchSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSource.ProtoReflect.Descriptor instead.
 func (*FetchSource) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FetchSource) GetNode() string {
@@ -2455,7 +2586,7 @@ type GroupFetch struct {
 
 func (x *GroupFetch) Reset() {
 	*x = GroupFetch{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2598,7 @@ func (x *GroupFetch) String() string {
 func (*GroupFetch) ProtoMessage() {}
 
 func (x *GroupFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2611,7 @@ func (x *GroupFetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupFetch.ProtoReflect.Descriptor instead.
 func (*GroupFetch) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupFetch) GetGroupId() uint64 {
@@ -2522,7 +2653,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2665,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2678,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FetchRequest) GetGroups() []*GroupFetch {
@@ -2579,7 +2710,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2722,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2735,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VerifyRequest) GetGroupIds() []uint64 {
@@ -2678,7 +2809,7 @@ type GroupResult struct {
 
 func (x *GroupResult) Reset() {
 	*x = GroupResult{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2821,7 @@ func (x *GroupResult) String() string {
 func (*GroupResult) ProtoMessage() {}
 
 func (x *GroupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2834,7 @@ func (x *GroupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupResult.ProtoReflect.Descriptor instead.
 func (*GroupResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GroupResult) GetError() string {
@@ -2788,7 +2919,7 @@ type CopyDifference struct {
 
 func (x *CopyDifference) Reset() {
 	*x = CopyDifference{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2931,7 @@ func (x *CopyDifference) String() string {
 func (*CopyDifference) ProtoMessage() {}
 
 func (x *CopyDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2944,7 @@ func (x *CopyDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyDifference.ProtoReflect.Descriptor instead.
 func (*CopyDifference) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CopyDifference) GetNode() string {
@@ -2844,7 +2975,7 @@ type ArchiveQuery struct {
 
 func (x *ArchiveQuery) Reset() {
 	*x = ArchiveQuery{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2987,7 @@ func (x *ArchiveQuery) String() string {
 func (*ArchiveQuery) ProtoMessage() {}
 
 func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +3000,7 @@ func (x *ArchiveQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveQuery.ProtoReflect.Descriptor instead.
 func (*ArchiveQuery) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ArchiveQuery) GetGroupId() uint64 {
@@ -2917,7 +3048,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +3060,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3073,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ArchiveRequest) GetQueries() []*ArchiveQuery {
@@ -2969,7 +3100,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2981,7 +3112,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2994,7 +3125,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LogRecord) GetSequence() uint64 {
@@ -3076,7 +3207,7 @@ type ArchivePage struct {
 
 func (x *ArchivePage) Reset() {
 	*x = ArchivePage{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3219,7 @@ func (x *ArchivePage) String() string {
 func (*ArchivePage) ProtoMessage() {}
 
 func (x *ArchivePage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3232,7 @@ func (x *ArchivePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivePage.ProtoReflect.Descriptor instead.
 func (*ArchivePage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ArchivePage) GetIsReady() bool {
@@ -3185,7 +3316,7 @@ type CopyArchivesRequest struct {
 
 func (x *CopyArchivesRequest) Reset() {
 	*x = CopyArchivesRequest{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3197,7 +3328,7 @@ func (x *CopyArchivesRequest) String() string {
 func (*CopyArchivesRequest) ProtoMessage() {}
 
 func (x *CopyArchivesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3210,7 +3341,7 @@ func (x *CopyArchivesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyArchivesRequest.ProtoReflect.Descriptor instead.
 func (*CopyArchivesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CopyArchivesRequest) GetCopies() []*ArchiveCopy {
@@ -3221,16 +3352,18 @@ func (x *CopyArchivesRequest) GetCopies() []*ArchiveCopy {
 }
 
 type ArchiveCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Record        *GroupRecord           `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	NewEpoch      uint64                 `protobuf:"varint,2,opt,name=new_epoch,json=newEpoch,proto3" json:"new_epoch,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Record   *GroupRecord           `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	NewEpoch uint64                 `protobuf:"varint,2,opt,name=new_epoch,json=newEpoch,proto3" json:"new_epoch,omitempty"`
+	// Empty: the report's archive holder.
+	SourceNode    string `protobuf:"bytes,3,opt,name=source_node,json=sourceNode,proto3" json:"source_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveCopy) Reset() {
 	*x = ArchiveCopy{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3375,7 @@ func (x *ArchiveCopy) String() string {
 func (*ArchiveCopy) ProtoMessage() {}
 
 func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3388,7 @@ func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCopy.ProtoReflect.Descriptor instead.
 func (*ArchiveCopy) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ArchiveCopy) GetRecord() *GroupRecord {
@@ -3272,6 +3405,13 @@ func (x *ArchiveCopy) GetNewEpoch() uint64 {
 	return 0
 }
 
+func (x *ArchiveCopy) GetSourceNode() string {
+	if x != nil {
+		return x.SourceNode
+	}
+	return ""
+}
+
 type DrillRequest struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	GroupId             uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -3284,7 +3424,7 @@ type DrillRequest struct {
 
 func (x *DrillRequest) Reset() {
 	*x = DrillRequest{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3436,7 @@ func (x *DrillRequest) String() string {
 func (*DrillRequest) ProtoMessage() {}
 
 func (x *DrillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3449,7 @@ func (x *DrillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrillRequest.ProtoReflect.Descriptor instead.
 func (*DrillRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DrillRequest) GetGroupId() uint64 {
@@ -3350,7 +3490,7 @@ type DrillResult struct {
 
 func (x *DrillResult) Reset() {
 	*x = DrillResult{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3362,7 +3502,7 @@ func (x *DrillResult) String() string {
 func (*DrillResult) ProtoMessage() {}
 
 func (x *DrillResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3375,7 +3515,7 @@ func (x *DrillResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrillResult.ProtoReflect.Descriptor instead.
 func (*DrillResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DrillResult) GetSequence() uint64 {
@@ -3401,7 +3541,7 @@ type DumpRequest struct {
 
 func (x *DumpRequest) Reset() {
 	*x = DumpRequest{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3413,7 +3553,7 @@ func (x *DumpRequest) String() string {
 func (*DumpRequest) ProtoMessage() {}
 
 func (x *DumpRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3426,7 +3566,7 @@ func (x *DumpRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpRequest.ProtoReflect.Descriptor instead.
 func (*DumpRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 type DumpResult struct {
@@ -3434,14 +3574,16 @@ type DumpResult struct {
 	Node     *NodeMetadata          `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Replicas []*ReplicaMetadata     `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The other nodes, each with the highest incarnation that this process has seen. Empty until the node serves.
-	Peers         []*NodeRecord `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
+	Peers []*NodeRecord `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
+	// Unlike peers, it survives a restart.
+	Directory     *NodeDirectory `protobuf:"bytes,10,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DumpResult) Reset() {
 	*x = DumpResult{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3595,7 @@ func (x *DumpResult) String() string {
 func (*DumpResult) ProtoMessage() {}
 
 func (x *DumpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3608,7 @@ func (x *DumpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DumpResult.ProtoReflect.Descriptor instead.
 func (*DumpResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DumpResult) GetNode() *NodeMetadata {
@@ -3490,6 +3632,13 @@ func (x *DumpResult) GetPeers() []*NodeRecord {
 	return nil
 }
 
+func (x *DumpResult) GetDirectory() *NodeDirectory {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
 // The follower adopts each record, and seals the volumes and snapshots that are being deleted.
 type SealDeletionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3500,7 +3649,7 @@ type SealDeletionsRequest struct {
 
 func (x *SealDeletionsRequest) Reset() {
 	*x = SealDeletionsRequest{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3512,7 +3661,7 @@ func (x *SealDeletionsRequest) String() string {
 func (*SealDeletionsRequest) ProtoMessage() {}
 
 func (x *SealDeletionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3525,7 +3674,7 @@ func (x *SealDeletionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealDeletionsRequest.ProtoReflect.Descriptor instead.
 func (*SealDeletionsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SealDeletionsRequest) GetRecords() []*GroupRecord {
@@ -3550,7 +3699,7 @@ type ReadLease struct {
 
 func (x *ReadLease) Reset() {
 	*x = ReadLease{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3562,7 +3711,7 @@ func (x *ReadLease) String() string {
 func (*ReadLease) ProtoMessage() {}
 
 func (x *ReadLease) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3575,7 +3724,7 @@ func (x *ReadLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLease.ProtoReflect.Descriptor instead.
 func (*ReadLease) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadLease) GetProcessId() uint64 {
@@ -3640,7 +3789,7 @@ const file_control_proto_rawDesc = "" +
 	"\barchives\x18\x05 \x03(\v2\x1a.epochvol.wire.ArchivePageR\barchives\x120\n" +
 	"\x05drill\x18\x06 \x01(\v2\x1a.epochvol.wire.DrillResultR\x05drill\x12-\n" +
 	"\x04dump\x18\a \x01(\v2\x19.epochvol.wire.DumpResultR\x04dump\x12%\n" +
-	"\x0estore_position\x18\b \x01(\x04R\rstorePosition\"\xf8\x02\n" +
+	"\x0estore_position\x18\b \x01(\x04R\rstorePosition\"\xe8\x03\n" +
 	"\x12SynchronizeRequest\x12?\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1b.epochvol.wire.RegistrationR\fregistration\x129\n" +
 	"\n" +
@@ -3652,12 +3801,21 @@ const file_control_proto_rawDesc = "" +
 	"read_lease\x18\x05 \x01(\v2\x18.epochvol.wire.ReadLeaseR\treadLease\x12\x19\n" +
 	"\bmay_stop\x18\x06 \x01(\bR\amayStop\x12(\n" +
 	"\x10is_region_active\x18\a \x01(\bR\x0eisRegionActive\x12$\n" +
-	"\x0ebase_report_id\x18\b \x01(\x06R\fbaseReportId\"j\n" +
+	"\x0ebase_report_id\x18\b \x01(\x06R\fbaseReportId\x12'\n" +
+	"\x0fmin_incarnation\x18# \x01(\x04R\x0eminIncarnation\x12E\n" +
+	"\x0fobsolete_groups\x18$ \x03(\v2\x1c.epochvol.wire.UnlistedGroupR\x0eobsoleteGroups\"\x9a\x01\n" +
+	"\rUnlistedGroup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12*\n" +
+	"\x11first_volume_name\x18\x04 \x01(\tR\x0ffirstVolumeName\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\x05 \x01(\bR\tisDeleted\"j\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xed\x02\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x83\x04\n" +
 	"\n" +
 	"Assignment\x12\x1b\n" +
 	"\tquorum_id\x18\x01 \x01(\x06R\bquorumId\x12+\n" +
@@ -3668,7 +3826,10 @@ const file_control_proto_rawDesc = "" +
 	"\x11removed_group_ids\x18\x06 \x03(\x06R\x0fremovedGroupIds\x12/\n" +
 	"\x05nodes\x18\a \x03(\v2\x19.epochvol.wire.NodeRecordR\x05nodes\x12\x17\n" +
 	"\aterm_id\x18\b \x01(\x06R\x06termId\x12*\n" +
-	"\x11deleted_group_ids\x18\t \x03(\x06R\x0fdeletedGroupIds\"\xce\r\n" +
+	"\x11deleted_group_ids\x18\t \x03(\x06R\x0fdeletedGroupIds\x122\n" +
+	"\x15keeps_unlisted_groups\x18\x1e \x01(\bR\x13keepsUnlistedGroups\x12,\n" +
+	"\x12unlisted_group_ids\x18\x1f \x03(\x06R\x10unlistedGroupIds\x122\n" +
+	"\x15are_deletions_applied\x18  \x01(\bR\x13areDeletionsApplied\"\x95\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -3712,7 +3873,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0efastest_grower\x182 \x01(\tR\rfastestGrower\x125\n" +
 	"\x17has_evicted_mirror_copy\x183 \x01(\bR\x14hasEvictedMirrorCopy\x12%\n" +
 	"\x0ebinary_version\x18F \x01(\tR\rbinaryVersion\x12;\n" +
-	"\flag_breaches\x18< \x03(\v2\x18.epochvol.wire.LagBreachR\vlagBreaches\"\xff\x01\n" +
+	"\flag_breaches\x18< \x03(\v2\x18.epochvol.wire.LagBreachR\vlagBreaches\x12E\n" +
+	"\x0funlisted_groups\x18_ \x03(\v2\x1c.epochvol.wire.UnlistedGroupR\x0eunlistedGroups\"\xff\x01\n" +
 	"\vGroupReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0eis_incremental\x18\x02 \x01(\bR\risIncremental\x12)\n" +
@@ -3914,10 +4076,12 @@ const file_control_proto_rawDesc = "" +
 	"\towner_cut\x18\n" +
 	" \x01(\v2\x17.epochvol.wire.OwnerCutR\bownerCut\"I\n" +
 	"\x13CopyArchivesRequest\x122\n" +
-	"\x06copies\x18\x01 \x03(\v2\x1a.epochvol.wire.ArchiveCopyR\x06copies\"^\n" +
+	"\x06copies\x18\x01 \x03(\v2\x1a.epochvol.wire.ArchiveCopyR\x06copies\"\x7f\n" +
 	"\vArchiveCopy\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12\x1b\n" +
-	"\tnew_epoch\x18\x02 \x01(\x04R\bnewEpoch\"\x96\x01\n" +
+	"\tnew_epoch\x18\x02 \x01(\x04R\bnewEpoch\x12\x1f\n" +
+	"\vsource_node\x18\x03 \x01(\tR\n" +
+	"sourceNode\"\x96\x01\n" +
 	"\fDrillRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x19\n" +
 	"\bdrill_id\x18\x02 \x01(\x06R\adrillId\x121\n" +
@@ -3927,12 +4091,14 @@ const file_control_proto_rawDesc = "" +
 	"\vDrillResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
 	"\x10unix_nanoseconds\x18\x02 \x01(\x03R\x0funixNanoseconds\"\r\n" +
-	"\vDumpRequest\"\xaa\x01\n" +
+	"\vDumpRequest\"\xe6\x01\n" +
 	"\n" +
 	"DumpResult\x12/\n" +
 	"\x04node\x18\x01 \x01(\v2\x1b.epochvol.wire.NodeMetadataR\x04node\x12:\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1e.epochvol.wire.ReplicaMetadataR\breplicas\x12/\n" +
-	"\x05peers\x18\x03 \x03(\v2\x19.epochvol.wire.NodeRecordR\x05peers\"L\n" +
+	"\x05peers\x18\x03 \x03(\v2\x19.epochvol.wire.NodeRecordR\x05peers\x12:\n" +
+	"\tdirectory\x18\n" +
+	" \x01(\v2\x1c.epochvol.wire.NodeDirectoryR\tdirectory\"L\n" +
 	"\x14SealDeletionsRequest\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.epochvol.wire.GroupRecordR\arecords\"\xa5\x01\n" +
 	"\tReadLease\x12\x1d\n" +
@@ -3965,130 +4131,135 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_control_proto_goTypes = []any{
 	(Protection)(0),              // 0: epochvol.wire.Protection
 	(*RelayRequest)(nil),         // 1: epochvol.wire.RelayRequest
 	(*NodeRequest)(nil),          // 2: epochvol.wire.NodeRequest
 	(*NodeResponse)(nil),         // 3: epochvol.wire.NodeResponse
 	(*SynchronizeRequest)(nil),   // 4: epochvol.wire.SynchronizeRequest
-	(*Registration)(nil),         // 5: epochvol.wire.Registration
-	(*Assignment)(nil),           // 6: epochvol.wire.Assignment
-	(*NodeStatus)(nil),           // 7: epochvol.wire.NodeStatus
-	(*GroupReport)(nil),          // 8: epochvol.wire.GroupReport
-	(*VolumeActivity)(nil),       // 9: epochvol.wire.VolumeActivity
-	(*HealthSample)(nil),         // 10: epochvol.wire.HealthSample
-	(*FoundStore)(nil),           // 11: epochvol.wire.FoundStore
-	(*PeerContact)(nil),          // 12: epochvol.wire.PeerContact
-	(*GroupStatus)(nil),          // 13: epochvol.wire.GroupStatus
-	(*GroupLoad)(nil),            // 14: epochvol.wire.GroupLoad
-	(*BackfillProgress)(nil),     // 15: epochvol.wire.BackfillProgress
-	(*Damage)(nil),               // 16: epochvol.wire.Damage
-	(*SealRequest)(nil),          // 17: epochvol.wire.SealRequest
-	(*SealResult)(nil),           // 18: epochvol.wire.SealResult
-	(*SealTimes)(nil),            // 19: epochvol.wire.SealTimes
-	(*FetchSource)(nil),          // 20: epochvol.wire.FetchSource
-	(*GroupFetch)(nil),           // 21: epochvol.wire.GroupFetch
-	(*FetchRequest)(nil),         // 22: epochvol.wire.FetchRequest
-	(*VerifyRequest)(nil),        // 23: epochvol.wire.VerifyRequest
-	(*GroupResult)(nil),          // 24: epochvol.wire.GroupResult
-	(*CopyDifference)(nil),       // 25: epochvol.wire.CopyDifference
-	(*ArchiveQuery)(nil),         // 26: epochvol.wire.ArchiveQuery
-	(*ArchiveRequest)(nil),       // 27: epochvol.wire.ArchiveRequest
-	(*LogRecord)(nil),            // 28: epochvol.wire.LogRecord
-	(*ArchivePage)(nil),          // 29: epochvol.wire.ArchivePage
-	(*CopyArchivesRequest)(nil),  // 30: epochvol.wire.CopyArchivesRequest
-	(*ArchiveCopy)(nil),          // 31: epochvol.wire.ArchiveCopy
-	(*DrillRequest)(nil),         // 32: epochvol.wire.DrillRequest
-	(*DrillResult)(nil),          // 33: epochvol.wire.DrillResult
-	(*DumpRequest)(nil),          // 34: epochvol.wire.DumpRequest
-	(*DumpResult)(nil),           // 35: epochvol.wire.DumpResult
-	(*SealDeletionsRequest)(nil), // 36: epochvol.wire.SealDeletionsRequest
-	(*ReadLease)(nil),            // 37: epochvol.wire.ReadLease
-	nil,                          // 38: epochvol.wire.HealthSample.RoundTripNanosecondsEntry
-	nil,                          // 39: epochvol.wire.GroupLoad.VolumeBytesEntry
-	(*GroupRecord)(nil),          // 40: epochvol.wire.GroupRecord
-	(*NodeRecord)(nil),           // 41: epochvol.wire.NodeRecord
-	(*OwnerPosition)(nil),        // 42: epochvol.wire.OwnerPosition
-	(*LagBreach)(nil),            // 43: epochvol.wire.LagBreach
-	(*SnapshotPin)(nil),          // 44: epochvol.wire.SnapshotPin
-	(*OptionalCopy)(nil),         // 45: epochvol.wire.OptionalCopy
-	(*SequenceRange)(nil),        // 46: epochvol.wire.SequenceRange
-	(*VolumeLoss)(nil),           // 47: epochvol.wire.VolumeLoss
-	(*OwnerCut)(nil),             // 48: epochvol.wire.OwnerCut
-	(*NodeMetadata)(nil),         // 49: epochvol.wire.NodeMetadata
-	(*ReplicaMetadata)(nil),      // 50: epochvol.wire.ReplicaMetadata
+	(*UnlistedGroup)(nil),        // 5: epochvol.wire.UnlistedGroup
+	(*Registration)(nil),         // 6: epochvol.wire.Registration
+	(*Assignment)(nil),           // 7: epochvol.wire.Assignment
+	(*NodeStatus)(nil),           // 8: epochvol.wire.NodeStatus
+	(*GroupReport)(nil),          // 9: epochvol.wire.GroupReport
+	(*VolumeActivity)(nil),       // 10: epochvol.wire.VolumeActivity
+	(*HealthSample)(nil),         // 11: epochvol.wire.HealthSample
+	(*FoundStore)(nil),           // 12: epochvol.wire.FoundStore
+	(*PeerContact)(nil),          // 13: epochvol.wire.PeerContact
+	(*GroupStatus)(nil),          // 14: epochvol.wire.GroupStatus
+	(*GroupLoad)(nil),            // 15: epochvol.wire.GroupLoad
+	(*BackfillProgress)(nil),     // 16: epochvol.wire.BackfillProgress
+	(*Damage)(nil),               // 17: epochvol.wire.Damage
+	(*SealRequest)(nil),          // 18: epochvol.wire.SealRequest
+	(*SealResult)(nil),           // 19: epochvol.wire.SealResult
+	(*SealTimes)(nil),            // 20: epochvol.wire.SealTimes
+	(*FetchSource)(nil),          // 21: epochvol.wire.FetchSource
+	(*GroupFetch)(nil),           // 22: epochvol.wire.GroupFetch
+	(*FetchRequest)(nil),         // 23: epochvol.wire.FetchRequest
+	(*VerifyRequest)(nil),        // 24: epochvol.wire.VerifyRequest
+	(*GroupResult)(nil),          // 25: epochvol.wire.GroupResult
+	(*CopyDifference)(nil),       // 26: epochvol.wire.CopyDifference
+	(*ArchiveQuery)(nil),         // 27: epochvol.wire.ArchiveQuery
+	(*ArchiveRequest)(nil),       // 28: epochvol.wire.ArchiveRequest
+	(*LogRecord)(nil),            // 29: epochvol.wire.LogRecord
+	(*ArchivePage)(nil),          // 30: epochvol.wire.ArchivePage
+	(*CopyArchivesRequest)(nil),  // 31: epochvol.wire.CopyArchivesRequest
+	(*ArchiveCopy)(nil),          // 32: epochvol.wire.ArchiveCopy
+	(*DrillRequest)(nil),         // 33: epochvol.wire.DrillRequest
+	(*DrillResult)(nil),          // 34: epochvol.wire.DrillResult
+	(*DumpRequest)(nil),          // 35: epochvol.wire.DumpRequest
+	(*DumpResult)(nil),           // 36: epochvol.wire.DumpResult
+	(*SealDeletionsRequest)(nil), // 37: epochvol.wire.SealDeletionsRequest
+	(*ReadLease)(nil),            // 38: epochvol.wire.ReadLease
+	nil,                          // 39: epochvol.wire.HealthSample.RoundTripNanosecondsEntry
+	nil,                          // 40: epochvol.wire.GroupLoad.VolumeBytesEntry
+	(*GroupRecord)(nil),          // 41: epochvol.wire.GroupRecord
+	(*NodeRecord)(nil),           // 42: epochvol.wire.NodeRecord
+	(*OwnerPosition)(nil),        // 43: epochvol.wire.OwnerPosition
+	(*LagBreach)(nil),            // 44: epochvol.wire.LagBreach
+	(*SnapshotPin)(nil),          // 45: epochvol.wire.SnapshotPin
+	(*OptionalCopy)(nil),         // 46: epochvol.wire.OptionalCopy
+	(*SequenceRange)(nil),        // 47: epochvol.wire.SequenceRange
+	(*VolumeLoss)(nil),           // 48: epochvol.wire.VolumeLoss
+	(*OwnerCut)(nil),             // 49: epochvol.wire.OwnerCut
+	(*NodeMetadata)(nil),         // 50: epochvol.wire.NodeMetadata
+	(*ReplicaMetadata)(nil),      // 51: epochvol.wire.ReplicaMetadata
+	(*NodeDirectory)(nil),        // 52: epochvol.wire.NodeDirectory
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.RelayRequest.request:type_name -> epochvol.wire.NodeRequest
 	4,  // 1: epochvol.wire.NodeRequest.synchronize:type_name -> epochvol.wire.SynchronizeRequest
-	17, // 2: epochvol.wire.NodeRequest.seal:type_name -> epochvol.wire.SealRequest
-	22, // 3: epochvol.wire.NodeRequest.fetch:type_name -> epochvol.wire.FetchRequest
-	23, // 4: epochvol.wire.NodeRequest.verify:type_name -> epochvol.wire.VerifyRequest
-	27, // 5: epochvol.wire.NodeRequest.archive:type_name -> epochvol.wire.ArchiveRequest
-	32, // 6: epochvol.wire.NodeRequest.drill:type_name -> epochvol.wire.DrillRequest
-	34, // 7: epochvol.wire.NodeRequest.dump:type_name -> epochvol.wire.DumpRequest
-	30, // 8: epochvol.wire.NodeRequest.copy_archives:type_name -> epochvol.wire.CopyArchivesRequest
-	36, // 9: epochvol.wire.NodeRequest.seal_deletions:type_name -> epochvol.wire.SealDeletionsRequest
-	7,  // 10: epochvol.wire.NodeResponse.status:type_name -> epochvol.wire.NodeStatus
-	18, // 11: epochvol.wire.NodeResponse.seals:type_name -> epochvol.wire.SealResult
-	24, // 12: epochvol.wire.NodeResponse.results:type_name -> epochvol.wire.GroupResult
-	29, // 13: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
-	33, // 14: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
-	35, // 15: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
-	5,  // 16: epochvol.wire.SynchronizeRequest.registration:type_name -> epochvol.wire.Registration
-	6,  // 17: epochvol.wire.SynchronizeRequest.assignment:type_name -> epochvol.wire.Assignment
-	37, // 18: epochvol.wire.SynchronizeRequest.read_lease:type_name -> epochvol.wire.ReadLease
-	40, // 19: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
-	41, // 20: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
-	11, // 21: epochvol.wire.NodeStatus.found:type_name -> epochvol.wire.FoundStore
-	12, // 22: epochvol.wire.NodeStatus.contacts:type_name -> epochvol.wire.PeerContact
-	13, // 23: epochvol.wire.NodeStatus.groups:type_name -> epochvol.wire.GroupStatus
-	37, // 24: epochvol.wire.NodeStatus.read_lease_request:type_name -> epochvol.wire.ReadLease
-	42, // 25: epochvol.wire.NodeStatus.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	10, // 26: epochvol.wire.NodeStatus.health_sample:type_name -> epochvol.wire.HealthSample
-	8,  // 27: epochvol.wire.NodeStatus.group_report:type_name -> epochvol.wire.GroupReport
-	43, // 28: epochvol.wire.NodeStatus.lag_breaches:type_name -> epochvol.wire.LagBreach
-	9,  // 29: epochvol.wire.GroupReport.busiest_volumes:type_name -> epochvol.wire.VolumeActivity
-	9,  // 30: epochvol.wire.GroupReport.slowest_volumes:type_name -> epochvol.wire.VolumeActivity
-	38, // 31: epochvol.wire.HealthSample.round_trip_nanoseconds:type_name -> epochvol.wire.HealthSample.RoundTripNanosecondsEntry
-	0,  // 32: epochvol.wire.GroupStatus.protection:type_name -> epochvol.wire.Protection
-	44, // 33: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
-	15, // 34: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
-	14, // 35: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
-	45, // 36: epochvol.wire.GroupStatus.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	15, // 37: epochvol.wire.GroupStatus.mirror_backfill:type_name -> epochvol.wire.BackfillProgress
-	16, // 38: epochvol.wire.GroupStatus.damage:type_name -> epochvol.wire.Damage
-	39, // 39: epochvol.wire.GroupLoad.volume_bytes:type_name -> epochvol.wire.GroupLoad.VolumeBytesEntry
-	45, // 40: epochvol.wire.BackfillProgress.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	16, // 41: epochvol.wire.BackfillProgress.damage:type_name -> epochvol.wire.Damage
-	40, // 42: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
-	46, // 43: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
-	19, // 44: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
-	46, // 45: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
-	20, // 46: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
-	21, // 47: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
-	25, // 48: epochvol.wire.GroupResult.differences:type_name -> epochvol.wire.CopyDifference
-	26, // 49: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
-	46, // 50: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
-	28, // 51: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
-	47, // 52: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
-	48, // 53: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
-	31, // 54: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
-	40, // 55: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
-	49, // 56: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
-	50, // 57: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
-	41, // 58: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
-	40, // 59: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
-	2,  // 60: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
-	1,  // 61: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
-	3,  // 62: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
-	3,  // 63: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
-	62, // [62:64] is the sub-list for method output_type
-	60, // [60:62] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	18, // 2: epochvol.wire.NodeRequest.seal:type_name -> epochvol.wire.SealRequest
+	23, // 3: epochvol.wire.NodeRequest.fetch:type_name -> epochvol.wire.FetchRequest
+	24, // 4: epochvol.wire.NodeRequest.verify:type_name -> epochvol.wire.VerifyRequest
+	28, // 5: epochvol.wire.NodeRequest.archive:type_name -> epochvol.wire.ArchiveRequest
+	33, // 6: epochvol.wire.NodeRequest.drill:type_name -> epochvol.wire.DrillRequest
+	35, // 7: epochvol.wire.NodeRequest.dump:type_name -> epochvol.wire.DumpRequest
+	31, // 8: epochvol.wire.NodeRequest.copy_archives:type_name -> epochvol.wire.CopyArchivesRequest
+	37, // 9: epochvol.wire.NodeRequest.seal_deletions:type_name -> epochvol.wire.SealDeletionsRequest
+	8,  // 10: epochvol.wire.NodeResponse.status:type_name -> epochvol.wire.NodeStatus
+	19, // 11: epochvol.wire.NodeResponse.seals:type_name -> epochvol.wire.SealResult
+	25, // 12: epochvol.wire.NodeResponse.results:type_name -> epochvol.wire.GroupResult
+	30, // 13: epochvol.wire.NodeResponse.archives:type_name -> epochvol.wire.ArchivePage
+	34, // 14: epochvol.wire.NodeResponse.drill:type_name -> epochvol.wire.DrillResult
+	36, // 15: epochvol.wire.NodeResponse.dump:type_name -> epochvol.wire.DumpResult
+	6,  // 16: epochvol.wire.SynchronizeRequest.registration:type_name -> epochvol.wire.Registration
+	7,  // 17: epochvol.wire.SynchronizeRequest.assignment:type_name -> epochvol.wire.Assignment
+	38, // 18: epochvol.wire.SynchronizeRequest.read_lease:type_name -> epochvol.wire.ReadLease
+	5,  // 19: epochvol.wire.SynchronizeRequest.obsolete_groups:type_name -> epochvol.wire.UnlistedGroup
+	41, // 20: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
+	42, // 21: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
+	12, // 22: epochvol.wire.NodeStatus.found:type_name -> epochvol.wire.FoundStore
+	13, // 23: epochvol.wire.NodeStatus.contacts:type_name -> epochvol.wire.PeerContact
+	14, // 24: epochvol.wire.NodeStatus.groups:type_name -> epochvol.wire.GroupStatus
+	38, // 25: epochvol.wire.NodeStatus.read_lease_request:type_name -> epochvol.wire.ReadLease
+	43, // 26: epochvol.wire.NodeStatus.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	11, // 27: epochvol.wire.NodeStatus.health_sample:type_name -> epochvol.wire.HealthSample
+	9,  // 28: epochvol.wire.NodeStatus.group_report:type_name -> epochvol.wire.GroupReport
+	44, // 29: epochvol.wire.NodeStatus.lag_breaches:type_name -> epochvol.wire.LagBreach
+	5,  // 30: epochvol.wire.NodeStatus.unlisted_groups:type_name -> epochvol.wire.UnlistedGroup
+	10, // 31: epochvol.wire.GroupReport.busiest_volumes:type_name -> epochvol.wire.VolumeActivity
+	10, // 32: epochvol.wire.GroupReport.slowest_volumes:type_name -> epochvol.wire.VolumeActivity
+	39, // 33: epochvol.wire.HealthSample.round_trip_nanoseconds:type_name -> epochvol.wire.HealthSample.RoundTripNanosecondsEntry
+	0,  // 34: epochvol.wire.GroupStatus.protection:type_name -> epochvol.wire.Protection
+	45, // 35: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
+	16, // 36: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
+	15, // 37: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
+	46, // 38: epochvol.wire.GroupStatus.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	16, // 39: epochvol.wire.GroupStatus.mirror_backfill:type_name -> epochvol.wire.BackfillProgress
+	17, // 40: epochvol.wire.GroupStatus.damage:type_name -> epochvol.wire.Damage
+	40, // 41: epochvol.wire.GroupLoad.volume_bytes:type_name -> epochvol.wire.GroupLoad.VolumeBytesEntry
+	46, // 42: epochvol.wire.BackfillProgress.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	17, // 43: epochvol.wire.BackfillProgress.damage:type_name -> epochvol.wire.Damage
+	41, // 44: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
+	47, // 45: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
+	20, // 46: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
+	47, // 47: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
+	21, // 48: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
+	22, // 49: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
+	26, // 50: epochvol.wire.GroupResult.differences:type_name -> epochvol.wire.CopyDifference
+	27, // 51: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
+	47, // 52: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
+	29, // 53: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
+	48, // 54: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
+	49, // 55: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
+	32, // 56: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
+	41, // 57: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
+	50, // 58: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
+	51, // 59: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
+	42, // 60: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
+	52, // 61: epochvol.wire.DumpResult.directory:type_name -> epochvol.wire.NodeDirectory
+	41, // 62: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
+	2,  // 63: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
+	1,  // 64: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
+	3,  // 65: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
+	3,  // 66: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
+	65, // [65:67] is the sub-list for method output_type
+	63, // [63:65] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4108,14 +4279,14 @@ func file_control_proto_init() {
 		(*NodeRequest_CopyArchives)(nil),
 		(*NodeRequest_SealDeletions)(nil),
 	}
-	file_control_proto_msgTypes[18].OneofWrappers = []any{}
+	file_control_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

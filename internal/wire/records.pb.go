@@ -394,8 +394,10 @@ type NodeRecord struct {
 	StoppingIncarnation uint64 `protobuf:"varint,13,opt,name=stopping_incarnation,json=stoppingIncarnation,proto3" json:"stopping_incarnation,omitempty"`
 	// When the measurements began that led to the last slow_cause, on the controller's wall clock.
 	SlowStartUnixNanoseconds int64 `protobuf:"varint,14,opt,name=slow_start_unix_nanoseconds,json=slowStartUnixNanoseconds,proto3" json:"slow_start_unix_nanoseconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// A process with a lower incarnation gets no session and no records, and restarts.
+	MinIncarnation uint64 `protobuf:"varint,30,opt,name=min_incarnation,json=minIncarnation,proto3" json:"min_incarnation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -522,6 +524,13 @@ func (x *NodeRecord) GetStoppingIncarnation() uint64 {
 func (x *NodeRecord) GetSlowStartUnixNanoseconds() int64 {
 	if x != nil {
 		return x.SlowStartUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetMinIncarnation() uint64 {
+	if x != nil {
+		return x.MinIncarnation
 	}
 	return 0
 }
@@ -1290,6 +1299,10 @@ type FailoverReport struct {
 	VolumeLosses []*VolumeLoss `protobuf:"bytes,24,rep,name=volume_losses,json=volumeLosses,proto3" json:"volume_losses,omitempty"`
 	// The store to which a drain has copied the lost writes. Absent while old_owner keeps them.
 	ArchiveHolder *Member `protobuf:"bytes,25,opt,name=archive_holder,json=archiveHolder,proto3" json:"archive_holder,omitempty"`
+	// The store with the second copy of the lost writes. Exists from format version 3.
+	ArchiveBackup *Member `protobuf:"bytes,75,opt,name=archive_backup,json=archiveBackup,proto3" json:"archive_backup,omitempty"`
+	// The lost writes have never had a second copy, so the report is shown as open.
+	IsBackupPending bool `protobuf:"varint,76,opt,name=is_backup_pending,json=isBackupPending,proto3" json:"is_backup_pending,omitempty"`
 	// An intact store of the old owner reaches min_owner_end, and every position
 	// that old_mirror has stored for old_owner_incarnation.
 	MinOwnerEnd         uint64    `protobuf:"varint,26,opt,name=min_owner_end,json=minOwnerEnd,proto3" json:"min_owner_end,omitempty"`
@@ -1507,6 +1520,20 @@ func (x *FailoverReport) GetArchiveHolder() *Member {
 		return x.ArchiveHolder
 	}
 	return nil
+}
+
+func (x *FailoverReport) GetArchiveBackup() *Member {
+	if x != nil {
+		return x.ArchiveBackup
+	}
+	return nil
+}
+
+func (x *FailoverReport) GetIsBackupPending() bool {
+	if x != nil {
+		return x.IsBackupPending
+	}
+	return false
 }
 
 func (x *FailoverReport) GetMinOwnerEnd() uint64 {
@@ -2742,6 +2769,10 @@ type ReplicaMetadata struct {
 	OptionalCopy *OptionalCopy `protobuf:"bytes,11,opt,name=optional_copy,json=optionalCopy,proto3" json:"optional_copy,omitempty"`
 	// The end of the shortest complete prefix since the replica was last complete in an active region.
 	ResyncStart *uint64 `protobuf:"varint,12,opt,name=resync_start,json=resyncStart,proto3,oneof" json:"resync_start,omitempty"`
+	// Replaces `record` while the quorum neither assigns the group to the node nor permits its removal.
+	UnlistedRecord *GroupRecord `protobuf:"bytes,35,opt,name=unlisted_record,json=unlistedRecord,proto3" json:"unlisted_record,omitempty"`
+	// Tombstones beyond the limit of NodeMetadata.deleted_group_ids, until every node has seen them.
+	DeletedGroupIds []uint64 `protobuf:"fixed64,36,rep,packed,name=deleted_group_ids,json=deletedGroupIds,proto3" json:"deleted_group_ids,omitempty"`
 	// Covers every block that the replica has found corrupt, or holds as a placeholder.
 	DamagedExtents []*DamagedExtent `protobuf:"bytes,90,rep,name=damaged_extents,json=damagedExtents,proto3" json:"damaged_extents,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2860,6 +2891,20 @@ func (x *ReplicaMetadata) GetResyncStart() uint64 {
 		return *x.ResyncStart
 	}
 	return 0
+}
+
+func (x *ReplicaMetadata) GetUnlistedRecord() *GroupRecord {
+	if x != nil {
+		return x.UnlistedRecord
+	}
+	return nil
+}
+
+func (x *ReplicaMetadata) GetDeletedGroupIds() []uint64 {
+	if x != nil {
+		return x.DeletedGroupIds
+	}
+	return nil
 }
 
 func (x *ReplicaMetadata) GetDamagedExtents() []*DamagedExtent {
@@ -3076,6 +3121,96 @@ func (x *ReplyMark) GetUnansweredEnd() uint64 {
 	return 0
 }
 
+// The registered nodes of the last list that a node has applied.
+type NodeDirectory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeNames     []string               `protobuf:"bytes,1,rep,name=node_names,json=nodeNames,proto3" json:"node_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeDirectory) Reset() {
+	*x = NodeDirectory{}
+	mi := &file_records_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeDirectory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeDirectory) ProtoMessage() {}
+
+func (x *NodeDirectory) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeDirectory.ProtoReflect.Descriptor instead.
+func (*NodeDirectory) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *NodeDirectory) GetNodeNames() []string {
+	if x != nil {
+		return x.NodeNames
+	}
+	return nil
+}
+
+// The tombstones of deleted groups.
+type DeletionRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupIds      []uint64               `protobuf:"fixed64,1,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletionRecord) Reset() {
+	*x = DeletionRecord{}
+	mi := &file_records_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletionRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletionRecord) ProtoMessage() {}
+
+func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletionRecord.ProtoReflect.Descriptor instead.
+func (*DeletionRecord) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *DeletionRecord) GetGroupIds() []uint64 {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
+}
+
 // What a node stores about itself.
 type NodeMetadata struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3106,7 +3241,7 @@ type NodeMetadata struct {
 
 func (x *NodeMetadata) Reset() {
 	*x = NodeMetadata{}
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3253,7 @@ func (x *NodeMetadata) String() string {
 func (*NodeMetadata) ProtoMessage() {}
 
 func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3266,7 @@ func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMetadata.ProtoReflect.Descriptor instead.
 func (*NodeMetadata) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{31}
+	return file_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeMetadata) GetFormatVersion() uint32 {
@@ -3252,7 +3387,7 @@ type ExportCatalog struct {
 
 func (x *ExportCatalog) Reset() {
 	*x = ExportCatalog{}
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3399,7 @@ func (x *ExportCatalog) String() string {
 func (*ExportCatalog) ProtoMessage() {}
 
 func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3412,7 @@ func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCatalog.ProtoReflect.Descriptor instead.
 func (*ExportCatalog) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{32}
+	return file_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExportCatalog) GetVersion() uint64 {
@@ -3320,7 +3455,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3467,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3480,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{33}
+	return file_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RequestRecord) GetErrorCode() uint32 {
@@ -3378,7 +3513,7 @@ type TenantRecord struct {
 
 func (x *TenantRecord) Reset() {
 	*x = TenantRecord{}
-	mi := &file_records_proto_msgTypes[34]
+	mi := &file_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3525,7 @@ func (x *TenantRecord) String() string {
 func (*TenantRecord) ProtoMessage() {}
 
 func (x *TenantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[34]
+	mi := &file_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3538,7 @@ func (x *TenantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantRecord.ProtoReflect.Descriptor instead.
 func (*TenantRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{34}
+	return file_records_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TenantRecord) GetQuotaBytes() uint64 {
@@ -3452,7 +3587,7 @@ const file_records_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0estart_revision\x18\x02 \x01(\x03R\rstartRevision\"@\n" +
 	"\fRegionRecord\x120\n" +
-	"\x05state\x18\x01 \x01(\x0e2\x1a.epochvol.wire.RegionStateR\x05state\"\x81\x04\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1a.epochvol.wire.RegionStateR\x05state\"\xaa\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -3473,7 +3608,8 @@ const file_records_proto_rawDesc = "" +
 	"slow_cause\x18\v \x01(\tR\tslowCause\x12%\n" +
 	"\x0efailure_domain\x18\f \x01(\tR\rfailureDomain\x121\n" +
 	"\x14stopping_incarnation\x18\r \x01(\x04R\x13stoppingIncarnation\x12=\n" +
-	"\x1bslow_start_unix_nanoseconds\x18\x0e \x01(\x03R\x18slowStartUnixNanoseconds\"\xca\x01\n" +
+	"\x1bslow_start_unix_nanoseconds\x18\x0e \x01(\x03R\x18slowStartUnixNanoseconds\x12'\n" +
+	"\x0fmin_incarnation\x18\x1e \x01(\x04R\x0eminIncarnation\"\xca\x01\n" +
 	"\vFloorRecord\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12%\n" +
 	"\x0estore_position\x18\x02 \x01(\x04R\rstorePosition\x12\x1b\n" +
@@ -3549,7 +3685,7 @@ const file_records_proto_rawDesc = "" +
 	"is_exposed\x18\b \x01(\bR\tisExposed\x1aD\n" +
 	"\x16SizeBytesByVolumeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9c\f\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x86\r\n" +
 	"\x0eFailoverReport\x12\x1b\n" +
 	"\tnew_epoch\x18\x01 \x01(\x04R\bnewEpoch\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x122\n" +
@@ -3578,7 +3714,9 @@ const file_records_proto_rawDesc = "" +
 	"\x1cclock_correction_nanoseconds\x18\x16 \x01(\x12H\x00R\x1aclockCorrectionNanoseconds\x88\x01\x01\x12=\n" +
 	"\x1bflush_preserving_volume_ids\x18\x17 \x03(\rR\x18flushPreservingVolumeIds\x12>\n" +
 	"\rvolume_losses\x18\x18 \x03(\v2\x19.epochvol.wire.VolumeLossR\fvolumeLosses\x12<\n" +
-	"\x0earchive_holder\x18\x19 \x01(\v2\x15.epochvol.wire.MemberR\rarchiveHolder\x12\"\n" +
+	"\x0earchive_holder\x18\x19 \x01(\v2\x15.epochvol.wire.MemberR\rarchiveHolder\x12<\n" +
+	"\x0earchive_backup\x18K \x01(\v2\x15.epochvol.wire.MemberR\rarchiveBackup\x12*\n" +
+	"\x11is_backup_pending\x18L \x01(\bR\x0fisBackupPending\x12\"\n" +
 	"\rmin_owner_end\x18\x1a \x01(\x04R\vminOwnerEnd\x124\n" +
 	"\n" +
 	"old_mirror\x18\x1b \x01(\v2\x15.epochvol.wire.MemberR\toldMirror\x122\n" +
@@ -3692,7 +3830,7 @@ const file_records_proto_rawDesc = "" +
 	"\fOptionalCopy\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x12\x1d\n" +
 	"\n" +
-	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\xf3\a\n" +
+	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\xe4\b\n" +
 	"\x0fReplicaMetadata\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12!\n" +
 	"\fsealed_epoch\x18\x02 \x01(\x04R\vsealedEpoch\x12?\n" +
@@ -3709,7 +3847,9 @@ const file_records_proto_rawDesc = "" +
 	"reply_mark\x18\n" +
 	" \x01(\v2\x18.epochvol.wire.ReplyMarkR\treplyMark\x12@\n" +
 	"\roptional_copy\x18\v \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\x12&\n" +
-	"\fresync_start\x18\f \x01(\x04H\x00R\vresyncStart\x88\x01\x01\x12E\n" +
+	"\fresync_start\x18\f \x01(\x04H\x00R\vresyncStart\x88\x01\x01\x12C\n" +
+	"\x0funlisted_record\x18# \x01(\v2\x1a.epochvol.wire.GroupRecordR\x0eunlistedRecord\x12*\n" +
+	"\x11deleted_group_ids\x18$ \x03(\x06R\x0fdeletedGroupIds\x12E\n" +
 	"\x0fdamaged_extents\x18Z \x03(\v2\x1c.epochvol.wire.DamagedExtentR\x0edamagedExtents\x1a>\n" +
 	"\x10CutHorizonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
@@ -3738,7 +3878,12 @@ const file_records_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
 	"\x0fage_nanoseconds\x18\x03 \x01(\x03R\x0eageNanoseconds\x12%\n" +
-	"\x0eunanswered_end\x18\x04 \x01(\x04R\runansweredEnd\"\x98\x05\n" +
+	"\x0eunanswered_end\x18\x04 \x01(\x04R\runansweredEnd\".\n" +
+	"\rNodeDirectory\x12\x1d\n" +
+	"\n" +
+	"node_names\x18\x01 \x03(\tR\tnodeNames\"-\n" +
+	"\x0eDeletionRecord\x12\x1b\n" +
+	"\tgroup_ids\x18\x01 \x03(\x06R\bgroupIds\"\x98\x05\n" +
 	"\fNodeMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3799,7 +3944,7 @@ func file_records_proto_rawDescGZIP() []byte {
 }
 
 var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_records_proto_goTypes = []any{
 	(RegionState)(0),         // 0: epochvol.wire.RegionState
 	(Role)(0),                // 1: epochvol.wire.Role
@@ -3835,14 +3980,16 @@ var file_records_proto_goTypes = []any{
 	(*DamagedExtent)(nil),    // 31: epochvol.wire.DamagedExtent
 	(*LagBreach)(nil),        // 32: epochvol.wire.LagBreach
 	(*ReplyMark)(nil),        // 33: epochvol.wire.ReplyMark
-	(*NodeMetadata)(nil),     // 34: epochvol.wire.NodeMetadata
-	(*ExportCatalog)(nil),    // 35: epochvol.wire.ExportCatalog
-	(*RequestRecord)(nil),    // 36: epochvol.wire.RequestRecord
-	(*TenantRecord)(nil),     // 37: epochvol.wire.TenantRecord
-	nil,                      // 38: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
-	nil,                      // 39: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	nil,                      // 40: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	nil,                      // 41: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	(*NodeDirectory)(nil),    // 34: epochvol.wire.NodeDirectory
+	(*DeletionRecord)(nil),   // 35: epochvol.wire.DeletionRecord
+	(*NodeMetadata)(nil),     // 36: epochvol.wire.NodeMetadata
+	(*ExportCatalog)(nil),    // 37: epochvol.wire.ExportCatalog
+	(*RequestRecord)(nil),    // 38: epochvol.wire.RequestRecord
+	(*TenantRecord)(nil),     // 39: epochvol.wire.TenantRecord
+	nil,                      // 40: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	nil,                      // 41: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	nil,                      // 42: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	nil,                      // 43: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: epochvol.wire.ClusterRecord.terms:type_name -> epochvol.wire.CoordinatorTerm
@@ -3852,42 +3999,44 @@ var file_records_proto_depIdxs = []int32{
 	1,  // 4: epochvol.wire.Follower.role:type_name -> epochvol.wire.Role
 	2,  // 5: epochvol.wire.Follower.state:type_name -> epochvol.wire.FollowerState
 	12, // 6: epochvol.wire.VolumeRecord.attachments:type_name -> epochvol.wire.AttachmentRecord
-	38, // 7: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	40, // 7: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
 	9,  // 8: epochvol.wire.FailoverReport.old_owner:type_name -> epochvol.wire.Member
 	9,  // 9: epochvol.wire.FailoverReport.new_owner:type_name -> epochvol.wire.Member
 	16, // 10: epochvol.wire.FailoverReport.volume_losses:type_name -> epochvol.wire.VolumeLoss
 	9,  // 11: epochvol.wire.FailoverReport.archive_holder:type_name -> epochvol.wire.Member
-	9,  // 12: epochvol.wire.FailoverReport.old_mirror:type_name -> epochvol.wire.Member
-	17, // 13: epochvol.wire.FailoverReport.owner_cut:type_name -> epochvol.wire.OwnerCut
-	20, // 14: epochvol.wire.ClientLossRecord.clients:type_name -> epochvol.wire.ClientLoss
-	9,  // 15: epochvol.wire.GroupRecord.owner:type_name -> epochvol.wire.Member
-	10, // 16: epochvol.wire.GroupRecord.followers:type_name -> epochvol.wire.Follower
-	13, // 17: epochvol.wire.GroupRecord.history:type_name -> epochvol.wire.EpochEntry
-	11, // 18: epochvol.wire.GroupRecord.volumes:type_name -> epochvol.wire.VolumeRecord
-	14, // 19: epochvol.wire.GroupRecord.snapshots:type_name -> epochvol.wire.SnapshotRecord
-	15, // 20: epochvol.wire.GroupRecord.reports:type_name -> epochvol.wire.FailoverReport
-	18, // 21: epochvol.wire.GroupRecord.detection:type_name -> epochvol.wire.FailureDetection
-	24, // 22: epochvol.wire.GroupRecord.verified_standby:type_name -> epochvol.wire.VerifiedStandby
-	35, // 23: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
-	23, // 24: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
-	27, // 25: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
-	26, // 26: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
-	28, // 27: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
-	39, // 28: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	40, // 29: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	41, // 30: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
-	33, // 31: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
-	29, // 32: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	31, // 33: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
-	22, // 34: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	32, // 35: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
-	11, // 36: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
-	17, // 37: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	9,  // 12: epochvol.wire.FailoverReport.archive_backup:type_name -> epochvol.wire.Member
+	9,  // 13: epochvol.wire.FailoverReport.old_mirror:type_name -> epochvol.wire.Member
+	17, // 14: epochvol.wire.FailoverReport.owner_cut:type_name -> epochvol.wire.OwnerCut
+	20, // 15: epochvol.wire.ClientLossRecord.clients:type_name -> epochvol.wire.ClientLoss
+	9,  // 16: epochvol.wire.GroupRecord.owner:type_name -> epochvol.wire.Member
+	10, // 17: epochvol.wire.GroupRecord.followers:type_name -> epochvol.wire.Follower
+	13, // 18: epochvol.wire.GroupRecord.history:type_name -> epochvol.wire.EpochEntry
+	11, // 19: epochvol.wire.GroupRecord.volumes:type_name -> epochvol.wire.VolumeRecord
+	14, // 20: epochvol.wire.GroupRecord.snapshots:type_name -> epochvol.wire.SnapshotRecord
+	15, // 21: epochvol.wire.GroupRecord.reports:type_name -> epochvol.wire.FailoverReport
+	18, // 22: epochvol.wire.GroupRecord.detection:type_name -> epochvol.wire.FailureDetection
+	24, // 23: epochvol.wire.GroupRecord.verified_standby:type_name -> epochvol.wire.VerifiedStandby
+	37, // 24: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	23, // 25: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
+	27, // 26: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
+	26, // 27: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
+	28, // 28: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
+	41, // 29: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	42, // 30: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	43, // 31: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	33, // 32: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
+	29, // 33: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	23, // 34: epochvol.wire.ReplicaMetadata.unlisted_record:type_name -> epochvol.wire.GroupRecord
+	31, // 35: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
+	22, // 36: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	32, // 37: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
+	11, // 38: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
+	17, // 39: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -3904,7 +4053,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
