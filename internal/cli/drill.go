@@ -41,7 +41,7 @@ func newDrillCommand(app *application) *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("open drill of %s: %w", target, err)
 		}
-		defer app.closeDrill(ctx, admin, target, drillID)
+		defer app.closeDrill(ctx, admin, target, drill.GetNode(), drillID)
 		if *isJSON {
 			err = app.printJSON(convertMessage(drill))
 		} else {
@@ -60,20 +60,22 @@ func newDrillCommand(app *application) *cobra.Command {
 		} else {
 			app.printNotice("The copy stays open until this command is interrupted (Ctrl-C).")
 		}
-		return renewDrillUntilDone(ctx, admin, target, drillID)
+		return renewDrillUntilDone(ctx, admin, target, drill.GetNode(), drillID)
 	})
 	return command
 }
 
 // renewDrillUntilDone returns nil when ctx ends, or an error if a renewal fails.
-func renewDrillUntilDone(ctx context.Context, admin *client.Client, target string, drillID uint64) error {
+func renewDrillUntilDone(ctx context.Context, admin *client.Client, target, nodeName string, drillID uint64) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-time.After(drillRenewalInterval):
 		}
-		_, err := admin.UpdateDrill(ctx, &epochvolv1.UpdateDrillRequest{Target: target, DrillId: drillID, LifetimeSeconds: drillLifetimeSeconds, IsRenewal: true})
+		_, err := admin.UpdateDrill(ctx, &epochvolv1.UpdateDrillRequest{
+			Target: target, Node: nodeName, DrillId: drillID, LifetimeSeconds: drillLifetimeSeconds, IsRenewal: true,
+		})
 		if err != nil && ctx.Err() == nil {
 			return fmt.Errorf("renew drill of %s: %w", target, err)
 		}
@@ -81,10 +83,10 @@ func renewDrillUntilDone(ctx context.Context, admin *client.Client, target strin
 }
 
 // closeDrill runs although ctx has ended. A failure is only a warning, since the drill also expires.
-func (a *application) closeDrill(ctx context.Context, admin *client.Client, target string, drillID uint64) {
+func (a *application) closeDrill(ctx context.Context, admin *client.Client, target, nodeName string, drillID uint64) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drillCloseTimeout)
 	defer cancel()
-	_, err := admin.UpdateDrill(ctx, &epochvolv1.UpdateDrillRequest{Target: target, DrillId: drillID})
+	_, err := admin.UpdateDrill(ctx, &epochvolv1.UpdateDrillRequest{Target: target, Node: nodeName, DrillId: drillID})
 	if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 		a.printNotice("warning: the drill of %s expires within %d s, since closing it failed: %v", target, drillLifetimeSeconds, err)
 	}

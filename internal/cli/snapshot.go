@@ -30,17 +30,24 @@ func newSnapshotCreateCommand(app *application) *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("json", "no-wait")
 	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		target, name := arguments[0], arguments[1]
-		if _, err := admin.CreateSnapshot(ctx, &epochvolv1.CreateSnapshotRequest{Target: target, Name: name}); err != nil {
+		created, err := admin.CreateSnapshot(ctx, &epochvolv1.CreateSnapshotRequest{Target: target, Name: name})
+		if err != nil {
 			return fmt.Errorf("create snapshot %s of %s: %w", name, target, err)
 		}
 		if wait.isDisabled {
 			return nil
 		}
 		var snapshots []*epochvolv1.Snapshot
-		err := app.waitWithProgress(ctx, wait.timeout, "wait until replicated", func(ctx context.Context, reportProgress client.ProgressFunc) (err error) {
+		err = app.waitWithProgress(ctx, wait.timeout, "wait until replicated", func(ctx context.Context, reportProgress client.ProgressFunc) (err error) {
 			snapshots, err = admin.WaitUntilSnapshotReady(ctx, target, name, reportProgress)
 			return err
 		})
+		// A controller of format version 2 returns no ID.
+		isReplaced := err == nil && created.GetId() != 0 && snapshots[0].GetId() != created.GetId()
+		if isReplaced || connect.CodeOf(err) == connect.CodeNotFound {
+			return fmt.Errorf("snapshot %s of %s was removed before it was ready, by a deletion or by a failover "+
+				"that may have lost writes; see `epochvol failover list`", name, target)
+		}
 		if err != nil {
 			return err
 		}

@@ -164,9 +164,14 @@ func newVolumeDeleteCommand(app *application) *cobra.Command {
 			return err
 		}
 		// An unknown name fails before the prompt and before the first batch.
+		idsByName := map[string]string{}
 		for batch := range slices.Chunk(names, client.MaxNamesPerRequest) {
-			if _, err := admin.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: batch}); err != nil {
+			listing, err := admin.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: batch})
+			if err != nil {
 				return fmt.Errorf("delete volumes: %w", err)
+			}
+			for _, volume := range listing.GetVolumes() {
+				idsByName[volume.GetName()] = volume.GetId()
 			}
 		}
 		summary := fmt.Sprintf("%s (%s)", formatQuantity(len(names), "volume"), summarizeNames(names, len(names)))
@@ -174,7 +179,14 @@ func newVolumeDeleteCommand(app *application) *cobra.Command {
 			return err
 		}
 		err = app.sendInBatches("delete volumes", names, func(batch []string) error {
-			_, err := admin.DeleteVolumes(ctx, &epochvolv1.DeleteVolumesRequest{Names: batch, Force: *isForced})
+			request := &epochvolv1.DeleteVolumesRequest{Names: batch, Ids: map[string]string{}, Force: *isForced}
+			for _, name := range batch {
+				request.Ids[name] = idsByName[name]
+			}
+			response, err := admin.DeleteVolumes(ctx, request)
+			for _, name := range response.GetSkippedNames() {
+				app.printWarnings([]string{"a new volume has taken the name " + name + " since this command began, and is kept"})
+			}
 			return err
 		})
 		if err != nil {

@@ -100,15 +100,20 @@ func newVolumePromoteCommand(app *application) *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("get volume %s: %w", name, err)
 		}
-		// Both calls name one epoch, so the confirmation cannot apply to a later one.
+		// The confirmation applies only to the volume, the epoch and the outcome of the preview.
+		var previewedOutcome *epochvolv1.PromotionOutcome
 		promoteEpoch := func(isPreview bool) (*epochvolv1.Failover, error) {
-			response, err := admin.PromoteVolume(ctx, &epochvolv1.PromoteVolumeRequest{Name: name, Epoch: volume.GetEpoch(), Force: *isForced, IsPreview: isPreview})
+			response, err := admin.PromoteVolume(ctx, &epochvolv1.PromoteVolumeRequest{
+				Name: name, VolumeId: volume.GetId(), Epoch: volume.GetEpoch(),
+				Force: *isForced, IsPreview: isPreview, AcceptedOutcome: previewedOutcome,
+			})
 			if err != nil {
 				return nil, fmt.Errorf("promote volume %s: %w", name, err)
 			}
 			if response.GetFailover() == nil {
 				return nil, fmt.Errorf("promote volume %s: epoch %d has ended without a failover; see `epochvol volume show %s`", name, volume.GetEpoch(), name)
 			}
+			previewedOutcome = response.GetOutcome()
 			return response.GetFailover(), nil
 		}
 		if *isForced {

@@ -108,19 +108,6 @@ func (c *Coordinator) findVolumeUnchecked(name string) (*group, *wire.VolumeReco
 	return nil, nil, createError(connect.CodeNotFound, "volume %q does not exist", name)
 }
 
-// findTarget returns the group of the volume called name, or else the consistency group called name.
-func (c *Coordinator) findTarget(name string) (*group, error) {
-	if err := c.checkReady(); err != nil {
-		return nil, err
-	}
-	for _, table := range [...]quorum.Table{quorum.TableVolumeNames, quorum.TableGroupNames} {
-		if g := c.findByName(table, name); g != nil {
-			return g, nil
-		}
-	}
-	return nil, createError(connect.CodeNotFound, "no volume or group is called %q", name)
-}
-
 func (c *Coordinator) formatURI(node, exportName string) string {
 	n := c.nodes[node]
 	if n == nil {

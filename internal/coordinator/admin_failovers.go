@@ -18,19 +18,20 @@ func (c *Coordinator) MoveVolumes(task *eventloop.Task, request *epochvolv1.Move
 	if request.RequestId == 0 {
 		request.RequestId = c.generateID()
 	}
+	tag := ComputeRequestTag(request)
 	err := c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
-		groups, target, err := c.selectMovedGroups(request)
+		groups, target, err := c.selectMovedGroups(request, tag)
 		if err != nil {
 			return nil, err
 		}
-		transactions := c.cancelReturns(request.EvacuateRegion)
+		transactions := c.cancelMovesInto(request.EvacuateRegion)
 		for _, g := range groups {
-			if g.record.MoveRequestId != request.RequestId {
+			if g.record.MoveRequestId != tag {
 				next := proto.CloneOf(g.record)
 				if next.TargetRegion, err = c.chooseTargetRegion(g.record, target); err != nil {
 					return nil, err
 				}
-				if next.MoveRequestId = request.RequestId; next.VacatedNode == next.Owner.Node {
+				if next.MoveRequestId = tag; next.VacatedNode == next.Owner.Node {
 					next.VacatedNode = "" // The move relieves the node too.
 				}
 				next.ReturnRegion = "" // The operator has decided where the group belongs.
@@ -46,7 +47,7 @@ func (c *Coordinator) MoveVolumes(task *eventloop.Task, request *epochvolv1.Move
 		return nil, err
 	}
 	response := &epochvolv1.MoveVolumesResponse{}
-	groups, _, _ := c.selectMovedGroups(request) // A later deletion or failure does not change the outcome.
+	groups, _, _ := c.selectMovedGroups(request, tag) // A later deletion or failure does not change the outcome.
 	for _, g := range groups {
 		for _, volume := range g.record.Volumes {
 			response.Names = append(response.Names, volume.Name)
@@ -56,7 +57,7 @@ func (c *Coordinator) MoveVolumes(task *eventloop.Task, request *epochvolv1.Move
 }
 
 // selectMovedGroups returns the groups that request moves, and their target, which is empty for the standby's region.
-func (c *Coordinator) selectMovedGroups(request *epochvolv1.MoveVolumesRequest) (groups []*group, target string, err error) {
+func (c *Coordinator) selectMovedGroups(request *epochvolv1.MoveVolumesRequest, tag uint64) (groups []*group, target string, err error) {
 	var isMoved func(*wire.GroupRecord) bool
 	failbackRegion, tenant := request.FailbackRegion, request.TenantFailback.GetTenant()
 	if request.TenantFailback != nil {
@@ -92,7 +93,7 @@ func (c *Coordinator) selectMovedGroups(request *epochvolv1.MoveVolumesRequest) 
 		return nil, "", createError(connect.CodeInvalidArgument, "exactly one of names, failback_region and evacuate_region must be set")
 	}
 	for _, g := range c.listGroups() {
-		if isMoved(g.record) || g.record.MoveRequestId == request.RequestId {
+		if isMoved(g.record) || g.record.MoveRequestId == tag {
 			groups = append(groups, g)
 		}
 	}
@@ -135,11 +136,19 @@ func (c *Coordinator) PromoteVolume(task *eventloop.Task, request *epochvolv1.Pr
 		return response, err
 	}
 	// Another copy of the request has promoted the volume.
-	g, volume, err := c.findVolume(request.Name)
+	g, volume, err := c.findPromotedVolume(request)
 	if err != nil {
 		return nil, err
 	}
 	return c.describePromotion(g, volume, request.Epoch)
+}
+
+func (c *Coordinator) findPromotedVolume(request *epochvolv1.PromoteVolumeRequest) (*group, *wire.VolumeRecord, error) {
+	g, volume, err := c.findVolume(request.Name)
+	if err == nil && c.isNameReused(request.Name, request.VolumeId) {
+		err = createError(connect.CodeNotFound, "volume %q with ID %s has been deleted, and another volume has its name", request.Name, request.VolumeId)
+	}
+	return g, volume, err
 }
 
 // describePromotion returns the report of the failover that ended epoch.
@@ -153,7 +162,7 @@ func (c *Coordinator) describePromotion(g *group, volume *wire.VolumeRecord, epo
 }
 
 func (c *Coordinator) promoteGroup(task *eventloop.Task, request *epochvolv1.PromoteVolumeRequest) (*epochvolv1.PromoteVolumeResponse, error) {
-	g, volume, err := c.findVolume(request.Name)
+	g, volume, err := c.findPromotedVolume(request)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +183,11 @@ func (c *Coordinator) promoteGroup(task *eventloop.Task, request *epochvolv1.Pro
 	case r.err != nil:
 		return nil, connect.NewError(connect.CodeUnavailable, r.err)
 	}
-	return &epochvolv1.PromoteVolumeResponse{Failover: c.describeFailover(g, volume, r.report)}, nil
+	response := &epochvolv1.PromoteVolumeResponse{Failover: c.describeFailover(g, volume, r.report)}
+	if request.IsPreview {
+		response.Outcome = r.choice.describeOutcome()
+	}
+	return response, nil
 }
 
 // runPromotion repeats the recovery after a concurrent change of the record, and returns the last
@@ -184,7 +197,7 @@ func (c *Coordinator) runPromotion(
 ) (r *recovery) {
 	for range maxConflictCount {
 		r = c.newRecovery(g, causePromote)
-		r.isForced, r.isPreview = request.Force, request.IsPreview
+		r.isForced, r.isPreview, r.acceptedOutcome = request.Force, request.IsPreview, request.AcceptedOutcome
 		c.recoverGroups(task, []*recovery{r})
 		if !errors.Is(r.err, errConflict) || g.isDeleted || g.record.Epoch != request.Epoch {
 			break

@@ -106,6 +106,11 @@ func (c *Coordinator) ListLostWrites(task *eventloop.Task, request *epochvolv1.L
 	if err != nil {
 		return nil, err
 	}
+	if request.IsForTenant && report.HasFormerTenantWrites {
+		return nil, createError(connect.CodePermissionDenied,
+			"the failover of volume %s to epoch %d may have lost writes of an earlier tenant, so its list requires an administrator",
+			volume.Name, report.NewEpoch)
+	}
 	response := &epochvolv1.ListLostWritesResponse{}
 	if loss := findVolumeLoss(report, volume.Id); loss == nil || loss.WriteCount > 0 {
 		page, err := c.readArchivePage(task, g, report, request)

@@ -31,13 +31,14 @@ func (c *Coordinator) CreateSnapshot(task *eventloop.Task, request *epochvolv1.C
 	if request.RequestId == 0 {
 		request.RequestId = c.generateID()
 	}
-	return &epochvolv1.CreateSnapshotResponse{}, c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
+	tag := ComputeRequestTag(request)
+	return &epochvolv1.CreateSnapshotResponse{Id: tag}, c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		g, err := c.findTarget(request.Target)
 		if err != nil {
 			return nil, err
 		}
 		switch existing := g.record.FindSnapshot(request.Name); {
-		case existing.GetRequestId() == request.RequestId:
+		case existing.GetRequestId() == tag:
 			return nil, nil
 		case existing.GetIsDeleting():
 			return nil, g.checkSnapshotNotDeleting(request.Name)
@@ -49,7 +50,7 @@ func (c *Coordinator) CreateSnapshot(task *eventloop.Task, request *epochvolv1.C
 		next := proto.CloneOf(g.record)
 		next.LastSnapshotId++
 		snapshot := &wire.SnapshotRecord{
-			Id: next.LastSnapshotId, Name: request.Name, CreateUnixNanoseconds: c.getUnixNanoseconds(), RequestId: request.RequestId,
+			Id: next.LastSnapshotId, Name: request.Name, CreateUnixNanoseconds: c.getUnixNanoseconds(), RequestId: tag,
 			SizeBytesByVolume: map[uint32]uint64{},
 		}
 		for _, volume := range next.Volumes {
@@ -68,10 +69,8 @@ func (c *Coordinator) ListSnapshots(_ *eventloop.Task, request *epochvolv1.ListS
 		if err != nil {
 			return nil, err
 		}
-		for _, volume := range g.record.Volumes {
-			if volume.Name == request.Target || g.record.FindVolume(request.Target) == nil {
-				names = append(names, volume.Name)
-			}
+		for _, volume := range selectTargetVolumes(g.record, request.Target) {
+			names = append(names, volume.Name)
 		}
 	}
 	volumes, err := c.selectVolumes(names)
@@ -83,7 +82,7 @@ func (c *Coordinator) ListSnapshots(_ *eventloop.Task, request *epochvolv1.ListS
 				response.Snapshots = append(response.Snapshots, &epochvolv1.Snapshot{
 					Name: snapshot.Name, Volume: volume.Name, Group: record.Name, Sequence: snapshot.Sequence, SizeBytes: sizeBytes,
 					CreateTime: wire.ConvertTime(snapshot.CreateUnixNanoseconds), Uri: c.formatURI(record.Owner.Node, volume.GetSnapshotExportName(snapshot.Name)),
-					IsReady: snapshot.Sequence != 0 && !snapshot.IsDeleting, Id: snapshot.RequestId,
+					IsReady: isSnapshotReady(snapshot), Id: snapshot.RequestId,
 				})
 			}
 		}
@@ -130,8 +129,16 @@ func (c *Coordinator) UpdateDrill(task *eventloop.Task, request *epochvolv1.Upda
 	}
 	record := g.record
 	standby, owner := c.findStore(record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()), c.findStore(record.Owner)
+	if request.Node != "" {
+		standby = c.nodes[request.Node] // The drill stays on its node when the group gets another standby.
+	}
 	if !standby.isReachable(c.getTime()) {
 		return nil, createError(connect.CodeUnavailable, "the standby of %s is unreachable", request.Target)
+	}
+	// A new drill keeps the volumes and sizes of the node's record.
+	hasRecord := func() bool { return c.hasApplied(standby, record.Revision) }
+	if isOpening := lifetime > 0 && !request.IsRenewal; isOpening && !task.WaitUntil(&c.stateChanged, pollTimeout, hasRecord) {
+		return nil, createError(connect.CodeUnavailable, "the standby of %s does not have the group's record yet", request.Target)
 	}
 	drill := &wire.DrillRequest{GroupId: record.Id, DrillId: request.DrillId, LifetimeNanoseconds: int64(lifetime), IsRenewal: request.IsRenewal}
 	var reply, ownerReply *wire.NodeResponse

@@ -59,10 +59,10 @@ func (c *Coordinator) UpdateVolume(
 }
 
 func selectUpdatedVolumes(request *epochvolv1.UpdateVolumeRequest, record *wire.GroupRecord) []*wire.VolumeRecord {
-	if volume := record.FindVolume(request.Name); volume != nil && !request.IsWholeGroup {
-		return []*wire.VolumeRecord{volume}
+	if request.IsWholeGroup {
+		return record.Volumes
 	}
-	return record.Volumes
+	return selectTargetVolumes(record, request.Name)
 }
 
 func (c *Coordinator) planUpdate(request *epochvolv1.UpdateVolumeRequest) (plan provisioningPlan, err error) {
@@ -83,6 +83,7 @@ func (c *Coordinator) planUpdate(request *epochvolv1.UpdateVolumeRequest) (plan 
 	var events []*wire.StoredEvent
 	if next.Tenant != g.record.Tenant {
 		plan.tenant, plan.addedBytes = next.Tenant, next.SumProvisionedBytes()
+		markTenantChange(next)
 		events = c.removeTenantAttachments(g.record, next, c.callers[request])
 	}
 	for _, volume := range volumes {

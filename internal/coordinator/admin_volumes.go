@@ -110,12 +110,13 @@ func (c *Coordinator) CreateVolumes(task *eventloop.Task, request *epochvolv1.Cr
 
 // planCreations plans the volumes that no earlier attempt of request has created.
 func (c *Coordinator) planCreations(request *epochvolv1.CreateVolumesRequest) (plan provisioningPlan, err error) {
+	tag := ComputeRequestTag(request)
 	var names []string
 	for _, name := range request.Names {
 		switch entry := c.names[quorum.TableVolumeNames.GetKey(name)].record; {
 		case entry.GetGroupId() == 0:
 			names = append(names, name)
-		case entry.RequestId != request.RequestId:
+		case entry.RequestId != tag:
 			refusal := createError(connect.CodeAlreadyExists, "volume %q already exists", name)
 			return plan, cmp.Or(c.checkVolumeNotDeleting(name), refusal)
 		}
@@ -129,7 +130,7 @@ func (c *Coordinator) planCreations(request *epochvolv1.CreateVolumesRequest) (p
 	}
 	plan.tenant, plan.addedBytes = request.Tenant, uint64(len(names))*request.SizeBytes
 	for groupNames := range slices.Chunk(names, groupSize) {
-		transaction, err := c.planCreation(request, groupNames, placement)
+		transaction, err := c.planCreation(request, tag, groupNames, placement)
 		if err != nil {
 			return plan, err
 		}
@@ -139,7 +140,9 @@ func (c *Coordinator) planCreations(request *epochvolv1.CreateVolumesRequest) (p
 }
 
 // planCreation returns the transaction that adds the volumes to one new or existing group.
-func (c *Coordinator) planCreation(request *epochvolv1.CreateVolumesRequest, names []string, p *placementBatch) (transaction quorum.Transaction, err error) {
+func (c *Coordinator) planCreation(
+	request *epochvolv1.CreateVolumesRequest, tag uint64, names []string, p *placementBatch,
+) (transaction quorum.Transaction, err error) {
 	var next *wire.GroupRecord
 	if g := c.findByName(quorum.TableGroupNames, request.Group); g != nil {
 		next = proto.CloneOf(g.record)
@@ -157,13 +160,21 @@ func (c *Coordinator) planCreation(request *epochvolv1.CreateVolumesRequest, nam
 			return transaction, err
 		}
 		if key := quorum.TableGroupNames.GetKey(request.Group); request.Group != "" {
-			transaction = createPut(key, c.names[key].revision, &wire.NameRecord{GroupId: next.Id})
+			if transaction, err = c.createNameGuard(quorum.TableVolumeNames, "volume", request.Group, next.Id); err != nil {
+				return transaction, err
+			}
+			transaction = joinTransactions(transaction, createPut(key, c.names[key].revision, &wire.NameRecord{GroupId: next.Id}))
 		}
 	}
 	if len(next.Volumes)+len(names) > maxGroupVolumeCount {
 		return transaction, createError(connect.CodeResourceExhausted, "group %s would have %d volumes, and the limit is %d", next.Name, len(next.Volumes)+len(names), maxGroupVolumeCount)
 	}
 	for _, name := range names {
+		guard, err := c.createNameGuard(quorum.TableGroupNames, "group", name, next.Id)
+		if err != nil {
+			return transaction, err
+		}
+		transaction = joinTransactions(transaction, guard)
 		key := quorum.TableVolumeNames.GetKey(name)
 		next.LastVolumeId++
 		// A client of a deleted volume must not reconnect to the new, empty one.
@@ -174,7 +185,7 @@ func (c *Coordinator) planCreation(request *epochvolv1.CreateVolumesRequest, nam
 		setOwnLimits(volume, request.MaxIops, request.MaxBandwidthBytes)
 		volume.ApplyDefaults(c.tenants[next.Tenant].record)
 		next.Volumes = append(next.Volumes, volume)
-		transaction = joinTransactions(transaction, createPut(key, c.names[key].revision, &wire.NameRecord{GroupId: next.Id, RequestId: request.RequestId}))
+		transaction = joinTransactions(transaction, createPut(key, c.names[key].revision, &wire.NameRecord{GroupId: next.Id, RequestId: tag}))
 	}
 	return joinTransactions(transaction, createGroupPut(next)), nil
 }
@@ -236,19 +247,20 @@ func (c *Coordinator) DeleteVolumes(task *eventloop.Task, request *epochvolv1.De
 	if request.RequestId == 0 {
 		request.RequestId = c.generateID()
 	}
+	tag := ComputeRequestTag(request)
 	err := c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		var records []*wire.GroupRecord
 		indexes := map[*group]int{}
 		for _, name := range request.Names {
 			key := quorum.TableVolumeNames.GetKey(name)
-			if entry := c.names[key].record; entry.GetGroupId() == 0 && entry.GetRequestId() == request.RequestId {
+			if entry := c.names[key].record; entry.GetGroupId() == 0 && entry.GetRequestId() == tag {
 				continue
 			}
 			g, volume, err := c.findVolume(name)
 			if err != nil {
 				return nil, err
 			}
-			if id := request.Ids[name]; id != "" && id != formatVolumeID(g.record, volume) || volume.IsDeleting() {
+			if c.isNameReused(name, request.Ids[name]) || volume.IsDeleting() {
 				continue
 			}
 			if err := checkDeletable(volume, request.Force); err != nil {
@@ -259,7 +271,7 @@ func (c *Coordinator) DeleteVolumes(task *eventloop.Task, request *epochvolv1.De
 				index, indexes[g] = len(records), len(records)
 				records = append(records, proto.CloneOf(g.record))
 			}
-			records[index].FindVolume(name).DeletionRequestId = request.RequestId
+			records[index].FindVolume(name).DeletionRequestId = tag
 		}
 		var transactions []quorum.Transaction
 		for _, next := range records {
@@ -270,7 +282,19 @@ func (c *Coordinator) DeleteVolumes(task *eventloop.Task, request *epochvolv1.De
 	if err != nil {
 		return nil, err
 	}
-	return &epochvolv1.DeleteVolumesResponse{}, awaitFences(c, task, request.Names, c.checkVolumeNotDeleting)
+	response := &epochvolv1.DeleteVolumesResponse{}
+	for _, name := range request.Names {
+		if c.isNameReused(name, request.Ids[name]) {
+			response.SkippedNames = append(response.SkippedNames, name)
+		}
+	}
+	return response, awaitFences(c, task, request.Names, c.checkVolumeNotDeleting)
+}
+
+// isNameReused reports whether a volume called name exists with another ID than id. An empty id matches any.
+func (c *Coordinator) isNameReused(name, id string) bool {
+	g := c.findByName(quorum.TableVolumeNames, name)
+	return g != nil && id != "" && id != formatVolumeID(g.record, g.record.FindVolume(name))
 }
 
 // ResizeVolume implements AdminService. The owner accepts a write beyond the old size only after it has read
@@ -297,6 +321,9 @@ func (c *Coordinator) planResize(request *epochvolv1.ResizeVolumeRequest) (plan 
 		return plan, err
 	case request.SizeBytes < volume.SizeBytes:
 		return plan, createError(connect.CodeInvalidArgument, "volume %s has %d bytes, and cannot shrink to %d bytes", volume.Name, volume.SizeBytes, request.SizeBytes)
+	case slices.ContainsFunc(g.record.Snapshots, isSnapshotPending):
+		// The snapshot has recorded the present size, so its marker must precede every write beyond that.
+		return plan, createError(connect.CodeUnavailable, "volume %s cannot grow until another region has confirmed its pending snapshot", volume.Name)
 	}
 	next := proto.CloneOf(g.record)
 	next.FindVolume(request.Name).SizeBytes = request.SizeBytes

@@ -21,7 +21,10 @@ func (r *recovery) createNextRecord(owner *node, p *placementBatch) *wire.GroupR
 	next.Owner, next.OwnerIncarnation = owner.getMember(), owner.record.Incarnation
 	next.Detection = nil
 	next.History = append(next.History, &wire.EpochEntry{Epoch: next.Epoch, Fork: choice.fork})
-	next.Snapshots = slices.DeleteFunc(next.Snapshots, func(snapshot *wire.SnapshotRecord) bool { return snapshot.Sequence > choice.fork })
+	// A new marker after a loss would lack writes that were acknowledged before the snapshot was requested.
+	next.Snapshots = slices.DeleteFunc(next.Snapshots, func(snapshot *wire.SnapshotRecord) bool {
+		return snapshot.Sequence > choice.fork || isSnapshotPending(snapshot) && !choice.isLossless
+	})
 
 	// The floor is the new owner's initial `confirmed`. An owner that recovers to itself may hold
 	// writes that no other region has, so it keeps the value that it had and ships the rest.
@@ -36,8 +39,11 @@ func (r *recovery) createNextRecord(owner *node, p *placementBatch) *wire.GroupR
 		r.reassignFollowers(&edit, owner, p)
 	}
 	if !r.cause.isPlanned() {
-		next.TargetRegion, next.VacatedNode = "", ""
-	} else if next.TargetRegion == owner.region.name {
+		next.VacatedNode = ""
+	}
+	// A recorded move continues after a lossless failover, unless the operator has requested that failover.
+	isMoveSuperseded := r.cause == causePromote || !r.cause.isPlanned() && !choice.isLossless
+	if isMoveSuperseded || next.TargetRegion == owner.region.name {
 		next.TargetRegion = ""
 	}
 	p.coordinator.noteDisplacement(r, next, p.now)
@@ -55,6 +61,7 @@ func (r *recovery) createNextRecord(owner *node, p *placementBatch) *wire.GroupR
 	report.NewEpoch, report.Fork, report.NewOwner, report.LastVolumeId = next.Epoch, choice.fork, next.Owner, next.LastVolumeId
 	report.IsLossPossible, report.IsComplete, report.VoidGuarantees = !choice.isLossless, choice.isLossless, choice.listVoidGuarantees()
 	report.MinOwnerEnd, report.LastKnownSequence = choice.lastKnownSequence, max(choice.lastKnownSequence, choice.fork)
+	cutFormerTenantSequence(next, report)
 	report.OldOwnerIncarnation = r.record.OwnerIncarnation
 	report.OldMirror = r.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember()
 	if choice.fork > r.record.GetFork() { // An inherited write may have the time of another owner's clock.

@@ -245,6 +245,8 @@ func (c *Coordinator) planFenceCommit(f *fence) (transaction quorum.Transaction)
 	next.Snapshots = slices.DeleteFunc(next.Snapshots, func(snapshot *wire.SnapshotRecord) bool {
 		return f.record.FindSnapshotByID(snapshot.Id).GetIsDeleting()
 	})
+	edit := recordEdit{record: next, isChanged: true}
+	edit.dropEmptySnapshots()
 	if next.PendingUpdateVersion <= f.record.Version {
 		next.PendingUpdateVersion = 0
 	}

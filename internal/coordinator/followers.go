@@ -118,20 +118,13 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 	c.planTarget(&edit, owner)
 	planHomeRegion(&edit)
 	planLastAsyncSequences(&edit, status)
+	planFormerTenantSequence(&edit, status)
 	c.planTenantDefaults(&edit)
 	c.planRegionReturn(&edit, p.now)
 	c.planSuccessor(g, &edit, p)
 	c.planVerifiedStandby(g, &edit)
 	c.planPreferredOwner(&edit, pass.hotGroups[g.record.Id])
-	for _, pin := range status.ConfirmedSnapshots {
-		snapshot := edit.editRecord().FindSnapshotByID(pin.SnapshotId)
-		snapshot.Sequence, edit.record.Floor = pin.Sequence, g.floor
-		for _, volume := range edit.record.Volumes {
-			if snapshot.SizeBytesByVolume[volume.Id] != 0 {
-				snapshot.SizeBytesByVolume[volume.Id] = volume.SizeBytes // A concurrent resize may precede the marker.
-			}
-		}
-	}
+	planSnapshots(&edit, status, g.floor)
 	if !edit.isChanged {
 		return nil
 	}

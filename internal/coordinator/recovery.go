@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -43,6 +44,8 @@ type recovery struct {
 	// isForced accepts void guarantees. isPreview seals and commits nothing.
 	isForced, isPreview bool
 	hasSentSeals        bool
+	// acceptedOutcome is the worst outcome that the operator has accepted, or nil for any.
+	acceptedOutcome *epochvolv1.PromotionOutcome
 	// localCopy is the replica of the owner's region that may be promoted, or nil.
 	localCopy *wire.Follower
 
@@ -284,6 +287,9 @@ func (c *Coordinator) chooseCandidate(r *recovery) error {
 	if guarantees := choice.listVoidGuarantees(); len(guarantees) > 0 && !r.isForced {
 		return c.createForceError(r, guarantees)
 	}
+	if err := checkOutcomeAccepted(choice.describeOutcome(), r.acceptedOutcome); err != nil {
+		return err
+	}
 	standby := findReplica(r.replicas, record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember())
 	mirror := c.findPromotableMirror(r)
 	switch {
@@ -352,6 +358,11 @@ func (c *Coordinator) commitEpochs(task *eventloop.Task, recoveries []*recovery)
 			if !r.isPreview && r.group.record.Epoch == r.record.Epoch {
 				r.group.completedCandidate = r.candidate.member
 			}
+			continue
+		}
+		// The compare-and-swap would fail, and the cache may lack the group and the nodes of an outdated record.
+		if r.group.isDeleted || r.group.record.Revision != r.record.Revision {
+			r.err = errConflict
 			continue
 		}
 		r.report.FetchedUnixNanoseconds = c.getUnixNanoseconds()

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -66,11 +67,19 @@ func (t requestTable) planEvictions() (transactions []quorum.Transaction) {
 	return transactions
 }
 
-// getRequestKey covers the whole request, so that another command with the same ID is no copy of it.
+// computeRequestDigest covers the whole request, so that another command with the same ID is no copy of it.
+func computeRequestDigest(request proto.Message) []byte {
+	digest := sha256.Sum256(wire.MarshalAppend([]byte(proto.MessageName(request)), request))
+	return digest[:16]
+}
+
 func getRequestKey(request identifiedRequest) string {
-	typeName := []byte(proto.MessageName(request))
-	digest := sha256.Sum256(wire.MarshalAppend(typeName, request))
-	return quorum.TableRequests.GetKey(fmt.Sprintf("%x", digest[:16]))
+	return quorum.TableRequests.GetKey(fmt.Sprintf("%x", computeRequestDigest(request)))
+}
+
+// ComputeRequestTag returns the value, never 0, by which a record names the request that changed it.
+func ComputeRequestTag(request proto.Message) uint64 {
+	return max(1, binary.LittleEndian.Uint64(computeRequestDigest(request)))
 }
 
 // executeOnce returns the recorded outcome of request. If there is none, it calls execute and records

@@ -109,15 +109,17 @@ func (c *Coordinator) planRegionReturn(edit *recordEdit, now time.Duration) {
 	}
 }
 
-// cancelReturns returns the transactions that keep displaced groups out of an evacuated region.
-func (c *Coordinator) cancelReturns(regionName string) (transactions []quorum.Transaction) {
+// cancelMovesInto returns the transactions that keep displaced and moving groups out of an evacuated region.
+func (c *Coordinator) cancelMovesInto(regionName string) (transactions []quorum.Transaction) {
 	if regionName == "" {
 		return nil
 	}
 	for _, g := range c.listGroups() {
-		if g.record.ReturnRegion == regionName {
+		isArriving := g.record.ReturnRegion == regionName || g.record.TargetRegion == regionName
+		if isArriving && g.record.Owner.Region != regionName {
 			next := proto.CloneOf(g.record)
 			next.ReturnRegion, next.TargetRegion = "", ""
+			settleHomeRegion(next)
 			transactions = append(transactions, createGroupPut(next))
 		}
 	}

@@ -3,6 +3,7 @@ package loadgen
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -39,7 +40,7 @@ func (r *Run) provisionVolumes(ctx context.Context) error {
 			return err
 		}
 	}
-	r.printProgress("created %d volumes, reusing %d", len(r.createdNames), len(r.names)-len(r.createdNames))
+	r.printProgress("created %d volumes, reusing %d", len(r.createdIDs), len(r.names)-len(r.createdIDs))
 	waitContext, cancel := context.WithTimeout(ctx, r.options.StopTimeout)
 	defer cancel()
 	requestTime := r.getTime()
@@ -119,7 +120,13 @@ func (r *Run) createVolumes(ctx context.Context, set *VolumeSet) error {
 			}); err != nil {
 				return err
 			}
-			r.createdNames = append(r.createdNames, names...)
+			listings, err := r.client.ListExistingVolumes(context.WithoutCancel(ctx), names)
+			if err != nil {
+				return err
+			}
+			for _, listing := range listings {
+				r.createdIDs[listing.GetName()] = listing.GetId()
+			}
 			if err := context.Cause(ctx); err != nil {
 				return err
 			}
@@ -129,13 +136,27 @@ func (r *Run) createVolumes(ctx context.Context, set *VolumeSet) error {
 }
 
 func (r *Run) deleteCreatedVolumes() error {
-	for names := range slices.Chunk(r.createdNames, client.MaxNamesPerRequest) {
-		ctx, cancel := context.WithTimeout(context.Background(), deletionTimeout)
-		_, err := r.client.DeleteVolumes(ctx, &epochvolv1.DeleteVolumesRequest{Names: names})
-		cancel()
-		if err != nil {
+	for names := range slices.Chunk(slices.Sorted(maps.Keys(r.createdIDs)), client.MaxNamesPerRequest) {
+		if err := r.deleteCreatedBatch(names); err != nil {
 			return fmt.Errorf("delete the volumes from %s on: %w", names[0], err)
 		}
 	}
 	return nil
+}
+
+// deleteCreatedBatch omits a volume that is already deleted. The IDs protect a later volume of its name.
+func (r *Run) deleteCreatedBatch(names []string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), deletionTimeout)
+	defer cancel()
+	listings, err := r.client.ListExistingVolumes(ctx, names)
+	if err != nil || len(listings) == 0 {
+		return err
+	}
+	request := &epochvolv1.DeleteVolumesRequest{Ids: map[string]string{}}
+	for _, listing := range listings {
+		name := listing.GetName()
+		request.Names, request.Ids[name] = append(request.Names, name), r.createdIDs[name]
+	}
+	_, err = r.client.DeleteVolumes(ctx, request)
+	return err
 }

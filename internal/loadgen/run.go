@@ -36,10 +36,12 @@ type Run struct {
 	recorder    *history.Writer
 	historyFile *os.File
 
-	volumes             []*volume
-	volumesByName       map[string]*volume
-	names, createdNames []string
-	meters              [meterCount]*meter
+	volumes       []*volume
+	volumesByName map[string]*volume
+	names         []string
+	// createdIDs holds Volume.id by the name of each volume that the run has created.
+	createdIDs map[string]string
+	meters     [meterCount]*meter
 
 	isLoadRunning atomic.Bool
 	loadStartTime time.Duration
@@ -92,7 +94,7 @@ func newRun(options Options) (*Run, error) {
 	r := &Run{
 		options: options, runID: client.GenerateID(), startTime: time.Now(), volumesByName: map[string]*volume{},
 		inspectionSlots: semaphore.NewWeighted(bulkConcurrency), recordedReports: map[reportKey]bool{},
-		lastOwnerships: map[string]history.Ownership{}, recoveries: newHistogram(),
+		lastOwnerships: map[string]history.Ownership{}, createdIDs: map[string]string{}, recoveries: newHistogram(),
 		stopLoad: func() {}, stopWatchers: func() {}, stopSupervisors: func() {}, closeHistory: func() error { return nil },
 	}
 	r.deleteVolumes = sync.OnceValue(r.deleteCreatedVolumes)

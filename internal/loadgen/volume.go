@@ -69,6 +69,8 @@ type volume struct {
 	listing *epochvolv1.Volume
 	// cancelDial aborts a dial to an owner that listing no longer names.
 	cancelDial context.CancelFunc
+	// replacementError counts one error once another volume has the name.
+	replacementError sync.Once
 	// session is nil while the volume is disconnected.
 	session   *session
 	generator *generator

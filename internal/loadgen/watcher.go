@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -114,11 +115,17 @@ func (r *Run) pollVolumes(ctx context.Context, names []string) error {
 	return nil
 }
 
-// updateListing returns false for a listing of an older epoch, which a deposed controller may return.
+// updateListing returns false for a listing of another volume, and for one of an older epoch, which a deposed controller may return.
 func (v *volume) updateListing(listing *epochvolv1.Volume) bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	previous := v.listing
+	if listing.GetId() != previous.GetId() {
+		v.replacementError.Do(func() {
+			v.run.addErrors(1, fmt.Errorf("volume %s was deleted during the run, and another volume has its name", v.name))
+		})
+		return false
+	}
 	if listing.GetEpoch() < previous.GetEpoch() {
 		return false
 	}

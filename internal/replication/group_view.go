@@ -20,8 +20,10 @@ type GroupView struct {
 	// OwnerNode is nil if the owner is not among the node's peers.
 	OwnerNode       *wire.NodeRecord
 	IsOwnerInRegion bool
-	// The snapshots and drills whose state the replica holds.
-	SnapshotIDs, DrillIDs []uint64
+	// SnapshotIDs are the snapshots whose state the replica holds.
+	SnapshotIDs []uint64
+	// DrillRecords holds, by the ID of each open drill, the group's record when it opened.
+	DrillRecords map[uint64]*wire.GroupRecord
 }
 
 // FindVolumeGroup returns nil if the node has no replica of the volume.
@@ -59,7 +61,7 @@ func (e *Engine) CallWhen(timeout time.Duration, condition func() bool, done fun
 
 func (g *group) createView() *GroupView {
 	e, record := g.engine, g.metadata.Record
-	view := &GroupView{Record: record, Catalog: g.getCatalog()}
+	view := &GroupView{Record: record, Catalog: g.getCatalog(), DrillRecords: map[uint64]*wire.GroupRecord{}}
 	if g.owner != nil {
 		view.CanServe = g.owner.canServe(e.getTime()) && !g.owner.hasPendingFencedWrite()
 		view.IsRecovering = !view.CanServe
@@ -77,7 +79,7 @@ func (g *group) createView() *GroupView {
 	}
 	for _, pin := range g.temporaryPins {
 		if pin.drillID != 0 {
-			view.DrillIDs = append(view.DrillIDs, pin.drillID)
+			view.DrillRecords[pin.drillID] = pin.drillRecord
 		}
 	}
 	return view

@@ -18,6 +18,8 @@ type temporaryPin struct {
 	// drillID is 0 for a digest.
 	drillID         uint64
 	unixNanoseconds int64
+	// drillRecord is the group's record when the drill opened.
+	drillRecord *wire.GroupRecord
 }
 
 func newTemporaryPin(sequence store.Sequence, expiry time.Duration) *temporaryPin {
@@ -165,7 +167,7 @@ func (e *Engine) updateDrill(request *wire.DrillRequest) (*wire.DrillResult, err
 		return nil, fmt.Errorf("the replica on node %s is not complete yet", e.options.NodeName)
 	default:
 		pin = newTemporaryPin(g.getCompleteEnd(), expiry)
-		pin.drillID = request.DrillId
+		pin.drillID, pin.drillRecord = request.DrillId, g.metadata.Record
 		if pin.Sequence == g.end {
 			pin.unixNanoseconds = g.convertOwnerTime(e.store.GetReplica(g.id).EndUnixNanoseconds)
 		}

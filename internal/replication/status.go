@@ -73,6 +73,7 @@ func (g *group) getStatus(now time.Duration) *wire.GroupStatus {
 	}
 	status.IsServing, status.Acknowledged, status.Confirmed = o.canServe(now), uint64(o.acknowledged), uint64(o.confirmed)
 	status.LagNanoseconds, status.IsThrottled, status.Protection = int64(o.getLag(now)), o.isThrottled(now), o.getProtection(now)
+	status.Appended = uint64(o.appended)
 	status.ForkConfirmedNanoseconds = int64(o.forkConfirmedTime)
 	status.FetchNanoseconds = o.getRelayStatus().GetFetchNanoseconds()
 	status.IsWitnessNeeded = o.witness != nil && (o.witness.isActive || o.witness.end > 0)

@@ -1853,8 +1853,8 @@
   test: TestVolumeStaysAwayForTheOperator
   edits:
     - file: internal/coordinator/admin_failovers.go
-      old: "c.cancelReturns(request.EvacuateRegion)"
-      new: "c.cancelReturns(\"\")"
+      old: "c.cancelMovesInto(request.EvacuateRegion)"
+      new: "c.cancelMovesInto(\"\")"
 - name: handover-makes-mirror-hot
   rule: A mirror takes a hot group only if it stays near its share
   package: ./internal/coordinator

@@ -44,7 +44,7 @@ func callWithCopies[Request interface {
 	if !isFinalOutcome(err) || connect.CodeOf(err) == connect.CodeFailedPrecondition {
 		return err
 	}
-	s.quorum.returnedRequestIDs = append(s.quorum.returnedRequestIDs, request.GetRequestId())
+	s.quorum.returnedRequestIDs = append(s.quorum.returnedRequestIDs, coordinator.ComputeRequestTag(request))
 	s.tasks.SpawnTask(func(task *eventloop.Task) {
 		task.SleepFor(s.chooseDuration(0, 10*time.Second))
 		_, copyErr := callTerm(s.chooseTerm(), task, method, request)

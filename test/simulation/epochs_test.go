@@ -98,7 +98,8 @@ func (s *simulation) observeGroup(t *term, id uint64, event quorum.Event) {
 	s.checkAttachmentRecords(g)
 	s.checkRequestsPending(g, previous)
 	for _, report := range record.Reports {
-		if before := previous.FindReport(report.NewEpoch); before != nil && !proto.Equal(before, report) {
+		isItemized := report.IsComplete || report.ItemizationNote != ""
+		if before := previous.FindReport(report.NewEpoch); before != nil && isItemized && !proto.Equal(before, report) {
 			s.checkCompletedReport(s.findEpoch(g, report.OldEpoch), report)
 		}
 	}
@@ -148,7 +149,8 @@ func (s *simulation) checkNewEpoch(g *groupModel, previous *wire.GroupRecord) {
 		}
 	}
 	for _, snapshot := range previous.Snapshots {
-		if record.FindSnapshotByID(snapshot.Id) == nil && !old.isVoid() {
+		isAbandoned := snapshot.Sequence == 0 && report.GetIsLossPossible()
+		if record.FindSnapshotByID(snapshot.Id) == nil && !old.isVoid() && !isAbandoned {
 			s.reportFailure("the end of %s lost snapshot %d", old, snapshot.Id)
 		}
 	}
@@ -269,7 +271,7 @@ func (s *simulation) checkSnapshots(g *groupModel) {
 		case sequence == 0:
 		case sequence > uint64(len(e.log)) || e.log[sequence-1].snapshotID != snapshot.Id:
 			s.reportFailure("snapshot %d of %s has sequence %d, which is not its marker", snapshot.Id, e, sequence)
-		case minimum != nil && minimum.sequence > sequence && slices.ContainsFunc(e.log, func(entry *logEntry) bool { return entry.operation == minimum }):
+		case minimum != nil && (minimum.sequence > sequence || !slices.ContainsFunc(e.log, func(entry *logEntry) bool { return entry.operation == minimum })):
 			s.reportFailure("snapshot %d of %s at sequence %d lacks the earlier write at sequence %d", snapshot.Id, e, sequence, minimum.sequence)
 		default:
 			e.promised = max(e.promised, sequence)

@@ -127,6 +127,7 @@ func (s tenantService) ListLostWrites(ctx context.Context, request *epochvolv1.L
 	if request.Name == "" {
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("name is empty"))
 	}
+	request.IsForTenant = true
 	var nextAfterSequence uint64
 	lostWrites, err := listOwnItems(ctx, s, request.Name, func() ([]*epochvolv1.LostWrite, error) {
 		response, err := s.full.ListLostWrites(ctx, request)

@@ -61,7 +61,7 @@ func newTestEngine() *testEngine {
 	}
 	return &testEngine{group: replication.GroupView{
 		Record: record, Catalog: record.CreateCatalog(), CanServe: true,
-		SnapshotIDs: []uint64{1, 2}, DrillIDs: []uint64{9},
+		SnapshotIDs: []uint64{1, 2}, DrillRecords: map[uint64]*wire.GroupRecord{9: record},
 	}}
 }
 

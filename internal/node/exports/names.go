@@ -35,9 +35,9 @@ func resolveName(name string, group *replication.GroupView) (replication.Target,
 	if !isPinned {
 		return target, checkGeneration(name, volume, record.Owner.Node)
 	}
-	for _, drillID := range group.DrillIDs {
-		if volume.GetDrillExportName(drillID) == name {
-			target.DrillID = drillID
+	for drillID, drillRecord := range group.DrillRecords {
+		if pinned := drillRecord.FindVolumeByID(volume.Id); pinned != nil && volume.GetDrillExportName(drillID) == name {
+			target.DrillID, target.Volume = drillID, pinned
 			return target, nil
 		}
 	}

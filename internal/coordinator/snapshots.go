@@ -1,0 +1,45 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A snapshot is pending until a remote follower has confirmed its marker, and then exposed until
+// the remote followers also hold all the data before the marker.
+
+func isSnapshotPending(snapshot *wire.SnapshotRecord) bool { return snapshot.Sequence == 0 }
+
+func isSnapshotReady(snapshot *wire.SnapshotRecord) bool {
+	return !isSnapshotPending(snapshot) && !snapshot.IsExposed && !snapshot.IsDeleting
+}
+
+// planSnapshots requires a status of the record's version. floor covers the markers that status confirms.
+func planSnapshots(edit *recordEdit, status *wire.GroupStatus, floor uint64) {
+	for _, pin := range status.ConfirmedSnapshots {
+		snapshot := edit.editRecord().FindSnapshotByID(pin.SnapshotId)
+		snapshot.Sequence, snapshot.IsExposed, edit.record.Floor = pin.Sequence, true, floor
+	}
+	hasRemoteCopy := status.Protection == wire.Protection_PROTECTION_PROTECTED ||
+		status.Protection == wire.Protection_PROTECTION_DEGRADED
+	for index, snapshot := range edit.record.Snapshots {
+		if snapshot.IsExposed && hasRemoteCopy {
+			edit.editRecord().Snapshots[index].IsExposed = false
+		}
+	}
+	edit.dropEmptySnapshots() // Records of format version 2 can have them.
+}
+
+// dropEmptySnapshots removes each snapshot whose volumes have all been deleted.
+func (e *recordEdit) dropEmptySnapshots() {
+	isEmpty := func(snapshot *wire.SnapshotRecord) bool {
+		return !slices.ContainsFunc(e.record.Volumes, func(volume *wire.VolumeRecord) bool {
+			return snapshot.SizeBytesByVolume[volume.Id] != 0
+		})
+	}
+	if slices.ContainsFunc(e.record.Snapshots, isEmpty) {
+		record := e.editRecord()
+		record.Snapshots = slices.DeleteFunc(record.Snapshots, isEmpty)
+	}
+}

@@ -1,0 +1,54 @@
+package coordinator
+
+import (
+	"cmp"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A target names a volume or a consistency group. A new name never selects two groups. Records of
+// format version 2 can have such a name, which a prefix resolves.
+const (
+	volumeTargetPrefix = "volume:"
+	groupTargetPrefix  = "group:"
+)
+
+// findTarget returns the group of the volume called target, or the consistency group called target.
+func (c *Coordinator) findTarget(target string) (*group, error) {
+	if err := c.checkReady(); err != nil {
+		return nil, err
+	}
+	byVolume := c.findByName(quorum.TableVolumeNames, strings.TrimPrefix(target, volumeTargetPrefix))
+	byGroup := c.findByName(quorum.TableGroupNames, strings.TrimPrefix(target, groupTargetPrefix))
+	switch {
+	case byVolume == nil && byGroup == nil:
+		return nil, createError(connect.CodeNotFound, "no volume or group is called %q", target)
+	case byVolume != nil && byGroup != nil && byVolume != byGroup:
+		return nil, createError(connect.CodeFailedPrecondition, "%q names both a volume and another group: write %q or %q",
+			target, volumeTargetPrefix+target, groupTargetPrefix+target)
+	}
+	return cmp.Or(byVolume, byGroup), nil
+}
+
+// selectTargetVolumes returns the volume that target names, or every volume if it names the group of record.
+func selectTargetVolumes(record *wire.GroupRecord, target string) []*wire.VolumeRecord {
+	if volume := record.FindVolume(strings.TrimPrefix(target, volumeTargetPrefix)); volume != nil {
+		return []*wire.VolumeRecord{volume}
+	}
+	return record.Volumes
+}
+
+// createNameGuard returns a transaction that commits only while name in table selects no other group than groupID.
+// kind describes the table's entries.
+func (c *Coordinator) createNameGuard(table quorum.Table, kind, name string, groupID uint64) (quorum.Transaction, error) {
+	key := table.GetKey(name)
+	if id := c.names[key].record.GetGroupId(); id != 0 && id != groupID {
+		return quorum.Transaction{}, createError(connect.CodeAlreadyExists,
+			"%s %q already exists, and a volume cannot share its name with another group", kind, name)
+	}
+	return quorum.Transaction{Conditions: []quorum.Condition{{Key: key, Revision: c.names[key].revision}}}, nil
+}
