@@ -123,6 +123,7 @@ func newVolumeShowCommand(app *application) *cobra.Command {
 			{"Mirror", formatMirror(volume)},
 			{"Local copies", formatInteger(volume.GetLocalCopies())},
 			{"Protection", volume.GetProtection()},
+			{"Corrupt blocks", formatInteger(volume.GetCorruptBlockCount())},
 			{"Lag", formatOptionalSeconds(volume.LagSeconds)},
 			{"Estimated recovery", formatOptionalSeconds(volume.EstimatedRecoverySeconds)},
 			{"Backfill", formatBackfill(volume.GetBackfill())},

@@ -83,7 +83,7 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 	described.MaxIops, described.HasOwnMaxIops = volume.MaxIops, volume.HasOwnMaxIops
 	described.MaxBandwidthBytes, described.HasOwnMaxBandwidth = volume.MaxBandwidthBytes, volume.HasOwnMaxBandwidth
 	described.MirrorBackfill = addBackfill(nil, status.GetMirrorBackfill())
-	described.UsedBytes = g.getUsedBytes(volume)
+	described.UsedBytes, described.CorruptBlockCount = g.getUsedBytes(volume), status.GetDamage().GetBlockCount()
 	if !c.isUpgrading() {
 		described.Attachments = convertAttachments(volume.Attachments)
 		described.AttachmentVersion = new(volume.AttachmentVersion)

@@ -109,7 +109,11 @@ func (c *Coordinator) RemoveNode(task *eventloop.Task, request *epochvolv1.Remov
 		if err != nil {
 			return nil, err
 		}
-		if !n.record.IsDraining && n.isUp(c.getTime()) || n.roleCounts != [roleCount]int{} {
+		abandonedCounts, err := c.checkRepairSources(n, request.AbandonLostWrites)
+		if err != nil {
+			return nil, err
+		}
+		if !n.record.IsDraining && n.isUp(c.getTime()) || n.roleCounts != abandonedCounts {
 			return nil, createError(connect.CodeFailedPrecondition, "node %s is not drained: run `epochvol node drain %s` first", request.Name, request.Name)
 		}
 		if err := c.checkLostWritesMoved(n, request.AbandonLostWrites); err != nil {

@@ -144,6 +144,7 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 	}
 	c.describeDisplacedVolumes(response)
 	response.Warnings = append(response.Warnings, c.listUpgradeWarnings(now)...)
+	response.Warnings = append(response.Warnings, c.listDamageWarnings(blockedReasons, now)...)
 	c.describeMirrorCopies(response, now)
 	c.describeNodes(response, blockedReasons, now)
 	c.describeUsage(response, now)

@@ -122,6 +122,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 	c.planTenantDefaults(&edit)
 	c.planRegionReturn(&edit, p.now)
 	c.planSuccessor(g, &edit, p)
+	c.keepRepairSources(g, status, &edit)
 	c.planVerifiedStandby(g, &edit)
 	c.planPreferredOwner(&edit, pass.hotGroups[g.record.Id])
 	planSnapshots(&edit, status, g.floor)

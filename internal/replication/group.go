@@ -81,6 +81,7 @@ func (e *Engine) loadGroup(id store.GroupID) error {
 	}
 	g.reloadRanges()
 	g.activeEnd = g.end
+	g.transfer.ResumeRepairs()
 	return nil // A start mutates nothing, or it could advance the position of a restored store until that looks current.
 }
 
@@ -134,6 +135,7 @@ func (g *group) appendRecord(record *store.Record) {
 	} else if g.isVolumeDeleted(record.Volume) {
 		record = &store.Record{Sequence: record.Sequence, Epoch: record.Epoch, Kind: store.KindMarker, UnixNanoseconds: record.UnixNanoseconds}
 	}
+	g.transfer.NotePlaceholders(record)
 	g.engine.store.AppendRecord(g.id, record)
 	g.countLoggedBytes(len(record.Data))
 	g.setEnd(record.Sequence)

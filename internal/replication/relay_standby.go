@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/replication/transfer"
@@ -54,6 +55,7 @@ func (g *group) acceptGroupOffer(witness *peer, fetch *wire.GroupFetch) *wire.Re
 	}
 	progress := &wire.RelayProgress{
 		GroupId: uint64(g.id), Version: g.metadata.Record.Version, CompleteEnd: uint64(completeEnd),
+		IsWitnessAwaited: slices.Contains(g.transfer.GetDamage().GetAwaitedNodes(), witness.name),
 	}
 	if g.metadata.OptionalCopy != nil {
 		progress.CompleteEnd = 0 // The witness must keep what this node may evict.

@@ -178,6 +178,9 @@ func (p *peer) sendRelayStatuses(groups []*group, now time.Duration) {
 // A retired witness keeps its ranges, since it cannot tell the owner.
 func (g *group) discardRelayedRanges() {
 	progress := g.getRelayProgress()
+	if progress.GetIsWitnessAwaited() {
+		return
+	}
 	end := min(store.Sequence(progress.GetCompleteEnd()), g.horizon)
 	hasRelayedData := slices.ContainsFunc(g.getRanges(), func(held store.Range) bool {
 		return held.Start < min(held.End, end)

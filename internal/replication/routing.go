@@ -42,6 +42,7 @@ func (o *owner) updateStreams(now time.Duration) {
 		case witness.isActive && standby.hasConfirmation && !wasNeededRecently:
 			witness.setActive(false)
 		case standby.backfill.GetOptionalCopy() != nil: // Its node may still evict it.
+		case witness.isAwaitedForRepair():
 		case !witness.isActive && witness.end > 0 && standby.getCompleteEnd() >= witness.end && now-witness.releaseTime > flow.StallTimeout:
 			witness.releaseTime = now
 			witness.sendCommand(&wire.StreamCommand{ReleaseThrough: uint64(standby.getCompleteEnd())})

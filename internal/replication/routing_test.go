@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/replication/flow"
+	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -15,6 +16,8 @@ func newLaggingOwner(t *testing.T) *owner {
 	p := newTestPeer()
 	o := p.engine.addBacklog(t, "standby", "north").owner
 	o.isLoading = true // The streams need no scheduler.
+	o.group = &group{}
+	o.group.transfer = transfer.NewManager(transfer.Options{}).NewGroup(o.group.id, transferReplica{o.group})
 	o.witness = &stream{owner: o, peer: p}
 	o.witness.setFollower(&wire.Follower{Role: wire.Role_ROLE_WITNESS})
 	return o

@@ -97,6 +97,7 @@ func (g *group) getStatus(now time.Duration) *wire.GroupStatus {
 		status.IsMirrorSynchronized = s.isSynchronized && !status.IsMirrorUnresponsive
 	}
 	o.describeMirrors(status, now)
+	o.describeDamage(status)
 	for _, snapshot := range record.Snapshots {
 		if sequence := g.findSnapshotPin(snapshot.Id); snapshot.Sequence == 0 && sequence != 0 && sequence <= o.confirmed {
 			status.ConfirmedSnapshots = append(status.ConfirmedSnapshots, &wire.SnapshotPin{SnapshotId: snapshot.Id, Sequence: uint64(sequence)})

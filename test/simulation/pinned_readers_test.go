@@ -37,8 +37,7 @@ func TestSnapshotReaderIsDisconnectedWhenTheRelayDropsItsData(t *testing.T) {
 		c.restartNode(c.owner)
 		c.waitUntilEpoch(epoch + 1)
 		c.task.SleepFor(2 * time.Second)
-		c.connectToOwner()
-		c.writeToWitnessOnly()
+		c.blockSessions(c.isStandbyOwnerSession)
 		c.waitUntilTrue("the witness has dropped its prefix", func() bool { return c.getRanges(former)[0].End == 0 })
 		c.task.SleepFor(time.Second)
 		if reader.isUsable() {

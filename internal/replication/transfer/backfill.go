@@ -81,7 +81,7 @@ func (g *Group) GetTotalBackfilledBytes() uint64 { return g.backfill.totalBytes 
 
 // GetBackfillProgress returns nil if there is nothing to report.
 func (g *Group) GetBackfillProgress() *wire.BackfillProgress {
-	b := &g.backfill
+	b, damage := &g.backfill, g.GetDamage()
 	switch {
 	case len(g.getHoles()) > 0:
 		estimatedBytes := b.transferredBytes
@@ -93,16 +93,18 @@ func (g *Group) GetBackfillProgress() *wire.BackfillProgress {
 		return &wire.BackfillProgress{
 			TotalTransferredBytes: b.totalBytes, TransferredBytes: b.transferredBytes,
 			EstimatedTotalBytes: estimatedBytes, ElapsedNanoseconds: int64(max(1, g.manager.getTime()-b.startTime)),
-			IsOutOfSpace: b.isOutOfSpace, OptionalCopy: g.replica.GetMetadata().OptionalCopy,
+			IsOutOfSpace: b.isOutOfSpace, OptionalCopy: g.replica.GetMetadata().OptionalCopy, Damage: damage,
 		}
-	case b.totalBytes > 0 || g.replica.GetMetadata().OptionalCopy != nil:
-		return &wire.BackfillProgress{TotalTransferredBytes: b.totalBytes, OptionalCopy: g.replica.GetMetadata().OptionalCopy}
+	case b.totalBytes > 0 || g.replica.GetMetadata().OptionalCopy != nil || damage != nil:
+		return &wire.BackfillProgress{TotalTransferredBytes: b.totalBytes, OptionalCopy: g.replica.GetMetadata().OptionalCopy, Damage: damage}
 	}
 	return nil
 }
 
 // AdvanceBackfills closes the holes that are filled, and starts scans for the others.
+// It also retries the repair of corrupt blocks.
 func (m *Manager) AdvanceBackfills() {
+	m.advanceRepairs()
 	now := m.getTime()
 	m.backfill.groups = slices.DeleteFunc(m.backfill.groups, func(g *Group) bool {
 		g.CloseHoles()
@@ -321,6 +323,7 @@ func (g *Group) insertVersions(task *eventloop.Task, versions []store.Version) e
 				pieceBytes += len(version.Data) + versionOverheadBytes
 			}
 		}
+		g.noteDamage(listPlaceholders(piece), nil)
 		m.store.InsertVersions(g.id, piece)
 		m.metrics.BackfilledBytes += uint64(pieceBytes - len(piece)*versionOverheadBytes)
 		if b.pendingBytes += pieceBytes; b.pendingBytes >= BackfillCommitBytes {

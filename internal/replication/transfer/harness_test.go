@@ -195,6 +195,7 @@ func (n *testNode) AppendRecord(record *store.Record)  { n.store.AppendRecord(te
 func (n *testNode) AddRange(added store.Range)         { n.store.AddRange(testGroupID, added) }
 func (n *testNode) ReconcileHoles()                    { n.group.ReconcileHoles(n.state.IsStandby) }
 func (*testNode) ScheduleConfirmation()                {}
+func (*testNode) ReportDamage()                        {}
 func (*testNode) StoreMirrorTail()                     {}
 func (*testNode) GetMaxPieceBytes() int                { return BackfillCommitBytes }
 func (*testNode) IsRelayEnding(time.Duration) bool     { return false }

@@ -40,7 +40,7 @@ type Peer interface {
 
 // Replica is a node's replica of one group.
 type Replica interface {
-	// GetMetadata returns the present metadata. A Group changes only its Holes.
+	// GetMetadata returns the present metadata. A Group changes only its Holes and DamagedExtents.
 	GetMetadata() *wire.ReplicaMetadata
 	GetState() ReplicaState
 	IsVolumeDeleted(volume store.VolumeID) bool
@@ -72,6 +72,8 @@ type ReplicaWriter interface {
 	ReconcileHoles()
 	// ScheduleConfirmation reports the replica's state to the owner once it is durable.
 	ScheduleConfirmation()
+	// ReportDamage follows a possible change of Group.GetDamage.
+	ReportDamage()
 	ScheduleMirrorCommit()
 	// StoreMirrorTail appends what a mirror holds only in memory to the store.
 	StoreMirrorTail()

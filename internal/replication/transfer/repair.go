@@ -71,17 +71,31 @@ func (w *repairWait) noteFailure(now time.Duration) (hasTimedOut bool) {
 }
 
 // RepairBlock replaces one version of a block with the first good copy that another replica returns.
-// If none does, it returns the errors of the replicas that did not say whether they have one.
-func (g *Group) RepairBlock(task *eventloop.Task, corruption *store.CorruptionError) (errs error) {
+// If none does, it lists the block as damaged, and returns the errors of the replicas that did not say whether they have one.
+func (g *Group) RepairBlock(task *eventloop.Task, corruption *store.CorruptionError) error {
 	m, record := g.manager, g.getRecord()
 	if record == nil {
 		return ErrReplicaChanged
 	}
 	m.metrics.CorruptBlockCount++
-	for _, node := range record.ListNodes() {
-		if node == m.options.NodeName {
-			continue
-		}
+	isRepaired, answeredNodes, errs := g.fetchGoodCopy(task, corruption, g.listOtherNodes())
+	if isRepaired {
+		return nil
+	}
+	g.noteDamage([]*store.CorruptionError{corruption}, answeredNodes)
+	m.metrics.UnrepairedBlockCount++
+	m.options.Logger.Error("no replica could repair a corrupt block; its reads fail until it is overwritten",
+		"volume", record.FindVolumeByID(uint32(corruption.Volume)).GetName(), "offset", corruption.Block*store.BlockSizeBytes,
+		"corruption", corruption, "error", errs)
+	return errs
+}
+
+// fetchGoodCopy stores the first good copy that one of nodes returns. answeredNodes have none.
+func (g *Group) fetchGoodCopy(
+	task *eventloop.Task, corruption *store.CorruptionError, nodes []string,
+) (isRepaired bool, answeredNodes []string, errs error) {
+	m := g.manager
+	for _, node := range nodes {
 		if m.node.GetSource(node).peer.IsUnreachable(m.getTime()) {
 			errs = errors.Join(errs, fmt.Errorf("node %s is unreachable", node))
 			continue
@@ -90,18 +104,18 @@ func (g *Group) RepairBlock(task *eventloop.Task, corruption *store.CorruptionEr
 			Operation: wire.SourceOperation_SOURCE_OPERATION_BLOCK, Through: uint64(corruption.Sequence),
 			CursorVolume: uint32(corruption.Volume), CursorBlock: corruption.Block,
 		})
-		if err == nil && len(result.DecodedVersions) == 1 && len(result.DecodedVersions[0].Checksums) == 1 {
+		switch {
+		case err != nil:
+			errs = errors.Join(errs, err)
+		case len(result.DecodedVersions) == 1 && len(result.DecodedVersions[0].Checksums) == 1:
 			m.store.RepairBlock(g.id, result.DecodedVersions[0])
 			m.node.AwaitDurable(task)
 			m.metrics.RepairedBlockCount++
 			m.options.Logger.Warn("repaired a corrupt block", "corruption", corruption.Error(), "source", node)
-			return nil
+			return true, answeredNodes, nil
+		default:
+			answeredNodes = append(answeredNodes, node)
 		}
-		errs = errors.Join(errs, err)
 	}
-	m.metrics.UnrepairedBlockCount++
-	m.options.Logger.Error("no replica could repair a corrupt block; its reads fail until it is overwritten",
-		"volume", record.FindVolumeByID(uint32(corruption.Volume)).GetName(), "offset", corruption.Block*store.BlockSizeBytes,
-		"corruption", corruption, "error", errs)
-	return errs
+	return false, answeredNodes, errs
 }

@@ -61,6 +61,7 @@ type Manager struct {
 	node     Node
 	store    *store.Store
 	backfill backfillState
+	repairs  repairPasses
 	metrics  Metrics
 }
 
@@ -83,6 +84,7 @@ type Group struct {
 	backfill   groupBackfill
 	fetch      groupFetch
 	repairWait repairWait
+	damage     groupDamage
 }
 
 // NewGroup returns the transfers of replica, whose key in the store is id.
