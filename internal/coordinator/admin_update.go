@@ -170,14 +170,13 @@ func planLastAsyncSequences(edit *recordEdit, status *wire.GroupStatus) {
 }
 
 // checkNotUpdating returns `unavailable` until the last update of g holds. If the owner reports,
-// that includes the sequence from which failover reports can guarantee flushes.
+// that includes the sequences from which failover reports can guarantee flushes, and belong to the tenant.
 func (c *Coordinator) checkNotUpdating(g *group) error {
-	isPending := g.record.PendingUpdateVersion != 0
+	lacksSequence := g.record.LastFormerTenantSequence == wire.UnknownSequence
 	for _, volume := range g.record.Volumes {
-		if volume.LastAsyncSequence == wire.UnknownSequence && c.getStatus(g, c.getTime()).GetIsServing() {
-			isPending = true
-		}
+		lacksSequence = lacksSequence || volume.LastAsyncSequence == wire.UnknownSequence
 	}
+	isPending := g.record.PendingUpdateVersion != 0 || lacksSequence && c.getStatus(g, c.getTime()).GetIsServing()
 	if g.isDeleted || !isPending {
 		return nil
 	}

@@ -152,7 +152,9 @@ func (c *mockCluster) DeleteVolumes(_ context.Context, request *epochvolv1.Delet
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, name := range request.GetNames() {
-		delete(c.volumes, name)
+		if v := c.volumes[name]; v != nil && request.GetIds()[name] == v.listing.GetId() {
+			delete(c.volumes, name)
+		}
 	}
 	return &epochvolv1.DeleteVolumesResponse{}, nil
 }

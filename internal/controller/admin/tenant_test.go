@@ -44,6 +44,9 @@ func (*twoTenantService) ListSnapshots(context.Context, *epochvolv1.ListSnapshot
 }
 
 func (s *twoTenantService) ListLostWrites(_ context.Context, request *epochvolv1.ListLostWritesRequest) (*epochvolv1.ListLostWritesResponse, error) {
+	if !request.IsForTenant {
+		return nil, errors.New("a tenant's request lacks is_for_tenant")
+	}
 	if request.IncludeData {
 		s.volumeID = "new"
 	}

@@ -1,0 +1,46 @@
+package coordinator
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/coordinator/placement"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// The next record would need a standby, for which no node has room. That looks the group up in the cache.
+func TestRecoveryOfDeletedGroupEndsInConflict(t *testing.T) {
+	t.Parallel()
+	m := newFleetModel(t, 2, func(cluster *config.Cluster) { cluster.Timeouts.RebuildDelay = time.Minute })
+	m.createVolumes("east", []placement.Load{{DataBytes: 100 << 30}})
+	m.runFor(30 * time.Second)
+	c := m.coordinator
+	g := c.listGroups()[0]
+	for _, n := range append(m.listNodes("west"), m.listNodes("north")...) {
+		n.capacityBytes = 50 << 30
+	}
+	standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+	m.nodes[standby.Member.Node].downTime = m.now
+	m.waitUntil("a new standby waits", func() bool { return strings.Contains(g.blockedReason, "a new standby waits") })
+
+	r := c.newRecovery(g, causeHandover)
+	edit := recordEdit{record: g.record}
+	edit.editFollower(standby).State = wire.FollowerState_FOLLOWER_STATE_RETIRED
+	r.record = edit.record
+	runModelCommand(m, func(c *Coordinator, task *eventloop.Task, request *epochvolv1.DeleteVolumesRequest) (any, error) {
+		g.isBusy = true
+		c.sealReplicas(task, []*recovery{r})
+		_, err := c.DeleteVolumes(task, request)
+		err = errors.Join(err, r.err)
+		c.commitEpochs(task, []*recovery{r})
+		return nil, err
+	}, &epochvolv1.DeleteVolumesRequest{Names: []string{"volume-0"}})
+	if !errors.Is(r.err, errConflict) {
+		t.Errorf("the recovery ended with %v, expected %v", r.err, errConflict)
+	}
+}
