@@ -35,6 +35,8 @@ func (c *Coordinator) AddNode(task *eventloop.Task, request *epochvolv1.AddNodeR
 	return &epochvolv1.AddNodeResponse{}, c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		removed := c.names[quorum.TableRemovedNodes.GetKey(request.Name)].record
 		next := &wire.NodeRecord{Name: request.Name, Region: request.Region, Incarnation: removed.GetLastGeneration(), StoreId: removed.GetRemovedStore().GetStoreId()}
+		// A process from before a removal has missed every fence since.
+		next.MinIncarnation = max(next.Incarnation+1, c.getFirstIncarnation())
 		var revision int64
 		if n := c.nodes[request.Name]; n != nil {
 			next, revision = proto.CloneOf(n.record), n.revision

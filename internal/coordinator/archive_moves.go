@@ -106,9 +106,9 @@ func (c *Coordinator) checkLostWritesMoved(n *node, abandonsLostWrites bool) err
 	case heldCount+unitemizedCount > 0 && !c.isGone(n):
 		return createError(connect.CodeUnavailable,
 			"node %s has not handed over the writes that it lost in a failover yet: `epochvol node drain %[1]s` waits for that", n.record.Name)
-	case heldCount > 0:
+	case heldCount+unitemizedCount > 0:
 		return createError(connect.CodeFailedPrecondition, "node %s is down, and has the only copy of the lost writes of %d groups: "+
-			"start and drain it, or give those lists up with --abandon-lost-writes", n.record.Name, heldCount)
+			"start and drain it, or give those lists up with --abandon-lost-writes", n.record.Name, heldCount+unitemizedCount)
 	}
 	return nil
 }

@@ -326,9 +326,9 @@ func (c *Coordinator) applyNode(name string, event quorum.Event) error {
 	default:
 		n = &node{record: record, revision: event.Revision, region: c.regions[record.Region], pollState: newPollState(c.getTime())}
 		c.nodes[name] = n
-		for _, g := range c.groups { // A report can name a node that was removed and is added again.
+		for _, g := range c.groups { // A record can name a node that was removed, or that a forced rebuild omitted.
 			if slices.Contains(g.record.ListNodes(), name) {
-				n.groups[g.record.Id] = g
+				c.indexMembership(n, g, 1)
 			}
 		}
 	}
@@ -432,20 +432,24 @@ func (c *Coordinator) indexGroup(g *group, delta int) {
 	c.bytesByTenant.addGroup(record.Tenant, record, delta)
 	c.bytesByHomeRegion.addGroup(record.HomeRegion, record, delta)
 	for _, name := range record.ListNodes() {
-		n := c.nodes[name]
-		if n == nil {
-			continue
+		if n := c.nodes[name]; n != nil {
+			c.indexMembership(n, g, delta)
 		}
-		if n.groups[record.Id], n.changedGroups[record.Id] = g, c.revision; delta < 0 {
-			delete(n.groups, record.Id)
-		}
-		if follower := record.FindFollower(name); follower != nil {
-			n.roleCounts[follower.Role] += delta
-		} else if name == record.Owner.Node {
-			n.roleCounts[roleOwner] += delta
-			if n.ownedGroups[record.Id] = g; delta < 0 {
-				delete(n.ownedGroups, record.Id)
-			}
+	}
+}
+
+// indexMembership adds g, whose record names n, to the node's groups and roles, or removes it if delta is -1.
+func (c *Coordinator) indexMembership(n *node, g *group, delta int) {
+	record, name := g.record, n.record.Name
+	if n.groups[record.Id], n.changedGroups[record.Id] = g, c.revision; delta < 0 {
+		delete(n.groups, record.Id)
+	}
+	if follower := record.FindFollower(name); follower != nil {
+		n.roleCounts[follower.Role] += delta
+	} else if name == record.Owner.Node {
+		n.roleCounts[roleOwner] += delta
+		if n.ownedGroups[record.Id] = g; delta < 0 {
+			delete(n.ownedGroups, record.Id)
 		}
 	}
 }

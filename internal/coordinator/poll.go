@@ -134,6 +134,7 @@ func (c *Coordinator) hasChangesFor(n *node) bool {
 func (c *Coordinator) createPollRequest(n *node, now time.Duration) *wire.SynchronizeRequest {
 	request := &wire.SynchronizeRequest{Registration: c.createRegistration(n), Assignment: c.createAssignment(n)}
 	request.MayStop = c.canStop(n, now)
+	request.MinIncarnation = n.getMinIncarnation()
 	request.IsRegionActive = n.region.isActive()
 	request.ReadLease, n.readLease = n.readLease, nil
 	maps.DeleteFunc(n.eagerPollEnds, func(_ uint64, end time.Duration) bool { return now >= end })

@@ -59,7 +59,7 @@ func (c *Coordinator) isProbingNodes() bool {
 
 // isUnlistedSurvivor reports whether the process was registered by the lost quorum, and did not answer during the rebuild.
 func (c *Coordinator) isUnlistedSurvivor(n *node) bool {
-	return n.record.ProcessId == 0 && n.status.Revision != 0 && n.status.Incarnation >= n.record.Incarnation &&
+	return n.record.ProcessId == 0 && n.status.Revision != 0 && n.status.Incarnation >= n.getMinIncarnation() &&
 		n.status.QuorumGeneration < c.cluster.GetQuorumGeneration()
 }
 
@@ -85,7 +85,7 @@ func (c *Coordinator) RebuildQuorum(task *eventloop.Task, request *epochvolv1.Re
 		return nil, createError(connect.CodeFailedPrecondition, "none of the %d nodes that answered holds the records of an earlier quorum", len(dumps))
 	}
 	discardDeletedGroups(dumps)
-	plan := newRebuildPlan(c.nodeList, dumps)
+	plan := newRebuildPlan(c.nodeList, dumps, cluster.QuorumId)
 	if obstacles := c.listRebuildObstacles(plan, dumps); len(obstacles) > 0 && !request.Force {
 		return nil, createError(connect.CodeFailedPrecondition, "%s", strings.Join(obstacles, "; "))
 	}

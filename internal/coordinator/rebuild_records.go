@@ -35,7 +35,7 @@ func compareHolders(a, b *wire.NodeMetadata) int {
 	return cmp.Or(cmp.Compare(a.QuorumGeneration, b.QuorumGeneration), cmp.Compare(a.QuorumRevision, b.QuorumRevision))
 }
 
-func newRebuildPlan(nodes []*node, dumps []nodeDump) *rebuildPlan {
+func newRebuildPlan(nodes []*node, dumps []nodeDump, emptyQuorumID uint64) *rebuildPlan {
 	plan := &rebuildPlan{nodes: map[string]*wire.NodeRecord{}, groups: selectNewestRecords(dumps)}
 	for _, n := range nodes {
 		plan.nodes[n.record.Name] = &wire.NodeRecord{
@@ -45,7 +45,7 @@ func newRebuildPlan(nodes []*node, dumps []nodeDump) *rebuildPlan {
 	}
 	plan.resolveNameClashes()
 	plan.inferIdentities(dumps)
-	plan.applyStatuses(dumps)
+	plan.applyStatuses(dumps, emptyQuorumID)
 	for _, g := range plan.groups {
 		record := g.record
 		// No incarnation is 0, so the planner recovers the group to its owner, in a new epoch and without loss.
@@ -149,7 +149,7 @@ func (p *rebuildPlan) inferIdentities(dumps []nodeDump) {
 
 // applyStatuses replaces what was inferred with what each node says of itself, unless its store is empty or older.
 // Such a store, like any process without a record of its own, then registers in the usual way.
-func (p *rebuildPlan) applyStatuses(dumps []nodeDump) {
+func (p *rebuildPlan) applyStatuses(dumps []nodeDump, emptyQuorumID uint64) {
 	hasAnswered := map[string]bool{}
 	for _, dump := range dumps {
 		record, status := p.nodes[dump.Node.NodeName], dump.status
@@ -158,10 +158,10 @@ func (p *rebuildPlan) applyStatuses(dumps []nodeDump) {
 		}
 		hasAnswered[record.Name], record.CapacityBytes = true, status.CapacityBytes
 		switch found := status.Found; {
-		case status.HasIdentity && status.Incarnation >= record.Incarnation:
+		case status.HasIdentity && status.Incarnation >= record.Incarnation && status.QuorumId != emptyQuorumID:
 			record.StoreId, record.Incarnation, record.ProcessId = status.StoreId, status.Incarnation, status.ProcessId
 		case status.Revision != 0:
-			p.warnings = append(p.warnings, fmt.Sprintf("restart node %s: its incarnation %d is below the %d that other nodes know", record.Name, status.Incarnation, record.Incarnation))
+			record.MinIncarnation = status.Incarnation + 1 // Other nodes may know a higher one.
 		case found.GetStoreId() != 0 && found.Incarnation >= record.Incarnation:
 			record.StoreId, record.Incarnation = found.StoreId, found.Incarnation
 		}

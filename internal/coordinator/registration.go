@@ -8,6 +8,17 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
+// incarnationsPerRebuild lifts a new incarnation above any that a node remembers and a rebuild has forgotten.
+const incarnationsPerRebuild = 1_000_000
+
+// getFirstIncarnation returns the lowest incarnation for a node of which the quorum knows no process.
+func (c *Coordinator) getFirstIncarnation() uint64 {
+	return c.cluster.GetQuorumGeneration()*incarnationsPerRebuild + 1
+}
+
+// getMinIncarnation returns the lowest incarnation in which a process of n may serve.
+func (n *node) getMinIncarnation() uint64 { return max(n.record.Incarnation, n.record.MinIncarnation) }
+
 // canKeepStoreID reports whether the store that a starting process found is the one that the quorum knows, or a
 // later one. The ID of a later one is either in no record yet, or in a record that this cache lacks.
 func (n *node) canKeepStoreID() bool {
@@ -19,7 +30,8 @@ func (n *node) canKeepStoreID() bool {
 // isIdentityValid reports whether the identity that a starting process has stored may enter the quorum.
 // It may come from a coordinator whose cache was too old to show that the store ID must change.
 func (n *node) isIdentityValid() bool {
-	return n.status.HasIdentity && n.status.Incarnation > n.record.Incarnation && (n.status.StoreId != n.status.Found.GetStoreId() || n.canKeepStoreID())
+	isNew := n.status.Incarnation > n.record.Incarnation && n.status.Incarnation >= n.record.MinIncarnation
+	return n.status.HasIdentity && isNew && (n.status.StoreId != n.status.Found.GetStoreId() || n.canKeepStoreID())
 }
 
 // isStarting is also true for a registered process that a late or second registration has given a higher incarnation.
@@ -37,7 +49,11 @@ func (c *Coordinator) createRegistration(n *node) *wire.Registration {
 	if !n.canKeepStoreID() {
 		storeID = c.generateID()
 	}
-	return &wire.Registration{ProcessId: n.status.ProcessId, StoreId: storeID, Incarnation: max(n.status.Incarnation, n.record.Incarnation) + 1}
+	incarnation := max(n.status.Incarnation+1, n.record.Incarnation+1, n.record.MinIncarnation)
+	if n.record.ProcessId == 0 {
+		incarnation = max(incarnation, c.getFirstIncarnation())
+	}
+	return &wire.Registration{ProcessId: n.status.ProcessId, StoreId: storeID, Incarnation: incarnation}
 }
 
 func (c *Coordinator) registerNode(task *eventloop.Task, n *node) {

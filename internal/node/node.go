@@ -10,6 +10,7 @@ import (
 	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/security"
 	"github.com/epochvol/epochvol/internal/slowdown"
 	"github.com/epochvol/epochvol/internal/store"
@@ -64,6 +65,10 @@ func RunNode(ctx context.Context, options Options) error {
 
 	for {
 		err := p.runInstance(ctx)
+		if errors.Is(err, replication.ErrIncarnationEnded) {
+			p.Logger.Warn("reopening the store", "cause", err)
+			continue
+		}
 		cause, isReadError := errors.AsType[*store.ReadError](err)
 		if !isReadError {
 			return err

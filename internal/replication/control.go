@@ -12,6 +12,9 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
+// ErrIncarnationEnded is passed to Options.OnFailure if a new engine must open the same store.
+var ErrIncarnationEnded = errors.New("the quorum requires a new incarnation of this node, so the node restarts")
+
 // HandleRequest serves a controller's call. It may never call reply if the engine stops.
 func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeResponse)) {
 	if err := e.checkRequest(request); err != nil {
@@ -84,6 +87,11 @@ func (e *Engine) checkRequest(request *wire.NodeRequest) error {
 }
 
 func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, reply func(*wire.NodeResponse)) {
+	if e.IsReady() && e.identity.Incarnation < request.MinIncarnation {
+		reply(&wire.NodeResponse{Error: ErrIncarnationEnded.Error()})
+		e.failStore(ErrIncarnationEnded)
+		return
+	}
 	// A start increments the incarnation on disk, then in the quorum, and only then serves.
 	if r := request.Registration; r != nil && e.revision == 0 && r.ProcessId == e.options.ProcessID && r.Incarnation > e.identity.Incarnation {
 		e.identity.StoreId, e.identity.Incarnation, e.hasIdentity = r.StoreId, r.Incarnation, false

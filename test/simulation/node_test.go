@@ -239,6 +239,7 @@ func (i *instance) handleStoreFailure(err error) {
 	s.countPath("store failure")
 	n.killProcess()
 	switch {
+	case errors.Is(err, replication.ErrIncarnationEnded):
 	case errors.Is(err, store.ErrCorrupt) && n.hasFlippedBit:
 		s.countPath("corrupt store discarded")
 		n.replaceDisk(vfs.NewMemory())

@@ -6,6 +6,9 @@
 package placement
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -70,6 +73,14 @@ func NewFleet(regionNames []string) *Fleet {
 // SetNodes replaces the list of nodes. records is sorted by name.
 func (f *Fleet) SetNodes(records []*wire.NodeRecord) {
 	previous := f.nodes
+	if slices.ContainsFunc(records, func(record *wire.NodeRecord) bool { return previous[record.Name] == nil }) {
+		// After a forced rebuild, a group can name a node before that node is added.
+		for _, id := range slices.Sorted(maps.Keys(f.groups)) {
+			g := f.groups[id]
+			f.indexGroup(g, g.load.negateLoad())
+			defer f.indexGroup(g, g.load)
+		}
+	}
 	f.directory = records
 	f.nodes = make(map[string]*node, len(records))
 	f.regionNodes = map[string][]*node{}
