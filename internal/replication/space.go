@@ -19,7 +19,7 @@ type spaceQueue struct {
 // takeSpace reports whether the caller may add dataBytes to the store now. Otherwise it calls waitForSpace.
 func (e *Engine) takeSpace(dataBytes int) bool {
 	q := &e.spaceQueue
-	if q.turnBytes <= 0 && q.waiting.count > 0 || e.store.GetSpaceState() == store.SpaceThrottled {
+	if q.turnBytes <= 0 && q.waiting.count > 0 || e.store.IsThrottled() {
 		return false
 	}
 	q.turnBytes = max(q.turnBytes-dataBytes-entryOverheadBytes, 0)
@@ -47,7 +47,7 @@ func (e *Engine) pollSpace() {
 	switch {
 	case q.waiting.count == 0 || e.isStopped:
 		q.isPolling = false
-	case e.store.GetSpaceState() == store.SpaceThrottled:
+	case e.store.IsThrottled():
 		e.scheduler.PostAfter(spaceRetryInterval, e.pollSpace)
 	default:
 		q.turnBytes = spaceTurnBytes

@@ -123,7 +123,7 @@ func (g *group) canStoreRecord(record *store.Record) bool {
 	e, dataBytes := g.engine, uint64(len(record.Data))
 	switch {
 	case dataBytes == 0:
-		return true
+		return !record.HasZeroedBlocks() || e.store.CanFitZeroRuns()
 	case g.isStandby() && record.Sequence > g.inbound.requiredThrough:
 		return dataBytes <= e.getUnclaimedBytes(capacity.ClassStandby)
 	}

@@ -31,6 +31,7 @@ type appliedState struct {
 	collectedBytes uint64
 	// isCollectionBlocked means that the last step of garbage collection could do nothing.
 	isCollectionBlocked bool
+	isRecovering        bool
 
 	superblock    superblock
 	manifestPages []index.PageReference
@@ -39,7 +40,9 @@ type appliedState struct {
 	liveBytes, indexBytes uint64
 	// uncheckpointedBytes counts the log and the pages since the checkpoint; payloadBytes, its mutations.
 	uncheckpointedBytes, payloadBytes uint64
-	lastSealNumber                    uint64
+	// surchargeBytes adds getSurchargeBytes of those mutations.
+	surchargeBytes uint64
+	lastSealNumber uint64
 	// sealedCount includes the emptyCount segments without live bytes, which a checkpoint releases.
 	sealedCount, emptyCount int64
 	// victimCount counts the segments collected since the last change of live data.
@@ -68,7 +71,11 @@ func (s *Store) waitUntilApplied(position Position) error {
 // applyThrough applies at least the mutations through position, which must be durable.
 func (s *Store) applyThrough(position Position) error {
 	for Position(s.appliedPosition.Load()) < position {
-		if _, err := s.applyBatches(); err != nil {
+		hasMoreBatches, err := s.applyBatches()
+		if err == nil && hasMoreBatches { // Only a checkpoint frees the pages that the next batches need.
+			err = s.writeDueCheckpoint()
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -87,7 +94,7 @@ func (s *Store) applyBatches() (hasMoreBatches bool, err error) {
 	hasMoreBatches = len(s.committedBatches) > 0
 	s.mutex.Unlock()
 
-	sizeBytes := uint64(0)
+	var sizeBytes, surchargeBytes uint64
 	for _, batch := range batches {
 		addedBytes, err := s.recordExtents(s.applied.logEnd.Segment, batch.extents)
 		if err != nil {
@@ -101,6 +108,7 @@ func (s *Store) applyBatches() (hasMoreBatches bool, err error) {
 				s.prefetchMutations(batch.mutations[index:min(index+prefetchMutationCount, len(batch.mutations))])
 			}
 			sizeBytes += batch.mutations[index].getSizeBytes()
+			surchargeBytes += batch.mutations[index].getSurchargeBytes()
 			if err := s.applyLoggedMutation(&batch.mutations[index]); err != nil {
 				return false, err
 			}
@@ -115,8 +123,10 @@ func (s *Store) applyBatches() (hasMoreBatches bool, err error) {
 		return false, err
 	}
 	s.applied.victimCount = 0
+	s.applied.surchargeBytes += surchargeBytes
 	s.publishSpaceGauges()
 	s.space.unappliedBytes.Add(-int64(sizeBytes))
+	s.space.surchargeBytes.Add(-int64(surchargeBytes))
 	s.appliedPosition.Add(uint64(mutationCount))
 	return hasMoreBatches, nil
 }

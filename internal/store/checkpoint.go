@@ -30,7 +30,7 @@ func (s *Store) writeCheckpoint() error {
 	if err := s.writeSuperblock(); err != nil {
 		return fmt.Errorf("write superblock: %w", err)
 	}
-	s.applied.uncheckpointedBytes, s.applied.payloadBytes = 0, 0
+	s.applied.uncheckpointedBytes, s.applied.payloadBytes, s.applied.surchargeBytes = 0, 0, 0
 	s.counters.checkpointCount.Add(1)
 	s.selectReuseTargets()
 	var emptySegments []*segment.Segment // Readers do not wait for the search.
@@ -49,6 +49,13 @@ func (s *Store) writeCheckpoint() error {
 	}
 	s.pool.LowerFileLimit(s.limits.segmentCount, s.getLowFreeCount())
 	return nil
+}
+
+func (s *Store) writeDueCheckpoint() error {
+	if !s.isCheckpointDue(false) {
+		return nil
+	}
+	return s.writeCheckpoint()
 }
 
 // syncSegments makes the relocated blocks and the pages durable.

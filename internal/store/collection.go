@@ -134,7 +134,11 @@ func (s *Store) collectGarbage() (hasMoreWork bool, err error) {
 // reserved for relocation, writes a checkpoint that is due, and detects that collection is blocked.
 func (s *Store) prepareExclusiveStep() (canProceed, hasMoreWork bool, err error) {
 	err = s.runMaintenance(func() error {
-		canProceed = s.prepareVictim(s.countCheckpointSegments(0))
+		reservedCount := s.countCheckpointSegments(0)
+		if s.applied.emptyCount < reservedCount { // A checkpoint may take more segments than it releases.
+			reservedCount = s.getOverdraftFreeCount()
+		}
+		canProceed = s.prepareVictim(reservedCount)
 		if s.collection.victim == nil {
 			s.closeAllTargets()
 		}
@@ -162,7 +166,11 @@ func (s *Store) prepareVictim(reservedCount int64) (canProceed bool) {
 		return false
 	}
 	if c.victim == nil {
-		c.victim, c.candidates, c.pageOffset = s.selectVictim(), nil, 0
+		c.victim, c.candidates, c.pageOffset = s.selectVictim(s.options.SegmentBytes/2), nil, 0
+	}
+	if c.victim == nil && s.getFreeDeficit() > 0 {
+		// Pages cost more to copy than blocks. But the limits count them once, so they must not keep twice their size.
+		c.victim = s.selectVictim(s.options.SegmentBytes / 8 * 7)
 	}
 	if c.victim == nil {
 		return false
@@ -179,8 +187,9 @@ func (s *Store) setCollectionBlocked(isBlocked bool) {
 }
 
 // selectVictim returns the segment that frees the most space for each byte copied, weighted by
-// its age: garbage in an old segment grows slowly, so waiting gains little.
-func (s *Store) selectVictim() (victim *segment.Segment) {
+// its age: garbage in an old segment grows slowly, so waiting gains little. A segment of pages
+// qualifies up to maxLivePageBytes.
+func (s *Store) selectVictim(maxLivePageBytes uint64) (victim *segment.Segment) {
 	if s.applied.victimCount > 2*s.limits.segmentCount {
 		return nil // Only the garbage that collection itself creates is left.
 	}
@@ -188,7 +197,7 @@ func (s *Store) selectVictim() (victim *segment.Segment) {
 	for candidate := range s.pool.IterateSegments {
 		maxLiveBytes := segmentBytes - s.limits.minGainBytes
 		if candidate.HoldsPages {
-			maxLiveBytes = segmentBytes / 2
+			maxLiveBytes = min(maxLiveBytes, maxLivePageBytes)
 		}
 		if candidate.SealNumber == 0 || candidate.IsCollected || candidate.IsTarget || candidate.LiveBytes == 0 || candidate.LiveBytes > maxLiveBytes {
 			continue

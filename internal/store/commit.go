@@ -13,8 +13,6 @@ import (
 // logState is guarded by Store.commitMutex.
 type logState struct {
 	writer log.Writer
-	// needsTrailer means that the last commit has mutations. See writeTrailer.
-	needsTrailer bool
 	// hasSynced means that this process has synced the log up to the cursor.
 	hasSynced bool
 	payload   []byte
@@ -83,15 +81,6 @@ func (s *Store) takePendingMutations(maxBytes uint64) []mutation {
 	return mutations
 }
 
-// writeTrailer appends an empty commit. Recovery takes an invalid last commit for a torn write,
-// so the trailer of an idle log is what proves that the commit before it had been durable.
-func (s *Store) writeTrailer() error {
-	if err := s.getFailure(); err != nil || !s.log.needsTrailer {
-		return err
-	}
-	return s.writeCommit(nil)
-}
-
 // encodeMutations fills s.log.payload and s.log.runs, and returns their size.
 func (s *Store) encodeMutations(mutations []mutation) uint64 {
 	state := &s.log
@@ -116,9 +105,17 @@ func (s *Store) writeCommit(mutations []mutation) error {
 
 func (s *Store) writeEncoded(mutations []mutation, sizeBytes uint64) error {
 	state := &s.log
+	start := state.writer.Cursor
 	extents, err := state.writer.WriteFrames(state.payload, state.runs, log.MaxWriteBytes, s.allocateLogSegment)
+	var newSegments []markedSegment
 	for index := 0; index < len(extents) && err == nil; index++ {
 		err = extents[index].Segment.SyncData()
+		if written := extents[index].Segment; written != start.Segment {
+			newSegments = append(newSegments, markedSegment{uint64(written.Number), start.CommitNumber})
+		}
+	}
+	if err == nil && len(newSegments) > 0 {
+		err = s.writeLogMark(state.writer.CommitNumber, newSegments)
 	}
 	return s.finishCommit(mutations, sizeBytes, extents, err)
 }
@@ -131,7 +128,7 @@ func (s *Store) finishCommit(mutations []mutation, sizeBytes uint64, extents []l
 		return s.failStore(fmt.Errorf("commit mutationCount=%d: %w", len(mutations), err))
 	}
 	state.hasSynced = true
-	state.needsTrailer = len(mutations) > 0
+	s.durableCommitNumber.Store(state.writer.CommitNumber)
 	s.cacheCommittedEntries(mutations)
 	s.counters.commitCount.Add(1)
 	s.counters.logBytes.Add(sizeBytes)
@@ -201,7 +198,7 @@ func (s *Store) allocateLogSegment() (*segment.Segment, error) {
 			return nil, err
 		}
 		if !hasIndexWork && !hasCollectionWork && checkpointCount == s.counters.checkpointCount.Load() {
-			return s.pool.AllocateSegment(false, s.space.checkpointSegmentCount.Load())
+			return s.pool.AllocateSegment(false, s.space.checkpointSegmentCount.Load()-s.limits.overdraftCount/logOverdraftDivisor)
 		}
 	}
 }

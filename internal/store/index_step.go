@@ -31,15 +31,15 @@ func (s *Store) RunIndexStep() (hasMoreWork bool, err error) {
 	hasUncommittedMutations := Position(s.durablePosition.Load()) < s.poll.position
 	isLogIdle := s.counters.commitCount.Load() == s.poll.commitCount
 	s.poll.position, s.poll.commitCount = s.GetPosition(), s.counters.commitCount.Load()
-	if !hasUncommittedMutations && !isLogIdle || !s.commitMutex.TryLock() {
-		return false, nil
+	if isLogIdle || s.poll.pollCount%logMarkPollCount == 0 {
+		err = s.writeLogMark(s.durableCommitNumber.Load(), nil)
+	}
+	if err != nil || !hasUncommittedMutations || !s.commitMutex.TryLock() {
+		return false, err
 	}
 	defer s.commitMutex.Unlock()
-	if hasUncommittedMutations {
-		err = s.commitPendingMutations()
-		return err == nil, err
-	}
-	return false, s.writeTrailer()
+	err = s.commitPendingMutations()
+	return err == nil, err
 }
 
 func (s *Store) measureActivity() {
@@ -70,10 +70,8 @@ func (s *Store) runIndexWork() (hasMoreWork bool, err error) {
 		if err := s.rebuildBitmaps(); err != nil {
 			return err
 		}
-		if s.isCheckpointDue(false) {
-			if err := s.writeCheckpoint(); err != nil {
-				return err
-			}
+		if err := s.writeDueCheckpoint(); err != nil {
+			return err
 		}
 		err = s.limitIndexMemory()
 		isRebuildUrgent := s.isRebuildingBitmaps() && s.getCollectionDeficit() > 0

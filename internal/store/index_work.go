@@ -8,11 +8,10 @@ const maxExcessMergeCount = 8
 // canMergeBuffers reports whether new leaves may take free segments. The leaves that they replace are
 // free only after a checkpoint, so garbage collection goes first while it can make progress.
 func (s *Store) canMergeBuffers() bool {
-	minFreeCount := s.countCheckpointSegments(0)
-	if !s.isCollectionStalled() {
-		minFreeCount += relocationSegmentCount
+	if s.isCollectionStalled() {
+		return s.pool.GetFreeCount() >= s.getOverdraftFreeCount()
 	}
-	return s.pool.GetFreeCount() >= minFreeCount
+	return s.pool.GetFreeCount() >= s.countCheckpointSegments(0)+relocationSegmentCount
 }
 
 func (s *Store) isCollectionStalled() bool {

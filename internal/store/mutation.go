@@ -191,7 +191,7 @@ func (s *Store) addMutation(m mutation) {
 	}
 	m.current = r
 	s.pendingMutations = append(s.pendingMutations, m)
-	s.space.unappliedBytes.Add(int64(m.getSizeBytes()))
+	s.space.addUnappliedMutation(&m)
 }
 
 // iterateEntries yields the entries whose data the mutation adds to the log.
@@ -212,6 +212,17 @@ func (m *mutation) getSizeBytes() uint64 {
 		sizeBytes += uint64(len(m.details.metadata) + len(m.details.entries)*mutationOverheadBytes)
 	}
 	return sizeBytes
+}
+
+// getSurchargeBytes counts a block for each entry without data. Such an entry takes as much memory,
+// replay time and index pages as the write of a block.
+func (m *mutation) getSurchargeBytes() (surchargeBytes uint64) {
+	for e := range m.iterateEntries {
+		if e.getLayout().countDataBlocks() == 0 {
+			surchargeBytes += BlockSizeBytes
+		}
+	}
+	return surchargeBytes
 }
 
 // appendMutation encodes the integers kind and group, then the arguments of that kind.

@@ -35,6 +35,7 @@ type Options struct {
 	Filesystem vfs.Filesystem
 	Directory  string
 	// CapacityBytes limits the size of all files together. It must hold 32 segments, so at least 2 MiB.
+	// Only a store that could otherwise free nothing exceeds it, by spaceLimits.overdraftCount.
 	CapacityBytes uint64
 	// AvailableBytes, unless it is 0, lowers CapacityBytes for as long as the disk is short of space.
 	// SegmentBytes, which is permanent, is still derived from the full capacity.
@@ -50,6 +51,9 @@ type Options struct {
 	TailCacheBytes uint64
 	// CheckpointIntervalBytes is the amount of log between checkpoints. It bounds the restart time.
 	CheckpointIntervalBytes uint64
+	// CheckMetadata, unless it is nil, gets the metadata of GroupID 0 before OpenStore writes anything.
+	// OpenStore returns its error.
+	CheckMetadata func(value []byte) error
 
 	// LeafVersionCount is the size of a leaf. It lets a test build deep trees from few blocks.
 	LeafVersionCount int

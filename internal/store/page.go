@@ -152,7 +152,7 @@ func (s *Store) writePage(page index.Page) (index.PageReference, error) {
 		}
 	}
 	if w.segment == nil || w.segment.LengthBytes+length > s.options.SegmentBytes {
-		allocated, err := s.pool.AllocateSegment(true, 0)
+		allocated, err := s.allocateIndexSegment()
 		if err != nil {
 			return index.PageReference{}, fmt.Errorf("allocate index segment: %w", err)
 		}
@@ -165,6 +165,14 @@ func (s *Store) writePage(page index.Page) (index.PageReference, error) {
 	reference := page.EncodePage(w.buffer[start:], location)
 	s.addLiveBytes(reference.Location, int64(length))
 	return reference, nil
+}
+
+// allocateIndexSegment has no limit during recovery, which cannot collect garbage.
+func (s *Store) allocateIndexSegment() (*segment.Segment, error) {
+	if s.applied.isRecovering && s.pool.GetFreeCount() <= 0 {
+		s.pool.RaiseFileLimit(1)
+	}
+	return s.pool.AllocateSegment(true, -s.limits.overdraftCount)
 }
 
 // flushPages writes the buffered pages, padded to a block, so that no sector is written twice.

@@ -14,44 +14,53 @@ import (
 const (
 	// lostPositionCount is skipped after a loss, so that positions still increase across restarts.
 	lostPositionCount = 1 << 32
+	// Recovery keeps about maxDecodedMutationCount mutations in memory, and reads the others twice.
+	maxDecodedMutationCount = 1 << 18
 )
 
 // recoverState loads the checkpoint, replays the log, and starts a log with a new nonce.
 func (s *Store) recoverState() error {
-	if err := s.openFiles(); err != nil {
+	staleOffsets, err := s.openFiles()
+	if err != nil {
 		return err
 	}
 	applied := &s.applied
+	applied.isRecovering = true
+	defer func() { applied.isRecovering = false }()
 	if applied.superblock.manifest.Location != 0 {
 		if err := s.loadCheckpoint(); err != nil {
 			return fmt.Errorf("load checkpoint: %w", err)
 		}
 	}
-	batches, hasLostCommits, err := s.readLog()
+	recovered, err := s.readLog()
 	if err != nil {
 		return fmt.Errorf("read log: %w", err)
 	}
-	if hasLostCommits {
-		if err := s.recordLoss(batches); err != nil {
+	if s.options.CheckMetadata != nil {
+		if err := s.options.CheckMetadata(recovered.metadata); err != nil {
+			return err
+		}
+	}
+	if err := s.repairSuperblock(staleOffsets); err != nil {
+		return fmt.Errorf("repair superblock: %w", err)
+	}
+	if recovered.hasLostCommits {
+		if err := s.recordLoss(recovered.commits); err != nil {
 			return err
 		}
 	}
 	s.pool.CollectSpareFiles()
-	s.committedBatches = batches
-	for hasMoreBatches := true; hasMoreBatches; {
-		if hasMoreBatches, err = s.applyBatches(); err != nil {
-			return err
-		}
+	if err := s.replayLog(recovered); err != nil {
+		return err
 	}
 	if s.pool.GetFreeCount() <= s.countCheckpointSegments(0) {
-		// The capacity was lowered, and garbage collection needs free segments to shrink the store to it.
+		// The capacity was lowered or exhausted, and garbage collection needs free segments to shrink the store.
 		s.pool.RaiseFileLimit(s.getLowFreeCount())
 	}
 	hasNewLoss := applied.superblock.lossPosition > Position(s.appliedPosition.Load())
 	s.position = max(Position(s.appliedPosition.Load()), applied.superblock.lossPosition)
 	s.appliedPosition.Store(uint64(s.position))
 	s.durablePosition.Store(uint64(s.position))
-	s.space.unappliedBytes.Store(0)
 	s.hasLostData = s.position != 0 && s.position == applied.superblock.lossPosition
 	for group, r := range applied.replicas {
 		current := *r
@@ -62,97 +71,188 @@ func (s *Store) recoverState() error {
 	}
 	applied.superblock.nonce = max(s.options.Filesystem.GenerateNonce(), 1)
 	s.log.writer.Cursor, s.log.writer.Nonce = applied.logEnd, applied.superblock.nonce
-	if len(batches) > 0 || hasNewLoss {
+	s.mark.nonce = applied.superblock.nonce
+	if len(recovered.commits) > 0 || hasNewLoss {
 		return s.runMaintenance(s.writeCheckpoint)
 	}
 	return s.runMaintenance(s.writeSuperblock)
 }
 
+// replayLog applies the commits in bounded steps.
+func (s *Store) replayLog(recovered *recoveredLog) error {
+	queuedCount := 0
+	for index := range recovered.commits {
+		batch, err := recovered.takeBatch(index)
+		if err != nil {
+			return fmt.Errorf("read log: %w", err)
+		}
+		for mutationIndex := range batch.mutations {
+			s.space.addUnappliedMutation(&batch.mutations[mutationIndex])
+		}
+		s.committedBatches = append(s.committedBatches, batch)
+		queuedCount += len(batch.mutations)
+		if queuedCount < maxStepMutationCount {
+			continue
+		}
+		queuedCount = 0
+		if _, err := s.applyBatches(); err != nil {
+			return err
+		}
+		if err := s.writeDueCheckpoint(); err != nil {
+			return err
+		}
+	}
+	_, err := s.applyBatches()
+	return err
+}
+
 // recordLoss makes the loss durable before a reuse of the lost segments can destroy the evidence.
-func (s *Store) recordLoss(survivingBatches []commitBatch) error {
+func (s *Store) recordLoss(survivingCommits []recoveredCommit) error {
 	position := s.appliedPosition.Load() + lostPositionCount
-	for _, batch := range survivingBatches {
-		position += uint64(len(batch.mutations))
+	for _, commit := range survivingCommits {
+		position += uint64(commit.mutationCount)
 	}
 	s.applied.superblock.lossPosition = Position(position)
 	return s.writeSuperblock()
 }
 
-func (s *Store) openFiles() error {
+// openFiles returns the second result of readSuperblock.
+func (s *Store) openFiles() (staleOffsets []int64, err error) {
 	filesystem, directory := s.options.Filesystem, s.options.Directory
 	names, err := filesystem.ListDirectory(directory)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	numbers := segment.ParseNumbers(names)
 	if s.superblockFile, err = filesystem.OpenFile(filepath.Join(directory, superblockFileName)); err != nil {
-		return err
+		return nil, err
 	}
 	// This also covers a file that a killed process created and did not sync.
 	if err := filesystem.SyncDirectory(directory); err != nil {
-		return err
+		return nil, err
 	}
-	stored, err := s.readSuperblock()
+	stored, staleOffsets, err := s.readSuperblock()
 	if errors.Is(err, ErrCorrupt) && len(numbers) == 0 { // The store is new.
 		stored.segmentBytes = s.options.SegmentBytes
 	} else if err != nil {
-		return fmt.Errorf("read superblock: %w", err)
+		return nil, fmt.Errorf("read superblock: %w", err)
 	}
 	s.applied.superblock, s.options.SegmentBytes = stored, stored.segmentBytes
 	if err := s.options.validateSizes(); err != nil {
-		return err
+		return nil, err
 	}
 	s.limits = computeSpaceLimits(s.options)
 	s.pool.InitializePool(segment.Options{
 		Filesystem: filesystem, Directory: directory, SegmentBytes: s.options.SegmentBytes,
-		MaxFileCount: s.limits.segmentCount, MaxDescriptorCount: s.options.maxDescriptorCount,
+		MaxFileCount: s.limits.segmentCount, OverdraftCount: s.limits.overdraftCount,
+		MaxDescriptorCount: s.options.maxDescriptorCount,
 	}, numbers)
-	return nil
+	return staleOffsets, nil
 }
 
-// readLog returns the commits after the checkpoint. A commit is written only after its predecessor
-// is durable. So an invalid commit is corrupt if a frame of a later commit exists, and is otherwise
-// a torn write, which only the last commit can be.
-func (s *Store) readLog() (batches []commitBatch, hasLostCommits bool, err error) {
-	reader, err := log.NewReader(s.applied.logEnd, s.applied.superblock.nonce, s.limits.frameAreaBytes, s.pool.ListUnclaimedFiles())
-	if err != nil {
-		return nil, false, err
-	}
-	var commits []recoveredCommit
-	hasFrameOfNextCommit := false
-	for {
-		frameNumber := reader.FrameNumber
+// recoveredLog is the commits after the checkpoint.
+type recoveredLog struct {
+	commits        []recoveredCommit
+	hasLostCommits bool
+	// metadata is the last one of GroupID 0.
+	metadata []byte
+	// The commits from decodedCount on lack their mutations, and secondReader reads them again.
+	decodedCount int
+	secondReader *log.Reader
+}
+
+// readCommits reads to the first invalid commit, and returns the mutations of the one before it.
+func (l *recoveredLog) readCommits(reader *log.Reader) (lastMutations []mutation, err error) {
+	for mutationCount := 0; ; mutationCount += len(lastMutations) {
+		if mutationCount > maxDecodedMutationCount && l.secondReader == nil {
+			l.secondReader = reader.CloneReader()
+		}
 		commit, err := recoverCommit(reader)
 		if errors.Is(err, log.ErrInvalidFrame) {
-			hasFrameOfNextCommit = reader.FrameNumber > frameNumber
-			break
+			return lastMutations, nil
 		} else if err != nil {
-			return nil, false, err
+			return nil, err
 		}
-		commits = append(commits, commit)
+		lastMutations = commit.mutations
+		for _, m := range commit.mutations {
+			if m.kind == mutationSetMetadata && m.group == 0 {
+				l.metadata = m.details.metadata
+			}
+		}
+		if l.secondReader == nil {
+			l.decodedCount++
+		} else {
+			commit.mutations = nil
+		}
+		l.commits = append(l.commits, commit)
+	}
+}
+
+// takeBatch returns a commit with its mutations. It must be called for each index in order.
+func (l *recoveredLog) takeBatch(index int) (commitBatch, error) {
+	batch := l.commits[index].commitBatch
+	l.commits[index].mutations = nil
+	if index < l.decodedCount {
+		return batch, nil
+	}
+	commit, err := recoverCommit(l.secondReader)
+	if errors.Is(err, log.ErrInvalidFrame) {
+		err = fmt.Errorf("%w: commit %d was valid only in its first read", ErrUnreadable, l.secondReader.CommitNumber)
+	}
+	batch.mutations = commit.mutations
+	return batch, err
+}
+
+// readLog writes nothing. A commit is written only after its predecessor is durable. So an invalid
+// commit is corrupt if the log mark covers it or a frame of a later commit exists, and is otherwise
+// a torn write, which only the last commit can be.
+func (s *Store) readLog() (*recoveredLog, error) {
+	markedCommitNumber, err := s.readLogMark()
+	if err != nil {
+		return nil, err
+	}
+	reader, err := log.NewReader(s.applied.logEnd, s.applied.superblock.nonce, s.limits.frameAreaBytes, s.pool.ListUnclaimedFiles())
+	if err != nil {
+		return nil, err
+	}
+	l := &recoveredLog{}
+	if r := s.applied.replicas[0]; r != nil {
+		l.metadata = r.metadata
+	}
+	lastMutations, err := l.readCommits(reader)
+	if err != nil {
+		return nil, err
 	}
 	laterCommitNumber, hasLaterFrame, err := reader.SearchLaterFrames()
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	if len(commits) > 0 && !hasFrameOfNextCommit && !hasLaterFrame {
-		if isComplete, err := s.verifyCommitData(commits[len(commits)-1].mutations); err != nil {
-			return nil, false, err
+	l.hasLostCommits = max(laterCommitNumber, markedCommitNumber) > reader.CommitNumber
+	lastIndex := len(l.commits) - 1
+	isLastFrame := lastIndex >= 0 && l.commits[lastIndex].end.FrameNumber == reader.FrameNumber && !hasLaterFrame
+	if isLastFrame && markedCommitNumber < reader.CommitNumber {
+		if isComplete, err := s.verifyCommitData(lastMutations); err != nil {
+			return nil, err
 		} else if !isComplete {
-			commits = commits[:len(commits)-1]
+			l.commits = l.commits[:lastIndex]
 		}
 	}
-	for _, commit := range commits {
+	return l, s.claimLogSegments(l.commits)
+}
+
+// claimLogSegments sets the extents of commits.
+func (s *Store) claimLogSegments(commits []recoveredCommit) (err error) {
+	for index := range commits {
+		commit := &commits[index]
 		for _, end := range commit.fileEnds {
 			if commit.end.Segment, err = s.pool.ClaimSegment(uint64(end.GetSegmentNumber()), false); err != nil {
-				return nil, false, err
+				return err
 			}
 			commit.end.Segment.NeedsSync = true // The process may have been killed before its sync.
 			commit.extents = append(commit.extents, log.Extent{Segment: commit.end.Segment, EndOffset: end.GetOffset()})
 		}
-		batches = append(batches, commit.commitBatch)
 	}
-	return batches, hasLaterFrame && laterCommitNumber > reader.CommitNumber, nil
+	return nil
 }
 
 // verifyCommitData reports whether all blocks of a commit were written.
@@ -183,7 +283,8 @@ func (s *Store) verifyCommitData(mutations []mutation) (isComplete bool, err err
 type recoveredCommit struct {
 	commitBatch
 	// fileEnds has the end of the commit's frames in each file.
-	fileEnds []segment.Location
+	fileEnds      []segment.Location
+	mutationCount int
 }
 
 // recoverCommit reads and decodes the next commit.
@@ -194,5 +295,5 @@ func recoverCommit(reader *log.Reader) (recoveredCommit, error) {
 	}
 	batch := commitBatch{payloadBytes: uint64(len(commit.Payload)), end: commit.End}
 	batch.mutations, err = decodeMutations(commit.Payload, commit.Locations)
-	return recoveredCommit{batch, commit.FileEnds}, err
+	return recoveredCommit{batch, commit.FileEnds, len(batch.mutations)}, err
 }

@@ -155,7 +155,9 @@ func (s *Store) writeCopies() ([]log.Extent, error) {
 			start = end
 		}
 	}
-	return c.writer.WriteFrames(nil, c.runs, c.requestBytes, func() (*segment.Segment, error) { return s.pool.AllocateSegment(false, 0) })
+	return c.writer.WriteFrames(nil, c.runs, c.requestBytes, func() (*segment.Segment, error) {
+		return s.pool.AllocateSegment(false, -s.limits.overdraftCount)
+	})
 }
 
 // installCopies replaces the blocks of copying.reads by copying.copies. Only the blocks that

@@ -94,14 +94,17 @@ func (s *Store) planScrubStep(step *scrubStep) error {
 
 // scrubCheckpoint replaces a corrupt or unreadable manifest or superblock slot from the state in memory.
 func (s *Store) scrubCheckpoint() error {
-	stored, err := s.readSuperblock()
+	stored, staleOffsets, err := s.readSuperblock()
 	if err == nil {
 		_, _, err = s.readManifestPages(s.applied.superblock.manifest)
 	}
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnreadable) || err == nil && stored != s.applied.superblock {
 		return s.writeCheckpoint()
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.repairSuperblock(staleOffsets)
 }
 
 // addEntries plans the reads of the replica's records, and reports whether it has planned them all.

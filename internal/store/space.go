@@ -18,6 +18,11 @@ const (
 	minLogSegmentCount = 2
 	// maxRequestDoublingCount is how often maintenance can double backgroundRequestBytes, to 8 MiB.
 	maxRequestDoublingCount = 5
+	// maxBacklogBytes bounds the unapplied mutations, and the surcharge of those that a start replays.
+	maxBacklogBytes = 512 << 20
+	// The log may use 1/logOverdraftDivisor of the overdraft, and merges and collection start within
+	// 1/maintenanceOverdraftDivisor of it. The rest lets them finish.
+	logOverdraftDivisor, maintenanceOverdraftDivisor = 4, 2
 )
 
 // spaceLimits are the thresholds that follow from the options. As the free space decreases, first
@@ -26,7 +31,12 @@ const (
 // throttled too, and last the log stops at the segments reserved for maintenance.
 type spaceLimits struct {
 	segmentCount int64
-	usableBytes  uint64
+	// overdraftCount segments beyond segmentCount are the last resort. Freeing space takes segments
+	// first: for the commit of a deletion, for merges, for copies and for a checkpoint.
+	overdraftCount int64
+	usableBytes    uint64
+	// zeroRunLimitBytes is the limit of CanFitZeroRuns. OpenStore sets it.
+	zeroRunLimitBytes uint64
 	// frameAreaBytes is the part of a segment before its summary.
 	frameAreaBytes uint64
 	// indexReserveBytes is the least space that is kept for the next checkpoint.
@@ -49,13 +59,14 @@ type spaceLimits struct {
 func computeSpaceLimits(options Options) spaceLimits {
 	capacityBytes, segmentBytes := options.CapacityBytes, options.SegmentBytes
 	limits := spaceLimits{
-		segmentCount:      int64((capacityBytes - superblockFileBytes) / segmentBytes),
+		segmentCount:      int64((capacityBytes - superblockFileBytes - logMarkBytes) / segmentBytes),
 		frameAreaBytes:    log.ComputeFrameAreaBytes(segmentBytes),
 		indexReserveBytes: min(capacityBytes/64, 256<<20),
 		minGainBytes:      segmentBytes/16 + 2*BlockSizeBytes,
 		commitBytes:       min(capacityBytes/32, 32<<20),
-		backlogBytes:      min(capacityBytes/8, 512<<20),
+		backlogBytes:      min(capacityBytes/8, maxBacklogBytes),
 	}
+	limits.overdraftCount = min(max(limits.segmentCount/8, minSegmentCount), segment.MaxCount-limits.segmentCount)
 	limits.burstBytes = int64(capacityBytes / 128)
 	limits.restartBytes = int64(capacityBytes / 64)
 	// A small store must still take what its callers write between two polls.
@@ -74,6 +85,8 @@ type spaceGauges struct {
 	unappliedBytes                        atomic.Int64
 	liveBytes, indexBytes                 atomic.Uint64
 	reservedCount, checkpointSegmentCount atomic.Int64
+	// surchargeBytes adds getSurchargeBytes of the unapplied mutations.
+	surchargeBytes atomic.Int64
 	// pendingBytes of liveBytes may be overwritten blocks that the index has not found yet.
 	pendingBytes atomic.Uint64
 	// bitmapBytes is the memory of the bitmaps of live blocks.
@@ -90,6 +103,23 @@ type spaceGauges struct {
 	isIdle, hasSmallCommits, isLogSegmentHalfFull atomic.Bool
 	// isRebuilding is the result of isRebuildingBitmaps.
 	isRebuilding atomic.Bool
+}
+
+func (g *spaceGauges) addUnappliedMutation(m *mutation) {
+	g.unappliedBytes.Add(int64(m.getSizeBytes()))
+	if surchargeBytes := m.getSurchargeBytes(); surchargeBytes > 0 {
+		g.surchargeBytes.Add(int64(surchargeBytes))
+	}
+}
+
+// IsThrottled reports whether callers must delay every record, also one that a full store accepts.
+func (s *Store) IsThrottled() bool {
+	return s.GetSpaceState() == SpaceThrottled || s.isBacklogAtLimit()
+}
+
+func (s *Store) isBacklogAtLimit() bool {
+	backlogBytes := s.space.unappliedBytes.Load() + s.space.surchargeBytes.Load()
+	return backlogBytes > min(int64(s.limits.backlogBytes), s.space.unreservedBytes.Load())
 }
 
 // GetSpaceState tells the caller whether to add data. It only loads atomic variables.
@@ -116,8 +146,7 @@ func (s *Store) getCapacityState() SpaceState {
 	switch {
 	case liveBytes >= s.limits.usableBytes+s.space.pendingBytes.Load() || isShortOfSegments && s.space.isExhausted.Load():
 		return SpaceFull
-	case isShortOfSegments || liveBytes+unappliedBytes > s.limits.usableBytes,
-		unappliedBytes > min(s.limits.backlogBytes, uint64(s.space.unreservedBytes.Load())):
+	case isShortOfSegments || liveBytes+unappliedBytes > s.limits.usableBytes || s.isBacklogAtLimit():
 		return SpaceThrottled
 	}
 	return SpaceAvailable
@@ -157,7 +186,21 @@ func (s *Store) GetClaimedBytes() uint64 {
 // CanFit reports whether dataBytes more would stay within the overshoot that the store tolerates:
 // 40 MiB, or 1/32 of a small capacity. Ask it before a record that is larger than that.
 func (s *Store) CanFit(dataBytes uint64) bool {
-	return s.GetClaimedBytes()+dataBytes <= s.limits.usableBytes+min(s.options.CapacityBytes/32, maxOvershootBytes)
+	return s.GetClaimedBytes()+dataBytes <= s.getMaxClaimedBytes()
+}
+
+// CanFitZeroRuns reports whether the store takes zeroed runs that may grow its index instead of
+// freeing data. That is so until it exceeds, by 1/64 of the capacity, both the limit of CanFit and
+// its fill at the start.
+func (s *Store) CanFitZeroRuns() bool { return s.GetClaimedBytes() <= s.limits.zeroRunLimitBytes }
+
+// setZeroRunLimit follows recovery.
+func (s *Store) setZeroRunLimit() {
+	s.limits.zeroRunLimitBytes = max(s.getMaxClaimedBytes(), s.GetClaimedBytes()) + s.options.CapacityBytes/64
+}
+
+func (s *Store) getMaxClaimedBytes() uint64 {
+	return s.limits.usableBytes + min(s.options.CapacityBytes/32, maxOvershootBytes)
 }
 
 // GetUsage returns the gauges and counters. LiveBytes omits the mutations that are not yet applied.
@@ -167,7 +210,7 @@ func (s *Store) GetUsage() Usage {
 		UsableBytes:      s.limits.usableBytes,
 		LiveBytes:        s.space.liveBytes.Load(),
 		UnappliedBytes:   uint64(max(s.space.unappliedBytes.Load(), 0)),
-		DiskBytes:        uint64(s.pool.GetFileCount())*s.options.SegmentBytes + superblockFileBytes,
+		DiskBytes:        uint64(s.pool.GetFileCount())*s.options.SegmentBytes + superblockFileBytes + logMarkBytes,
 		IndexBytes:       s.space.indexBytes.Load(),
 		IndexMemoryBytes: s.index.GetMemoryBytes() + s.space.bitmapBytes.Load(),
 		WrittenBytes:     s.counters.writtenBytes.Load() + s.pool.GetWrittenBytes(),
@@ -224,6 +267,12 @@ func (s *Store) countCheckpointSegments(minPageBytes uint64) int64 {
 	return int64(codec.DivideRoundingUp(max(s.index.GetDirtyBytes()+manifestBytes, minPageBytes), s.options.SegmentBytes)) + 1
 }
 
+// getOverdraftFreeCount returns the free count down to which maintenance starts work if nothing
+// else can free a segment.
+func (s *Store) getOverdraftFreeCount() int64 {
+	return s.countCheckpointSegments(0) - s.limits.overdraftCount/maintenanceOverdraftDivisor
+}
+
 // countReservedSegments returns how many segments the log must leave free.
 func (s *Store) countReservedSegments() int64 {
 	return s.countCheckpointSegments(s.limits.indexReserveBytes) + relocationSegmentCount
@@ -241,6 +290,7 @@ func (s *Store) isCheckpointDue(isCollectionBlocked bool) bool {
 	isFreeCountLow := freeCount <= s.getLowFreeCount()
 	switch {
 	case max(applied.uncheckpointedBytes, s.index.GetDirtyBytes()) >= intervalBytes,
+		applied.surchargeBytes >= maxBacklogBytes,
 		isFreeCountLow && applied.payloadBytes >= max(s.options.SegmentBytes, s.limits.indexReserveBytes):
 		return true
 	case applied.emptyCount == 0:

@@ -45,6 +45,8 @@ type Store struct {
 	pool           segment.Pool
 
 	durablePosition, appliedPosition atomic.Uint64
+	// durableCommitNumber follows the last commit of this process, or is 0.
+	durableCommitNumber atomic.Uint64
 
 	scrubMutex sync.Mutex
 	scrub      scrubCursor
@@ -70,6 +72,9 @@ type Store struct {
 	// under the read lock is in a segment that has not been released. It is not held during I/O,
 	// except by the last attempt of lookUpBlocks.
 	indexMutex indexMutex
+
+	markMutex sync.Mutex
+	mark      logMarkState
 
 	mutex              sync.Mutex
 	replicas           map[GroupID]*replica
@@ -107,6 +112,7 @@ func OpenStore(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open store %s: %w", options.Directory, err)
 	}
 	s.inheritDeficit()
+	s.setZeroRunLimit()
 	s.setRebuildBudget()
 	return s, nil
 }
@@ -136,6 +142,8 @@ func (s *Store) Close() error {
 	}
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
+	s.markMutex.Lock()
+	defer s.markMutex.Unlock()
 	s.failure.Store(new(ErrClosed))
 	return errors.Join(err, s.closeFiles())
 }

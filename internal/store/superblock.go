@@ -12,7 +12,7 @@ import (
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
-// The superblock file has two slots of one block each:
+// The superblock file starts with two slots of one block each:
 //
 //	checksum(4) magic(8) formatVersion(4) generation(8) nonce(8) segmentBytes(8) lossPosition(8) manifest
 //
@@ -23,7 +23,8 @@ const (
 	// Version 2 adds the origins of records, receipts, the mutations of reclamation.go, and buffered
 	// trees. All data of version 1 is valid in it (index/legacy.go), so OpenStore upgrades a directory
 	// by rewriting its superblock.
-	// Version 3 adds the record kinds above KindMarker. All data of version 2 is valid in it.
+	// Version 3 adds the record kinds above KindMarker, and the log mark (log_mark.go). All data of
+	// version 2 is valid in it.
 	formatVersion       = 3
 	minFormatVersion    = 1
 	superblockFileName  = "superblock"
@@ -72,24 +73,29 @@ func hasValidSlot(file []byte) bool {
 	return newest.generation != 0 || errors.Is(err, ErrUnsupportedFormat)
 }
 
-// readSuperblock also completes an interrupted update, before any segment is reused on its account.
-func (s *Store) readSuperblock() (superblock, error) {
+// readSuperblock also returns the offsets of the slots that repairSuperblock must write.
+func (s *Store) readSuperblock() (newest superblock, staleOffsets []int64, err error) {
 	file := vfs.AllocateBuffer(superblockFileBytes)
 	slots := segment.CheckedRange{Path: filepath.Join(s.options.Directory, superblockFileName), Offset: 0, IsValid: hasValidSlot}
 	if err := slots.ReadInto(file, s.superblockFile); err != nil {
-		return superblock{}, err
+		return superblock{}, nil, err
 	}
-	newest, err := decodeSuperblock((*[superblockFileBytes]byte)(file))
-	if err != nil {
-		return newest, err
-	}
-	err = s.superblockFile.SyncData()
-	for offset, slot := int64(0), newest.encodeSlot(); offset < superblockFileBytes && err == nil; offset += BlockSizeBytes {
+	newest, err = decodeSuperblock((*[superblockFileBytes]byte)(file))
+	for offset, slot := int64(0), newest.encodeSlot(); offset < superblockFileBytes; offset += BlockSizeBytes {
 		if !bytes.Equal(file[offset:][:BlockSizeBytes], slot) {
-			err = s.writeSuperblockSlot(slot, offset)
+			staleOffsets = append(staleOffsets, offset)
 		}
 	}
-	return newest, err
+	return newest, staleOffsets, err
+}
+
+// repairSuperblock completes an interrupted update, before any segment is reused on its account.
+func (s *Store) repairSuperblock(staleOffsets []int64) (err error) {
+	err = s.superblockFile.SyncData()
+	for index := 0; index < len(staleOffsets) && err == nil; index++ {
+		err = s.writeSuperblockSlot(s.applied.superblock.encodeSlot(), staleOffsets[index])
+	}
+	return err
 }
 
 func (s *Store) writeSuperblockSlot(slot []byte, offset int64) error {

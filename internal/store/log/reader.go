@@ -53,6 +53,13 @@ func NewReader(start Cursor, nonce, frameAreaBytes uint64, laterFiles []*segment
 	return r, nil
 }
 
+// CloneReader returns an independent reader of the commits that r has not read yet.
+func (r *Reader) CloneReader() *Reader {
+	clone := *r
+	clone.FrameReader, clone.laterFiles = FrameReader{FrameAreaBytes: r.FrameAreaBytes}, slices.Clone(r.laterFiles)
+	return &clone
+}
+
 func (r *Reader) isAtFileEnd() bool {
 	return r.currentFile == nil || r.offset+minFrameBytes > r.FrameAreaBytes
 }

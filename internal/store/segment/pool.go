@@ -55,6 +55,8 @@ type Options struct {
 	Directory    string
 	SegmentBytes uint64
 	MaxFileCount int64
+	// OverdraftCount is how far a negative reservedCount of AllocateSegment may exceed MaxFileCount.
+	OverdraftCount int64
 	// MaxDescriptorCount bounds the files that stay open between uses. 0 selects the default.
 	MaxDescriptorCount int
 }
@@ -66,7 +68,7 @@ func (p *Pool) InitializePool(options Options, numbers []uint32) {
 	maxFileCount := options.MaxFileCount
 	p.filesChanged.L, p.maxFileCount = &p.mutex, maxFileCount
 	// A store whose capacity was reduced has numbers above maxFileCount.
-	highestNumber := slices.Max(append(numbers, uint32(maxFileCount)))
+	highestNumber := slices.Max(append(numbers, uint32(maxFileCount+options.OverdraftCount)))
 	p.segments, p.files = make([]atomic.Pointer[Segment], highestNumber+1), make([]*File, highestNumber+1)
 	for _, number := range numbers {
 		p.files[number] = &File{pool: p, Number: number}
@@ -75,10 +77,18 @@ func (p *Pool) InitializePool(options Options, numbers []uint32) {
 	p.fileCount.Store(int64(len(numbers)))
 }
 
+// RequireFile returns ErrInconsistent unless the segment's file exists. Only recovery may call it.
+func (p *Pool) RequireFile(number uint64) error {
+	if number >= uint64(len(p.files)) || p.files[number] == nil {
+		return fmt.Errorf("%w: the file of segment %d is missing", codec.ErrInconsistent, number)
+	}
+	return nil
+}
+
 // ClaimSegment returns the segment of an existing file during recovery, allocating it if necessary.
 func (p *Pool) ClaimSegment(number uint64, holdsPages bool) (*Segment, error) {
-	if number >= uint64(len(p.files)) || p.files[number] == nil {
-		return nil, fmt.Errorf("%w: the file of segment %d is missing", codec.ErrInconsistent, number)
+	if err := p.RequireFile(number); err != nil {
+		return nil, err
 	}
 	if p.segments[number].CompareAndSwap(nil, &Segment{File: p.files[number], HoldsPages: holdsPages}) {
 		p.freeCount.Add(-1)
@@ -138,7 +148,8 @@ func (p *Pool) IterateSegments(yield func(*Segment) bool) {
 	}
 }
 
-// AllocateSegment returns ErrNoSpace unless more than reservedCount segments are free.
+// AllocateSegment returns ErrNoSpace unless more than reservedCount segments are free. The free
+// count is negative during an overdraft.
 func (p *Pool) AllocateSegment(holdsPages bool, reservedCount int64) (*Segment, error) {
 	p.mutex.Lock()
 	if p.freeCount.Load() <= reservedCount {
@@ -146,7 +157,7 @@ func (p *Pool) AllocateSegment(holdsPages bool, reservedCount int64) (*Segment, 
 		return nil, ErrNoSpace
 	}
 	p.freeCount.Add(-1)
-	for len(p.spareFiles) == 0 && p.fileCount.Load() >= p.maxFileCount {
+	for len(p.spareFiles) == 0 && p.fileCount.Load() >= p.maxFileCount-min(p.freeCount.Load(), 0) {
 		p.filesChanged.Wait() // The last permitted file is being created or removed.
 	}
 	file := p.popSpareFile()
