@@ -129,13 +129,17 @@ func fillSector(sector []byte, writeID uint32, sectorIndex uint64) {
 	binary.LittleEndian.PutUint64(sector[sectorBytes-8:], ^stamp)
 }
 
+func (e *epochModel) isDataWrite(sequence uint16) bool {
+	return sequence != 0 && e.log[sequence-1].operation.request.Command == nbd.CommandWrite
+}
+
 // compareData returns an error unless data is the content of the volume from offset, as of sequence.
 func (e *epochModel) compareData(volume uint32, sequence, offset uint64, data []byte) error {
 	state := e.getVolumeState(volume, sequence)
 	for sectorIndex := offset / sectorBytes; len(data) > 0; sectorIndex, data = sectorIndex+1, data[sectorBytes:] {
 		var expected [sectorBytes]byte
 		writeID := uint32(0)
-		if writer := state[sectorIndex]; writer != 0 && e.log[writer-1].operation.request.Command == nbd.CommandWrite {
+		if writer := state[sectorIndex]; e.isDataWrite(writer) {
 			writeID = e.log[writer-1].operation.id
 			fillSector(expected[:], writeID, sectorIndex)
 		}
@@ -251,7 +255,10 @@ func (i *instance) appendEntry(e *epochModel, record *store.Record) {
 		s.checkNotExcluded(entry.operation)
 		state := *e.getVolumeState(uint32(record.Volume), uint64(len(e.log)))
 		for sector := record.Offset / sectorBytes; sector < (record.Offset+record.Length)/sectorBytes; sector++ {
-			state[sector] = uint16(record.Sequence)
+			// A redundant record creates no version. Where it is not redundant, the replicas differ from the model.
+			if record.Kind != store.KindZeroRedundant || e.isDataWrite(state[sector]) {
+				state[sector] = uint16(record.Sequence)
+			}
 		}
 		entry.volumes[uint32(record.Volume)] = &state
 		s.writeTrace("%s appends %s sequence %d: %s", i.name, e, record.Sequence, entry.operation)
