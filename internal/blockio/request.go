@@ -13,6 +13,9 @@ import (
 // MaxPayloadBytes is the largest read or write that a volume accepts.
 const MaxPayloadBytes = 32 << 20
 
+// MaxExtentCount bounds each list of extents of a request. The client asks again for the remainder.
+const MaxExtentCount = 4096
+
 // Command is the operation of a Request.
 type Command uint16
 

@@ -1,10 +1,13 @@
 package nbd
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/blockio"
+)
 
 const (
-	// maxExtentCount bounds one block status reply. The client asks again for the remainder.
-	maxExtentCount = 4096
+	maxExtentCount = blockio.MaxExtentCount
 	extentBytes    = 8
 )
 

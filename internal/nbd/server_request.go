@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/epochvol/epochvol/internal/socketio"
 )
@@ -98,7 +99,7 @@ func (d *requestDecoder) startRequest() error {
 	refusal := validateRequest(header, c.info, c.features)
 	costBytes := int64(requestOverheadBytes)
 	if refusal == nil {
-		costBytes += int64(getPayloadBytes(header, c.features))
+		costBytes += int64(getPayloadBytes(header, c.features) + getExportBytes(header, c.features))
 	}
 	// A throttled request holds no memory yet, and is not in the list of waits.
 	isThrottled := refusal == nil && d.throttle.startRequest(header)
@@ -184,6 +185,17 @@ func getPayloadBytes(header requestHeader, features negotiatedFeatures) int {
 		return replyBytes + socketio.GetCiphertextBytes(replyBytes)
 	}
 	return replyBytes
+}
+
+// getExportBytes returns the memory that the export needs for a valid request, besides getPayloadBytes.
+func getExportBytes(header requestHeader, features negotiatedFeatures) int {
+	switch {
+	case header.command == CommandBlockStatus:
+		return features.contexts.countContexts() * maxExtentCount * int(unsafe.Sizeof(Extent{}))
+	case header.offset%preferredBlockBytes != 0 || header.length%preferredBlockBytes != 0:
+		return partialBlockCostBytes
+	}
+	return 0
 }
 
 // validateRequest returns the error that the protocol specifies for header, or nil.

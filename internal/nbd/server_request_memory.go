@@ -9,7 +9,10 @@ import (
 const (
 	// requestOverheadBytes is charged for every request, so that a bound on bytes also bounds requests.
 	requestOverheadBytes = 1 << 10
-	maxRequestCostBytes  = MaxPayloadBytes + requestOverheadBytes + socketio.MaxCiphertextBytes
+	// An export works on whole blocks. It holds the old and the new content of the at most two that
+	// a request covers in part.
+	partialBlockCostBytes = 4 * preferredBlockBytes
+	maxRequestCostBytes   = MaxPayloadBytes + partialBlockCostBytes + requestOverheadBytes + socketio.MaxCiphertextBytes
 	// overdraftBytes is the part of the memory that goes to waiters strictly in turn, whatever their
 	// share. Without it, smaller requests could keep a large one waiting forever.
 	overdraftBytes = maxRequestCostBytes

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
@@ -80,6 +81,10 @@ func (p *process) openStore() (*store.Store, error) {
 		CapacityBytes:     uint64(p.settings.Capacity),
 		IndexMemoryBytes:  p.IndexMemoryBytes,
 		MaxTailCacheBytes: p.scaleToMemoryLimit(store.DefaultMaxTailCacheBytes),
+		CheckMetadata: func(value []byte) error {
+			_, err := replication.DecodeNodeMetadata(value, p.Cluster.ClusterID, p.Name)
+			return err
+		},
 	}
 	savedNames, err := p.directory.listSavedStores()
 	if err != nil {

@@ -63,6 +63,7 @@ func convertChanges(changed []store.BlockRange, offset, endOffset, baseSizeBytes
 
 // convertAllocation returns the extents of lengthBytes, which start skippedBytes into the first run.
 func convertAllocation(runs []store.AllocationRun, skippedBytes, lengthBytes uint64) []blockio.Extent {
+	runs = runs[:min(len(runs), blockio.MaxExtentCount)]
 	extents := make([]blockio.Extent, 0, len(runs))
 	for _, run := range runs {
 		runBytes := min(run.BlockCount*store.BlockSizeBytes-skippedBytes, lengthBytes)

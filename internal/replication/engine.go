@@ -163,20 +163,29 @@ func NewEngine(options Options) (*Engine, error) {
 	return e, nil
 }
 
-func (e *Engine) loadIdentity() error {
-	e.identity = &wire.NodeMetadata{FormatVersion: wire.MinFormatVersion, ClusterId: e.options.ClusterID, NodeName: e.options.NodeName}
-	if value := e.store.GetReplica(nodeMetadataGroup).Metadata; len(value) > 0 {
-		if err := proto.Unmarshal(value, e.identity); err != nil {
-			return fmt.Errorf("decode node metadata: %w: %w", store.ErrInconsistent, err)
+// DecodeNodeMetadata decodes a store's own metadata. It refuses that of another node or a newer release.
+func DecodeNodeMetadata(value []byte, clusterID, nodeName string) (*wire.NodeMetadata, error) {
+	identity := &wire.NodeMetadata{FormatVersion: wire.MinFormatVersion, ClusterId: clusterID, NodeName: nodeName}
+	if len(value) > 0 {
+		if err := proto.Unmarshal(value, identity); err != nil {
+			return nil, fmt.Errorf("decode node metadata: %w: %w", store.ErrInconsistent, err)
 		}
 	}
-	if !wire.IsFormatSupported(e.identity.FormatVersion) {
-		return fmt.Errorf("node metadata has format version %d, and this release reads version %d: run a newer release",
-			e.identity.FormatVersion, wire.FormatVersion)
+	if !wire.IsFormatSupported(identity.FormatVersion) {
+		return nil, fmt.Errorf("node metadata has format version %d, and this release reads version %d: run a newer release",
+			identity.FormatVersion, wire.FormatVersion)
 	}
-	if e.identity.ClusterId != e.options.ClusterID || e.identity.NodeName != e.options.NodeName {
-		return fmt.Errorf("the data directory belongs to node %q of cluster %q, not to node %q of cluster %q",
-			e.identity.NodeName, e.identity.ClusterId, e.options.NodeName, e.options.ClusterID)
+	if identity.ClusterId != clusterID || identity.NodeName != nodeName {
+		return nil, fmt.Errorf("the data directory belongs to node %q of cluster %q, not to node %q of cluster %q",
+			identity.NodeName, identity.ClusterId, nodeName, clusterID)
+	}
+	return identity, nil
+}
+
+func (e *Engine) loadIdentity() (err error) {
+	e.identity, err = DecodeNodeMetadata(e.store.GetReplica(nodeMetadataGroup).Metadata, e.options.ClusterID, e.options.NodeName)
+	if err != nil {
+		return err
 	}
 	position := e.getReportedPosition(e.store.GetPosition())
 	if e.store.HasLostData() || e.options.IsStoreCopied {

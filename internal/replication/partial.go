@@ -66,6 +66,8 @@ func (w *write) prepareRecord() {
 	buffer := pool.AllocateBuffer(blockCount * store.BlockSizeBytes)
 	if record.Kind == store.KindWrite {
 		copy(buffer.Data[headBytes:], w.request.Data)
+		w.request.Buffer.ReleaseBuffer() // The request is charged for one copy.
+		w.request.Data, w.request.Buffer = nil, nil
 	}
 	w.setData(buffer)
 	w.edges = w.edgeStorage[:0]
