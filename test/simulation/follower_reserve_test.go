@@ -42,6 +42,7 @@ func TestWriteWaitsForConfirmationWhileAFollowerHasNoReserve(t *testing.T) {
 func TestConfirmedLogDoesNotUseTheReserveOfAStandby(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		volumes := c.useLargeGroup(10)
+		c.fillNodeExactly(c.standby, 97) // That is its limit. A gradual filler can overshoot, and take the whole reserve.
 		c.fillStandbyAndStopItsStream(95)
 		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
 		if write := c.writeAfterWitnessFailure(); !write.isAcknowledged {

@@ -55,6 +55,10 @@ func (c *scenario) requireCommitsWithin(limit time.Duration) {
 
 func (c *scenario) requireCause(n *node, cause health.Cause) {
 	c.waitUntilWarning(fmt.Sprintf("node %s is not healthy (%s)", n.name, cause))
+	// The node learns the verdict from its next assignment.
+	for deadline := c.now + time.Second; c.now < deadline && n.instance.engine.CheckReadiness() == nil; {
+		c.task.SleepFor(10 * time.Millisecond)
+	}
 	if err := n.instance.engine.CheckReadiness(); err == nil || !strings.Contains(err.Error(), string(cause)) {
 		c.reportFailure("the readiness of node %s is %v, expected %s", n.name, err, cause)
 	}
