@@ -40,7 +40,7 @@ func (c *Client) CreateVolumes(ctx context.Context, request *epochvolv1.CreateVo
 
 // ListVolumes returns the named volumes, or every volume if request.Names is empty.
 func (c *Client) ListVolumes(ctx context.Context, request *epochvolv1.ListVolumesRequest) (*epochvolv1.ListVolumesResponse, error) {
-	return callHedged(ctx, c, adminService.ListVolumes, request)
+	return c.listVolumesInPages(ctx, request)
 }
 
 // DeleteVolumes deletes the named volumes and their data. Without request.Ids, it looks up the present ones first.

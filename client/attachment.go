@@ -36,10 +36,12 @@ type AttachOptions struct {
 	IsShared bool
 	// IsTakeover fences every other attachment of the volume.
 	IsTakeover bool
-	// IsResuming continues an attachment that this host has suspended, or whose process has ended.
-	// If the volume no longer has it, another client may have written, and the result is ErrFenced.
-	// Any other failure leaves the attachment suspended.
+	// IsResuming continues the attachment ResumedID, which this host has suspended, or whose process
+	// has ended. If the volume no longer has it, another client may have written, and the result is
+	// ErrFenced. Any other failure leaves the attachment suspended.
 	IsResuming bool
+	// ResumedID is Device.GetAttachmentID of any device that has had the attachment.
+	ResumedID uint64
 	// Host replaces the kernel's host name.
 	Host string
 }
@@ -57,11 +59,20 @@ type attachment struct {
 
 // AttachDevice is OpenDevice with an attachment, which lasts until Device.Close or a takeover. It
 // replaces the attachments of this host's processes that have ended. Once it has returned, no write
-// of a client that it excludes takes effect.
+// of a client that it excludes takes effect. If ctx has no deadline, the wait for that ends after
+// DefaultOwnerTimeout, and that of a takeover after the retry timeout.
 func (c *Client) AttachDevice(ctx context.Context, name string, options AttachOptions) (*Device, error) {
-	attached, err := c.addAttachment(ctx, name, options)
-	for connect.CodeOf(err) == connect.CodeAborted { // Another client's change has come first.
-		attached, err = c.addAttachment(ctx, name, options)
+	if options.IsResuming && options.ResumedID == 0 {
+		return nil, fmt.Errorf("attach volume %q: IsResuming requires ResumedID, from Device.GetAttachmentID", name)
+	}
+	deadline := getDeadline(ctx, DefaultOwnerTimeout)
+	if options.IsTakeover {
+		deadline = getDeadline(ctx, c.retryTimeout)
+	}
+	attached, err := c.addAttachment(ctx, name, options, deadline)
+	// After `aborted`, another client's change has come first.
+	for connect.CodeOf(err) == connect.CodeAborted && time.Now().Before(deadline) {
+		attached, err = c.addAttachment(ctx, name, options, deadline)
 	}
 	if errors.Is(err, errNotUpgraded) && options.IsShared && !options.IsTakeover {
 		return c.OpenDevice(ctx, name)
@@ -76,7 +87,9 @@ func (c *Client) AttachDevice(ctx context.Context, name string, options AttachOp
 	return device, nil
 }
 
-func (c *Client) addAttachment(ctx context.Context, name string, options AttachOptions) (attachment, error) {
+func (c *Client) addAttachment(
+	ctx context.Context, name string, options AttachOptions, deadline time.Time,
+) (attachment, error) {
 	volume, err := c.getVolumeInBatch(ctx, name)
 	if err != nil {
 		return attachment{}, err
@@ -92,12 +105,15 @@ func (c *Client) addAttachment(ctx context.Context, name string, options AttachO
 	}
 	release := sync.OnceValue(func() error {
 		defer lock.Close()
-		return c.releaseAttachment(request.Name, request.VolumeId, id)
+		return c.releaseAttachment(request)
 	})
-	version, err := c.ChangeAttachments(ctx, request)
+	version, err := c.changeAttachmentsUntil(ctx, request, deadline)
 	attached := attachment{id: id, version: version, lock: lock, release: release}
 	if err == nil {
 		return attached, nil
+	}
+	if errors.Is(err, ErrFenced) {
+		return attachment{}, errors.Join(err, lock.Close())
 	}
 	refusal, _ := errors.AsType[*connect.Error](err)
 	if !connect.IsWireError(err) || refusal.Code() == connect.CodeUnavailable {
@@ -135,24 +151,36 @@ func createAttachRequest(volume *epochvolv1.Volume, options AttachOptions) (*epo
 		Name: volume.GetName(), VolumeId: volume.GetId(),
 		Added: own, AttachmentVersion: volume.GetAttachmentVersion(),
 	}
-	for _, other := range volume.GetAttachments() {
-		if options.IsTakeover || isAbandoned(other, own) {
-			request.RemovedIds = append(request.RemovedIds, other.GetId())
-		}
+	replaced, err := listAbandoned(volume, own)
+	if err == nil && options.IsResuming {
+		replaced, err = resumeAttachment(volume, replaced, own, options.ResumedID)
 	}
-	isResumable := slices.ContainsFunc(request.RemovedIds, func(id uint64) bool { return id != reservationID })
-	if options.IsResuming && !isResumable {
-		return nil, createFencedError(volume)
+	if err != nil {
+		return nil, err
 	}
+	if options.IsTakeover {
+		replaced = volume.GetAttachments()
+	}
+	request.RemovedIds = listAttachmentIDs(replaced)
 	return request, nil
 }
 
-func (c *Client) releaseAttachment(name, volumeID string, id uint64) error {
+func listAttachmentIDs(attachments []*epochvolv1.Attachment) (ids []uint64) {
+	for _, listed := range attachments {
+		ids = append(ids, listed.GetId())
+	}
+	return ids
+}
+
+// releaseAttachment undoes addition, even if a copy of that has yet to reach a controller.
+func (c *Client) releaseAttachment(addition *epochvolv1.AttachmentChange) error {
 	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 	defer cancel()
-	request := &epochvolv1.AttachmentChange{Name: name, VolumeId: volumeID, RemovedIds: []uint64{id}}
-	_, err := c.ChangeAttachments(ctx, request)
-	return convertReleaseError(name, err)
+	_, err := c.ChangeAttachments(ctx, &epochvolv1.AttachmentChange{
+		Name: addition.Name, VolumeId: addition.VolumeId, RemovedIds: []uint64{addition.Added.Id},
+		AttachmentVersion: addition.AttachmentVersion, CancelsAddition: true,
+	})
+	return convertReleaseError(addition.Name, err)
 }
 
 func convertReleaseError(name string, err error) error {

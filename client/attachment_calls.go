@@ -28,17 +28,33 @@ func (c *Client) UpdateAttachments(
 // ChangeAttachments returns the volume's attachment version once the clients that change excludes
 // are fenced. Concurrent calls share requests.
 func (c *Client) ChangeAttachments(ctx context.Context, change *epochvolv1.AttachmentChange) (uint64, error) {
-	_, hasDeadline := ctx.Deadline()
-	for startTime := time.Now(); ; {
+	return c.changeAttachmentsUntil(ctx, change, getDeadline(ctx, c.retryTimeout))
+}
+
+// getDeadline returns the deadline of ctx or, if it has none, the end of defaultTimeout.
+func getDeadline(ctx context.Context, defaultTimeout time.Duration) time.Time {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return deadline
+	}
+	return time.Now().Add(defaultTimeout)
+}
+
+// changeAttachmentsUntil returns ErrFenced if another change removes the addition before its fence ends.
+func (c *Client) changeAttachmentsUntil(
+	ctx context.Context, change *epochvolv1.AttachmentChange, deadline time.Time,
+) (uint64, error) {
+	for isCommitted := false; ; {
 		results, index, err := c.attachmentBatchers.changes.submitItem(ctx, change, c.sendAttachmentChanges)
 		if err == nil {
 			err = results[index].GetError()
+			isCommitted = isCommitted || results[index].GetAttachmentVersion() != 0
 		}
-		if err == nil {
+		switch code := connect.CodeOf(err); {
+		case err == nil:
 			return results[index].GetAttachmentVersion(), nil
-		}
-		hasTimedOut := !hasDeadline && time.Since(startTime) >= c.retryTimeout
-		if connect.CodeOf(err) != connect.CodeUnavailable || hasTimedOut || !clock.SleepFor(ctx, minimumRetryDelay) {
+		case code == connect.CodeAborted && isCommitted:
+			return 0, fmt.Errorf("%w: the attachment was removed before it was ready", ErrFenced)
+		case code != connect.CodeUnavailable || !time.Now().Before(deadline) || !clock.SleepFor(ctx, minimumRetryDelay):
 			return 0, err
 		}
 	}

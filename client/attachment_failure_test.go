@@ -51,7 +51,7 @@ func TestAttachmentIsReleasedAfterItsFenceTimesOut(t *testing.T) {
 	service := &blockedFenceService{}
 	client.controllers = client.controllers[:1]
 	client.controllers[0].service = service
-	_, err = client.AttachDevice(t.Context(), "db", AttachOptions{})
+	_, err = client.AttachDevice(t.Context(), "db", AttachOptions{IsTakeover: true})
 	service.mutex.Lock()
 	defer service.mutex.Unlock()
 	if err == nil || service.additionCount == 0 || len(service.attachedIDs) > 0 {

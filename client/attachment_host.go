@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"syscall"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 )
@@ -49,23 +50,42 @@ func hashIdentifier(identifier string) uint64 {
 // lockAttachment binds an abstract socket, which needs no directory or privilege, and which the
 // kernel frees when the process ends. It fails while another holds it in this network namespace.
 func lockAttachment(id uint64) (io.Closer, error) {
-	return net.ListenPacket("unixgram", fmt.Sprintf("@epochvol-attachment-%016x", id))
+	return net.ListenPacket("unixgram", getLockAddress(id))
 }
 
+func getLockAddress(id uint64) string { return fmt.Sprintf("@epochvol-attachment-%016x", id) }
+
 // isAbandoned reports whether other belongs to the host of own, and its process has ended.
-func isAbandoned(other, own *epochvolv1.Attachment) bool {
+func isAbandoned(other, own *epochvolv1.Attachment) (bool, error) {
 	switch {
 	case other.GetHost() != own.GetHost() || other.GetMachineId() != own.GetMachineId():
-		return false
+		return false, nil
 	case other.GetId() == reservationID, other.GetBootId() != own.GetBootId():
-		return true
+		return true, nil
 	case other.GetNamespaceId() != own.GetNamespaceId():
-		return false
+		return false, nil
 	}
-	lock, err := lockAttachment(other.GetId())
+	// Taking the lock instead would make a concurrent probe see a running process.
+	probe, err := net.Dial("unixgram", getLockAddress(other.GetId()))
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return true, nil
+	}
 	if err != nil {
-		return false
+		return false, fmt.Errorf("check whether process %d still runs: %w", other.GetProcessId(), err)
 	}
-	_ = lock.Close()
-	return true
+	return false, probe.Close()
+}
+
+func listAbandoned(volume *epochvolv1.Volume, own *epochvolv1.Attachment) ([]*epochvolv1.Attachment, error) {
+	var abandoned []*epochvolv1.Attachment
+	for _, other := range volume.GetAttachments() {
+		hasEnded, err := isAbandoned(other, own)
+		if err != nil {
+			return nil, err
+		}
+		if hasEnded {
+			abandoned = append(abandoned, other)
+		}
+	}
+	return abandoned, nil
 }

@@ -35,8 +35,8 @@ func TestOnlyEndedProcessOfOwnHostIsAbandoned(t *testing.T) {
 				}
 				defer lock.Close()
 			}
-			if actual := isAbandoned(other, own); actual != test.expected {
-				t.Errorf("isAbandoned returned %t, expected %t", actual, test.expected)
+			if actual, err := isAbandoned(other, own); err != nil || actual != test.expected {
+				t.Errorf("isAbandoned returned %t and %v, expected %t", actual, err, test.expected)
 			}
 		})
 	}

@@ -17,7 +17,8 @@ func TestReservationIsReplacedButNotResumed(t *testing.T) {
 	volume := &epochvolv1.Volume{
 		Name: "db", AttachmentVersion: new(uint64(1)), Attachments: []*epochvolv1.Attachment{reservation},
 	}
-	if _, err := createAttachRequest(volume, AttachOptions{IsResuming: true}); !errors.Is(err, ErrFenced) {
+	resumption := AttachOptions{IsResuming: true, ResumedID: UnknownAttachmentID}
+	if _, err := createAttachRequest(volume, resumption); !errors.Is(err, ErrFenced) {
 		t.Errorf("resuming returned %v, expected ErrFenced", err)
 	}
 	// All volumes' reservations have the same ID, so its lock proves nothing.

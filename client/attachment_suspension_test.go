@@ -9,7 +9,7 @@ import (
 )
 
 func TestResumptionRequiresOwnSuspendedAttachment(t *testing.T) {
-	options := AttachOptions{IsResuming: true}
+	options := AttachOptions{IsResuming: true, ResumedID: UnknownAttachmentID}
 	volume := &epochvolv1.Volume{Name: "db", AttachmentVersion: new(uint64(1))}
 	if _, err := createAttachRequest(volume, options); !errors.Is(err, ErrFenced) {
 		t.Errorf("resuming a released volume returned %v, expected ErrFenced", err)

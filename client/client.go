@@ -40,6 +40,9 @@ type Client struct {
 	wrapConnection socketio.AdoptFunc
 	// The keys of lossUploads are the *lossUpload values in progress.
 	lossUploads sync.Map
+	// closed ends the observation of the ended devices' unconfirmed writes.
+	closed    chan struct{}
+	closeOnce sync.Once
 
 	attachmentBatchers attachmentBatchers
 }
@@ -97,6 +100,7 @@ func NewClient(cluster *config.Cluster, options ...Option) (*Client, error) {
 		return nil, fmt.Errorf("create client: %w", err)
 	}
 	c := &Client{network: clusterNetwork, retryTimeout: selected.retryTimeout, wrapConnection: selected.wrapConnection}
+	c.closed = make(chan struct{})
 	for _, controller := range cluster.Controllers {
 		httpClient := clusterNetwork.NewHTTPClient(security.GetControllerIdentity(controller.Name), "")
 		c.controllers = append(c.controllers, controllerEndpoint{
@@ -113,6 +117,7 @@ func NewClient(cluster *config.Cluster, options ...Option) (*Client, error) {
 // Close waits until the devices that a failover has ended have added their lost writes to its
 // report, and releases the idle connections to the controllers.
 func (c *Client) Close() {
+	c.closeOnce.Do(func() { close(c.closed) })
 	c.waitForLossUploads()
 	for _, controller := range c.controllers {
 		controller.httpClient.CloseIdleConnections()

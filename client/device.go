@@ -78,6 +78,8 @@ type Device struct {
 	connected chan struct{}
 	// done is closed once failure is set and every request has completed.
 	done chan struct{}
+	// settled is closed once failure is set and each acknowledged write is known to be confirmed or lost.
+	settled chan struct{}
 
 	mutex sync.Mutex
 	// uri, ownerName and epoch are the newest that the cluster has reported.
@@ -94,8 +96,8 @@ type Device struct {
 	lastDialError error
 	// lastUnservedTime is when the cluster last reported that no owner serves the volume.
 	lastUnservedTime time.Time
-	// isLimited means that the volume has a limit, which can delay a reply for any time.
-	isLimited bool
+	// lastUnlimitedTime is when a listing last showed no limit. A limit can delay a reply for any time.
+	lastUnlimitedTime time.Time
 	// pending holds each incomplete *deviceRequest, in the order of submission.
 	pending       list.List
 	window        writeWindow
@@ -188,6 +190,8 @@ func newDevice(c *Client, volume *epochvolv1.Volume) *Device {
 		sessionID:     GenerateID(),
 		connected:     make(chan struct{}),
 		done:          make(chan struct{}),
+		settled:       make(chan struct{}),
+		window:        writeWindow{knownSequence: volume.GetConfirmedSequence()},
 		uri:           volume.GetUri(),
 		ownerName:     volume.GetNode(),
 		epoch:         volume.GetEpoch(),

@@ -104,9 +104,7 @@ func (d *Device) dialOwner(ctx context.Context, uri, ownerName string, connectio
 func (d *Device) useConnection(ctx context.Context, connection *nbd.Client) {
 	d.mutex.Lock()
 	if ctx.Err() == nil {
-		select {
-		case <-d.connected:
-		default:
+		if !isClosed(d.connected) {
 			close(d.connected)
 		}
 		d.connection, d.sizeBytes, d.lastReplyTime = connection, connection.GetInfo().SizeBytes, time.Now()
@@ -138,7 +136,8 @@ func (d *Device) useConnection(ctx context.Context, connection *nbd.Client) {
 func (d *Device) isSilent() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.isLimited && d.connection.IsServerReachable(silenceTimeout) {
+	mayBeLimited := time.Since(d.lastUnlimitedTime) > listTimeout
+	if mayBeLimited && d.connection.IsServerReachable(silenceTimeout) {
 		return false
 	}
 	return min(d.getOldestRequestAge(time.Now()), time.Since(d.lastReplyTime)) >= silenceTimeout
@@ -153,18 +152,46 @@ func (d *Device) getOldestRequestAge(now time.Time) time.Duration {
 }
 
 func (d *Device) finishDevice(failure error) {
-	unwatchDevice(d)
 	d.mutex.Lock()
 	var requests []*Request
 	for d.pending.Len() > 0 {
 		requests = append(requests, d.pending.Remove(d.pending.Front()).(*deviceRequest).original)
 	}
-	d.journal.discardOldest(len(d.journal.records))
+	d.updateSettled()
 	d.mutex.Unlock()
 	for _, request := range requests {
 		request.CompleteRequest(failure)
 	}
 	close(d.done)
+
+	// A failover can still lose the unconfirmed writes, and only this device can list them.
+	select {
+	case <-d.settled:
+	case <-d.client.closed:
+	}
+	unwatchDevice(d)
+}
+
+// updateSettled requires d.mutex.
+func (d *Device) updateSettled() {
+	if d.failure != nil && len(d.journal.records) == 0 && !isClosed(d.settled) {
+		close(d.settled)
+	}
+}
+
+// endGeneration ends the device, whose records no longer describe the volume. It requires d.mutex.
+func (d *Device) endGeneration(format string, arguments ...any) {
+	d.failDevice(fmt.Errorf("%w: %s", ErrGenerationChanged, fmt.Sprintf(format, arguments...)))
+	d.journal.discardOldest(len(d.journal.records))
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
 }
 
 // applyVolume acts on the cluster's description of the volume, which is nil if it does not exist.
@@ -172,30 +199,32 @@ func (d *Device) finishDevice(failure error) {
 func (d *Device) applyVolume(volume *epochvolv1.Volume) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	defer d.updateSettled()
 	switch {
-	case d.failure != nil:
+	case isClosed(d.settled):
 	case volume == nil:
-		d.failDevice(fmt.Errorf("%w: volume %q was deleted", ErrGenerationChanged, d.name))
+		d.endGeneration("volume %q was deleted", d.name)
 	case volume.GetId() != d.volumeID:
-		d.failDevice(fmt.Errorf("%w: volume %q was deleted and created again", ErrGenerationChanged, d.name))
+		d.endGeneration("volume %q was deleted and created again", d.name)
 	case volume.GetGeneration() < d.generation:
 	case volume.GetGeneration() > d.generation:
 		// This case precedes pruning: the new generation reuses the sequences of the lost writes.
-		d.reportLostWrites(volume.GetForks())
-		d.failDevice(fmt.Errorf("%w: volume %q went from generation %d to %d, in region %s",
-			ErrGenerationChanged, d.name, d.generation, volume.GetGeneration(), volume.GetRegion()))
+		d.reportLostWrites(volume)
+		d.endGeneration("volume %q went from generation %d to %d, in region %s",
+			d.name, d.generation, volume.GetGeneration(), volume.GetRegion())
 	case volume.GetEpoch() > d.epoch && d.journal.hasLostWrite(volume.GetForks()):
-		d.reportLostWrites(volume.GetForks())
-		d.failDevice(fmt.Errorf("%w: epoch %d of volume %q lacks acknowledged writes, although the cluster reports no loss: a disk was restored from a backup",
-			ErrGenerationChanged, volume.GetEpoch(), d.name))
-	case d.attachment.isRemovedIn(volume):
+		d.reportLostWrites(volume)
+		d.endGeneration("epoch %d of volume %q lacks acknowledged writes, although the cluster reports no loss: a disk was restored from a backup",
+			volume.GetEpoch(), d.name)
+	case d.failure == nil && d.attachment.isRemovedIn(volume):
 		d.failDevice(createFencedError(volume))
 	case volume.GetEpoch() >= d.epoch:
 		d.journal.pruneConfirmed(volume.GetConfirmedSequence())
 		d.window.observeSequence(volume.GetConfirmedSequence())
-		d.isLimited = volume.GetMaxIops() > 0 || volume.GetMaxBandwidthBytes() > 0
-		if !volume.GetIsServing() {
+		if !volume.GetIsServing() { // This includes an event, which has no limits.
 			d.lastUnservedTime = time.Now()
+		} else if volume.GetMaxIops() == 0 && volume.GetMaxBandwidthBytes() == 0 {
+			d.lastUnlimitedTime = time.Now()
 		}
 		hasMoved := volume.GetEpoch() != d.epoch || volume.GetUri() != d.uri
 		// A server fixes a connection's size in the handshake.

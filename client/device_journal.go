@@ -28,14 +28,16 @@ type LostWrite struct {
 }
 
 // GetLostWrites returns this device's own lost writes, in sequence order, once it has ended with
-// ErrGenerationChanged. It needs nothing from the old region. A deleted volume has none.
+// ErrGenerationChanged. It needs nothing from the old region. A deleted volume has none. A device that
+// has ended otherwise can lose writes in a later failover, for which WaitUntilLossReported waits.
 //
-// isComplete is false if earlier writes are lost too, and their records were already discarded:
-// because a forced promotion lost confirmed writes, or because of the bound on memory.
+// isComplete is false if other writes may be lost too: their outcome is not yet known, their records
+// were already discarded, or the cluster no longer keeps the failover's report.
 func (d *Device) GetLostWrites() (lostWrites []LostWrite, isComplete bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return slices.Clone(d.journal.lostWrites), !d.journal.hasUnlistedLoss
+	isUndecided := d.failure != nil && len(d.journal.records) > 0
+	return slices.Clone(d.journal.lostWrites), !d.journal.hasUnlistedLoss && !isUndecided
 }
 
 type writeRecord struct {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -36,6 +37,8 @@ type volumeWatcher struct {
 	client      *Client
 	cancel      context.CancelFunc
 	recordCount atomic.Int64
+	// isListingFailing belongs to runRounds.
+	isListingFailing bool
 	// volumeWatchers.mutex guards devices.
 	devices map[*Device]watchState
 }
@@ -156,9 +159,13 @@ func (w *volumeWatcher) refreshDevices(ctx context.Context, devices []*Device) {
 	for _, device := range devices {
 		volumesByName[device.name] = nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	listContext, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	volumes, err := w.client.ListExistingVolumes(ctx, slices.Collect(maps.Keys(volumesByName)))
+	volumes, err := w.client.ListExistingVolumes(listContext, slices.Collect(maps.Keys(volumesByName)))
+	if err != nil && !w.isListingFailing && ctx.Err() == nil {
+		slog.Warn("listing the open volumes failed, and is repeated", "volume_count", len(volumesByName), "error", err)
+	}
+	w.isListingFailing = err != nil
 	if err != nil {
 		w.markOutdated(devices...) // Each continues with its last known owner.
 		return

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -32,6 +33,10 @@ func (c *Client) IterateEvents(
 ) iter.Seq2[*epochvolv1.Event, error] {
 	return func(yield func(*epochvolv1.Event, error) bool) {
 		pageRequest := proto.CloneOf(request)
+		isFilteredLocally := len(splitNames(request.GetVolumes())) > 1
+		if isFilteredLocally {
+			pageRequest.Volumes = nil
+		}
 		for {
 			page, err := c.ListEvents(ctx, pageRequest)
 			if err != nil {
@@ -39,7 +44,8 @@ func (c *Client) IterateEvents(
 				return
 			}
 			for _, event := range page.GetEvents() {
-				if !yield(event, nil) {
+				isSelected := !isFilteredLocally || slices.Contains(request.GetVolumes(), event.GetVolume())
+				if isSelected && !yield(event, nil) {
 					return
 				}
 			}

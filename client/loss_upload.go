@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
@@ -35,8 +36,20 @@ func (c *Client) AddLostWrites(ctx context.Context, request *epochvolv1.AddLostW
 }
 
 // WaitUntilLossReported waits until the device's lost writes are in the failover's report, or returns why they
-// are not. It returns nil at once unless a failover has ended the device. If ctx ends, the upload is abandoned.
+// are not. If an error other than a failover has ended the device, it first waits, for DefaultOwnerTimeout
+// at most, until each acknowledged write is confirmed or lost. If ctx ends, the upload is abandoned.
 func (d *Device) WaitUntilLossReported(ctx context.Context) error {
+	if failure := d.GetError(); failure != nil && !errors.Is(failure, ErrDeviceClosed) {
+		select {
+		case <-d.settled:
+		case <-d.client.closed:
+		case <-ctx.Done():
+		case <-time.After(DefaultOwnerTimeout):
+		}
+		if !isClosed(d.settled) {
+			return fmt.Errorf("the last acknowledged writes to volume %q are not known to be in a second region", d.name)
+		}
+	}
 	d.mutex.Lock()
 	upload := d.journal.upload
 	d.mutex.Unlock()
@@ -49,9 +62,16 @@ func (d *Device) WaitUntilLossReported(ctx context.Context) error {
 }
 
 // reportLostWrites determines the device's lost writes, and starts their upload. It requires d.mutex.
-func (d *Device) reportLostWrites(forks []*epochvolv1.Fork) {
-	d.journal.collectLostWrites(forks)
-	requests := d.createLossRequests(forks)
+func (d *Device) reportLostWrites(volume *epochvolv1.Volume) {
+	if !isClosed(d.connected) {
+		return // The device was no client of the old owner, so the report must not count it.
+	}
+	d.journal.collectLostWrites(volume.GetForks())
+	hasWritten := len(d.journal.records) > 0 || d.journal.newestDiscarded.sequence > 0
+	if hasWritten && !d.hasEveryFork(volume) {
+		d.journal.hasUnlistedLoss = true
+	}
+	requests := d.createLossRequests(volume.GetForks())
 	ctx, cancel := context.WithCancel(context.Background())
 	upload := &lossUpload{done: make(chan struct{}), cancel: cancel}
 	d.journal.upload = upload
@@ -69,6 +89,17 @@ func (d *Device) reportLostWrites(forks []*epochvolv1.Fork) {
 	}()
 }
 
+// hasEveryFork reports whether volume lists the fork of each generation after the device's.
+func (d *Device) hasEveryFork(volume *epochvolv1.Volume) bool {
+	generation := d.generation
+	for _, fork := range volume.GetForks() {
+		if fork.GetEpoch() > d.epoch && !fork.GetIsLossless() {
+			generation++
+		}
+	}
+	return generation >= volume.GetGeneration()
+}
+
 // createLossRequests assigns each lost write to the first failover that lost it. The failover
 // that ended the device also gets an empty list, which says that this client lost nothing.
 func (d *Device) createLossRequests(forks []*epochvolv1.Fork) (requests []*epochvolv1.AddLostWritesRequest) {
@@ -82,7 +113,8 @@ func (d *Device) createLossRequests(forks []*epochvolv1.Fork) (requests []*epoch
 			}
 			return isLost
 		})
-		if request.LostWriteCount > 0 || len(requests) == 0 && fork.GetEpoch() > d.epoch {
+		hasEndedDevice := len(requests) == 0 && fork.GetEpoch() > d.epoch
+		if request.LostWriteCount > 0 || hasEndedDevice && !d.journal.hasUnlistedLoss {
 			requests = append(requests, request)
 		}
 	}
@@ -99,9 +131,20 @@ func appendLostWrite(request *epochvolv1.AddLostWritesRequest, write LostWrite) 
 	}
 }
 
-// uploadLostWrites gives ctx no deadline, so that the client's retry timeout ends it if no controller answers.
 func (c *Client) uploadLostWrites(ctx context.Context, request *epochvolv1.AddLostWritesRequest) error {
 	deadline := time.Now().Add(lossUploadTimeout)
+	for _, page := range splitItems(request.LostWrites, func(write *epochvolv1.LostWrite) int { return proto.Size(write) }) {
+		request = proto.CloneOf(request)
+		request.LostWrites = page
+		if err := c.uploadLossPage(ctx, request, deadline); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// uploadLossPage gives ctx no deadline, so that the client's retry timeout ends it if no controller answers.
+func (c *Client) uploadLossPage(ctx context.Context, request *epochvolv1.AddLostWritesRequest, deadline time.Time) error {
 	for delay := minLossUploadDelay; time.Now().Before(deadline); delay = min(2*delay, maxLossUploadDelay) {
 		response, err := c.AddLostWrites(ctx, request)
 		if err != nil || response.GetIsStored() {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
-	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/nbd"
 )
 
@@ -16,6 +16,8 @@ const maxStatusBytes = 1 << 31
 // SnapshotReader reads one volume of a snapshot over one connection. It does not reconnect: after
 // an error, open the snapshot again. It is safe for concurrent use.
 type SnapshotReader struct {
+	client     *Client
+	volumeName string
 	connection *nbd.Client
 	hasBase    bool
 }
@@ -23,20 +25,7 @@ type SnapshotReader struct {
 // OpenSnapshot connects to the owner of the volume. baseName is the earlier snapshot with which
 // VisitChanges compares, or empty for a volume of zeros. ctx bounds only the opening.
 func (c *Client) OpenSnapshot(ctx context.Context, volumeName, name, baseName string) (*SnapshotReader, error) {
-	volume, err := c.GetVolume(ctx, volumeName)
-	if err != nil {
-		return nil, err
-	}
-	snapshots, err := c.GetSnapshot(ctx, volumeName, name)
-	if err != nil {
-		return nil, err
-	}
-	index := slices.IndexFunc(snapshots, func(s *epochvolv1.Snapshot) bool { return s.GetVolume() == volumeName })
-	if index < 0 {
-		return nil, fmt.Errorf("snapshot %q has no volume %q", name, volumeName)
-	}
-	connection, err := nbd.DialOwner(ctx, snapshots[index].GetUri(), volume.GetNode(),
-		c.network.GetNBDClientTLSConfig, nbd.DialOptions{UseBlockStatus: true, BitmapName: baseName})
+	connection, err := c.dialSnapshot(ctx, volumeName, name, baseName)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +34,39 @@ func (c *Client) OpenSnapshot(ctx context.Context, volumeName, name, baseName st
 		return nil, fmt.Errorf("%w: %q is not a snapshot of volume %q that precedes %q",
 			ErrInvalid, baseName, volumeName, name)
 	}
-	return &SnapshotReader{connection: connection, hasBase: baseName != ""}, nil
+	return &SnapshotReader{client: c, volumeName: volumeName, connection: connection, hasBase: baseName != ""}, nil
+}
+
+// dialSnapshot tries again if the volume has moved since the lookup.
+func (c *Client) dialSnapshot(ctx context.Context, volumeName, name, baseName string) (*nbd.Client, error) {
+	var lastError error
+	for lastURI := ""; ; {
+		snapshot, nodeName, err := c.LocateSnapshot(ctx, volumeName, name)
+		if err != nil {
+			return nil, err
+		}
+		if lastError != nil && snapshot.GetUri() == lastURI {
+			return nil, lastError
+		}
+		connection, err := nbd.DialOwner(ctx, snapshot.GetUri(), nodeName,
+			c.network.GetNBDClientTLSConfig, nbd.DialOptions{UseBlockStatus: true, BitmapName: baseName})
+		if err == nil {
+			return connection, nil
+		}
+		lastURI, lastError = snapshot.GetUri(), err
+	}
+}
+
+// executeRequest ends the connection if request waits for a node that no longer owns the volume.
+func (r *SnapshotReader) executeRequest(ctx context.Context, request *Request) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(nbd.FormerServerTimeout, func() {
+		if r.client.WaitUntilOwnerChanged(ctx, r.volumeName, r.connection.GetURI()) {
+			cancel(fmt.Errorf("the former owner of volume %q does not answer", r.volumeName))
+		}
+	}).Stop()
+	return r.connection.ExecuteRequest(ctx, request)
 }
 
 // GetSize returns the size in bytes that the volume had at the snapshot.
@@ -62,7 +83,8 @@ func (r *SnapshotReader) ReadAt(data []byte, offset int64) (byteCount int, err e
 	length := min(int64(len(data)), max(r.GetSize()-offset, 0))
 	for chunk := range slices.Chunk(data[:length], MaxPayloadBytes) {
 		chunkOffset := uint64(offset) + uint64(byteCount)
-		if err := r.connection.ReadData(context.Background(), chunk, chunkOffset); err != nil {
+		request := Request{Command: CommandRead, Offset: chunkOffset, Length: uint32(len(chunk)), Data: chunk}
+		if err := r.executeRequest(context.Background(), &request); err != nil {
 			return byteCount, fmt.Errorf("read snapshot: offset=%d: %w", chunkOffset, err)
 		}
 		byteCount += len(chunk)
@@ -79,7 +101,7 @@ func (r *SnapshotReader) VisitChanges(ctx context.Context, visit func(offset, le
 	for offset := int64(0); offset < r.GetSize(); {
 		length := min(r.GetSize()-offset, maxStatusBytes)
 		request := Request{Command: CommandBlockStatus, Offset: uint64(offset), Length: uint32(length)}
-		if err := r.connection.ExecuteRequest(ctx, &request); err != nil {
+		if err := r.executeRequest(ctx, &request); err != nil {
 			return fmt.Errorf("get block status: offset=%d: %w", offset, err)
 		}
 		for _, extent := range request.Extents {

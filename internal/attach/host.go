@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochvol/epochvol/client"
@@ -36,6 +37,9 @@ type Host struct {
 	directory string
 	// saveMutex orders the versions of the state file. It is locked before mutex.
 	saveMutex sync.Mutex
+	// changeCount counts the calls of saveState. The state file covers savedChangeCount, which saveMutex guards.
+	changeCount      atomic.Uint64
+	savedChangeCount uint64
 
 	mutex   sync.Mutex
 	entries map[string]*entry
@@ -126,8 +130,12 @@ func (h *Host) addAttachment(ctx context.Context, request AddRequest) (Status, e
 	if err != nil {
 		return Status{}, err
 	}
+	added := record{Target: proxy.target, IsShared: request.IsShared, Host: request.Host}
+	if proxy.Device != nil {
+		added.AttachmentID = proxy.Device.GetAttachmentID()
+	}
 	h.mutex.Lock()
-	e := h.startEntry(record{Target: proxy.target, IsShared: request.IsShared, Host: request.Host}, proxy)
+	e := h.startEntry(added, proxy)
 	status := e.getStatus()
 	h.mutex.Unlock()
 	if err := h.saveState(); err != nil {
@@ -145,14 +153,24 @@ func (h *Host) removeAttachment(ctx context.Context, request RemoveRequest) (Sta
 	if e == nil {
 		return Status{}, fmt.Errorf("%s is not attached on this host", request.Name)
 	}
-	if status.ConnectionCount > 0 && !request.IsForced {
+	if checkUnused(status) != nil && !request.IsForced {
 		clock.SleepFor(ctx, disconnectDelay)
-		if _, status = h.findEntry(request.Name); status.ConnectionCount > 0 {
-			return Status{}, fmt.Errorf("%s is in use (NBD connections: %d); --force disconnects them",
-				request.Name, status.ConnectionCount)
+		_, status = h.findEntry(request.Name)
+		if err := checkUnused(status); err != nil {
+			return Status{}, err
 		}
 	}
 	return status, h.deleteEntry(e)
+}
+
+func checkUnused(status Status) error {
+	switch {
+	case status.ConnectionCount > 0:
+		return fmt.Errorf("%s is in use (NBD connections: %d); --force disconnects them", status.Name, status.ConnectionCount)
+	case status.State == stateAttaching: // A waiting client is not yet accepted, or is between two attempts.
+		return fmt.Errorf("%s is attaching, and may be in use by clients that wait for it; --force removes it", status.Name)
+	}
+	return nil
 }
 
 func (h *Host) disconnectClients(_ context.Context, request disconnectRequest) (Status, error) {
@@ -180,10 +198,20 @@ func (h *Host) listAttachments(context.Context, struct{}) ([]Status, error) {
 	return mapEntries(h, (*entry).getStatus), nil
 }
 
+// saveState returns once the state file has every earlier change. Concurrent calls share one write.
 func (h *Host) saveState() error {
+	changeNumber := h.changeCount.Add(1)
 	h.saveMutex.Lock()
 	defer h.saveMutex.Unlock()
-	return saveRecords(h.directory, mapEntries(h, func(e *entry) record { return e.record }))
+	if h.savedChangeCount >= changeNumber {
+		return nil
+	}
+	changeCount := h.changeCount.Load()
+	if err := saveRecords(h.directory, mapEntries(h, func(e *entry) record { return e.record })); err != nil {
+		return err
+	}
+	h.savedChangeCount = changeCount
+	return nil
 }
 
 // mapEntries converts each entry, in the order of their names.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -20,7 +21,8 @@ const (
 	stateFileName     = "attachments.json"
 )
 
-const stateVersion = 1
+// Version 1 lacks record.AttachmentID.
+const stateVersion = 2
 
 type stateFile struct {
 	Version     int      `json:"version"`
@@ -32,6 +34,8 @@ type record struct {
 	Target
 	IsShared bool   `json:"is_shared,omitempty"`
 	Host     string `json:"host,omitempty"`
+	// AttachmentID tells this attachment from the others of the host. It is 0 for a snapshot.
+	AttachmentID uint64 `json:"attachment_id,omitempty"`
 	// EndedGeneration has lost acknowledged writes, and must not be served again.
 	EndedGeneration uint64 `json:"ended_generation,omitempty"`
 	// Failure is why the attachment has ended permanently, or empty.
@@ -39,8 +43,10 @@ type record struct {
 }
 
 func (r record) getResumeOptions() client.AttachOptions {
-	return client.AttachOptions{IsShared: r.IsShared, Host: r.Host, IsResuming: true}
+	return client.AttachOptions{IsShared: r.IsShared, Host: r.Host, IsResuming: true, ResumedID: r.AttachmentID}
 }
+
+func (r record) isSnapshot() bool { return strings.Contains(r.Name, "+") }
 
 // lockDirectory creates the directory, which only this user may enter, and locks it until the
 // result is closed.
@@ -79,8 +85,13 @@ func loadRecords(directory string) ([]record, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load %s: %w", path, err)
 	}
-	if state.Version != stateVersion {
-		return nil, fmt.Errorf("load %s: version is %d, expected %d", path, state.Version, stateVersion)
+	if state.Version < 1 || state.Version > stateVersion {
+		return nil, fmt.Errorf("load %s: version is %d, expected 1 to %d", path, state.Version, stateVersion)
+	}
+	for index, saved := range state.Attachments {
+		if state.Version == 1 && !saved.isSnapshot() {
+			state.Attachments[index].AttachmentID = client.UnknownAttachmentID
+		}
 	}
 	return state.Attachments, nil
 }

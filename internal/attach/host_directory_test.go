@@ -7,18 +7,21 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/epochvol/epochvol/client"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
 )
 
 // saveRecords wrote the fixture. That of a released version is never changed.
-func TestStateFileOfVersion1LoadsWhole(t *testing.T) {
-	expected := []record{
-		{Target: Target{Name: "db", Address: "/run/epochvol/db.sock"}, Host: "host-1", EndedGeneration: 2},
-		{Target: Target{Name: "db+nightly", Address: "127.0.0.1:10809", SnapshotID: 1<<63 + 1}},
-		{Target: Target{Name: "wal", Address: "unix:wal.sock"}, IsShared: true, Failure: "taken over"},
-	}
-	if actual, err := loadRecords("testdata/format-1"); err != nil || !slices.Equal(actual, expected) {
-		t.Errorf("records=%+v err=%v, expected %+v", actual, err, expected)
+func TestStateFileOfEachVersionLoadsWhole(t *testing.T) {
+	for directory, id := range map[string]uint64{"format-1": client.UnknownAttachmentID, "format-2": 1<<63 + 1<<32} {
+		expected := []record{
+			{Target: Target{Name: "db", Address: "/run/epochvol/db.sock"}, Host: "host-1", AttachmentID: id, EndedGeneration: 2},
+			{Target: Target{Name: "db+nightly", Address: "127.0.0.1:10809", SnapshotID: 1<<63 + 1}},
+			{Target: Target{Name: "wal", Address: "unix:wal.sock"}, IsShared: true, AttachmentID: id, Failure: "taken over"},
+		}
+		if actual, err := loadRecords(filepath.Join("testdata", directory)); err != nil || !slices.Equal(actual, expected) {
+			t.Errorf("%s: records=%+v err=%v, expected %+v", directory, actual, err, expected)
+		}
 	}
 }
 

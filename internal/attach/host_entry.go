@@ -3,7 +3,6 @@ package attach
 import (
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -92,12 +91,39 @@ func (e *entry) serveProxy(ctx context.Context) error {
 		if proxy.Device != nil && proxy.Device.GetGeneration() <= e.EndedGeneration {
 			return errors.Join(errSameGeneration, proxy.Close())
 		}
+		if proxy.Device != nil {
+			e.saveAttachmentID(proxy.Device.GetAttachmentID())
+		}
 		e.host.mutex.Lock()
 		e.proxy, e.lastError = proxy, ""
 		e.host.mutex.Unlock()
 	}
 	e.host.opener.logger.Info("serving", "attachment", e.Name, "uri", e.proxy.URI)
-	return e.proxy.ServeClients(ctx)
+	err := e.proxy.ServeClients(ctx)
+	if err != nil && e.proxy.Device != nil {
+		go e.logLostWrites(e.proxy.Device)
+	}
+	return err
+}
+
+// saveAttachmentID has an effect only at the first resumption after an upgrade.
+func (e *entry) saveAttachmentID(id uint64) {
+	if id == e.AttachmentID {
+		return
+	}
+	e.host.mutex.Lock()
+	e.AttachmentID = id
+	e.host.mutex.Unlock()
+	e.logError("saving the state failed", e.host.saveState())
+}
+
+// logLostWrites requires that device has ended.
+func (e *entry) logLostWrites(device *client.Device) {
+	e.logError("reporting the lost writes failed", device.WaitUntilLossReported(context.Background()))
+	if lostWrites, isComplete := device.GetLostWrites(); len(lostWrites) > 0 || !isComplete {
+		e.host.opener.logger.Warn("acknowledged writes may be lost", "attachment", e.Name,
+			"lost_write_count", len(lostWrites), "is_complete", isComplete)
+	}
 }
 
 // recordFailure ends the entry permanently.
@@ -134,7 +160,7 @@ func (e *entry) logError(message string, err error) {
 
 // releaseVolume requires that the entry no longer serves.
 func (e *entry) releaseVolume() error {
-	if strings.Contains(e.Name, "+") {
+	if e.isSnapshot() {
 		return nil
 	}
 	return e.host.opener.client.ReleaseSuspendedAttachments(e.Name, e.getResumeOptions())

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 )
 
@@ -48,7 +49,33 @@ func listenUnix(path string) (net.Listener, error) {
 			return nil, fmt.Errorf("remove stale socket: %w", err)
 		}
 	}
-	return net.Listen("unix", path)
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path})
+	if err != nil {
+		return nil, err
+	}
+	bound, err := os.Lstat(path)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	listener.SetUnlinkOnClose(false)
+	removeOwnFile := sync.OnceFunc(func() {
+		if present, err := os.Lstat(path); err == nil && os.SameFile(present, bound) {
+			_ = os.Remove(path) // The next listener removes a stale socket.
+		}
+	})
+	return &unixListener{listener, removeOwnFile}, nil
+}
+
+// unixListener leaves its path alone if another process has bound that since.
+type unixListener struct {
+	*net.UnixListener
+	removeOwnFile func()
+}
+
+// Close removes the file first, since only the open socket keeps its inode number from being reused.
+func (l *unixListener) Close() error {
+	l.removeOwnFile()
+	return l.UnixListener.Close()
 }
 
 // isStaleSocket reports whether path is a socket without a listener, as a killed proxy leaves it.

@@ -1,7 +1,6 @@
 package attach
 
 import (
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -31,8 +30,7 @@ func TestOpenListenerReplacesOnlyStaleSockets(t *testing.T) {
 	_, err = OpenListener("unix:"+path, false)
 	nbdtest.RequireError(t, err, syscall.EADDRINUSE)
 
-	first.(*net.UnixListener).SetUnlinkOnClose(false)
-	nbdtest.RequireSuccess(t, first.Close())
+	nbdtest.RequireSuccess(t, first.(*unixListener).UnixListener.Close()) // The file stays, as after a kill.
 	second, err := OpenListener("unix:"+path, false)
 	nbdtest.RequireSuccess(t, err)
 	nbdtest.RequireSuccess(t, second.Close())
@@ -40,4 +38,19 @@ func TestOpenListenerReplacesOnlyStaleSockets(t *testing.T) {
 	nbdtest.RequireSuccess(t, os.WriteFile(path, nil, 0o600))
 	_, err = OpenListener(path, false)
 	nbdtest.RequireError(t, err, syscall.EADDRINUSE)
+}
+
+func TestClosedListenerRemovesOnlyItsOwnSocket(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "s")
+	first, err := OpenListener(path, false)
+	nbdtest.RequireSuccess(t, err)
+	nbdtest.RequireSuccess(t, os.Remove(path))
+	successor, err := OpenListener(path, false)
+	nbdtest.RequireSuccess(t, err)
+	nbdtest.RequireSuccess(t, first.Close())
+	_, err = os.Lstat(path)
+	nbdtest.RequireSuccess(t, err)
+	nbdtest.RequireSuccess(t, successor.Close())
+	_, err = os.Lstat(path)
+	nbdtest.RequireError(t, err, os.ErrNotExist)
 }

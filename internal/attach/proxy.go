@@ -112,12 +112,12 @@ func (o *Opener) openSnapshot(ctx context.Context, proxy *Proxy, options client.
 	}
 	source := snapshotSource{client: o.client, network: o.network, id: proxy.target.SnapshotID}
 	source.volumeName, source.snapshotName, _ = strings.Cut(name, "+")
-	snapshot, err := source.getSnapshot(ctx)
+	snapshot, _, err := source.getSnapshot(ctx)
 	if err != nil {
 		return fmt.Errorf("attach snapshot %q: %w", name, err)
 	}
 	source.id, proxy.target.SnapshotID = snapshot.GetId(), snapshot.GetId()
-	relay := &nbd.Relay{ExportName: name, FindExport: source.findExport}
+	relay := &nbd.Relay{ExportName: name, FindExport: source.findExport, WaitUntilMoved: source.waitUntilMoved}
 	o.createServer(proxy, name, nbd.ServerOptions{Relay: relay})
 	return nil
 }

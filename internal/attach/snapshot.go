@@ -21,30 +21,26 @@ type snapshotSource struct {
 	id uint64
 }
 
-func (s snapshotSource) getSnapshot(ctx context.Context) (*epochvolv1.Snapshot, error) {
-	snapshots, err := s.client.GetSnapshot(ctx, s.volumeName, s.snapshotName)
-	if err != nil {
-		return nil, err
+// getSnapshot also returns the name of the node that serves it.
+func (s snapshotSource) getSnapshot(ctx context.Context) (*epochvolv1.Snapshot, string, error) {
+	snapshot, nodeName, err := s.client.LocateSnapshot(ctx, s.volumeName, s.snapshotName)
+	if err == nil && s.id != 0 && snapshot.GetId() != s.id {
+		return nil, "", connect.NewError(connect.CodeNotFound,
+			fmt.Errorf("snapshot %q of %q was deleted and created again", s.snapshotName, s.volumeName))
 	}
-	for _, snapshot := range snapshots {
-		if s.id != 0 && snapshot.GetId() != s.id {
-			return nil, connect.NewError(connect.CodeNotFound,
-				fmt.Errorf("snapshot %q of %q was deleted and created again", s.snapshotName, s.volumeName))
-		}
-		if snapshot.GetVolume() == s.volumeName {
-			return snapshot, nil
-		}
-	}
-	return nil, connect.NewError(connect.CodeNotFound,
-		fmt.Errorf("snapshot %q has no volume %q", s.snapshotName, s.volumeName))
+	return snapshot, nodeName, err
 }
 
 // findExport is nbd.Relay.FindExport.
 func (s snapshotSource) findExport(ctx context.Context) (string, *tls.Config, error) {
-	volume, err := s.client.GetVolume(ctx, s.volumeName)
+	snapshot, nodeName, err := s.getSnapshot(ctx)
 	if err != nil {
 		return "", nil, err
 	}
-	snapshot, err := s.getSnapshot(ctx)
-	return snapshot.GetUri(), s.network.GetNBDClientTLSConfig(volume.GetNode()), err
+	return snapshot.GetUri(), s.network.GetNBDClientTLSConfig(nodeName), nil
+}
+
+// waitUntilMoved is nbd.Relay.WaitUntilMoved.
+func (s snapshotSource) waitUntilMoved(ctx context.Context, uri string) bool {
+	return s.client.WaitUntilOwnerChanged(ctx, s.volumeName, uri)
 }

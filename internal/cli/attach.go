@@ -101,13 +101,21 @@ func (a *application) serveProxy(ctx context.Context, proxy *attach.Proxy, isJSO
 		printError := a.printAttachLossReport(proxy.Device, isJSON)
 		return errors.Join(err, printError, proxy.Device.WaitUntilLossReported(ctx))
 	}
+	if proxy.Device == nil || errors.Is(proxy.Device.GetError(), client.ErrDeviceClosed) {
+		return err
+	}
+	// A failover that follows the end of the device can still lose its writes.
+	err = errors.Join(err, proxy.Device.WaitUntilLossReported(ctx))
+	if lostWrites, isComplete := proxy.Device.GetLostWrites(); len(lostWrites) > 0 || !isComplete {
+		return errors.Join(err, a.printAttachLossReport(proxy.Device, isJSON))
+	}
 	return err
 }
 
 func (a *application) printAttachLossReport(device *client.Device, isJSON bool) error {
 	lostWrites, isComplete := device.GetLostWrites()
 	if !isComplete {
-		a.printNotice("Earlier writes are lost too, and are not listed here; see `epochvol failover show %s`.", device.GetName())
+		a.printNotice("Other writes may be lost too, and are not listed here; see `epochvol failover show %s`.", device.GetName())
 	}
 	if isJSON {
 		return json.NewEncoder(a.stdout).Encode(attachLossReport{

@@ -103,7 +103,7 @@ func newAttachmentRemoveCommand(app *application, directory *string) *cobra.Comm
 		Use: "remove NAME[+SNAPSHOT]", Short: "Stop serving a volume or a snapshot, and release it",
 		Args: requireArguments(1),
 	}
-	isForced := command.Flags().Bool("force", false, "disconnect the clients that use it")
+	isForced := command.Flags().Bool("force", false, "disconnect the clients that use it or wait for it")
 	command.RunE = func(command *cobra.Command, names []string) error {
 		request := attach.RemoveRequest{Name: names[0], IsForced: *isForced}
 		status, err := attach.RemoveAttachment(command.Context(), *directory, request)

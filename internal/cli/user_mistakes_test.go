@@ -38,7 +38,8 @@ func TestReleaseReportsWhetherItRemovedAnAttachment(t *testing.T) {
 	answerCall[epochvolv1.UpdateAttachmentsRequest](mock, &epochvolv1.UpdateAttachmentsResponse{
 		Results: []*epochvolv1.AttachmentResult{{}},
 	})
-	mock.answerVolumeStates(&epochvolv1.Volume{Name: "db", Attachments: []*epochvolv1.Attachment{{Host: "first"}}})
+	mock.answerVolumeStates(
+		&epochvolv1.Volume{Name: "db", Attachments: []*epochvolv1.Attachment{{Host: "first"}}}, &epochvolv1.Volume{Name: "db"})
 	mock.expectSuccess("volume release db --host first", "Released db from host first")
 	mock.answerVolumeStates(&epochvolv1.Volume{Name: "db"})
 	mock.expectSuccess("volume release db --host first", "db has no attachment")

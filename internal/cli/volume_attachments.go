@@ -48,24 +48,11 @@ func newVolumeReleaseCommand(app *application) *cobra.Command {
 }
 
 func (a *application) releaseVolume(ctx context.Context, admin *client.Client, name, host string) error {
-	volume, err := admin.GetVolume(ctx, name)
+	hadAttachment, err := admin.ReleaseHost(ctx, name, host)
 	if err != nil {
 		return err
 	}
-	request := &epochvolv1.AttachmentChange{Name: name, VolumeId: volume.GetId()}
-	for _, attachment := range volume.GetAttachments() {
-		if attachment.GetHost() == host {
-			request.RemovedIds = append(request.RemovedIds, attachment.GetId())
-		}
-	}
-	// Without attachments the call only waits for the fence, so the command can be repeated.
-	if len(request.RemovedIds) == 0 && len(volume.GetAttachments()) > 0 {
-		return fmt.Errorf("it is %s, and not by host %q", epochvolv1.DescribeAttachments(volume.GetAttachments()), host)
-	}
-	if _, err := admin.ChangeAttachments(ctx, request); err != nil {
-		return err
-	}
-	if len(request.RemovedIds) == 0 {
+	if !hadAttachment {
 		a.printLine("%s has no attachment", name)
 	} else {
 		a.printLine("Released %s from host %s", name, host)

@@ -1,12 +1,16 @@
 package nbd
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/network"
@@ -17,8 +21,29 @@ import (
 type Relay struct {
 	// ExportName and the empty name select the export. No other name reaches the other server.
 	ExportName string
-	// FindExport is called for each connection.
+	// FindExport is called for each connection, and again if that server refuses the export.
 	FindExport func(ctx context.Context) (uri string, tlsConfig *tls.Config, err error)
+	// WaitUntilMoved returns true once uri is outdated, or false once ctx ends.
+	WaitUntilMoved func(ctx context.Context, uri string) bool
+}
+
+// FormerServerTimeout ends a connection on which an export's former server sends nothing. That server
+// may continue to answer, or hold every request for a lease that it cannot get.
+const FormerServerTimeout = 5 * time.Second
+
+// relayedOption is a client's option. If isNamed, data is what follows the export's name.
+type relayedOption struct {
+	code    uint32
+	isNamed bool
+	data    []byte
+	replies [][]byte
+}
+
+func (o relayedOption) sendOption(upstream *clientHandshake) ([][]byte, *HandshakeError, error) {
+	if o.isNamed {
+		return upstream.exchangeOption(o.code, append(appendString(nil, upstream.uri.ExportName), o.data...))
+	}
+	return upstream.exchangeOption(o.code, o.data)
 }
 
 // relayHandshake is the option phase of a relayed connection.
@@ -27,6 +52,10 @@ type relayHandshake struct {
 	// upstream is nil if dialError is set.
 	upstream  *clientHandshake
 	dialError error
+	// lastURI is the last result of FindExport.
+	lastURI string
+	// structuredReply and metaContext are the accepted options that the next server needs too, or nil.
+	structuredReply, metaContext *relayedOption
 }
 
 // relayClient is serveClient for a server that has a Relay.
@@ -40,12 +69,40 @@ func (c *connection) relayClient(ctx context.Context) {
 	// Each end learns of an error by the end of its connection.
 	var sender sync.WaitGroup
 	sender.Go(func() {
-		_, _ = io.Copy(c.stream, h.upstream.stream)
+		h.copyReplies(ctx)
 		c.abortConnection()
 	})
 	_, _ = io.Copy(h.upstream.stream, c.stream)
 	h.awaitLastReplies()
 	sender.Wait()
+}
+
+func (h *relayHandshake) copyReplies(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies := &upstreamReader{stream: h.upstream.stream}
+	go func() {
+		replies.hasMoved.Store(h.server.relay.WaitUntilMoved(ctx, h.lastURI))
+		replies.updateDeadline()
+	}()
+	_, _ = io.Copy(h.stream, replies)
+}
+
+// upstreamReader applies FormerServerTimeout once the export has moved.
+type upstreamReader struct {
+	stream   net.Conn
+	hasMoved atomic.Bool
+}
+
+func (r *upstreamReader) Read(data []byte) (int, error) {
+	r.updateDeadline()
+	return r.stream.Read(data)
+}
+
+func (r *upstreamReader) updateDeadline() {
+	if r.hasMoved.Load() {
+		_ = r.stream.SetReadDeadline(time.Now().Add(FormerServerTimeout))
+	}
 }
 
 // awaitLastReplies lets the replies that follow NBD_CMD_DISC pass, for a bounded time.
@@ -64,7 +121,7 @@ func (h *relayHandshake) relayOptions(ctx context.Context) error {
 	for h.budget == nil {
 		data, err := h.readOption()
 		if err == nil {
-			err = h.relayOption(data)
+			err = h.relayOption(ctx, data)
 		}
 		if err := errors.Join(err, h.flushOutput()); err != nil {
 			return err
@@ -73,21 +130,58 @@ func (h *relayHandshake) relayOptions(ctx context.Context) error {
 	return h.upstream.stream.SetDeadline(time.Time{})
 }
 
+// dialUpstream tries the results of FindExport until one accepts the connection, or one repeats.
 func (h *relayHandshake) dialUpstream(ctx context.Context) error {
-	uri, tlsConfig, err := h.server.relay.FindExport(ctx)
-	if err != nil {
-		return err
+	for lastError := error(ErrUnavailable); lastError != nil; {
+		uri, tlsConfig, err := h.server.relay.FindExport(ctx)
+		if err != nil {
+			return err
+		}
+		if uri == h.lastURI {
+			return lastError
+		}
+		h.lastURI = uri
+		lastError = h.replaceUpstream(ctx, tlsConfig)
 	}
-	h.upstream, err = dialServer(ctx, uri, DialOptions{TLSConfig: tlsConfig}, (*clientHandshake).beginOptions)
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(h.stopContext, func() { network.AbortConnection(h.upstream.stream) })
-	deadline, _ := ctx.Deadline()
-	return h.upstream.stream.SetDeadline(deadline)
+	return nil
 }
 
-func (h *relayHandshake) relayOption(data []byte) error {
+func (h *relayHandshake) replaceUpstream(ctx context.Context, tlsConfig *tls.Config) error {
+	upstream, err := dialServer(ctx, h.lastURI, DialOptions{TLSConfig: tlsConfig}, h.repeatOptions)
+	if err != nil {
+		return err
+	}
+	if h.upstream != nil {
+		network.AbortConnection(h.upstream.stream)
+	}
+	h.upstream = upstream
+	context.AfterFunc(h.stopContext, func() { network.AbortConnection(upstream.stream) })
+	deadline, _ := ctx.Deadline()
+	return upstream.stream.SetDeadline(deadline)
+}
+
+// repeatOptions gives upstream the state that the client has negotiated so far.
+func (h *relayHandshake) repeatOptions(upstream *clientHandshake) error {
+	if err := upstream.beginOptions(); err != nil {
+		return err
+	}
+	for _, option := range []*relayedOption{h.structuredReply, h.metaContext} {
+		if option == nil {
+			continue
+		}
+		switch replies, refusal, err := option.sendOption(upstream); {
+		case err != nil:
+			return err
+		case refusal != nil:
+			return refusal
+		case !slices.EqualFunc(replies, option.replies, bytes.Equal):
+			return fmt.Errorf("%w: the export's new server has other replies to option %d", ErrUnavailable, option.code)
+		}
+	}
+	return nil
+}
+
+func (h *relayHandshake) relayOption(ctx context.Context, data []byte) error {
 	switch h.option {
 	case optionAbort:
 		h.appendOptionReply(replyAck, nil)
@@ -97,13 +191,13 @@ func (h *relayHandshake) relayOption(data []byte) error {
 		h.appendOptionReply(replyAck, nil)
 	case optionStructuredReply:
 		if h.dialError == nil {
-			return h.forwardOption(data, replyAck)
+			return h.forwardOption(ctx, relayedOption{code: h.option, data: data}, replyAck)
 		}
 		h.appendOptionReply(replyAck, nil) // Clients print the error of a later option.
 	case optionInfo, optionGo:
-		return h.forwardNamedOption(data, replyInfo)
+		return h.forwardNamedOption(ctx, data, replyInfo)
 	case optionListMetaContext, optionSetMetaContext:
-		return h.forwardNamedOption(data, replyMetaContext)
+		return h.forwardNamedOption(ctx, data, replyMetaContext)
 	case optionExportName:
 		return errors.New("NBD_OPT_EXPORT_NAME is not relayed: the client must use NBD_OPT_GO")
 	default:
@@ -113,7 +207,7 @@ func (h *relayHandshake) relayOption(data []byte) error {
 }
 
 // forwardNamedOption is forwardOption for data that starts with an export name.
-func (h *relayHandshake) forwardNamedOption(data []byte, replyType uint32) error {
+func (h *relayHandshake) forwardNamedOption(ctx context.Context, data []byte, replyType uint32) error {
 	switch name, remainder, isValid := cutString(data); {
 	case !isValid:
 		h.refuseOption(replyErrorInvalid, "option %d with length=%d is malformed", h.option, len(data))
@@ -123,14 +217,17 @@ func (h *relayHandshake) forwardNamedOption(data []byte, replyType uint32) error
 	case h.dialError != nil:
 		h.reportBackendError(h.dialError)
 	default:
-		return h.forwardOption(append(appendString(nil, h.upstream.uri.ExportName), remainder...), replyType)
+		return h.forwardOption(ctx, relayedOption{code: h.option, isNamed: true, data: slices.Clone(remainder)}, replyType)
 	}
 	return nil
 }
 
 // forwardOption gives replyType to the replies that precede the acknowledgement.
-func (h *relayHandshake) forwardOption(data []byte, replyType uint32) error {
-	replies, refusal, err := h.upstream.exchangeOption(h.option, data)
+func (h *relayHandshake) forwardOption(ctx context.Context, option relayedOption, replyType uint32) error {
+	replies, refusal, err := option.sendOption(h.upstream)
+	for (err != nil || refusal != nil) && h.dialUpstream(ctx) == nil {
+		replies, refusal, err = option.sendOption(h.upstream)
+	}
 	if err != nil {
 		return err
 	}
@@ -142,7 +239,13 @@ func (h *relayHandshake) forwardOption(data []byte, replyType uint32) error {
 		h.appendOptionReply(replyType, reply)
 	}
 	h.appendOptionReply(replyAck, nil)
-	if h.option == optionGo {
+	option.replies = replies
+	switch h.option {
+	case optionStructuredReply:
+		h.structuredReply = &option
+	case optionSetMetaContext:
+		h.metaContext = &option
+	case optionGo:
 		return h.server.admitConnection(h.connection, ExportInfo{})
 	}
 	return nil

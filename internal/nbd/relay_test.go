@@ -3,6 +3,7 @@ package nbd_test
 import (
 	"context"
 	"crypto/tls"
+	"sync/atomic"
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/nbd"
@@ -15,8 +16,9 @@ func TestRelayReachesOnlyItsExport(t *testing.T) {
 	backend.AddVolume("other", nbdtest.NewVolume(2<<20))
 	upstream := nbdtest.StartServer(t, nbd.ServerOptions{Backend: backend})
 	relay := nbdtest.StartServer(t, nbd.ServerOptions{Relay: &nbd.Relay{
-		ExportName: "local",
-		FindExport: func(context.Context) (string, *tls.Config, error) { return upstream.GetURI("selected"), nil, nil },
+		ExportName:     "local",
+		FindExport:     func(context.Context) (string, *tls.Config, error) { return upstream.GetURI("selected"), nil, nil },
+		WaitUntilMoved: func(context.Context, string) bool { return false },
 	}})
 
 	_, err := nbd.DialExport(t.Context(), relay.GetURI("other"), nbd.DialOptions{})
@@ -33,4 +35,25 @@ func TestRelayReachesOnlyItsExport(t *testing.T) {
 	nbdtest.WaitUntil(t, "every connection has ended", func() bool {
 		return relay.GetConnectionCount()+upstream.GetConnectionCount() == 0
 	})
+}
+
+func TestRelayFollowsExportThatMovesDuringHandshake(t *testing.T) {
+	backend := nbdtest.NewBackend()
+	backend.AddVolume("moved", nbdtest.NewVolume(1<<20))
+	uris := []string{
+		nbd.URI{IsUnix: true, Address: t.TempDir(), ExportName: "unreachable"}.String(),
+		nbdtest.StartServer(t, nbd.ServerOptions{Backend: nbdtest.NewBackend()}).GetURI("refused"),
+		nbdtest.StartServer(t, nbd.ServerOptions{Backend: backend}).GetURI("moved"),
+	}
+	var lookupCount atomic.Int32
+	relay := nbdtest.StartServer(t, nbd.ServerOptions{Relay: &nbd.Relay{
+		FindExport: func(context.Context) (string, *tls.Config, error) {
+			return uris[min(int(lookupCount.Add(1)), len(uris))-1], nil, nil
+		},
+		WaitUntilMoved: func(context.Context, string) bool { return false },
+	}})
+	connection, err := nbd.DialExport(t.Context(), relay.GetURI(""), nbd.DialOptions{UseBlockStatus: true})
+	nbdtest.RequireSuccess(t, err)
+	defer connection.Close()
+	nbdtest.RequireSuccess(t, connection.ExecuteRequest(t.Context(), &nbd.Request{Command: nbd.CommandBlockStatus, Length: 512}))
 }

@@ -19,8 +19,8 @@ const (
 	maxHeaderBytes = 32 << 10
 	// maxBodyBytes admits a controller's push of every record to one node.
 	maxBodyBytes = 128 << 20
-	// maxTenantBodyBytes is smaller because a tenant only looks up volumes.
-	maxTenantBodyBytes = 64 << 10
+	// MaxTenantBodyBytes is smaller because a tenant only looks up volumes.
+	MaxTenantBodyBytes = 64 << 10
 	// maxConnectionsPerClient admits 4,000 processes behind one address, each with a stream of events and one other call.
 	maxConnectionsPerClient = 12288
 	headerTimeout           = 5 * time.Second // Also bounds the TLS handshake.
@@ -108,7 +108,7 @@ func (n *Network) guardHandler(handler http.Handler) http.Handler {
 		}
 		limitBytes := int64(maxBodyBytes)
 		if identity, _ := GetPeerIdentity(request); identity.Role == security.RoleTenant || identity.Role == security.RoleMonitor {
-			limitBytes = maxTenantBodyBytes
+			limitBytes = MaxTenantBodyBytes
 		}
 		if request.ContentLength > limitBytes {
 			http.Error(writer, fmt.Sprintf("Content-Length=%d exceeds %d", request.ContentLength, limitBytes), http.StatusRequestEntityTooLarge)

@@ -2656,9 +2656,9 @@
   package: ./client
   test: TestResumptionRequiresOwnSuspendedAttachment
   edits:
-    - file: client/attachment.go
-      old: "options.IsResuming && !isResumable"
-      new: "false && !isResumable"
+    - file: client/attachment_suspension.go
+      old: "return nil, createFencedError(volume)"
+      new: "return nil, nil"
 - name: relay-accepts-any-name
   rule: A snapshot's proxy refuses the name of another export
   package: ./internal/nbd

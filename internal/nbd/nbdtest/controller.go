@@ -19,6 +19,7 @@ import (
 	"github.com/epochvol/epochvol/api/epochvol/v1/epochvolv1connect"
 	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/coordinator/eventlog"
+	"github.com/epochvol/epochvol/internal/network"
 	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -39,7 +40,7 @@ type Controller struct {
 	revision        int64
 }
 
-// StartController serves the mock until the test ends.
+// StartController serves the mock, with a tenant's request limit, until the test ends.
 func StartController(t testing.TB) *Controller {
 	t.Helper()
 	controller := &Controller{Cluster: config.NewCluster(), volumes: map[string]*epochvolv1.Volume{}, events: eventlog.NewLog()}
@@ -48,7 +49,7 @@ func StartController(t testing.TB) *Controller {
 	router := http.NewServeMux()
 	router.Handle(epochvolv1connect.NewAdminServiceHandler(controller))
 	for index, region := range controller.Cluster.Regions {
-		server := httptest.NewUnstartedServer(router)
+		server := httptest.NewUnstartedServer(http.MaxBytesHandler(router, network.MaxTenantBodyBytes))
 		server.Config.Protocols = new(http.Protocols)
 		server.Config.Protocols.SetHTTP1(true)
 		server.Config.Protocols.SetUnencryptedHTTP2(true)
@@ -188,4 +189,14 @@ func (c *Controller) UpdateAttachments(
 ) (*epochvolv1.UpdateAttachmentsResponse, error) {
 	results := slices.Repeat([]*epochvolv1.AttachmentResult{{}}, len(request.Changes))
 	return &epochvolv1.UpdateAttachmentsResponse{Results: results}, nil
+}
+
+// ListSnapshots gives the volume one snapshot, "nightly", at the volume's own URI.
+func (c *Controller) ListSnapshots(
+	_ context.Context, request *epochvolv1.ListSnapshotsRequest,
+) (*epochvolv1.ListSnapshotsResponse, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	snapshot := &epochvolv1.Snapshot{Id: 1, Name: "nightly", Volume: request.Target, Uri: c.volumes[request.Target].GetUri()}
+	return &epochvolv1.ListSnapshotsResponse{Snapshots: []*epochvolv1.Snapshot{snapshot}}, nil
 }

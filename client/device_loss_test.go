@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
+	"github.com/epochvol/epochvol/internal/network"
+)
+
+// lossService counts the uploads that are within a tenant's request limit.
+type lossService struct {
+	adminService
+	callCount, writeCount atomic.Int64
+}
+
+func startLossFixture(t *testing.T) (deviceFixture, *lossService) {
+	f, attachments := startAttachmentFixture(t)
+	service := &lossService{adminService: attachments}
+	f.client.controllers[0].service = service
+	var err error
+	f.device, err = f.client.AttachDevice(t.Context(), "db", AttachOptions{})
+	nbdtest.RequireSuccess(t, err)
+	t.Cleanup(f.device.SuspendAttachment)
+	return f, service
+}
+
+func (s *lossService) AddLostWrites(
+	_ context.Context, request *epochvolv1.AddLostWritesRequest,
+) (*epochvolv1.AddLostWritesResponse, error) {
+	if proto.Size(request) > network.MaxTenantBodyBytes {
+		return nil, connect.NewWireError(connect.CodeResourceExhausted, nil)
+	}
+	s.callCount.Add(1)
+	s.writeCount.Add(int64(len(request.LostWrites)))
+	return &epochvolv1.AddLostWritesResponse{IsStored: true}, nil
+}
+
+func TestFencedDeviceListsWritesThatALaterFailoverLoses(t *testing.T) {
+	f, service := startLossFixture(t)
+	f.writeSectors(t, 0, 3)
+	f.attachAndSuspend(t, AttachOptions{IsTakeover: true})
+	nbdtest.ReceiveValue(t, f.device.GetDoneChannel())
+	nbdtest.RequireError(t, f.device.GetError(), ErrFenced)
+	if _, isComplete := f.device.GetLostWrites(); isComplete {
+		t.Error("the list is complete while 3 writes are unconfirmed")
+	}
+	f.announceFork(2, 1)
+	nbdtest.RequireSuccess(t, f.device.WaitUntilLossReported(t.Context()))
+	if lostWrites, isComplete := f.device.GetLostWrites(); len(lostWrites) != 2 || !isComplete || service.writeCount.Load() != 2 {
+		t.Errorf("lostWrites=%v isComplete=%t uploadedCount=%d, expected 2 writes", lostWrites, isComplete, service.writeCount.Load())
+	}
+}
+
+func TestDeviceThatNeverConnectedAddsNoList(t *testing.T) {
+	f, service := startLossFixture(t)
+	device := newDevice(f.client, &epochvolv1.Volume{Epoch: 1, Generation: 1})
+	device.journal.sharedRecordCount = new(atomic.Int64)
+	device.applyVolume(&epochvolv1.Volume{Epoch: 2, Generation: 2, Forks: []*epochvolv1.Fork{{Epoch: 2}}})
+	if err := device.WaitUntilLossReported(t.Context()); err != nil || service.callCount.Load() != 0 {
+		t.Errorf("err=%v callCount=%d, expected no upload", err, service.callCount.Load())
+	}
+}
+
+func TestListIsIncompleteWithoutTheForkOfItsGeneration(t *testing.T) {
+	f, service := startLossFixture(t)
+	f.writeSectors(t, 0, 3)
+	f.controller.EditVolume("db", func(volume *epochvolv1.Volume) {
+		volume.Epoch, volume.Generation = 18, 2
+		volume.Forks = []*epochvolv1.Fork{{Epoch: 18, Sequence: 100, IsLossless: true}}
+	})
+	nbdtest.ReceiveValue(t, f.device.GetDoneChannel())
+	nbdtest.RequireSuccess(t, f.device.WaitUntilLossReported(t.Context()))
+	if _, isComplete := f.device.GetLostWrites(); isComplete || service.callCount.Load() != 0 {
+		t.Errorf("isComplete=%t callCount=%d, expected false and no upload", isComplete, service.callCount.Load())
+	}
+}
+
+func TestLongestListOfLostWritesFitsTenantRequests(t *testing.T) {
+	f, service := startLossFixture(t)
+	completed := f.submitWrites(epochvolv1.MaxClientWriteCount)
+	for range epochvolv1.MaxClientWriteCount {
+		nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, completed).Err)
+	}
+	f.announceFork(2, 0)
+	nbdtest.ReceiveValue(t, f.device.GetDoneChannel())
+	err := f.device.WaitUntilLossReported(t.Context())
+	if actual := service.writeCount.Load(); err != nil || actual != epochvolv1.MaxClientWriteCount {
+		t.Errorf("%d writes were uploaded (err=%v), expected %d", actual, err, epochvolv1.MaxClientWriteCount)
+	}
+}
