@@ -40,6 +40,8 @@ type Handle struct {
 	tenantMetrics tenantMetricsCache
 	// index is the position in group.handles.
 	index int
+	// hasSubmittedWrite spares other handles the search of all waiting writes when they close.
+	hasSubmittedWrite bool
 	// receipts are those of the writes that the session's earlier connections left in the log.
 	receipts []receipt.Receipt
 
@@ -144,7 +146,7 @@ func (h *Handle) Close() {
 	h.isClosed = true
 	h.group.removeHandle(h)
 	h.limiter.cancelRequest(h)
-	if h.owner != nil {
+	if h.hasSubmittedWrite {
 		h.owner.cancelWrites(h)
 	}
 }

@@ -65,7 +65,7 @@ func (m *mirrorTail) startAt(position store.Sequence, target mirrorTarget) {
 
 func (m *mirrorTail) appendRecord(record *store.Record) {
 	m.records.pushBack(record.RetainRecord())
-	weight := uint64(len(record.Data) + entryOverheadBytes)
+	weight := getMemoryBytes(record)
 	m.weight += weight
 	*m.nodeBytes += weight
 	m.endUnixNanoseconds = record.UnixNanoseconds
@@ -74,7 +74,7 @@ func (m *mirrorTail) appendRecord(record *store.Record) {
 func (m *mirrorTail) dropThrough(horizon store.Sequence) {
 	for ; m.start < horizon && m.records.count > 0; m.start++ {
 		record := m.records.popFront()
-		weight := uint64(len(record.Data) + entryOverheadBytes)
+		weight := getMemoryBytes(&record)
 		m.weight -= weight
 		*m.nodeBytes -= weight
 		record.Buffer.ReleaseBuffer()

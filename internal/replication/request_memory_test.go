@@ -2,6 +2,7 @@ package replication
 
 import (
 	"testing"
+	"unsafe"
 
 	"github.com/epochvol/epochvol/internal/blockio"
 	"github.com/epochvol/epochvol/internal/pool"
@@ -35,5 +36,13 @@ func TestBlockStatusKeepsOnlyTheExtentsOfOneReply(t *testing.T) {
 	}
 	if extentCount := cap(convertAllocation(runs, 0, 1<<30)); extentCount != blockio.MaxExtentCount {
 		t.Errorf("extentCount=%d, expected %d", extentCount, blockio.MaxExtentCount)
+	}
+}
+
+func TestMirrorIsChargedTheMemoryOfRecordsWithoutData(t *testing.T) {
+	m := startTestMirror(t)
+	m.receiveRecord(&store.Record{Sequence: 1, Epoch: 1, Kind: store.KindZero, Volume: 1, Length: store.BlockSizeBytes})
+	if minBytes := 2 * uint64(unsafe.Sizeof(store.Record{})); m.engine.mirrors.tailBytes < minBytes {
+		t.Errorf("tailBytes=%d, expected at least %d", m.engine.mirrors.tailBytes, minBytes)
 	}
 }

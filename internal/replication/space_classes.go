@@ -122,12 +122,24 @@ func (e *Engine) describeSpace() *wire.FollowerSpace {
 func (g *group) canStoreRecord(record *store.Record) bool {
 	e, dataBytes := g.engine, uint64(len(record.Data))
 	switch {
+	case g.mustKeepLastRangeEmpty() && record.Sequence > g.inbound.requiredThrough:
+		return false
 	case dataBytes == 0:
-		return !record.HasZeroedBlocks() || e.store.CanFitZeroRuns()
+		return !record.HasZeroedBlocks() || e.store.IsWithinHardLimit()
 	case g.isStandby() && record.Sequence > g.inbound.requiredThrough:
 		return dataBytes <= e.getUnclaimedBytes(capacity.ClassStandby)
 	}
 	return e.store.GetSpaceState() != store.SpaceFull && e.store.CanFit(dataBytes)
+}
+
+// maxFullStandbyHoleCount bounds the holes that a standby gains while it cannot fill them.
+const maxFullStandbyHoleCount = 16
+
+// mustKeepLastRangeEmpty reports whether a record would add a range to a full standby that has too
+// many. The next start of the stream replaces an empty range, and the backfill applies the hole's trims.
+func (g *group) mustKeepLastRangeEmpty() bool {
+	holes := g.metadata.Holes
+	return len(holes) >= maxFullStandbyHoleCount && holes[len(holes)-1].End == uint64(g.end) && g.getMaxPieceBytes() == 0
 }
 
 // updateBackfillSpace returns what the backfills of class may still add. A pause lasts until

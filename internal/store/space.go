@@ -35,8 +35,8 @@ type spaceLimits struct {
 	// first: for the commit of a deletion, for merges, for copies and for a checkpoint.
 	overdraftCount int64
 	usableBytes    uint64
-	// zeroRunLimitBytes is the limit of CanFitZeroRuns. OpenStore sets it.
-	zeroRunLimitBytes uint64
+	// hardLimitBytes is the limit of IsWithinHardLimit. OpenStore sets it.
+	hardLimitBytes uint64
 	// frameAreaBytes is the part of a segment before its summary.
 	frameAreaBytes uint64
 	// indexReserveBytes is the least space that is kept for the next checkpoint.
@@ -189,14 +189,14 @@ func (s *Store) CanFit(dataBytes uint64) bool {
 	return s.GetClaimedBytes()+dataBytes <= s.getMaxClaimedBytes()
 }
 
-// CanFitZeroRuns reports whether the store takes zeroed runs that may grow its index instead of
-// freeing data. That is so until it exceeds, by 1/64 of the capacity, both the limit of CanFit and
-// its fill at the start.
-func (s *Store) CanFitZeroRuns() bool { return s.GetClaimedBytes() <= s.limits.zeroRunLimitBytes }
+// IsWithinHardLimit reports whether the store takes what SpaceFull does not stop: zeroed runs, which
+// may grow its index instead of freeing data, and the records of a recovery. The limit exceeds both
+// that of CanFit and the fill at the start by 1/64 of the capacity.
+func (s *Store) IsWithinHardLimit() bool { return s.GetClaimedBytes() <= s.limits.hardLimitBytes }
 
-// setZeroRunLimit follows recovery.
-func (s *Store) setZeroRunLimit() {
-	s.limits.zeroRunLimitBytes = max(s.getMaxClaimedBytes(), s.GetClaimedBytes()) + s.options.CapacityBytes/64
+// setHardLimit follows recovery.
+func (s *Store) setHardLimit() {
+	s.limits.hardLimitBytes = max(s.getMaxClaimedBytes(), s.GetClaimedBytes()) + s.options.CapacityBytes/64
 }
 
 func (s *Store) getMaxClaimedBytes() uint64 {

@@ -112,7 +112,7 @@ func OpenStore(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open store %s: %w", options.Directory, err)
 	}
 	s.inheritDeficit()
-	s.setZeroRunLimit()
+	s.setHardLimit()
 	s.setRebuildBudget()
 	return s, nil
 }

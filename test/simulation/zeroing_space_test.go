@@ -133,3 +133,21 @@ func TestQueuedZeroingsSeeTheWritesBeforeThem(t *testing.T) {
 		}
 	})
 }
+
+// Each restart of the stream begins a range, which takes trims until the next write stops it.
+func TestFullStandbyHasBoundedRanges(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.fillNodeExactly(c.standby, 97)
+		for range 90 {
+			c.writeBlocks(0)
+			for range 8 {
+				trim := c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandTrim, Length: store.BlockSizeBytes})
+				c.requireSuccess(c.awaitOperation(c.task, trim))
+				c.task.SleepFor(300 * time.Millisecond)
+			}
+		}
+		if rangeCount := len(c.standby.instance.getReplica(c.group).Ranges); rangeCount > 20 {
+			c.reportFailure("rangeCount=%d, expected at most 20", rangeCount)
+		}
+	})
+}

@@ -53,9 +53,9 @@ func (g *Group) ReconcileHoles(holdsCopy bool) {
 	ranges := g.getRanges()
 	for index := 1; index < len(ranges); index++ {
 		hole := &wire.Hole{Start: uint64(ranges[index-1].End), End: uint64(ranges[index].Start)}
-		for _, candidate := range previous {
-			if candidate.Start == hole.Start && candidate.End == hole.End {
-				hole = candidate
+		for ; len(previous) > 0 && previous[0].Start <= hole.Start; previous = previous[1:] {
+			if previous[0].Start == hole.Start && previous[0].End == hole.End {
+				hole = previous[0]
 			}
 		}
 		metadata.Holes = append(metadata.Holes, hole)
@@ -305,8 +305,9 @@ func (g *Group) insertVersions(task *eventloop.Task, versions []store.Version) e
 			task.WaitUntil(&b.insertDone, SourceTimeout, func() bool { return !b.isInserting })
 			continue
 		}
-		maxPieceBytes := BackfillCommitBytes // Zeroed runs alone need no space.
-		if slices.ContainsFunc(versions, func(version store.Version) bool { return len(version.Data) > 0 }) {
+		maxPieceBytes := BackfillCommitBytes // Zeroed runs alone may free space.
+		hasData := slices.ContainsFunc(versions, func(version store.Version) bool { return len(version.Data) > 0 })
+		if hasData || !m.store.IsWithinHardLimit() {
 			maxPieceBytes = g.replica.GetMaxPieceBytes()
 		}
 		switch {

@@ -210,7 +210,8 @@ func (g *Group) addFetchedRecords(task *eventloop.Task, start store.Sequence, re
 		return ErrReplicaChanged
 	case start == g.replica.GetState().End:
 		for _, record := range records {
-			if !g.replica.GetState().IsSealed && !g.replica.CanStoreRecord(record) {
+			ignoresClassLimits := g.replica.GetState().IsSealed && g.manager.store.IsWithinHardLimit()
+			if !ignoresClassLimits && !g.replica.CanStoreRecord(record) {
 				return errStoreFull
 			}
 			g.replica.AppendRecord(record)
