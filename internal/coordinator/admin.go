@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -30,7 +31,8 @@ func (c *Coordinator) checkReady() error {
 	if err := c.checkQuorum(); err != nil {
 		return convertQuorumError(err)
 	}
-	if c.cluster == nil {
+	isUnpolled := func(n *node) bool { return !n.wasPolled }
+	if c.cluster == nil || c.isProbingNodes() && slices.ContainsFunc(c.nodeList, isUnpolled) {
 		return createError(connect.CodeUnavailable, "the quorum is being initialized")
 	}
 	return nil
@@ -102,8 +104,8 @@ func (c *Coordinator) findVolumeUnchecked(name string) (*group, *wire.VolumeReco
 	if g := c.findByName(quorum.TableVolumeNames, name); g != nil {
 		return g, g.record.FindVolume(name), nil
 	}
-	if c.isProbingNodes() { // An attached client takes not_found for a deletion.
-		return nil, nil, createError(connect.CodeUnavailable, "the quorum is new, and has not heard from every node yet")
+	if err := c.checkVolumesKnown(); err != nil {
+		return nil, nil, err
 	}
 	return nil, nil, createError(connect.CodeNotFound, "volume %q does not exist", name)
 }

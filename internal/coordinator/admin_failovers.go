@@ -58,6 +58,9 @@ func (c *Coordinator) MoveVolumes(task *eventloop.Task, request *epochvolv1.Move
 
 // selectMovedGroups returns the groups that request moves, and their target, which is empty for the standby's region.
 func (c *Coordinator) selectMovedGroups(request *epochvolv1.MoveVolumesRequest, tag uint64) (groups []*group, target string, err error) {
+	if err := c.checkVolumesKnown(); err != nil {
+		return nil, "", err
+	}
 	var isMoved func(*wire.GroupRecord) bool
 	failbackRegion, tenant := request.FailbackRegion, request.TenantFailback.GetTenant()
 	if request.TenantFailback != nil {

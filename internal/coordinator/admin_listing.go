@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,7 +19,7 @@ type selectedVolume struct {
 
 // selectVolumes returns the volumes called names, or every volume if there are no names.
 func (c *Coordinator) selectVolumes(names []string) ([]selectedVolume, error) {
-	if err := c.checkReady(); err != nil {
+	if err := cmp.Or(c.checkReady(), c.checkVolumesKnown()); err != nil {
 		return nil, err
 	}
 	var volumes []selectedVolume

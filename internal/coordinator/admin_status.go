@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -142,6 +143,9 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 	if unmirroredCount > 0 {
 		response.Warnings = append(response.Warnings, fmt.Sprintf("volumes without a mirror: %d. The loss of their owner's disk can cost the loss window (5 s)", unmirroredCount))
 	}
+	if err := c.checkVolumesKnown(); err != nil {
+		response.Warnings = append(response.Warnings, errors.Unwrap(err).Error())
+	}
 	c.describeDisplacedVolumes(response)
 	response.Warnings = append(response.Warnings, c.listUpgradeWarnings(now)...)
 	response.Warnings = append(response.Warnings, c.listDamageWarnings(blockedReasons, now)...)
@@ -208,6 +212,7 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 		liveBytes += n.status.GetLiveBytes()
 		response.Warnings = append(response.Warnings, n.listHealthWarnings(now)...)
 		response.Warnings = append(response.Warnings, n.listIndexMemoryWarnings()...)
+		response.Warnings = append(response.Warnings, c.listUnlistedGroupWarnings(n)...)
 		if n.lastError != "" {
 			response.Warnings = append(response.Warnings, fmt.Sprintf("node %s refuses its records: %s", n.record.Name, n.lastError))
 		}

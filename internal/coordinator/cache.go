@@ -42,8 +42,9 @@ type cache struct {
 	// names holds the entries of the tables of NameRecords, by key.
 	names map[string]nameEntry
 	// requests holds the outcomes of the last administrative requests.
-	requests requestTable
-	tenants  tenantTable
+	requests  requestTable
+	tenants   tenantTable
+	deletions deletionTable
 	// These are the sums over the groups' records.
 	bytesByTenant, bytesByHomeRegion provisionedBytes
 	// keyRevisions holds every key that the other fields do not give the revision of.
@@ -154,7 +155,7 @@ func newCache(regionNames []string) cache {
 	c := cache{
 		regions: map[string]*region{}, nodes: map[string]*node{}, groups: map[uint64]*group{},
 		names: map[string]nameEntry{}, keyRevisions: map[string]int64{}, fleet: placement.NewFleet(regionNames),
-		requests: requestTable{}, activeGroups: map[uint64]*group{},
+		requests: requestTable{}, deletions: newDeletionTable(), activeGroups: map[uint64]*group{},
 		eventLog: eventlog.NewLog(), protectionChanges: map[uint64]*group{}, reportChanges: map[uint64]*group{},
 		tenants: tenantTable{}, bytesByTenant: provisionedBytes{}, bytesByHomeRegion: provisionedBytes{},
 	}
@@ -264,7 +265,7 @@ func (c *Coordinator) applyEvent(event quorum.Event) error {
 	if c.keyRevisions[event.Key] = event.Revision; event.IsDelete {
 		delete(c.keyRevisions, event.Key)
 	}
-	if table != quorum.TableFloors && table != quorum.TableTenants {
+	if table != quorum.TableFloors && table != quorum.TableTenants && table != quorum.TableDeletedGroups {
 		c.needsFullPass = true
 	}
 	switch table {
@@ -281,6 +282,8 @@ func (c *Coordinator) applyEvent(event quorum.Event) error {
 		return c.applyNode(name, event)
 	case quorum.TableFloors:
 		return c.applyFloors(name, event)
+	case quorum.TableDeletedGroups:
+		return c.deletions.applyEvent(event)
 	case quorum.TableTenants:
 		return c.applyTenant(name, event)
 	case quorum.TableClientLosses:

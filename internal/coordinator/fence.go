@@ -71,6 +71,7 @@ func (c *Coordinator) startFences() {
 			c.commitFences(task, fences)
 			c.endFences(task, fences)
 		})
+		c.commitTransactions(task, c.planDeletionEvictions()...)
 	})
 }
 
@@ -257,7 +258,7 @@ func (c *Coordinator) planFenceCommit(f *fence) (transaction quorum.Transaction)
 	if key := quorum.TableGroupNames.GetKey(next.Name); next.Name != "" {
 		transaction = joinTransactions(transaction, createDelete(key, c.names[key].revision))
 	}
-	return joinTransactions(transaction, createDelete(quorum.GetGroupKey(next.Id), next.Revision))
+	return joinTransactions(transaction, createGroupDelete(next))
 }
 
 // describeFence returns the state of a marked operation of g, for an operator.

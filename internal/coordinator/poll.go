@@ -134,7 +134,7 @@ func (c *Coordinator) hasChangesFor(n *node) bool {
 func (c *Coordinator) createPollRequest(n *node, now time.Duration) *wire.SynchronizeRequest {
 	request := &wire.SynchronizeRequest{Registration: c.createRegistration(n), Assignment: c.createAssignment(n)}
 	request.MayStop = c.canStop(n, now)
-	request.MinIncarnation = n.getMinIncarnation()
+	request.MinIncarnation, request.ObsoleteGroups = n.getMinIncarnation(), c.listObsoleteGroups(n)
 	request.IsRegionActive = n.region.isActive()
 	request.ReadLease, n.readLease = n.readLease, nil
 	maps.DeleteFunc(n.eagerPollEnds, func(_ uint64, end time.Duration) bool { return now >= end })
@@ -204,6 +204,8 @@ func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
 		return nil
 	}
 	assignment := &wire.Assignment{QuorumId: c.cluster.QuorumId, QuorumGeneration: c.cluster.QuorumGeneration, Revision: c.revision, TermId: c.findTermID(c.revision)}
+	// A controller of an earlier format version deletes a group without a tombstone.
+	assignment.KeepsUnlistedGroups, assignment.AreDeletionsApplied = c.hasFormatVersion(3), c.areDeletionsApplied()
 	ids := maps.Keys(n.groups)
 	if n.status.QuorumId == c.cluster.QuorumId && n.status.Revision >= c.snapshotRevision {
 		assignment.BaseRevision, ids = n.status.Revision, maps.Keys(n.changedGroups)
@@ -212,10 +214,7 @@ func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
 		if g := n.groups[id]; g != nil {
 			assignment.Groups = append(assignment.Groups, g.record)
 		} else {
-			assignment.RemovedGroupIds = append(assignment.RemovedGroupIds, id)
-		}
-		if c.groups[id] == nil {
-			assignment.DeletedGroupIds = append(assignment.DeletedGroupIds, id)
+			c.addOmittedGroup(assignment, id)
 		}
 	}
 	if assignment.BaseRevision < c.directoryRevision {

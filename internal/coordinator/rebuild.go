@@ -57,6 +57,27 @@ func (c *Coordinator) isProbingNodes() bool {
 		!slices.ContainsFunc(c.nodeList, func(n *node) bool { return n.record.StoreId != 0 })
 }
 
+// checkVolumesKnown returns `unavailable` while a bootstrapped quorum cannot tell a new cluster from one
+// that needs a rebuild. A client takes an absent volume for a deleted one. Every volume is stored in two
+// regions, so the cluster is new if the nodes that have never answered are all in one.
+func (c *Coordinator) checkVolumesKnown() error {
+	if len(c.groups) > 0 || len(c.deletions.groupIDsByKey) > 0 || c.cluster.GetQuorumGeneration() > 0 {
+		return nil
+	}
+	var silent *node
+	for _, n := range c.nodeList {
+		if n.status != nil || n.record.StoreId != 0 {
+			continue
+		}
+		if silent != nil && silent.region != n.region {
+			return createError(connect.CodeUnavailable, "the quorum is new, and cannot know if volumes exist until every "+
+				"node of two regions has answered: nodes %s and %s have not", silent.record.Name, n.record.Name)
+		}
+		silent = n
+	}
+	return nil
+}
+
 // isUnlistedSurvivor reports whether the process was registered by the lost quorum, and did not answer during the rebuild.
 func (c *Coordinator) isUnlistedSurvivor(n *node) bool {
 	return n.record.ProcessId == 0 && n.status.Revision != 0 && n.status.Incarnation >= n.getMinIncarnation() &&
@@ -84,9 +105,16 @@ func (c *Coordinator) RebuildQuorum(task *eventloop.Task, request *epochvolv1.Re
 	if !cluster.IsRebuilding && !slices.ContainsFunc(dumps, func(dump nodeDump) bool { return c.holdsForeignRecords(dump.status) }) {
 		return nil, createError(connect.CodeFailedPrecondition, "none of the %d nodes that answered holds the records of an earlier quorum", len(dumps))
 	}
+	newest := c.findNewestDirectory(dumps)
+	discardRemovedNodeReplicas(dumps, newest)
 	discardDeletedGroups(dumps)
+	warnings := relistGroups(dumps)
 	plan := newRebuildPlan(c.nodeList, dumps, cluster.QuorumId)
-	if obstacles := c.listRebuildObstacles(plan, dumps); len(obstacles) > 0 && !request.Force {
+	unknownNodes := plan.listUnknownNodes(newest.GetDirectory())
+	for _, name := range unknownNodes {
+		warnings = append(warnings, fmt.Sprintf("node %s is not in the configuration, so its records were not read", name))
+	}
+	if obstacles := c.listRebuildObstacles(dumps, unknownNodes); len(obstacles) > 0 && !request.Force {
 		return nil, createError(connect.CodeFailedPrecondition, "%s", strings.Join(obstacles, "; "))
 	}
 	if len(c.groups) > 0 && !c.cluster.IsRebuilding {
@@ -102,7 +130,7 @@ func (c *Coordinator) RebuildQuorum(task *eventloop.Task, request *epochvolv1.Re
 		return nil, createError(connect.CodeUnavailable, "write the rebuilt records: %w", err)
 	}
 	c.logger.Warn("rebuilt the quorum", "group_count", len(c.groups), "answering_node_count", len(dumps), "quorum_generation", next.QuorumGeneration)
-	warnings := slices.Concat(plan.warnings, c.listLostTenantWarnings())
+	warnings = slices.Concat(warnings, plan.warnings, c.listLostTenantWarnings())
 	return &epochvolv1.RebuildQuorumResponse{VolumeCount: c.countVolumes(), Warnings: warnings}, nil
 }
 
@@ -128,24 +156,9 @@ func (c *Coordinator) fetchDumps(task *eventloop.Task) []nodeDump {
 	return slices.DeleteFunc(dumps, func(dump nodeDump) bool { return dump.DumpResult == nil })
 }
 
-// discardDeletedGroups removes from dumps each replica for whose group any node has a tombstone.
-func discardDeletedGroups(dumps []nodeDump) {
-	isDeleted := map[uint64]bool{}
-	for _, dump := range dumps {
-		for _, id := range dump.Node.DeletedGroupIds {
-			isDeleted[id] = true
-		}
-	}
-	for _, dump := range dumps {
-		dump.Replicas = slices.DeleteFunc(dump.Replicas, func(replica *wire.ReplicaMetadata) bool {
-			return isDeleted[replica.Record.GetId()]
-		})
-	}
-}
-
 // listRebuildObstacles returns why the dumps may lack a group or an epoch. Every epoch that has served is stored
 // in two regions, so it suffices that the nodes which are silent or have an empty store are all in one region.
-func (c *Coordinator) listRebuildObstacles(plan *rebuildPlan, dumps []nodeDump) (obstacles []string) {
+func (c *Coordinator) listRebuildObstacles(dumps []nodeDump, unknownNodes []string) (obstacles []string) {
 	statuses := map[string]*wire.NodeStatus{}
 	for _, dump := range dumps {
 		statuses[dump.Node.NodeName] = dump.status
@@ -164,8 +177,8 @@ func (c *Coordinator) listRebuildObstacles(plan *rebuildPlan, dumps []nodeDump) 
 		obstacles = append(obstacles, "the rebuild needs the records of every node of two regions, and "+strings.Join(missing, ", ")+
 			": start the nodes that do not answer, and repeat the command")
 	}
-	if unknown := plan.listUnknownNodes(); len(unknown) > 0 {
-		obstacles = append(obstacles, "the records name node "+strings.Join(unknown, ", ")+", which the configuration lacked when the quorum was bootstrapped"+
+	if len(unknownNodes) > 0 {
+		obstacles = append(obstacles, "the records name node "+strings.Join(unknownNodes, ", ")+", which the configuration lacked when the quorum was bootstrapped"+
 			": add it, and bootstrap an empty quorum again")
 	}
 	return obstacles

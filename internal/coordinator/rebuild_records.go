@@ -18,11 +18,15 @@ const rebuildMargin = 1000
 // generationsPerRebuild lifts a new volume's generation above that of any deleted volume, whose name the rebuild has forgotten.
 const generationsPerRebuild = 1_000_000
 
+// tombstonesPerRecord keeps the number of a rebuild's transactions low.
+const tombstonesPerRecord = 1024
+
 // rebuildPlan is the content of a rebuilt quorum.
 type rebuildPlan struct {
-	nodes    map[string]*wire.NodeRecord
-	groups   []*rebuiltGroup // Sorted by ID.
-	warnings []string
+	nodes           map[string]*wire.NodeRecord
+	groups          []*rebuiltGroup // Sorted by ID.
+	deletedGroupIDs []uint64
+	warnings        []string
 }
 
 type rebuiltGroup struct {
@@ -36,7 +40,7 @@ func compareHolders(a, b *wire.NodeMetadata) int {
 }
 
 func newRebuildPlan(nodes []*node, dumps []nodeDump, emptyQuorumID uint64) *rebuildPlan {
-	plan := &rebuildPlan{nodes: map[string]*wire.NodeRecord{}, groups: selectNewestRecords(dumps)}
+	plan := &rebuildPlan{nodes: map[string]*wire.NodeRecord{}, groups: selectNewestRecords(dumps), deletedGroupIDs: listTombstones(dumps)}
 	for _, n := range nodes {
 		plan.nodes[n.record.Name] = &wire.NodeRecord{
 			Name: n.record.Name, Region: n.record.Region, FailureDomain: n.record.FailureDomain,
@@ -173,8 +177,9 @@ func (p *rebuildPlan) applyStatuses(dumps []nodeDump, emptyQuorumID uint64) {
 	}
 }
 
-// listUnknownNodes returns the owners and counted followers that the quorum does not list.
-func (p *rebuildPlan) listUnknownNodes() (names []string) {
+// listUnknownNodes returns the nodes of directory, owners and counted followers that the quorum does not list.
+func (p *rebuildPlan) listUnknownNodes(directory *wire.NodeDirectory) []string {
+	names := slices.Clone(directory.GetNodeNames())
 	for _, g := range p.groups {
 		names = append(names, g.record.Owner.Node)
 		for _, follower := range g.record.Followers {
@@ -205,6 +210,9 @@ func (p *rebuildPlan) listValues() map[string]proto.Message {
 				regionStates[report.OldOwner.Region] = wire.RegionState_REGION_STATE_RESYNCING
 			}
 		}
+	}
+	for ids := range slices.Chunk(p.deletedGroupIDs, tombstonesPerRecord) {
+		values[getDeletionKey(ids[0])] = &wire.DeletionRecord{GroupIds: ids}
 	}
 	for name, record := range p.nodes {
 		values[quorum.TableNodes.GetKey(name)] = record

@@ -19,7 +19,7 @@ const (
 
 // findTarget returns the group of the volume called target, or the consistency group called target.
 func (c *Coordinator) findTarget(target string) (*group, error) {
-	if err := c.checkReady(); err != nil {
+	if err := cmp.Or(c.checkReady(), c.checkVolumesKnown()); err != nil {
 		return nil, err
 	}
 	byVolume := c.findByName(quorum.TableVolumeNames, strings.TrimPrefix(target, volumeTargetPrefix))

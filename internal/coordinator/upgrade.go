@@ -39,7 +39,8 @@ func (c *Coordinator) listOutdatedProcesses(now time.Duration) (names []string) 
 		names = c.options.ListOutdatedControllers()
 	}
 	for _, n := range c.nodeList {
-		isUpgraded := n.hasReplied(now) && n.status.MaxFormatVersion >= wire.FormatVersion
+		// The node must first remove the groups that an earlier controller deleted without a tombstone.
+		isUpgraded := n.hasReplied(now) && n.status.MaxFormatVersion >= wire.FormatVersion && c.hasApplied(n, c.snapshotRevision)
 		if n.record.StoreId != 0 && !isUpgraded {
 			names = append(names, n.record.Name)
 		}

@@ -16,7 +16,7 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// etcd's database has no checksums, and nodes delete a group whose record is missing. A stored value therefore ends
+// etcd's database has no checksums, and nodes stop serving a group whose record is missing. A stored value therefore ends
 // with crc32(4, little-endian, IEEE, of the key and the value) and checksumMagic. The first format had no such trailer.
 // A damaged trailer looks like none, so a value without one is accepted only if it is older than every value that has one.
 const (

@@ -19,6 +19,8 @@ const (
 	TableGroupNames  Table = "group-names"  // consistency group name: NameRecord
 	// TableRemovedNodes lets a node that is added again continue its incarnations, since its peers refuse lower ones.
 	TableRemovedNodes Table = "removed-nodes" // node name: NameRecord, whose last_generation is the last incarnation
+	// TableDeletedGroups holds tombstones, without which no node removes a group that has no record.
+	TableDeletedGroups Table = "deleted-groups" // hexadecimal ID of the first group: DeletionRecord
 	// TableClientLosses holds the lost writes that clients have added to open reports.
 	TableClientLosses Table = "client-losses" // hexadecimal group ID/new epoch/volume ID: ClientLossRecord
 	// TableRequests makes a retried or delayed administrative request take effect at most once.

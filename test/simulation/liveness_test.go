@@ -292,7 +292,7 @@ func (s *simulation) checkStores() error {
 			if !slices.Equal(replica.Ranges, expected) {
 				return fmt.Errorf("node %s holds ranges %v of %s, expected %v", n.name, replica.Ranges, g.name, expected)
 			}
-			if !isNamed && (replica.Record != nil || len(replica.Archives) > 0) {
+			if !isNamed && (replica.Record != nil || replica.UnlistedRecord != nil || len(replica.Archives) > 0) {
 				return fmt.Errorf("node %s keeps a replica of %s, whose record does not name it", n.name, g.name)
 			}
 		}
