@@ -13,7 +13,7 @@ type sealedReplica struct {
 	// member is the store that answered. It differs from the record's if the node's disk was replaced or restored.
 	member *wire.Member
 	*wire.SealResult
-	// isRestored means that the store is the owner's, and that a mirror has heard a later state of it.
+	// isRestored means that another node has heard a later state of the store.
 	isRestored bool
 }
 
@@ -36,6 +36,8 @@ type forkChoice struct {
 	leaseRemaining time.Duration
 	// unsealedNodes are the remote followers that are needed and did not answer.
 	unsealedNodes []string
+	// isEndUnproven means that an unrecognized restore of a remote follower could have cost confirmed writes.
+	isEndUnproven bool
 }
 
 // isRemote reports whether the owner may have counted the follower's leases and confirmations since the floor was raised.
@@ -76,6 +78,7 @@ func computeFork(replicas []*sealedReplica) uint64 {
 func chooseFork(record *wire.GroupRecord, floor uint64, replicas []*sealedReplica) forkChoice {
 	choice := forkChoice{lastKnownSequence: floor, fork: computeFork(replicas)}
 	for _, replica := range replicas {
+		choice.lastKnownSequence = max(choice.lastKnownSequence, replica.OwnerConfirmed)
 		if replica.getEnd() == choice.fork && replica.EndUnixNanoseconds != 0 {
 			choice.forkUnixNanoseconds = replica.EndUnixNanoseconds
 		}
@@ -86,11 +89,12 @@ func chooseFork(record *wire.GroupRecord, floor uint64, replicas []*sealedReplic
 			continue
 		}
 		replica := findReplica(replicas, follower.Member)
-		if replica == nil {
+		if replica == nil || replica.isRestored {
 			choice.unsealedNodes = append(choice.unsealedNodes, follower.Member.Node)
 			continue
 		}
 		sealedRemoteCount++
+		choice.isEndUnproven = choice.isEndUnproven || replica.IsEndUnproven
 		// An earlier attempt may have fetched writes from the mirror that never became durable on the owner.
 		choice.lastKnownSequence = max(choice.lastKnownSequence, replica.getEnd()-replica.FetchedRecordCount)
 		choice.leaseRemaining = max(choice.leaseRemaining, time.Duration(replica.LeaseRemainingNanoseconds))

@@ -42,9 +42,12 @@ func (c *Coordinator) isCutOutdated(g *group, report *wire.FailoverReport) bool 
 	if cut.End < max(report.MinOwnerEnd, c.clientLosses.findLastSequence(g.record, report)) {
 		return true
 	}
-	oldMirror := c.nodes[report.OldMirror.GetNode()]
-	return cut.StartPosition != nil &&
-		oldMirror.hasHeardBeyond(report.OldOwner.StoreId, report.OldOwnerIncarnation, *cut.StartPosition)
+	if cut.StartPosition == nil {
+		return false
+	}
+	oldMirror, storeID := c.nodes[report.OldMirror.GetNode()], report.OldOwner.StoreId
+	return oldMirror.hasHeardBeyond(storeID, report.OldOwnerIncarnation, *cut.StartPosition) ||
+		c.hasMemberHeardBeyond(g.record, storeID, report.OldOwnerIncarnation, *cut.StartPosition)
 }
 
 // completeReports completes, for each group, the open reports whose old owner is n. n is nil if that node was removed.

@@ -201,6 +201,7 @@ func (c *Coordinator) sealReplicas(task *eventloop.Task, recoveries []*recovery)
 		pending = slices.DeleteFunc(pending, func(r *recovery) bool {
 			if r.err == nil {
 				c.markRestoredOwner(r)
+				c.markRestoredFollowers(r)
 				r.choice = chooseFork(r.record, r.floor, r.replicas)
 				if r.choice.intactOwner != nil && !c.hasRemoteStore(r.record) {
 					r.choice.unsealedNodes = nil // The owner's seal has ended the epoch, and no follower will ever answer.

@@ -38,6 +38,27 @@ func (n *node) hasHeardBeyond(storeID, incarnation, position uint64) bool {
 	})
 }
 
+// hasMemberHeardBeyond is hasHeardBeyond for the nodes that record names.
+func (c *Coordinator) hasMemberHeardBeyond(record *wire.GroupRecord, storeID, incarnation, position uint64) bool {
+	return slices.ContainsFunc(record.ListNodes(), func(name string) bool {
+		return c.nodes[name].hasHeardBeyond(storeID, incarnation, position)
+	})
+}
+
+// markRestoredFollowers marks each sealed follower that has had no owner since its store restarted below
+// a position that another node has stored. That node may have answered only after the follower registered.
+func (c *Coordinator) markRestoredFollowers(r *recovery) {
+	for _, follower := range r.record.Followers {
+		replica, n := findReplica(r.replicas, follower.Member), c.findStore(follower.Member)
+		if replica == nil || n == nil || !replica.IsEndUnproven {
+			continue
+		}
+		replica.isRestored = slices.ContainsFunc(n.status.GetOwnerPositions(), func(own *wire.OwnerPosition) bool {
+			return own.StoreId == follower.Member.StoreId && c.hasMemberHeardBeyond(r.record, own.StoreId, own.Incarnation, own.Position)
+		})
+	}
+}
+
 // markRestoredOwner marks the owner's sealed replica if its store restarted below a position that
 // a follower has stored.
 func (c *Coordinator) markRestoredOwner(r *recovery) {

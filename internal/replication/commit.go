@@ -25,6 +25,8 @@ type commitState struct {
 	mirrorBytes         int
 	isRequestedByMirror bool
 	follower            followerCommit
+	// hasUnsavedPositions means that the identity has a peer's position that the store lacks.
+	hasUnsavedPositions bool
 }
 
 // callWhenDurable calls callback once every mutation of the store so far is durable.
@@ -56,6 +58,7 @@ func (e *Engine) startCommit(now time.Duration) {
 	if len(c.owners)+len(c.callbacks) == 0 && e.delayFollowerCommit(now) {
 		return
 	}
+	e.addPositionsToCommit()
 	c.follower.recordCommitStart(len(c.owners) > 0, now)
 	owners, receivers, callbacks := c.owners, c.receivers, c.callbacks
 	c.resetForStart(now)

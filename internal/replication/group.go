@@ -32,6 +32,7 @@ type group struct {
 	leaseExpiry time.Duration
 	// sealedVersion is that of the last record whose deletions this process has sealed.
 	sealedVersion uint64
+	endProof      endProof
 
 	// owner is not nil while this process serves the group.
 	owner *owner
@@ -179,6 +180,7 @@ func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
 		g.stopOwner()
 		g.inbound = inboundStream{}
 		g.changeCount++
+		g.endProof = endProof{isProven: e.IsReady()}
 		g.cutToHistory(store.Epoch(previous.GetEpoch()), record)
 	}
 	g.setRecord(record)

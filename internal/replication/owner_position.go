@@ -7,47 +7,58 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// Behind a partition, only a mirror hears how far an owner's store has advanced. It stores that position,
-// so that a restore of the owner's disk is recognized even after the whole region has lost power.
+// A restored disk looks like a crash to its own node. Each node therefore stores how far its peers'
+// stores have advanced, so that the restore is recognized even after all of them have restarted.
 
 const (
-	// positionSaveTime is how long after a mirrored batch the owner's position is still saved.
-	// The owner reports a position only once its commit has finished.
-	positionSaveTime = diskStallTimeout
-	// Positions are kept for an owner's last maxPositionsPerOwner incarnations.
+	// Positions are kept for a peer's last maxPositionsPerOwner incarnations.
 	maxPositionsPerOwner = 4
-	// positionSaveInterval is the least time between two saved positions of one owner.
-	positionSaveInterval = mirrorCommitDelay / 2
+	// These are the least times between two saved positions of one peer. Behind a partition, only
+	// the nodes of its own region hear it.
+	positionSaveInterval       = mirrorCommitDelay / 2
+	remotePositionSaveInterval = 150 * time.Millisecond
 )
 
-// mirrorActivity is the weight that a peer's log session had delivered at its last change.
+// mirrorActivity limits the rate at which a peer's position is saved.
 type mirrorActivity struct {
-	appliedBytes uint64
-	saveDeadline time.Duration
-	nextSaveTime time.Duration
+	savedStoreID, savedPosition uint64
+	nextSaveTime                time.Duration
 }
 
 // saveOwnerPosition stores the position in the header of a lease request or a log batch.
 // No reply waits for that.
 func (p *peer) saveOwnerPosition(incarnation uint64, header *wire.PeerMessage) {
-	e, logLink := p.engine, p.accepted[LaneLog]
-	if p.isRemote() || logLink == nil {
+	e, saved := p.engine, &p.mirrorActivity
+	if header.StoreId == saved.savedStoreID && header.StorePosition <= saved.savedPosition {
 		return
 	}
-	now := e.getTime()
-	if appliedBytes := logLink.receiver.appliedBytes; appliedBytes != p.mirrorActivity.appliedBytes {
-		p.mirrorActivity.appliedBytes, p.mirrorActivity.saveDeadline = appliedBytes, now+positionSaveTime
-	}
-	// Without the deadline, two idle nodes would each advance their position by saving the other's.
-	if now >= p.mirrorActivity.saveDeadline || now < p.mirrorActivity.nextSaveTime || e.isDiskStalled(now) {
+	now, interval := e.getTime(), positionSaveInterval
+	if now < saved.nextSaveTime || e.isDiskStalled(now) {
 		return
 	}
-	p.mirrorActivity.nextSaveTime = now + positionSaveInterval
-	e.identity.OwnerPositions = replaceOwnerPosition(e.identity.OwnerPositions, &wire.OwnerPosition{
+	if p.isRemote() {
+		interval = remotePositionSaveInterval
+	}
+	*saved = mirrorActivity{header.StoreId, header.StorePosition, now + interval}
+	positions := replaceOwnerPosition(e.identity.OwnerPositions, &wire.OwnerPosition{
 		Node: p.name, Incarnation: incarnation, StoreId: header.StoreId, Position: header.StorePosition,
 	})
-	e.saveIdentity()
+	e.identity.OwnerPositions = slices.DeleteFunc(positions, func(position *wire.OwnerPosition) bool {
+		return position.Node != e.options.NodeName && e.peers[position.Node] == nil // It was removed.
+	})
+	e.commit.hasUnsavedPositions = true
 	e.scheduleMirrorCommit()
+}
+
+// addPositionsToCommit precedes the start of a commit. Like a registration, its mutation does not
+// count in the reported position, or two idle nodes would each advance by saving the other's.
+func (e *Engine) addPositionsToCommit() {
+	if e.commit.hasUnsavedPositions {
+		position := e.store.GetPosition()
+		e.identity.PositionBeforeRegistration = uint64(e.getReportedPosition(position))
+		e.identity.RegistrationPosition = uint64(position + 1)
+		e.saveIdentity()
+	}
 }
 
 // keepFoundPosition adds to the identity where the previous incarnation ended. A mirror may answer
@@ -76,4 +87,18 @@ func replaceOwnerPosition(positions []*wire.OwnerPosition, latest *wire.OwnerPos
 	}
 	slices.Reverse(kept)
 	return kept
+}
+
+// endProof says whether a follower can rule out that a restore of its disk has cost confirmed records
+// of the epoch. It can if the epoch began while this process ran, or once the owner has told this
+// process what is confirmed, since no fork below that is accepted without force.
+type endProof struct {
+	isProven       bool
+	ownerConfirmed uint64
+}
+
+func (p *endProof) applyStart(start *wire.StreamStart) {
+	if start.Confirmed != nil {
+		*p = endProof{isProven: true, ownerConfirmed: max(p.ownerConfirmed, *start.Confirmed)}
+	}
 }

@@ -1467,8 +1467,8 @@
   test: TestOwnerRestoredBehindPartitionDoesNotCompleteReport
   edits:
     - file: internal/coordinator/itemization.go
-      old: "return cut.StartPosition != nil &&"
-      new: "return false &&"
+      old: "if cut.StartPosition == nil {"
+      new: "if cut != nil {"
 - name: report-ignores-client-sequence
   rule: An old owner that lacks a client's write completes no report
   test: TestClientListExposesRestoredOwner

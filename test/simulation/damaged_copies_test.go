@@ -59,7 +59,30 @@ func TestReturnedRegionRepairsPlaceholdersBeforeItDiscardsItsCopy(t *testing.T) 
 		c.waitUntilEpoch(3)
 		c.task.SleepFor(5 * time.Second)
 		c.endAllFaults()
+		c.blockBackfills() // The former owner becomes the witness before any repair reaches it.
+		c.task.SleepFor(time.Minute)
+		c.blockSessions(nil)
 		c.requireVictimRepaired()
+	})
+}
+
+func TestDrainKeepsTheMirrorThatHasTheLastGoodCopy(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		c.scrubRate = 0
+		data, mirror := c.writeVictim(), c.waitUntilMirrorComplete()
+		c.task.SleepFor(time.Second)
+		mirror.killProcess()
+		c.beginOutage(mirror, untilEnd)
+		c.restartWithCorruptData(c.standby, data)
+		c.restartWithCorruptData(c.owner, data)
+		c.waitUntilEpoch(2)
+		c.requireOnlyVictimFails()
+		c.drainNode(mirror)
+		c.task.SleepFor(10 * time.Second)
+		c.endAllFaults()
+		c.waitUntilRepaired()
+		c.connectToOwner()
+		c.requireSuccess(c.readBlock(corruptBlock))
 	})
 }
 

@@ -178,9 +178,10 @@ func TestRestoredStandbyIsNotPromoted(t *testing.T) {
 	})
 }
 
-// No running process remembers the standby's progress, so that only the old owner's disk shows the restore.
+// The witness has not heard the standby's progress, so that only the old owner's disk shows the restore.
 func TestReportShowsConfirmedWritesThatRestoredStandbyLost(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.witness.killProcess()
 		backup := c.writeAfterBackup(c.standby)
 		c.faults.hasHiddenRestore = true
 		c.cutRegionPower(east, untilEnd)
