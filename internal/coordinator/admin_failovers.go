@@ -193,8 +193,9 @@ func (c *Coordinator) promoteGroup(task *eventloop.Task, request *epochvolv1.Pro
 	return response, nil
 }
 
-// runPromotion repeats the recovery after a concurrent change of the record, and returns the last
-// attempt. g stays busy in between, or the planner would restart the owner that an attempt sealed.
+// runPromotion repeats the recovery after a concurrent change of the record or the failure of a source,
+// and returns the last attempt.
+// g stays busy in between, or the planner would restart the owner that an attempt sealed.
 func (c *Coordinator) runPromotion(
 	task *eventloop.Task, g *group, request *epochvolv1.PromoteVolumeRequest,
 ) (r *recovery) {
@@ -202,7 +203,8 @@ func (c *Coordinator) runPromotion(
 		r = c.newRecovery(g, causePromote)
 		r.isForced, r.isPreview, r.acceptedOutcome = request.Force, request.IsPreview, request.AcceptedOutcome
 		c.recoverGroups(task, []*recovery{r})
-		if !errors.Is(r.err, errConflict) || g.isDeleted || g.record.Epoch != request.Epoch {
+		_, isSourceUnreadable := errors.AsType[unreadableSourceError](r.err)
+		if !errors.Is(r.err, errConflict) && !isSourceUnreadable || g.isDeleted || g.record.Epoch != request.Epoch {
 			break
 		}
 	}

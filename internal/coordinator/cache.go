@@ -96,6 +96,8 @@ type node struct {
 	promotions promotionLimiter
 	// successorRetryTimes holds, by node name, when a successor that it did not reach may be tried again.
 	successorRetryTimes map[string]time.Duration
+	// readFailureTimes holds, by node name, when a recovery's fetch last failed to read from that node.
+	readFailureTimes map[string]time.Duration
 	pollState
 	health nodeHealth
 	// recordedState is that of the node's last event, or empty.

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -21,12 +20,12 @@ func TestRecoveryOfDeletedGroupEndsInConflict(t *testing.T) {
 	m.runFor(30 * time.Second)
 	c := m.coordinator
 	g := c.listGroups()[0]
-	for _, n := range append(m.listNodes("west"), m.listNodes("north")...) {
-		n.capacityBytes = 50 << 30
-	}
 	standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+	for _, n := range append(m.listNodes("west"), m.listNodes("north")...) {
+		n.liveBytes += modelCapacityBytes / 100 * 89
+	}
 	m.nodes[standby.Member.Node].downTime = m.now
-	m.waitUntil("a new standby waits", func() bool { return strings.Contains(g.blockedReason, "a new standby waits") })
+	m.runFor(2 * time.Minute)
 
 	r := c.newRecovery(g, causeHandover)
 	edit := recordEdit{record: g.record}

@@ -33,7 +33,9 @@ func (c *Coordinator) fetchReplicas(task *eventloop.Task, n *node, recoveries []
 			if hasResult && response.Results[index].IsPending && c.getTime() < deadline {
 				pending = append(pending, r)
 			} else {
-				r.err = getResultError(response, err, index)
+				if r.err = getResultError(response, err, index); hasResult {
+					r.err = n.noteFetchResult(response.Results[index], r.err, r, c.getTime())
+				}
 				ended = append(ended, r)
 			}
 		}
@@ -47,7 +49,7 @@ func (c *Coordinator) callFetch(task *eventloop.Task, n *node, recoveries []*rec
 	for _, r := range recoveries {
 		fetch := &wire.GroupFetch{GroupId: r.record.Id, Epoch: r.record.Epoch, Fork: r.choice.fork}
 		for _, replica := range r.replicas {
-			if replica != r.candidate {
+			if replica != r.candidate && !replica.isUnreadable {
 				source := &wire.FetchSource{
 					Node: replica.member.Node, Ranges: replica.Ranges, Horizon: replica.Horizon,
 					HasUnpinnedRanges: replica.HasUnpinnedRanges,

@@ -15,6 +15,8 @@ type sealedReplica struct {
 	*wire.SealResult
 	// isRestored means that another node has heard a later state of the store.
 	isRestored bool
+	// isUnreadable means that the candidate cannot read the replica, so the fork does not include it.
+	isUnreadable bool
 }
 
 func (s *sealedReplica) getEnd() uint64 { return s.Ranges[len(s.Ranges)-1].End }
@@ -60,7 +62,9 @@ func findReplica(replicas []*sealedReplica, member *wire.Member) *sealedReplica 
 func computeFork(replicas []*sealedReplica) uint64 {
 	var ranges []*wire.SequenceRange
 	for _, replica := range replicas {
-		ranges = append(ranges, replica.Ranges...)
+		if !replica.isUnreadable {
+			ranges = append(ranges, replica.Ranges...)
+		}
 	}
 	fork := wire.GetChainEnd(ranges)
 	for _, replica := range replicas {
@@ -100,7 +104,8 @@ func chooseFork(record *wire.GroupRecord, floor uint64, replicas []*sealedReplic
 		choice.leaseRemaining = max(choice.leaseRemaining, time.Duration(replica.LeaseRemainingNanoseconds))
 	}
 	owner := findReplica(replicas, record.Owner)
-	if owner != nil && !owner.isRestored && owner.getCompleteEnd() == owner.getEnd() && owner.getEnd() >= choice.lastKnownSequence {
+	includesOwner := owner != nil && (!owner.isUnreadable || owner.getEnd() <= choice.fork)
+	if includesOwner && !owner.isRestored && owner.getCompleteEnd() == owner.getEnd() && owner.getEnd() >= choice.lastKnownSequence {
 		choice.intactOwner, choice.isLossless, choice.leaseRemaining = owner, true, 0
 		if sealedRemoteCount > 0 {
 			choice.unsealedNodes = nil

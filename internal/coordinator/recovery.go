@@ -53,6 +53,8 @@ type recovery struct {
 	choice    forkChoice
 	candidate *sealedReplica
 	report    *wire.FailoverReport
+	// neededUnreadableNodes are the sources that the fork includes although the candidate has failed to read them.
+	neededUnreadableNodes map[string]bool
 	// err ends the attempt.
 	err error
 }
@@ -202,11 +204,10 @@ func (c *Coordinator) sealReplicas(task *eventloop.Task, recoveries []*recovery)
 			if r.err == nil {
 				c.markRestoredOwner(r)
 				c.markRestoredFollowers(r)
-				r.choice = chooseFork(r.record, r.floor, r.replicas)
-				if r.choice.intactOwner != nil && !c.hasRemoteStore(r.record) {
-					r.choice.unsealedNodes = nil // The owner's seal has ended the epoch, and no follower will ever answer.
-				}
-				r.err = c.chooseCandidate(r)
+				r.err = c.chooseForkAndCandidate(r)
+			}
+			if r.err == nil {
+				r.err = c.omitUnreadableSources(r)
 			}
 			if r.err == nil && r.cause != causePromote {
 				r.group.withdrawPromotionAdvice()
@@ -224,6 +225,14 @@ func (c *Coordinator) sealReplicas(task *eventloop.Task, recoveries []*recovery)
 			task.SleepFor(max(0, leaseExpiry-c.getTime()))
 		}
 	}
+}
+
+func (c *Coordinator) chooseForkAndCandidate(r *recovery) error {
+	r.choice = chooseFork(r.record, r.floor, r.replicas)
+	if r.choice.intactOwner != nil && !c.hasRemoteStore(r.record) {
+		r.choice.unsealedNodes = nil // The owner's seal has ended the epoch, and no follower will ever answer.
+	}
+	return c.chooseCandidate(r)
 }
 
 func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {

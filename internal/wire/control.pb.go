@@ -2796,6 +2796,8 @@ type GroupResult struct {
 	BlockCount    uint64                 `protobuf:"varint,5,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
 	// The fetch continues, and a later request gives its result. `error` is set too.
 	IsPending bool `protobuf:"varint,6,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	// The fetch has failed, because the session with this source ended.
+	UnreadableNode string `protobuf:"bytes,30,opt,name=unreadable_node,json=unreadableNode,proto3" json:"unreadable_node,omitempty"`
 	// Empty unless a mirror's copy was compared.
 	MirrorNode string `protobuf:"bytes,7,opt,name=mirror_node,json=mirrorNode,proto3" json:"mirror_node,omitempty"`
 	// The number of snapshots that were compared.
@@ -2877,6 +2879,13 @@ func (x *GroupResult) GetIsPending() bool {
 		return x.IsPending
 	}
 	return false
+}
+
+func (x *GroupResult) GetUnreadableNode() string {
+	if x != nil {
+		return x.UnreadableNode
+	}
+	return ""
 }
 
 func (x *GroupResult) GetMirrorNode() string {
@@ -4025,7 +4034,7 @@ const file_control_proto_rawDesc = "" +
 	"\x12resets_on_mismatch\x18\x04 \x01(\bR\x10resetsOnMismatch\x12*\n" +
 	"\x11covers_all_copies\x18\x05 \x01(\bR\x0fcoversAllCopies\x12'\n" +
 	"\x0fprefers_changes\x18\x06 \x01(\bR\x0eprefersChanges\x12#\n" +
-	"\ris_background\x18\a \x01(\bR\fisBackground\"\xf7\x02\n" +
+	"\ris_background\x18\a \x01(\bR\fisBackground\"\xa0\x03\n" +
 	"\vGroupResult\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
@@ -4034,7 +4043,8 @@ const file_control_proto_rawDesc = "" +
 	"\vblock_count\x18\x05 \x01(\x04R\n" +
 	"blockCount\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x06 \x01(\bR\tisPending\x12\x1f\n" +
+	"is_pending\x18\x06 \x01(\bR\tisPending\x12'\n" +
+	"\x0funreadable_node\x18\x1e \x01(\tR\x0eunreadableNode\x12\x1f\n" +
 	"\vmirror_node\x18\a \x01(\tR\n" +
 	"mirrorNode\x12%\n" +
 	"\x0esnapshot_count\x18\b \x01(\rR\rsnapshotCount\x12?\n" +

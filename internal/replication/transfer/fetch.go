@@ -85,7 +85,11 @@ func (m *Manager) startRecoveryFetch(fetch *wire.GroupFetch) *fetchJob {
 		if m.findCandidate(fetch) != g {
 			return ErrReplicaChanged
 		}
-		return g.fetchThroughFork(task, fetch, queue)
+		err := g.fetchThroughFork(task, fetch, queue)
+		if findUnreadableNode(err) == source.Node {
+			queue.failWaitingJobs(err) // Each would wait for its own timeout.
+		}
+		return err
 	}
 	g.fetch.recoveryJob = job
 	m.node.GetSource(source.Node).recoveryFetches.addJob(job)
@@ -100,7 +104,7 @@ func (m *Manager) describeFetch(fetch *wire.GroupFetch, job *fetchJob) *wire.Gro
 	case g == nil || job == nil:
 		return &wire.GroupResult{Error: wire.DescribeError(ErrReplicaChanged)}
 	case job.err != nil:
-		return &wire.GroupResult{Error: wire.DescribeError(job.err)}
+		return &wire.GroupResult{Error: wire.DescribeError(job.err), UnreadableNode: findUnreadableNode(job.err)}
 	}
 	text := fmt.Sprintf("node %s is still fetching the writes through sequence %d", m.options.NodeName, fetch.Fork)
 	return &wire.GroupResult{Error: text, IsPending: true}

@@ -81,6 +81,14 @@ func (c *Source) RunBackgroundFetch(task *eventloop.Task, runFetch func(*eventlo
 	return job.err
 }
 
+// failWaitingJobs ends the jobs that have not started. A running job calls it, and its end notifies the waiters.
+func (q *FetchQueue) failWaitingJobs(err error) {
+	for _, job := range q.waiting {
+		job.err, job.isDone = err, true
+	}
+	q.waiting = nil
+}
+
 func (q *FetchQueue) startJobs() {
 	m := q.source.manager
 	for len(q.waiting) > 0 && q.runningCount < q.getMaxRunningCount() {

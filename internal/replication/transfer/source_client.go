@@ -45,6 +45,19 @@ type Result struct {
 // ErrReplicaChanged means that work in progress no longer applies to the replica.
 var ErrReplicaChanged = errors.New("the replica changed its epoch or role")
 
+// sessionEndedError means that node has not answered a read.
+type sessionEndedError struct{ node string }
+
+func (e *sessionEndedError) Error() string { return "read from node " + e.node + ": the session ended" }
+
+// findUnreadableNode returns the node that has not answered a read, or "" if err has another cause.
+func findUnreadableNode(err error) string {
+	if ended, isEnded := errors.AsType[*sessionEndedError](err); isEnded {
+		return ended.node
+	}
+	return ""
+}
+
 // NewSource returns the Source of peer. The caller runs its RunTick periodically.
 func (m *Manager) NewSource(peer Peer) *Source {
 	c := &Source{manager: m, peer: peer}
@@ -111,7 +124,7 @@ func (g *Group) CallSource(task *eventloop.Task, node string, request *wire.Sour
 	case g.getChangeCount() != changeCount:
 		return nil, ErrReplicaChanged
 	case call.reply == nil:
-		return nil, fmt.Errorf("read from node %s: the session ended", node)
+		return nil, &sessionEndedError{node: node}
 	case call.reply.Error != "":
 		return nil, fmt.Errorf("read from node %s: %s", node, call.reply.Error)
 	}
