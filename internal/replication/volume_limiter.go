@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +16,8 @@ import (
 // minThrottleDelay lets one timer admit many requests of a volume with a high limit.
 const minThrottleDelay = time.Millisecond
 
-// volumeLimiter applies a volume's limits to all of its handles on this node.
+// volumeLimiter applies a volume's limits to all of its handles on this node. The handles share
+// them by self-clocked fair queueing, in which a large request pays in installments.
 type volumeLimiter struct {
 	loop      eventloop.Loop
 	volumeID  uint32
@@ -23,15 +25,19 @@ type volumeLimiter struct {
 
 	mutex sync.Mutex
 	limit flow.RateLimit
-	// waiting is in order of arrival, and has at most one request of each handle.
+	// waiting is sorted by finishTime, and has at most one request of each handle.
 	waiting []throttledRequest
+	// virtualTime is the finishTime of the last installment that has waited.
+	virtualTime time.Duration
 	// timerTime is when the current timer is due, or 0. Timers that it has replaced do nothing.
 	timerTime time.Duration
 }
 
 type throttledRequest struct {
-	handle      *Handle
-	byteCount   uint32
+	handle    *Handle
+	owedBytes uint32
+	// finishTime is the virtual time at which the next installment ends.
+	finishTime  time.Duration
 	arrivalTime time.Duration
 	resume      func()
 }
@@ -68,6 +74,9 @@ func (l *volumeLimiter) applyRecord(volume *wire.VolumeRecord) {
 	defer l.mutex.Unlock()
 	l.limit.SetRates(l.loop.GetMonotonicTime(), volume.GetMaxIops(), volume.GetMaxBandwidthBytes())
 	l.isLimited.Store(volume.GetMaxIops() > 0 || volume.GetMaxBandwidthBytes() > 0)
+	for index := range l.waiting { // The times of the earlier rates no longer apply.
+		l.waiting[index].finishTime = l.virtualTime
+	}
 	l.resumeRequests()
 }
 
@@ -80,16 +89,25 @@ func (h *Handle) ThrottleRequest(command blockio.Command, length uint32, resume 
 	}
 	request := throttledRequest{handle: h, resume: resume}
 	if command == blockio.CommandRead || command == blockio.CommandWrite {
-		request.byteCount = length
+		request.owedBytes = length
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	request.arrivalTime = l.loop.GetMonotonicTime()
-	if len(l.waiting) == 0 && l.admitRequest(request.arrivalTime, request.byteCount) {
-		return false
+	for len(l.waiting) == 0 && l.chargeInstallment(request.arrivalTime, &request) {
+		if request.owedBytes == 0 {
+			return false
+		}
 	}
-	l.waiting = append(l.waiting, request)
+	l.enqueueRequest(request)
 	return true
+}
+
+// enqueueRequest requires l.mutex.
+func (l *volumeLimiter) enqueueRequest(request throttledRequest) {
+	request.finishTime = l.virtualTime + l.limit.GetInstallmentTime(request.owedBytes)
+	index := sort.Search(len(l.waiting), func(index int) bool { return l.waiting[index].finishTime > request.finishTime })
+	l.waiting = slices.Insert(l.waiting, index, request)
 }
 
 // cancelRequest forgets the request of a closed handle.
@@ -100,9 +118,10 @@ func (l *volumeLimiter) cancelRequest(h *Handle) {
 	l.resumeRequests()
 }
 
-// admitRequest requires l.mutex. If it returns false, a timer is set for the request.
-func (l *volumeLimiter) admitRequest(now time.Duration, byteCount uint32) bool {
-	delay := l.limit.AdmitRequest(now, byteCount)
+// chargeInstallment requires l.mutex. If it returns false, a timer is set for the request.
+func (l *volumeLimiter) chargeInstallment(now time.Duration, request *throttledRequest) bool {
+	var delay time.Duration
+	request.owedBytes, delay = l.limit.ChargeInstallment(now, request.owedBytes)
 	if delay == 0 {
 		return true
 	}
@@ -126,9 +145,14 @@ func (l *volumeLimiter) handleTimer(dueTime time.Duration) {
 // resumeRequests runs on the loop, and requires l.mutex.
 func (l *volumeLimiter) resumeRequests() {
 	now := l.loop.GetMonotonicTime()
-	for len(l.waiting) > 0 && l.admitRequest(now, l.waiting[0].byteCount) {
+	for len(l.waiting) > 0 && l.chargeInstallment(now, &l.waiting[0]) {
 		request := l.waiting[0]
 		l.waiting[0], l.waiting = throttledRequest{}, l.waiting[1:]
+		l.virtualTime = request.finishTime
+		if request.owedBytes > 0 {
+			l.enqueueRequest(request)
+			continue
+		}
 		request.handle.addThrottledTime(now - request.arrivalTime)
 		request.resume()
 	}

@@ -95,3 +95,21 @@ func TestLimitsSurviveHandoverAndFailover(t *testing.T) {
 		}
 	})
 }
+
+// The server does not read a throttled connection, so the large requests may be those of closed ones.
+func TestLargeRequestsDoNotStarveOtherConnections(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		const bandwidthBytes, length, connectionCount = 1 << 20, 4096, 5
+		c.setLimits(0, bandwidthBytes)
+		for range connectionCount - 1 {
+			offerRequests(c.connection, nbd.CommandRead, nbd.MaxPayloadBytes, new(int))
+			c.connectToOwner()
+		}
+		count := 0
+		offerRequests(c.connection, nbd.CommandWrite, length, &count)
+		c.task.SleepFor(4 * time.Second)
+		if expected := 3 * bandwidthBytes / connectionCount / length; count < expected {
+			c.reportFailure("%d small writes passed the limit in 4 s, expected at least %d", count, expected)
+		}
+	})
+}

@@ -8,6 +8,9 @@ import (
 // BurstDuration is how much of its rate a RateLimit saves while it is unused.
 const BurstDuration = 200 * time.Millisecond
 
+// installmentDuration is how much of the bandwidth one request is charged at a time.
+const installmentDuration = 50 * time.Millisecond
+
 // RateLimit limits requests and their bytes with two token buckets. The zero value has no limit.
 type RateLimit struct {
 	requests, bytes tokenBucket
@@ -41,6 +44,39 @@ func (l *RateLimit) AdmitRequest(now time.Duration, byteCount uint32) time.Durat
 	return delay
 }
 
+// ChargeInstallment charges the next part of a request that still owes owedBytes, and the request
+// itself with the last part. If delay is not 0 it has charged nothing, as in AdmitRequest.
+func (l *RateLimit) ChargeInstallment(now time.Duration, owedBytes uint32) (remainingBytes uint32, delay time.Duration) {
+	installmentBytes := l.getInstallmentBytes(owedBytes)
+	l.refillBuckets(now)
+	if installmentBytes == owedBytes {
+		delay = l.AdmitRequest(now, owedBytes)
+	} else if delay = l.bytes.awaitTokens(float64(installmentBytes)); delay == 0 {
+		l.bytes.takeAwaitedTokens()
+	}
+	if delay > 0 {
+		return owedBytes, delay
+	}
+	return owedBytes - installmentBytes, 0
+}
+
+// GetInstallmentTime returns how much of the stricter limit the next ChargeInstallment takes.
+func (l *RateLimit) GetInstallmentTime(owedBytes uint32) time.Duration {
+	installmentBytes := l.getInstallmentBytes(owedBytes)
+	duration := l.bytes.getRefillTime(float64(installmentBytes))
+	if installmentBytes < owedBytes {
+		return duration
+	}
+	return max(duration, l.requests.getRefillTime(1))
+}
+
+func (l *RateLimit) getInstallmentBytes(owedBytes uint32) uint32 {
+	if l.bytes.perSecond == 0 {
+		return owedBytes
+	}
+	return uint32(min(float64(owedBytes), math.Ceil(l.bytes.perSecond*installmentDuration.Seconds())))
+}
+
 func (l *RateLimit) refillBuckets(now time.Duration) {
 	l.requests.addTokens(now - l.refillTime)
 	l.bytes.addTokens(now - l.refillTime)
@@ -63,10 +99,14 @@ func (b *tokenBucket) addTokens(elapsed time.Duration) {
 
 func (b *tokenBucket) awaitTokens(cost float64) time.Duration {
 	b.awaitedTokens = cost
-	if b.perSecond == 0 || b.tokens >= cost {
+	return b.getRefillTime(cost - b.tokens)
+}
+
+func (b *tokenBucket) getRefillTime(tokens float64) time.Duration {
+	if b.perSecond == 0 || tokens <= 0 {
 		return 0
 	}
-	return time.Duration(math.Ceil((cost - b.tokens) / b.perSecond * float64(time.Second)))
+	return time.Duration(math.Ceil(tokens / b.perSecond * float64(time.Second)))
 }
 
 func (b *tokenBucket) takeAwaitedTokens() {
