@@ -2402,14 +2402,124 @@
     - file: internal/replication/settings.go
       old: "\tg.applyLimits()\n"
       new: ""
-- name: limit-starves-large-request
-  rule: A request above the burst passes a limit
-  package: ./test/simulation
-  test: TestLimitsApplyToAllOpenConnections
+- name: limit-starves-small-requests
+  rule: The connections of a volume share its limits
+  test: TestLargeRequestsDoNotStarveOtherConnections
   edits:
-    - file: internal/replication/flow/rate_limit.go
-      old: "b.getBurst()+b.awaitedTokens"
-      new: "b.getBurst()"
+    - file: internal/replication/volume_limiter.go
+      old: "l.waiting[index].finishTime > request.finishTime"
+      new: "false"
+- name: read-precedes-fenced-write
+  rule: A read after a release waits for the released holder's writes
+  test: TestReadAfterReleaseWaitsForFencedWrite
+  edits:
+    - file: internal/replication/attachments.go
+      old: " || !o.canServe(o.engine.getTime())"
+      new: ""
+- name: client-resumes-any-lineage
+  rule: A resumption continues only its own attachment
+  package: ./client
+  test: TestResumptionIsRefusedAfterTakeoverOnSameHost
+  edits:
+    - file: client/attachment_suspension.go
+      old: "resumedID == UnknownAttachmentID ||"
+      new: "true ||"
+- name: client-refuses-unrecorded
+  rule: A shared attachment from before an upgrade is resumed
+  package: ./client
+  test: TestSharedAttachmentFromBeforeUpgradeIsResumed
+  edits:
+    - file: client/attachment_suspension.go
+      old: "if resumedID == unrecordedAttachmentID"
+      new: "if false"
+- name: client-releases-once
+  rule: A release repeats until the host has no attachment
+  package: ./client
+  test: TestReleaseRemovesAttachmentThatIsResumedMeanwhile
+  edits:
+    - file: client/attachment_release.go
+      old: "err != nil || len(selected) == 0"
+      new: "true"
+- name: client-repeats-takeover
+  rule: A takeover that was taken over is not repeated
+  package: ./client
+  test: TestTakeoverThatIsTakenOverIsNotRepeated
+  edits:
+    - file: client/attachment_calls.go
+      old: "connect.CodeAborted && isCommitted"
+      new: "connect.CodeAborted && false"
+- name: client-attachment-ends-early
+  rule: A new attachment waits for its fence as long as for an owner
+  package: ./client
+  test: TestNewAttachmentWaitsForItsFenceBeyondRetryTimeout
+  edits:
+    - file: client/attachment.go
+      old: "getDeadline(ctx, DefaultOwnerTimeout)"
+      new: "getDeadline(ctx, c.retryTimeout)"
+- name: client-drops-fenced-records
+  rule: An ended device keeps its unconfirmed records
+  package: ./client
+  test: TestFencedDeviceListsWritesThatALaterFailoverLoses
+  edits:
+    - file: client/device_connection.go
+      old: " && len(d.journal.records) == 0"
+      new: ""
+- name: client-uploads-without-connection
+  rule: A device that never connected adds no list to a report
+  package: ./client
+  test: TestDeviceThatNeverConnectedAddsNoList
+  edits:
+    - file: client/loss_upload.go
+      old: "!isClosed(d.connected)"
+      new: "false"
+- name: client-trusts-pruned-forks
+  rule: A list of lost writes is incomplete without its fork
+  package: ./client
+  test: TestListIsIncompleteWithoutTheForkOfItsGeneration
+  edits:
+    - file: client/loss_upload.go
+      old: "!d.hasEveryFork(volume)"
+      new: "false"
+- name: client-exceeds-request-limit
+  rule: A client's requests fit a tenant's limit
+  package: ./client
+  test: TestLongestListOfLostWritesFitsTenantRequests
+  edits:
+    - file: client/request_size.go
+      old: "network.MaxTenantBodyBytes - 1<<10"
+      new: "network.MaxTenantBodyBytes << 10"
+- name: client-trusts-outdated-limits
+  rule: A device without a recent listing expects a limit
+  package: ./client
+  test: TestReachableOwnerIsSilentOnlyIfRecentListingShowsNoLimit
+  edits:
+    - file: client/device_connection.go
+      old: "time.Since(d.lastUnlimitedTime) > listTimeout"
+      new: "d.lastUnlimitedTime.IsZero()"
+- name: client-mixes-snapshot-owners
+  rule: A snapshot's node and URI belong together
+  package: ./client
+  test: TestSnapshotLocationNamesTheNodeOfItsURI
+  edits:
+    - file: client/snapshot_location.go
+      old: "getAddress(snapshots[index].GetUri()) == getAddress(volume.GetUri())"
+      new: "true"
+- name: client-relay-ignores-move
+  rule: A snapshot's proxy follows a move during the handshake
+  package: ./internal/nbd
+  test: TestRelayFollowsExportThatMovesDuringHandshake
+  edits:
+    - file: internal/nbd/relay.go
+      old: "h.dialUpstream(ctx) == nil"
+      new: "false"
+- name: client-host-saves-each-change
+  rule: Concurrent changes of a host share one write
+  package: ./internal/attach
+  test: TestConcurrentChangesShareOneWriteOfTheState
+  edits:
+    - file: internal/attach/host.go
+      old: "h.savedChangeCount = changeCount"
+      new: "_ = changeCount"
 - name: growth-share-ignores-tenant
   rule: A tenant's volumes are refused by their growth together
   package: ./internal/replication
