@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -94,9 +93,9 @@ func (e *Engine) applyDirectory(nodes []*wire.NodeRecord) {
 	}
 	for _, p := range e.peerList {
 		if p.record != nil && !isListed[p.name] {
+			// Its seals stay, since its process may still run when a quorum lists it again.
 			p.closeSessions()
 			p.record = nil
-			p.forgetSeals(math.MaxUint64) // A removed node gets no grant.
 		}
 	}
 }
@@ -226,7 +225,7 @@ func (e *Engine) acceptSession(session Session, hello *wire.Hello) {
 		p = nil
 	}
 	isAccepting := e.IsReady() && e.health.filesError == nil
-	if !isAccepting || p == nil || p.record == nil || hello.Incarnation < p.incarnation || hello.Lane > uint32(LaneBulk) {
+	if !isAccepting || p == nil || p.record == nil || hello.Incarnation < max(p.incarnation, p.record.MinIncarnation) || hello.Lane > uint32(LaneBulk) {
 		session.Close()
 		return
 	}

@@ -104,3 +104,30 @@ func TestOwnerAddedAfterForcedRebuildHasItsRole(t *testing.T) {
 		c.requireCode(c.removeOldOwner(false), connect.CodeFailedPrecondition)
 	})
 }
+
+// The simulation fails the run if the old owner answers one of the reads after its fence.
+func TestRemovedOwnerStaysFenced(t *testing.T) {
+	t.Parallel()
+	for name, listNode := range map[string]func(*scenario){
+		"added again": func(c *scenario) { c.addRemovedNode(c.task, c.owner) },
+		"listed by a rebuild": func(c *scenario) {
+			c.loseQuorum()
+			c.rebuildQuorum(c.task)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 2, time.Minute, func(c *scenario) {
+				c.waitUntilMirrorComplete()
+				c.startReads()
+				c.blockSessions(c.isOwnerSession)
+				c.loseOwnerCalls()
+				c.waitUntilEpoch(2)
+				c.drainAndRemoveNode(c.owner)
+				c.restartNode(c.standby)
+				listNode(c)
+				c.blockSessions(nil)
+				c.task.SleepFor(20 * time.Second)
+			})
+		})
+	}
+}
