@@ -85,7 +85,7 @@ func (s *peerSession) postEvent(callback func()) {
 
 // HandleMessage decodes in the socket's step, which a saturated loop runs beside the engine's.
 // Verifying checksums is most of a message's cost.
-func (s *peerSession) HandleMessage(buffer *pool.Buffer) error {
+func (s *peerSession) HandleMessage(buffer *pool.Buffer, savedBytes int) error {
 	message, err := replication.DecodeMessage(buffer)
 	if err == nil {
 		err = s.checkClaimedNode(message)
@@ -94,6 +94,7 @@ func (s *peerSession) HandleMessage(buffer *pool.Buffer) error {
 		s.instance.Logger.Error("a peer sent an invalid message", "peer_address", s.peerAddress, "error", err)
 		return err
 	}
+	message.SavedBytes = savedBytes
 	byteCount := int64(len(buffer.Data) + decodedMessageOverheadBytes)
 	if s.postedBytes.TryAcquire(byteCount) {
 		s.postMessage(message, byteCount)

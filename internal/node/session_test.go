@@ -16,7 +16,7 @@ import (
 // replyDetector receives true for each message of a session, and false for its end.
 type replyDetector chan bool
 
-func (d replyDetector) HandleMessage(*pool.Buffer) error {
+func (d replyDetector) HandleMessage(*pool.Buffer, int) error {
 	d <- true
 	return nil
 }

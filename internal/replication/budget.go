@@ -17,6 +17,8 @@ func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) b
 		return false
 	case sequence > o.confirmed && !o.canEachFollowerStoreLog(now):
 		return false
+	case sequence > o.confirmed && isLargeRecord(&o.getEntry(sequence).record):
+		return false
 	case o.isStandbyBypassed() && o.witness.hasBudgetFor(sequence, now):
 		return true
 	case sequence <= o.confirmed && o.standby != nil && o.standby.peer.sender.isSilent(now):
@@ -50,9 +52,29 @@ func (s *stream) hasBudgetFor(sequence store.Sequence, now time.Duration) bool {
 	}
 	return p.sender.flow.CanAcknowledge(flow.Write{
 		UnsentBytes:        s.countUnsentBytes(sequence) - s.share.UnsentBytes,
+		ExposedBytes:       o.countBytesBetween(max(o.confirmed, sequence-1), sequence),
 		GroupBytes:         o.countBytesBetween(o.confirmed, o.appended),
 		IsStandbySuspended: o.standby != nil && o.standby.peer.sender.flow.IsSuspended(now),
 	}, now)
+}
+
+// hasLinkRoom reports whether a link that receives the log takes another write of dataBytes.
+func (o *owner) hasLinkRoom(dataBytes int) bool {
+	for _, s := range [...]*stream{o.standby, o.witness} {
+		if s != nil && s.isActive &&
+			s.peer.sender.flow.CanAssignSequence(uint64(dataBytes+entryOverheadBytes), s.share.UnconfirmedBytes) {
+			return true
+		}
+	}
+	return false
+}
+
+// resumeWaitingWrites reconsiders the writes for which hasLinkRoom was false, in their fair order.
+func (e *Engine) resumeWaitingWrites() {
+	if owners := &e.admission.owners; owners.GetItemCount() > 0 {
+		owners.ResumeAll()
+		e.scheduleWork()
+	}
 }
 
 // mustAwaitTurn reports whether sequence is an unsent write of a heavy group, while several tenants
@@ -93,12 +115,14 @@ func (s *stream) updateShare() {
 		return
 	}
 	var share flow.Share
-	if o := s.owner; o.exposedBytes > 0 && s.isActive && s.canConfirm() {
+	if o := s.owner; !o.isFenced && s.isActive && s.canConfirm() {
+		share.UnconfirmedBytes = o.countBytesBetween(o.confirmed, o.appended)
 		share.ExposedBytes = o.exposedBytes
 		share.UnsentBytes = min(s.countUnsentBytes(o.acknowledged), o.exposedBytes)
 	}
 	s.peer.sender.flow.ReplaceShare(s.share, share)
 	s.share = share
+	s.updatePartialBytes()
 }
 
 // takeCatchUpBytes limits the writes on the witness's pace to half of what a lagging standby receives.

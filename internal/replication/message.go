@@ -51,6 +51,8 @@ type Network interface {
 // and is covered by the checksums of the blocks.
 type Message struct {
 	pool.Counter
+	// SavedBytes is what compression removed from the message on the wire.
+	SavedBytes int
 	// header shares no memory with buffer, and is never recycled.
 	header  *wire.PeerMessage
 	buffer  *pool.Buffer

@@ -67,3 +67,27 @@ func (s *stream) isDeferred(now time.Duration) bool {
 	return s == o.witness && o.standby.isDelivering(now) && o.standby.end >= o.logStart &&
 		sender.flow.ShouldDeferDuplicate(sender.regionBacklog, o.getAgeAfter(o.standby.end, now), now)
 }
+
+// skipConfirmedLog keeps log that the other follower has confirmed from delaying late exposed writes.
+// The link sends one budget of such log. The remaining streams begin a new range at the horizon.
+func (s *sender) skipConfirmedLog(now time.Duration) {
+	remainingBytes := s.flow.GetAverageBudgetBytes()
+	for _, next := range s.overdue {
+		o := next.owner
+		confirmedBytes := next.countUnsentBytes(o.getHorizon())
+		switch {
+		case confirmedBytes <= remainingBytes:
+			remainingBytes -= confirmedBytes
+		case now-next.skipTime < flow.StallTimeout: // Each range costs the follower a pin and a backfill.
+		case o.isConfirmationLate(now) && next.isFlowing() && s.peer.isReachable(now):
+			next.isStarted, next.position, next.fragmentBytes, next.skipTime = false, o.getHorizon(), 0, now
+			next.updateShare()
+		}
+	}
+}
+
+// isConfirmationLate reports whether the follower that is ahead may not confirm the exposed writes in time.
+func (o *owner) isConfirmationLate(now time.Duration) bool {
+	lag := o.getLag(now)
+	return lag >= LossWindow/2 || lag >= witnessLag && now-o.progressTime >= flow.SilenceTimeout
+}

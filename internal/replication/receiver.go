@@ -17,6 +17,10 @@ type receiver struct {
 	lastBatchTime time.Duration
 	// appliedBytes is the sent_bytes of the last applied batch.
 	appliedBytes uint64
+	// savedBytes is the part of appliedBytes that compression has removed on the wire.
+	savedBytes uint64
+	// assemblingGroups may have a large record in inbound.partial.
+	assemblingGroups []*group
 	// pendingBytes is what a remote peer has added to the next commit.
 	pendingBytes int
 	// changedGroups have a confirmation due.
@@ -76,6 +80,8 @@ func (r *receiver) applyHeldBatches() {
 			r.pendingBytes += len(message.payload)
 			e.commit.follower.pendingBytes += len(message.payload)
 		}
+		// A batch's weight differs from the size of its message, so the saving is proportional.
+		r.savedBytes += (logBatch.SentBytes - r.appliedBytes) * uint64(message.SavedBytes) / uint64(len(message.buffer.Data))
 		r.appliedBytes = logBatch.SentBytes
 		r.link.peer.saveOwnerPosition(r.link.incarnation, message.header)
 		messages.ReleaseObject(message)
@@ -196,6 +202,9 @@ func (g *group) receiveData(piece *store.Record) {
 		g.inbound.partial = nil
 		g.receiveRecord(piece)
 		return
+	case piece.Sequence != 0 && isLargeRecord(piece) && !g.reserveAssemblyMemory():
+		g.stopStream()
+		return
 	case piece.Sequence != 0:
 		buffer := pool.AllocateDirtyBuffer(len(piece.Checksums) * store.BlockSizeBytes)
 		record = new(*piece)
@@ -254,7 +263,8 @@ func (g *group) scheduleConfirmation() {
 func (r *receiver) prepareReply() {
 	r.isAwaitingCommit, r.pendingBytes = false, 0
 	r.reply = wire.LogReply{
-		ReceivedBytes: r.appliedBytes, Space: r.engine.describeSpace(), Confirmations: r.reply.Confirmations[:0],
+		ReceivedBytes: r.appliedBytes, SavedBytes: r.savedBytes, Space: r.engine.describeSpace(),
+		Confirmations: r.reply.Confirmations[:0],
 	}
 	for _, g := range r.changedGroups {
 		if g.inbound.receiver != r || !g.inbound.isConfirmationDue {

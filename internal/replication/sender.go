@@ -32,6 +32,8 @@ type sender struct {
 	lastSendTime                      time.Duration
 
 	flow *flow.Link
+	// partialBytes is the whole size of the large records that are sent in part.
+	partialBytes int
 	// hasFailed means that the last session ended and the present one has not answered yet.
 	hasFailed bool
 	// isWatchingSilence means that the timer of watchSilence is set.
@@ -88,7 +90,9 @@ func (s *sender) runTick(now time.Duration) {
 	s.addStripeIfStalled(now)
 	s.flow.DetectStall(s.peer.lastContactTime)
 	s.flow.RecordIdleTime(s.getPath(), now)
+	s.peer.engine.resumeWaitingWrites()
 	s.collectOverdueStreams(now)
+	s.skipConfirmedLog(now)
 	s.isYielding = s.link != nil && s.regionBacklog.ShouldYield(s.overdueAge)
 	if s.ready.GetItemCount() > 0 {
 		s.scheduleSend()
@@ -117,7 +121,7 @@ func (s *sender) collectOverdueStreams(now time.Duration) {
 func (s *sender) appendOverdueEntries(b *batch, limitBytes int) {
 	for len(s.overdue) > 0 && b.weight < limitBytes {
 		next := s.overdue[0]
-		if o := next.owner; next.position >= o.acknowledged ||
+		if o := next.owner; next.position >= o.acknowledged || next.mustAwaitLargeRecords() ||
 			!next.takeTurn(b, min(limitBytes-b.weight, int(o.getEndBytes(o.acknowledged)-o.getEndBytes(next.position)))) {
 			s.overdue = s.overdue[1:]
 		}
@@ -141,6 +145,9 @@ func (s *sender) appendReadyEntries(b *batch, limitBytes int, now time.Duration)
 		isOverShare := s.flow.ExceedsRegionShare(s.regionShare.fraction) && next.isHeavy()
 		if isOverShare || !s.flow.CanSendUnacknowledged(now) {
 			quantumBytes = min(quantumBytes, int(next.share.UnsentBytes))
+		}
+		if next.mustAwaitLargeRecords() {
+			quantumBytes = 0
 		}
 		if hasMore := next.takeTurn(b, quantumBytes); !hasMore {
 			turn.PopItem(0)
@@ -228,11 +235,15 @@ func (s *stream) takeTurn(b *batch, quantumBytes int) (hasMore bool) {
 func (s *sender) applyReply(reply *wire.LogReply) {
 	e := s.peer.engine
 	now := e.getTime()
+	s.flow.RecordCompression(reply.SavedBytes)
 	if latency, isValid := s.flow.RecordConfirmation(reply.ReceivedBytes, s.getPath(), now); isValid {
 		s.hasFailed = false
 		if !s.peer.isRemote() {
 			e.metrics.MirrorDurations.addDuration(latency)
 		}
+	}
+	if s.peer.isRemote() {
+		e.resumeWaitingWrites()
 	}
 	s.watchSilence(now)
 	s.peer.space = reply.Space

@@ -31,6 +31,10 @@ type stream struct {
 	position      store.Sequence
 	fragmentBytes int
 	sentHorizon   store.Sequence
+	// skipTime is when skipConfirmedLog last advanced position.
+	skipTime time.Duration
+	// partialBytes is the stream's part of sender.partialBytes.
+	partialBytes int
 	// A record is in flight while the session has confirmed less than lastRecordBytes.
 	lastRecordBytes uint64
 	// sendFlow holds the stream while it may have something to send.
@@ -242,7 +246,7 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 		appendFragment(wire.Fragment{}, nil, nil)
 		s.sentHorizon = horizon
 	}
-	for s.position < limit && b.weight < endWeight {
+	for s.position < limit && b.weight < endWeight && !s.mustAwaitLargeRecords() {
 		record := &o.getEntry(s.position + 1).record
 		fragment, data := wire.Fragment{}, record.Data[s.fragmentBytes:]
 		if s.fragmentBytes == 0 {
@@ -298,6 +302,7 @@ func (e *Engine) applyConfirmation(p *peer, confirmation *wire.Confirmation, now
 	s.isMirrorComplete = confirmation.IsMirrorComplete
 	if confirmation.IsStopped && !s.isStopped {
 		s.isStopped, s.stopTime = true, now
+		s.updateShare()
 		o.updateStreams(now)
 	}
 	if s.canConfirm() {

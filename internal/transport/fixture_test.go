@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,6 +41,8 @@ type endpoint struct {
 	*Session
 	messages chan []byte
 	causes   chan error
+	// savedBytes is the sum over the received messages.
+	savedBytes atomic.Uint64
 	// onMessage replaces messages if it is set.
 	onMessage func(session *Session, data []byte)
 }
@@ -48,7 +51,8 @@ func newEndpoint() *endpoint {
 	return &endpoint{messages: make(chan []byte, 4096), causes: make(chan error, 1)}
 }
 
-func (e *endpoint) HandleMessage(message *pool.Buffer) error {
+func (e *endpoint) HandleMessage(message *pool.Buffer, savedBytes int) error {
+	e.savedBytes.Add(uint64(savedBytes))
 	defer message.ReleaseBuffer()
 	if e.onMessage != nil {
 		e.onMessage(e.Session, message.Data)

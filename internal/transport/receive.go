@@ -27,6 +27,8 @@ type incomingMessage struct {
 	buffer              *pool.Buffer
 	remainingChunkCount int
 	reservedChunks      [maxChunkCount / 64]uint64 // A bit set.
+	// savedBytes is what compression removed from the chunks that have arrived.
+	savedBytes int
 }
 
 // receiver assembles the chunks of all stripes. The stripe that completes the next message delivers it,
@@ -97,10 +99,11 @@ func (r *receiver) reserveChunk(header chunkHeader, shouldWait bool) (*incomingM
 }
 
 // completeChunk delivers every message that is complete and next, unless another stripe is doing so.
-func (r *receiver) completeChunk(message *incomingMessage) error {
+func (r *receiver) completeChunk(message *incomingMessage, savedBytes int) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	message.remainingChunkCount--
+	message.savedBytes += savedBytes
 	return r.deliverMessages()
 }
 
@@ -128,7 +131,7 @@ func (r *receiver) deliverMessages() error {
 		r.progress.Broadcast()
 		r.isDelivering = true
 		r.mutex.Unlock()
-		err := r.handler.HandleMessage(next.buffer)
+		err := r.handler.HandleMessage(next.buffer, next.savedBytes)
 		r.mutex.Lock()
 		if work, isBlocking := errors.AsType[socketio.BlockingWork](err); isBlocking {
 			return socketio.BlockingWork(func() error { return r.resumeDelivery(work) })

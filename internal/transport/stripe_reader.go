@@ -103,5 +103,6 @@ func (s *stripeReader) finishChunk() error {
 	message := s.message
 	s.message = nil
 	s.expectBytes(s.encodedHeader[:], (*stripeReader).startChunk)
-	return s.receiver.completeChunk(message)
+	start, end := s.header.getRange(s.receiver.parameters.getChunkBytes())
+	return s.receiver.completeChunk(message, max(end-start-s.header.payloadBytes, 0))
 }

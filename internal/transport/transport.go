@@ -38,8 +38,8 @@ var (
 type Handler interface {
 	// HandleMessage takes over the reference to message. It runs on the reactor, and pauses the
 	// reception by returning socketio.BlockingWork, which must finish the handling.
-	// Any other error closes the session.
-	HandleMessage(message *pool.Buffer) error
+	// Any other error closes the session. savedBytes is what compression removed from message.
+	HandleMessage(message *pool.Buffer, savedBytes int) error
 	// HandleClose is the last call, and is made exactly once, also after Session.Close.
 	HandleClose(cause error)
 }

@@ -33,6 +33,8 @@ type networkState struct {
 	// slowHost, unless it is nil, receives from other regions at slowBytesPerSecond, on a link of its own.
 	slowHost         *host
 	slowHostIdleTime time.Duration
+	// compressedPercent is what compression removes from each message between regions.
+	compressedPercent int
 }
 
 const (
@@ -102,7 +104,8 @@ type endpoint struct {
 type packet struct {
 	arrivalTime time.Duration
 	// data is nil for the end of the session.
-	data []byte
+	data       []byte
+	savedBytes int
 }
 
 // OpenSession implements replication.Network.
@@ -167,10 +170,14 @@ func (e *endpoint) sendPacket(data []byte) {
 	if e.instance != nil {
 		delay += e.instance.sendDelay
 	}
-	if e.lane != replication.LaneLease {
-		delay += s.reserveBandwidth(from, to, len(data))
+	savedBytes := 0
+	if from.region != to.region {
+		savedBytes = len(data) * s.network.compressedPercent / 100
 	}
-	e.inFlight = append(e.inFlight, packet{s.now + delay, data})
+	if e.lane != replication.LaneLease {
+		delay += s.reserveBandwidth(from, to, len(data)-savedBytes)
+	}
+	e.inFlight = append(e.inFlight, packet{s.now + delay, data, savedBytes})
 	if e.deliverNext == nil {
 		e.deliverNext = e.deliverPackets
 	}
@@ -191,7 +198,7 @@ func (e *endpoint) deliverPackets() {
 			return
 		case !s.isBlocked(e.node.host, remote.node.host) && !remote.node.isPoweredOff && (s.network.isSessionBlocked == nil || !s.network.isSessionBlocked(e)):
 			e.inFlight = slices.Delete(e.inFlight, 0, 1)
-			remote.receivePacket(next.data)
+			remote.receivePacket(next.data, next.savedBytes)
 		case e.isClosed && s.hasChance(30):
 			e.inFlight = nil
 		default:
@@ -202,7 +209,7 @@ func (e *endpoint) deliverPackets() {
 	e.isDelivering = false
 }
 
-func (e *endpoint) receivePacket(data []byte) {
+func (e *endpoint) receivePacket(data []byte, savedBytes int) {
 	if e.instance == nil && !e.isClosed && e.node.instance != nil {
 		e.instance = e.node.instance
 		e.instance.addEndpoint(e)
@@ -217,5 +224,6 @@ func (e *endpoint) receivePacket(data []byte) {
 		i.simulation.reportFailure("node %s cannot decode a message of node %s: %v", e.node.name, e.remote.node.name, err)
 		return
 	}
+	message.SavedBytes = savedBytes
 	i.PostCallback(func() { i.engine.HandleMessage(e, message) })
 }

@@ -7,18 +7,33 @@ type account struct {
 	// load is the sum of the groups' shares.
 	load          Share
 	inFlightBytes uint64
+	// groupCount is the number of shares with UnconfirmedBytes.
+	groupCount uint64
 
 	// bytesPerSecond and loadBytesPerSecond are moving averages over averagingTime and loadTime, as
-	// of sampleTime. Both keep their values while nothing is confirmed.
+	// of sampleTime. Both keep their values while nothing is confirmed. They count bytes after
+	// compression, and the load counts bytes before it, since the next write may be incompressible.
 	bytesPerSecond, loadBytesPerSecond float64
 	sampleTime                         time.Duration
 }
 
 func (a *account) getBacklogBytes() uint64 { return a.inFlightBytes + a.load.UnsentBytes }
 
+// getBacklogBytesWith returns the backlog after the acknowledgement of write: that of the present
+// session, or that of a restarted stream, which sends each exposed record from its first byte.
+func (a *account) getBacklogBytesWith(write Write) uint64 {
+	backlogBytes := a.getBacklogBytes() + write.UnsentBytes
+	if write.ExposedBytes == 0 {
+		return backlogBytes
+	}
+	return max(backlogBytes, a.load.ExposedBytes+write.ExposedBytes)
+}
+
 func (a *account) replaceShare(previous, next Share) {
 	replaceTerm(&a.load.ExposedBytes, previous.ExposedBytes, next.ExposedBytes)
 	replaceTerm(&a.load.UnsentBytes, previous.UnsentBytes, next.UnsentBytes)
+	replaceTerm(&a.load.UnconfirmedBytes, previous.UnconfirmedBytes, next.UnconfirmedBytes)
+	replaceTerm(&a.groupCount, min(previous.UnconfirmedBytes, 1), min(next.UnconfirmedBytes, 1))
 }
 
 // addRateSample records the rate of the confirmations over at least one round trip.

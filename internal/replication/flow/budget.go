@@ -2,7 +2,8 @@
 // how much log may be in flight. It has no I/O and no clock: time is a parameter.
 //
 // A link's backlog is what it must deliver before a write that is acknowledged now: the bytes in
-// flight, acknowledged or not, and the acknowledged bytes that are not sent yet. There is one rule:
+// flight, acknowledged or not, and the acknowledged bytes that are not sent yet. It is never less
+// than the whole size of the acknowledged records that are not confirmed. There is one rule:
 //
 //	A write is acknowledged early only if the backlog, with that write, fits in the link's budget.
 //
@@ -23,12 +24,16 @@ type Share struct {
 	ExposedBytes uint64
 	// UnsentBytes is the part of ExposedBytes that the link has yet to send.
 	UnsentBytes uint64
+	// UnconfirmedBytes is the log that has sequences and is not confirmed, acknowledged or not.
+	UnconfirmedBytes uint64
 }
 
 // Write describes the next write of a group that awaits its acknowledgement.
 type Write struct {
 	// UnsentBytes is what the acknowledgement would add to the link's backlog.
 	UnsentBytes uint64
+	// ExposedBytes is the whole record, even if a part has arrived, or 0 if it is confirmed.
+	ExposedBytes uint64
 	// GroupBytes is the group's unconfirmed log, acknowledged or not. It includes the write.
 	GroupBytes uint64
 	// IsStandbySuspended is IsSuspended of the link to the group's standby. It also counts on the
@@ -51,11 +56,22 @@ func (l *Link) GetUnsentBytes() uint64 { return l.load.UnsentBytes }
 // CanAcknowledge reports whether write fits in the budget.
 func (l *Link) CanAcknowledge(write Write, now time.Duration) bool {
 	hasRoom := func(a *account) bool {
-		return a.getBacklogBytes()+write.UnsentBytes <= l.getBudgetBytes(a, write, now)
+		return a.getBacklogBytesWith(write) <= l.getBudgetBytes(a, write, now)
 	}
-	isGuaranteed := l.getBacklogBytes()+write.UnsentBytes <= l.getGuaranteedBytes()
+	isGuaranteed := l.getBacklogBytesWith(write) <= l.getGuaranteedBytes()
 	return hasRoom(&l.account) && (isGuaranteed || hasRoom(&l.region.account))
 }
+
+// CanAssignSequence reports whether a write of writeBytes may join the link's unconfirmed log, which
+// a new owner must deliver before it serves. groupBytes is the unconfirmed log of the write's group.
+// A write of any size fits below the limit. Above it, light groups get equal shares of a quarter of it.
+func (l *Link) CanAssignSequence(writeBytes, groupBytes uint64) bool {
+	limitBytes := max(uint64(l.bytesPerSecond*unconfirmedLogTime.Seconds()), MinBudgetBytes)
+	return l.load.UnconfirmedBytes < limitBytes || groupBytes+writeBytes <= limitBytes/4/(l.groupCount+1)
+}
+
+// GetAverageBudgetBytes returns what the link has recently delivered in BudgetTime.
+func (l *Link) GetAverageBudgetBytes() uint64 { return l.getAverageBudgetBytes() }
 
 // CanSendUnacknowledged reports whether bytes that are not in the backlog yet may be sent. A session
 // has several connections, and a region several sessions, so later bytes also delay an exposed

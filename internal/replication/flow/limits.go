@@ -12,6 +12,9 @@ const (
 	// MinBudgetBytes is the budget that needs no measured rate. It takes 3.1 s at the documented
 	// minimum of 0.5 MB/s. A node's links to one region share it.
 	MinBudgetBytes = 1536 << 10
+	// unconfirmedLogTime is how long a link may need for all log that has sequences. It covers the
+	// owner's commit and the link's window, so the link stays busy.
+	unconfirmedLogTime = 750 * time.Millisecond
 	// lateFraction of the average budget remains while a batch is late without a standing queue,
 	// which is the first sign that the bandwidth has fallen.
 	lateFraction = 0.5

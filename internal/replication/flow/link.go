@@ -12,6 +12,10 @@ type Link struct {
 
 	// confirmedBytes is what the peer has made durable in the present session.
 	confirmedBytes uint64
+	// wireBytes is confirmedBytes without savedBytes, which compression has removed from them.
+	wireBytes, savedBytes uint64
+	// logBytesPerSecond is bytesPerSecond before compression. It sizes the window.
+	logBytesPerSecond float64
 	// batches are in flight, oldest first. The window bounds them.
 	batches []batch
 	// progressTime is when confirmedBytes last grew, or when the link last ceased to be idle.
@@ -49,8 +53,8 @@ type batch struct {
 	sendTime, startTime time.Duration
 	// startBytes is confirmedBytes before the batch was sent, and endBytes is GetSentBytes after it.
 	startBytes, endBytes uint64
-	// startRegionBytes is Region.deliveredBytes at startTime.
-	startRegionBytes uint64
+	// startWireBytes and startRegionBytes are wireBytes and Region.deliveredBytes at startTime.
+	startWireBytes, startRegionBytes uint64
 }
 
 // NewLink returns an idle link, which shares its budget with no other until SetRegion.
@@ -81,8 +85,8 @@ func (l *Link) GetConfirmedBytes() uint64 { return l.confirmedBytes }
 // GetInFlightBytes returns what is sent and not confirmed.
 func (l *Link) GetInFlightBytes() uint64 { return l.inFlightBytes }
 
-// GetBytesPerSecond returns the average rate of the confirmations.
-func (l *Link) GetBytesPerSecond() float64 { return l.bytesPerSecond }
+// GetBytesPerSecond returns the average rate of the confirmations, before compression.
+func (l *Link) GetBytesPerSecond() float64 { return l.logBytesPerSecond }
 
 // GetQueueDelay returns the average latency of a batch beyond the round trip.
 func (l *Link) GetQueueDelay() time.Duration { return l.queueDelay }
@@ -124,7 +128,7 @@ func (l *Link) ExceedsRegionShare(fraction float64) bool {
 	if fraction == 0 || !l.isSaturated() {
 		return false
 	}
-	minBytes := MinWindowBytes + l.bytesPerSecond*(l.roundTrip+QueueTime*3/4).Seconds()
+	minBytes := MinWindowBytes + l.logBytesPerSecond*(l.roundTrip+QueueTime*3/4).Seconds()
 	return float64(l.inFlightBytes) > max(fraction*float64(l.region.inFlightBytes), minBytes)
 }
 
@@ -190,7 +194,7 @@ func (l *Link) RecordBatch(byteCount uint64, now time.Duration) {
 	l.setInFlightBytes(l.inFlightBytes + byteCount)
 	l.batches = append(l.batches, batch{
 		sendTime: now, startTime: l.progressTime, startRegionBytes: l.progressRegionBytes,
-		startBytes: l.confirmedBytes, endBytes: l.GetSentBytes(),
+		startBytes: l.confirmedBytes, startWireBytes: l.wireBytes, endBytes: l.GetSentBytes(),
 	})
 	l.region.batches = append(l.region.batches, regionBatch{l, now})
 }
@@ -198,6 +202,10 @@ func (l *Link) RecordBatch(byteCount uint64, now time.Duration) {
 func (l *Link) recordProgress(now time.Duration) {
 	l.progressTime, l.progressRegionBytes = now, l.region.deliveredBytes
 }
+
+// RecordCompression precedes RecordConfirmation, and notes that compression has removed savedBytes
+// from the confirmedBytes of that call.
+func (l *Link) RecordCompression(savedBytes uint64) { l.savedBytes = savedBytes }
 
 // RecordConfirmation notes that the peer holds the session's first confirmedBytes, and returns the
 // latency of the oldest batch among them. It ignores a value that ends no batch in flight.
@@ -214,18 +222,21 @@ func (l *Link) RecordConfirmation(
 	oldest, newest := l.batches[0], l.batches[batchCount-1]
 	l.batches = l.batches[batchCount:]
 	l.setInFlightBytes(l.GetSentBytes() - confirmedBytes)
-	l.region.deliveredBytes += confirmedBytes - l.confirmedBytes
-	l.confirmedBytes, l.confirmedSendTime = confirmedBytes, newest.sendTime
+	wireBytes := max(l.wireBytes, subtractSaturating(confirmedBytes, l.savedBytes))
+	l.region.deliveredBytes += wireBytes - l.wireBytes
+	l.confirmedBytes, l.wireBytes, l.confirmedSendTime = confirmedBytes, wireBytes, newest.sendTime
 	l.recordProgress(now)
 	// The sample starts at the confirmation before the batch. A shorter time would overstate the
 	// rate, since a stalled session confirms a whole window at once.
 	duration := max(now-newest.startTime, time.Microsecond)
 	bytesPerSecond := float64(confirmedBytes-newest.startBytes) / duration.Seconds()
-	l.addSample(bytesPerSecond, max(now-newest.sendTime-path.RoundTrip, 0), path, now)
+	wireRate := float64(wireBytes-newest.startWireBytes) / duration.Seconds()
+	l.addSample(bytesPerSecond, wireRate, max(now-newest.sendTime-path.RoundTrip, 0), path, now)
 	regionRate := float64(l.region.deliveredBytes-newest.startRegionBytes) / duration.Seconds()
 	l.region.addRateSample(regionRate, now)
 	if l.isLimitedByBudget() {
-		l.raiseRates(bytesPerSecond)
+		l.logBytesPerSecond = max(l.logBytesPerSecond, bytesPerSecond)
+		l.raiseRates(wireRate)
 		l.region.raiseRates(regionRate)
 	}
 	return now - oldest.sendTime, true
@@ -234,7 +245,7 @@ func (l *Link) RecordConfirmation(
 // RecordIdleTime lowers the rate of a link with nothing in flight. It is called periodically.
 func (l *Link) RecordIdleTime(path Path, now time.Duration) {
 	if l.GetInFlightBytes() == 0 {
-		l.addSample(0, 0, path, now)
+		l.addSample(0, 0, 0, path, now)
 	}
 	if l.region.inFlightBytes == 0 {
 		l.region.addRateSample(0, now)
@@ -243,14 +254,15 @@ func (l *Link) RecordIdleTime(path Path, now time.Duration) {
 
 // ResetSession forgets the bytes in flight. The measurements and the shares remain.
 func (l *Link) ResetSession() {
-	l.confirmedBytes, l.batches = 0, nil
+	l.confirmedBytes, l.wireBytes, l.savedBytes, l.batches = 0, 0, 0, nil
 	l.setInFlightBytes(0)
 }
 
-func (l *Link) addSample(bytesPerSecond float64, queueDelay time.Duration, path Path, now time.Duration) {
+func (l *Link) addSample(bytesPerSecond, wireRate float64, queueDelay time.Duration, path Path, now time.Duration) {
 	interval := now - l.sampleTime
 	l.roundTrip = path.RoundTrip
-	l.addRateSample(bytesPerSecond, now)
+	l.addRateSample(wireRate, now)
+	l.logBytesPerSecond += (bytesPerSecond - l.logBytesPerSecond) * getSampleWeight(interval, averagingTime)
 
 	// One stall is not a standing queue, so its weight is limited.
 	weight := getSampleWeight(min(interval, QueueTime), averagingTime)
@@ -267,7 +279,7 @@ func (l *Link) addSample(bytesPerSecond float64, queueDelay time.Duration, path 
 	// On a saturated link they would only lengthen the queue, and take the light groups' budget.
 	windowTime := path.RoundTrip + QueueTime
 	if l.isSaturated() {
-		l.measuredWindowBytes = l.bytesPerSecond * windowTime.Seconds()
+		l.measuredWindowBytes = l.logBytesPerSecond * windowTime.Seconds()
 	} else {
 		sampleBytes := bytesPerSecond * (windowTime + path.RoundTrip).Seconds()
 		l.measuredWindowBytes = max(l.measuredWindowBytes, sampleBytes)

@@ -17,7 +17,7 @@ func TestRegionShareOnlyShortensStandingQueue(t *testing.T) {
 		"with little queue": {0.25, 50e6, true, false},
 	} {
 		l := NewLink()
-		l.roundTrip, l.bytesPerSecond = 60*time.Millisecond, test.bytesPerSecond
+		l.roundTrip, l.logBytesPerSecond = 60*time.Millisecond, test.bytesPerSecond
 		l.inFlightBytes, l.region.inFlightBytes = 4e6, 8e6
 		if test.isSaturated {
 			l.saturationDeadline = time.Second
