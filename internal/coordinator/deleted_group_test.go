@@ -17,12 +17,16 @@ func TestRecoveryOfDeletedGroupEndsInConflict(t *testing.T) {
 	t.Parallel()
 	m := newFleetModel(t, 2, func(cluster *config.Cluster) { cluster.Timeouts.RebuildDelay = time.Minute })
 	m.createVolumes("east", []placement.Load{{DataBytes: 100 << 30}})
-	m.runFor(30 * time.Second)
 	c := m.coordinator
 	g := c.listGroups()[0]
+	for _, region := range []string{"west", "north"} {
+		m.createVolumes(region, []placement.Load{{DataBytes: 100 << 30}, {DataBytes: 100 << 30}})
+	}
+	m.runFor(30 * time.Second)
+	g.isBusy = true // The planner leaves the group to the test.
 	standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
 	for _, n := range append(m.listNodes("west"), m.listNodes("north")...) {
-		n.liveBytes += modelCapacityBytes / 100 * 89
+		n.capacityBytes = 50 << 30
 	}
 	m.nodes[standby.Member.Node].downTime = m.now
 	m.runFor(2 * time.Minute)
@@ -32,7 +36,6 @@ func TestRecoveryOfDeletedGroupEndsInConflict(t *testing.T) {
 	edit.editFollower(standby).State = wire.FollowerState_FOLLOWER_STATE_RETIRED
 	r.record = edit.record
 	runModelCommand(m, func(c *Coordinator, task *eventloop.Task, request *epochvolv1.DeleteVolumesRequest) (any, error) {
-		g.isBusy = true
 		c.sealReplicas(task, []*recovery{r})
 		_, err := c.DeleteVolumes(task, request)
 		err = errors.Join(err, r.err)
