@@ -37,6 +37,7 @@ func TestReportOmitsAnIdleGroupOnlyIfTheCallerHasItsStatus(t *testing.T) {
 
 func TestFloorsOfAllNodesShareOneCommit(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
+		c.waitUntilMirrorComplete() // Until then the group's record changes too.
 		c.quorum.commitDelay = 5 * time.Second
 		c.startWriter(c.connection, 100*time.Millisecond, c.quorum.commitDelay)
 		c.task.SleepFor(4 * time.Second)

@@ -194,8 +194,7 @@ func TestRegionDoesNotWaitForGroupWhoseRecoveryWaitsForIt(t *testing.T) {
 		c.task.SleepFor(time.Second)
 		c.faults.maxDiskLossCount = 1
 		c.loseDisk(c.owner, backup, 0)
-		c.restartNode(c.standby) // The followers forget the owner's position.
-		c.restartNode(c.witness)
+		c.restartWithoutPeerPositions(c.standby, c.witness)
 		c.network.isCallLost = nil
 		c.waitUntilEpoch(2)
 		if record := c.group.record; record.Owner.Node != c.standby.name || c.quorum.nodes[c.owner.name].StoreId != record.Reports[0].OldOwner.StoreId {

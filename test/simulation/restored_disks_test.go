@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/nbd"
@@ -50,6 +52,18 @@ func (c *scenario) writeAfterBackup(n *node) (backup *vfs.Memory) {
 func (c *scenario) restoreBackup(n *node, backup *vfs.Memory) {
 	c.faults.maxDiskLossCount++
 	c.loseDisk(n, backup, 0)
+}
+
+// restartWithoutPeerPositions restarts nodes as if they had crashed before they saved what they heard.
+func (c *scenario) restartWithoutPeerPositions(nodes ...*node) {
+	for _, n := range nodes {
+		identity := proto.CloneOf(n.instance.getIdentity())
+		identity.OwnerPositions = nil
+		n.instance.store.SetMetadata(0, wire.MarshalMessage(identity))
+		_, err := n.instance.store.CommitMutations()
+		c.requireSuccess(err)
+		c.restartNode(n)
+	}
 }
 
 func (c *scenario) blockRemoteLog() {
@@ -129,8 +143,7 @@ func TestRestoredOwnerOfLostRegionDoesNotCompleteReport(t *testing.T) {
 		c.requireLostWriteCount(1, 2)
 		// Afterwards only the quorum can remember what the followers heard.
 		c.stopQuorum()
-		c.restartNode(c.standby)
-		c.restartNode(c.witness)
+		c.restartWithoutPeerPositions(c.standby, c.witness)
 		c.restoreBackup(c.owner, backup)
 		c.resumeQuorum()
 		c.requireIncompleteItemization()
@@ -144,8 +157,7 @@ func TestOwnerBehindItsStandbyDoesNotCompleteReport(t *testing.T) {
 		c.blockRemoteLog()
 		c.writeBlocks(4)
 		c.restoreBackup(c.owner, backup)
-		c.restartNode(c.standby)
-		c.restartNode(c.witness)
+		c.restartWithoutPeerPositions(c.standby, c.witness)
 		c.resumeQuorum()
 		c.waitUntilEpoch(2)
 		c.requireLostWriteCount(1, 1)
