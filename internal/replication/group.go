@@ -82,6 +82,7 @@ func (e *Engine) loadGroup(id store.GroupID) error {
 	}
 	g.reloadRanges()
 	g.activeEnd = g.end
+	g.loadGrowth()
 	g.transfer.ResumeRepairs()
 	return nil // A start mutates nothing, or it could advance the position of a restored store until that looks current.
 }
@@ -94,7 +95,16 @@ func (g *group) isStandby() bool {
 	return g.membership != nil && g.membership.Role == wire.Role_ROLE_STANDBY
 }
 
-func (g *group) saveMetadata() { g.engine.store.SetMetadata(g.id, wire.MarshalMessage(g.metadata)) }
+// maxSavedHoleCount keeps the metadata within the store's limit. After a restart, reconcileHoles
+// finds the other holes between the ranges, and they are scanned again.
+const maxSavedHoleCount = 1024
+
+func (g *group) saveMetadata() {
+	holes := g.metadata.Holes
+	g.metadata.Holes = holes[:min(len(holes), maxSavedHoleCount)]
+	g.engine.store.SetMetadata(g.id, wire.MarshalMessage(g.metadata))
+	g.metadata.Holes = holes
+}
 
 func (g *group) getRanges() []store.Range { return g.engine.store.GetReplica(g.id).Ranges }
 

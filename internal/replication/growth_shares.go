@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/epochvol/epochvol/internal/capacity"
@@ -17,6 +18,8 @@ const (
 	growthMeasurementStep capacity.Percent = 1
 	// Shares below minGrowthShare count as 0, which bounds a report to 64 tenants and 64 groups.
 	minGrowthShare = 1.0 / 64
+	// A group's share is saved when it has changed by minSavedShareChange.
+	minSavedShareChange = 1.0 / 512
 )
 
 type nodeGrowth struct {
@@ -42,16 +45,36 @@ type growthSample struct {
 	storedBytes, loggedBytes uint64
 }
 
+func (g *group) trackGrowth() {
+	if !g.growth.isTracked {
+		g.growth.isTracked = true
+		g.engine.growth.groups = append(g.engine.growth.groups, g)
+	}
+}
+
+// loadGrowth restores the group's share, so that a restart does not open the reserve to a refused writer.
+func (g *group) loadGrowth() {
+	if g.metadata.GrowthShare > 0 {
+		g.growth.share, g.growth.storedBytes = g.metadata.GrowthShare, g.metadata.GrowthStoredBytes
+		g.trackGrowth()
+		g.engine.growth.shares = listGrowthShares(g.engine.growth.groups)
+	}
+}
+
+func (g *group) saveGrowth() {
+	if math.Abs(g.growth.share-g.metadata.GrowthShare) >= minSavedShareChange && g.engine.groups[g.id] == g {
+		g.metadata.GrowthShare, g.metadata.GrowthStoredBytes = g.growth.share, g.growth.storedBytes
+		g.saveMetadata()
+	}
+}
+
 // countLoggedBytes is called for each record that the replica stores.
 func (g *group) countLoggedBytes(dataBytes int) {
 	if g.mirror != nil {
 		return
 	}
 	n := &g.engine.growth
-	if !g.growth.isTracked {
-		g.growth.isTracked = true
-		n.groups = append(n.groups, g)
-	}
+	g.trackGrowth()
 	g.growth.unmeasuredBytes += uint64(dataBytes)
 	n.unmeasuredBytes += uint64(dataBytes)
 	if !n.isMeasuring && n.unmeasuredBytes >= growthMeasurementStep.GetBytes(g.engine.store.GetUsableBytes()) {
@@ -78,6 +101,9 @@ func (e *Engine) startGrowthMeasurement() {
 		if e.checkStoreError(err) == nil {
 			applyGrowthSamples(samples, e.store.GetUsableBytes())
 			n.shares = listGrowthShares(n.groups)
+			for _, sample := range samples {
+				sample.group.saveGrowth()
+			}
 		}
 	})
 }

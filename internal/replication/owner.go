@@ -34,8 +34,10 @@ type owner struct {
 	log           queue[logEntry]
 	logStart      store.Sequence
 	logStartBytes uint64
+	// logMemoryBytes adds getMemoryBytes of the log's records.
+	logMemoryBytes uint64
 
-	// lastTrim is the sequence of the last trim or write-zeroes that this owner has logged.
+	// lastTrim is the sequence of the last record with zeroed blocks that this owner has logged.
 	lastTrim store.Sequence
 
 	attachments attachmentState
@@ -242,7 +244,7 @@ func (o *owner) getEndBytes(sequence store.Sequence) uint64 {
 	return o.getEntry(sequence).endBytes
 }
 
-func (o *owner) getRetainedBytes() uint64 { return o.getEndBytes(o.appended) - o.logStartBytes }
+func (o *owner) getRetainedBytes() uint64 { return o.logMemoryBytes }
 
 // getAgeAfter returns how long ago the record after sequence was acknowledged, or 0 if it has not been.
 func (o *owner) getAgeAfter(sequence store.Sequence, now time.Duration) time.Duration {
@@ -269,10 +271,12 @@ func (o *owner) appendEntry(entry logEntry) {
 	}
 	o.log.pushBack(entry)
 	o.appended++
-	if entry.record.Kind == store.KindZero {
+	if entry.record.HasZeroedBlocks() {
 		o.lastTrim = o.appended
 	}
-	o.engine.admission.retainedBytes += weight
+	memoryBytes := getMemoryBytes(&entry.record)
+	o.logMemoryBytes += memoryBytes
+	o.engine.admission.retainedBytes += memoryBytes
 	o.updateUnconfirmedBytes()
 }
 
@@ -408,8 +412,10 @@ func (o *owner) trimLog(now time.Duration) {
 		return
 	}
 	newStartBytes := o.getEndBytes(newStart)
-	o.engine.admission.retainedBytes -= newStartBytes - o.logStartBytes
 	for ; o.logStart < newStart; o.logStart++ {
+		memoryBytes := getMemoryBytes(&o.log.getItem(0).record)
+		o.logMemoryBytes -= memoryBytes
+		o.engine.admission.retainedBytes -= memoryBytes
 		o.log.popFront().record.Buffer.ReleaseBuffer()
 	}
 	o.logStartBytes = newStartBytes

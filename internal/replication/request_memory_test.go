@@ -46,3 +46,11 @@ func TestMirrorIsChargedTheMemoryOfRecordsWithoutData(t *testing.T) {
 		t.Errorf("tailBytes=%d, expected at least %d", m.engine.mirrors.tailBytes, minBytes)
 	}
 }
+
+func TestOwnerIsChargedTheMemoryOfRecordsWithoutData(t *testing.T) {
+	n := startSharedNode(t)
+	n.addOwners("tenant", 1)[0].appendRecord(logEntry{record: store.Record{Kind: store.KindZeroRedundant, Volume: 1}})
+	if minBytes := 2 * uint64(unsafe.Sizeof(logEntry{})); n.admission.retainedBytes < minBytes {
+		t.Errorf("retainedBytes=%d, expected at least %d", n.admission.retainedBytes, minBytes)
+	}
+}

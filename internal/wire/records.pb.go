@@ -2769,6 +2769,9 @@ type ReplicaMetadata struct {
 	OptionalCopy *OptionalCopy `protobuf:"bytes,11,opt,name=optional_copy,json=optionalCopy,proto3" json:"optional_copy,omitempty"`
 	// The end of the shortest complete prefix since the replica was last complete in an active region.
 	ResyncStart *uint64 `protobuf:"varint,12,opt,name=resync_start,json=resyncStart,proto3,oneof" json:"resync_start,omitempty"`
+	// The group's share of the node's recent growth, and the replica's size when that was measured.
+	GrowthShare       float64 `protobuf:"fixed64,70,opt,name=growth_share,json=growthShare,proto3" json:"growth_share,omitempty"`
+	GrowthStoredBytes uint64  `protobuf:"varint,71,opt,name=growth_stored_bytes,json=growthStoredBytes,proto3" json:"growth_stored_bytes,omitempty"`
 	// Replaces `record` while the quorum neither assigns the group to the node nor permits its removal.
 	UnlistedRecord *GroupRecord `protobuf:"bytes,35,opt,name=unlisted_record,json=unlistedRecord,proto3" json:"unlisted_record,omitempty"`
 	// Tombstones beyond the limit of NodeMetadata.deleted_group_ids, until every node has seen them.
@@ -2889,6 +2892,20 @@ func (x *ReplicaMetadata) GetOptionalCopy() *OptionalCopy {
 func (x *ReplicaMetadata) GetResyncStart() uint64 {
 	if x != nil && x.ResyncStart != nil {
 		return *x.ResyncStart
+	}
+	return 0
+}
+
+func (x *ReplicaMetadata) GetGrowthShare() float64 {
+	if x != nil {
+		return x.GrowthShare
+	}
+	return 0
+}
+
+func (x *ReplicaMetadata) GetGrowthStoredBytes() uint64 {
+	if x != nil {
+		return x.GrowthStoredBytes
 	}
 	return 0
 }
@@ -3830,7 +3847,7 @@ const file_records_proto_rawDesc = "" +
 	"\fOptionalCopy\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x12\x1d\n" +
 	"\n" +
-	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\xe4\b\n" +
+	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\xb7\t\n" +
 	"\x0fReplicaMetadata\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12!\n" +
 	"\fsealed_epoch\x18\x02 \x01(\x04R\vsealedEpoch\x12?\n" +
@@ -3847,7 +3864,9 @@ const file_records_proto_rawDesc = "" +
 	"reply_mark\x18\n" +
 	" \x01(\v2\x18.epochvol.wire.ReplyMarkR\treplyMark\x12@\n" +
 	"\roptional_copy\x18\v \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\x12&\n" +
-	"\fresync_start\x18\f \x01(\x04H\x00R\vresyncStart\x88\x01\x01\x12C\n" +
+	"\fresync_start\x18\f \x01(\x04H\x00R\vresyncStart\x88\x01\x01\x12!\n" +
+	"\fgrowth_share\x18F \x01(\x01R\vgrowthShare\x12.\n" +
+	"\x13growth_stored_bytes\x18G \x01(\x04R\x11growthStoredBytes\x12C\n" +
 	"\x0funlisted_record\x18# \x01(\v2\x1a.epochvol.wire.GroupRecordR\x0eunlistedRecord\x12*\n" +
 	"\x11deleted_group_ids\x18$ \x03(\x06R\x0fdeletedGroupIds\x12E\n" +
 	"\x0fdamaged_extents\x18Z \x03(\v2\x1c.epochvol.wire.DamagedExtentR\x0edamagedExtents\x1a>\n" +

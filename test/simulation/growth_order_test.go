@@ -30,6 +30,14 @@ func (c *scenario) writeUntilRefused(g *groupModel) {
 	c.reportFailure("no write was refused")
 }
 
+func (c *scenario) createFillerGroup() *groupModel {
+	c.faults.allowsFullDisk = true
+	return c.createGroup(&epochvolv1.CreateVolumesRequest{
+		Group: "large", Names: c.listVolumeNames("large", 33), Tenant: "filler",
+		Region: regionNames[east], StandbyRegion: regionNames[north],
+	})
+}
+
 func TestFastestGrowthIsRefusedFirst(t *testing.T) {
 	t.Parallel()
 	for name, prepareNodes := range map[string]func(*scenario, *groupModel){
@@ -46,11 +54,7 @@ func TestFastestGrowthIsRefusedFirst(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 1, time.Minute, func(c *scenario) {
-				c.faults.allowsFullDisk = true
-				filler := c.createGroup(&epochvolv1.CreateVolumesRequest{
-					Group: "large", Names: c.listVolumeNames("large", 33), Tenant: "filler",
-					Region: regionNames[east], StandbyRegion: regionNames[north],
-				})
+				filler := c.createFillerGroup()
 				prepareNodes(c, filler)
 				c.writeUntilRefused(filler)
 				c.waitUntilWarning("filled fastest by tenant filler")
@@ -62,4 +66,22 @@ func TestFastestGrowthIsRefusedFirst(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRestartedNodeKnowsWhoFilledIt(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		filler := c.createFillerGroup()
+		c.fillNodeExactly(c.owner, 70)
+		c.writeUntilRefused(filler)
+		c.task.SleepFor(time.Second)
+		c.restartNode(c.owner)
+		c.waitUntilEpoch(2)
+		c.task.SleepFor(lossWindow)
+		connection := c.openVolume(c.owner, filler, filler.record.Volumes[len(filler.record.Volumes)-1])
+		c.requireSuccess(c.awaitConnection(c.task, connection))
+		write := c.submitRequest(connection, nbd.Request{Command: nbd.CommandWrite, Length: maxVolumeBytes})
+		if err := c.awaitOperation(c.task, write); !errors.Is(write.request.Err, nbd.ErrNoSpace) {
+			c.reportFailure("the refused tenant's new data returned %v after a restart, expected ENOSPC", err)
+		}
+	})
 }
