@@ -13,9 +13,9 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// isReportComplete reports whether the old owner's list holds every lost write.
+// isReportComplete reports whether the old owner's list holds every lost write, and has been copied.
 func (c *Coordinator) isReportComplete(g *group, report *wire.FailoverReport) bool {
-	return report.IsComplete && c.findItemizationNote(g, report) == ""
+	return report.IsComplete && !report.IsBackupPending && c.findItemizationNote(g, report) == ""
 }
 
 func (c *Coordinator) describeFailover(g *group, volume *wire.VolumeRecord, report *wire.FailoverReport) *epochvolv1.Failover {
@@ -25,7 +25,7 @@ func (c *Coordinator) describeFailover(g *group, volume *wire.VolumeRecord, repo
 		OldNode: report.OldOwner.Node, NewNode: report.NewOwner.Node,
 		Reason: report.Reason, IsLossPossible: report.IsLossPossible, VoidGuarantees: report.VoidGuarantees,
 		LastSurvivingSequence: report.Fork, LastKnownSequence: report.LastKnownSequence,
-		ItemizationNote: c.findItemizationNote(g, report), HasSavedWrites: report.LostWriteCount > 0,
+		ItemizationNote: c.findItemizationNote(g, report), HasSavedWrites: report.LostWriteCount > 0 && !c.isArchiveLostBeforeBackup(report),
 
 		AreFlushedWritesPreserved: !report.IsLossPossible || slices.Contains(report.FlushPreservingVolumeIds, volume.Id),
 		LastSurvivingWriteTime:    wire.ConvertTime(correctOwnerTime(report, report.ForkUnixNanoseconds)),
@@ -112,7 +112,8 @@ func (c *Coordinator) ListLostWrites(task *eventloop.Task, request *epochvolv1.L
 			volume.Name, report.NewEpoch)
 	}
 	response := &epochvolv1.ListLostWritesResponse{}
-	if loss := findVolumeLoss(report, volume.Id); loss == nil || loss.WriteCount > 0 {
+	loss := findVolumeLoss(report, volume.Id)
+	if (loss == nil || loss.WriteCount > 0) && !c.isArchiveLostBeforeBackup(report) {
 		page, err := c.readArchivePage(task, g, report, request)
 		if err != nil {
 			return nil, err
@@ -138,15 +139,39 @@ func (c *Coordinator) ListLostWrites(task *eventloop.Task, request *epochvolv1.L
 	return response, nil
 }
 
-// readArchivePage requires that the node which keeps the report's lost writes is reachable.
+// readArchivePage asks the holders of the report's lost writes in turn, until one has no corrupt write in the page.
 func (c *Coordinator) readArchivePage(task *eventloop.Task, g *group, report *wire.FailoverReport, request *epochvolv1.ListLostWritesRequest) (*wire.ArchivePage, error) {
-	holder := report.FindArchiveHolder()
-	n := c.findStore(holder)
-	// A report can be complete before its region has changed from failed to resyncing.
-	if n == nil || n.region.isFailed() && !n.isReachable(c.getTime()) {
-		return nil, createError(connect.CodeFailedPrecondition,
-			"the lost writes were saved on node %s, whose store is lost or whose region has failed", holder.Node)
+	var names []string
+	for _, holder := range report.ListArchiveHolders() {
+		names = append(names, holder.Node)
 	}
+	err := createError(connect.CodeFailedPrecondition,
+		"the lost writes were saved on node %s, whose store is lost or whose region has failed", strings.Join(names, " and "))
+	holders := c.listArchiveNodes(report)
+	if len(holders) > 0 && !holders[0].isReachable(c.getTime()) {
+		slices.Reverse(holders)
+	}
+	var best *wire.ArchivePage
+	for _, n := range holders {
+		// A report can be complete before its region has changed from failed to resyncing.
+		if n.region.isFailed() && !n.isReachable(c.getTime()) || best != nil && len(best.CorruptSequences) == 0 {
+			continue
+		}
+		var page *wire.ArchivePage
+		page, err = c.fetchArchivePage(task, n, g, report, request)
+		if err == nil && (best == nil || len(page.CorruptSequences) < len(best.CorruptSequences)) {
+			best = page
+		}
+	}
+	if best == nil {
+		return nil, err
+	}
+	return best, nil
+}
+
+func (c *Coordinator) fetchArchivePage(
+	task *eventloop.Task, n *node, g *group, report *wire.FailoverReport, request *epochvolv1.ListLostWritesRequest,
+) (*wire.ArchivePage, error) {
 	archive := &wire.ArchiveRequest{Queries: []*wire.ArchiveQuery{{
 		GroupId: g.record.Id, NewEpoch: report.NewEpoch, AfterSequence: max(request.AfterSequence, report.Fork),
 		IncludeRecords: true, IncludeData: request.IncludeData,
@@ -158,7 +183,7 @@ func (c *Coordinator) readArchivePage(task *eventloop.Task, g *group, report *wi
 	page := cmp.Or(reply.Archives...)
 	if page.GetRange() == nil || page.Error != "" || len(page.WriteChecksums) != len(page.Records) {
 		return nil, createError(connect.CodeDataLoss,
-			"node %s cannot read the lost writes of volume %s: %s", holder.Node, request.Name, page.GetError())
+			"node %s cannot read the lost writes of volume %s: %s", n.record.Name, request.Name, page.GetError())
 	}
 	return page, nil
 }

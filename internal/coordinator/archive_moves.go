@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,37 +12,102 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// One node keeps the lost writes of a report. A drain copies them to the group's owner or standby.
+// Two nodes keep the lost writes of a report: at first the old owner, and a member of the group that
+// copies them from it. A holder that is drained or loses its store is replaced in the same way.
 
-// findHeldReport returns a report of record whose lost writes a node that isHolder selects keeps, or nil.
-func (c *Coordinator) findHeldReport(record *wire.GroupRecord, isHolder func(*node) bool) *wire.FailoverReport {
-	for _, report := range record.Reports {
-		if n := c.findStore(report.FindArchiveHolder()); report.LostWriteCount > 0 && n != nil && isHolder(n) {
-			return report
-		}
-	}
-	return nil
-}
-
-func (c *Coordinator) findMovableReport(record *wire.GroupRecord, now time.Duration) *wire.FailoverReport {
-	return c.findHeldReport(record, func(n *node) bool { return n.record.IsDraining && n.isReachable(now) })
-}
-
-// chooseArchiveDestination returns the node that should copy lost writes of g now, or nil.
-func (c *Coordinator) chooseArchiveDestination(g *group, now time.Duration) *node {
-	if c.isUpgrading() || c.findMovableReport(g.record, now) == nil {
+// listArchiveNodes returns the holders of the report's lost writes whose stores exist.
+func (c *Coordinator) listArchiveNodes(report *wire.FailoverReport) (holders []*node) {
+	if report.LostWriteCount == 0 {
 		return nil
 	}
-	standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()
-	for _, member := range [...]*wire.Member{standby, g.record.Owner} {
-		if n := c.findStore(member); n.isUp(now) && !n.record.IsDraining && !n.status.IsFull {
+	for _, member := range report.ListArchiveHolders() {
+		if n := c.findStore(member); n != nil {
+			holders = append(holders, n)
+		}
+	}
+	return holders
+}
+
+// listStayingArchiveNodes is listArchiveNodes without the draining nodes.
+func (c *Coordinator) listStayingArchiveNodes(report *wire.FailoverReport) []*node {
+	return slices.DeleteFunc(c.listArchiveNodes(report), func(n *node) bool { return n.record.IsDraining })
+}
+
+// findArchiveSource returns a reachable holder of the report's lost writes, or nil.
+func (c *Coordinator) findArchiveSource(report *wire.FailoverReport, now time.Duration) *node {
+	for _, n := range c.listArchiveNodes(report) {
+		if n.isReachable(now) {
 			return n
 		}
 	}
 	return nil
 }
 
-// moveArchives copies the lost writes of one report of each group to destination, and then records it as their holder.
+// findMovableReport returns a report of record whose lost writes need another copy and have a source, or nil.
+func (c *Coordinator) findMovableReport(record *wire.GroupRecord, now time.Duration) *wire.FailoverReport {
+	requiredCount := 1
+	if c.hasFormatVersion(3) {
+		requiredCount = 2
+	}
+	for _, report := range slices.Backward(record.Reports) {
+		if len(c.listStayingArchiveNodes(report)) < requiredCount && c.findArchiveSource(report, now) != nil {
+			return report
+		}
+	}
+	return nil
+}
+
+// chooseArchiveDestination returns the node that should copy lost writes of g now, or nil.
+// It prefers a region without a holder.
+func (c *Coordinator) chooseArchiveDestination(g *group, now time.Duration) (destination *node) {
+	report := c.findMovableReport(g.record, now)
+	if c.isUpgrading() || report == nil {
+		return nil
+	}
+	holders := c.listStayingArchiveNodes(report)
+	standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()
+	witness := g.record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember()
+	for _, member := range [...]*wire.Member{standby, g.record.Owner, witness} {
+		n := c.findStore(member)
+		if !n.isUp(now) || n.record.IsDraining || n.status.IsFull || slices.Contains(holders, n) {
+			continue
+		}
+		if !slices.ContainsFunc(holders, func(holder *node) bool { return holder.region == n.region }) {
+			return n
+		}
+		destination = cmp.Or(destination, n)
+	}
+	return destination
+}
+
+// addArchiveHolder records a new copy in place of an absent or lost one, and otherwise of a draining one.
+func (c *Coordinator) addArchiveHolder(report *wire.FailoverReport, holder *wire.Member) {
+	first, second := c.findStore(report.FindArchiveHolder()), c.findStore(report.ArchiveBackup)
+	if !c.hasFormatVersion(3) || first == nil || second != nil && first.record.IsDraining {
+		report.ArchiveHolder = holder
+	} else {
+		report.ArchiveBackup, report.IsBackupPending = holder, false
+	}
+}
+
+// planArchiveMove adds g to plan if its lost writes need a copy and isIdle, and reports whether it did.
+// The old owner's region waits for a report's second copy, unless the last attempt has failed.
+func (c *Coordinator) planArchiveMove(g *group, plan *inspectionPlan, isIdle bool, now time.Duration) bool {
+	n := c.chooseArchiveDestination(g, now)
+	if n == nil {
+		return false
+	}
+	if report := c.findMovableReport(g.record, now); report.IsBackupPending && g.archiveMoveError == nil {
+		plan.pendingReplicaCounts[c.regions[report.OldOwner.Region]]++
+	}
+	if !isIdle || len(plan.archiveMoves.items[n]) >= maxInspectionBatchSize {
+		return false
+	}
+	plan.archiveMoves.addItem(n, g)
+	return true
+}
+
+// moveArchives copies the lost writes of one report of each group to destination, and then records it as a holder.
 func (c *Coordinator) moveArchives(task *eventloop.Task, destination *node, candidates []*group) {
 	request := &wire.CopyArchivesRequest{}
 	var groups []*group
@@ -49,7 +115,9 @@ func (c *Coordinator) moveArchives(task *eventloop.Task, destination *node, cand
 		if c.chooseArchiveDestination(g, c.getTime()) == destination {
 			report := c.findMovableReport(g.record, c.getTime())
 			groups = append(groups, g)
-			request.Copies = append(request.Copies, &wire.ArchiveCopy{Record: g.record, NewEpoch: report.GetNewEpoch()})
+			request.Copies = append(request.Copies, &wire.ArchiveCopy{
+				Record: g.record, NewEpoch: report.NewEpoch, SourceNode: c.findArchiveSource(report, c.getTime()).record.Name,
+			})
 		}
 	}
 	holder := destination.getMember()
@@ -59,19 +127,25 @@ func (c *Coordinator) moveArchives(task *eventloop.Task, destination *node, cand
 		records[index] = proto.CloneOf(copied.Record)
 		groups[index].archiveMoveError = getResultError(response, callErr, index)
 		if groups[index].archiveMoveError == nil {
-			records[index].FindReport(copied.NewEpoch).ArchiveHolder = holder
+			c.addArchiveHolder(records[index].FindReport(copied.NewEpoch), holder)
 		}
 	}
 	c.commitReports(task, groups, records)
 }
 
 // countLostWriteLists returns the numbers of groups whose lost writes n keeps, and has yet to itemize.
+// For a node that is gone, it omits the lists that a reachable node keeps too.
 func (c *Coordinator) countLostWriteLists(n *node) (heldCount, unitemizedCount uint32) {
 	isUnitemized := func(report *wire.FailoverReport) bool {
 		return isItemizable(report) && report.OldOwner.Node == n.record.Name
 	}
+	isOtherSource := func(other *node) bool { return other != n && other.isReachable(c.getTime()) }
+	isHeld := func(report *wire.FailoverReport) bool {
+		holders := c.listArchiveNodes(report)
+		return slices.Contains(holders, n) && (!c.isGone(n) || !slices.ContainsFunc(holders, isOtherSource))
+	}
 	for _, g := range n.groups {
-		if c.findHeldReport(g.record, func(holder *node) bool { return holder == n }) != nil {
+		if slices.ContainsFunc(g.record.Reports, isHeld) {
 			heldCount++
 		} else if slices.ContainsFunc(g.record.Reports, isUnitemized) {
 			unitemizedCount++

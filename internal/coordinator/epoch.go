@@ -9,8 +9,6 @@ import (
 const (
 	// maxHistoryLength entries are kept once every follower has adopted the epoch.
 	maxHistoryLength = 32
-	// maxReportCount reports are kept for each group, with their lost writes.
-	maxReportCount = 16
 )
 
 // createNextRecord returns the record of the epoch that owner begins at the chosen fork, and completes r.report.
@@ -103,11 +101,7 @@ func (r *recovery) reassignFollowers(edit *recordEdit, owner *node, p *placement
 }
 
 func (r *recovery) pruneHistory(next *wire.GroupRecord) {
-	if len(next.Reports) > maxReportCount {
-		// The oldest report that is not waiting for its old owner.
-		index := max(0, slices.IndexFunc(next.Reports[:maxReportCount], func(report *wire.FailoverReport) bool { return !isItemizable(report) }))
-		next.Reports = slices.Delete(next.Reports, index, index+1)
-	}
+	next.Reports = pruneReports(next.Reports)
 	isEveryReplicaCut := !slices.ContainsFunc(next.Reports, isItemizable) && findReplica(r.replicas, r.record.Owner) != nil &&
 		!slices.ContainsFunc(r.record.Followers, func(follower *wire.Follower) bool { return findReplica(r.replicas, follower.Member) == nil })
 	if len(next.History) > maxHistoryLength && isEveryReplicaCut {

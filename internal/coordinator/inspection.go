@@ -40,6 +40,9 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 			isIdle = false
 		}
 	}
+	if g.archiveMoveError == nil && c.planArchiveMove(g, plan, isIdle, now) {
+		isIdle = false
+	}
 
 	standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
 	for _, follower := range g.record.Followers {
@@ -50,9 +53,9 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 	}
 	if standby == nil || c.regions[standby.Member.Region].isActive() || c.isStandbyVerified(g, standby) {
 		c.planFullVerification(g, now)
-		// This comes last, so that a copy that keeps failing does not keep a region resyncing.
-		if n := c.chooseArchiveDestination(g, now); isIdle && n != nil && len(plan.archiveMoves.items[n]) < maxInspectionBatchSize {
-			plan.archiveMoves.addItem(n, g)
+		// A repeated copy comes last, so that one that keeps failing does not keep a region resyncing.
+		if g.archiveMoveError != nil {
+			c.planArchiveMove(g, plan, isIdle, now)
 		}
 		return
 	}

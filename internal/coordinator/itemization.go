@@ -33,7 +33,14 @@ func (c *Coordinator) findItemizationNote(g *group, report *wire.FailoverReport)
 		return fmt.Sprintf("node %s returned with an older state of its disk, which ends at sequence %d: later lost writes are not in its list",
 			report.OldOwner.Node, report.OwnerCut.End)
 	}
+	if report.ItemizationNote == "" && c.isArchiveLostBeforeBackup(report) {
+		return describeLostStore(report)
+	}
 	return report.ItemizationNote
+}
+
+func (c *Coordinator) isArchiveLostBeforeBackup(report *wire.FailoverReport) bool {
+	return report.IsBackupPending && len(c.listArchiveNodes(report)) == 0
 }
 
 // isCutOutdated reports whether the old owner is known to have had a later state than the one that it itemized.
@@ -75,6 +82,7 @@ func (c *Coordinator) completeReports(task *eventloop.Task, n *node, groups []*g
 		for index, report := range queriedReports {
 			if err == nil && index < len(response.Archives) && response.Archives[index].IsReady {
 				applyArchive(report, response.Archives[index])
+				report.IsBackupPending = report.LostWriteCount > 0 && c.hasFormatVersion(3)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -66,7 +67,7 @@ func (e *Engine) copyArchive(task *eventloop.Task, request *wire.ArchiveCopy) er
 	defer func() { g.isCopyingArchive = false }()
 	g.deleteArchiveCopy(newEpoch)
 	g.saveArchiveCopyState(newEpoch, false)
-	source := request.Record.FindReport(newEpoch).FindArchiveHolder().Node
+	source := cmp.Or(request.SourceNode, request.Record.FindReport(newEpoch).FindArchiveHolder().Node)
 	changeCount := g.changeCount
 	runFetch := func(task *eventloop.Task, queue *transfer.FetchQueue) error {
 		if g.changeCount != changeCount || g.metadata.Record.FindReport(newEpoch) == nil {

@@ -104,8 +104,13 @@ func (r *GroupRecord) ListNodes() []string {
 		nodes = append(nodes, follower.Member.Node)
 	}
 	for _, report := range r.Reports {
-		if holder := report.FindArchiveHolder().Node; report.IsLossPossible && !slices.Contains(nodes, holder) {
-			nodes = append(nodes, holder)
+		if !report.IsLossPossible {
+			continue
+		}
+		for _, holder := range report.ListArchiveHolders() {
+			if !slices.Contains(nodes, holder.Node) {
+				nodes = append(nodes, holder.Node)
+			}
 		}
 	}
 	return nodes

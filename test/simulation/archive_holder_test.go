@@ -10,9 +10,50 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/vfs"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// A drain moves the only copy of the lost writes, and their new holder then loses its disk.
+func (c *scenario) blockArchiveCopies() {
+	c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool { return request.GetCopyArchives() != nil }
+}
+
+// itemizeWithoutBackup loses two writes, which only the old owner keeps.
+func (c *scenario) itemizeWithoutBackup() {
+	c.loseTwoWrites()
+	c.endAllFaults()
+	c.blockArchiveCopies()
+	c.waitUntilRegionState(east, wire.RegionState_REGION_STATE_ACTIVE)
+	c.requireListedSequences(3, 4)
+}
+
+func TestReportIsOpenUntilItsListIsCopied(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.itemizeWithoutBackup()
+		if report := c.getFailover("first"); report.State != "open" || report.GetMinLostWriteCount() != 2 {
+			c.reportFailure("the report is {%v}, expected an open one with at least 2 lost writes", report)
+		}
+		c.restoreBackup(c.owner, vfs.NewMemory())
+		c.repairCluster()
+		c.requireOpenReportWithNote()
+		c.requireListedSequences()
+	})
+}
+
+func TestCompleteReportSurvivesLossOfEachDiskInTurn(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.loseTwoWrites()
+		c.endAllFaults()
+		c.waitUntilTrue("the report is complete", func() bool { return c.getFailover("first").State == "complete" })
+		for _, n := range []*node{c.owner, c.standby, c.witness, c.owner} {
+			c.restoreBackup(n, vfs.NewMemory())
+			c.waitUntilRepaired()
+			c.task.SleepFor(5 * time.Second) // The lost copy is replaced.
+			c.requireListedSequences(3, 4)
+		}
+	})
+}
+
+// A drain moves one copy of the lost writes, and both holders then lose their disks at once.
 func TestLossOfArchiveHolderKeepsTheCountAndNamesTheNode(t *testing.T) {
 	runScenario(t, 2, 3*time.Second, func(c *scenario) {
 		c.loseTwoWrites()
@@ -23,8 +64,10 @@ func TestLossOfArchiveHolderKeepsTheCountAndNamesTheNode(t *testing.T) {
 		})
 		c.waitUntilRepaired()
 		holder := c.findNode(c.group.record.FindReport(2).ArchiveHolder.Node)
+		c.blockArchiveCopies()
 		c.restoreBackup(holder, vfs.NewMemory())
-		c.waitUntilRepaired()
+		c.restoreBackup(c.findNode(c.group.record.FindReport(2).ArchiveBackup.Node), vfs.NewMemory())
+		c.task.SleepFor(10 * time.Second)
 
 		request := &epochvolv1.ListLostWritesRequest{Name: "first", NewEpoch: 2}
 		_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).ListLostWrites, request)

@@ -162,14 +162,18 @@ func TestCorruptLostWriteDoesNotHideTheOthers(t *testing.T) {
 		c.waitUntilEpoch(2)
 		c.endAllFaults()
 		c.waitUntilRepaired()
-		c.restartWithCorruptData(c.owner, data)
-		c.task.SleepFor(time.Second)
-		c.waitUntilRepaired()
-		response, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).ListLostWrites,
-			&epochvolv1.ListLostWritesRequest{Name: "first", NewEpoch: 2, IncludeData: true})
-		c.requireSuccess(err)
-		if lost := response.LostWrites; len(lost) != 2 || lost[0].Kind != "corrupt" || lost[1].Kind != "write" {
-			c.reportFailure("the lost writes are %v, expected a corrupt one and an intact one", lost)
+		// The write is readable until both of its copies are corrupt.
+		holders := c.group.record.FindReport(2).ListArchiveHolders()
+		for index, expected := range []string{"write", "corrupt"} {
+			c.restartWithCorruptData(c.findNode(holders[index].Node), data)
+			c.task.SleepFor(time.Second)
+			c.waitUntilRepaired()
+			response, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).ListLostWrites,
+				&epochvolv1.ListLostWritesRequest{Name: "first", NewEpoch: 2, IncludeData: true})
+			c.requireSuccess(err)
+			if lost := response.LostWrites; len(lost) != 2 || lost[0].Kind != expected || lost[1].Kind != "write" {
+				c.reportFailure("the lost writes are %v, expected the kinds %s and write", lost, expected)
+			}
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -171,6 +172,8 @@ func (s *simulation) checkRecordSettled(record *wire.GroupRecord) error {
 		return errors.New("has a snapshot that is not ready")
 	case slices.ContainsFunc(record.Reports, func(report *wire.FailoverReport) bool { return !report.IsComplete && report.ItemizationNote == "" }):
 		return errors.New("has an open report")
+	case slices.ContainsFunc(record.Reports, func(report *wire.FailoverReport) bool { return report.IsBackupPending && report.ItemizationNote == "" }):
+		return errors.New("has lost writes with one copy")
 	}
 	return nil
 }
@@ -237,10 +240,11 @@ func (s *simulation) checkContents(task *eventloop.Task, g *groupModel) (err err
 func (s *simulation) checkLostWrites(task *eventloop.Task, old *epochModel, volume *wire.VolumeRecord, report *wire.FailoverReport) error {
 	request := &epochvolv1.ListLostWritesRequest{Name: volume.Name, NewEpoch: report.NewEpoch, IncludeData: true}
 	oldOwner, holder := s.findNode(report.OldOwner.Node), s.findNode(report.FindArchiveHolder().Node)
+	backup := s.findNode(cmp.Or(report.ArchiveBackup, report.FindArchiveHolder()).Node)
 	missing := slices.DeleteFunc(old.listLostWrites(), func(o *operation) bool { return o.connection.volume != volume.Id })
 	for isFirst := true; isFirst || request.AfterSequence != 0; isFirst = false {
 		response, err := callAdmin(s, task, (*coordinator.Coordinator).ListLostWrites, request)
-		if code := connect.CodeOf(err); (code == connect.CodeFailedPrecondition || code == connect.CodeDataLoss) && holder.hasLostDisk {
+		if code := connect.CodeOf(err); (code == connect.CodeFailedPrecondition || code == connect.CodeDataLoss) && holder.hasLostDisk && backup.hasLostDisk {
 			return nil
 		} else if err != nil {
 			return err
@@ -251,7 +255,7 @@ func (s *simulation) checkLostWrites(task *eventloop.Task, old *epochModel, volu
 			if lost.Sequence > report.Fork && lost.Sequence <= uint64(len(old.log)) {
 				o = old.log[lost.Sequence-1].operation
 			}
-			isCorrupt := lost.Kind == "corrupt" && (oldOwner.hasFlippedBit || holder.hasFlippedBit) && lost.Data == nil
+			isCorrupt := lost.Kind == "corrupt" && (oldOwner.hasFlippedBit || holder.hasFlippedBit || backup.hasFlippedBit) && lost.Data == nil
 			if o == nil || lost.Epoch != o.connection.epoch.number || lost.Offset != o.request.Offset || lost.Length != uint64(o.request.Length) ||
 				!isCorrupt && (!slices.Equal(lost.Data, o.request.Data) || lost.Checksum != store.ComputeChecksum(o.request.Data)) {
 				s.reportFailure("the report of %s lists sequence %d of epoch %d, which differs from the lost write %v", old, lost.Sequence, lost.Epoch, o)

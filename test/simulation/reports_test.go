@@ -285,8 +285,7 @@ func TestLostWritesSurviveRemovalOfEachNodeThatKeepsThem(t *testing.T) {
 
 func TestRemovalOfStoppedNodeWithLostWritesIsRefused(t *testing.T) {
 	runScenario(t, 2, 3*time.Second, func(c *scenario) {
-		c.loseTwoWrites()
-		c.repairCluster()
+		c.itemizeWithoutBackup()
 		c.owner.cutPower()
 		c.beginOutage(c.owner, untilEnd)
 		c.drainNode(c.owner)

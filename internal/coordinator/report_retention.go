@@ -1,0 +1,37 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// maxReportCount reports are kept for each group, with their lost writes, and the newest if it is lossless.
+const maxReportCount = 16
+
+// getRetentionPriority orders reports by what their eviction would lose.
+func getRetentionPriority(report *wire.FailoverReport) int {
+	switch {
+	case !report.IsLossPossible:
+		return 0
+	case isItemizable(report):
+		return 3
+	case report.LostWriteCount == 0 && report.ItemizationNote == "":
+		return 1
+	}
+	return 2
+}
+
+// pruneReports evicts the oldest reports of the lowest priority. The newest always stays, and if it is
+// lossless, it evicts no report of a possible loss.
+func pruneReports(reports []*wire.FailoverReport) []*wire.FailoverReport {
+	for len(reports) > maxReportCount {
+		older, newest := reports[:len(reports)-1], reports[len(reports)-1]
+		evicted := slices.MinFunc(older, func(a, b *wire.FailoverReport) int { return getRetentionPriority(a) - getRetentionPriority(b) })
+		if evicted.IsLossPossible && !newest.IsLossPossible {
+			break
+		}
+		reports = slices.DeleteFunc(reports, func(report *wire.FailoverReport) bool { return report == evicted })
+	}
+	return reports
+}
