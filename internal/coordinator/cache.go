@@ -131,10 +131,8 @@ type group struct {
 	standbyFailTime, mirrorFailTime, successorFailTime time.Duration
 	// mirrorAbsenceTime is the start of the time that the record's MirrorAbsenceNanoseconds omits.
 	mirrorAbsenceTime time.Duration
-	// verifiedStandby is this coordinator's last successful verification, which planRecord stores.
-	verifiedStandby *wire.VerifiedStandby
-	// fullVerificationTime is the earliest start of the next background verification.
-	fullVerificationTime time.Duration
+	// These are this coordinator's last successful verifications, which planRecord stores.
+	verifiedStandby, verifiedMirror *wire.VerifiedStandby
 	// isInspecting is true while the standby is verified or lost writes are counted.
 	isInspecting     bool
 	inspectRetryTime time.Duration

@@ -226,6 +226,10 @@ func (m *fleetModel) callNode(record *wire.NodeRecord, request *wire.NodeRequest
 		for range len(request.GetFetch().GetGroups()) + len(request.GetVerify().GetGroupIds()) {
 			response.Results, delay = append(response.Results, &wire.GroupResult{}), modelRoundTrip*3/2
 		}
+		for index, id := range request.GetVerify().GetGroupIds() {
+			mirror := m.coordinator.groups[id].record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+			response.Results[index].MirrorNode = mirror.GetMember().GetNode()
+		}
 		for range request.GetArchive().GetQueries() {
 			response.Archives = append(response.Archives, &wire.ArchivePage{IsReady: true})
 		}

@@ -52,7 +52,9 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 		}
 	}
 	if standby == nil || c.regions[standby.Member.Region].isActive() || c.isStandbyVerified(g, standby) {
-		c.planFullVerification(g, now)
+		if isIdle && c.hasUnverifiedCopy(g, now) && c.planVerification(g, plan, now) {
+			return
+		}
 		// A repeated copy comes last, so that one that keeps failing does not keep a region resyncing.
 		if g.archiveMoveError != nil {
 			c.planArchiveMove(g, plan, isIdle, now)
@@ -65,11 +67,20 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 		return
 	}
 	plan.pendingReplicaCounts[target]++
+	if isIdle && !target.isFailed() {
+		c.planVerification(g, plan, now)
+	}
+}
+
+// planVerification reports whether it has added g to the plan.
+func (c *Coordinator) planVerification(g *group, plan *inspectionPlan, now time.Duration) bool {
 	owner := c.nodes[g.record.Owner.Node]
-	if isIdle && !target.isFailed() && c.canVerifyStandby(g, now) &&
-		!owner.isVerifying && len(plan.verifications.items[owner]) < maxInspectionBatchSize {
+	canStart := g.verifiedStandby == nil && c.canVerifyStandby(g, now) &&
+		!owner.isVerifying && len(plan.verifications.items[owner]) < maxInspectionBatchSize
+	if canStart {
 		plan.verifications.addItem(owner, g)
 	}
+	return canStart
 }
 
 func (c *Coordinator) canVerifyStandby(g *group, now time.Duration) bool {
@@ -111,11 +122,7 @@ func (c *Coordinator) callVerify(task *eventloop.Task, owner *node, request *wir
 		if owner.record.ProcessId != processID || !owner.hasReplied(c.getTime()) {
 			return nil, fmt.Errorf("node %s stopped answering during the verification", owner.record.Name)
 		}
-		runningCount := owner.status.VerificationCount
-		if request.IsBackground {
-			runningCount = owner.status.BackgroundVerificationCount
-		}
-		if runningCount > 0 {
+		if owner.status.VerificationCount > 0 {
 			activeTime = c.getTime()
 		} else if owner.replyTime-activeTime > replyTimeout {
 			return nil, fmt.Errorf("the request or the result of the verification on node %s was lost", owner.record.Name)
@@ -125,23 +132,27 @@ func (c *Coordinator) callVerify(task *eventloop.Task, owner *node, request *wir
 }
 
 func (c *Coordinator) verifyStandbys(task *eventloop.Task, owner *node, groups []*group) {
-	request := &wire.VerifyRequest{ResetsOnMismatch: true, PrefersChanges: true}
-	var verifications []*wire.VerifiedStandby
+	request := &wire.VerifyRequest{ResetsOnMismatch: true, CoversAllCopies: true}
+	var applyResults []func(*wire.GroupResult)
 	for _, g := range groups {
 		request.GroupIds = append(request.GroupIds, g.record.Id)
-		standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
-		verifications = append(verifications, c.describeVerification(standby))
+		standby, mirror := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY), g.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+		standbyVerification, mirrorVerification := c.describeVerification(standby), c.describeVerification(mirror)
+		applyResults = append(applyResults, func(result *wire.GroupResult) {
+			if result.OwnerDigest == result.StandbyDigest && isCopyIdentical(result, standby.GetMember().GetNode()) {
+				g.verifiedStandby = standbyVerification
+			}
+			if result.MirrorNode == mirror.GetMember().GetNode() && isCopyIdentical(result, result.MirrorNode) {
+				g.verifiedMirror = mirrorVerification
+			}
+		})
 	}
 	owner.isVerifying = true
 	response, err := c.callVerify(task, owner, request)
 	owner.isVerifying = false
 	for index, g := range groups {
-		if getResultError(response, err, index) != nil {
-			continue
-		}
-		if result := response.Results[index]; result.OwnerDigest == result.StandbyDigest && verifications[index] != nil {
-			verifications[index].IsPartial = result.ChangedAfter != 0
-			g.verifiedStandby = verifications[index]
+		if getResultError(response, err, index) == nil {
+			applyResults[index](response.Results[index])
 			c.activateGroup(g)
 		}
 	}
@@ -158,30 +169,27 @@ func (c *Coordinator) describeVerification(standby *wire.Follower) *wire.Verifie
 	}
 }
 
-// isStandbyVerified reports whether the digest of standby has matched since its region returned.
+// isStandbyVerified reports whether the record says that the digests of standby have matched since its region returned.
 func (c *Coordinator) isStandbyVerified(g *group, standby *wire.Follower) bool {
-	required := c.describeVerification(standby)
-	return isVerificationValid(g.verifiedStandby, required) || isVerificationValid(g.record.VerifiedStandby, required)
+	return isVerificationValid(g.record.VerifiedStandby, c.describeVerification(standby))
 }
 
-// isVerificationValid ignores IsPartial. Both arguments can be nil.
+// isVerificationValid accepts nil for both arguments.
 func isVerificationValid(actual, required *wire.VerifiedStandby) bool {
-	return actual != nil && required != nil && actual.FollowerNumber == required.FollowerNumber &&
+	return actual != nil && required != nil && !actual.IsPartial && actual.FollowerNumber == required.FollowerNumber &&
 		actual.QuorumId == required.QuorumId && actual.RegionRevision == required.RegionRevision
 }
 
-// planVerifiedStandby stores a verification that still counts, so that no election repeats it.
+// planVerifiedStandby stores the verifications that still count, so that no election repeats them.
 func (c *Coordinator) planVerifiedStandby(g *group, edit *recordEdit) {
-	if g.verifiedStandby == nil {
-		return
-	}
-	required := c.describeVerification(edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY))
-	stored := edit.record.VerifiedStandby
-	// Whether a full comparison is due must be stored even if the region has become active since.
-	isRelevant := isVerificationValid(g.verifiedStandby, required) || g.verifiedStandby.IsPartial != stored.GetIsPartial()
-	if isRelevant && !proto.Equal(stored, g.verifiedStandby) {
+	standby := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+	if isVerificationValid(g.verifiedStandby, c.describeVerification(standby)) && !proto.Equal(edit.record.VerifiedStandby, g.verifiedStandby) {
 		edit.editRecord().VerifiedStandby = g.verifiedStandby
-	} else {
-		g.verifiedStandby = nil
+	}
+	c.markUnverifiedCopies(edit)
+	c.clearUnverifiedCopy(edit, standby, g.verifiedStandby)
+	c.clearUnverifiedCopy(edit, edit.record.FindCountedFollower(wire.Role_ROLE_MIRROR), g.verifiedMirror)
+	if !edit.isChanged {
+		g.verifiedStandby, g.verifiedMirror = nil, nil
 	}
 }

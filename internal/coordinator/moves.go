@@ -97,7 +97,16 @@ func (c *Coordinator) planTarget(edit *recordEdit, owner *node) {
 }
 
 // findMove returns the move that g needs and that can start now, or nil.
+// An owner that is about to exit cannot wait for the comparison of its mirror.
 func (c *Coordinator) findMove(g *group, now time.Duration) *move {
+	m := c.findReadyMove(g, now)
+	if m != nil && m.purpose != purposeShutdown && slices.Contains(g.record.UnverifiedNodes, m.destination.record.Name) {
+		return nil
+	}
+	return m
+}
+
+func (c *Coordinator) findReadyMove(g *group, now time.Duration) *move {
 	if g.record.PendingUpdateVersion != 0 {
 		return nil // The commit of the fence would abort a move that has sealed the owner.
 	}

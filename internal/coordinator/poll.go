@@ -55,8 +55,8 @@ type pollState struct {
 	// lastUpTime is the last time at which the node was up, or at which another region heard it.
 	replyTime, lastUpTime, remoteContactTime time.Duration
 	// groupRequestTime is when the last answered request for the groups' statuses was sent.
-	groupRequestTime                                         time.Duration
-	isRefreshRequested, isVerifying, isVerifyingInBackground bool
+	groupRequestTime                time.Duration
+	isRefreshRequested, isVerifying bool
 	// storePosition is the highest durable position of record.StoreId that the node or a peer has reported.
 	storePosition uint64
 	// processTime is when status.ProcessId first answered.
@@ -135,7 +135,6 @@ func (c *Coordinator) createPollRequest(n *node, now time.Duration) *wire.Synchr
 	request := &wire.SynchronizeRequest{Registration: c.createRegistration(n), Assignment: c.createAssignment(n)}
 	request.MayStop = c.canStop(n, now)
 	request.MinIncarnation, request.ObsoleteGroups = n.getMinIncarnation(), c.listObsoleteGroups(n)
-	request.IsRegionActive = n.region.isActive()
 	request.ReadLease, n.readLease = n.readLease, nil
 	maps.DeleteFunc(n.eagerPollEnds, func(_ uint64, end time.Duration) bool { return now >= end })
 	for _, record := range request.Assignment.GetGroups() {

@@ -33,7 +33,6 @@ func (r transferReplica) StoreMirrorTail()                        { r.storeMirro
 func (r transferReplica) GetMaxPieceBytes() int                   { return r.getMaxPieceBytes() }
 func (r transferReplica) IsRelayEnding(now time.Duration) bool    { return r.isRelayEnding(now) }
 func (r transferReplica) IsOwnerSuspected(now time.Duration) bool { return r.isOwnerSuspected(now) }
-func (r transferReplica) GetResyncStart() store.Sequence          { return r.getResyncStart() }
 func (r transferReplica) ListPins() []store.Sequence              { return r.listPins() }
 
 func (r transferReplica) GetState() transfer.ReplicaState {
@@ -145,3 +144,9 @@ type transferFollower struct{ *stream }
 func (f transferFollower) GetNodeName() string                     { return f.peer.name }
 func (f transferFollower) SendCommand(command *wire.StreamCommand) { f.sendCommand(command) }
 func (f transferFollower) IsClosed() bool                          { return f.isClosed }
+
+func (f transferFollower) ResetReplica() {
+	if !f.isAwaitedForRepair() {
+		f.sendCommand(&wire.StreamCommand{IsReset: true})
+	}
+}

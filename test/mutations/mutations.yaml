@@ -731,20 +731,42 @@
     - file: internal/store/change_digest.go
       old: "version != nil && version.Sequence"
       new: "version != nil && version.HasData() && version.Sequence"
-- name: no-full-digest-after-change-digest
-  rule: A full digest follows a change digest
-  test: TestBackgroundDigestResetsStandbyWithDivergentOldBlocks
+- name: region-ignores-snapshots
+  rule: A region waits for a comparison of its standbys' snapshots
+  test: TestRegionWaitsForStandbyWithDivergentSnapshot
   edits:
     - file: internal/coordinator/inspection.go
-      old: "result.ChangedAfter != 0"
-      new: "false"
-- name: change-digest-starts-late
-  rule: A region waits for a digest of all that its standby has received
-  test: TestRegionWaitsForStandbyWithDivergentChanges
+      old: ", CoversAllCopies: true"
+      new: ""
+- name: move-to-unverified-copy
+  rule: No planned move leads to a copy that has not been compared since its region failed
+  test: TestHandoverWaitsForComparisonOfReturnedMirror
   edits:
-    - file: internal/replication/resync.go
-      old: "min(g.activeEnd, g.getCompleteEnd())"
-      new: "g.getCompleteEnd()"
+    - file: internal/coordinator/moves.go
+      old: "m.purpose != purposeShutdown &&"
+      new: "false &&"
+- name: store-reads-missing-state
+  rule: The store refuses a read of a state that it does not hold
+  package: ./internal/store
+  test: TestStoreRefusesStateThatItDoesNotHold
+  edits:
+    - file: internal/store/held_state.go
+      old: "if at == 0 ||"
+      new: "if at >= 0 ||"
+- name: witness-released-before-repair
+  rule: A witness that may have the last good copy of a block keeps its replica
+  test: TestReturnedRegionRepairsPlaceholdersBeforeItDiscardsItsCopy
+  edits:
+    - file: internal/replication/routing.go
+      old: "case witness.isAwaitedForRepair():"
+      new: ""
+- name: repair-source-dropped
+  rule: The record keeps a follower that may have the last good copy of a block
+  test: TestDrainKeepsTheMirrorThatHasTheLastGoodCopy
+  edits:
+    - file: internal/coordinator/followers.go
+      old: "c.keepRepairSources(g, status, &edit)"
+      new: ""
 - name: cut-ignores-unloaded-nodes
   rule: A node that is loaded after a cut applies it
   package: ./internal/store

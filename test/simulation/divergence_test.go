@@ -4,18 +4,19 @@ import (
 	"testing"
 	"time"
 
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// eraseStandbyData leaves the standby's ranges as they are, without any block.
-func (c *scenario) eraseStandbyData() {
-	standbyStore, id := c.standby.instance.store, store.GroupID(c.group.record.Id)
-	end := standbyStore.GetReplica(id).Ranges[0].End
-	c.divergentNode = c.standby
-	standbyStore.CutReplica(id, 0, 0)
-	standbyStore.AddRange(id, store.Range{Start: end, End: end})
-	standbyStore.AddRange(id, store.Range{End: end})
+// eraseData leaves the ranges of the node's replica as they are, without any block.
+func (c *scenario) eraseData(n *node) {
+	erasedStore, id := n.instance.store, store.GroupID(c.group.record.Id)
+	end := erasedStore.GetReplica(id).Ranges[0].End
+	c.divergentNode = n
+	erasedStore.CutReplica(id, 0, 0)
+	erasedStore.AddRange(id, store.Range{Start: end, End: end})
+	erasedStore.AddRange(id, store.Range{End: end})
 }
 
 // failStandbyRegion writes one block while the region is failed, and waits until it is active again.
@@ -38,17 +39,21 @@ func (c *scenario) requireIdenticalCopies() {
 	}
 }
 
-func TestBackgroundDigestResetsStandbyWithDivergentOldBlocks(t *testing.T) {
+func TestRegionWaitsForStandbyWithDivergentOldBlocks(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
-		c.eraseStandbyData()
-		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool { return request.GetVerify().GetIsBackground() }
+		c.eraseData(c.standby)
 		c.failStandbyRegion()
-		c.requireMismatchCount(0) // The region has waited for no comparison of the old blocks.
-		c.electLeader(0)
-		c.network.isCallLost = nil
-		c.waitUntilTrue("the full comparison has matched", func() bool {
-			return c.group.record.VerifiedStandby != nil && !c.group.record.VerifiedStandby.IsPartial
-		})
+		c.requireMismatchCount(1)
+		c.requireIdenticalCopies()
+	})
+}
+
+func TestRegionWaitsForStandbyWithDivergentSnapshot(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.connectToNewSnapshot()
+		c.eraseData(c.standby)
+		c.writeBlocks(0, 1) // Only the snapshot differs now.
+		c.failStandbyRegion()
 		c.requireMismatchCount(1)
 		c.requireIdenticalCopies()
 	})
@@ -58,13 +63,37 @@ func TestRegionWaitsForStandbyWithDivergentChanges(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
 		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool {
 			if request.GetVerify() != nil && c.divergentNode == nil {
-				c.eraseStandbyData()
+				c.eraseData(c.standby)
 			}
-			return request.GetVerify().GetIsBackground()
+			return false
 		}
 		c.failStandbyRegion()
 		c.requireMismatchCount(1)
 		c.requireIdenticalCopies()
 		c.network.isCallLost = nil
+	})
+}
+
+// The mirror's copy follows no log while the volume is away, so it is compared after the failback.
+func TestHandoverWaitsForComparisonOfReturnedMirror(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		mirror := c.waitUntilMirrorComplete()
+		c.task.SleepFor(time.Second)
+		c.cutRegionPower(east, 15*time.Second)
+		c.waitUntilEpoch(2)
+		c.waitUntilRepaired()
+		c.eraseData(mirror)
+		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool { return request.GetVerify() != nil }
+		c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[east]}))
+		c.waitUntilEpoch(3)
+		c.drainNode(c.owner)
+		c.requireEpochAfter(10*time.Second, 3)
+		c.electLeader(0)
+		c.network.isCallLost = nil
+		c.waitUntilEpoch(4)
+		c.requireMismatchCount(1)
+		c.waitUntil(c.task, recoveryTimeout, func() error { return c.checkWritable(c.task, c.group) })
+		c.connectToOwner()
+		c.requireAnswer(c.connection)
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
-	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -20,10 +19,7 @@ func TestSnapshotReaderIsDisconnectedWhenTheRelayDropsItsData(t *testing.T) {
 		c.connectToOwner()
 		c.requireAnswer(reader)
 		c.blockBackfills()
-		c.tasks.SpawnTask(func(task *eventloop.Task) {
-			// The move finishes only after the faults, and may time out.
-			_ = c.moveVolumes(task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[west]})
-		})
+		c.moveToWitness()
 		c.waitUntilTrue("the former owner is the witness", func() bool { return c.findFollower(wire.Role_ROLE_WITNESS) == former })
 		c.owner, c.standby, c.witness = c.standby, destination, former
 

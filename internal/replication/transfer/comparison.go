@@ -14,10 +14,8 @@ import (
 type comparison struct {
 	group *Group
 	pin   *Pin
-	mode  digestMode
-	// prefersChanges compares the changes since the standby's resync start, and all blocks only if those
-	// differ. It needs a single state and a single follower.
-	prefersChanges, hasDifferentChanges bool
+	// readsData also checks each block against its checksum.
+	readsData bool
 	// followers starts with the standby.
 	followers []Follower
 	// states is sorted by sequence, and ends with the state at pin.
@@ -68,12 +66,8 @@ func (c *comparison) computeDigests(task *eventloop.Task) error {
 	for _, follower := range c.followers {
 		follower.SendCommand(&wire.StreamCommand{PinSequence: new(sequence)})
 	}
-	if c.prefersChanges {
-		c.compareChanges(task)
-	}
-	if !c.mode.coversOnlyChanges {
-		c.computeInParallel(task)
-	}
+	replicaCount := 1 + len(c.followers)
+	task.RunParallel(replicaCount, replicaCount, c.computeReplicaDigests)
 	for _, follower := range c.followers {
 		g.manager.options.Scheduler.SpawnTask(func(task *eventloop.Task) {
 			// If this fails, the pin expires.
@@ -101,34 +95,13 @@ func (c *comparison) checkSnapshotsExist() error {
 	return nil
 }
 
-// compareChanges leaves mode.coversOnlyChanges false if a full comparison must decide.
-func (c *comparison) compareChanges(task *eventloop.Task) {
-	state := &c.states[0]
-	state.span.Start = min(c.group.fetchResyncStart(task, c.followers[0]), state.span.End)
-	if state.span.Start == 0 {
-		return
-	}
-	c.mode.coversOnlyChanges = true
-	c.computeInParallel(task)
-	if c.err == nil && state.digests[0].Sum != state.digests[1].Sum {
-		c.mode.coversOnlyChanges, c.hasDifferentChanges = false, true
-		state.span.Start = 0
-		clear(state.digests)
-	}
-}
-
-func (c *comparison) computeInParallel(task *eventloop.Task) {
-	replicaCount := 1 + len(c.followers)
-	task.RunParallel(replicaCount, replicaCount, c.computeReplicaDigests)
-}
-
 func (c *comparison) computeReplicaDigests(task *eventloop.Task, replicaIndex int) {
 	for _, state := range c.states {
 		for _, volume := range state.volumes {
 			step := store.Digest{Next: store.Cursor{Volume: volume}}
 			for !step.IsDone && c.err == nil {
 				var err error
-				step, err = c.runStep(task, replicaIndex, digestRequest{state.span, step.Next, c.mode})
+				step, err = c.runStep(task, replicaIndex, digestRequest{state.span, step.Next, c.readsData})
 				if err != nil && state.snapshot != nil {
 					err = fmt.Errorf("snapshot %s: %w", state.snapshot.Name, err)
 				}
@@ -145,12 +118,8 @@ func (c *comparison) runStep(task *eventloop.Task, replicaIndex int, request dig
 		return c.group.computeDigest(task, c.pin, request)
 	}
 	c.pin.Expiry = c.group.manager.getTime() + digestPinLifetime
-	operation := wire.SourceOperation_SOURCE_OPERATION_DIGEST
-	if request.coversOnlyChanges {
-		operation = wire.SourceOperation_SOURCE_OPERATION_CHANGE_DIGEST
-	}
 	reply, err := c.group.CallSource(task, c.followers[replicaIndex-1].GetNodeName(), &wire.SourceRequest{
-		Operation: operation, ReadsData: request.readsData, IsBackground: request.isBackground,
+		Operation: wire.SourceOperation_SOURCE_OPERATION_DIGEST, ReadsData: request.readsData,
 		After: uint64(request.span.Start), Through: uint64(request.span.End), PinSequence: uint64(c.pin.Sequence),
 		CursorVolume: uint32(request.cursor.Volume), CursorBlock: request.cursor.Block,
 	})
@@ -165,7 +134,6 @@ func (c *comparison) runStep(task *eventloop.Task, replicaIndex int, request dig
 func (c *comparison) fillResult(result *wire.GroupResult) {
 	digests := c.states[len(c.states)-1].digests
 	result.OwnerDigest, result.StandbyDigest = digests[0].Sum, digests[1].Sum
-	result.ChangedAfter = uint64(c.states[0].span.Start)
 	result.BlockCount, result.SnapshotCount = digests[0].BlockCount, uint32(len(c.states)-1)
 	for _, state := range c.states {
 		for index, follower := range c.followers {
@@ -175,14 +143,4 @@ func (c *comparison) fillResult(result *wire.GroupResult) {
 			}
 		}
 	}
-}
-
-// fetchResyncStart returns 0, which selects a full comparison, if the standby does not know the operation.
-func (g *Group) fetchResyncStart(task *eventloop.Task, standby Follower) store.Sequence {
-	request := &wire.SourceRequest{Operation: wire.SourceOperation_SOURCE_OPERATION_RESYNC_START}
-	reply, err := g.CallSource(task, standby.GetNodeName(), request)
-	if err != nil {
-		return 0
-	}
-	return store.Sequence(reply.ResyncStart)
 }

@@ -182,6 +182,7 @@ func (n *testNode) SendRequest(request *wire.SourceRequest) {
 }
 
 func (n *testNode) GetNodeName() string { return n.name }
+func (n *testNode) ResetReplica()       { n.store.CutReplica(testGroupID, 0, 0) }
 func (*testNode) IsClosed() bool        { return false }
 
 func (n *testNode) SendCommand(command *wire.StreamCommand) {

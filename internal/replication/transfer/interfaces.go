@@ -99,8 +99,6 @@ type ReplicaReader interface {
 	) ([]*store.Record, error)
 	// GetScanHorizon returns the last sequence that may hide a version from a scan through end.
 	GetScanHorizon(end store.Sequence) store.Sequence
-	// GetResyncStart returns the end of the prefix that a resynchronization has left unchanged.
-	GetResyncStart() store.Sequence
 	// GetKnownProtection assumes nothing of a standby without a confirmation. It requires an owner.
 	GetKnownProtection() wire.Protection
 	// IsOwnerSuspected reports whether the owner's silence makes a failover likely.
@@ -120,6 +118,8 @@ type VerificationPlan struct {
 type Follower interface {
 	GetNodeName() string
 	SendCommand(command *wire.StreamCommand)
+	// ResetReplica makes the follower discard its replica, unless a repair may still need it.
+	ResetReplica()
 	IsClosed() bool
 }
 

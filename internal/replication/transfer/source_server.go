@@ -43,13 +43,9 @@ func (m *Manager) readSource(task *eventloop.Task, reader *Source, request *wire
 		result.DecodedRecords, err = g.readRecords(task, span, maxBytes)
 	case wire.SourceOperation_SOURCE_OPERATION_ARCHIVE:
 		result.DecodedRecords, err = g.replica.ReadArchive(task, request.Through, span.Start, maxBytes)
-	case wire.SourceOperation_SOURCE_OPERATION_DIGEST, wire.SourceOperation_SOURCE_OPERATION_CHANGE_DIGEST:
+	case wire.SourceOperation_SOURCE_OPERATION_DIGEST:
 		pinSequence := max(span.End, store.Sequence(request.PinSequence))
-		mode := digestMode{readsData: request.ReadsData, isBackground: request.IsBackground}
-		mode.coversOnlyChanges = request.Operation == wire.SourceOperation_SOURCE_OPERATION_CHANGE_DIGEST
-		err = g.serveDigest(task, pinSequence, digestRequest{span, cursor, mode}, result)
-	case wire.SourceOperation_SOURCE_OPERATION_RESYNC_START:
-		result.ResyncStart = uint64(g.replica.GetResyncStart())
+		err = g.serveDigest(task, pinSequence, digestRequest{span, cursor, request.ReadsData}, result)
 	case wire.SourceOperation_SOURCE_OPERATION_UNPIN:
 		g.releaseDigestPin(task, span.End)
 	case wire.SourceOperation_SOURCE_OPERATION_BLOCK:

@@ -16,8 +16,6 @@ const (
 	maxVerifyTaskCount = 64
 	// digestCallTime is how long a standby computes before it answers with a partial digest.
 	digestCallTime = time.Second
-	// backgroundStepDelay follows each step of 32 leaves, so a background digest reads under 25 MB/s.
-	backgroundStepDelay = 5 * time.Millisecond
 )
 
 // VerifyGroups compares each group's digests with its followers', while writes continue.
@@ -50,8 +48,7 @@ func (m *Manager) verifyGroup(task *eventloop.Task, g *Group, request *wire.Veri
 	defer g.replica.RemovePin(pin)
 	result.Sequence = uint64(pin.Sequence)
 
-	c := comparison{group: g, pin: pin, followers: plan.Followers, prefersChanges: request.PrefersChanges}
-	c.mode = digestMode{readsData: request.ReadsData, isBackground: request.IsBackground}
+	c := comparison{group: g, pin: pin, followers: plan.Followers, readsData: request.ReadsData}
 	if request.CoversAllCopies {
 		if len(plan.Followers) > 1 {
 			result.MirrorNode = plan.Followers[1].GetNodeName()
@@ -63,28 +60,26 @@ func (m *Manager) verifyGroup(task *eventloop.Task, g *Group, request *wire.Veri
 		return err
 	}
 	c.fillResult(result)
-	if len(result.Differences) > 0 || c.hasDifferentChanges {
+	if len(result.Differences) > 0 {
 		m.metrics.DigestMismatchCount++
 		m.options.Logger.Error("a replica's digest differs from the owner's", "group", g.id,
 			"sequence", result.Sequence, "differences", result.Differences)
 	}
-	if request.ResetsOnMismatch && result.OwnerDigest != result.StandbyDigest {
-		plan.Followers[0].SendCommand(&wire.StreamCommand{IsReset: true})
+	for _, follower := range plan.Followers {
+		isOfFollower := func(difference *wire.CopyDifference) bool { return difference.Node == follower.GetNodeName() }
+		if request.ResetsOnMismatch && slices.ContainsFunc(result.Differences, isOfFollower) {
+			follower.ResetReplica()
+		}
 	}
 	return nil
-}
-
-type digestMode struct {
-	// readsData reads the blocks written in the span. coversOnlyChanges omits all other blocks.
-	readsData, coversOnlyChanges bool
-	isBackground                 bool
 }
 
 // digestRequest selects the state at span.End.
 type digestRequest struct {
 	span   store.Range
 	cursor store.Cursor
-	digestMode
+	// readsData reads the blocks written in the span.
+	readsData bool
 }
 
 // computeDigest runs one step of the digest at pin or at a snapshot, and renews pin.
@@ -92,16 +87,9 @@ func (g *Group) computeDigest(task *eventloop.Task, pin *Pin, request digestRequ
 	pin.Expiry = g.manager.getTime() + digestPinLifetime
 	span := request.span
 	_, err = g.readWithRepair(task, func() (err error) {
-		if request.coversOnlyChanges {
-			digest, err = g.manager.store.ComputeChangeDigest(g.id, span.Start, span.End, request.cursor)
-		} else {
-			digest, err = g.manager.store.ComputeDigestAfter(g.id, span.Start, span.End, request.cursor, request.readsData)
-		}
+		digest, err = g.manager.store.ComputeDigestAfter(g.id, span.Start, span.End, request.cursor, request.readsData)
 		return err
 	})
-	if request.isBackground {
-		task.SleepFor(backgroundStepDelay)
-	}
 	switch {
 	case err != nil:
 	case !g.hasPin(pin) || g.replica.IsVolumeDeleted(request.cursor.Volume):

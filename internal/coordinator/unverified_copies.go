@@ -1,0 +1,55 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A region waits only for its standbys. Its other replicas cannot be compared until they follow the
+// log again, so the record lists them. Each is compared once it is a complete standby or mirror, and
+// no planned move leads to it before that.
+
+// markUnverifiedCopies updates the list in a record that changes anyway. That happens before the region
+// becomes active: either its standby is verified, or a follower's role changes.
+func (c *Coordinator) markUnverifiedCopies(edit *recordEdit) {
+	if !edit.isChanged {
+		return
+	}
+	var names []string
+	for _, follower := range edit.record.Followers {
+		wasAbsent := !c.regions[follower.Member.Region].isActive() && storesReplica(follower) &&
+			!isVerificationValid(edit.record.VerifiedStandby, c.describeVerification(follower))
+		if wasAbsent || isUnverified(edit.record, follower) {
+			names = append(names, follower.Member.Node)
+		}
+	}
+	edit.record.UnverifiedNodes = slices.Sorted(slices.Values(names))
+}
+
+// isUnverified accepts a nil follower.
+func isUnverified(record *wire.GroupRecord, follower *wire.Follower) bool {
+	return follower != nil && slices.Contains(record.UnverifiedNodes, follower.Member.Node)
+}
+
+// hasUnverifiedCopy reports whether a comparison is due although no region waits for it.
+// An earlier release may have compared only the standby's changes.
+func (c *Coordinator) hasUnverifiedCopy(g *group, now time.Duration) bool {
+	record := g.record
+	return record.VerifiedStandby.GetIsPartial() || isUnverified(record, record.FindCountedFollower(wire.Role_ROLE_STANDBY)) ||
+		isUnverified(record, record.FindCountedFollower(wire.Role_ROLE_MIRROR)) && c.getStatus(g, now).GetIsMirrorComplete()
+}
+
+// clearUnverifiedCopy removes follower, which may be nil, from the list if verification still describes it.
+func (c *Coordinator) clearUnverifiedCopy(edit *recordEdit, follower *wire.Follower, verification *wire.VerifiedStandby) {
+	if isUnverified(edit.record, follower) && isVerificationValid(verification, c.describeVerification(follower)) {
+		record := edit.editRecord()
+		record.UnverifiedNodes = slices.DeleteFunc(record.UnverifiedNodes, func(name string) bool { return name == follower.Member.Node })
+	}
+}
+
+// isCopyIdentical reports whether the compared copy on node matches the owner's, snapshots included.
+func isCopyIdentical(result *wire.GroupResult, node string) bool {
+	return !slices.ContainsFunc(result.Differences, func(difference *wire.CopyDifference) bool { return difference.Node == node })
+}
