@@ -127,8 +127,10 @@ func (c *Coordinator) fenceReaders(task *eventloop.Task, revisions map[*node]int
 	}
 }
 
+// isAcknowledged requires a durable record, since a rebuild of the quorum may find it on no other node.
 func (c *Coordinator) isAcknowledged(f *fence) bool {
-	return c.hasApplied(c.findStore(f.record.Owner), f.record.Revision)
+	owner, revision := c.findStore(f.record.Owner), f.record.Revision
+	return c.hasApplied(owner, revision) && owner.status.Revision-owner.status.VolatileRevisionCount >= revision
 }
 
 // awaitOwners returns the fences whose owner applies its record within ownerAcknowledgeTimeout, and the others.

@@ -117,6 +117,7 @@ func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, reply func(*w
 	e.applyReadLease(request.ReadLease)
 	e.stop.isPermitted, e.stop.lastPollTime = request.MayStop, e.getTime()
 	response.Status = e.getStatus(request)
+	response.Status.VolatileRevisionCount = e.revision - e.durableRevision
 	response.Status.ReadLeaseRequest = e.createReadLeaseRequest(e.getTime())
 	reply(response)
 }
@@ -165,7 +166,12 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment) error {
 	e.identity.QuorumTermId = assignment.TermId
 	e.addTombstones(assignment.DeletedGroupIds)
 	e.saveIdentity()
-	e.callWhenDurable(e.stateChanged.NotifyWaiters)
+	e.callWhenDurable(func() {
+		if e.identity.QuorumId == assignment.QuorumId {
+			e.durableRevision = assignment.Revision
+		}
+		e.stateChanged.NotifyWaiters()
+	})
 	if !wasReady {
 		e.readyTime = e.getTime()
 		e.connectedTime = e.readyTime
@@ -203,7 +209,7 @@ func (e *Engine) resetRevisions(assignment *wire.Assignment) {
 			g.metadata.Record.Revision = 0
 		}
 	}
-	e.revision = 0
+	e.revision, e.durableRevision = 0, 0
 }
 
 func (e *Engine) isOwnRecord(node *wire.NodeRecord) bool {

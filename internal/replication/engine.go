@@ -67,6 +67,8 @@ type Engine struct {
 	identity    *wire.NodeMetadata
 	found       *wire.FoundStore
 	hasIdentity bool
+	// durableRevision is that of the last assignment that is durable.
+	durableRevision int64
 	// revision is that of the last applied assignment. The node serves once it is not 0.
 	revision                         int64
 	stop                             stopState

@@ -938,8 +938,10 @@ type NodeStatus struct {
 	// The latest of lag_breach_count, oldest first.
 	LagBreaches    []*LagBreach     `protobuf:"bytes,60,rep,name=lag_breaches,json=lagBreaches,proto3" json:"lag_breaches,omitempty"`
 	UnlistedGroups []*UnlistedGroup `protobuf:"bytes,95,rep,name=unlisted_groups,json=unlistedGroups,proto3" json:"unlisted_groups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The records through revision minus this are durable on the node.
+	VolatileRevisionCount int64 `protobuf:"varint,120,opt,name=volatile_revision_count,json=volatileRevisionCount,proto3" json:"volatile_revision_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1243,6 +1245,13 @@ func (x *NodeStatus) GetUnlistedGroups() []*UnlistedGroup {
 		return x.UnlistedGroups
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetVolatileRevisionCount() int64 {
+	if x != nil {
+		return x.VolatileRevisionCount
+	}
+	return 0
 }
 
 // Describes NodeStatus.groups.
@@ -3838,7 +3847,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11deleted_group_ids\x18\t \x03(\x06R\x0fdeletedGroupIds\x122\n" +
 	"\x15keeps_unlisted_groups\x18\x1e \x01(\bR\x13keepsUnlistedGroups\x12,\n" +
 	"\x12unlisted_group_ids\x18\x1f \x03(\x06R\x10unlistedGroupIds\x122\n" +
-	"\x15are_deletions_applied\x18  \x01(\bR\x13areDeletionsApplied\"\x95\x0e\n" +
+	"\x15are_deletions_applied\x18  \x01(\bR\x13areDeletionsApplied\"\xcd\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -3883,7 +3892,8 @@ const file_control_proto_rawDesc = "" +
 	"\x17has_evicted_mirror_copy\x183 \x01(\bR\x14hasEvictedMirrorCopy\x12%\n" +
 	"\x0ebinary_version\x18F \x01(\tR\rbinaryVersion\x12;\n" +
 	"\flag_breaches\x18< \x03(\v2\x18.epochvol.wire.LagBreachR\vlagBreaches\x12E\n" +
-	"\x0funlisted_groups\x18_ \x03(\v2\x1c.epochvol.wire.UnlistedGroupR\x0eunlistedGroups\"\xff\x01\n" +
+	"\x0funlisted_groups\x18_ \x03(\v2\x1c.epochvol.wire.UnlistedGroupR\x0eunlistedGroups\x126\n" +
+	"\x17volatile_revision_count\x18x \x01(\x03R\x15volatileRevisionCount\"\xff\x01\n" +
 	"\vGroupReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0eis_incremental\x18\x02 \x01(\bR\risIncremental\x12)\n" +

@@ -62,21 +62,31 @@ func TestReleaseCancelsDelayedAddition(t *testing.T) {
 	})
 }
 
-func TestRebuildDoesNotRestoreAttachmentFencedOnLostDisk(t *testing.T) {
-	runScenario(t, 2, time.Minute, func(c *scenario) {
-		c.waitUntilMirrorComplete()
-		first := c.requireAnswer(c.openAsAttachment(c.takeOver()))
-		c.task.SleepFor(time.Second)
-		c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to != c.owner }
-		c.takeOver()
-		c.loseQuorum()
-		c.faults.maxDiskLossCount = 1
-		c.loseDisk(c.owner, vfs.NewMemory(), time.Second)
-		c.task.SleepFor(2 * time.Second)
-		c.network.isCallLost = nil
-		c.rebuildQuorum(c.task)
-		c.waitUntilRepaired()
-		c.requireExcluded(first)
-		c.releaseAttachments()
-	})
+func TestRebuildDoesNotRestoreAttachmentThatOnlyItsOwnerFenced(t *testing.T) {
+	t.Parallel()
+	for name, failOwner := range map[string]func(*scenario){
+		"lost disk":  func(c *scenario) { c.loseDisk(c.owner, vfs.NewMemory(), time.Second) },
+		"lost power": func(c *scenario) { c.cutRegionPower(east, time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 2, time.Minute, func(c *scenario) {
+				c.faults.maxDiskLossCount = 1
+				c.waitUntilMirrorComplete()
+				first := c.requireAnswer(c.openAsAttachment(c.takeOver()))
+				c.task.SleepFor(time.Second)
+				c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to != c.owner }
+				c.addDelayFor(&c.owner.instance.diskDelay, time.Second, 2*time.Second)
+				c.submitWrite(first, 2) // The takeover's record waits behind this commit.
+				c.takeOver()
+				failOwner(c)
+				c.loseQuorum()
+				c.task.SleepFor(2 * time.Second)
+				c.network.isCallLost = nil
+				c.rebuildQuorum(c.task)
+				c.waitUntilRepaired()
+				c.requireExcluded(first)
+				c.releaseAttachments()
+			})
+		})
+	}
 }
