@@ -87,3 +87,30 @@ func TestIndexCanFillTheUsableSpace(t *testing.T) {
 		})
 	}
 }
+
+// Format version 2 let unaligned trims store blocks until no segment was left.
+func TestExhaustedStoreStartsAndAcceptsADeletion(t *testing.T) {
+	options := makeTestOptions(vfs.NewMemory())
+	options.CapacityBytes = 16 << 20
+	s, random := openStore(t, options), rand.New(rand.NewPCG(1, 1))
+	record := foldRecord(s, KindWrite, 0, 1)
+	pinZeroRuns(s, 32)
+	var err error
+	for err == nil {
+		appendRecord(s, 2, KindWrite, random.Uint64N(scatteredBlockCount), 64)
+		appendScatteredZeroRuns(s, random, 500)
+		_, err = s.CommitMutations()
+	}
+	if !errors.Is(err, ErrNoSpace) {
+		t.Fatalf("the commit returned %v, expected ErrNoSpace", err)
+	}
+	for range 3 {
+		s = reopenStore(t, s)
+		for range 100 {
+			s.SetMetadata(0, []byte("registration"))
+			commitStore(t, s)
+		}
+		requireBlocks(t, s, 0, record.Data)
+	}
+	requireRecoveryByDeletion(t, s)
+}
