@@ -10,7 +10,7 @@ import (
 )
 
 // Two gates slow a writer, and neither fails a request. A write gets its sequence when the node's
-// disk and memory have room, in turn with other groups. It is acknowledged when the link has room (budget.go).
+// disk, memory and link have room, in turn with other groups. It is acknowledged within the link's budget (budget.go).
 
 type admissionState struct {
 	// owners have a waiting write. Those of ownersAwaitingMemory return once the node has memory.
@@ -73,6 +73,9 @@ func (e *Engine) admitWrites(now time.Duration) {
 		case a.retainedBytes > e.options.MaxRetainedBytes && !isLight:
 			turn.PopItem(0)
 			o.awaitMemory()
+		case !o.hasLinkRoom(dataBytes):
+			o.lastThrottleTime = now
+			turn.SuspendFlow() // Until resumeWaitingWrites.
 		case !e.hasCommitRoom(dataBytes) && !hasSpaceTurn:
 			return
 		case o.mustFollowSmallWrites(dataBytes) && !hasSpaceTurn:
@@ -167,6 +170,7 @@ func (o *owner) admitWrite(w *write, isStoreFull bool, now time.Duration) {
 		record: w.record.RetainRecord(), request: w.request, needsConfirmation: needsConfirmation,
 		times: writeTimes{arrivalTime: w.request.StartTime, appendTime: now},
 	})
+	o.updateExposure()
 	o.updateEdgeBlocks(&w.record)
 	o.engine.metrics.WriteCount++
 	o.engine.metrics.WrittenBlockCount += uint64(len(w.record.Checksums))

@@ -4,9 +4,11 @@ import (
 	"log/slog"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/blockio"
 	"github.com/epochvol/epochvol/internal/pool"
+	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -32,7 +34,15 @@ func startSharedNode(t *testing.T) sharedNode {
 	}
 	standby := engine.getPeer("standby")
 	standby.leaseExpiry, standby.space = math.MaxInt64, &wire.FollowerSpace{FreeBytes: 1 << 40}
+	setUnlimitedRate(standby)
 	return sharedNode{engine}
+}
+
+// setUnlimitedRate keeps the link to p from delaying any write's sequence.
+func setUnlimitedRate(p *peer) {
+	const sentBytes = 1 << 40
+	p.sender.flow.RecordBatch(sentBytes, 0)
+	p.sender.flow.RecordConfirmation(sentBytes, flow.Path{}, time.Millisecond)
 }
 
 func (n sharedNode) addOwners(tenant string, count int) (owners []*owner) {

@@ -110,7 +110,7 @@ func (o *owner) isIdle(now time.Duration) bool {
 	if hasRequests || o.isLoading || !o.isForkConfirmed {
 		return false
 	}
-	if o.isInBreach || o.isUnconfirmedLogOld || o.isThrottled(now) {
+	if o.isInBreach || o.uncountedLag > 0 || o.isThrottled(now) {
 		return false
 	}
 	for _, s := range o.getStreamSlots() {

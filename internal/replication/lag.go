@@ -11,6 +11,9 @@ import (
 // The lag counts only writes whose client got a reply. An epoch inherits the whole log of the
 // previous one, answered or not, so each owner leaves a replyMark for its successor on the node.
 
+// maxProtectedLag leaves a status the rest of LossWindow, which is how long a controller shows it.
+const maxProtectedLag = LossWindow - 3*time.Second
+
 // lagState is an owner's state for the loss window.
 type lagState struct {
 	// leaseStartTime is when the epoch began on this node, or when the owner last had no lease.
@@ -20,8 +23,9 @@ type lagState struct {
 	// inheritedMark covers the writes through the fork that are known to have been answered.
 	inheritedMark replyMark
 	markSaveTime  time.Duration
-	// isUnconfirmedLogOld means that a record, answered or not, has been unconfirmed for LossWindow.
-	isInBreach, isUnconfirmedLogOld bool
+	isInBreach    bool
+	// uncountedLag is that of a breach which is not reported yet, or 0.
+	uncountedLag time.Duration
 }
 
 // replyMark means that the unconfirmed writes of epoch through sequence were answered by replyTime.
@@ -92,13 +96,14 @@ func (o *owner) monitorLag(now time.Duration) {
 	if min(lag, now-o.markSaveTime) >= flow.SilenceTimeout {
 		o.saveReplyMark(now)
 	}
-	// An owner without a lease cannot know what its followers hold, or whether a successor has
-	// delivered its writes. The followers get time to say so, as they do for inherited writes.
-	if lag > 0 && !o.standby.hasLease(now) && !o.witness.hasLease(now) {
+	hasLease := o.standby.hasLease(now) || o.witness.hasLease(now)
+	if lag > 0 && !hasLease {
 		o.leaseStartTime = now
 	}
-	if now-o.leaseStartTime > flow.StallTimeout {
-		o.reportBreach(lag, now)
+	o.detectBreach(now)
+	// Only a lease shows that no successor has delivered the writes meanwhile.
+	if o.uncountedLag > 0 && hasLease {
+		o.reportBreach()
 	}
 	o.reopenStalledSessions(now)
 }
@@ -119,19 +124,27 @@ func (o *owner) saveReplyMark(now time.Duration) {
 	o.engine.callWhenDurable(func() {}) // Starts a commit.
 }
 
-func (o *owner) reportBreach(lag, now time.Duration) {
+// detectBreach runs at each tick, and before each confirmation.
+func (o *owner) detectBreach(now time.Duration) {
+	// The followers may already hold the inherited writes, and get time to say so.
+	if o.confirmed < o.fork && now-o.leaseStartTime <= flow.StallTimeout {
+		return
+	}
+	lag := o.getLag(now)
+	if lag > LossWindow && !o.isInBreach {
+		o.uncountedLag = lag
+	}
+	o.isInBreach = lag > LossWindow
+}
+
+func (o *owner) reportBreach() {
 	e, volumeName := o.engine, o.group.metadata.Record.Volumes[0].Name
-	isInBreach, isLogOld := lag > LossWindow, o.getAgeAfter(o.confirmed, now) > LossWindow
-	if isInBreach && !o.isInBreach {
-		e.metrics.LagBreachCount++
-		breach := &wire.LagBreach{UnixNanoseconds: e.scheduler.GetWallTime().UnixNano(), Volume: volumeName}
-		e.metrics.lagBreaches = wire.AppendLagBreach(e.metrics.lagBreaches, breach)
-		e.logger.Error("the lag exceeds the loss window", "group", o.group.id, "volume", volumeName,
-			"lag_seconds", lag.Seconds(), "acknowledged", o.acknowledged, "confirmed", o.confirmed)
-	}
-	if isLogOld && !o.isUnconfirmedLogOld && !isInBreach && o.confirmed < o.fork {
-		e.logger.Warn("the log of the previous epoch is not confirmed yet; no reply to it is known",
-			"group", o.group.id, "volume", volumeName, "fork", o.fork, "confirmed", o.confirmed)
-	}
-	o.isInBreach, o.isUnconfirmedLogOld = isInBreach, isLogOld
+	breach := &wire.LagBreach{UnixNanoseconds: e.scheduler.GetWallTime().UnixNano(), Volume: volumeName}
+	e.identity.LagBreachCount++
+	e.identity.LagBreaches = wire.AppendLagBreach(e.identity.LagBreaches, breach)
+	e.saveIdentity()
+	e.callWhenDurable(func() {}) // Starts a commit.
+	e.logger.Error("the lag exceeds the loss window", "group", o.group.id, "volume", volumeName,
+		"lag_seconds", o.uncountedLag.Seconds(), "acknowledged", o.acknowledged, "confirmed", o.confirmed)
+	o.uncountedLag = 0
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/replication/transfer"
-	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // Metrics are a node's counters and gauges.
@@ -25,8 +24,6 @@ type Metrics struct {
 	// SlowestWrites covers the slowest 1% of the writes of each second.
 	SlowestWrites StageTotals
 	slowestWrites slowestWrites
-	// lagBreaches is the latest of LagBreachCount.
-	lagBreaches []*wire.LagBreach
 
 	// MaxLag is the worst lag of the groups that the node serves.
 	MaxLag                                          time.Duration
@@ -60,6 +57,7 @@ type PeerMetrics struct {
 // GetMetrics returns the present values.
 func (e *Engine) GetMetrics() Metrics {
 	now, metrics := e.getTime(), e.metrics
+	metrics.LagBreachCount = e.identity.LagBreachCount
 	metrics.Metrics = e.transfers.GetMetrics()
 	metrics.ReplicaCount, metrics.BackfillingGroupCount, metrics.RetainedLogBytes = len(e.groups), e.transfers.GetBackfillCount(), e.admission.retainedBytes
 	metrics.slowestWrites.finishInterval(now)

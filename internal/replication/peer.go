@@ -166,6 +166,9 @@ func (e *Engine) closeLink(l *link) {
 		p.source.FailCalls()
 	case p.accepted[l.lane]:
 		p.accepted[l.lane] = nil
+		if l.receiver != nil {
+			l.receiver.dropLargeRecords()
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/replication/flow"
@@ -69,21 +70,29 @@ func (s *stream) isDeferred(now time.Duration) bool {
 }
 
 // skipConfirmedLog keeps log that the other follower has confirmed from delaying late exposed writes.
-// The link sends one budget of such log. The remaining streams begin a new range at the horizon.
+// The overdue streams together may send one budget of such log. Each further one begins a new range
+// at the horizon. Until it may, it loses its priority, which would fill the link with confirmed log.
 func (s *sender) skipConfirmedLog(now time.Duration) {
-	remainingBytes := s.flow.GetAverageBudgetBytes()
-	for _, next := range s.overdue {
-		o := next.owner
-		confirmedBytes := next.countUnsentBytes(o.getHorizon())
-		switch {
-		case confirmedBytes <= remainingBytes:
+	remainingBytes := s.flow.GetAverageBudgetBytes() + flow.MinWindowBytes
+	s.overdue = slices.DeleteFunc(s.overdue, func(next *stream) bool {
+		horizon := next.owner.getHorizon()
+		if confirmedBytes := next.countUnsentBytes(horizon); confirmedBytes <= remainingBytes {
 			remainingBytes -= confirmedBytes
-		case now-next.skipTime < flow.StallTimeout: // Each range costs the follower a pin and a backfill.
-		case o.isConfirmationLate(now) && next.isFlowing() && s.peer.isReachable(now):
-			next.isStarted, next.position, next.fragmentBytes, next.skipTime = false, o.getHorizon(), 0, now
-			next.updateShare()
+			return false
 		}
-	}
+		if !next.canSkipToHorizon(now) {
+			return true
+		}
+		next.isStarted, next.position, next.fragmentBytes, next.skipTime = false, horizon, 0, now
+		next.updateShare()
+		return false
+	})
+}
+
+// canSkipToHorizon limits the new ranges, since each costs the follower a pin and a backfill.
+func (s *stream) canSkipToHorizon(now time.Duration) bool {
+	return s.isFlowing() && s.peer.isReachable(now) && now-s.skipTime >= flow.StallTimeout &&
+		s.owner.isConfirmationLate(now)
 }
 
 // isConfirmationLate reports whether the follower that is ahead may not confirm the exposed writes in time.

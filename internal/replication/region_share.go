@@ -22,7 +22,11 @@ func (r *regionShare) getCost(tenant string, sentBytes int) int64 {
 }
 
 // isHeavy reports whether the stream carries a bulk load, and not only a few large writes.
-func (s *stream) isHeavy() bool { return s.countUnsentBytes(s.owner.durable) > heavyStreamBytes }
+// On a slow link, most of such a load waits for its sequences.
+func (s *stream) isHeavy() bool {
+	isAwaitingLink := s.owner.waitingWrites.count > 0 && !s.peer.sender.flow.CanAssignSequence(0, s.share.UnconfirmedBytes)
+	return isAwaitingLink || s.countUnsentBytes(s.owner.durable) > heavyStreamBytes
+}
 
 func (e *Engine) updateRegionShares() {
 	heavyStreams := map[string][]*stream{}

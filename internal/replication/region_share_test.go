@@ -45,6 +45,7 @@ func TestTenantHasOneShareOfRegion(t *testing.T) {
 	single, many := n.addOwners("single", 1), n.addOwners("many", 2)
 	first, second := n.getPeer("standby"), n.getPeer("second")
 	second.leaseExpiry, second.space = math.MaxInt64, first.space
+	setUnlimitedRate(second)
 	many[1].group.metadata.Record.Followers[0] = &wire.Follower{
 		Member: &wire.Member{Node: "second"}, Role: wire.Role_ROLE_STANDBY, Number: 2,
 	}

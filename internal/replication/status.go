@@ -22,7 +22,7 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 		Revision: e.revision, StorePosition: uint64(e.commit.durablePosition), Found: e.found,
 		IsDiskStalled: e.isDiskStalled(now), IsFull: e.isFullForCopies(),
 		IsFirstCopyPaused: e.updateBackfillSpace(capacity.ClassFirstCopy) == 0,
-		CapacityBytes:     usage.UsableBytes, LiveBytes: usage.LiveBytes, LagBreachCount: e.metrics.LagBreachCount,
+		CapacityBytes:     usage.UsableBytes, LiveBytes: usage.LiveBytes, LagBreachCount: e.identity.LagBreachCount,
 		QuorumId: e.identity.QuorumId, QuorumRevision: e.identity.QuorumRevision, QuorumGeneration: e.identity.QuorumGeneration,
 		QuorumTermId: e.identity.QuorumTermId, MonotonicNanoseconds: int64(now), OwnerPositions: e.identity.OwnerPositions,
 	}
@@ -32,7 +32,7 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 	status.IndexMemoryLimitBytes = e.store.GetIndexMemoryLimit()
 	status.FastestGrower = e.describeFastestGrower()
 	status.HasEvictedMirrorCopy = e.hasEvictedMirrorCopy(now)
-	status.LagBreaches = e.metrics.lagBreaches
+	status.LagBreaches = e.identity.LagBreaches
 	status.BinaryVersion = buildinfo.GetVersion()
 	status.IsStopping = e.stop.isRequested
 	status.AreFilesMissing = e.health.filesError != nil
@@ -74,6 +74,9 @@ func (g *group) getStatus(now time.Duration) *wire.GroupStatus {
 	status.IsServing, status.Acknowledged, status.Confirmed = o.canServe(now), uint64(o.acknowledged), uint64(o.confirmed)
 	status.LagNanoseconds, status.IsThrottled, status.Protection = int64(o.getLag(now)), o.isThrottled(now), o.getProtection(now)
 	status.Appended = uint64(o.appended)
+	if status.Protection == wire.Protection_PROTECTION_PROTECTED && o.getLag(now) > maxProtectedLag {
+		status.Protection = wire.Protection_PROTECTION_DEGRADED
+	}
 	status.ForkConfirmedNanoseconds = int64(o.forkConfirmedTime)
 	status.FetchNanoseconds = o.getRelayStatus().GetFetchNanoseconds()
 	status.IsWitnessNeeded = o.witness != nil && (o.witness.isActive || o.witness.end > 0)

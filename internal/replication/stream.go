@@ -307,6 +307,7 @@ func (e *Engine) applyConfirmation(p *peer, confirmation *wire.Confirmation, now
 	}
 	if s.canConfirm() {
 		if end > o.confirmed {
+			o.detectBreach(now)
 			o.confirmed, o.progressTime = end, now
 		}
 		o.updateUnconfirmedBytes()

@@ -1,0 +1,70 @@
+package replication
+
+import (
+	"testing"
+
+	"github.com/epochvol/epochvol/internal/replication/flow"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// The sent part is only in the follower's memory, and a restarted stream sends it again.
+func TestBudgetChargesTheSentPartOfAnUnconfirmedRecord(t *testing.T) {
+	const recordBytes = flow.MinBudgetBytes * 2 / 3
+	p := newTestPeer()
+	for index, isExpected := range []bool{true, false} {
+		s := newTestStream(p)
+		s.owner.standby, s.owner.appended, s.fragmentBytes = s, 1, recordBytes-minQuantumBytes
+		s.owner.log.pushBack(logEntry{endBytes: recordBytes})
+		if isPermitted := s.acknowledgeWrite(0); isPermitted != isExpected {
+			t.Errorf("record %d has isPermitted=%t, expected %t", index, isPermitted, isExpected)
+		}
+	}
+}
+
+func TestSessionSendsFewLargeRecordsAtOnceAndAcknowledgesNoneEarly(t *testing.T) {
+	const recordBytes = maxSessionPartialBytes / 2
+	n := startSharedNode(t)
+	owners, standby := n.addOwners("bulk", 3), n.getPeer("standby")
+	standby.record, standby.hasContact = &wire.NodeRecord{Region: "west"}, true
+	n.submitWrites(owners, 1, recordBytes)
+	n.commitAdmittedWrites()
+	for range 4 * recordBytes / maxBatchBytes {
+		standby.sender.appendReadyEntries(n.batch.resetBatch(), maxBatchBytes, 0)
+		partialCount := sumOwners(owners, func(o *owner) uint64 { return uint64(min(o.standby.fragmentBytes, 1)) })
+		if partialCount > 2 {
+			t.Fatalf("partialCount=%d, expected at most 2", partialCount)
+		}
+	}
+	for _, o := range owners {
+		if isPermitted := o.isWithinLossWindow(1, 0); o.standby.position != 1 || isPermitted {
+			t.Errorf("position=%d isPermitted=%t, expected a sent record that awaits its confirmation", o.standby.position, isPermitted)
+		}
+	}
+}
+
+type closableSession struct{ Session }
+
+func (closableSession) Close() {}
+
+func TestFollowerBoundsTheLargeRecordsOfAllOwners(t *testing.T) {
+	const recordBytes = 4 << 20
+	n := startSharedNode(t)
+	n.options.MaxRetainedBytes = 4 * recordBytes
+	startRecord := func(ownerName string) *group {
+		p := n.getPeer(ownerName)
+		l := &link{session: closableSession{}, peer: p, lane: LaneLog}
+		l.receiver, p.accepted[LaneLog] = &receiver{engine: n.Engine, link: l}, l
+		g := &group{engine: n.Engine, inbound: inboundStream{receiver: l.receiver, isFlowing: true}}
+		g.receiveData(&store.Record{Sequence: 1, Checksums: make([]uint32, recordBytes/store.BlockSizeBytes)})
+		return g
+	}
+	first, second, third := startRecord("first"), startRecord("second"), startRecord("third")
+	if second.inbound.partial == nil || third.inbound.partial != nil || !third.inbound.isStopped {
+		t.Fatal("expected that the second record is assembled, and that the third stops its stream")
+	}
+	n.closeLink(first.inbound.receiver.link)
+	if first.inbound.partial != nil || startRecord("third").inbound.partial == nil {
+		t.Error("expected that the end of the first session frees its record's memory for the third")
+	}
+}
