@@ -102,17 +102,13 @@ func describePendingVolume(volume *epochvolv1.Volume) string {
 	return fmt.Sprintf("%s is not yet served by %s", volume.GetName(), volume.GetNode())
 }
 
-// listNamedVolumes lists names in requests of at most MaxNamesPerRequest. An unknown name is an error.
+// listNamedVolumes returns no volume for no names. An unknown name is an error.
 func (c *Client) listNamedVolumes(ctx context.Context, names []string) ([]*epochvolv1.Volume, error) {
-	var volumes []*epochvolv1.Volume
-	for batch := range slices.Chunk(names, MaxNamesPerRequest) {
-		response, err := c.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: batch})
-		if err != nil {
-			return nil, err
-		}
-		volumes = append(volumes, response.GetVolumes()...)
+	if len(names) == 0 {
+		return nil, nil
 	}
-	return volumes, nil
+	response, err := c.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: names})
+	return response.GetVolumes(), err
 }
 
 // ListExistingVolumes returns those of the named volumes that exist. It lists the whole cluster only if one does not.
