@@ -1,0 +1,66 @@
+package coordinator
+
+import (
+	"testing"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/quorum"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+func TestOldestTombstonesAreEvictedOnceEveryNodeHasAppliedThem(t *testing.T) {
+	const deletedCount = retainedDeletionCount + deletionEvictionCount
+	c := &Coordinator{cache: newCache(nil)}
+	for id := uint64(1); id <= deletedCount; id++ {
+		tombstone := createGroupDelete(&wire.GroupRecord{Id: id}).Changes[1]
+		if err := c.applyEvent(quorum.Event{Change: tombstone, Revision: int64(id)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	n := &node{record: &wire.NodeRecord{StoreId: 1, ProcessId: 1}}
+	c.nodeList, n.changedGroups = []*node{n}, map[uint64]int64{1: 1}
+	for _, n.status = range []*wire.NodeStatus{
+		nil, {ProcessId: 1}, {ProcessId: 1, Revision: deletedCount, UnlistedGroups: []*wire.UnlistedGroup{{Id: 1}}},
+	} {
+		if count := len(c.planDeletionEvictions()); count != 0 {
+			t.Errorf("status {%v}: %d tombstones are evicted, expected none", n.status, count)
+		}
+	}
+	n.status.UnlistedGroups = nil
+	for _, transaction := range c.planDeletionEvictions() {
+		if err := c.applyEvent(quorum.Event{Change: transaction.Changes[0]}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if c.deletions.hasTombstone(deletionEvictionCount) || !c.deletions.hasTombstone(deletionEvictionCount+1) {
+		t.Errorf("%d tombstones remain, expected the newest %d", len(c.deletions.recordCounts), retainedDeletionCount)
+	}
+}
+
+// The volume was deleted after the node's removal, and its tombstone is gone.
+func TestRebuildIgnoresReplicasOfRemovedNode(t *testing.T) {
+	records := map[string][]*wire.GroupRecord{"east": {createTestRecord(1, 1, 1, "deleted", 1)}, "west": nil, "north": nil}
+	runRebuildTest(t, records, func(f *rebuildFixture, task *eventloop.Task) {
+		f.dumps["west"].Node.QuorumRevision = 9
+		f.dumps["west"].Directory = &wire.NodeDirectory{NodeNames: []string{"north", "west"}}
+		f.expectRebuild(task, &epochvolv1.RebuildQuorumRequest{}, "")
+		if len(f.groups) != 0 {
+			t.Errorf("the quorum has %d groups, expected none", len(f.groups))
+		}
+	})
+}
+
+// To restore the group without its volume "db" would erase that volume's data.
+func TestRebuildLeavesUnlistedGroupWhoseNameIsTaken(t *testing.T) {
+	records := map[string][]*wire.GroupRecord{"east": nil, "west": {createTestRecord(2, 1, 1, "db", 2)}, "north": nil}
+	runRebuildTest(t, records, func(f *rebuildFixture, task *eventloop.Task) {
+		unlisted := createTestRecord(1, 1, 1, "db", 1)
+		unlisted.Volumes = append(unlisted.Volumes, &wire.VolumeRecord{Id: 2, Name: "log", Generation: 1})
+		f.dumps["east"].Replicas = []*wire.ReplicaMetadata{{UnlistedRecord: unlisted}}
+		response, err := f.RebuildQuorum(task, &epochvolv1.RebuildQuorumRequest{})
+		if err != nil || f.groups[1] != nil || f.groups[2] == nil || len(response.Warnings) != 1 {
+			t.Errorf("the response is {%v} with error %v, expected only group 2 and one warning", response, err)
+		}
+	})
+}
