@@ -63,6 +63,10 @@ func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeR
 				record.Incarnation, dump.Peers = p.incarnation, append(dump.Peers, record)
 			}
 		}
+		if err := e.addRebuildState(dump); err != nil {
+			reply(&wire.NodeResponse{Error: wire.DescribeError(err)})
+			return
+		}
 		reply(&wire.NodeResponse{Dump: dump, Status: e.getStatus(&wire.SynchronizeRequest{IncludeGroups: true})})
 	default:
 		reply(&wire.NodeResponse{Error: "unknown kind of request"})
@@ -118,6 +122,10 @@ func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, reply func(*w
 	e.stop.isPermitted, e.stop.lastPollTime = request.MayStop, e.getTime()
 	response.Status = e.getStatus(request)
 	response.Status.VolatileRevisionCount = e.revision - e.durableRevision
+	if e.IsReady() {
+		e.removeObsoleteGroups(request.ObsoleteGroups)
+		response.Status.UnlistedGroups = e.getRoleIndex().unlistedGroups
+	}
 	response.Status.ReadLeaseRequest = e.createReadLeaseRequest(e.getTime())
 	reply(response)
 }
@@ -140,31 +148,24 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment) error {
 	}
 	if len(assignment.Nodes) > 0 {
 		e.applyDirectory(assignment.Nodes)
+		e.saveDirectory(assignment.Nodes)
 	}
 	isNamed := make(map[store.GroupID]bool, len(assignment.Groups))
 	for _, record := range assignment.Groups {
 		isNamed[store.GroupID(record.Id)] = true
+		e.groups[store.GroupID(record.Id)].relistGroup(record)
 		if g := e.adoptRecord(record); g != nil && g.getEpoch() > store.Epoch(record.Epoch) && g.metadata.Record.Revision <= assignment.Revision {
 			e.logger.Error("the quorum has a lower epoch than this node; its record is ignored", "group", g.id, "quorum_epoch", record.Epoch, "stored_epoch", g.getEpoch())
 		}
 	}
-	var removed []*group
-	if isComplete {
-		removed = e.listGroups()
+	if assignment.AreDeletionsApplied {
+		e.deleteTombstonePages()
 	}
-	for _, id := range assignment.RemovedGroupIds {
-		removed = append(removed, e.groups[store.GroupID(id)])
-	}
-	for _, g := range removed {
-		// A record that arrived with a stream or a seal can be newer than the assignment.
-		if g != nil && g.metadata.Record != nil && !isNamed[g.id] && g.metadata.Record.Revision <= assignment.Revision {
-			e.removeGroup(g)
-		}
-	}
+	e.addTombstones(assignment.DeletedGroupIds)
+	e.dropOmittedGroups(assignment, isNamed)
 	e.revision = assignment.Revision
 	e.identity.QuorumId, e.identity.QuorumGeneration, e.identity.QuorumRevision = assignment.QuorumId, assignment.QuorumGeneration, assignment.Revision
 	e.identity.QuorumTermId = assignment.TermId
-	e.addTombstones(assignment.DeletedGroupIds)
 	e.saveIdentity()
 	e.callWhenDurable(func() {
 		if e.identity.QuorumId == assignment.QuorumId {

@@ -153,7 +153,7 @@ func NewEngine(options Options) (*Engine, error) {
 	if err := e.loadIdentity(); err != nil {
 		return nil, err
 	}
-	for _, id := range e.store.ListGroups() {
+	for _, id := range slices.DeleteFunc(e.store.ListGroups(), isRebuildStateKey) {
 		if err := e.loadGroup(id); err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -176,6 +177,10 @@ func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
 		if record.Revision <= e.revision {
 			return nil
 		}
+		g.relistGroup(record)
+		if g.isUnlisted() {
+			return nil
+		}
 		if g == nil {
 			g = e.newGroup(id)
 			e.groups[id] = g
@@ -334,22 +339,28 @@ func (g *group) applyRole() {
 	}
 }
 
-// removeGroup deletes the replica of a group whose record no longer names this node. Its seals remain.
-func (e *Engine) removeGroup(g *group) {
-	e.roleIndex = nil
+// dropRecord ends the node's role in the group, and closes its handles.
+func (g *group) dropRecord() {
+	g.engine.roleIndex = nil
 	g.stopOwner()
 	g.unregisterVolumes(g.metadata.Record)
-	for _, report := range g.metadata.Record.GetReports() {
-		g.deleteArchiveCopy(report.NewEpoch)
-	}
-	g.metadata = &wire.ReplicaMetadata{SealedEpoch: g.metadata.SealedEpoch, PendingSeals: g.metadata.PendingSeals}
 	g.setRecord(nil)
 	g.closeUnusedReadFlow()
 	g.releaseMirrorTail()
-	g.membership, g.inbound, g.temporaryPins, g.horizon = nil, inboundStream{}, nil, 0
-	g.setEnd(0)
+	g.membership, g.inbound, g.temporaryPins = nil, inboundStream{}, nil
 	g.changeCount++
 	g.closeInvalidHandles()
+}
+
+// removeGroup deletes the replica of a group whose record no longer names this node. Its seals remain.
+func (e *Engine) removeGroup(g *group) {
+	g.dropRecord()
+	for _, newEpoch := range slices.Sorted(maps.Keys(g.metadata.ArchiveCopies)) {
+		g.deleteArchiveCopy(newEpoch)
+	}
+	g.metadata = &wire.ReplicaMetadata{SealedEpoch: g.metadata.SealedEpoch, PendingSeals: g.metadata.PendingSeals}
+	g.horizon = 0
+	g.setEnd(0)
 	delete(e.sealedOwnerEpochs, g.id)
 	delete(e.sealedCatalogs, g.id)
 	if len(g.metadata.PendingSeals) == 0 {

@@ -17,7 +17,8 @@ type roleIndex struct {
 	// promotionPeerNames are the followers of the groups whose mirror copy this node holds.
 	promotionPeerNames []string
 	// tenants has the tenant of each group.
-	tenants map[string]bool
+	tenants        map[string]bool
+	unlistedGroups []*wire.UnlistedGroup
 }
 
 // getRoleIndex requires that the engine is ready, since its identity may change until then.
@@ -34,6 +35,9 @@ func (e *Engine) getRoleIndex() *roleIndex {
 
 func (x *roleIndex) addGroup(g *group) {
 	x.tenants[g.metadata.Record.GetTenant()] = true
+	if g.isUnlisted() {
+		x.unlistedGroups = append(x.unlistedGroups, describeUnlistedGroup(g.metadata.UnlistedRecord))
+	}
 	if g.isNamedOwner() {
 		x.namedOwners = append(x.namedOwners, g)
 	}

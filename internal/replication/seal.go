@@ -105,7 +105,7 @@ func (p *peer) forgetSeals(number uint64) {
 		g, seal := p.seals[0].group, p.seals[0].seal
 		p.seals = p.seals[1:]
 		g.metadata.PendingSeals = slices.DeleteFunc(g.metadata.PendingSeals, func(other *wire.PendingSeal) bool { return other == seal })
-		if g.metadata.Record == nil {
+		if g.metadata.Record == nil && !g.isUnlisted() {
 			p.engine.removeGroup(g)
 		} else {
 			g.saveMetadata()

@@ -1,15 +1,84 @@
 package replication
 
-import "slices"
+import (
+	"bytes"
+	"errors"
+	"slices"
 
-// maxTombstoneCount bounds the tombstones to 16 KiB of the node's metadata.
-const maxTombstoneCount = 2048
+	"google.golang.org/protobuf/proto"
 
-// addTombstones remembers the latest deleted groups, so that a rebuild of the quorum does not
-// restore them from a node that missed their deletion. The caller saves the identity.
-func (e *Engine) addTombstones(groupIDs []uint64) {
-	if len(groupIDs) > 0 {
-		ids := slices.Concat(e.identity.DeletedGroupIds, groupIDs)
-		e.identity.DeletedGroupIds = ids[max(0, len(ids)-maxTombstoneCount):]
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A rebuild of the quorum must know which groups were deleted, or it would restore them from a node
+// that missed the deletion, and which nodes exist, or it would omit their groups. Each node stores both.
+
+const (
+	// maxTombstoneCount bounds the tombstones to 16 KiB of the node's metadata. A page has half as many.
+	maxTombstoneCount = 2048
+	// directoryKey is the store key of a wire.NodeDirectory. The next maxTombstonePageCount keys are those
+	// of the pages, each a wire.DeletionRecord. Group IDs are random, so a collision is negligible.
+	directoryKey          store.GroupID = 1 << 63
+	maxTombstonePageCount               = 1024
+)
+
+func isRebuildStateKey(key store.GroupID) bool {
+	return key >= directoryKey && key <= directoryKey+maxTombstonePageCount
+}
+
+// listTombstonePageKeys returns the keys of the stored pages, oldest first.
+func (e *Engine) listTombstonePageKeys() (keys []store.GroupID) {
+	for key := directoryKey + 1; len(e.store.GetReplica(key).Metadata) > 0; key++ {
+		keys = append(keys, key)
 	}
+	return keys
+}
+
+// addTombstones stores deleted groups in the identity, before their removal. The oldest ones move to
+// pages, and are dropped if there are maxTombstonePageCount pages already.
+func (e *Engine) addTombstones(groupIDs []uint64) {
+	if len(groupIDs) == 0 {
+		return
+	}
+	ids := slices.Concat(e.identity.DeletedGroupIds, groupIDs)
+	for ; len(ids) > maxTombstoneCount; ids = ids[maxTombstoneCount/2:] {
+		if key := directoryKey + 1 + store.GroupID(len(e.listTombstonePageKeys())); isRebuildStateKey(key) {
+			e.store.SetMetadata(key, wire.MarshalMessage(&wire.DeletionRecord{GroupIds: ids[:maxTombstoneCount/2]}))
+		}
+	}
+	e.identity.DeletedGroupIds = ids
+	e.saveIdentity()
+}
+
+// deleteTombstonePages begins with the last page, so that a crash leaves consecutive keys.
+func (e *Engine) deleteTombstonePages() {
+	for _, key := range slices.Backward(e.listTombstonePageKeys()) {
+		e.store.DeleteReplica(key)
+	}
+}
+
+// saveDirectory stores the names of the registered nodes, if they have changed.
+func (e *Engine) saveDirectory(nodes []*wire.NodeRecord) {
+	directory := &wire.NodeDirectory{}
+	for _, node := range nodes {
+		if node.StoreId != 0 {
+			directory.NodeNames = append(directory.NodeNames, node.Name)
+		}
+	}
+	if encoded := wire.MarshalMessage(directory); !bytes.Equal(encoded, e.store.GetReplica(directoryKey).Metadata) {
+		e.store.SetMetadata(directoryKey, encoded)
+	}
+}
+
+// addRebuildState adds the stored directory and the pages' tombstones to dump.
+func (e *Engine) addRebuildState(dump *wire.DumpResult) error {
+	dump.Directory = &wire.NodeDirectory{}
+	err := proto.Unmarshal(e.store.GetReplica(directoryKey).Metadata, dump.Directory)
+	for _, key := range e.listTombstonePageKeys() {
+		page := &wire.DeletionRecord{}
+		err = errors.Join(err, proto.Unmarshal(e.store.GetReplica(key).Metadata, page))
+		dump.Node.DeletedGroupIds = append(dump.Node.DeletedGroupIds, page.GroupIds...)
+	}
+	return err
 }
