@@ -9,7 +9,7 @@ import (
 // addLossBounds adds to the report what the survivors prove without the old owner.
 func (c *Coordinator) addLossBounds(r *recovery) {
 	report := r.report
-	keepsConfirmedWrites := len(report.VoidGuarantees) == 0
+	keepsConfirmedWrites := len(report.VoidGuarantees) == 0 && (r.choice.isLossless || !r.choice.isEndUnproven)
 	// An owner's bound covers only its own epoch, so the inherited writes must all survive too.
 	keepsInheritedWrites := report.Fork >= r.record.GetFork()
 	var lastGrantTime int64

@@ -130,6 +130,11 @@ func (r *receiver) applyCommand(command *wire.StreamCommand) {
 			g.discardData()
 		}
 		g.scheduleConfirmation()
+	case command.IsReset && g.mirror != nil:
+		if g.canEvictMirrorCopy() { // Otherwise the next comparison repeats the command.
+			g.discardData()
+			g.scheduleConfirmation()
+		}
 	case command.IsReset:
 		g.discardData()
 		g.stopStream()
@@ -164,6 +169,7 @@ func (r *receiver) startStream(start *wire.StreamStart) {
 		return
 	}
 	g.inbound = inboundStream{receiver: r, isFlowing: !start.IsProbe}
+	g.endProof.applyStart(start)
 	g.inbound.requiredThrough = store.Sequence(start.RequiredThrough)
 	position := store.Sequence(start.Position)
 	switch {

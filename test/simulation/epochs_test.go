@@ -84,7 +84,7 @@ func (s *simulation) observeGroup(t *term, id uint64, event quorum.Event) {
 	previous := g.record
 	if g.record = record; record.Epoch != previous.Epoch {
 		s.checkNewEpoch(g, previous)
-		s.checkReportBounds(t, s.findEpoch(g, previous.Epoch))
+		s.checkReportBounds(t, s.findEpoch(g, previous.Epoch), previous.Followers)
 		s.triggerFault()
 	}
 	s.observeFloor(g.getCurrentEpoch(), record.Floor)

@@ -88,6 +88,8 @@ type followerProgress struct {
 	// end is that of the last confirmation, and completeEnd the highest of a range that starts at 0.
 	end, completeEnd uint64
 	wasComplete      bool
+	// instance sent the last confirmation.
+	instance *instance
 }
 
 func (e *epochModel) String() string { return fmt.Sprintf("%s epoch %d", e.group.name, e.number) }

@@ -86,7 +86,9 @@ func (i *instance) observeProgress(e *epochModel, confirmation *wire.Confirmatio
 	if e.followers == nil {
 		e.followers = map[uint64]followerProgress{}
 	}
-	e.followers[number] = followerProgress{end: end, completeEnd: max(progress.completeEnd, bounds[1]), wasComplete: progress.wasComplete || len(bounds) == 2}
+	e.followers[number] = followerProgress{
+		instance: i, end: end, completeEnd: max(progress.completeEnd, bounds[1]), wasComplete: progress.wasComplete || len(bounds) == 2,
+	}
 }
 
 // checkRetention requires that a follower drops what it has confirmed only after another has confirmed all of it.

@@ -9,7 +9,7 @@ import (
 
 // checkReportBounds compares the claims that a report makes without the old owner with the model.
 // t is the coordinator that committed the report, on whose wall clock its times are.
-func (s *simulation) checkReportBounds(t *term, old *epochModel) {
+func (s *simulation) checkReportBounds(t *term, old *epochModel, followers []*wire.Follower) {
 	report := old.report
 	if !report.GetIsLossPossible() {
 		return
@@ -39,7 +39,7 @@ func (s *simulation) checkReportBounds(t *term, old *epochModel) {
 	} else if !old.isVoid() && !s.faults.hasInvalidClock {
 		s.reportFailure("the report of %s has no bound for its last acknowledgement", old)
 	}
-	s.checkFlushClaims(old, old.next.record.Volumes)
+	s.checkFlushClaims(old, followers, old.next.record.Volumes)
 }
 
 // checkLastAcknowledgement runs when the epoch's report is committed, and at each later acknowledgement.
@@ -50,13 +50,19 @@ func (s *simulation) checkLastAcknowledgement(e *epochModel) {
 }
 
 // checkFlushClaims requires the claim for exactly the volumes whose flushes checkNewEpoch has checked.
-// If a volume has been asynchronous, the claim is optional, and must be true.
-func (s *simulation) checkFlushClaims(old *epochModel, volumes []*wire.VolumeRecord) {
+// If a volume has been asynchronous, the claim is optional, and must be true. So it is if the process
+// of a remote follower has confirmed nothing in the epoch, since its disk might have been restored.
+func (s *simulation) checkFlushClaims(old *epochModel, followers []*wire.Follower, volumes []*wire.VolumeRecord) {
+	hasUnprovenFollower := slices.ContainsFunc(followers, func(follower *wire.Follower) bool {
+		confirming := old.followers[follower.Number].instance
+		isCounted := follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED || follower.State == wire.FollowerState_FOLLOWER_STATE_REMOVING
+		return isCounted && follower.Role != wire.Role_ROLE_MIRROR && (confirming == nil || confirming != confirming.node.instance)
+	})
 	for _, volume := range volumes {
 		isClaimed := slices.Contains(old.report.FlushPreservingVolumeIds, volume.Id)
 		mode := old.group.modes[volume.Id]
 		expected := volume.IsSynchronous && !old.isVoid() && mode.lastUnknownSequence <= old.report.Fork
-		if mode.wasAsynchronous {
+		if mode.wasAsynchronous || hasUnprovenFollower {
 			expected = expected && isClaimed && old.getFlushedSequence(volume.Id) <= old.report.Fork
 		}
 		if isClaimed != expected {

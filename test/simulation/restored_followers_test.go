@@ -32,3 +32,38 @@ func TestRestoredStandbyIsRecognizedByRestartedWitness(t *testing.T) {
 		})
 	}
 }
+
+// The witness never hears the standby's progress, but the start of its stream says what is confirmed.
+func TestStandbyBelowTheOwnersConfirmedSequenceIsNotPromoted(t *testing.T) {
+	runScenarioInMode(t, "sync", 1, 3*time.Second, func(c *scenario) {
+		c.cutLink(north, west, untilEnd)
+		c.cutLink(east, west, 30*time.Second)
+		backup := c.writeAfterBackup(c.standby)
+		c.task.SleepFor(40 * time.Second)
+		c.cutRegionPower(east, untilEnd)
+		c.restoreBackup(c.standby, backup)
+		c.endAllFaults()
+		c.cutRegionPower(east, untilEnd)
+		c.resumeQuorum()
+		c.requireNoFailover()
+	})
+}
+
+// A standby that crashes with the owner cannot be told from one that was restored to an earlier moment.
+func TestReportClaimsFlushesOnlyIfTheOwnerHasSeenTheRestartedStandby(t *testing.T) {
+	t.Parallel()
+	for ownerLifetime, isProven := range map[time.Duration]bool{0: false, 10 * time.Second: true} {
+		t.Run(fmt.Sprint(ownerLifetime), func(t *testing.T) {
+			runScenarioInMode(t, "sync", 1, 3*time.Second, func(c *scenario) {
+				c.restartNode(c.standby)
+				c.task.SleepFor(ownerLifetime)
+				c.cutRegionPower(east, untilEnd)
+				c.waitUntilEpoch(2)
+				report := c.group.record.FindReport(2)
+				if len(report.FlushPreservingVolumeIds) > 0 != isProven || report.SurvivedBeforeUnixNanoseconds > 0 != isProven {
+					c.reportFailure("the report is {%v}, expected claims only if isProven=%t", report, isProven)
+				}
+			})
+		})
+	}
+}
