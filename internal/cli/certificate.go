@@ -64,6 +64,25 @@ func (a *application) issueCertificates(store *certificateStore, identities []se
 	return nil
 }
 
+// omitRemovedServers returns the identities of store, without the nodes and controllers that the configuration lacks.
+func (a *application) omitRemovedServers(store *certificateStore) []security.Identity {
+	return slices.DeleteFunc(slices.Clone(store.identities), func(identity security.Identity) bool {
+		var err error
+		switch identity.Role {
+		case security.RoleNode:
+			_, err = store.cluster.FindNode(identity.Name)
+		case security.RoleController:
+			_, err = store.cluster.FindController(identity.Name)
+		default:
+		}
+		if err != nil {
+			a.printNotice("warning: %s is not in the configuration, and is not renewed; delete %s if it was removed",
+				identity, security.GetFiles(store.directory, identity).Directory)
+		}
+		return err != nil
+	})
+}
+
 func parseIdentityArguments(arguments []string) (security.Identity, error) {
 	identity := security.Identity{Role: security.Role(arguments[0]), Name: arguments[1]}
 	return identity, identity.ValidateIdentity()
@@ -114,7 +133,7 @@ func newCertificateRenewCommand(app *application) *cobra.Command {
 			return err
 		}
 		if *renewsAll {
-			return app.issueCertificates(store, store.identities, *dayCount)
+			return app.issueCertificates(store, app.omitRemovedServers(store), *dayCount)
 		}
 		identity, err := parseIdentityArguments(arguments)
 		if err != nil {

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -49,7 +51,6 @@ func newIncidentShowCommand(app *application, request *epochvolv1.ListIncidentsR
 	command := &cobra.Command{Use: "show [ID]", Short: "Show one incident, by default the latest", Args: requireArgumentRange(0, 1)}
 	isJSON := addJSONFlag(command)
 	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) (err error) {
-		request.MaxCount = 1
 		if len(arguments) > 0 {
 			if request.Id, err = strconv.ParseUint(arguments[0], 10, 64); err != nil || request.Id == 0 {
 				return fmt.Errorf("incident ID %q is invalid: expected a number from `epochvol incident list`", arguments[0])
@@ -61,12 +62,20 @@ func newIncidentShowCommand(app *application, request *epochvolv1.ListIncidentsR
 			return fmt.Errorf("show incident: %w", err)
 		case len(response.GetIncidents()) == 0:
 			return errors.New("no incident is recorded")
-		case *isJSON:
-			return app.printJSON(convertMessage(response.GetIncidents()[0]))
 		}
-		return app.printIncident(response.GetIncidents()[0])
+		incident := slices.MaxFunc(response.GetIncidents(), func(a, b *epochvolv1.Incident) int {
+			return cmp.Or(getLastChangeTime(a).Compare(getLastChangeTime(b)), cmp.Compare(a.GetId(), b.GetId()))
+		})
+		if *isJSON {
+			return app.printJSON(convertMessage(incident))
+		}
+		return app.printIncident(incident)
 	})
 	return command
+}
+
+func getLastChangeTime(incident *epochvolv1.Incident) time.Time {
+	return cmp.Or(incident.GetEndTime(), incident.GetDetectedTime()).AsTime()
 }
 
 func formatWritableTime(seconds *float64) string {

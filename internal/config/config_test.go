@@ -116,6 +116,7 @@ func TestLoadNamesTheCauseOfEachError(t *testing.T) {
 		{"45s", "1min", `line 32: invalid duration "1min"`},
 		{"45s", "-1s", "node_timeout is -1s"},
 		{"timeouts:", "---\ntimeouts:", "more than one YAML document"},
+		{"timeouts:", "---\n---\ntimeouts:", "more than one YAML document"},
 	} {
 		_, err := loadText(t, t.TempDir(), strings.Replace(sample, test.original, test.replacement, 1))
 		if err == nil || !strings.Contains(err.Error(), test.expectedError) {

@@ -75,11 +75,14 @@ func decodeCluster(content []byte) (*Cluster, error) {
 	} else if err != nil {
 		return nil, describeDecodeError(err)
 	}
-	var nextDocument any
-	if err := decoder.Decode(&nextDocument); nextDocument != nil || (err != nil && !errors.Is(err, io.EOF)) {
-		return nil, errors.New("the file has more than one YAML document")
+	for {
+		var nextDocument any
+		if err := decoder.Decode(&nextDocument); errors.Is(err, io.EOF) {
+			return cluster, nil
+		} else if err != nil || nextDocument != nil {
+			return nil, errors.New("the file has more than one YAML document")
+		}
 	}
-	return cluster, nil
 }
 
 var (

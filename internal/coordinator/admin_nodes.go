@@ -53,7 +53,9 @@ func (c *Coordinator) AddNode(task *eventloop.Task, request *epochvolv1.AddNodeR
 				return nil, createError(connect.CodeInvalidArgument, "invalid address %q of node %s: %w", address, next.Name, err)
 			}
 			for _, other := range c.nodeList {
-				if other.record.Name != next.Name && slices.Contains(listAddresses(other.record), address) {
+				// A node that no longer answers there may have exchanged its addresses with this one.
+				mayHaveMoved := revision != 0 && other.wasPolled && !other.isReachable(c.getTime())
+				if other.record.Name != next.Name && !mayHaveMoved && slices.Contains(listAddresses(other.record), address) {
 					return nil, createError(connect.CodeAlreadyExists, "node %s already has address %s", other.record.Name, address)
 				}
 			}

@@ -104,7 +104,7 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 		response.VolumeCount += volumeCount
 		response.ProtectionCounts[protectionNames[c.getProtection(g, status)]] += volumeCount
 		response.MaxLagSeconds = max(response.MaxLagSeconds, time.Duration(status.GetLagNanoseconds()).Seconds())
-		response.Backfill = addBackfill(response.Backfill, status.GetBackfill())
+		response.Backfill = addBackfill(addBackfill(response.Backfill, status.GetBackfill()), status.GetMirrorBackfill())
 		regions[record.Owner.Region].OwnedVolumeCount += volumeCount
 		regions[record.HomeRegion].HomeVolumeCount += volumeCount
 		if status.GetIsThrottled() {

@@ -147,6 +147,9 @@ func (c *Coordinator) planCreation(
 	if g := c.findByName(quorum.TableGroupNames, request.Group); g != nil {
 		next = proto.CloneOf(g.record)
 		standbyRegion := next.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetRegion()
+		if standbyRegion == next.HomeRegion {
+			standbyRegion = next.Owner.Region // The two exchange their roles while the group is away.
+		}
 		if request.Region != next.HomeRegion || request.Tenant != next.Tenant || request.StandbyRegion != "" && request.StandbyRegion != standbyRegion {
 			return transaction, createError(connect.CodeFailedPrecondition, "group %s has home region %s, standby region %s and tenant %q, and its volumes must have the same",
 				next.Name, next.HomeRegion, standbyRegion, next.Tenant)

@@ -123,6 +123,8 @@ type modelVolume struct {
 	// The same of the learner.
 	learnerNumber uint64
 	learnerTime   time.Duration
+
+	mirrorBackfill *wire.BackfillProgress
 }
 
 type modelCopy struct {
@@ -347,6 +349,7 @@ func (m *fleetModel) describeGroup(record *wire.GroupRecord, v *modelVolume) *wi
 	if status.IsWitnessNeeded = !status.IsStandbyComplete; status.IsStandbyComplete {
 		status.Protection = wire.Protection_PROTECTION_PROTECTED
 	}
+	status.MirrorBackfill = v.mirrorBackfill
 	return status
 }
 

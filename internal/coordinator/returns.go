@@ -149,10 +149,7 @@ func (c *Coordinator) isPreferenceUseful(record *wire.GroupRecord) bool {
 		return false
 	case mirror.GetMember().GetNode() == record.PreferredOwner:
 		// A mirror gets its copy only once the group is measured.
-		mayHaveRoom := mirror.HoldsCopy || c.fleet.GetGroupLoad(record.Id).MeasuredCount == 0
-		// The move of a node's only group would even nothing out.
-		isAlone := len(c.nodes[record.Owner.Node].ownedGroups) == 1
-		return mayHaveRoom && (!isAlone || n.isBackFromPlannedRestart())
+		return mirror.HoldsCopy || c.fleet.GetGroupLoad(record.Id).MeasuredCount == 0
 	}
 	canBecomeMirror := mirror == nil || record.FindFollower(record.PreferredOwner) != nil
 	return canBecomeMirror && !record.IsPreferredForLoad

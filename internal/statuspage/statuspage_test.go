@@ -30,7 +30,9 @@ const (
 type mockService struct {
 	epochvolv1connect.UnimplementedAdminServiceHandler
 	isUnavailable, isHung, isNorthDown atomic.Bool
+	isNorthIsolated                    bool
 	extraVolumeCount                   int
+	incidents                          []*epochvolv1.Incident
 }
 
 func (s *mockService) checkAvailable() error {
@@ -67,8 +69,11 @@ func (s *mockService) GetStatus(context.Context, *epochvolv1.GetStatusRequest) (
 		})
 	}
 	status.Nodes[5].State = "down"
-	if s.isNorthDown.Load() {
+	if s.isNorthDown.Load() || s.isNorthIsolated {
 		status.Nodes[4].State = "down"
+	}
+	if s.isNorthDown.Load() {
+		status.Nodes[4].HealthCause, status.Nodes[5].HealthCause = "silent", "silent"
 	}
 	return status, s.checkAvailable()
 }

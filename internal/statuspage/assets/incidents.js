@@ -4,10 +4,11 @@ import {
   formatCount, formatSeconds, formatTime, updateChildren,
 } from "./common.js";
 
-// Returns the incidents that have not ended, newest first, or else the latest one.
+// Returns the incidents that have not ended, newest first, or else the one that ended last.
 export function selectIncidents(incidents) {
   const ongoing = incidents.filter((incident) => !incident.endTime);
-  return ongoing.length ? ongoing.toReversed() : incidents.slice(-1);
+  if (ongoing.length) return ongoing.toReversed();
+  return incidents.toSorted((a, b) => Date.parse(a.endTime) - Date.parse(b.endTime)).slice(-1);
 }
 
 export function describeLosses(losses) {

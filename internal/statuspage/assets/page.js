@@ -251,9 +251,12 @@ function renderStaleStatus() {
 
 // Describes the failures that are no incident, or not yet.
 function createOutageNotices({ regions = [], nodes = [], controllers: reports = [] }) {
+  const describeOutage = (name) => (nodes.every((node) => node.region !== name || node.healthCause === "silent")
+    ? `No node of region ${name} answers.`
+    : `Nodes of region ${name} answer, but none is up: each needs a working disk and contact with another region.`);
   return [
     ...regions.filter((region) => isUnreachable(region, nodes))
-      .map(({ name }) => createNotice("bad", `No node of region ${name} answers. The region has not been declared failed yet.`)),
+      .map(({ name }) => createNotice("bad", `${describeOutage(name)} The region has not been declared failed yet.`)),
     ...reports.filter(({ state }) => state === "unreachable")
       .map(({ name }) => createNotice("warning", `Controller ${name} is unreachable. Failovers need a majority of the controllers.`)),
   ];
