@@ -34,13 +34,9 @@ func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeR
 		e.scheduler.SpawnTask(func(task *eventloop.Task) { reply(e.transfers.FetchGroups(task, kind.Fetch)) })
 	case *wire.NodeRequest_Verify:
 		e.scheduler.SpawnTask(func(task *eventloop.Task) {
-			count := &e.verificationCount
-			if kind.Verify.IsBackground {
-				count = &e.backgroundVerificationCount
-			}
-			*count++
+			e.verificationCount++
 			reply(e.transfers.VerifyGroups(task, kind.Verify))
-			*count--
+			e.verificationCount--
 		})
 	case *wire.NodeRequest_Archive:
 		e.scheduler.SpawnTask(func(task *eventloop.Task) { reply(e.readArchives(task, kind.Archive)) })
@@ -114,9 +110,6 @@ func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, reply func(*w
 		if err := e.applyAssignment(request.Assignment); err != nil {
 			response.Error = wire.DescribeError(err)
 		}
-	}
-	if request.IsRegionActive && e.IsReady() {
-		e.clearResyncStarts()
 	}
 	e.applyReadLease(request.ReadLease)
 	e.stop.isPermitted, e.stop.lastPollTime = request.MayStop, e.getTime()

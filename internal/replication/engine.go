@@ -119,13 +119,9 @@ type Engine struct {
 	sharing    sharingState
 	transfers  *transfer.Manager
 	mirrors    mirrorState
-	resync     resyncState
 	health     healthState
 	scrub      scrubSchedule
 	metrics    Metrics
-
-	// backgroundVerificationCount counts the running full comparisons that follow a resynchronization.
-	backgroundVerificationCount uint32
 
 	verificationCount uint32
 	nextLoadTime      time.Duration

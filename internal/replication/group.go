@@ -23,10 +23,6 @@ type group struct {
 	summary  recordSummary
 	// end and horizon repeat the store's values, for the hot path.
 	end, horizon store.Sequence
-	// activeEnd is the end at the start of the process, or when the region was last reported as active.
-	// It is current after updateActiveEnd.
-	activeEnd       store.Sequence
-	activePollCount uint64
 	// changeCount is incremented whenever work in progress on the replica becomes invalid.
 	changeCount uint64
 	// leaseExpiry is when every lease that this node granted without the seal has expired.
@@ -82,7 +78,6 @@ func (e *Engine) loadGroup(id store.GroupID) error {
 		e.getPeer(seal.OwnerNode).addSeal(g, seal)
 	}
 	g.reloadRanges()
-	g.activeEnd = g.end
 	g.loadGrowth()
 	g.transfer.ResumeRepairs()
 	return nil // A start mutates nothing, or it could advance the position of a restored store until that looks current.
@@ -114,7 +109,7 @@ func (g *group) getCompleteEnd() store.Sequence { return g.getRanges()[0].End }
 
 func (g *group) reloadRanges() {
 	replica := g.engine.store.GetReplica(g.id)
-	g.setEnd(replica.Ranges[len(replica.Ranges)-1].End)
+	g.end = replica.Ranges[len(replica.Ranges)-1].End
 	g.horizon = replica.Horizon
 	g.activateMirror()
 }
@@ -127,7 +122,6 @@ func (g *group) raiseHorizon(horizon store.Sequence) {
 }
 
 func (g *group) addRange(r store.Range) {
-	g.markResyncStart(r.Start)
 	g.engine.store.AddRange(g.id, r)
 	g.reloadRanges()
 }
@@ -150,7 +144,7 @@ func (g *group) appendRecord(record *store.Record) {
 	g.transfer.NotePlaceholders(record)
 	g.engine.store.AppendRecord(g.id, record)
 	g.countLoggedBytes(len(record.Data))
-	g.setEnd(record.Sequence)
+	g.end = record.Sequence
 }
 
 // discardData empties the replica. Its metadata and saved lost writes remain.
@@ -160,7 +154,6 @@ func (g *group) discardData() { g.discardAfter(0) }
 func (g *group) discardAfter(end store.Sequence) {
 	g.changeCount++
 	g.temporaryPins, g.metadata.Holes = nil, nil
-	g.markResyncStart(end)
 	g.saveMetadata()
 	g.engine.store.CutReplica(g.id, end, 0)
 	g.reloadRanges()
@@ -249,7 +242,6 @@ func (g *group) cutAfter(fork store.Sequence, archive store.Epoch) {
 	if fork < g.end {
 		g.engine.store.CutReplica(g.id, fork, archive)
 		g.reloadRanges()
-		g.markResyncStart(g.end)
 	}
 }
 
@@ -360,7 +352,7 @@ func (e *Engine) removeGroup(g *group) {
 	}
 	g.metadata = &wire.ReplicaMetadata{SealedEpoch: g.metadata.SealedEpoch, PendingSeals: g.metadata.PendingSeals}
 	g.horizon = 0
-	g.setEnd(0)
+	g.end = 0
 	delete(e.sealedOwnerEpochs, g.id)
 	delete(e.sealedCatalogs, g.id)
 	if len(g.metadata.PendingSeals) == 0 {

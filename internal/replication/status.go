@@ -40,7 +40,6 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 		return status
 	}
 	status.UptimeNanoseconds, status.VerificationCount = int64(now-e.readyTime), e.verificationCount
-	status.BackgroundVerificationCount = e.backgroundVerificationCount
 	if now-e.lastRemoteContact < isolationTimeout && now-e.lastTickTime < pauseThreshold {
 		status.ConnectedNanoseconds = int64(now - e.connectedTime)
 	}

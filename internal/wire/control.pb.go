@@ -480,8 +480,6 @@ type SynchronizeRequest struct {
 	ReadLease *ReadLease `protobuf:"bytes,5,opt,name=read_lease,json=readLease,proto3" json:"read_lease,omitempty"`
 	// The stopping node has no role left that another node could take.
 	MayStop bool `protobuf:"varint,6,opt,name=may_stop,json=mayStop,proto3" json:"may_stop,omitempty"`
-	// The node's region is neither failed nor resyncing.
-	IsRegionActive bool `protobuf:"varint,7,opt,name=is_region_active,json=isRegionActive,proto3" json:"is_region_active,omitempty"`
 	// The GroupReport.id that the caller received last, or 0. It permits an incremental report.
 	BaseReportId uint64 `protobuf:"fixed64,8,opt,name=base_report_id,json=baseReportId,proto3" json:"base_report_id,omitempty"`
 	// A process that serves with a lower incarnation restarts, and then registers again.
@@ -560,13 +558,6 @@ func (x *SynchronizeRequest) GetReadLease() *ReadLease {
 func (x *SynchronizeRequest) GetMayStop() bool {
 	if x != nil {
 		return x.MayStop
-	}
-	return false
-}
-
-func (x *SynchronizeRequest) GetIsRegionActive() bool {
-	if x != nil {
-		return x.IsRegionActive
 	}
 	return false
 }
@@ -925,8 +916,6 @@ type NodeStatus struct {
 	IndexMemoryLimitBytes uint64 `protobuf:"varint,31,opt,name=index_memory_limit_bytes,json=indexMemoryLimitBytes,proto3" json:"index_memory_limit_bytes,omitempty"`
 	// The highest ClusterRecord.format_version that the process supports. 0 means 1.
 	MaxFormatVersion uint32 `protobuf:"varint,40,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
-	// verification_count omits these VerifyRequests, which have is_background.
-	BackgroundVerificationCount uint32 `protobuf:"varint,41,opt,name=background_verification_count,json=backgroundVerificationCount,proto3" json:"background_verification_count,omitempty"`
 	// Set in answer to include_groups. If it is absent then, groups is complete.
 	GroupReport *GroupReport `protobuf:"bytes,42,opt,name=group_report,json=groupReport,proto3" json:"group_report,omitempty"`
 	// Who has filled a node that is short of space, such as "tenant acme". Otherwise empty.
@@ -1194,13 +1183,6 @@ func (x *NodeStatus) GetIndexMemoryLimitBytes() uint64 {
 func (x *NodeStatus) GetMaxFormatVersion() uint32 {
 	if x != nil {
 		return x.MaxFormatVersion
-	}
-	return 0
-}
-
-func (x *NodeStatus) GetBackgroundVerificationCount() uint32 {
-	if x != nil {
-		return x.BackgroundVerificationCount
 	}
 	return 0
 }
@@ -2299,8 +2281,8 @@ type SealResult struct {
 	IsMirrorTailStored bool `protobuf:"varint,11,opt,name=is_mirror_tail_stored,json=isMirrorTailStored,proto3" json:"is_mirror_tail_stored,omitempty"`
 	// The highest StreamStart.confirmed that this process has received in the epoch.
 	OwnerConfirmed uint64 `protobuf:"varint,90,opt,name=owner_confirmed,json=ownerConfirmed,proto3" json:"owner_confirmed,omitempty"`
-	// The store was not closed before this process started, and no owner has sent StreamStart.confirmed
-	// since. A restore of the disk may then have removed confirmed records unnoticed.
+	// The epoch began before this process did, and the owner has sent it no StreamStart.confirmed.
+	// A restore of the disk may then have removed confirmed records unnoticed.
 	IsEndUnproven bool `protobuf:"varint,91,opt,name=is_end_unproven,json=isEndUnproven,proto3" json:"is_end_unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2705,16 +2687,12 @@ type VerifyRequest struct {
 	VolumeId uint32 `protobuf:"varint,2,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
 	// Read each block and check it against its checksum, instead of comparing only the stored checksums.
 	ReadsData bool `protobuf:"varint,3,opt,name=reads_data,json=readsData,proto3" json:"reads_data,omitempty"`
-	// A standby whose digest differs discards its replica and is backfilled.
+	// A follower whose digest differs discards its replica and is backfilled.
 	ResetsOnMismatch bool `protobuf:"varint,4,opt,name=resets_on_mismatch,json=resetsOnMismatch,proto3" json:"resets_on_mismatch,omitempty"`
 	// Also compare the snapshots, and the mirror's copy if it is complete.
 	CoversAllCopies bool `protobuf:"varint,5,opt,name=covers_all_copies,json=coversAllCopies,proto3" json:"covers_all_copies,omitempty"`
-	// Compare only the blocks that changed after the standby's resync_start, if it has one.
-	PrefersChanges bool `protobuf:"varint,6,opt,name=prefers_changes,json=prefersChanges,proto3" json:"prefers_changes,omitempty"`
-	// Limit the rate at which the index is read.
-	IsBackground  bool `protobuf:"varint,7,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *VerifyRequest) Reset() {
@@ -2782,20 +2760,6 @@ func (x *VerifyRequest) GetCoversAllCopies() bool {
 	return false
 }
 
-func (x *VerifyRequest) GetPrefersChanges() bool {
-	if x != nil {
-		return x.PrefersChanges
-	}
-	return false
-}
-
-func (x *VerifyRequest) GetIsBackground() bool {
-	if x != nil {
-		return x.IsBackground
-	}
-	return false
-}
-
 type GroupResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -2812,8 +2776,6 @@ type GroupResult struct {
 	// The number of snapshots that were compared.
 	SnapshotCount uint32            `protobuf:"varint,8,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
 	Differences   []*CopyDifference `protobuf:"bytes,9,rep,name=differences,proto3" json:"differences,omitempty"`
-	// If not 0, the digests cover only the blocks that changed after this sequence.
-	ChangedAfter  uint64 `protobuf:"varint,10,opt,name=changed_after,json=changedAfter,proto3" json:"changed_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2916,13 +2878,6 @@ func (x *GroupResult) GetDifferences() []*CopyDifference {
 		return x.Differences
 	}
 	return nil
-}
-
-func (x *GroupResult) GetChangedAfter() uint64 {
-	if x != nil {
-		return x.ChangedAfter
-	}
-	return 0
 }
 
 // A copy whose digest differs from the owner's.
@@ -3807,7 +3762,7 @@ const file_control_proto_rawDesc = "" +
 	"\barchives\x18\x05 \x03(\v2\x1a.epochvol.wire.ArchivePageR\barchives\x120\n" +
 	"\x05drill\x18\x06 \x01(\v2\x1a.epochvol.wire.DrillResultR\x05drill\x12-\n" +
 	"\x04dump\x18\a \x01(\v2\x19.epochvol.wire.DumpResultR\x04dump\x12%\n" +
-	"\x0estore_position\x18\b \x01(\x04R\rstorePosition\"\xe8\x03\n" +
+	"\x0estore_position\x18\b \x01(\x04R\rstorePosition\"\xc4\x03\n" +
 	"\x12SynchronizeRequest\x12?\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1b.epochvol.wire.RegistrationR\fregistration\x129\n" +
 	"\n" +
@@ -3817,11 +3772,10 @@ const file_control_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x04 \x03(\x06R\bgroupIds\x127\n" +
 	"\n" +
 	"read_lease\x18\x05 \x01(\v2\x18.epochvol.wire.ReadLeaseR\treadLease\x12\x19\n" +
-	"\bmay_stop\x18\x06 \x01(\bR\amayStop\x12(\n" +
-	"\x10is_region_active\x18\a \x01(\bR\x0eisRegionActive\x12$\n" +
+	"\bmay_stop\x18\x06 \x01(\bR\amayStop\x12$\n" +
 	"\x0ebase_report_id\x18\b \x01(\x06R\fbaseReportId\x12'\n" +
 	"\x0fmin_incarnation\x18# \x01(\x04R\x0eminIncarnation\x12E\n" +
-	"\x0fobsolete_groups\x18$ \x03(\v2\x1c.epochvol.wire.UnlistedGroupR\x0eobsoleteGroups\"\x9a\x01\n" +
+	"\x0fobsolete_groups\x18$ \x03(\v2\x1c.epochvol.wire.UnlistedGroupR\x0eobsoleteGroupsJ\x04\b\a\x10\b\"\x9a\x01\n" +
 	"\rUnlistedGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3847,7 +3801,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11deleted_group_ids\x18\t \x03(\x06R\x0fdeletedGroupIds\x122\n" +
 	"\x15keeps_unlisted_groups\x18\x1e \x01(\bR\x13keepsUnlistedGroups\x12,\n" +
 	"\x12unlisted_group_ids\x18\x1f \x03(\x06R\x10unlistedGroupIds\x122\n" +
-	"\x15are_deletions_applied\x18  \x01(\bR\x13areDeletionsApplied\"\xcd\x0e\n" +
+	"\x15are_deletions_applied\x18  \x01(\bR\x13areDeletionsApplied\"\x8f\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -3885,15 +3839,14 @@ const file_control_proto_rawDesc = "" +
 	"\vis_stopping\x18\x1e \x01(\bR\n" +
 	"isStopping\x127\n" +
 	"\x18index_memory_limit_bytes\x18\x1f \x01(\x04R\x15indexMemoryLimitBytes\x12,\n" +
-	"\x12max_format_version\x18( \x01(\rR\x10maxFormatVersion\x12B\n" +
-	"\x1dbackground_verification_count\x18) \x01(\rR\x1bbackgroundVerificationCount\x12=\n" +
+	"\x12max_format_version\x18( \x01(\rR\x10maxFormatVersion\x12=\n" +
 	"\fgroup_report\x18* \x01(\v2\x1a.epochvol.wire.GroupReportR\vgroupReport\x12%\n" +
 	"\x0efastest_grower\x182 \x01(\tR\rfastestGrower\x125\n" +
 	"\x17has_evicted_mirror_copy\x183 \x01(\bR\x14hasEvictedMirrorCopy\x12%\n" +
 	"\x0ebinary_version\x18F \x01(\tR\rbinaryVersion\x12;\n" +
 	"\flag_breaches\x18< \x03(\v2\x18.epochvol.wire.LagBreachR\vlagBreaches\x12E\n" +
 	"\x0funlisted_groups\x18_ \x03(\v2\x1c.epochvol.wire.UnlistedGroupR\x0eunlistedGroups\x126\n" +
-	"\x17volatile_revision_count\x18x \x01(\x03R\x15volatileRevisionCount\"\xff\x01\n" +
+	"\x17volatile_revision_count\x18x \x01(\x03R\x15volatileRevisionCountJ\x04\b)\x10*\"\xff\x01\n" +
 	"\vGroupReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0eis_incremental\x18\x02 \x01(\bR\risIncremental\x12)\n" +
@@ -4035,16 +3988,14 @@ const file_control_proto_rawDesc = "" +
 	"\x04fork\x18\x03 \x01(\x04R\x04fork\x124\n" +
 	"\asources\x18\x04 \x03(\v2\x1a.epochvol.wire.FetchSourceR\asources\"A\n" +
 	"\fFetchRequest\x121\n" +
-	"\x06groups\x18\x01 \x03(\v2\x19.epochvol.wire.GroupFetchR\x06groups\"\x90\x02\n" +
+	"\x06groups\x18\x01 \x03(\v2\x19.epochvol.wire.GroupFetchR\x06groups\"\xce\x01\n" +
 	"\rVerifyRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\x06R\bgroupIds\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12\x1d\n" +
 	"\n" +
 	"reads_data\x18\x03 \x01(\bR\treadsData\x12,\n" +
 	"\x12resets_on_mismatch\x18\x04 \x01(\bR\x10resetsOnMismatch\x12*\n" +
-	"\x11covers_all_copies\x18\x05 \x01(\bR\x0fcoversAllCopies\x12'\n" +
-	"\x0fprefers_changes\x18\x06 \x01(\bR\x0eprefersChanges\x12#\n" +
-	"\ris_background\x18\a \x01(\bR\fisBackground\"\xa0\x03\n" +
+	"\x11covers_all_copies\x18\x05 \x01(\bR\x0fcoversAllCopiesJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\x81\x03\n" +
 	"\vGroupResult\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
@@ -4058,9 +4009,8 @@ const file_control_proto_rawDesc = "" +
 	"\vmirror_node\x18\a \x01(\tR\n" +
 	"mirrorNode\x12%\n" +
 	"\x0esnapshot_count\x18\b \x01(\rR\rsnapshotCount\x12?\n" +
-	"\vdifferences\x18\t \x03(\v2\x1d.epochvol.wire.CopyDifferenceR\vdifferences\x12#\n" +
-	"\rchanged_after\x18\n" +
-	" \x01(\x04R\fchangedAfter\"@\n" +
+	"\vdifferences\x18\t \x03(\v2\x1d.epochvol.wire.CopyDifferenceR\vdifferencesJ\x04\b\n" +
+	"\x10\v\"@\n" +
 	"\x0eCopyDifference\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\"\xb9\x01\n" +

@@ -38,10 +38,6 @@ const (
 	SourceOperation_SOURCE_OPERATION_UNPIN SourceOperation = 4
 	// The lost writes after `after` of the report whose new epoch is `through`.
 	SourceOperation_SOURCE_OPERATION_ARCHIVE SourceOperation = 5
-	// The replica's resync_start.
-	SourceOperation_SOURCE_OPERATION_RESYNC_START SourceOperation = 6
-	// A digest of only the blocks that were written or zeroed in (after, through].
-	SourceOperation_SOURCE_OPERATION_CHANGE_DIGEST SourceOperation = 7
 )
 
 // Enum value maps for SourceOperation.
@@ -53,18 +49,14 @@ var (
 		3: "SOURCE_OPERATION_BLOCK",
 		4: "SOURCE_OPERATION_UNPIN",
 		5: "SOURCE_OPERATION_ARCHIVE",
-		6: "SOURCE_OPERATION_RESYNC_START",
-		7: "SOURCE_OPERATION_CHANGE_DIGEST",
 	}
 	SourceOperation_value = map[string]int32{
-		"SOURCE_OPERATION_SCAN":          0,
-		"SOURCE_OPERATION_RECORDS":       1,
-		"SOURCE_OPERATION_DIGEST":        2,
-		"SOURCE_OPERATION_BLOCK":         3,
-		"SOURCE_OPERATION_UNPIN":         4,
-		"SOURCE_OPERATION_ARCHIVE":       5,
-		"SOURCE_OPERATION_RESYNC_START":  6,
-		"SOURCE_OPERATION_CHANGE_DIGEST": 7,
+		"SOURCE_OPERATION_SCAN":    0,
+		"SOURCE_OPERATION_RECORDS": 1,
+		"SOURCE_OPERATION_DIGEST":  2,
+		"SOURCE_OPERATION_BLOCK":   3,
+		"SOURCE_OPERATION_UNPIN":   4,
+		"SOURCE_OPERATION_ARCHIVE": 5,
 	}
 )
 
@@ -1395,9 +1387,7 @@ type SourceRequest struct {
 	// Without this, a scan of an unpinned range fails.
 	AcceptsUnpinnedRange bool `protobuf:"varint,12,opt,name=accepts_unpinned_range,json=acceptsUnpinnedRange,proto3" json:"accepts_unpinned_range,omitempty"`
 	// For a digest: the pin of the verification, if it is above `through`, which is then a snapshot's.
-	PinSequence uint64 `protobuf:"varint,13,opt,name=pin_sequence,json=pinSequence,proto3" json:"pin_sequence,omitempty"`
-	// A digest limits the rate at which it reads the index.
-	IsBackground  bool `protobuf:"varint,14,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
+	PinSequence   uint64 `protobuf:"varint,13,opt,name=pin_sequence,json=pinSequence,proto3" json:"pin_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1523,13 +1513,6 @@ func (x *SourceRequest) GetPinSequence() uint64 {
 	return 0
 }
 
-func (x *SourceRequest) GetIsBackground() bool {
-	if x != nil {
-		return x.IsBackground
-	}
-	return false
-}
-
 type BlockVersion struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId   uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -1627,9 +1610,7 @@ type SourceReply struct {
 	// For the last reply of a scan: the encoded receipt.Table of the scanned sequences.
 	Receipts []uint64 `protobuf:"varint,14,rep,packed,name=receipts,proto3" json:"receipts,omitempty"`
 	// With omits_data: the owner's view of the group.
-	Protection Protection `protobuf:"varint,13,opt,name=protection,proto3,enum=epochvol.wire.Protection" json:"protection,omitempty"`
-	// That of ReplicaMetadata, or else the end of the replica's complete prefix.
-	ResyncStart   uint64 `protobuf:"varint,15,opt,name=resync_start,json=resyncStart,proto3" json:"resync_start,omitempty"`
+	Protection    Protection `protobuf:"varint,13,opt,name=protection,proto3,enum=epochvol.wire.Protection" json:"protection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1760,13 +1741,6 @@ func (x *SourceReply) GetProtection() Protection {
 		return x.Protection
 	}
 	return Protection_PROTECTION_UNKNOWN
-}
-
-func (x *SourceReply) GetResyncStart() uint64 {
-	if x != nil {
-		return x.ResyncStart
-	}
-	return 0
 }
 
 // A standby's answer to an offer.
@@ -2233,7 +2207,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x02 \x01(\x04R\rreceivedBytes\x12\x1f\n" +
 	"\vsaved_bytes\x18\x05 \x01(\x04R\n" +
 	"savedBytes\x122\n" +
-	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"\xf6\x03\n" +
+	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"\xd7\x03\n" +
 	"\rSourceRequest\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12<\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1e.epochvol.wire.SourceOperationR\toperation\x12\x19\n" +
@@ -2250,15 +2224,14 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"omits_data\x18\v \x01(\bR\tomitsData\x124\n" +
 	"\x16accepts_unpinned_range\x18\f \x01(\bR\x14acceptsUnpinnedRange\x12!\n" +
-	"\fpin_sequence\x18\r \x01(\x04R\vpinSequence\x12#\n" +
-	"\ris_background\x18\x0e \x01(\bR\fisBackground\"\x9c\x01\n" +
+	"\fpin_sequence\x18\r \x01(\x04R\vpinSequenceJ\x04\b\x0e\x10\x0f\"\x9c\x01\n" +
 	"\fBlockVersion\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\x04R\x05block\x12\x1f\n" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
 	"blockCount\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1c\n" +
-	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"\xbd\x04\n" +
+	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"\xa0\x04\n" +
 	"\vSourceReply\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x127\n" +
@@ -2277,8 +2250,7 @@ const file_peer_proto_rawDesc = "" +
 	"\breceipts\x18\x0e \x03(\x04R\breceipts\x129\n" +
 	"\n" +
 	"protection\x18\r \x01(\x0e2\x19.epochvol.wire.ProtectionR\n" +
-	"protection\x12!\n" +
-	"\fresync_start\x18\x0f \x01(\x04R\vresyncStart\"m\n" +
+	"protectionJ\x04\b\x0f\x10\x10\"m\n" +
 	"\vRelayReport\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.epochvol.wire.RelayProgressR\x06groups\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xdb\x01\n" +
@@ -2306,16 +2278,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x11fetch_nanoseconds\x18\x06 \x01(\x03R\x10fetchNanoseconds\"Y\n" +
 	"\x0eFinalReplyMark\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12,\n" +
-	"\x04mark\x18\x02 \x01(\v2\x18.epochvol.wire.ReplyMarkR\x04mark*\x84\x02\n" +
+	"\x04mark\x18\x02 \x01(\v2\x18.epochvol.wire.ReplyMarkR\x04mark*\xc9\x01\n" +
 	"\x0fSourceOperation\x12\x19\n" +
 	"\x15SOURCE_OPERATION_SCAN\x10\x00\x12\x1c\n" +
 	"\x18SOURCE_OPERATION_RECORDS\x10\x01\x12\x1b\n" +
 	"\x17SOURCE_OPERATION_DIGEST\x10\x02\x12\x1a\n" +
 	"\x16SOURCE_OPERATION_BLOCK\x10\x03\x12\x1a\n" +
 	"\x16SOURCE_OPERATION_UNPIN\x10\x04\x12\x1c\n" +
-	"\x18SOURCE_OPERATION_ARCHIVE\x10\x05\x12!\n" +
-	"\x1dSOURCE_OPERATION_RESYNC_START\x10\x06\x12\"\n" +
-	"\x1eSOURCE_OPERATION_CHANGE_DIGEST\x10\aB,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
+	"\x18SOURCE_OPERATION_ARCHIVE\x10\x05\"\x04\b\x06\x10\x06\"\x04\b\a\x10\aB,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once

@@ -1945,7 +1945,7 @@ func (x *ClientWriteList) GetUnixNanoseconds() []int64 {
 	return nil
 }
 
-// A durable position of an owner's store, as its mirror has received it.
+// A durable position of a node's store, as a peer has received it.
 type OwnerPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -2359,7 +2359,7 @@ type VerifiedStandby struct {
 	FollowerNumber uint64                 `protobuf:"varint,1,opt,name=follower_number,json=followerNumber,proto3" json:"follower_number,omitempty"`
 	QuorumId       uint64                 `protobuf:"fixed64,2,opt,name=quorum_id,json=quorumId,proto3" json:"quorum_id,omitempty"`
 	RegionRevision int64                  `protobuf:"varint,3,opt,name=region_revision,json=regionRevision,proto3" json:"region_revision,omitempty"`
-	// Only the changes were compared. The full comparison is due, in any state of the region but failed.
+	// An earlier release has compared only the changes, so the full comparison is due.
 	IsPartial     bool `protobuf:"varint,4,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2767,8 +2767,6 @@ type ReplicaMetadata struct {
 	// Saved by an owner whose writes are slow to be confirmed. It only serves the reported lag.
 	ReplyMark    *ReplyMark    `protobuf:"bytes,10,opt,name=reply_mark,json=replyMark,proto3" json:"reply_mark,omitempty"`
 	OptionalCopy *OptionalCopy `protobuf:"bytes,11,opt,name=optional_copy,json=optionalCopy,proto3" json:"optional_copy,omitempty"`
-	// The end of the shortest complete prefix since the replica was last complete in an active region.
-	ResyncStart *uint64 `protobuf:"varint,12,opt,name=resync_start,json=resyncStart,proto3,oneof" json:"resync_start,omitempty"`
 	// The group's share of the node's recent growth, and the replica's size when that was measured.
 	GrowthShare       float64 `protobuf:"fixed64,70,opt,name=growth_share,json=growthShare,proto3" json:"growth_share,omitempty"`
 	GrowthStoredBytes uint64  `protobuf:"varint,71,opt,name=growth_stored_bytes,json=growthStoredBytes,proto3" json:"growth_stored_bytes,omitempty"`
@@ -2887,13 +2885,6 @@ func (x *ReplicaMetadata) GetOptionalCopy() *OptionalCopy {
 		return x.OptionalCopy
 	}
 	return nil
-}
-
-func (x *ReplicaMetadata) GetResyncStart() uint64 {
-	if x != nil && x.ResyncStart != nil {
-		return *x.ResyncStart
-	}
-	return 0
 }
 
 func (x *ReplicaMetadata) GetGrowthShare() float64 {
@@ -3242,10 +3233,11 @@ type NodeMetadata struct {
 	QuorumGeneration uint64 `protobuf:"varint,8,opt,name=quorum_generation,json=quorumGeneration,proto3" json:"quorum_generation,omitempty"`
 	// The CoordinatorTerm of quorum_revision.
 	QuorumTermId uint64 `protobuf:"fixed64,9,opt,name=quorum_term_id,json=quorumTermId,proto3" json:"quorum_term_id,omitempty"`
-	// Until its store passes registration_position, that of the last saved Registration, the node reports position_before_registration.
+	// Until its store passes registration_position, that of the last saved Registration or owner_positions,
+	// the node reports position_before_registration.
 	RegistrationPosition       uint64 `protobuf:"varint,10,opt,name=registration_position,json=registrationPosition,proto3" json:"registration_position,omitempty"`
 	PositionBeforeRegistration uint64 `protobuf:"varint,11,opt,name=position_before_registration,json=positionBeforeRegistration,proto3" json:"position_before_registration,omitempty"`
-	// Of the owners whose mirror this node has been, oldest first.
+	// Of this node's peers and of its own earlier incarnations, oldest first.
 	OwnerPositions []*OwnerPosition `protobuf:"bytes,12,rep,name=owner_positions,json=ownerPositions,proto3" json:"owner_positions,omitempty"`
 	// The latest groups that the quorum deleted while their record named this node, oldest first.
 	DeletedGroupIds []uint64 `protobuf:"fixed64,13,rep,packed,name=deleted_group_ids,json=deletedGroupIds,proto3" json:"deleted_group_ids,omitempty"`
@@ -3847,7 +3839,7 @@ const file_records_proto_rawDesc = "" +
 	"\fOptionalCopy\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x12\x1d\n" +
 	"\n" +
-	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\xb7\t\n" +
+	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\x84\t\n" +
 	"\x0fReplicaMetadata\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12!\n" +
 	"\fsealed_epoch\x18\x02 \x01(\x04R\vsealedEpoch\x12?\n" +
@@ -3863,8 +3855,7 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"reply_mark\x18\n" +
 	" \x01(\v2\x18.epochvol.wire.ReplyMarkR\treplyMark\x12@\n" +
-	"\roptional_copy\x18\v \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\x12&\n" +
-	"\fresync_start\x18\f \x01(\x04H\x00R\vresyncStart\x88\x01\x01\x12!\n" +
+	"\roptional_copy\x18\v \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\x12!\n" +
 	"\fgrowth_share\x18F \x01(\x01R\vgrowthShare\x12.\n" +
 	"\x13growth_stored_bytes\x18G \x01(\x04R\x11growthStoredBytes\x12C\n" +
 	"\x0funlisted_record\x18# \x01(\v2\x1a.epochvol.wire.GroupRecordR\x0eunlistedRecord\x12*\n" +
@@ -3878,8 +3869,7 @@ const file_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x17.epochvol.wire.OwnerCutR\x05value:\x028\x01\x1a@\n" +
 	"\x12ArchiveCopiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01B\x0f\n" +
-	"\r_resync_start\"\xc3\x01\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\f\x10\r\"\xc3\x01\n" +
 	"\rDamagedExtent\x12!\n" +
 	"\ffirst_volume\x18\x01 \x01(\rR\vfirstVolume\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +
@@ -4065,7 +4055,6 @@ func file_records_proto_init() {
 	}
 	file_records_proto_msgTypes[12].OneofWrappers = []any{}
 	file_records_proto_msgTypes[14].OneofWrappers = []any{}
-	file_records_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -127,13 +127,6 @@ func (f *fixture) measureResynchronization(result figures) {
 				f.scanChanges(v, starts[v], len(changedBlocks[v]))
 			}
 		}, units...)
-		f.measureCosts(result, "change-digest", 1, func() {
-			for _, v := range f.volumes {
-				f.digestVolume(v, len(changedBlocks[v]), func(cursor store.Cursor) (store.Digest, error) {
-					return f.store.ComputeChangeDigest(v.group, starts[v], v.end, cursor)
-				})
-			}
-		}, units...)
 		f.measureCosts(result, "full-digest", 1, func() {
 			for _, v := range f.volumes {
 				f.digestVolume(v, len(v.tags), func(cursor store.Cursor) (store.Digest, error) {

@@ -723,14 +723,6 @@
     - file: internal/store/index/tree.go
       old: "newer <= nextPin"
       new: "nextPin > 0"
-- name: change-digest-ignores-trims
-  rule: A change digest includes zeroed blocks
-  package: ./internal/store
-  test: TestChangeDigestMatchesAModelOfSingleBlocks
-  edits:
-    - file: internal/store/change_digest.go
-      old: "version != nil && version.Sequence"
-      new: "version != nil && version.HasData() && version.Sequence"
 - name: region-ignores-snapshots
   rule: A region waits for a comparison of its standbys' snapshots
   test: TestRegionWaitsForStandbyWithDivergentSnapshot
@@ -2804,7 +2796,7 @@
   package: ./internal/store
   test: TestChangesMatchAModelOfSingleBlocks
   edits:
-    - file: internal/store/change_digest.go
+    - file: internal/store/changes.go
       old: "version != nil && version.Sequence"
       new: "version != nil && version.HasData() && version.Sequence"
 - name: changes-skip-after-full-result
