@@ -198,7 +198,7 @@ func (s *Store) allocateLogSegment() (*segment.Segment, error) {
 			return nil, err
 		}
 		if !hasIndexWork && !hasCollectionWork && checkpointCount == s.counters.checkpointCount.Load() {
-			return s.pool.AllocateSegment(false, s.space.checkpointSegmentCount.Load()-s.limits.overdraftCount/logOverdraftDivisor)
+			return s.pool.AllocateSegment(false, s.space.checkpointSegmentCount.Load()-s.limits.overdraftCount*logOverdraftPercent/100)
 		}
 	}
 }

@@ -20,9 +20,11 @@ const (
 	maxRequestDoublingCount = 5
 	// maxBacklogBytes bounds the unapplied mutations, and the surcharge of those that a start replays.
 	maxBacklogBytes = 512 << 20
-	// The log may use 1/logOverdraftDivisor of the overdraft, and merges and collection start within
-	// 1/maintenanceOverdraftDivisor of it. The rest lets them finish.
-	logOverdraftDivisor, maintenanceOverdraftDivisor = 4, 2
+	// Merges and collection start within the first half of the overdraft. The log may go further, since
+	// a merge can grow the index, and a deletion must still commit. The rest is for checkpoints.
+	maintenanceOverdraftPercent, logOverdraftPercent = 50, 75
+	// A quarter of minOverdraftBytes holds the leaves of one batch of merges.
+	minOverdraftBytes = 8 << 20
 )
 
 // spaceLimits are the thresholds that follow from the options. As the free space decreases, first
@@ -66,7 +68,8 @@ func computeSpaceLimits(options Options) spaceLimits {
 		commitBytes:       min(capacityBytes/32, 32<<20),
 		backlogBytes:      min(capacityBytes/8, maxBacklogBytes),
 	}
-	limits.overdraftCount = min(max(limits.segmentCount/8, minSegmentCount), segment.MaxCount-limits.segmentCount)
+	overdraftCount := max(limits.segmentCount/8, minSegmentCount, int64(minOverdraftBytes/segmentBytes))
+	limits.overdraftCount = min(overdraftCount, segment.MaxCount-limits.segmentCount)
 	limits.burstBytes = int64(capacityBytes / 128)
 	limits.restartBytes = int64(capacityBytes / 64)
 	// A small store must still take what its callers write between two polls.
@@ -270,7 +273,7 @@ func (s *Store) countCheckpointSegments(minPageBytes uint64) int64 {
 // getOverdraftFreeCount returns the free count down to which maintenance starts work if nothing
 // else can free a segment.
 func (s *Store) getOverdraftFreeCount() int64 {
-	return s.countCheckpointSegments(0) - s.limits.overdraftCount/maintenanceOverdraftDivisor
+	return s.countCheckpointSegments(0) - s.limits.overdraftCount*maintenanceOverdraftPercent/100
 }
 
 // countReservedSegments returns how many segments the log must leave free.
