@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // requireNoFailover requires that the group waits for its lost region, and loses nothing once that returns.
@@ -35,16 +38,18 @@ func TestRestoredStandbyIsRecognizedByRestartedWitness(t *testing.T) {
 
 // The witness never hears the standby's progress, but the start of its stream says what is confirmed.
 func TestStandbyBelowTheOwnersConfirmedSequenceIsNotPromoted(t *testing.T) {
-	runScenarioInMode(t, "sync", 1, 3*time.Second, func(c *scenario) {
-		c.cutLink(north, west, untilEnd)
-		c.cutLink(east, west, 30*time.Second)
-		backup := c.writeAfterBackup(c.standby)
-		c.task.SleepFor(40 * time.Second)
+	runScenarioInMode(t, "sync", 1, 20*time.Second, func(c *scenario) {
+		c.blockSessions(func(from *endpoint) bool { return !c.isOwnerSession(from) })
+		c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to != c.witness }
+		c.task.SleepFor(5 * time.Second)
+		backup := c.standby.disk.Clone()
+		c.writeBlocks(2, 3)
+		c.requireSuccess(c.awaitOperation(c.task, c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandFlush})))
+		c.restartNode(c.witness)
+		c.task.SleepFor(10 * time.Second)
 		c.cutRegionPower(east, untilEnd)
 		c.restoreBackup(c.standby, backup)
-		c.endAllFaults()
-		c.cutRegionPower(east, untilEnd)
-		c.resumeQuorum()
+		c.network.isCallLost = nil
 		c.requireNoFailover()
 	})
 }
