@@ -137,7 +137,12 @@ func (c *Coordinator) UpdateDrill(task *eventloop.Task, request *epochvolv1.Upda
 	}
 	// A new drill keeps the volumes and sizes of the node's record.
 	hasRecord := func() bool { return c.hasApplied(standby, record.Revision) }
-	if isOpening := lifetime > 0 && !request.IsRenewal; isOpening && !task.WaitUntil(&c.stateChanged, pollTimeout, hasRecord) {
+	isOpening, status := lifetime > 0 && !request.IsRenewal, c.getStatus(g, c.getTime())
+	if isOpening && status.GetIsWitnessComplete() && status.GetConfirmed() > 0 && !status.GetIsStandbyComplete() {
+		// The floor may be too old to show this. A failover would promote the witness.
+		return nil, createError(connect.CodeFailedPrecondition, "the replica on node %s is not complete yet", standby.record.Name)
+	}
+	if isOpening && !task.WaitUntil(&c.stateChanged, pollTimeout, hasRecord) {
 		return nil, createError(connect.CodeUnavailable, "the standby of %s does not have the group's record yet", request.Target)
 	}
 	drill := &wire.DrillRequest{GroupId: record.Id, DrillId: request.DrillId, LifetimeNanoseconds: int64(lifetime), IsRenewal: request.IsRenewal}

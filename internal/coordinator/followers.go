@@ -123,6 +123,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 	c.planRegionReturn(&edit, p.now)
 	c.planSuccessor(g, &edit, p)
 	c.keepRepairSources(g, status, &edit)
+	raiseFloorForNewStandby(g, &edit)
 	c.planVerifiedStandby(g, &edit)
 	c.planPreferredOwner(&edit, pass.hotGroups[g.record.Id])
 	planSnapshots(&edit, status, g.floor)
@@ -161,5 +162,14 @@ func (c *Coordinator) planRemoval(g *group, status *wire.GroupStatus, follower *
 	}
 	if isRemoved {
 		edit.beginRemoval(follower)
+	}
+}
+
+// raiseFloorForNewStandby lets a new standby tell from the record that its replica is empty or old,
+// even before the owner reaches it. It opens no drill until it holds the floor.
+func raiseFloorForNewStandby(g *group, edit *recordEdit) {
+	const role = wire.Role_ROLE_STANDBY
+	if edit.record.FindCountedFollower(role).GetNumber() != g.record.FindCountedFollower(role).GetNumber() {
+		edit.record.Floor = max(edit.record.Floor, g.floor)
 	}
 }
