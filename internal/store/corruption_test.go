@@ -53,7 +53,7 @@ func TestCorruptBlockSurvivesCollectionAndIsRepaired(t *testing.T) {
 	s, record := createSparseSegments(t, filesystem)
 	address := findBlockLocation(t, s, 3)
 	flipBit(t, s, address+100)
-	expected := CorruptionError{1, 1, 3, record.Sequence}
+	expected := CorruptionError{1, 1, 3, record.Sequence, findIndexedBlock(t, s, 1, 3).Checksum}
 	requireCorruption(t, s, expected)
 	collectSegment(t, s, address)
 	requireCorruption(t, s, expected)
@@ -83,7 +83,7 @@ func TestRepairDistinguishesArchiveFromTail(t *testing.T) {
 	}
 	s.RepairBlock(1, archived.AppendVersions(nil)[0])
 	checkRecords(t, []*Record{archived}, 0, nil, func(after Sequence) ([]*Record, error) { return s.ReadArchive(1, 7, after, 1) })
-	requireCorruption(t, s, CorruptionError{1, 1, 0, 1})
+	requireCorruption(t, s, CorruptionError{1, 1, 0, 1, current.Checksums[0]})
 	s.RepairBlock(1, current.AppendVersions(nil)[0])
 	requireBlocks(t, s, 0, current.Data)
 }
@@ -132,7 +132,7 @@ func TestCorruptDataOfEarlierCommitIsNotALoss(t *testing.T) {
 	if s = openStore(t, makeTestOptions(filesystem.Clone())); s.HasLostData() || getEnd(s, 1) != 2 {
 		t.Fatalf("hasLostData=%t end=%d", s.HasLostData(), getEnd(s, 1))
 	}
-	requireCorruption(t, s, CorruptionError{1, 1, 0, 1})
+	requireCorruption(t, s, CorruptionError{1, 1, 0, 1, s.replicas[1].tail[0].blocks[0].Checksum})
 }
 
 func TestPlaceholderIsCopiedAndNeverRead(t *testing.T) {
@@ -160,7 +160,7 @@ func TestPlaceholderIsCopiedAndNeverRead(t *testing.T) {
 	// The last commit before a power loss is not mistaken for a torn write.
 	reopened := openStore(t, makeTestOptions(filesystem.CloneAfterCrash(0, 0)))
 	for _, s := range []*Store{target, reopened} {
-		requireCorruption(t, s, CorruptionError{1, 1, 1, 1})
+		requireCorruption(t, s, CorruptionError{1, 1, 1, 1, original.Checksums[1]})
 		requireBlocks(t, s, 0, original.Data[:BlockSizeBytes])
 	}
 	// target still has the record with the placeholder in its tail cache.

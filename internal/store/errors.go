@@ -22,6 +22,8 @@ type CorruptionError struct {
 	Volume   VolumeID
 	Block    uint64
 	Sequence Sequence
+	// Checksum is that of the good data. An archive can hold another write with the same sequence.
+	Checksum uint32
 }
 
 func (e *CorruptionError) Error() string {

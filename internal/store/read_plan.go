@@ -83,7 +83,7 @@ func (s *Store) readVerifiedBlocks(plan *readPlan) (corruptions []*CorruptionErr
 	}
 	invalid, err := rereadInvalidBlocks(plan)
 	for _, read := range invalid {
-		corruptions = append(corruptions, &CorruptionError{read.Group, read.Volume, read.Block, read.Sequence})
+		corruptions = append(corruptions, &CorruptionError{read.Group, read.Volume, read.Block, read.Sequence, read.Checksum})
 		data := getBlockData(plan.buffer, read.bufferIndex)
 		read.wasPlaceholder = IsPlaceholder(data, read.Checksum)
 		fillPlaceholder(data, read.Checksum)
@@ -222,7 +222,7 @@ func (p *readPlan) addBlock(identity log.BlockIdentity, source blockSource, buff
 	if source.data != nil {
 		copy(getBlockData(p.buffer, bufferIndex), source.data)
 		if IsPlaceholder(source.data, source.Checksum) {
-			p.cachedPlaceholders = append(p.cachedPlaceholders, &CorruptionError{identity.Group, identity.Volume, identity.Block, identity.Sequence})
+			p.cachedPlaceholders = append(p.cachedPlaceholders, &CorruptionError{identity.Group, identity.Volume, identity.Block, identity.Sequence, source.Checksum})
 		}
 	} else if source.Location != 0 {
 		p.reads = append(p.reads, blockRead{BlockIdentity: identity, BlockReference: source.BlockReference, bufferIndex: bufferIndex})

@@ -39,7 +39,7 @@ func TestScrubCoversEveryVersionWithPowerLossAfterEachStep(t *testing.T) {
 		for _, record := range records {
 			for _, block := range []int{0, len(record.Checksums) - 1} {
 				corruptStoredBlock(t, s, filesystem, getBlockData(record.Data, block))
-				expected = append(expected, CorruptionError{GroupID(group), 1, uint64(block), record.Sequence})
+				expected = append(expected, CorruptionError{GroupID(group), 1, uint64(block), record.Sequence, record.Checksums[block]})
 			}
 		}
 	}

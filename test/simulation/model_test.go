@@ -176,7 +176,7 @@ func (s *simulation) compareRecord(e *epochModel, record *store.Record) error {
 	for _, version := range record.AppendVersions(nil) {
 		for index, checksum := range version.Checksums {
 			block, data := version.Block+uint64(index), version.Data[index*store.BlockSizeBytes:][:store.BlockSizeBytes]
-			identity := store.CorruptionError{Group: e.group.id, Volume: record.Volume, Block: block, Sequence: record.Sequence}
+			identity := store.CorruptionError{Group: e.group.id, Volume: record.Volume, Block: block, Sequence: record.Sequence, Checksum: checksum}
 			if store.IsPlaceholder(data, checksum) && slices.Contains(s.faults.lostBlocks, identity) {
 				continue
 			}

@@ -59,7 +59,7 @@ func listPlaceholders(versions []store.Version) (blocks []*store.CorruptionError
 		for index, checksum := range version.Checksums {
 			if store.IsPlaceholder(version.Data[index*store.BlockSizeBytes:][:store.BlockSizeBytes], checksum) {
 				blocks = append(blocks, &store.CorruptionError{
-					Volume: version.Volume, Block: version.Block + uint64(index), Sequence: version.Sequence,
+					Volume: version.Volume, Block: version.Block + uint64(index), Sequence: version.Sequence, Checksum: checksum,
 				})
 			}
 		}

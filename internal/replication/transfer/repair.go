@@ -107,7 +107,7 @@ func (g *Group) fetchGoodCopy(
 		switch {
 		case err != nil:
 			errs = errors.Join(errs, err)
-		case len(result.DecodedVersions) == 1 && len(result.DecodedVersions[0].Checksums) == 1:
+		case len(result.DecodedVersions) == 1 && slices.Equal(result.DecodedVersions[0].Checksums, []uint32{corruption.Checksum}):
 			m.store.RepairBlock(g.id, result.DecodedVersions[0])
 			m.node.AwaitDurable(task)
 			m.metrics.RepairedBlockCount++
