@@ -37,7 +37,7 @@ func isStatusSteady(status *wire.GroupStatus, record *wire.GroupRecord) bool {
 	isStandbySteady := status.IsStandbyComplete && status.IsStandbyCurrent &&
 		!status.IsStandbyOutOfSpace && status.MissingBytes == 0
 	isMirrorSteady := !status.IsMirrorUnresponsive && !status.MirrorBackfill.GetIsOutOfSpace()
-	return status.IsServing && status.Version == record.Version &&
+	return status.IsServing && status.Version == record.Version && !hasUnverifiedCopy(status, record) &&
 		isStandbySteady && isMirrorSteady && len(status.ConfirmedSnapshots) == 0
 }
 
@@ -47,7 +47,7 @@ func (c *Coordinator) isSteady(g *group, now time.Duration) bool {
 	isMoving := record.TargetRegion != "" || record.ReturnRegion != "" ||
 		record.VacatedNode != "" || record.PreferredOwner != ""
 	hasTask := g.isMoveQueued || g.isInspecting ||
-		g.verifiedStandby != nil || g.verifiedMirror != nil || c.hasUnverifiedCopy(g, now)
+		g.verifiedStandby != nil || g.verifiedMirror != nil
 	return !isMoving && !hasTask && isStatusSteady(g.status, record) &&
 		c.areMembersSteady(record) && c.areReportsSteady(g, now)
 }

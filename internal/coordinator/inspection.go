@@ -52,7 +52,7 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 		}
 	}
 	if standby == nil || c.regions[standby.Member.Region].isActive() || c.isStandbyVerified(g, standby) {
-		if isIdle && c.hasUnverifiedCopy(g, now) && c.planVerification(g, plan, now) {
+		if isIdle && hasUnverifiedCopy(c.getStatus(g, now), g.record) && c.planVerification(g, plan, now) {
 			return
 		}
 		// A repeated copy comes last, so that one that keeps failing does not keep a region resyncing.

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"slices"
-	"time"
 
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -35,10 +34,9 @@ func isUnverified(record *wire.GroupRecord, follower *wire.Follower) bool {
 
 // hasUnverifiedCopy reports whether a comparison is due although no region waits for it.
 // An earlier release may have compared only the standby's changes.
-func (c *Coordinator) hasUnverifiedCopy(g *group, now time.Duration) bool {
-	record := g.record
+func hasUnverifiedCopy(status *wire.GroupStatus, record *wire.GroupRecord) bool {
 	return record.VerifiedStandby.GetIsPartial() || isUnverified(record, record.FindCountedFollower(wire.Role_ROLE_STANDBY)) ||
-		isUnverified(record, record.FindCountedFollower(wire.Role_ROLE_MIRROR)) && c.getStatus(g, now).GetIsMirrorComplete()
+		isUnverified(record, record.FindCountedFollower(wire.Role_ROLE_MIRROR)) && status.GetIsMirrorComplete()
 }
 
 // clearUnverifiedCopy removes follower, which may be nil, from the list if verification still describes it.
