@@ -17,7 +17,7 @@ func (s *simulation) checkReportBounds(t *term, old *epochModel, followers []*wi
 	getTrueTime := func(unixNanoseconds int64) time.Duration {
 		return s.now - t.GetWallTime().Sub(time.Unix(0, unixNanoseconds))
 	}
-	if report.SurvivedBeforeUnixNanoseconds != 0 && !s.faults.hasInvalidClock && !s.faults.hasHiddenRestore {
+	if report.SurvivedBeforeUnixNanoseconds != 0 && !s.faults.hasInvalidClock {
 		survivedBefore := getTrueTime(report.SurvivedBeforeUnixNanoseconds)
 		for _, lost := range old.listLostWrites() {
 			s.countPath("lost write compared with the report's lower bound")

@@ -47,6 +47,8 @@ func TestStandbyBelowTheOwnersConfirmedSequenceIsNotPromoted(t *testing.T) {
 		c.requireSuccess(c.awaitOperation(c.task, c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandFlush})))
 		c.restartNode(c.witness)
 		c.task.SleepFor(10 * time.Second)
+		crashed := c.standby.instance
+		c.blockSessions(func(from *endpoint) bool { return from.instance == crashed })
 		c.cutRegionPower(east, untilEnd)
 		c.restoreBackup(c.standby, backup)
 		c.network.isCallLost = nil
