@@ -91,7 +91,7 @@ func TestRepairDistinguishesArchiveFromTail(t *testing.T) {
 func TestCorruptLogIsDistinguishedFromTornWrite(t *testing.T) {
 	// Each commit is 8 KiB, and 32 fill a segment.
 	const commitCount = 70
-	for _, hasTrailer := range []bool{false, true} {
+	for _, hasLogMark := range []bool{false, true} {
 		for corruptIndex := range commitCount {
 			filesystem := vfs.NewMemory()
 			s := openStore(t, makeTestOptions(filesystem))
@@ -102,15 +102,15 @@ func TestCorruptLogIsDistinguishedFromTornWrite(t *testing.T) {
 					header = segment.MakeLocation(s.log.writer.Segment.Number, s.log.writer.Offset-2*BlockSizeBytes)
 				}
 			}
-			for range 2 * codec.ConvertToInteger(hasTrailer) {
+			for range 2 * codec.ConvertToInteger(hasLogMark) {
 				requireNoError(t, runMaintenanceSteps(s))
 			}
 			flipBit(t, s, header+20)
-			expectsLoss := hasTrailer || corruptIndex < commitCount-1
+			expectsLoss := hasLogMark || corruptIndex < commitCount-1
 			s = openStore(t, makeTestOptions(filesystem.Clone()))
 			for range 2 { // The loss is reported until a mutation is committed.
 				if s.HasLostData() != expectsLoss || getEnd(s, 1) != Sequence(corruptIndex) || expectsLoss && s.GetPosition() < commitCount {
-					t.Fatalf("corruptIndex=%d hasTrailer=%t: hasLostData=%t end=%d position=%d", corruptIndex, hasTrailer, s.HasLostData(), getEnd(s, 1), s.GetPosition())
+					t.Fatalf("corruptIndex=%d hasLogMark=%t: hasLostData=%t end=%d position=%d", corruptIndex, hasLogMark, s.HasLostData(), getEnd(s, 1), s.GetPosition())
 				}
 				s = reopenStore(t, s)
 			}

@@ -234,7 +234,7 @@ func TestFlippedBitNeverGivesWrongData(t *testing.T) {
 			requireNoError(t, h.runStep())
 		}
 		settleStore(t, h.store)
-		requireNoError(t, runMaintenanceSteps(h.store)) // The second poll writes the trailer.
+		requireNoError(t, runMaintenanceSteps(h.store)) // The second poll writes the log mark.
 		names, err := h.filesystem.ListDirectory(testDirectory)
 		requireNoError(t, err)
 		reportedCount := 0
