@@ -95,6 +95,12 @@ type Bitmap struct {
 	Extents []Extent
 }
 
+// Lease is a volume's permission to acknowledge.
+type Lease interface {
+	// IsValid may be called on any goroutine. A lease that has expired may be renewed.
+	IsValid() bool
+}
+
 // Request is one command, both in the server and in the client.
 type Request struct {
 	Command Command
@@ -123,6 +129,8 @@ type Request struct {
 	// Epoch and Sequence are the result of a write, trim or write-zeroes.
 	Epoch, Sequence uint64
 	Err             error
+	// Lease, unless it is nil, must be valid when the server passes the reply to the socket.
+	Lease Lease
 
 	// OnComplete is called exactly once, on any goroutine, and must not block.
 	OnComplete func(*Request)

@@ -161,6 +161,9 @@ func (a *application) printFailover(report *epochvolv1.Failover) error {
 		{"Lost", describeLoss(report)},
 	}
 	fields = append(fields, describeLossBounds(report)...)
+	if report.GetMayExceedLossWindow() {
+		fields = append(fields, [2]string{"Loss window", "may be exceeded: a lost write can be over 5 s older than the last contact"})
+	}
 	fields = append(fields, [][2]string{
 		{"Note", report.GetItemizationNote()},
 		{"Last contact", formatTimestamp(report.GetLastContactTime())},

@@ -28,6 +28,7 @@ func (c *Coordinator) describeFailover(g *group, volume *wire.VolumeRecord, repo
 		ItemizationNote: c.findItemizationNote(g, report), HasSavedWrites: report.LostWriteCount > 0 && !c.isArchiveLostBeforeBackup(report),
 
 		AreFlushedWritesPreserved: !report.IsLossPossible || slices.Contains(report.FlushPreservingVolumeIds, volume.Id),
+		MayExceedLossWindow:       mayExceedLossWindow(report, c.isReportComplete(g, report)),
 		LastSurvivingWriteTime:    wire.ConvertTime(correctOwnerTime(report, report.ForkUnixNanoseconds)),
 		SurvivedBeforeTime:        wire.ConvertTime(report.SurvivedBeforeUnixNanoseconds),
 		AcknowledgedUntilTime:     wire.ConvertTime(report.AcknowledgedUntilUnixNanoseconds),

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/blockio"
 	"github.com/epochvol/epochvol/internal/pool"
 	"github.com/epochvol/epochvol/internal/socketio"
 )
@@ -93,6 +94,10 @@ type replySender struct {
 	// wait is in the connection's list while isBlocked is true.
 	wait      requestWait
 	isBlocked bool
+	// lease is that of the batch's acknowledgements, or nil. A connection has only one owner.
+	lease           blockio.Lease
+	isAwaitingLease bool
+	leaseTimer      *time.Timer
 }
 
 // sendReplies returns once the connection is stopping and every queued reply is sent or discarded.
@@ -104,7 +109,7 @@ func (c *connection) sendReplies() {
 func (s *replySender) sendCompleted() error {
 	c := s.connection
 	for {
-		for s.isBlocked || s.fillBatch() {
+		for s.isBlocked || s.isAwaitingLease || s.fillBatch() {
 			if !s.sendBatch() {
 				return socketio.ErrWouldBlock
 			}
@@ -133,20 +138,31 @@ func (s *replySender) fillBatch() bool {
 		request := s.requests[s.nextIndex]
 		appendReply(&s.batch, request, s.connection.features)
 		s.batchUsage.addUsage(request.usage)
+		if request.Lease != nil {
+			s.lease = request.Lease
+		}
 	}
 	s.connection.socketMemory.prepareOutput(s.batch.countBytes())
+	s.extendDeadline()
+	return true
+}
+
+func (s *replySender) extendDeadline() {
 	// The deadline has slack so that most batches do not have to move its timer.
 	if timeout := s.connection.server.limits.TransferTimeout; time.Until(s.deadline) < timeout {
 		s.deadline = time.Now().Add(timeout + timeout/8)
 		_ = s.connection.socket.SetWriteDeadline(s.deadline)
 	}
-	return true
 }
 
 // sendBatch returns false until the socket has accepted the whole batch, and has sent most of it.
 // After a failure the socket is closed, so further calls only empty the batch.
 func (s *replySender) sendBatch() bool {
 	c := s.connection
+	s.isAwaitingLease = s.awaitLease()
+	if s.isAwaitingLease {
+		return false
+	}
 	err := s.batch.sendMessages(c.stream)
 	if err == nil {
 		err = c.socketMemory.checkOutputDrained()
@@ -167,7 +183,7 @@ func (s *replySender) sendBatch() bool {
 		c.resetConnection()
 	}
 	c.budget.releaseUsage(s.batchUsage)
-	s.batchUsage = budgetUsage{}
+	s.batchUsage, s.lease = budgetUsage{}, nil
 	for ; s.batchIndex < s.nextIndex; s.batchIndex++ {
 		s.requests[s.batchIndex].releaseRequest()
 	}

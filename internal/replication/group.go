@@ -33,8 +33,9 @@ type group struct {
 
 	// owner is not nil while this process serves the group.
 	owner *owner
-	// replyMark is that of the last owner in this process.
+	// replyMark is that of the last owner in this process, or of the last whose mirror it was.
 	replyMark replyMark
+	arrivals  []arrival
 	// membership is the record's entry for this store, if it is a counted follower or a learner.
 	membership   *wire.Follower
 	inbound      inboundStream

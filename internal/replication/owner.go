@@ -66,8 +66,9 @@ type owner struct {
 	isAcknowledgeScheduled, isAwaitingCommit, isAwaitingMemory bool
 	lastThrottleTime                                           time.Duration
 	lagState
-	load  groupLoad
-	usage ownerUsage
+	replyLease replyLease
+	load       groupLoad
+	usage      ownerUsage
 
 	// isActive means that the owner is in Engine.activeOwners.
 	isActive bool
@@ -152,7 +153,7 @@ func (g *group) stopOwner() {
 	g.engine.fencedWrites = o.appendUnconfirmedWrite(g.engine.fencedWrites, g.engine.getTime())
 	g.owner, o.isFenced = nil, true
 	o.activateOwner() // The next tick removes it.
-	g.replyMark = o.getReplyMark()
+	o.leaveFinalReplyMark()
 	o.updateExposure()
 	for _, s := range o.listStreams() {
 		s.closeStream()

@@ -196,6 +196,8 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 		e.confirmForks(l, kind.ForkRequest)
 	case *wire.PeerMessage_ForkReply:
 		e.applyForkReply(l, kind.ForkReply)
+	case *wire.PeerMessage_FinalReplyMark:
+		e.applyFinalReplyMark(kind.FinalReplyMark)
 	case *wire.PeerMessage_LogBatch:
 		if l.receiver != nil {
 			l.receiver.receiveBatch(message)

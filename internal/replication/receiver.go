@@ -150,6 +150,7 @@ func (r *receiver) applyFragment(fragment *receivedFragment) {
 	}
 	g.receiveData(&fragment.record)
 	if g.mirror != nil {
+		g.recordArrival(fragment.horizon, g.mirror.getEnd())
 		g.advanceMirror(fragment.horizon)
 		return
 	}

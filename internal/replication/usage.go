@@ -100,6 +100,7 @@ func (o *owner) completeRequest(request *blockio.Request, now time.Duration) {
 	volume.requestCount++
 	volume.payloadBytes += payloadBytes
 	volume.totalLatency += latency
+	o.attachLease(request)
 	request.CompleteRequest(nil)
 }
 

@@ -1000,8 +1000,8 @@
   test: TestReplacedOwnerCountsNoBreach
   edits:
     - file: internal/replication/lag.go
-      old: "o.leaseStartTime = now"
-      new: "_ = now"
+      old: "o.uncountedLag > 0 && hasLease"
+      new: "o.uncountedLag > 0"
 - name: slow-link-has-region-budget
   rule: A link's backlog fits in its own budget too
   package: ./internal/replication/flow
@@ -1072,9 +1072,9 @@
   rule: An inherited write counts as lag only if it was answered
   test: TestInheritedWriteIsABreachOnlyIfItWasAcknowledged
   edits:
-    - file: internal/replication/lag.go
-      old: "min(o.inheritedMark.sequence, o.acknowledged)"
-      new: "o.acknowledged"
+    - file: internal/replication/inherited_lag.go
+      old: "entry.record.Sequence <= mark.unansweredEnd"
+      new: "false"
 - name: restart-hides-breach
   rule: A restarted owner knows which of its overdue writes were answered
   test: TestInheritedWriteIsABreachOnlyIfItWasAcknowledged

@@ -33,3 +33,18 @@ func TestVolumeIsNotProtectedDuringABreach(t *testing.T) {
 		c.requireProtection("degraded")
 	})
 }
+
+func TestReportStatesThatTheLossWindowMayBeExceeded(t *testing.T) {
+	runScenario(t, 1, 10*time.Second, func(c *scenario) {
+		c.selectNewGroup("", "busy")
+		c.blockRemoteLog()
+		c.writeBlocks(0)
+		c.task.SleepFor(lossWindow + time.Second)
+		c.failHomeRegion()
+		for name, isExpected := range map[string]bool{"first": false, "busy": true} {
+			if report := c.getFailover(name); report.MayExceedLossWindow == nil || *report.MayExceedLossWindow != isExpected {
+				c.reportFailure("the report is %v, expected may_exceed_loss_window=%t", report, isExpected)
+			}
+		}
+	})
+}

@@ -3,6 +3,9 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/store"
 )
 
 func (c *scenario) blockNodeSessions(n *node) {
@@ -34,7 +37,7 @@ func TestLossWindowHoldsWhenTheLinksAreCutInTurn(t *testing.T) {
 }
 
 func TestMirrorTakesOverInTimeBehindQueuedWrites(t *testing.T) {
-	const writerCount, maxTakeoverTime = 600, 6 * time.Second // The writes need 10 s of the link.
+	const writeCount, maxTakeoverTime = 600, 6 * time.Second // The writes need 10 s of the link.
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		c.capacityBytes = 256 << 20
 		for _, n := range c.nodes {
@@ -43,8 +46,8 @@ func TestMirrorTakesOverInTimeBehindQueuedWrites(t *testing.T) {
 		writing := c.connectToVolumes(1)[0]
 		mirror := c.waitUntilMirrorComplete()
 		c.network.wanBytesPerSecond, c.maxDiskLatency = remainingBytesPerSecond, time.Millisecond
-		for range writerCount {
-			c.startWriter(writing, time.Millisecond, 2*time.Second)
+		for range writeCount {
+			c.submitRequest(writing, nbd.Request{Command: nbd.CommandWrite, Length: 8 * store.BlockSizeBytes})
 		}
 		c.task.SleepFor(2 * time.Second)
 		writing.instance.node.killProcess()
