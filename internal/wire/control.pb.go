@@ -744,8 +744,10 @@ type Assignment struct {
 	UnlistedGroupIds []uint64 `protobuf:"fixed64,31,rep,packed,name=unlisted_group_ids,json=unlistedGroupIds,proto3" json:"unlisted_group_ids,omitempty"`
 	// Every node has removed every group that was deleted through `revision`.
 	AreDeletionsApplied bool `protobuf:"varint,32,opt,name=are_deletions_applied,json=areDeletionsApplied,proto3" json:"are_deletions_applied,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For a node that joins a rebuilt quorum: every group, in ascending order. Their tombstones are void.
+	ExistingGroupIds []uint64 `protobuf:"fixed64,33,rep,packed,name=existing_group_ids,json=existingGroupIds,proto3" json:"existing_group_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -860,6 +862,13 @@ func (x *Assignment) GetAreDeletionsApplied() bool {
 		return x.AreDeletionsApplied
 	}
 	return false
+}
+
+func (x *Assignment) GetExistingGroupIds() []uint64 {
+	if x != nil {
+		return x.ExistingGroupIds
+	}
+	return nil
 }
 
 type NodeStatus struct {
@@ -3787,7 +3796,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x83\x04\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xb1\x04\n" +
 	"\n" +
 	"Assignment\x12\x1b\n" +
 	"\tquorum_id\x18\x01 \x01(\x06R\bquorumId\x12+\n" +
@@ -3801,7 +3810,8 @@ const file_control_proto_rawDesc = "" +
 	"\x11deleted_group_ids\x18\t \x03(\x06R\x0fdeletedGroupIds\x122\n" +
 	"\x15keeps_unlisted_groups\x18\x1e \x01(\bR\x13keepsUnlistedGroups\x12,\n" +
 	"\x12unlisted_group_ids\x18\x1f \x03(\x06R\x10unlistedGroupIds\x122\n" +
-	"\x15are_deletions_applied\x18  \x01(\bR\x13areDeletionsApplied\"\x8f\x0e\n" +
+	"\x15are_deletions_applied\x18  \x01(\bR\x13areDeletionsApplied\x12,\n" +
+	"\x12existing_group_ids\x18! \x03(\x06R\x10existingGroupIds\"\x8f\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +

@@ -1132,7 +1132,9 @@ type StreamCommand struct {
 	// Keep the state at this sequence for a digest.
 	PinSequence *uint64 `protobuf:"varint,5,opt,name=pin_sequence,json=pinSequence,proto3,oneof" json:"pin_sequence,omitempty"`
 	// The standby's digest differed: it discards its replica and is backfilled.
-	IsReset       bool `protobuf:"varint,6,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
+	IsReset bool `protobuf:"varint,6,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
+	// A record with other volumes or sizes than the last one that the stream has carried.
+	Record        *GroupRecord `protobuf:"bytes,20,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,6 +1209,13 @@ func (x *StreamCommand) GetIsReset() bool {
 		return x.IsReset
 	}
 	return false
+}
+
+func (x *StreamCommand) GetRecord() *GroupRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
 }
 
 // The receiver applies the commands in order, and then the fragments.
@@ -2185,14 +2194,15 @@ const file_peer_proto_rawDesc = "" +
 	"\x10required_through\x18\x06 \x01(\x04R\x0frequiredThrough\x12!\n" +
 	"\tconfirmed\x18Z \x01(\x04H\x00R\tconfirmed\x88\x01\x01B\f\n" +
 	"\n" +
-	"_confirmed\"\xef\x01\n" +
+	"_confirmed\"\xa3\x02\n" +
 	"\rStreamCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.epochvol.wire.StreamStartR\x05start\x12'\n" +
 	"\x0frelease_through\x18\x04 \x01(\x04R\x0ereleaseThrough\x12&\n" +
 	"\fpin_sequence\x18\x05 \x01(\x04H\x00R\vpinSequence\x88\x01\x01\x12\x19\n" +
-	"\bis_reset\x18\x06 \x01(\bR\aisResetB\x0f\n" +
+	"\bis_reset\x18\x06 \x01(\bR\aisReset\x122\n" +
+	"\x06record\x18\x14 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06recordB\x0f\n" +
 	"\r_pin_sequence\"\xb9\x01\n" +
 	"\bLogBatch\x128\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1c.epochvol.wire.StreamCommandR\bcommands\x12\x1d\n" +
@@ -2355,22 +2365,23 @@ var file_peer_proto_depIdxs = []int32{
 	10, // 18: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
 	25, // 19: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
 	11, // 20: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
-	12, // 21: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
-	26, // 22: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
-	9,  // 23: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
-	0,  // 24: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
-	16, // 25: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
-	13, // 26: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
-	27, // 27: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	28, // 28: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
-	19, // 29: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
-	21, // 30: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
-	29, // 31: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	25, // 21: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
+	12, // 22: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
+	26, // 23: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
+	9,  // 24: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
+	0,  // 25: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
+	16, // 26: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
+	13, // 27: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
+	27, // 28: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	28, // 29: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
+	19, // 30: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
+	21, // 31: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
+	29, // 32: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
