@@ -47,7 +47,7 @@ func (c *Coordinator) isSteady(g *group, now time.Duration) bool {
 	isMoving := record.TargetRegion != "" || record.ReturnRegion != "" ||
 		record.VacatedNode != "" || record.PreferredOwner != ""
 	hasTask := g.isMoveQueued || g.isInspecting ||
-		g.verifiedStandby != nil || g.verifiedMirror != nil
+		g.verifiedStandby != nil || g.verifiedMirror != nil || len(record.UnprovenRestarts) > 0
 	return !isMoving && !hasTask && isStatusSteady(g.status, record) &&
 		c.areMembersSteady(record) && c.areReportsSteady(g, now)
 }

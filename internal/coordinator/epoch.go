@@ -72,6 +72,8 @@ func (r *recovery) createNextRecord(owner *node, p *placementBatch) *wire.GroupR
 		p.coordinator.addLossBounds(r)
 		next.Reports = append(next.Reports, report)
 	}
+	p.coordinator.reportRefutedRestarts(next)
+	p.coordinator.noteUnprovenRestart(r, next)
 	r.pruneHistory(next)
 	return next
 }

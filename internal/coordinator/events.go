@@ -75,7 +75,7 @@ func (c *Coordinator) encodeEpochEvents(r *recovery, next *wire.GroupRecord) (ev
 			LastSurvivingSequence: report.Fork, IsLossPossible: report.IsLossPossible,
 		}))
 	}
-	return events
+	return append(events, c.encodeLateReportEvents(r.record, next)...)
 }
 
 // createOutcomePut returns the transaction that stores the outcome of request, and its administration event.

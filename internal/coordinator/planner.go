@@ -175,6 +175,8 @@ func (c *Coordinator) findRecoveryCause(g *group, now time.Duration) recoveryCau
 		return causeNodeLoss
 	case owner.isReachable(now) && owner.record.Incarnation != record.OwnerIncarnation, c.getStatus(g, now).GetIsSealed():
 		return causeRestart
+	case owner.isReachable(now) && slices.ContainsFunc(record.UnprovenRestarts, c.isRestartRefuted):
+		return causeRestart
 	}
 	return causeNone
 }

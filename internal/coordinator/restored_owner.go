@@ -62,19 +62,26 @@ func (c *Coordinator) markRestoredFollowers(r *recovery) {
 // markRestoredOwner marks the owner's sealed replica if its store restarted below a position that
 // a follower has stored.
 func (c *Coordinator) markRestoredOwner(r *recovery) {
-	replica, owner := findReplica(r.replicas, r.record.Owner), c.findStore(r.record.Owner)
-	storeID, incarnation := r.record.Owner.StoreId, r.record.OwnerIncarnation
-	if replica == nil || owner == nil || owner.record.Incarnation == incarnation {
-		return
+	position, hasRestarted := c.findRestartPosition(r.record)
+	if replica := findReplica(r.replicas, r.record.Owner); replica != nil && hasRestarted {
+		replica.isRestored = slices.ContainsFunc(r.record.Followers, func(follower *wire.Follower) bool {
+			return c.nodes[follower.Member.Node].hasHeardBeyond(r.record.Owner.StoreId, r.record.OwnerIncarnation, position)
+		})
+	}
+}
+
+// findRestartPosition returns the position at which the owner's store was found after the record's incarnation.
+func (c *Coordinator) findRestartPosition(record *wire.GroupRecord) (position uint64, hasRestarted bool) {
+	owner := c.findStore(record.Owner)
+	if owner == nil || owner.record.Incarnation == record.OwnerIncarnation {
+		return 0, false
 	}
 	// Each later process advances the store, so the first one's position decides.
-	position := owner.status.GetFound().GetPosition()
+	position = owner.status.GetFound().GetPosition()
 	for _, own := range owner.status.GetOwnerPositions() {
-		if own.StoreId == storeID && own.Incarnation >= incarnation {
+		if own.StoreId == record.Owner.StoreId && own.Incarnation >= record.OwnerIncarnation {
 			position = min(position, own.Position)
 		}
 	}
-	replica.isRestored = slices.ContainsFunc(r.record.Followers, func(follower *wire.Follower) bool {
-		return c.nodes[follower.Member.Node].hasHeardBeyond(storeID, incarnation, position)
-	})
+	return position, true
 }

@@ -2073,8 +2073,10 @@ type GroupRecord struct {
 	LastFormerTenantSequence uint64 `protobuf:"varint,50,opt,name=last_former_tenant_sequence,json=lastFormerTenantSequence,proto3" json:"last_former_tenant_sequence,omitempty"`
 	// The followers whose replica was in a failed region, and has not matched the owner's since. Sorted.
 	UnverifiedNodes []string `protobuf:"bytes,90,rep,name=unverified_nodes,json=unverifiedNodes,proto3" json:"unverified_nodes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// No node is awaited by two of them.
+	UnprovenRestarts []*UnprovenRestart `protobuf:"bytes,110,rep,name=unproven_restarts,json=unprovenRestarts,proto3" json:"unproven_restarts,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -2352,6 +2354,13 @@ func (x *GroupRecord) GetUnverifiedNodes() []string {
 	return nil
 }
 
+func (x *GroupRecord) GetUnprovenRestarts() []*UnprovenRestart {
+	if x != nil {
+		return x.UnprovenRestarts
+	}
+	return nil
+}
+
 // The standby whose digest last matched the owner's. It counts only while its region's record
 // keeps this revision of this quorum, so a change of the region's state invalidates it.
 type VerifiedStandby struct {
@@ -2423,6 +2432,68 @@ func (x *VerifiedStandby) GetIsPartial() bool {
 	return false
 }
 
+// A recovery that took a restarted owner's store for intact, without the positions that awaited_nodes have stored.
+type UnprovenRestart struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Report *FailoverReport        `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	// The position at which the store restarted.
+	StartPosition uint64   `protobuf:"varint,2,opt,name=start_position,json=startPosition,proto3" json:"start_position,omitempty"`
+	AwaitedNodes  []string `protobuf:"bytes,3,rep,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnprovenRestart) Reset() {
+	*x = UnprovenRestart{}
+	mi := &file_records_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnprovenRestart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnprovenRestart) ProtoMessage() {}
+
+func (x *UnprovenRestart) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnprovenRestart.ProtoReflect.Descriptor instead.
+func (*UnprovenRestart) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *UnprovenRestart) GetReport() *FailoverReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *UnprovenRestart) GetStartPosition() uint64 {
+	if x != nil {
+		return x.StartPosition
+	}
+	return 0
+}
+
+func (x *UnprovenRestart) GetAwaitedNodes() []string {
+	if x != nil {
+		return x.AwaitedNodes
+	}
+	return nil
+}
+
 type SequenceRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -2433,7 +2504,7 @@ type SequenceRange struct {
 
 func (x *SequenceRange) Reset() {
 	*x = SequenceRange{}
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2516,7 @@ func (x *SequenceRange) String() string {
 func (*SequenceRange) ProtoMessage() {}
 
 func (x *SequenceRange) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2529,7 @@ func (x *SequenceRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceRange.ProtoReflect.Descriptor instead.
 func (*SequenceRange) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{22}
+	return file_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SequenceRange) GetStart() uint64 {
@@ -2485,7 +2556,7 @@ type SnapshotPin struct {
 
 func (x *SnapshotPin) Reset() {
 	*x = SnapshotPin{}
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2568,7 @@ func (x *SnapshotPin) String() string {
 func (*SnapshotPin) ProtoMessage() {}
 
 func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2581,7 @@ func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPin.ProtoReflect.Descriptor instead.
 func (*SnapshotPin) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{23}
+	return file_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SnapshotPin) GetSnapshotId() uint64 {
@@ -2542,7 +2613,7 @@ type PendingSeal struct {
 
 func (x *PendingSeal) Reset() {
 	*x = PendingSeal{}
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2625,7 @@ func (x *PendingSeal) String() string {
 func (*PendingSeal) ProtoMessage() {}
 
 func (x *PendingSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2638,7 @@ func (x *PendingSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSeal.ProtoReflect.Descriptor instead.
 func (*PendingSeal) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{24}
+	return file_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PendingSeal) GetOwnerNode() string {
@@ -2616,7 +2687,7 @@ type Hole struct {
 
 func (x *Hole) Reset() {
 	*x = Hole{}
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2699,7 @@ func (x *Hole) String() string {
 func (*Hole) ProtoMessage() {}
 
 func (x *Hole) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2712,7 @@ func (x *Hole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hole.ProtoReflect.Descriptor instead.
 func (*Hole) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{25}
+	return file_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Hole) GetStart() uint64 {
@@ -2705,7 +2776,7 @@ type OptionalCopy struct {
 
 func (x *OptionalCopy) Reset() {
 	*x = OptionalCopy{}
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2788,7 @@ func (x *OptionalCopy) String() string {
 func (*OptionalCopy) ProtoMessage() {}
 
 func (x *OptionalCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2801,7 @@ func (x *OptionalCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OptionalCopy.ProtoReflect.Descriptor instead.
 func (*OptionalCopy) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{26}
+	return file_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OptionalCopy) GetEnd() uint64 {
@@ -2782,7 +2853,7 @@ type ReplicaMetadata struct {
 
 func (x *ReplicaMetadata) Reset() {
 	*x = ReplicaMetadata{}
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +2865,7 @@ func (x *ReplicaMetadata) String() string {
 func (*ReplicaMetadata) ProtoMessage() {}
 
 func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +2878,7 @@ func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMetadata.ProtoReflect.Descriptor instead.
 func (*ReplicaMetadata) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{27}
+	return file_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaMetadata) GetRecord() *GroupRecord {
@@ -2937,7 +3008,7 @@ type DamagedExtent struct {
 
 func (x *DamagedExtent) Reset() {
 	*x = DamagedExtent{}
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3020,7 @@ func (x *DamagedExtent) String() string {
 func (*DamagedExtent) ProtoMessage() {}
 
 func (x *DamagedExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3033,7 @@ func (x *DamagedExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamagedExtent.ProtoReflect.Descriptor instead.
 func (*DamagedExtent) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{28}
+	return file_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DamagedExtent) GetFirstVolume() uint32 {
@@ -3017,7 +3088,7 @@ type LagBreach struct {
 
 func (x *LagBreach) Reset() {
 	*x = LagBreach{}
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3100,7 @@ func (x *LagBreach) String() string {
 func (*LagBreach) ProtoMessage() {}
 
 func (x *LagBreach) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3113,7 @@ func (x *LagBreach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagBreach.ProtoReflect.Descriptor instead.
 func (*LagBreach) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{29}
+	return file_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LagBreach) GetUnixNanoseconds() int64 {
@@ -3073,7 +3144,7 @@ type ReplyMark struct {
 
 func (x *ReplyMark) Reset() {
 	*x = ReplyMark{}
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3156,7 @@ func (x *ReplyMark) String() string {
 func (*ReplyMark) ProtoMessage() {}
 
 func (x *ReplyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3098,7 +3169,7 @@ func (x *ReplyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyMark.ProtoReflect.Descriptor instead.
 func (*ReplyMark) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{30}
+	return file_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReplyMark) GetEpoch() uint64 {
@@ -3139,7 +3210,7 @@ type NodeDirectory struct {
 
 func (x *NodeDirectory) Reset() {
 	*x = NodeDirectory{}
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3151,7 +3222,7 @@ func (x *NodeDirectory) String() string {
 func (*NodeDirectory) ProtoMessage() {}
 
 func (x *NodeDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3164,7 +3235,7 @@ func (x *NodeDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDirectory.ProtoReflect.Descriptor instead.
 func (*NodeDirectory) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{31}
+	return file_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeDirectory) GetNodeNames() []string {
@@ -3184,7 +3255,7 @@ type DeletionRecord struct {
 
 func (x *DeletionRecord) Reset() {
 	*x = DeletionRecord{}
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3267,7 @@ func (x *DeletionRecord) String() string {
 func (*DeletionRecord) ProtoMessage() {}
 
 func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3280,7 @@ func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionRecord.ProtoReflect.Descriptor instead.
 func (*DeletionRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{32}
+	return file_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DeletionRecord) GetGroupIds() []uint64 {
@@ -3250,7 +3321,7 @@ type NodeMetadata struct {
 
 func (x *NodeMetadata) Reset() {
 	*x = NodeMetadata{}
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3333,7 @@ func (x *NodeMetadata) String() string {
 func (*NodeMetadata) ProtoMessage() {}
 
 func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +3346,7 @@ func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMetadata.ProtoReflect.Descriptor instead.
 func (*NodeMetadata) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{33}
+	return file_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeMetadata) GetFormatVersion() uint32 {
@@ -3396,7 +3467,7 @@ type ExportCatalog struct {
 
 func (x *ExportCatalog) Reset() {
 	*x = ExportCatalog{}
-	mi := &file_records_proto_msgTypes[34]
+	mi := &file_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3479,7 @@ func (x *ExportCatalog) String() string {
 func (*ExportCatalog) ProtoMessage() {}
 
 func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[34]
+	mi := &file_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3492,7 @@ func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCatalog.ProtoReflect.Descriptor instead.
 func (*ExportCatalog) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{34}
+	return file_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExportCatalog) GetVersion() uint64 {
@@ -3464,7 +3535,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_records_proto_msgTypes[35]
+	mi := &file_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3547,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[35]
+	mi := &file_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3560,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{35}
+	return file_records_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RequestRecord) GetErrorCode() uint32 {
@@ -3522,7 +3593,7 @@ type TenantRecord struct {
 
 func (x *TenantRecord) Reset() {
 	*x = TenantRecord{}
-	mi := &file_records_proto_msgTypes[36]
+	mi := &file_records_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3605,7 @@ func (x *TenantRecord) String() string {
 func (*TenantRecord) ProtoMessage() {}
 
 func (x *TenantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[36]
+	mi := &file_records_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3618,7 @@ func (x *TenantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantRecord.ProtoReflect.Descriptor instead.
 func (*TenantRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{36}
+	return file_records_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TenantRecord) GetQuotaBytes() uint64 {
@@ -3769,7 +3840,7 @@ const file_records_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"\xfb\v\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\xc8\f\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -3807,13 +3878,18 @@ const file_records_proto_rawDesc = "" +
 	"\x19fenced_attachment_version\x18# \x01(\x04R\x17fencedAttachmentVersion\x120\n" +
 	"\x14home_preferred_owner\x18$ \x01(\tR\x12homePreferredOwner\x12=\n" +
 	"\x1blast_former_tenant_sequence\x182 \x01(\x04R\x18lastFormerTenantSequence\x12)\n" +
-	"\x10unverified_nodes\x18Z \x03(\tR\x0funverifiedNodes\"\x9f\x01\n" +
+	"\x10unverified_nodes\x18Z \x03(\tR\x0funverifiedNodes\x12K\n" +
+	"\x11unproven_restarts\x18n \x03(\v2\x1e.epochvol.wire.UnprovenRestartR\x10unprovenRestarts\"\x9f\x01\n" +
 	"\x0fVerifiedStandby\x12'\n" +
 	"\x0ffollower_number\x18\x01 \x01(\x04R\x0efollowerNumber\x12\x1b\n" +
 	"\tquorum_id\x18\x02 \x01(\x06R\bquorumId\x12'\n" +
 	"\x0fregion_revision\x18\x03 \x01(\x03R\x0eregionRevision\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x04 \x01(\bR\tisPartial\"7\n" +
+	"is_partial\x18\x04 \x01(\bR\tisPartial\"\x94\x01\n" +
+	"\x0fUnprovenRestart\x125\n" +
+	"\x06report\x18\x01 \x01(\v2\x1d.epochvol.wire.FailoverReportR\x06report\x12%\n" +
+	"\x0estart_position\x18\x02 \x01(\x04R\rstartPosition\x12#\n" +
+	"\rawaited_nodes\x18\x03 \x03(\tR\fawaitedNodes\"7\n" +
 	"\rSequenceRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"J\n" +
@@ -3953,7 +4029,7 @@ func file_records_proto_rawDescGZIP() []byte {
 }
 
 var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_records_proto_goTypes = []any{
 	(RegionState)(0),         // 0: epochvol.wire.RegionState
 	(Role)(0),                // 1: epochvol.wire.Role
@@ -3980,25 +4056,26 @@ var file_records_proto_goTypes = []any{
 	(*OwnerPosition)(nil),    // 22: epochvol.wire.OwnerPosition
 	(*GroupRecord)(nil),      // 23: epochvol.wire.GroupRecord
 	(*VerifiedStandby)(nil),  // 24: epochvol.wire.VerifiedStandby
-	(*SequenceRange)(nil),    // 25: epochvol.wire.SequenceRange
-	(*SnapshotPin)(nil),      // 26: epochvol.wire.SnapshotPin
-	(*PendingSeal)(nil),      // 27: epochvol.wire.PendingSeal
-	(*Hole)(nil),             // 28: epochvol.wire.Hole
-	(*OptionalCopy)(nil),     // 29: epochvol.wire.OptionalCopy
-	(*ReplicaMetadata)(nil),  // 30: epochvol.wire.ReplicaMetadata
-	(*DamagedExtent)(nil),    // 31: epochvol.wire.DamagedExtent
-	(*LagBreach)(nil),        // 32: epochvol.wire.LagBreach
-	(*ReplyMark)(nil),        // 33: epochvol.wire.ReplyMark
-	(*NodeDirectory)(nil),    // 34: epochvol.wire.NodeDirectory
-	(*DeletionRecord)(nil),   // 35: epochvol.wire.DeletionRecord
-	(*NodeMetadata)(nil),     // 36: epochvol.wire.NodeMetadata
-	(*ExportCatalog)(nil),    // 37: epochvol.wire.ExportCatalog
-	(*RequestRecord)(nil),    // 38: epochvol.wire.RequestRecord
-	(*TenantRecord)(nil),     // 39: epochvol.wire.TenantRecord
-	nil,                      // 40: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
-	nil,                      // 41: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	nil,                      // 42: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	nil,                      // 43: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	(*UnprovenRestart)(nil),  // 25: epochvol.wire.UnprovenRestart
+	(*SequenceRange)(nil),    // 26: epochvol.wire.SequenceRange
+	(*SnapshotPin)(nil),      // 27: epochvol.wire.SnapshotPin
+	(*PendingSeal)(nil),      // 28: epochvol.wire.PendingSeal
+	(*Hole)(nil),             // 29: epochvol.wire.Hole
+	(*OptionalCopy)(nil),     // 30: epochvol.wire.OptionalCopy
+	(*ReplicaMetadata)(nil),  // 31: epochvol.wire.ReplicaMetadata
+	(*DamagedExtent)(nil),    // 32: epochvol.wire.DamagedExtent
+	(*LagBreach)(nil),        // 33: epochvol.wire.LagBreach
+	(*ReplyMark)(nil),        // 34: epochvol.wire.ReplyMark
+	(*NodeDirectory)(nil),    // 35: epochvol.wire.NodeDirectory
+	(*DeletionRecord)(nil),   // 36: epochvol.wire.DeletionRecord
+	(*NodeMetadata)(nil),     // 37: epochvol.wire.NodeMetadata
+	(*ExportCatalog)(nil),    // 38: epochvol.wire.ExportCatalog
+	(*RequestRecord)(nil),    // 39: epochvol.wire.RequestRecord
+	(*TenantRecord)(nil),     // 40: epochvol.wire.TenantRecord
+	nil,                      // 41: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	nil,                      // 42: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	nil,                      // 43: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	nil,                      // 44: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: epochvol.wire.ClusterRecord.terms:type_name -> epochvol.wire.CoordinatorTerm
@@ -4008,7 +4085,7 @@ var file_records_proto_depIdxs = []int32{
 	1,  // 4: epochvol.wire.Follower.role:type_name -> epochvol.wire.Role
 	2,  // 5: epochvol.wire.Follower.state:type_name -> epochvol.wire.FollowerState
 	12, // 6: epochvol.wire.VolumeRecord.attachments:type_name -> epochvol.wire.AttachmentRecord
-	40, // 7: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	41, // 7: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
 	9,  // 8: epochvol.wire.FailoverReport.old_owner:type_name -> epochvol.wire.Member
 	9,  // 9: epochvol.wire.FailoverReport.new_owner:type_name -> epochvol.wire.Member
 	16, // 10: epochvol.wire.FailoverReport.volume_losses:type_name -> epochvol.wire.VolumeLoss
@@ -4025,27 +4102,29 @@ var file_records_proto_depIdxs = []int32{
 	15, // 21: epochvol.wire.GroupRecord.reports:type_name -> epochvol.wire.FailoverReport
 	18, // 22: epochvol.wire.GroupRecord.detection:type_name -> epochvol.wire.FailureDetection
 	24, // 23: epochvol.wire.GroupRecord.verified_standby:type_name -> epochvol.wire.VerifiedStandby
-	37, // 24: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
-	23, // 25: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
-	27, // 26: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
-	26, // 27: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
-	28, // 28: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
-	41, // 29: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	42, // 30: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	43, // 31: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
-	33, // 32: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
-	29, // 33: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	23, // 34: epochvol.wire.ReplicaMetadata.unlisted_record:type_name -> epochvol.wire.GroupRecord
-	31, // 35: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
-	22, // 36: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	32, // 37: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
-	11, // 38: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
-	17, // 39: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	25, // 24: epochvol.wire.GroupRecord.unproven_restarts:type_name -> epochvol.wire.UnprovenRestart
+	15, // 25: epochvol.wire.UnprovenRestart.report:type_name -> epochvol.wire.FailoverReport
+	38, // 26: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	23, // 27: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
+	28, // 28: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
+	27, // 29: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
+	29, // 30: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
+	42, // 31: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	43, // 32: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	44, // 33: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	34, // 34: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
+	30, // 35: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	23, // 36: epochvol.wire.ReplicaMetadata.unlisted_record:type_name -> epochvol.wire.GroupRecord
+	32, // 37: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
+	22, // 38: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	33, // 39: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
+	11, // 40: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
+	17, // 41: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -4061,7 +4140,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

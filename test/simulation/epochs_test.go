@@ -128,7 +128,7 @@ func (s *simulation) checkNewEpoch(g *groupModel, previous *wire.GroupRecord) {
 
 	lost := old.listLostWrites()
 	switch {
-	case len(lost) > 0 && !report.GetIsLossPossible():
+	case len(lost) > 0 && !report.GetIsLossPossible() && !s.faults.hasHiddenOwnerRestore:
 		s.reportFailure("%s lost acknowledged sequence %d at fork %d, and no report says so", old, lost[0].sequence, fork)
 	case old.promised > fork && !old.isVoid():
 		s.reportFailure("%s ends at fork %d, although sequence %d was flushed synchronously or is its floor", old, fork, old.promised)
@@ -144,7 +144,8 @@ func (s *simulation) checkNewEpoch(g *groupModel, previous *wire.GroupRecord) {
 		s.reportFailure("%s starts with floor %d, and no other region was known to hold more than sequence %d", e, record.Floor, old.getMaxNextFloor())
 	}
 	for _, volume := range record.Volumes {
-		if isIncremented := volume.Generation > previous.FindVolumeByID(volume.Id).Generation; isIncremented != report.GetIsLossPossible() {
+		isIncremented := volume.Generation > previous.FindVolumeByID(volume.Id).Generation
+		if isIncremented != report.GetIsLossPossible() && !s.faults.hasHiddenOwnerRestore {
 			s.reportFailure("volume %s has generation %d after a recovery with is_loss_possible=%t", volume.Name, volume.Generation, report.GetIsLossPossible())
 		}
 	}

@@ -28,6 +28,8 @@ type faultState struct {
 	allowsFullDisk   bool
 	// hasHiddenRestore means that no running process knew a restored follower's later state.
 	hasHiddenRestore bool
+	// hasHiddenOwnerRestore is the same for an owner. The scenario then checks the report itself.
+	hasHiddenOwnerRestore bool
 	// lostBlocks are corrupt, and no running node had a good copy when one was needed.
 	lostBlocks []store.CorruptionError
 }
