@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -23,6 +24,8 @@ import (
 const (
 	// An owner that has not applied the mark after ownerAcknowledgeTimeout is fenced by its followers.
 	ownerAcknowledgeTimeout = 2 * pollInterval
+	// secondRegionTimeout covers the poll that delivers a mark, and the one that reports it as durable.
+	secondRegionTimeout = 4 * pollInterval
 	// After fenceWaitTimeout a command returns `unavailable`, and the fence continues.
 	fenceWaitTimeout = 10 * time.Second
 )
@@ -68,6 +71,7 @@ func (c *Coordinator) startFences() {
 			fences := parts[index]
 			c.fenceOwners(task, fences)
 			c.fenceReaders(task, laggingNodes, readLeaseExpiry)
+			c.awaitSecondRegion(task, fences)
 			c.commitFences(task, fences)
 			c.endFences(task, fences)
 		})
@@ -129,8 +133,39 @@ func (c *Coordinator) fenceReaders(task *eventloop.Task, revisions map[*node]int
 
 // isAcknowledged requires a durable record, since a rebuild of the quorum may find it on no other node.
 func (c *Coordinator) isAcknowledged(f *fence) bool {
-	owner, revision := c.findStore(f.record.Owner), f.record.Revision
-	return c.hasApplied(owner, revision) && owner.status.Revision-owner.status.VolatileRevisionCount >= revision
+	return c.hasStored(c.findStore(f.record.Owner), f.record.Revision)
+}
+
+// hasStored is hasApplied for records that are durable.
+func (c *Coordinator) hasStored(n *node, revision int64) bool {
+	return c.hasApplied(n, revision) && n.status.Revision-n.status.VolatileRevisionCount >= revision
+}
+
+func (c *Coordinator) isStoredInTwoRegions(record *wire.GroupRecord) bool {
+	regions := map[*region]bool{}
+	for _, name := range record.ListNodes() {
+		if n := c.nodes[name]; c.hasStored(n, record.Revision) {
+			regions[n.region] = true
+		}
+	}
+	return len(regions) >= 2
+}
+
+// awaitSecondRegion sets the error of each deletion whose mark two regions do not store within secondRegionTimeout.
+// Nodes free the data once the deletion commits, so a rebuild without one region must not be able to undo it.
+func (c *Coordinator) awaitSecondRegion(task *eventloop.Task, fences []*fence) {
+	isDone := func(f *fence) bool {
+		return f.err != nil || !f.record.HasPendingDeletion() || c.isStoredInTwoRegions(f.record)
+	}
+	task.WaitUntil(&c.stateChanged, secondRegionTimeout, func() bool {
+		fences = dropWhile(fences, isDone)
+		return len(fences) == 0
+	})
+	for _, f := range fences {
+		if !isDone(f) {
+			f.err = fmt.Errorf("nodes of two regions must store it, among %s", strings.Join(f.record.ListNodes(), ", "))
+		}
+	}
 }
 
 // awaitOwners returns the fences whose owner applies its record within ownerAcknowledgeTimeout, and the others.

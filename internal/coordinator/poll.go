@@ -216,6 +216,9 @@ func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
 			c.addOmittedGroup(assignment, id)
 		}
 	}
+	if n.status.QuorumId != 0 && n.status.QuorumId != c.cluster.QuorumId {
+		assignment.ExistingGroupIds = slices.Sorted(maps.Keys(c.groups))
+	}
 	if assignment.BaseRevision < c.directoryRevision {
 		assignment.Nodes = c.listNodeRecords()
 	}

@@ -33,10 +33,22 @@ func discardRemovedNodeReplicas(dumps []nodeDump, newest *wire.DumpResult) {
 	}
 }
 
-// listTombstones returns the sorted IDs of the groups for which any node has a tombstone.
+// listTombstones returns the sorted IDs of the groups for which any node has a tombstone,
+// unless a later quorum than that node's has restored the group.
 func listTombstones(dumps []nodeDump) (groupIDs []uint64) {
+	listedGenerations := map[uint64]uint64{}
 	for _, dump := range dumps {
-		groupIDs = append(groupIDs, dump.Node.DeletedGroupIds...)
+		for _, replica := range dump.Replicas {
+			id := replica.Record.GetId()
+			listedGenerations[id] = max(listedGenerations[id], dump.Node.QuorumGeneration)
+		}
+	}
+	for _, dump := range dumps {
+		for _, id := range dump.Node.DeletedGroupIds {
+			if listedGenerations[id] <= dump.Node.QuorumGeneration {
+				groupIDs = append(groupIDs, id)
+			}
+		}
 	}
 	slices.Sort(groupIDs)
 	return slices.Compact(groupIDs)

@@ -15,6 +15,9 @@ import (
 // rebuildMargin lifts a group's version and next epoch above any that only an unreachable node knows.
 const rebuildMargin = 1000
 
+// volumeIDMargin is twice the limit of a group's volumes. Each skipped ID costs every replica a deletion mark.
+const volumeIDMargin = 128
+
 // generationsPerRebuild lifts a new volume's generation above that of any deleted volume, whose name the rebuild has forgotten.
 const generationsPerRebuild = 1_000_000
 
@@ -55,6 +58,11 @@ func newRebuildPlan(nodes []*node, dumps []nodeDump, emptyQuorumID uint64) *rebu
 		// No incarnation is 0, so the planner recovers the group to its owner, in a new epoch and without loss.
 		record.OwnerIncarnation, record.Revision = 0, 0
 		record.Version, record.MinNextEpoch = record.Version+rebuildMargin, max(record.Epoch, record.MinNextEpoch)+rebuildMargin
+		// A replica can hold the pin of a snapshot, or the blocks of a member, that the rebuild has forgotten.
+		record.LastSnapshotId += rebuildMargin
+		if record.Name != "" {
+			record.LastVolumeId += volumeIDMargin
+		}
 		for _, volume := range record.Volumes {
 			if volume.IsSynchronous { // An unreachable owner may follow a later record, in asynchronous mode.
 				volume.LastAsyncSequence = wire.UnknownSequence

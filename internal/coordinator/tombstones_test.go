@@ -64,3 +64,17 @@ func TestRebuildLeavesUnlistedGroupWhoseNameIsTaken(t *testing.T) {
 		}
 	})
 }
+
+// East has missed the forced rebuild that restored the group.
+func TestTombstoneOfEarlierQuorumDoesNotDeleteRestoredGroup(t *testing.T) {
+	restored := []*wire.GroupRecord{createTestRecord(1, 1001, 1002, "db", 2)}
+	records := map[string][]*wire.GroupRecord{"east": nil, "west": restored, "north": restored}
+	runRebuildTest(t, records, func(f *rebuildFixture, task *eventloop.Task) {
+		f.dumps["east"].Node.QuorumGeneration--
+		f.dumps["east"].Node.DeletedGroupIds = []uint64{1}
+		f.expectRebuild(task, &epochvolv1.RebuildQuorumRequest{}, "")
+		if f.groups[1] == nil || f.deletions.hasTombstone(1) {
+			t.Errorf("the quorum has the groups %v and the tombstones %v, expected only group 1", f.groups, f.deletions.recordCounts)
+		}
+	})
+}

@@ -137,6 +137,9 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment) error {
 	}
 	wasReady := e.IsReady()
 	if isNewQuorum {
+		if err := e.removeTombstones(assignment.ExistingGroupIds); err != nil {
+			return err
+		}
 		e.resetRevisions(assignment)
 	}
 	if len(assignment.Nodes) > 0 {

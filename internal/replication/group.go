@@ -251,6 +251,7 @@ func (g *group) applyCatalog(previous *wire.GroupRecord) {
 	e, record := g.engine, g.metadata.Record
 	g.unregisterVolumes(previous)
 	for _, volume := range record.Volumes {
+		e.store.RestoreVolume(g.id, store.VolumeID(volume.Id)) // A forced rebuild can undo a deletion.
 		// A name that was deleted and created again belongs to the later generation.
 		if other := e.groupsByVolume[volume.Name]; other == nil || other.metadata.Record.FindVolume(volume.Name).Generation < volume.Generation {
 			e.groupsByVolume[volume.Name] = g

@@ -125,6 +125,8 @@ func (r *receiver) applyCommand(command *wire.StreamCommand) {
 	case command.Start != nil:
 		r.startStream(command.Start)
 	case g == nil:
+	case command.Record != nil:
+		r.engine.adoptRecord(command.Record)
 	case command.ReleaseThrough != 0:
 		if g.membership.Role == wire.Role_ROLE_WITNESS && !g.inbound.isFlowing && g.end <= store.Sequence(command.ReleaseThrough) {
 			g.discardData()

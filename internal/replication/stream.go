@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/pool"
@@ -45,6 +46,8 @@ type stream struct {
 	catchUpBytes int
 	// unconfirmedBytes is the stream's part of peer.unconfirmedBytes.
 	unconfirmedBytes uint64
+	// sentRecord has the volumes and sizes that the stream has carried last.
+	sentRecord *wire.GroupRecord
 	// commands precede the next record.
 	commands    []*wire.StreamCommand
 	releaseTime time.Duration
@@ -221,7 +224,7 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 		if s.position < o.logStart || s.mustSkipConfirmedLog(now) {
 			s.position = horizon
 		}
-		s.isStarted, s.sentHorizon = true, 0
+		s.isStarted, s.sentHorizon, s.sentRecord = true, 0, o.group.metadata.Record
 		appendCommand(&wire.StreamCommand{Start: &wire.StreamStart{
 			Record: o.group.metadata.Record, FollowerNumber: s.follower.Number,
 			Position: uint64(s.position), OwnerEnd: uint64(o.appended), IsProbe: !s.isActive,
@@ -240,6 +243,13 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 	s.commands = nil
 	if !s.isActive {
 		return false
+	}
+	// A follower stores a volume's record before its writes, so that a rebuild of the quorum finds both.
+	if record := o.group.metadata.GetRecord(); record != s.sentRecord {
+		if !s.isMirror() && !slices.EqualFunc(record.Volumes, s.sentRecord.GetVolumes(), hasSameExtent) {
+			appendCommand(&wire.StreamCommand{Record: record})
+		}
+		s.sentRecord = record
 	}
 	limit := s.getLimit()
 	if s.position >= limit && s.sentHorizon < horizon {
@@ -268,6 +278,8 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 	s.updateShare()
 	return s.position < limit
 }
+
+func hasSameExtent(a, b *wire.VolumeRecord) bool { return a.Id == b.Id && a.SizeBytes == b.SizeBytes }
 
 // findStream returns the stream that a confirmation from p refers to, or nil. Only a counted follower or a learner has one.
 func (e *Engine) findStream(p *peer, groupID, epoch, followerNumber uint64) *stream {

@@ -71,14 +71,34 @@ func (e *Engine) saveDirectory(nodes []*wire.NodeRecord) {
 	}
 }
 
-// addRebuildState adds the stored directory and the pages' tombstones to dump.
-func (e *Engine) addRebuildState(dump *wire.DumpResult) error {
-	dump.Directory = &wire.NodeDirectory{}
-	err := proto.Unmarshal(e.store.GetReplica(directoryKey).Metadata, dump.Directory)
+// listTombstones returns those of the pages and of the identity, oldest first.
+func (e *Engine) listTombstones() (groupIDs []uint64, err error) {
 	for _, key := range e.listTombstonePageKeys() {
 		page := &wire.DeletionRecord{}
 		err = errors.Join(err, proto.Unmarshal(e.store.GetReplica(key).Metadata, page))
-		dump.Node.DeletedGroupIds = append(dump.Node.DeletedGroupIds, page.GroupIds...)
+		groupIDs = append(groupIDs, page.GroupIds...)
+	}
+	return append(groupIDs, e.identity.DeletedGroupIds...), err
+}
+
+// removeTombstones forgets the deletions that a forced rebuild has undone. existingIDs is sorted.
+func (e *Engine) removeTombstones(existingIDs []uint64) error {
+	isRestored := func(id uint64) bool {
+		_, exists := slices.BinarySearch(existingIDs, id)
+		return exists
+	}
+	groupIDs, err := e.listTombstones()
+	if err == nil && slices.ContainsFunc(groupIDs, isRestored) {
+		e.deleteTombstonePages()
+		e.identity.DeletedGroupIds = nil
+		e.addTombstones(slices.DeleteFunc(groupIDs, isRestored))
 	}
 	return err
+}
+
+// addRebuildState adds the stored directory and the pages' tombstones to dump.
+func (e *Engine) addRebuildState(dump *wire.DumpResult) (err error) {
+	dump.Directory = &wire.NodeDirectory{}
+	dump.Node.DeletedGroupIds, err = e.listTombstones()
+	return errors.Join(err, proto.Unmarshal(e.store.GetReplica(directoryKey).Metadata, dump.Directory))
 }

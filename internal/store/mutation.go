@@ -29,6 +29,7 @@ const (
 	mutationMergeReceipts
 	mutationUnpinRanges
 	mutationDropPrefix
+	mutationRestoreVolume
 )
 
 // mutationOverheadBytes is what a mutation or a record counts for in a size limit, besides its data.
@@ -107,6 +108,12 @@ func (s *Store) DeleteVolume(group GroupID, volume VolumeID) {
 	s.addMutation(mutation{kind: mutationDeleteVolume, group: group, argument: uint64(volume)})
 }
 
+// RestoreVolume ends the effect of DeleteVolume on records that are not in the index yet, and on later
+// ones. The freed blocks keep reading as zeros. It does nothing unless the volume is deleted.
+func (s *Store) RestoreVolume(group GroupID, volume VolumeID) {
+	s.addMutation(mutation{kind: mutationRestoreVolume, group: group, argument: uint64(volume)})
+}
+
 // DeleteReplica frees a replica with its archives, pins and metadata.
 func (s *Store) DeleteReplica(group GroupID) {
 	s.addMutation(mutation{kind: mutationDeleteReplica, group: group})
@@ -165,6 +172,9 @@ func (s *Store) addMutation(m mutation) {
 	} else if m.kind == mutationSetHorizon && min(m.sequence, r.getEnd()) <= r.horizon {
 		return
 	}
+	if m.kind == mutationRestoreVolume && !containsVolume(r.deletedVolumes, VolumeID(m.argument)) {
+		return
+	}
 	if err := r.checkMutation(&m); err != nil {
 		panic(err)
 	}
@@ -176,7 +186,7 @@ func (s *Store) addMutation(m mutation) {
 	case mutationInsertVersions:
 		m.details.entries = slices.DeleteFunc(m.details.entries, func(e *entry) bool { return r.isCovered(e.sequence) })
 		r.indexPosition = s.position
-	case mutationRepairBlock:
+	case mutationRepairBlock, mutationRestoreVolume:
 		r.indexPosition = s.position
 	case mutationSetPins:
 		if slices.ContainsFunc(m.details.pins, func(pin Sequence) bool { return pin < r.horizon && !slices.Contains(r.pins, pin) }) {
@@ -264,7 +274,7 @@ func decodeMutations(payload []byte, locations []segment.Location) ([]mutation, 
 		case mutationMergeReceipts:
 			m.details = &mutationDetails{receipts: new(readReceipts(d))}
 		default:
-			d.RequireCondition(m.kind >= mutationAppend && m.kind <= mutationDropPrefix, "mutation kind")
+			d.RequireCondition(m.kind >= mutationAppend && m.kind <= mutationRestoreVolume, "mutation kind")
 			m.sequence, m.argument = Sequence(d.ReadInteger()), d.ReadInteger()
 		}
 		for e := range m.iterateEntries {

@@ -187,6 +187,8 @@ func (r *replica) applyMutation(m *mutation) (effect mutationEffect) {
 		if index, exists := slices.BinarySearch(r.deletedVolumes, VolumeID(m.argument)); !exists {
 			r.deletedVolumes = slices.Insert(slices.Clip(r.deletedVolumes), index, VolumeID(m.argument))
 		}
+	case mutationRestoreVolume:
+		r.deletedVolumes = slices.DeleteFunc(slices.Clone(r.deletedVolumes), func(volume VolumeID) bool { return volume == VolumeID(m.argument) })
 	case mutationDeleteReplica:
 		effect.droppedEntries = r.listEntries()
 	case mutationSetMetadata:

@@ -13,8 +13,12 @@ func (r *GroupRecord) NeedsFence() bool {
 // NeedsReaderFence reports whether an update, or the deletion of a volume or a snapshot, is in
 // progress. Unlike a change of attachments, these also concern the readers of snapshots and drills.
 func (r *GroupRecord) NeedsReaderFence() bool {
-	return r.PendingUpdateVersion != 0 ||
-		slices.ContainsFunc(r.Volumes, (*VolumeRecord).IsDeleting) ||
+	return r.PendingUpdateVersion != 0 || r.HasPendingDeletion()
+}
+
+// HasPendingDeletion reports whether the deletion of a volume or a snapshot is in progress.
+func (r *GroupRecord) HasPendingDeletion() bool {
+	return slices.ContainsFunc(r.Volumes, (*VolumeRecord).IsDeleting) ||
 		slices.ContainsFunc(r.Snapshots, (*SnapshotRecord).GetIsDeleting)
 }
 
