@@ -151,6 +151,7 @@ func createAttachRequest(volume *epochvolv1.Volume, options AttachOptions) (*epo
 		Name: volume.GetName(), VolumeId: volume.GetId(),
 		Added: own, AttachmentVersion: volume.GetAttachmentVersion(),
 	}
+	keepHostName(volume, own, options.ResumedID)
 	replaced, err := listAbandoned(volume, own)
 	if err == nil && options.IsResuming {
 		replaced, err = resumeAttachment(volume, replaced, own, options.ResumedID)

@@ -135,3 +135,13 @@ func TestNewAttachmentWaitsForItsFenceBeyondRetryTimeout(t *testing.T) {
 	service.fenceTime = time.Now().Add(f.client.retryTimeout + time.Second)
 	f.attachAndSuspend(t, AttachOptions{})
 }
+
+func TestRenamedHostResumesAndReleasesItsAttachment(t *testing.T) {
+	f, _ := startAttachmentFixture(t)
+	options := f.attachAndSuspend(t, AttachOptions{Host: "old-name"})
+	options.Host = "new-name"
+	f.attachAndSuspend(t, options)
+	nbdtest.RequireSuccess(t, f.client.ReleaseSuspendedAttachments("db", options))
+	_, err := f.client.AttachDevice(t.Context(), "db", options)
+	nbdtest.RequireError(t, err, ErrFenced)
+}

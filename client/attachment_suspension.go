@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -40,6 +41,24 @@ func isInLineage(listed *epochvolv1.Attachment, resumedID uint64) bool {
 		(resumedID == UnknownAttachmentID || listed.GetId()&lineageMask == resumedID&lineageMask)
 }
 
+// findLineage returns the attachment that resumedID identifies, or nil.
+func findLineage(volume *epochvolv1.Volume, resumedID uint64) *epochvolv1.Attachment {
+	for _, listed := range volume.GetAttachments() {
+		if resumedID&lineageMask != 0 && isInLineage(listed, resumedID) {
+			return listed
+		}
+	}
+	return nil
+}
+
+// keepHostName gives own the host name of the attachment resumedID, if that is from this boot. After a
+// reboot, a renamed machine is indistinguishable from a clone.
+func keepHostName(volume *epochvolv1.Volume, own *epochvolv1.Attachment, resumedID uint64) {
+	if listed := findLineage(volume, resumedID); listed != nil && listed.GetBootId() == own.GetBootId() {
+		own.Host = listed.GetHost()
+	}
+}
+
 // resumeAttachment gives own the lineage of resumedID, and returns those of abandoned that own replaces.
 func resumeAttachment(
 	volume *epochvolv1.Volume, abandoned []*epochvolv1.Attachment, own *epochvolv1.Attachment, resumedID uint64,
@@ -74,7 +93,11 @@ func (c *Client) ReleaseSuspendedAttachments(name string, options AttachOptions)
 		if volume.AttachmentVersion == nil {
 			return nil, errNotUpgraded
 		}
+		keepHostName(volume, own, options.ResumedID)
 		abandoned, err := listAbandoned(volume, own)
+		if listed := findLineage(volume, options.ResumedID); err == nil && listed != nil && !slices.Contains(abandoned, listed) {
+			err = fmt.Errorf("process %d on host %s may still use the attachment", listed.GetProcessId(), listed.GetHost())
+		}
 		return slices.DeleteFunc(abandoned, isKept), err
 	})
 	if errors.Is(err, errNotUpgraded) {

@@ -74,6 +74,8 @@ type Device struct {
 	generation uint64
 	sessionID  uint64
 	attachment attachment
+	// openedVersion is the volume's attachment version at the opening.
+	openedVersion uint64
 	// connected is closed by the first connection.
 	connected chan struct{}
 	// done is closed once failure is set and every request has completed.
@@ -94,7 +96,7 @@ type Device struct {
 	// outageTime is when the last connection ended, or when the owner changed after that.
 	outageTime    time.Time
 	lastDialError error
-	// lastUnservedTime is when the cluster last reported that no owner serves the volume.
+	// lastUnservedTime is when a controller or the owner last reported that no owner serves the volume.
 	lastUnservedTime time.Time
 	// lastUnlimitedTime is when a listing last showed no limit. A limit can delay a reply for any time.
 	lastUnlimitedTime time.Time
@@ -188,6 +190,7 @@ func newDevice(c *Client, volume *epochvolv1.Volume) *Device {
 		volumeID:      volume.GetId(),
 		generation:    volume.GetGeneration(),
 		sessionID:     GenerateID(),
+		openedVersion: volume.GetAttachmentVersion(),
 		connected:     make(chan struct{}),
 		done:          make(chan struct{}),
 		settled:       make(chan struct{}),

@@ -59,6 +59,9 @@ func (d *Device) followOwner() {
 			if errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrHeld) || errors.Is(err, ErrFenced) {
 				d.failDevice(err)
 			}
+			if errors.Is(err, nbd.ErrUnavailable) {
+				d.lastUnservedTime = time.Now()
+			}
 			if ctx.Err() == nil || d.lastDialError == nil {
 				d.lastDialError = err
 			}
@@ -74,13 +77,14 @@ func (d *Device) dialOwner(ctx context.Context, uri, ownerName string, connectio
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	connection, err := nbd.DialOwner(ctx, uri, ownerName, d.client.network.GetNBDClientTLSConfig, nbd.DialOptions{
-		SessionID:         d.sessionID,
-		AttachmentID:      d.attachment.id,
-		ConnectionNumber:  connectionNumber,
-		UseWriteNumbers:   true,
-		MinResentSequence: d.getMinResentSequence(),
-		UseBlockStatus:    true,
-		AdoptConnection:   d.client.wrapConnection,
+		SessionID:           d.sessionID,
+		AttachmentID:        d.attachment.id,
+		MinExcludingVersion: d.openedVersion + 1,
+		ConnectionNumber:    connectionNumber,
+		UseWriteNumbers:     true,
+		MinResentSequence:   d.getMinResentSequence(),
+		UseBlockStatus:      true,
+		AdoptConnection:     d.client.wrapConnection,
 	})
 	if err != nil {
 		return nil, err

@@ -17,6 +17,7 @@ import (
 	"github.com/epochvol/epochvol/internal/network"
 	"github.com/epochvol/epochvol/internal/reactor"
 	"github.com/epochvol/epochvol/internal/security"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // The product of these stays within the device's queue, so overload causes backpressure and no error.
@@ -118,7 +119,9 @@ func (o *Opener) openSnapshot(ctx context.Context, proxy *Proxy, options client.
 	}
 	source.id, proxy.target.SnapshotID = snapshot.GetId(), snapshot.GetId()
 	relay := &nbd.Relay{ExportName: name, FindExport: source.findExport, WaitUntilMoved: source.waitUntilMoved}
-	o.createServer(proxy, name, nbd.ServerOptions{Relay: relay})
+	// A later proxy at the same address refuses this name if it serves another snapshot.
+	relay.QualifiedName = wire.QualifySnapshotName(name, source.id)
+	o.createServer(proxy, relay.QualifiedName, nbd.ServerOptions{Relay: relay})
 	return nil
 }
 

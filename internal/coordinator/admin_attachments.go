@@ -159,6 +159,9 @@ func (c *Coordinator) planAttachments(changes []*attachmentChange) (transactions
 		}
 		change.version = next.Version + 1
 		volume.AttachmentVersion = change.version
+		if volume.IsHeld() {
+			volume.ExclusiveVersion = change.version
+		}
 		if records[g] == nil {
 			changedGroups = append(changedGroups, g)
 		}

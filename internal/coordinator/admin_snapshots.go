@@ -81,7 +81,7 @@ func (c *Coordinator) ListSnapshots(_ *eventloop.Task, request *epochvolv1.ListS
 			if sizeBytes := snapshot.SizeBytesByVolume[volume.Id]; sizeBytes != 0 {
 				response.Snapshots = append(response.Snapshots, &epochvolv1.Snapshot{
 					Name: snapshot.Name, Volume: volume.Name, Group: record.Name, Sequence: snapshot.Sequence, SizeBytes: sizeBytes,
-					CreateTime: wire.ConvertTime(snapshot.CreateUnixNanoseconds), Uri: c.formatURI(record.Owner.Node, volume.GetSnapshotExportName(snapshot.Name)),
+					CreateTime: wire.ConvertTime(snapshot.CreateUnixNanoseconds), Uri: c.formatSnapshotURI(record, volume, snapshot),
 					IsReady: isSnapshotReady(snapshot), Id: snapshot.RequestId,
 				})
 			}
@@ -175,4 +175,12 @@ func (c *Coordinator) UpdateDrill(task *eventloop.Task, request *epochvolv1.Upda
 		}
 	}
 	return response, nil
+}
+
+func (c *Coordinator) formatSnapshotURI(record *wire.GroupRecord, volume *wire.VolumeRecord, snapshot *wire.SnapshotRecord) string {
+	exportName := volume.GetSnapshotExportName(snapshot.Name)
+	if c.hasFormatVersion(3) { // A node of an earlier release knows only the plain name.
+		exportName = wire.QualifySnapshotName(exportName, snapshot.RequestId)
+	}
+	return c.formatURI(record.Owner.Node, exportName)
 }

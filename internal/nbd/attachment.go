@@ -12,6 +12,13 @@ const (
 	attachmentOptionVersion = 1
 )
 
+// The private exclusion option says since when a client without an attachment has used the volume.
+const (
+	optionExclusion        = 0x45505658 // "EPVX"
+	exclusionOptionBytes   = 12         // version(4) minExcludingVersion(8)
+	exclusionOptionVersion = 1
+)
+
 // These refusals are NBD_REP_ERR_POLICY, so that any client prints them. Their text is a wire
 // format: it starts the message.
 var (
@@ -45,5 +52,18 @@ func (h *clientHandshake) negotiateAttachment() error {
 	if refusal != nil {
 		return fmt.Errorf("the server does not support attachments: %w", refusal)
 	}
+	return err
+}
+
+func (h *serverHandshake) handleExclusion(data []byte) {
+	if h.answerPrivateOption("exclusion", data, exclusionOptionVersion, exclusionOptionBytes) {
+		h.client.MinExcludingVersion = byteOrder.Uint64(data[4:])
+	}
+}
+
+// negotiateExclusion accepts the refusal of a node that has not been upgraded yet.
+func (h *clientHandshake) negotiateExclusion() error {
+	data := byteOrder.AppendUint32(nil, exclusionOptionVersion)
+	_, _, err := h.exchangeOption(optionExclusion, byteOrder.AppendUint64(data, h.options.MinExcludingVersion))
 	return err
 }

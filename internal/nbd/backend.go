@@ -56,6 +56,9 @@ type ClientInfo struct {
 	MinResentSequence uint64
 	// AttachmentID comes from the private attachment option, and is 0 without it.
 	AttachmentID uint64
+	// MinExcludingVersion comes from the private exclusion option, and is 0 without it. An exclusive
+	// attachment of at least that version excludes the client, even after its release.
+	MinExcludingVersion uint64
 	// IsQuery means NBD_OPT_INFO: the export gets no request.
 	IsQuery bool
 }

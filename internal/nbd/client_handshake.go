@@ -33,6 +33,8 @@ type DialOptions struct {
 	MinResentSequence uint64
 	// AttachmentID becomes the server's ClientInfo. Unless it is 0, the server must accept that option.
 	AttachmentID uint64
+	// MinExcludingVersion becomes the server's ClientInfo if AttachmentID is 0.
+	MinExcludingVersion uint64
 	// UseBlockStatus negotiates structured replies and base:allocation, which CommandBlockStatus requires.
 	UseBlockStatus bool
 	// BitmapName, unless it is empty, replaces base:allocation with qemu:dirty-bitmap:BitmapName.
@@ -165,6 +167,10 @@ func (h *clientHandshake) negotiateExport() error {
 	h.hasSequences = refusal == nil
 	if h.options.AttachmentID != 0 {
 		if err := h.negotiateAttachment(); err != nil {
+			return err
+		}
+	} else if h.options.MinExcludingVersion != 0 {
+		if err := h.negotiateExclusion(); err != nil {
 			return err
 		}
 	}

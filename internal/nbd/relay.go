@@ -19,8 +19,8 @@ import (
 // Relay connects each client to one export of another server. It forwards the options and then the
 // bytes of the transmission phase, so the client gets every metadata context of that server.
 type Relay struct {
-	// ExportName and the empty name select the export. No other name reaches the other server.
-	ExportName string
+	// These and the empty name select the export. No other name reaches the other server.
+	ExportName, QualifiedName string
 	// FindExport is called for each connection, and again if that server refuses the export.
 	FindExport func(ctx context.Context) (uri string, tlsConfig *tls.Config, err error)
 	// WaitUntilMoved returns true once uri is outdated, or false once ctx ends.
@@ -211,7 +211,7 @@ func (h *relayHandshake) forwardNamedOption(ctx context.Context, data []byte, re
 	switch name, remainder, isValid := cutString(data); {
 	case !isValid:
 		h.refuseOption(replyErrorInvalid, "option %d with length=%d is malformed", h.option, len(data))
-	case name != "" && name != h.server.relay.ExportName:
+	case name != "" && name != h.server.relay.ExportName && name != h.server.relay.QualifiedName:
 		h.reportBackendError(fmt.Errorf("%w: %q was requested, and this proxy serves only %q",
 			ErrUnknownExport, name, h.server.relay.ExportName))
 	case h.dialError != nil:

@@ -175,6 +175,8 @@ func (h *serverHandshake) handleOption(ctx context.Context, data []byte) error {
 		h.handleResend(data)
 	case option == optionAttachment:
 		h.handleAttachment(data)
+	case option == optionExclusion:
+		h.handleExclusion(data)
 	default:
 		h.refuseOption(replyErrorUnsupported, "option %d is not supported", option)
 	}

@@ -19,6 +19,7 @@ func authorizeClient(info nbd.ClientInfo, usesTLS bool) (exports.Client, error) 
 		SessionID: info.SessionID, ConnectionNumber: info.ConnectionNumber, MinResentSequence: info.MinResentSequence,
 	}}
 	client.AttachmentID, client.IsQuery = info.AttachmentID, info.IsQuery
+	client.MinExcludingVersion = info.MinExcludingVersion
 	if !usesTLS {
 		return client, nil
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // A write that had its sequence when its client was fenced still takes effect, and reads see it only
-// once it is acknowledged. Until then the owner accepts no connection and starts no read of that
+// once it is acknowledged. Until then the owner accepts no connection to, and starts no read of, that
 // volume, or the volume would change under its remaining clients and its next holder or tenant.
 
 type attachmentState struct {
@@ -15,9 +15,7 @@ type attachmentState struct {
 	version uint64
 	// tenant is the tenant of the last catalog that the owner has applied.
 	tenant string
-	// lastFencedSequence is the last sequence when version or tenant last changed.
-	lastFencedSequence store.Sequence
-	// fencedSequences holds each volume's last write that was unacknowledged at a change of its clients.
+	// fencedSequences holds each volume's last write before a change of its clients, until that is acknowledged.
 	fencedSequences map[store.VolumeID]store.Sequence
 	// The NBD server's limits on requests in flight bound deferredReads.
 	deferredReads []deferredRead
@@ -35,7 +33,7 @@ func (o *owner) noteAttachments(catalog *wire.ExportCatalog) {
 	if version == a.version && catalog.Tenant == a.tenant {
 		return
 	}
-	if !o.hasPendingFencedWrite() {
+	if a.fencedSequences == nil {
 		a.fencedSequences = map[store.VolumeID]store.Sequence{}
 	}
 	for sequence := o.acknowledged + 1; sequence <= o.appended; sequence++ {
@@ -44,11 +42,15 @@ func (o *owner) noteAttachments(catalog *wire.ExportCatalog) {
 			a.fencedSequences[volumeID] = sequence
 		}
 	}
-	a.version, a.tenant, a.lastFencedSequence = version, catalog.Tenant, o.appended
+	a.version, a.tenant = version, catalog.Tenant
 }
 
-func (o *owner) hasPendingFencedWrite() bool {
-	return o.acknowledged < o.attachments.lastFencedSequence
+// endFencedWrite follows the acknowledgement of each record of the volume.
+func (o *owner) endFencedWrite(volumeID store.VolumeID) {
+	if o.attachments.fencedSequences[volumeID] == o.acknowledged {
+		delete(o.attachments.fencedSequences, volumeID)
+		o.engine.stateChanged.NotifyWaiters()
+	}
 }
 
 // deferRead holds request and returns true if the volume may have a fenced write that is not yet

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -15,8 +16,10 @@ type GroupView struct {
 	Catalog *wire.ExportCatalog
 	// CanServe means that this process is the owner and may accept clients.
 	CanServe bool
-	// IsRecovering means that the outcome of a recovery, a lease request or a fenced write is pending.
+	// IsRecovering means that the outcome of a recovery or a lease request is pending.
 	IsRecovering bool
+	// FencedSequences has the volumes of which a fenced client's write is not yet readable.
+	FencedSequences map[store.VolumeID]store.Sequence
 	// OwnerNode is nil if the owner is not among the node's peers.
 	OwnerNode       *wire.NodeRecord
 	IsOwnerInRegion bool
@@ -63,7 +66,8 @@ func (g *group) createView() *GroupView {
 	e, record := g.engine, g.metadata.Record
 	view := &GroupView{Record: record, Catalog: g.getCatalog(), DrillRecords: map[uint64]*wire.GroupRecord{}}
 	if g.owner != nil {
-		view.CanServe = g.owner.canServe(e.getTime()) && !g.owner.hasPendingFencedWrite()
+		view.CanServe = g.owner.canServe(e.getTime())
+		view.FencedSequences = g.owner.attachments.fencedSequences
 		view.IsRecovering = !view.CanServe
 	} else {
 		view.IsRecovering = g.isSealed() || record.Owner.Node == e.options.NodeName

@@ -358,9 +358,7 @@ func (o *owner) acknowledgeRequests(now time.Duration) {
 			break
 		}
 		o.acknowledged, entry.acknowledgeTime = sequence, now
-		if sequence == o.attachments.lastFencedSequence {
-			o.engine.stateChanged.NotifyWaiters()
-		}
+		o.endFencedWrite(entry.record.Volume)
 		o.updateExposure()
 		if request := entry.request; request != nil {
 			entry.request = nil

@@ -872,8 +872,10 @@ type VolumeRecord struct {
 	Attachments []*AttachmentRecord `protobuf:"bytes,12,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	// The version of the group's record that last changed attachments.
 	AttachmentVersion uint64 `protobuf:"varint,13,opt,name=attachment_version,json=attachmentVersion,proto3" json:"attachment_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The attachment_version of the last exclusive attachment, which may have been released since.
+	ExclusiveVersion uint64 `protobuf:"varint,40,opt,name=exclusive_version,json=exclusiveVersion,proto3" json:"exclusive_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VolumeRecord) Reset() {
@@ -993,6 +995,13 @@ func (x *VolumeRecord) GetAttachments() []*AttachmentRecord {
 func (x *VolumeRecord) GetAttachmentVersion() uint64 {
 	if x != nil {
 		return x.AttachmentVersion
+	}
+	return 0
+}
+
+func (x *VolumeRecord) GetExclusiveVersion() uint64 {
+	if x != nil {
+		return x.ExclusiveVersion
 	}
 	return 0
 }
@@ -3716,7 +3725,7 @@ const file_records_proto_rawDesc = "" +
 	"\rreplaced_node\x18\x05 \x01(\tR\freplacedNode\x12\x1d\n" +
 	"\n" +
 	"holds_copy\x18\x06 \x01(\bR\tholdsCopy\x12!\n" +
-	"\fis_successor\x18\a \x01(\bR\visSuccessor\"\x91\x04\n" +
+	"\fis_successor\x18\a \x01(\bR\visSuccessor\"\xbe\x04\n" +
 	"\fVolumeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -3734,7 +3743,8 @@ const file_records_proto_rawDesc = "" +
 	" \x01(\bR\x12hasOwnMaxBandwidth\x12.\n" +
 	"\x13last_async_sequence\x18\v \x01(\x04R\x11lastAsyncSequence\x12A\n" +
 	"\vattachments\x18\f \x03(\v2\x1f.epochvol.wire.AttachmentRecordR\vattachments\x12-\n" +
-	"\x12attachment_version\x18\r \x01(\x04R\x11attachmentVersion\"\xb2\x02\n" +
+	"\x12attachment_version\x18\r \x01(\x04R\x11attachmentVersion\x12+\n" +
+	"\x11exclusive_version\x18( \x01(\x04R\x10exclusiveVersion\"\xb2\x02\n" +
 	"\x10AttachmentRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x1d\n" +

@@ -2648,8 +2648,15 @@
   test: TestNextHolderWaitsForFencedWrites
   edits:
     - file: internal/replication/group_view.go
-      old: " && !g.owner.hasPendingFencedWrite()"
+      old: "view.FencedSequences = g.owner.attachments.fencedSequences"
       new: ""
+- name: fenced-write-delays-group
+  rule: A change of attachments delays only the connections of its volume
+  test: TestAttachmentDoesNotWaitForWritesOfOtherVolumes
+  edits:
+    - file: internal/replication/attachments.go
+      old: "if catalog.Tenant != a.tenant ||"
+      new: "if true ||"
 - name: delayed-copy-restores-attachment
   rule: A delayed copy of a request adds no attachment
   test: TestAttachedVolumeRefusesConflictingCommands
@@ -2789,7 +2796,7 @@
   test: TestRelayReachesOnlyItsExport
   edits:
     - file: internal/nbd/relay.go
-      old: " && name != h.server.relay.ExportName:"
+      old: " && name != h.server.relay.QualifiedName:"
       new: " && false:"
 - name: changes-omit-zero-runs
   rule: A trim or a write-zeroes is a change

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -89,4 +90,23 @@ func TestRebuildDoesNotRestoreAttachmentThatOnlyItsOwnerFenced(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAttachmentDoesNotWaitForWritesOfOtherVolumes(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		creation := newCreateRequest(0, "busy", "unused")
+		creation.Group = "pair"
+		requireCommand(c, (*coordinator.Coordinator).CreateVolumes, creation)
+		c.waitUntilRepaired()
+		c.group = c.groups[1]
+		c.connectToOwner()
+		c.blockSessions(isLogSession)
+		c.writeBlocks(2)
+		c.task.SleepFor(2 * time.Second) // At this lag the owner acknowledges nothing.
+		write := c.submitWrite(c.connection, 3)
+		c.waitUntilTrue("the write has a sequence", func() bool { return write.sequence != 0 })
+		c.requireSuccess(c.updateAttachments(c.task, c.newTakeoverRequest(c.group, "unused")))
+		c.connectToOwner()
+		c.blockSessions(nil)
+	})
 }

@@ -151,6 +151,9 @@ func (s tenantService) AddLostWrites(ctx context.Context, request *epochvolv1.Ad
 
 func (s tenantService) ListSnapshots(ctx context.Context, request *epochvolv1.ListSnapshotsRequest) (*epochvolv1.ListSnapshotsResponse, error) {
 	if request.Target != "" {
+		if response, err := s.listVolumeSnapshots(ctx, request); connect.CodeOf(err) != connect.CodeNotFound {
+			return response, err
+		}
 		volumes, err := s.listOwnVolumes(ctx)
 		if err != nil {
 			return nil, err

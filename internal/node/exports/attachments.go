@@ -2,10 +2,12 @@ package exports
 
 import (
 	"fmt"
+	"strings"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -16,6 +18,9 @@ func checkAttachment(client Client, target replication.Target, catalog *wire.Exp
 		return nil
 	}
 	if volume.AdmitsClient(client.AttachmentID) {
+		if client.MinExcludingVersion != 0 && volume.ExclusiveVersion >= client.MinExcludingVersion {
+			return fmt.Errorf("%w: volume %s has been attached exclusively since this client opened it", nbd.ErrHeld, volume.Name)
+		}
 		return nil
 	}
 	cause := nbd.ErrHeld
@@ -24,4 +29,10 @@ func checkAttachment(client Client, target replication.Target, catalog *wire.Exp
 	}
 	return fmt.Errorf("%w: volume %s is %s",
 		cause, volume.Name, epochvolv1.DescribeAttachments(volume.Attachments))
+}
+
+// hasFencedWrite reports whether name is a live volume that a fenced client's write has yet to change.
+func hasFencedWrite(name string, group *replication.GroupView) bool {
+	volumeID := store.VolumeID(group.Record.FindVolume(wire.GetVolumeName(name)).GetId())
+	return group.FencedSequences[volumeID] != 0 && !strings.Contains(name, "+")
 }

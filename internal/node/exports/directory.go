@@ -23,8 +23,9 @@ type Client struct {
 	// IsRestricted limits the client to the volumes of Tenant.
 	IsRestricted bool
 	Tenant       string
-	// IsQuery is that of nbd.ClientInfo.
-	IsQuery bool
+	// IsQuery and MinExcludingVersion are those of nbd.ClientInfo.
+	IsQuery             bool
+	MinExcludingVersion uint64
 }
 
 func (c Client) canAccess(group *replication.GroupView) bool {
@@ -68,7 +69,7 @@ func (d Directory) OpenExport(name string, client Client, disconnect func(), rep
 		}
 		group := d.Engine.FindVolumeGroup(wire.GetVolumeName(name))
 		isDrill := strings.Contains(name, "+"+wire.DrillPrefix)
-		return !client.canAccess(group) || isDrill || !group.IsRecovering
+		return !client.canAccess(group) || isDrill || !group.IsRecovering && !hasFencedWrite(name, group)
 	}
 	d.Engine.CallWhen(openExportTimeout, hasOutcome, func(isRunning bool) {
 		if !isRunning {
@@ -103,6 +104,9 @@ func (d Directory) createExport(name string, client Client, disconnect func()) (
 	}
 	if err := checkAttachment(client, target, group.Catalog); err != nil {
 		return nil, err
+	}
+	if hasFencedWrite(name, group) {
+		return nil, fmt.Errorf("%w: %q waits for the writes that preceded a change of its clients", nbd.ErrUnavailable, name)
 	}
 	if client.IsRestricted {
 		target.ClientTenant = client.Tenant

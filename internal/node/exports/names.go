@@ -41,7 +41,12 @@ func resolveName(name string, group *replication.GroupView) (replication.Target,
 			return target, nil
 		}
 	}
-	snapshot := record.FindSnapshot(suffix)
+	snapshotName, _, isQualified := strings.Cut(suffix, "@")
+	snapshot := record.FindSnapshot(snapshotName)
+	if isQualified && snapshot != nil && suffix != wire.QualifySnapshotName(snapshotName, snapshot.RequestId) {
+		return target, fmt.Errorf("%w: snapshot %s of volume %s was deleted and created again",
+			nbd.ErrUnknownExport, snapshotName, volume.Name)
+	}
 	if snapshot.GetSizeBytesByVolume()[volume.Id] == 0 || !slices.Contains(group.SnapshotIDs, snapshot.Id) {
 		return target, fmt.Errorf("%w: volume %s has no snapshot or drill %q",
 			nbd.ErrUnknownExport, volume.Name, suffix)

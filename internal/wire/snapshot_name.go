@@ -1,0 +1,9 @@
+package wire
+
+import "strconv"
+
+// QualifySnapshotName returns the form of a snapshot's name, or of its export name, that no later
+// snapshot has. requestID is SnapshotRecord.RequestId, which the API calls the snapshot's ID.
+func QualifySnapshotName(name string, requestID uint64) string {
+	return name + "@" + strconv.FormatUint(requestID, 16)
+}
