@@ -27,10 +27,12 @@ const (
 	KindMarker
 	// KindZeroRedundant is a KindZero of a range that already reads as zeros. It changes no block.
 	KindZeroRedundant
-	// KindZeroHead, KindZeroTail and KindZeroEdges are KindZero, but zero the first, the last or both
-	// of the partly covered blocks whole, since the rest of those is zeros. Data omits such a block.
+	// KindZeroHead is KindZero, but zeroes its first block whole, since the rest of that is zeros.
+	// Data omits that block.
 	KindZeroHead
+	// KindZeroTail is the same for the last block.
 	KindZeroTail
+	// KindZeroEdges is the same for both, so it has no Data.
 	KindZeroEdges
 	// MaxRecordKind is the highest valid kind.
 	MaxRecordKind = KindZeroEdges
