@@ -88,6 +88,8 @@ type Server struct {
 	reportSocketBytes func(int64)
 	// scanCount is the clock of the slow-request log.
 	scanCount atomic.Uint64
+	// acceptCount is the acceptNumber of the newest connection.
+	acceptCount atomic.Uint64
 
 	mutex           sync.Mutex
 	connectionCount int

@@ -67,6 +67,8 @@ type volumeAccount struct {
 	used        amounts
 	pausedCount int32
 	waiters     *fairqueue.Flow[*requestWaiter]
+	// order has its own mutex.
+	order writeOrder
 }
 
 // connectionBudget is the account of a connection that has an export.

@@ -26,6 +26,9 @@ type connection struct {
 	socket net.Conn
 	// stream is socket, or the TLS connection over it.
 	stream net.Conn
+	// acceptNumber counts the server's connections from 1. The peer is known to have been open when
+	// connection confirmedNumber had been accepted. confirmedNumber belongs to the receiver.
+	acceptNumber, confirmedNumber uint64
 	// handshakeElement is guarded by Server.mutex.
 	handshakeElement *list.Element
 	// stopContext ends when stopConnection is called.
@@ -70,6 +73,8 @@ func (f negotiatedFeatures) getRequestHeaderBytes() int {
 
 func newConnection(server *Server, socket net.Conn) *connection {
 	c := &connection{server: server, socket: socket, stream: socket}
+	c.acceptNumber = server.acceptCount.Add(1)
+	c.confirmedNumber = c.acceptNumber
 	c.waits.previous, c.waits.next = &c.waits, &c.waits
 	c.reader, c.writer = socketio.GetHandlers(socket)
 	c.stopContext, c.cancel = context.WithCancel(context.Background())
@@ -172,6 +177,11 @@ func (c *connection) closeOrderly() {
 		_, _ = io.Copy(io.Discard, c.socket)
 	}
 	_ = c.socket.Close()
+}
+
+func (c *connection) submitRequest(request *serverRequest) {
+	c.beginWait(&request.wait, stageExport, request.header, &request.Request)
+	c.export.SubmitRequest(&request.Request)
 }
 
 // enqueueReply is the OnComplete of every request.

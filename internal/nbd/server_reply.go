@@ -11,6 +11,16 @@ const (
 	extentBytes    = 8
 )
 
+// replyPart selects the bytes of a reply that are sent.
+type replyPart uint8
+
+const (
+	replyWhole replyPart = iota
+	// replyProbe is the first probeBytes, which do not depend on the result.
+	replyProbe
+	replyAfterProbe
+)
+
 // appendReply encodes the reply to a completed request.
 func appendReply(batch *outputBatch, request *serverRequest, features negotiatedFeatures) {
 	header, errno := request.header, encodeError(request.Err)
@@ -33,11 +43,16 @@ func appendReply(batch *outputBatch, request *serverRequest, features negotiated
 		output = byteOrder.AppendUint64(output, header.offset)
 	case isStructured:
 		output = appendBlockStatus(output, request)
-	case features.hasSequences && errno == 0 && header.command.IsModification():
-		output = appendReplyHeader(output, magicSequenceReply, 0, header.cookie)
+	case features.hasSequences && (errno == 0 || request.replyPart != replyWhole) && header.command.IsModification():
+		output = appendReplyHeader(output, magicSequenceReply, errno, header.cookie)
 		output = byteOrder.AppendUint64(byteOrder.AppendUint64(output, request.Epoch), request.Sequence)
 	default:
 		output = appendReplyHeader(output, magicSimpleReply, errno, header.cookie)
+	}
+	if start := len(batch.headers); request.replyPart == replyProbe {
+		output = output[:start+probeBytes]
+	} else if request.replyPart == replyAfterProbe {
+		output = slices.Delete(output, start, start+probeBytes)
 	}
 	batch.headers = output
 	if errno == 0 && header.command == CommandRead {

@@ -2,6 +2,7 @@ package nbd
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 	"unsafe"
@@ -108,9 +109,7 @@ func (d *requestDecoder) startRequest() error {
 			return d.admitRequest(header, refusal, usage)
 		}
 	}
-	return socketio.BlockingWork(func() error {
-		c.socketMemory.beginPause(cap(d.undecoded))
-		defer c.socketMemory.endPause()
+	return d.pauseInput(func() error {
 		if isThrottled && !awaitSignal(c.stopContext, d.throttle.resumed) {
 			return context.Cause(c.stopContext)
 		}
@@ -122,6 +121,15 @@ func (d *requestDecoder) startRequest() error {
 			return err
 		}
 		return d.admitRequest(header, refusal, usage)
+	})
+}
+
+// pauseInput returns the socketio.BlockingWork that calls wait while the connection is not read.
+func (d *requestDecoder) pauseInput(wait func() error) error {
+	return socketio.BlockingWork(func() error {
+		d.connection.socketMemory.beginPause(cap(d.undecoded))
+		defer d.connection.socketMemory.endPause()
+		return wait()
 	})
 }
 
@@ -151,13 +159,26 @@ func (d *requestDecoder) advancePayload(byteCount int) error {
 	if c.stopContext.Err() != nil {
 		return context.Cause(c.stopContext)
 	}
-	d.partial, d.deadline = nil, time.Time{}
-	if request.Err != nil {
+	d.deadline = time.Time{}
+	switch {
+	case request.Err != nil:
 		request.CompleteRequest(request.Err)
-	} else {
-		c.beginWait(&request.wait, stageExport, request.header, &request.Request)
-		c.export.SubmitRequest(&request.Request)
+	case !request.Command.IsModification():
+		c.submitRequest(request)
+	case !c.budget.volume.order.submitInOrder(c, request):
+		return d.pauseInput(d.awaitWriteOrder)
 	}
+	d.partial = nil
+	return nil
+}
+
+func (d *requestDecoder) awaitWriteOrder() error {
+	c, request := d.connection, d.partial
+	c.beginWait(&request.wait, stageWriteOrder, request.header, nil)
+	if err := c.awaitSubmission(request); err != nil {
+		return fmt.Errorf("discard %s of %q, which a later connection has modified: %w", request.Command, c.exportName, err)
+	}
+	d.partial = nil
 	return nil
 }
 

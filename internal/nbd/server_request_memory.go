@@ -103,10 +103,12 @@ func (b *connectionBudget) waitUntilIdle(ctx context.Context) {
 	}
 }
 
-func (b *connectionBudget) hasRequests() bool {
+func (b *connectionBudget) hasRequests() bool { return b.countRequests() > 0 }
+
+func (b *connectionBudget) countRequests() int {
 	b.server.mutex.Lock()
 	defer b.server.mutex.Unlock()
-	return b.requests.requestCount > 0
+	return b.requests.requestCount
 }
 
 // The following methods require the server's mutex.

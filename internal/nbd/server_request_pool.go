@@ -11,6 +11,7 @@ type serverRequest struct {
 	usage       budgetUsage
 	connection  *connection
 	isCompleted bool
+	replyPart   replyPart
 	wait        requestWait
 	// onComplete is enqueueReply, bound once for all uses of the object.
 	onComplete func(*Request)

@@ -28,6 +28,7 @@ const (
 const (
 	stageRequestLimits  = "request_limits"
 	stageReceivePayload = "receive_payload"
+	stageWriteOrder     = "write_order"
 	stageExport         = "export"
 	stageSendReply      = "send_reply"
 )

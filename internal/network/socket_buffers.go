@@ -71,11 +71,7 @@ func CountUnreadBytes(connection net.Conn) (byteCount int, err error) {
 // IsPeerUnreachable reports whether TCP has repeated a segment or a probe, and has had no
 // acknowledgement for timeout. A peer that only keeps its window closed is reachable.
 func IsPeerUnreachable(connection net.Conn, timeout time.Duration) bool {
-	var info *unix.TCPInfo
-	err := controlSocket(connection, func(descriptor int) (err error) {
-		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-		return err
-	})
+	info, err := getTCPInfo(connection)
 	if err != nil {
 		return true
 	}

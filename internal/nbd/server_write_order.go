@@ -1,0 +1,168 @@
+package nbd
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/clock"
+	"github.com/epochvol/epochvol/internal/network"
+)
+
+// A closed client's requests can stay in the buffers of both kernels for any time, and its FIN is
+// behind them. So once a later connection has modified a volume, an earlier one submits no
+// modification until its peer is confirmed to have been open after the later one was accepted.
+//
+// The evidence is TCP's acknowledgement of new output, which a closed socket answers with a reset.
+// The output is another request's reply, or else a probe: the start of the modification's own reply.
+
+const (
+	// probeBytes of a reply precede the execution of a probed request.
+	probeBytes = 1
+	// The kernel signals no acknowledgement, so it is polled at intervals that double.
+	minPeerPollInterval, maxPeerPollInterval = 100 * time.Microsecond, 10 * time.Millisecond
+)
+
+// writeOrder orders the modifications of one volume's connections, by their acceptNumber.
+type writeOrder struct {
+	mutex sync.Mutex
+	// lastWriterNumber is the highest of a connection that has submitted a modification.
+	lastWriterNumber uint64
+	// probes has the confirmedNumber that each probe in progress will establish. A higher
+	// lastWriterNumber would invalidate the probe, which cannot be repeated.
+	probes map[*connection]uint64
+}
+
+// submitInOrder returns false if request has to wait, for c's peer or for another connection's probe.
+func (o *writeOrder) submitInOrder(c *connection, request *serverRequest) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.lastWriterNumber > c.confirmedNumber {
+		return false
+	}
+	if c.acceptNumber > o.lastWriterNumber {
+		for _, number := range o.probes {
+			if number < c.acceptNumber {
+				return false
+			}
+		}
+		o.lastWriterNumber = c.acceptNumber
+	}
+	c.submitRequest(request)
+	return true
+}
+
+func (o *writeOrder) isConfirmed(c *connection) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.lastWriterNumber <= c.confirmedNumber
+}
+
+// beginProbe returns the confirmedNumber that the probe establishes.
+func (o *writeOrder) beginProbe(c *connection) uint64 {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.probes == nil {
+		o.probes = map[*connection]uint64{}
+	}
+	o.probes[c] = c.server.acceptCount.Load()
+	return o.probes[c]
+}
+
+func (o *writeOrder) endProbe(c *connection) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	delete(o.probes, c)
+}
+
+// awaitSubmission submits a modification that submitInOrder has refused, unless it returns an error.
+func (c *connection) awaitSubmission(request *serverRequest) error {
+	order := &c.budget.volume.order
+	for !order.submitInOrder(c, request) {
+		if order.isConfirmed(c) {
+			if !clock.SleepFor(c.stopContext, maxPeerPollInterval) {
+				return context.Cause(c.stopContext)
+			}
+			continue
+		}
+		number := c.server.acceptCount.Load()
+		isConfirmed, err := c.confirmPeerByReplies()
+		if err != nil {
+			return err
+		}
+		if !isConfirmed {
+			return c.submitAfterProbe(request)
+		}
+		c.confirmedNumber = number
+	}
+	return nil
+}
+
+// confirmPeerByReplies reports whether the peer was open after the start of the call.
+// It returns false once no other request of the connection is left to reply to.
+func (c *connection) confirmPeerByReplies() (isConfirmed bool, _ error) {
+	if c.socket.LocalAddr().Network() == "unix" {
+		return true, network.CheckPeerOpen(c.socket)
+	}
+	writtenBytes, err := network.CountWrittenBytes(c.socket)
+	if err != nil {
+		return false, err
+	}
+	return c.awaitAcknowledgement(c.stopContext, writtenBytes, func() bool { return c.budget.countRequests() > 1 })
+}
+
+// submitAfterProbe requires that request is the connection's only one. It returns after the reply,
+// since no other reply may follow the probe.
+func (c *connection) submitAfterProbe(request *serverRequest) error {
+	order := &c.budget.volume.order
+	number := order.beginProbe(c)
+	err := c.probePeer(request.header)
+	if err == nil {
+		c.confirmedNumber, request.replyPart = number, replyAfterProbe
+		c.submitRequest(request)
+	}
+	order.endProbe(c)
+	if err == nil {
+		c.budget.waitUntilIdle(c.stopContext)
+	}
+	return err
+}
+
+// probePeer sends the first probeBytes of the reply to header, and waits for their acknowledgement.
+func (c *connection) probePeer(header requestHeader) error {
+	writtenBytes, err := network.CountWrittenBytes(c.socket)
+	if err != nil {
+		return err
+	}
+	probe := c.newServerRequest(header, budgetUsage{})
+	probe.replyPart = replyProbe
+	probe.CompleteRequest(nil)
+
+	timeout := c.server.limits.TransferTimeout
+	ctx, cancel := context.WithTimeoutCause(c.stopContext, timeout,
+		fmt.Errorf("the client has not acknowledged the start of a reply: %w", os.ErrDeadlineExceeded))
+	defer cancel()
+	c.receiveStall.restartTimer()
+	defer c.receiveStall.stopTimer()
+	_, err = c.awaitAcknowledgement(ctx, writtenBytes, func() bool { return true })
+	return err
+}
+
+// awaitAcknowledgement returns true once the peer has acknowledged more than writtenBytes,
+// and false once shouldWait returns false.
+func (c *connection) awaitAcknowledgement(ctx context.Context, writtenBytes uint64, shouldWait func() bool) (bool, error) {
+	for interval := minPeerPollInterval; ; interval = min(2*interval, maxPeerPollInterval) {
+		if err := network.CheckPeerOpen(c.socket); err != nil {
+			return false, err
+		}
+		acknowledgedBytes, err := network.CountAcknowledgedBytes(c.socket)
+		if isAcknowledged := acknowledgedBytes > writtenBytes; err != nil || isAcknowledged || !shouldWait() {
+			return isAcknowledged, err
+		}
+		if !clock.SleepFor(ctx, interval) {
+			return false, context.Cause(ctx)
+		}
+	}
+}
