@@ -122,7 +122,7 @@ func (d *Device) useConnection(ctx context.Context, connection *nbd.Client) {
 	for isUsable := true; isUsable; {
 		select {
 		case <-silenceCheck.C:
-			isUsable = !d.isSilent()
+			isUsable = !d.isSilent(silenceTimeout)
 		case <-connection.GetClosedChannel():
 			isUsable = false
 		case <-ctx.Done():
@@ -137,14 +137,14 @@ func (d *Device) useConnection(ctx context.Context, connection *nbd.Client) {
 	<-connection.GetClosedChannel()
 }
 
-func (d *Device) isSilent() bool {
+func (d *Device) isSilent(timeout time.Duration) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	mayBeLimited := time.Since(d.lastUnlimitedTime) > listTimeout
-	if mayBeLimited && d.connection.IsServerReachable(silenceTimeout) {
+	if (mayBeLimited || d.connection.HasRecentTraffic(timeout)) && d.connection.IsServerReachable(timeout) {
 		return false
 	}
-	return min(d.getOldestRequestAge(time.Now()), time.Since(d.lastReplyTime)) >= silenceTimeout
+	return min(d.getOldestRequestAge(time.Now()), time.Since(d.lastReplyTime)) >= timeout
 }
 
 // getOldestRequestAge requires d.mutex.

@@ -31,8 +31,11 @@ func TestReachableOwnerIsSilentOnlyIfRecentListingShowsNoLimit(t *testing.T) {
 		device.pending.PushBack(&deviceRequest{submitTime: time.Now().Add(-silenceTimeout)})
 		device.applyVolume(test.volume)
 		device.lastUnlimitedTime = device.lastUnlimitedTime.Add(-test.age)
-		if actual := device.isSilent(); actual != test.expected {
+		if actual := device.isSilent(0); actual != test.expected {
 			t.Errorf("%s: isSilent returned %t, expected %t", name, actual, test.expected)
+		}
+		if device.isSilent(silenceTimeout) { // The handshake's bytes stand for a part of a large reply.
+			t.Errorf("%s: a connection with recent traffic is silent", name)
 		}
 	}
 }

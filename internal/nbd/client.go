@@ -93,6 +93,11 @@ func (c *Client) IsServerReachable(timeout time.Duration) bool {
 	return !network.IsPeerUnreachable(c.socket, timeout)
 }
 
+// HasRecentTraffic reports whether the connection has sent or received data within period.
+func (c *Client) HasRecentTraffic(period time.Duration) bool {
+	return network.HasRecentTraffic(c.socket, period)
+}
+
 // GetClosedChannel returns a channel that is closed once the connection has ended and every
 // pending request has completed.
 func (c *Client) GetClosedChannel() <-chan struct{} { return c.closed }

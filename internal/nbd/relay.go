@@ -132,7 +132,7 @@ func (h *relayHandshake) relayOptions(ctx context.Context) error {
 
 // dialUpstream tries the results of FindExport until one accepts the connection, or one repeats.
 func (h *relayHandshake) dialUpstream(ctx context.Context) error {
-	for lastError := error(ErrUnavailable); lastError != nil; {
+	for lastError := ErrUnavailable; lastError != nil; {
 		uri, tlsConfig, err := h.server.relay.FindExport(ctx)
 		if err != nil {
 			return err

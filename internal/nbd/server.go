@@ -22,6 +22,8 @@ const (
 	warningInterval = time.Second
 	// minHandshakeLimit lets a server with few connections accept them all at once.
 	minHandshakeLimit = 64
+	// transferStepBytes of progress restart the TransferTimeout, so that a trickle of bytes does not.
+	transferStepBytes = 1 << 20
 )
 
 var errHandshakeReplaced = errors.New("the server has too many connections, and this is the oldest handshake")
@@ -37,7 +39,8 @@ const (
 type Limits struct {
 	// HandshakeTimeout bounds the whole negotiation, including TLS. Default: 10 s.
 	HandshakeTimeout time.Duration
-	// TransferTimeout bounds the receipt of one request and the sending of one batch of replies. Default: 30 s.
+	// TransferTimeout bounds the receipt of one request and the sending of one batch of replies,
+	// or of each transferStepBytes of those. Default: 30 s.
 	TransferTimeout time.Duration
 	// MaxConnectionCount bounds the connections. A quarter of them may be in their handshake.
 	MaxConnectionCount int

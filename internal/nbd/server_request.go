@@ -151,6 +151,9 @@ func (d *requestDecoder) admitRequest(header requestHeader, refusal error, usage
 func (d *requestDecoder) advancePayload(byteCount int) error {
 	c, request := d.connection, d.partial
 	if d.missingBytes -= uint32(byteCount); d.missingBytes > 0 {
+		if d.missingBytes/transferStepBytes < (d.missingBytes+uint32(byteCount))/transferStepBytes {
+			d.deadline = time.Time{}
+		}
 		c.beginWait(&request.wait, stageReceivePayload, request.header, nil)
 		c.receiveStall.restartTimer()
 		return nil

@@ -64,6 +64,14 @@ func (b *outputBatch) buildVectors() {
 	b.unsent = b.vectors
 }
 
+func (b *outputBatch) countUnsentSteps() int {
+	byteCount := 0
+	for _, vector := range b.unsent {
+		byteCount += len(vector)
+	}
+	return (byteCount + transferStepBytes - 1) / transferStepBytes
+}
+
 // sendMessages writes the batch to socket, and empties it unless it returns socketio.ErrWouldBlock.
 // A kernel socket receives one writev.
 func (b *outputBatch) sendMessages(socket net.Conn) (err error) {
@@ -163,7 +171,11 @@ func (s *replySender) sendBatch() bool {
 	if s.isAwaitingLease {
 		return false
 	}
+	unsentStepCount := s.batch.countUnsentSteps()
 	err := s.batch.sendMessages(c.stream)
+	if s.batch.countUnsentSteps() < unsentStepCount {
+		s.extendDeadline()
+	}
 	if err == nil {
 		err = c.socketMemory.checkOutputDrained()
 	}

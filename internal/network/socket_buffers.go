@@ -78,3 +78,9 @@ func IsPeerUnreachable(connection net.Conn, timeout time.Duration) bool {
 	isRepeating := info.Retransmits > 0 || info.Probes > 1
 	return isRepeating && time.Duration(info.Last_ack_recv)*time.Millisecond >= timeout
 }
+
+// HasRecentTraffic reports whether TCP has sent or received data within period.
+func HasRecentTraffic(connection net.Conn, period time.Duration) bool {
+	info, err := getTCPInfo(connection)
+	return err == nil && time.Duration(min(info.Last_data_sent, info.Last_data_recv))*time.Millisecond < period
+}
