@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func (c *scenario) blockArchiveCopies() {
@@ -77,5 +79,20 @@ func TestLossOfArchiveHolderKeepsTheCountAndNamesTheNode(t *testing.T) {
 		if count := c.group.record.FindReport(2).LostWriteCount; count != 2 {
 			c.reportFailure("LostWriteCount=%d, expected 2", count)
 		}
+	})
+}
+
+func TestLostWritesAreListedWithoutOldOwnersDisk(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.loseTwoWrites()
+		c.restoreBackup(c.owner, vfs.NewMemory())
+		c.repairCluster()
+		request := &epochvolv1.ListLostWritesRequest{Name: "first", NewEpoch: 2}
+		response, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).ListLostWrites, request)
+		c.requireSuccess(err)
+		if count := len(response.LostWrites); count != 2 {
+			err = fmt.Errorf("the report lists %d writes, expected 2", count)
+		}
+		knownissue.ExpectFailure(t, "Lost writes are not listed if the old owner's disk is lost first", err)
 	})
 }

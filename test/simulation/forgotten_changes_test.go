@@ -105,3 +105,13 @@ func TestSecondRebuildKeepsGroupThatForcedRebuildRestored(t *testing.T) {
 		c.deleteVolume("first") // It fails if the volume does not exist.
 	})
 }
+
+func TestDeletionFinishesOnceLostFollowersAreReplaced(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		for _, n := range []*node{c.standby, c.witness} {
+			n.cutPower()
+			c.beginOutage(n, untilEnd)
+		}
+		c.deleteVolume("first")
+	})
+}

@@ -1,0 +1,15 @@
+# Nodes erased every group that the quorum did not list
+
+**Found by** a review of this journal.
+
+**How it showed.** By reading: a restored or corrupt quorum can lack a record, and neither fault is always detected. In a simulation that hides one record from a new leader, every replica was erased.
+
+**Cause.** Absence from a complete assignment was the only sign of a deletion.
+
+**Fix.** The transaction that deletes a group stores a tombstone. A node that is not assigned a group stops serving it, keeps it and reports it. The controller permits its removal for a tombstone, or for a record that is at least as new and does not name the node. Otherwise `status` warns, and the group returns with its record or with a rebuild.
+
+The rule applies from cluster format 3, because an earlier controller writes no tombstone. The version rises only once every node has applied a complete assignment.
+
+**Cost.** A node that restarts frees a deleted group one poll later. The quorum keeps 32,768 tombstones, and more while a node is away. An unlisted group takes space until a rebuild, or until the node is emptied. Commands still say that its volumes do not exist.
+
+**Tests.** `TestGroupWithoutRecordIsKeptAndNotServed` failed without the fix. `TestRebuiltQuorumDeliversTombstoneToAbsentNode` and `TestOldestTombstonesAreEvictedOnceEveryNodeHasAppliedThem` cover the tombstones.
