@@ -15,6 +15,9 @@ type account struct {
 	// compression, and the load counts bytes before it, since the next write may be incompressible.
 	bytesPerSecond, loadBytesPerSecond float64
 	sampleTime                         time.Duration
+	// sustainedSum is a moving average over loadTime that nothing raises ahead of the deliveries.
+	// sustainedWeight is the part of that average's weight during which the link had a load.
+	sustainedSum, sustainedWeight float64
 }
 
 func (a *account) getBacklogBytes() uint64 { return a.inFlightBytes + a.load.UnsentBytes }
@@ -47,6 +50,19 @@ func (a *account) addRateSample(bytesPerSecond float64, now time.Duration) {
 	maxDeviation := MinBudgetBytes / BudgetTime.Seconds()
 	deviation := (a.loadBytesPerSecond - a.bytesPerSecond) * (1 - getSampleWeight(interval, loadTime))
 	a.loadBytesPerSecond = a.bytesPerSecond + min(max(deviation, -maxDeviation), maxDeviation)
+
+	weight, loadFraction := getSampleWeight(interval, loadTime), min(bytesPerSecond/minSustainedRate, 1)
+	a.sustainedSum += (bytesPerSecond - a.sustainedSum) * weight
+	a.sustainedWeight += (loadFraction - a.sustainedWeight) * weight
+}
+
+// getSustainedBudgetBytes bounds every measured budget. A link that catches up delivers more than
+// the load for a second or so, but its mean over several seconds cannot exceed the load.
+func (a *account) getSustainedBudgetBytes() uint64 {
+	if a.sustainedWeight == 0 {
+		return 0
+	}
+	return a.getReservedBudgetBytes(a.sustainedSum / a.sustainedWeight)
 }
 
 // raiseRates records a delivered rate that the load is known to exceed.
@@ -59,10 +75,12 @@ func (a *account) getAverageBudgetBytes() uint64 {
 	return uint64(a.bytesPerSecond * BudgetTime.Seconds())
 }
 
-// getLoadBudgetBytes leaves a reserve for resends, whose size does not fall with the rate.
+func (a *account) getLoadBudgetBytes() uint64 { return a.getReservedBudgetBytes(a.loadBytesPerSecond) }
+
+// getReservedBudgetBytes leaves a reserve for resends, whose size does not fall with the rate.
 // Up to MinBudgetBytes, which the minimum bandwidth covers, the short average suffices.
-func (a *account) getLoadBudgetBytes() uint64 {
-	loadBytes := subtractSaturating(uint64(a.loadBytesPerSecond*BudgetTime.Seconds()), MinBudgetBytes/5)
+func (a *account) getReservedBudgetBytes(bytesPerSecond float64) uint64 {
+	loadBytes := subtractSaturating(uint64(bytesPerSecond*BudgetTime.Seconds()), MinBudgetBytes/5)
 	return max(loadBytes, min(a.getAverageBudgetBytes(), MinBudgetBytes))
 }
 

@@ -87,6 +87,9 @@ func (l *Link) CanSendUnacknowledged(now time.Duration) bool {
 // A group leaves headroom in proportion to its outstanding bytes, so heavy groups wait first.
 func (l *Link) getBudgetBytes(a *account, write Write, now time.Duration) uint64 {
 	measuredBytes, minBytes := l.getMeasuredBudgetBytes(a, now), l.getMinBudgetBytes(now)
+	if a != &l.account {
+		measuredBytes = min(measuredBytes, l.getMaxRegionBudgetBytes())
+	}
 	if l.IsSuspended(now) || write.IsStandbySuspended {
 		measuredBytes, minBytes = min(measuredBytes, a.getAverageBudgetBytes()), 0
 	}
@@ -94,6 +97,15 @@ func (l *Link) getBudgetBytes(a *account, write Write, now time.Duration) uint64
 	otherWriteBytes := subtractSaturating(write.GroupBytes, write.UnsentBytes)
 	minBytes -= min(max(write.GroupBytes/4, otherWriteBytes), minBytes/3)
 	return max(measuredBytes, minBytes)
+}
+
+// getMaxRegionBudgetBytes lets a load that is still queued raise the budget ahead of its mean.
+func (l *Link) getMaxRegionBudgetBytes() uint64 {
+	sustainedBytes := l.region.getSustainedBudgetBytes()
+	if !l.isLimitedByBudget() {
+		return sustainedBytes
+	}
+	return max(sustainedBytes, uint64(sustainedFraction*float64(l.region.getLoadBudgetBytes())))
 }
 
 func (l *Link) getMinBudgetBytes(now time.Duration) uint64 {

@@ -22,6 +22,10 @@ const (
 	averagingTime = 500 * time.Millisecond
 	// loadTime is the time constant of the load, which must span many large writes.
 	loadTime = 4 * time.Second
+	// A link below minSustainedRate, in bytes per second, counts as partly idle. MinBudgetBytes covers such a load.
+	minSustainedRate = 1e6
+	// sustainedFraction of the rate behind a lasting queue counts as load, and the rest as catching up.
+	sustainedFraction = 0.7
 
 	// A saturated link's window is what it delivers in one round trip plus QueueTime, plus
 	// MinWindowBytes. That time is below BudgetTime, so a full window leaves budget for light groups.

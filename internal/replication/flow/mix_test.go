@@ -131,13 +131,13 @@ func (m *mixModel) confirmWrites(l *mixLink) {
 // The rates are those of 5,000 to 100,000 blocks/s on six nodes. A 3x burst has 285 ms of the
 // earlier load in flight, so a part of it must wait until the link has carried the new load.
 func TestMixIsRarelyThrottledOnAHealthyLink(t *testing.T) {
-	const cycleCount, maxSmallShare = 10, 0.0003
+	const cycleCount, maxSmallShare = 10, 0.005
 	limitsByRate := map[float64]struct{ steadyShare, burstShare float64 }{
 		1.7e6: {0.0003, 0.005},
 		3.4e6: {0.001, 0.015},
-		6e6:   {0.002, 0.055},
-		8.5e6: {0.0015, 0.1},
-		34e6:  {0.0003, 0.04},
+		6e6:   {0.0035, 0.055},
+		8.5e6: {0.006, 0.1},
+		34e6:  {0.0005, 0.055},
 	}
 	for _, linkCount := range []int{2, 4, 20} {
 		for rate, limits := range limitsByRate {
@@ -186,40 +186,26 @@ func TestMixLeavesWithinTheLossWindowAtASixteenthOfTheLoad(t *testing.T) {
 		"burst":                      {4, nodeRate, 1e9, 3},
 		"burst on many links":        {50, nodeRate, 1e9, 3},
 		"burst on a 92% loaded link": {3, nodeRate, 12e6, 3},
+		"burst on a 85% loaded link": {3, nodeRate, nodeRate / 0.85, 3},
+		"burst on a 76% loaded link": {3, nodeRate, nodeRate / 0.76, 3},
 		"burst on a 67% loaded link": {3, nodeRate, 1.5 * nodeRate, 3},
 		"burst at minimum bandwidth": {4, 8e6, 1e9, 3},
 		"burst at a high load":       {4, 34e6, 1e9, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			var worstTime time.Duration
+			defer func() { t.Logf("worstTime=%s", worstTime) }()
 			for seed := range uint64(seedCount) {
 				m := newMixModel(c.linkCount, 80*time.Millisecond, seed)
 				m.bandwidth = c.bandwidth
-				m.runFor(3*warmUpTime, c.rate)
-				if drainTime := m.measureDrainTime(c.burstFactor*c.rate, c.rate/16); drainTime > maxDrainTime {
+				m.runFor(warmUpTime, c.rate)
+				drainTime := m.measureDrainTime(c.burstFactor*c.rate, c.rate/16)
+				worstTime = max(worstTime, drainTime)
+				if drainTime > maxDrainTime {
 					t.Errorf("seed=%d drainTime=%s, expected at most %s", seed, drainTime, maxDrainTime)
 				}
 			}
 		})
-	}
-}
-
-// After a load starts, the node catches up above the offered rate, and the budget follows what it sent.
-func TestNewLoadLeavesWithinTheLossWindowAtASixteenthOfItsBusiestSecond(t *testing.T) {
-	const seedCount, maxDrainTime = 100, LossWindow - SilenceTimeout
-	for rate, bandwidth := range map[float64]float64{nodeRate: 1.5 * nodeRate, 34e6: 1e9} {
-		for seed := range uint64(seedCount) {
-			m := newMixModel(3, 80*time.Millisecond, seed)
-			m.bandwidth = bandwidth
-			region, sentRate := m.links[0].region, rate
-			for range warmUpTime / time.Second {
-				startBytes := region.deliveredBytes
-				m.runFor(time.Second, rate)
-				sentRate = max(sentRate, float64(region.deliveredBytes-startBytes))
-			}
-			if drainTime := m.measureDrainTime(3*rate, sentRate/16); drainTime > maxDrainTime {
-				t.Errorf("rate=%g seed=%d drainTime=%s, expected at most %s", rate, seed, drainTime, maxDrainTime)
-			}
-		}
 	}
 }

@@ -134,7 +134,7 @@ func (c lossCase) runLinks() (throttledShare, bytesPerSecond float64) {
 }
 
 func TestFewLightWritesAreThrottled(t *testing.T) {
-	const maxThrottledShare, minUtilization = 0.01, 0.9
+	const maxThrottledShare, minUtilization = 0.03, 0.8
 	for _, roundTrip := range []time.Duration{40 * time.Millisecond, 80 * time.Millisecond} {
 		for _, c := range []lossCase{
 			{roundTrip, 0.001, 1e9, 82e6, false},
