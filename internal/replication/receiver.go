@@ -45,6 +45,8 @@ type inboundStream struct {
 	isConfirmationDue    bool
 	// A standby stores the records through requiredThrough beyond its limit.
 	requiredThrough store.Sequence
+	// A full store still takes the records through overdueThrough.
+	overdueThrough store.Sequence
 	// partial is a record whose data is still arriving. It has its own buffer.
 	partial *store.Record
 }
@@ -174,6 +176,7 @@ func (r *receiver) startStream(start *wire.StreamStart) {
 	g.inbound = inboundStream{receiver: r, isFlowing: !start.IsProbe}
 	g.endProof.applyStart(start)
 	g.inbound.requiredThrough = store.Sequence(start.RequiredThrough)
+	g.inbound.overdueThrough = store.Sequence(start.OverdueThrough)
 	position := store.Sequence(start.Position)
 	switch {
 	case start.IsProbe:

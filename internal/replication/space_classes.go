@@ -126,6 +126,8 @@ func (g *group) canStoreRecord(record *store.Record) bool {
 		return false
 	case dataBytes == 0:
 		return !record.HasZeroedBlocks() || e.store.IsWithinHardLimit()
+	case record.Sequence <= g.inbound.overdueThrough:
+		return e.store.CanFit(dataBytes)
 	case g.isStandby() && record.Sequence > g.inbound.requiredThrough:
 		return dataBytes <= e.getUnclaimedBytes(capacity.ClassStandby)
 	}

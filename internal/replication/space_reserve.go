@@ -16,6 +16,7 @@ import (
 //  2. A standby stores a record in its reserve once the confirmation is overdue, whatever the cause.
 //  3. A confirmed record does not use the reserve, since rule 1 does not count it.
 //  4. Other data that exceeds a node's share of the reserve waits for reserveReleaseDelay.
+//  5. If the reserve is taken anyway, an overdue acknowledged record uses the margin of a full store.
 
 // reserveReleaseDelay is the time in which the owners stop counting on a reserve, and the records
 // that they have acknowledged become overdue and are stored.
@@ -62,11 +63,16 @@ func (p *peer) isWithinReserveShare() bool {
 func (s *stream) getRequiredEnd(now time.Duration) store.Sequence {
 	switch o := s.owner; {
 	case s != o.standby || o.confirmed == o.appended:
-		return 0
 	case now-o.progressTime >= reserveReleaseDelay,
 		now-o.progressTime >= flow.StallTimeout && s.peer.isWithinReserveShare():
 		return o.appended
-	case o.getAgeAfter(o.confirmed, now) >= flow.StallTimeout:
+	}
+	return s.getOverdueEnd(now)
+}
+
+// getOverdueEnd returns the last acknowledged record if the oldest unconfirmed one is overdue, or 0.
+func (s *stream) getOverdueEnd(now time.Duration) store.Sequence {
+	if o := s.owner; s.canConfirm() && o.getAgeAfter(o.confirmed, now) >= flow.StallTimeout {
 		return o.acknowledged
 	}
 	return 0

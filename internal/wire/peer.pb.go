@@ -1036,6 +1036,8 @@ type StreamStart struct {
 	FollowerNumber uint64 `protobuf:"varint,5,opt,name=follower_number,json=followerNumber,proto3" json:"follower_number,omitempty"`
 	// The confirmation of the records through this sequence is overdue, so a standby stores them beyond its limit.
 	RequiredThrough uint64 `protobuf:"varint,6,opt,name=required_through,json=requiredThrough,proto3" json:"required_through,omitempty"`
+	// The records through this sequence are acknowledged and late. Even a full store takes them.
+	OverdueThrough uint64 `protobuf:"varint,20,opt,name=overdue_through,json=overdueThrough,proto3" json:"overdue_through,omitempty"`
 	// The owner's `confirmed`. Absent in an earlier release.
 	Confirmed     *uint64 `protobuf:"varint,90,opt,name=confirmed,proto3,oneof" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1110,6 +1112,13 @@ func (x *StreamStart) GetFollowerNumber() uint64 {
 func (x *StreamStart) GetRequiredThrough() uint64 {
 	if x != nil {
 		return x.RequiredThrough
+	}
+	return 0
+}
+
+func (x *StreamStart) GetOverdueThrough() uint64 {
+	if x != nil {
+		return x.OverdueThrough
 	}
 	return 0
 }
@@ -2184,14 +2193,15 @@ const file_peer_proto_rawDesc = "" +
 	"\vGrowthShare\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x14\n" +
-	"\x05share\x18\x03 \x01(\x01R\x05share\"\x9a\x02\n" +
+	"\x05share\x18\x03 \x01(\x01R\x05share\"\xc3\x02\n" +
 	"\vStreamStart\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\towner_end\x18\x03 \x01(\x04R\bownerEnd\x12\x19\n" +
 	"\bis_probe\x18\x04 \x01(\bR\aisProbe\x12'\n" +
 	"\x0ffollower_number\x18\x05 \x01(\x04R\x0efollowerNumber\x12)\n" +
-	"\x10required_through\x18\x06 \x01(\x04R\x0frequiredThrough\x12!\n" +
+	"\x10required_through\x18\x06 \x01(\x04R\x0frequiredThrough\x12'\n" +
+	"\x0foverdue_through\x18\x14 \x01(\x04R\x0eoverdueThrough\x12!\n" +
 	"\tconfirmed\x18Z \x01(\x04H\x00R\tconfirmed\x88\x01\x01B\f\n" +
 	"\n" +
 	"_confirmed\"\xa3\x02\n" +

@@ -120,9 +120,6 @@ func (s *simulation) fillDisk(n *node, duration time.Duration) {
 func (s *simulation) addFiller(n *node, duration time.Duration, percent uint64, interval time.Duration) {
 	n.fullDiskCount++
 	s.scheduleFaultEnd(duration, func() {
-		if n.isFullOfFiller() {
-			n.catchUpDeadline = s.now + lossWindow
-		}
 		n.fullDiskCount--
 		n.releaseFiller()
 	})
@@ -144,11 +141,6 @@ func (s *simulation) addFiller(n *node, duration time.Duration, percent uint64, 
 		}
 	}
 	appendFiller()
-}
-
-// isFullOfFiller reports whether filler data has filled the store, which counts as a fault. A filler can exceed its percent, since the live bytes lag behind its appends.
-func (n *node) isFullOfFiller() bool {
-	return n.fullDiskCount > 0 && n.instance != nil && n.instance.store.GetSpaceState() == store.SpaceFull
 }
 
 func (n *node) releaseFiller() {

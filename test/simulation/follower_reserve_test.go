@@ -67,3 +67,26 @@ func TestStandbyStoresTheWriteThatAFullWitnessRefuses(t *testing.T) {
 		c.task.SleepFor(lossWindow) // The followers free the fillers, and report that.
 	})
 }
+
+// Other data takes the follower's whole reserve after the owner has acknowledged the write.
+func TestFullFollowerStoresAnAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	for name, failedRegion := range map[string]int{"standby": west, "witness": north} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 1, time.Minute, func(c *scenario) {
+				follower := map[int]*node{west: c.standby, north: c.witness}[failedRegion]
+				c.blockRemoteLog()
+				c.writeBlocks(2)
+				c.fillNodeUntil(follower, 100)
+				c.cutRegionPower(failedRegion, untilEnd)
+				c.blockSessions(nil)
+				c.task.SleepFor(lossWindow)
+				if e := c.group.getCurrentEpoch(); e.confirmed < e.acknowledged {
+					c.reportFailure("node %s lacks the write after %s", follower.name, lossWindow)
+				}
+				c.endAllFaults()
+				c.task.SleepFor(lossWindow) // The follower frees the filler, and reports that.
+			})
+		})
+	}
+}

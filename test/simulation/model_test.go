@@ -345,11 +345,7 @@ func (s *simulation) checkShipped(o *operation, record *wire.GroupRecord) {
 	for _, follower := range record.Followers {
 		n, current := s.findNode(follower.Member.Node), e.group.record.FindFollower(follower.Member.Node)
 		if n.region != home && current.GetNumber() == follower.Number && current.State == wire.FollowerState_FOLLOWER_STATE_COUNTED &&
-			!n.hasLostDisk && !n.isFullOfFiller() && s.faults.impairedUntil[home][n.region] < o.acknowledgeTime-lossWindow {
-			if s.now < n.catchUpDeadline {
-				s.scheduleEvent(n.catchUpDeadline-s.now, func() { s.checkShipped(o, record) })
-				continue
-			}
+			!n.hasLostDisk && s.faults.impairedUntil[home][n.region] < o.acknowledgeTime-lossWindow {
 			s.reportFailure("sequence %d of %s is in no other region %s after its acknowledgement, although follower %s had no fault", o.sequence, e, lossWindow, n.name)
 		}
 	}

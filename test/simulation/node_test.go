@@ -33,8 +33,6 @@ type node struct {
 
 	// fullDiskCount is the number of faults that keep the store full.
 	fullDiskCount int
-	// catchUpDeadline is lossWindow after the last such fault that ended with a full store.
-	catchUpDeadline time.Duration
 
 	backups       []diskBackup
 	diskWrites    []diskWrite
