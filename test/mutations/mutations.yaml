@@ -1075,6 +1075,97 @@
     - file: internal/replication/inherited_lag.go
       old: "entry.record.Sequence <= mark.unansweredEnd"
       new: "false"
+- name: budget-omits-sent-fragments
+  rule: An exposed record counts whole until it is confirmed
+  package: ./internal/replication
+  test: TestBudgetChargesTheSentPartOfAnUnconfirmedRecord
+  edits:
+    - file: internal/replication/flow/account.go
+      old: "write.ExposedBytes == 0"
+      new: "true"
+- name: rate-before-compression
+  rule: The budget follows the rate on the wire
+  test: TestLossWindowHoldsWhenWritesBecomeIncompressible
+  edits:
+    - file: internal/replication/sender.go
+      old: "reply.SavedBytes"
+      new: "0"
+- name: confirmed-log-is-never-skipped
+  rule: Late exposed writes do not wait behind confirmed log
+  test: TestLossWindowHoldsWhenTheLinksAreCutInTurn
+  edits:
+    - file: internal/replication/priority.go
+      old: "!next.canSkipToHorizon(now)"
+      new: "true"
+- name: confirmed-log-exceeds-window
+  rule: Confirmed log has no priority
+  test: TestLossWindowHoldsWhenTheLinksAreCutInTurn
+  edits:
+    - file: internal/replication/priority.go
+      old: "(now) {\n\t\t\treturn true"
+      new: "(now) {\n\t\t\treturn false"
+- name: unbounded-unconfirmed-log
+  rule: A write gets its sequence only if its link has room
+  test: TestMirrorTakesOverInTimeBehindQueuedWrites
+  edits:
+    - file: internal/replication/admission.go
+      old: "!o.hasLinkRoom(dataBytes)"
+      new: "false"
+- name: budget-follows-catch-up
+  rule: The sustained rate bounds the budget
+  package: ./internal/replication/flow
+  test: TestMixLeavesWithinTheLossWindowAtASixteenthOfTheLoad
+  edits:
+    - file: internal/replication/flow/budget.go
+      old: "a != &l.account"
+      new: "false"
+- name: full-follower-refuses-overdue-write
+  rule: A full follower stores an overdue acknowledged write
+  test: TestFullFollowerStoresAnAcknowledgedWrite
+  edits:
+    - file: internal/replication/space_classes.go
+      old: "record.Sequence <= g.inbound.overdueThrough"
+      new: "false"
+- name: session-interleaves-large-records
+  rule: A session sends few large records at once
+  package: ./internal/replication
+  test: TestSessionSendsFewLargeRecordsAtOnceAndAcknowledgesNoneEarly
+  edits:
+    - file: internal/replication/large_records.go
+      old: "s.peer.sender.partialBytes >= maxSessionPartialBytes && "
+      new: "false && "
+- name: large-record-is-exposed
+  rule: A large record is acknowledged only once it is confirmed
+  package: ./internal/replication
+  test: TestSessionSendsFewLargeRecordsAtOnceAndAcknowledgesNoneEarly
+  edits:
+    - file: internal/replication/budget.go
+      old: "isLargeRecord(&o.getEntry(sequence).record)"
+      new: "false"
+- name: unbounded-record-assembly
+  rule: A follower bounds the large records that it assembles
+  package: ./internal/replication
+  test: TestFollowerBoundsTheLargeRecordsOfAllOwners
+  edits:
+    - file: internal/replication/receiver.go
+      old: "!g.reserveAssemblyMemory()"
+      new: "false"
+- name: queued-reply-without-lease
+  rule: An acknowledgement enters the socket only under a lease
+  package: ./internal/nbd
+  test: TestAcknowledgementIsSentOnlyUnderItsLease
+  edits:
+    - file: internal/nbd/server_lease.go
+      old: "s.lease == nil || s.lease.IsValid()"
+      new: "true"
+- name: fenced-reply-lease-is-renewed
+  rule: A grant after the fence does not renew a queued reply's lease
+  package: ./internal/replication
+  test: TestLeaseOfAReplyIsRenewedOnlyUntilTheFence
+  edits:
+    - file: internal/replication/reply_lease.go
+      old: "!o.isFenced && "
+      new: ""
 - name: restart-hides-breach
   rule: A restarted owner knows which of its overdue writes were answered
   test: TestInheritedWriteIsABreachOnlyIfItWasAcknowledged

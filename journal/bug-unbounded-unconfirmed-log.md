@@ -1,0 +1,20 @@
+# A takeover waited for every unacknowledged write
+
+**Found by** independent tests of the protocol and of the core under load.
+
+**Symptom.** With 192 MiB of writes queued for a link of 10 to 12 MB/s, a mirror served after 19 to 25 s instead of 6. An evacuation repeated without end.
+
+**Cause.** A write got its sequence at the speed of the disk, and only its reply waited for the link. A new owner serves only once that whole log is confirmed.
+
+**Fix.** A write gets its sequence only while its link's unconfirmed log is below 750 ms of the link's rate, or 1.5 MiB. The others wait in the fair order of admission.
+Light groups share a further quarter of the limit.
+
+**Failed attempt.** With the limit alone, a tenant with one volume got 112 writes beside 155 of a tenant with eight. Short logs made every group look light.
+A smaller share for light groups changed nothing. A group whose writes wait for the link now counts as heavy, which gives 107 and 104.
+
+**Cost.** A burst on an idle link reaches its rate over several round trips, and its writes wait in the NBD server's memory.
+
+**What remains.** A record cannot be divided, so one write of any size passes below the limit. A takeover can wait for it: 17 s for 32 MiB at 2 MB/s.
+`TestUnconfirmedLogOfManyGroupsIsBounded` marks that as expected to fail. A write above 2 MiB is acknowledged only once it is confirmed, so a recovery could end its fork before an unconfirmed one. That was not tried.
+
+**Test.** `TestMirrorTakesOverInTimeBehindQueuedWrites` fails without the fix. In the two original scripts, reads resume after 4.7 and 4.6 s.
