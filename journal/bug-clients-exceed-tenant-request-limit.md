@@ -12,4 +12,4 @@ A larger limit for the upload would have been less code. It was rejected because
 
 **Cost.** Each page rewrites the volume's stored lists, so the longest list takes about five commits instead of one. A controller of the previous release keeps the first page and the full count.
 
-**Tests.** `TestLongestListOfLostWritesFitsTenantRequests`, which failed without the fix, `TestLongestNamesOfAHostFitTenantRequests` and `TestPagesOfOneClientFormOneList`. The four scripts that showed the bug passed, with 3,200 of 3,200 and 5,120 of 5,120 writes listed.
+**Tests.** `TestLongestListOfLostWritesFitsTenantRequests`, `TestLongestNamesOfAHostFitTenantRequests` and `TestPagesOfOneClientFormOneList` each failed without the fix. The four scripts that showed the bug passed, with 3,200 of 3,200 and 5,120 of 5,120 writes listed.

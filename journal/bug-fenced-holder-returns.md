@@ -13,6 +13,8 @@
 
 Each test failed without its fix. The four scripts that showed cases 1 to 4 on real processes passed, in one run each.
 
+A later independent test showed case 1 through `attachment remove` during a resumption. Its script can now end in the refusal to remove an `attaching` entry. With `--force` added, no volume stayed attached in four runs; the previous release left 9 of 24 in one of two runs.
+
 ## Alternatives
 
 - A lineage field in the quorum's record would be dropped by a controller of the previous release during an upgrade. Bits of the ID work with every controller. Two attachments of one host and volume collide with a probability of 2^-32.

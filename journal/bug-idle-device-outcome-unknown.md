@@ -1,0 +1,11 @@
+# An idle device ends after 1,024 other clients have written
+
+**Found by** an independent test of the clients.
+
+**How it showed.** While a volume was idle, 1,100 short sessions wrote to its group. Its owner then failed during its next write, and the attachment ended with `ErrOutcomeUnknown`. No data was lost.
+
+**Cause.** The device's lower bound for a write's sequence is the last sequence that it has seen. The owner has evicted receipts above that bound, so it cannot exclude that the write was among them.
+
+**Open.** No patch was tried. A listing after the write was sent gives no valid bound. Listing idle devices only narrows the interval, and adds load. Keeping the receipts of connected sessions needs a record of connections in the log, since every replica must evict alike.
+
+**Test.** `TestIdleDeviceResendsNewWriteAfterItsReceiptsWereEvicted` is marked as expected to fail.
