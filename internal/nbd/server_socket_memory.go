@@ -1,7 +1,9 @@
 package nbd
 
 import (
+	"net"
 	"sync"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/network"
 	"github.com/epochvol/epochvol/internal/socketio"
@@ -35,6 +37,9 @@ type socketMemory struct {
 
 	mutex    sync.Mutex
 	isPaused bool
+	// inputDueTime is when the client's TCP will have repeated the input that a pause has dropped.
+	// Until then, missing input is not the client's delay.
+	inputDueTime time.Time
 	// tunedBytes is the size of the receive buffer before it was shrunk, or 0.
 	tunedBytes        int
 	unpausedScanCount int
@@ -43,12 +48,16 @@ type socketMemory struct {
 }
 
 func newSocketMemory(c *connection) *socketMemory {
-	memory := &socketMemory{budget: c.budget}
-	socket, isPolled := c.socket.(socketio.PolledSocket)
-	if isPolled && network.LimitUnsentBytes(socket, maxUnsentBytes) == nil {
-		memory.socket = socket
+	return &socketMemory{budget: c.budget, socket: limitUnsentBytes(c.socket)}
+}
+
+// limitUnsentBytes applies maxUnsentBytes. It returns nil unless connection is a polled TCP socket.
+func limitUnsentBytes(connection net.Conn) socketio.PolledSocket {
+	socket, isPolled := connection.(socketio.PolledSocket)
+	if !isPolled || network.LimitUnsentBytes(socket, maxUnsentBytes) != nil {
+		return nil
 	}
-	return memory
+	return socket
 }
 
 // prepareInput is called once a write has its memory.
@@ -122,6 +131,19 @@ func (m *socketMemory) endPause() {
 	m.isPaused = false
 	m.budget.addPausedCount(-1)
 	m.budget.setInputBytes(0)
+	if m.socket == nil {
+		return
+	}
+	if delay, _ := network.GetRetransmissionDelay(m.socket); delay > 0 {
+		m.inputDueTime = time.Now().Add(delay)
+	}
+}
+
+// getInputDelay returns the time until inputDueTime, or 0.
+func (m *socketMemory) getInputDelay() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return max(time.Until(m.inputDueTime), 0)
 }
 
 // restoreBuffers is called in each scan.
@@ -146,7 +168,8 @@ func (m *socketMemory) restoreUnsentLimit() {
 }
 
 func (m *socketMemory) restoreReceiveBuffer() {
-	if m.tunedBytes == 0 || m.isPaused {
+	// A connection that awaits a retransmission has had no opportunity to be paused again.
+	if m.tunedBytes == 0 || m.isPaused || time.Now().Before(m.inputDueTime) {
 		return
 	}
 	m.unpausedScanCount++

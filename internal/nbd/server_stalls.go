@@ -37,7 +37,8 @@ func (s *Server) closeStalledConnections(connections []*connection) {
 	var reclaimedBytes int64
 	closedCount := 0
 	for _, c := range connections {
-		isReceiveStalled, isSendStalled := c.receiveStall.advanceTimer(), c.sendStall.advanceTimer()
+		isReceiveStalled := c.socketMemory.getInputDelay() == 0 && c.receiveStall.advanceTimer()
+		isSendStalled := c.sendStall.advanceTimer()
 		canReclaim := reclaimedBytes < maxReclaimedBytes && closedCount < maxReclaimedConnectionCount
 		if !canReclaim || !isReceiveStalled && !isSendStalled {
 			continue

@@ -4,9 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"net"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+// maxPeerRetransmissionTimeout is Linux's TCP_RTO_MAX.
+const maxPeerRetransmissionTimeout = 120 * time.Second
 
 // CheckPeerOpen returns ECONNRESET if a TCP connection was reset, or the peer of a Unix socket has
 // closed it. A peer that has only ended its sending direction is open.
@@ -43,6 +48,34 @@ func CountWrittenBytes(connection net.Conn) (uint64, error) {
 			return after + uint64(queuedBytes), err
 		}
 	}
+}
+
+// GetRetransmissionDelay returns the longest time until the peer repeats input that this kernel has
+// dropped, or 0 if it has dropped none. Each timeout of the peer's TCP is about the sum of its earlier ones.
+func GetRetransmissionDelay(connection net.Conn) (time.Duration, error) {
+	if dropCount, err := countDroppedSegments(connection); err != nil || dropCount == 0 {
+		return 0, err
+	}
+	info, err := getTCPInfo(connection)
+	if err != nil {
+		return 0, err
+	}
+	delay := min(time.Duration(info.Last_data_recv)*time.Millisecond, maxPeerRetransmissionTimeout)
+	return delay + delay/4, nil // The kernel's timers expire up to an eighth late.
+}
+
+func countDroppedSegments(connection net.Conn) (uint32, error) {
+	var counters [unix.SK_MEMINFO_VARS]uint32
+	err := controlSocket(connection, func(descriptor int) error {
+		length := uint32(unsafe.Sizeof(counters))
+		_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
+			uintptr(unsafe.Pointer(&counters)), uintptr(unsafe.Pointer(&length)), 0)
+		if errno != 0 {
+			return errno
+		}
+		return nil
+	})
+	return counters[unix.SK_MEMINFO_DROPS], err
 }
 
 func getTCPInfo(connection net.Conn) (info *unix.TCPInfo, err error) {
