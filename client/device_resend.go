@@ -1,10 +1,14 @@
 package client
 
-import "container/list"
+import (
+	"container/list"
+
+	"github.com/epochvol/epochvol/internal/receipt"
+)
 
 // maxWriteWindowCount bounds the writes from the oldest unanswered one to the newest sent one, and so
 // the receipts that each replica keeps for one device. It is twice what an owner executes at a time.
-const maxWriteWindowCount = 2048
+const maxWriteWindowCount = receipt.WindowWriteCount
 
 // writeWindow numbers a device's writes, trims and write-zeroes, so that an owner recognizes those
 // that it gets again. Its elements are those of Device.pending, and Device.mutex guards it.

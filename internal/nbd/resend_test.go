@@ -24,3 +24,12 @@ func TestResendOptionCarriesWriteNumbers(t *testing.T) {
 	write.OldestUnanswered = 3
 	nbdtest.RequireSuccess(t, client.ExecuteRequest(t.Context(), &write))
 }
+
+func TestWriteNumberBeyondTheWindowIsRefused(t *testing.T) {
+	f := startFixture(t, nbd.ServerOptions{})
+	client := f.dialExport(t, "disk", nbd.DialOptions{SessionID: 1, UseWriteNumbers: true})
+	for number, expected := range map[uint64]error{2048: nil, 2049: nbd.ErrInvalid} {
+		trim := nbd.Request{Command: nbd.CommandTrim, Length: 4096, WriteNumber: number, OldestUnanswered: 1}
+		nbdtest.RequireError(t, client.ExecuteRequest(t.Context(), &trim), expected)
+	}
+}

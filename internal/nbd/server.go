@@ -91,6 +91,8 @@ type Server struct {
 	reportSocketBytes func(int64)
 	// scanCount is the clock of the slow-request log.
 	scanCount atomic.Uint64
+	// listingSemaphores has a *semaphore.Weighted for the name of each certificate that has listed the exports.
+	listingSemaphores sync.Map
 	// acceptCount is the acceptNumber of the newest connection.
 	acceptCount atomic.Uint64
 

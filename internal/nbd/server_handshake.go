@@ -49,6 +49,7 @@ func (c *connection) runHandshake(ctx context.Context, negotiate func(context.Co
 // negotiateExport sets c.export, which the caller must close even after an error.
 func (c *connection) negotiateExport(ctx context.Context) error {
 	handshake := serverHandshake{connection: c}
+	limitUnsentBytes(c.socket)
 	if err := handshake.exchangeGreeting(); err != nil {
 		return err
 	}
@@ -161,7 +162,7 @@ func (h *serverHandshake) handleOption(ctx context.Context, data []byte) error {
 	case option == optionExportName:
 		return h.handleExportName(ctx, string(data))
 	case option == optionList:
-		h.handleList(ctx)
+		return h.handleList(ctx)
 	case option == optionInfo || option == optionGo:
 		h.handleInfo(ctx, data)
 	case option == optionStructuredReply:
@@ -233,18 +234,6 @@ func (h *serverHandshake) handleResend(data []byte) {
 		h.client.MinResentSequence = byteOrder.Uint64(data[4:])
 		h.features.hasWriteNumbers = true
 	}
-}
-
-func (h *serverHandshake) handleList(ctx context.Context) {
-	names, err := h.server.backend.ListExports(ctx, h.client)
-	if err != nil {
-		h.reportBackendError(err)
-		return
-	}
-	for _, name := range names {
-		h.appendOptionReply(replyServer, appendString(nil, name))
-	}
-	h.appendOptionReply(replyAck, nil)
 }
 
 func (h *serverHandshake) openExport(ctx context.Context, name string) (ExportInfo, error) {

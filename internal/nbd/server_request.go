@@ -7,6 +7,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/epochvol/epochvol/internal/receipt"
 	"github.com/epochvol/epochvol/internal/socketio"
 )
 
@@ -79,7 +80,8 @@ func (d *requestDecoder) decodeBytes(input []byte) (err error) {
 // getDeadline starts the timeout of an incomplete request. It returns zero between requests.
 func (d *requestDecoder) getDeadline() time.Time {
 	if d.deadline.IsZero() && (d.partial != nil || d.headerBytes > 0) {
-		d.deadline = time.Now().Add(d.connection.server.limits.TransferTimeout)
+		c := d.connection
+		d.deadline = time.Now().Add(c.socketMemory.getInputDelay() + c.server.limits.TransferTimeout)
 	}
 	return d.deadline
 }
@@ -243,7 +245,8 @@ func validateRequest(header requestHeader, info ExportInfo, features negotiatedF
 		return ErrInvalid
 	}
 	switch {
-	case header.flags&^allowedFlags != 0, header.oldestUnanswered > header.writeNumber:
+	case header.flags&^allowedFlags != 0, header.oldestUnanswered > header.writeNumber,
+		header.writeNumber-header.oldestUnanswered >= receipt.WindowWriteCount:
 		return ErrInvalid
 	case header.command == CommandFlush:
 		if header.offset != 0 || header.length != 0 {

@@ -11,7 +11,31 @@ import (
 )
 
 // backend implements nbd.Backend over package exports.
-type backend struct{ instance *instance }
+type backend struct {
+	instance   *instance
+	handshakes *handshakeQueue
+}
+
+func newBackend(i *instance) backend { return backend{i, newHandshakeQueue(i.loop)} }
+
+// callInTurn is callEngine for a handshake of client. If ctx ends before its turn, start is not called.
+// Otherwise it waits for reply, since an export that opened afterwards would never be closed.
+func (b backend) callInTurn(ctx context.Context, client exports.Client, start func(reply func(error))) error {
+	results := make(chan error, 1)
+	b.handshakes.postCall(client.Tenant, func() {
+		if ctx.Err() != nil {
+			results <- fmt.Errorf("%w: wait for earlier handshakes: %w", nbd.ErrUnavailable, context.Cause(ctx))
+			return
+		}
+		start(func(err error) { results <- err })
+	})
+	select {
+	case err := <-results:
+		return err
+	case <-b.instance.ctx.Done():
+		return fmt.Errorf("%w: %w", nbd.ErrUnavailable, errStopping)
+	}
+}
 
 // authorizeClient restricts a tenant to its own volumes. Without TLS there are no tenants.
 func authorizeClient(info nbd.ClientInfo, usesTLS bool) (exports.Client, error) {
@@ -43,7 +67,14 @@ func (b backend) ListExports(ctx context.Context, info nbd.ClientInfo) ([]string
 	if err != nil {
 		return nil, err
 	}
-	return callEngine(ctx, b.instance, func(reply func([]string)) { reply(b.instance.exports.ListExports(client)) })
+	var names []string
+	if err := b.callInTurn(ctx, client, func(reply func(error)) {
+		names = b.instance.exports.ListExports(client)
+		reply(nil)
+	}); err != nil {
+		return nil, err
+	}
+	return names, nil
 }
 
 func (b backend) OpenExport(ctx context.Context, name string, info nbd.ClientInfo, disconnect func()) (nbd.Export, error) {
@@ -51,19 +82,15 @@ func (b backend) OpenExport(ctx context.Context, name string, info nbd.ClientInf
 	if err != nil {
 		return nil, err
 	}
-	// It waits even if ctx ends, since an export that opened afterwards would never be closed. The engine bounds the wait.
 	var export *exports.Export
-	openErr, err := callEngine(context.WithoutCancel(ctx), b.instance, func(reply func(error)) {
+	err = b.callInTurn(ctx, client, func(reply func(error)) {
 		b.instance.exports.OpenExport(name, client, disconnect, func(opened *exports.Export, err error) {
 			export = opened
 			reply(err)
 		})
 	})
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", nbd.ErrUnavailable, err)
-	}
-	if openErr != nil {
-		return nil, openErr
+		return nil, err
 	}
 	return export, nil
 }

@@ -89,7 +89,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		return err
 	}
 	i.nbdServer = nbd.NewServer(nbd.ServerOptions{
-		Backend: backend{i}, TLSConfig: nbdTLSConfig, Logger: p.Logger,
+		Backend: newBackend(i), TLSConfig: nbdTLSConfig, Logger: p.Logger,
 		Limits: i.getNBDLimits(), ReportSocketBytes: deductSocketMemory,
 	})
 	defer deductSocketMemory(0)

@@ -19,6 +19,13 @@ const (
 	MaxReceiptCount = 1 << 17
 )
 
+// WindowWriteCount bounds a session's writes from its oldest unanswered one through its newest one.
+// The NBD server refuses a write beyond that, so a Table keeps no receipt below the window.
+const WindowWriteCount = 2048
+
+// maxSpareReceiptCount is the capacity that a session keeps beyond four times its receipts.
+const maxSpareReceiptCount = 64
+
 // Origin identifies a write by its client. The zero value is that of a write that is never resent.
 type Origin struct {
 	SessionID uint64
@@ -44,6 +51,8 @@ type session struct {
 	id uint64
 	// receipts is sorted by Number, and is not empty. A refused write leaves a gap.
 	receipts []Receipt
+	// allocatedCount is the length of the array behind receipts, including its dropped prefix.
+	allocatedCount int
 }
 
 func (t *Table) searchSessions(sessionID uint64) (index int, exists bool) {
@@ -72,21 +81,36 @@ func (t *Table) AddWrite(origin Origin, epoch, sequence uint64) {
 		t.sessions = slices.Insert(t.sessions, sessionIndex, session{id: origin.SessionID})
 	}
 	s := &t.sessions[sessionIndex]
-	for len(s.receipts) > 0 && s.receipts[0].Number < origin.OldestUnanswered {
-		s.receipts = s.receipts[1:]
-		t.receiptCount--
-	}
-	if index, exists := s.searchReceipts(origin.Number); !exists {
-		if len(s.receipts) == cap(s.receipts) {
-			// A short, moving window would otherwise allocate for every write.
-			s.receipts = slices.Grow(s.receipts, 8+len(s.receipts))
-		}
-		s.receipts = slices.Insert(s.receipts, index, Receipt{origin.Number, epoch, sequence})
-		t.receiptCount++
-	}
+	t.receiptCount -= len(s.receipts)
+	s.dropAnswered(origin)
+	s.insertReceipt(Receipt{origin.Number, epoch, sequence})
+	t.receiptCount += len(s.receipts)
 	for len(t.sessions) > MaxSessionCount || t.receiptCount > MaxReceiptCount {
 		t.evictOldestSession()
 	}
+}
+
+// getWindowStart returns the lowest number that can be unanswered once the write number has been sent.
+func getWindowStart(number uint64) uint64 { return number - min(number, WindowWriteCount-1) }
+
+func (s *session) dropAnswered(origin Origin) {
+	oldestUnanswered := max(origin.OldestUnanswered, getWindowStart(origin.Number))
+	for len(s.receipts) > 0 && s.receipts[0].Number < oldestUnanswered {
+		s.receipts = s.receipts[1:]
+	}
+}
+
+func (s *session) insertReceipt(r Receipt) {
+	count := len(s.receipts)
+	index, exists := s.searchReceipts(r.Number)
+	if exists || count > 0 && r.Number < getWindowStart(s.receipts[count-1].Number) {
+		return
+	}
+	if count == cap(s.receipts) || s.allocatedCount > 4*count+maxSpareReceiptCount {
+		s.allocatedCount = 2*count + 8 // A short, moving window would otherwise allocate for every write.
+		s.receipts = append(make([]Receipt, 0, s.allocatedCount), s.receipts...)
+	}
+	s.receipts = slices.Insert(s.receipts, index, r)
 }
 
 func (s *session) getLastSequence() uint64 { return s.receipts[len(s.receipts)-1].Sequence }
@@ -110,6 +134,17 @@ func (t *Table) ListReceipts(sessionID, minSequence uint64) (receipts []Receipt,
 		receipts = slices.Clone(t.sessions[index].receipts)
 	}
 	return receipts, t.evictedThrough < minSequence
+}
+
+// FindReceipt returns the receipt of the write origin.
+func (t *Table) FindReceipt(origin Origin) (_ Receipt, exists bool) {
+	if sessionIndex, hasSession := t.searchSessions(origin.SessionID); hasSession {
+		s := &t.sessions[sessionIndex]
+		if index, exists := s.searchReceipts(origin.Number); exists {
+			return s.receipts[index], true
+		}
+	}
+	return Receipt{}, false
 }
 
 // CopyRange returns what t knows about the sequences (after, through].

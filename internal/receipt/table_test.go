@@ -73,13 +73,34 @@ func TestEvictionIsReportedByEveryCopy(t *testing.T) {
 	expectCompleteFrom(t, &merged, 2)
 }
 
-func TestSessionThatReportsNoReplyIsBounded(t *testing.T) {
+func TestSessionsThatReportNoReplyAreBounded(t *testing.T) {
 	var table Table
-	for number := uint64(1); number <= MaxReceiptCount+2; number++ {
-		table.AddWrite(Origin{1, number, 1}, 1, number)
+	for index := range uint64(MaxReceiptCount + 1) {
+		table.AddWrite(Origin{1 + index/WindowWriteCount, 1 + index%WindowWriteCount, 1}, 1, 1+index)
 	}
-	expectReceipts(t, &table, 1, Receipt{MaxReceiptCount + 2, 1, MaxReceiptCount + 2})
-	expectCompleteFrom(t, &table, MaxReceiptCount+2)
+	expectReceipts(t, &table, 1)
+	expectReceipts(t, &table, 1+MaxReceiptCount/WindowWriteCount, Receipt{1, 1, MaxReceiptCount + 1})
+	expectCompleteFrom(t, &table, WindowWriteCount+1)
+}
+
+func TestSessionKeepsOnlyItsWindow(t *testing.T) {
+	const writeCount = 3 * WindowWriteCount
+	var ascending, descending Table
+	var expected []Receipt
+	for number := uint64(1); number <= writeCount; number++ {
+		reversed := writeCount + 1 - number
+		ascending.AddWrite(Origin{1, number, 0}, 1, number)
+		descending.AddWrite(Origin{1, reversed, reversed}, 1, reversed)
+		expected = append(expected, Receipt{number, 1, number})
+	}
+	for _, table := range []*Table{&ascending, &descending} {
+		expectReceipts(t, table, 1, expected[writeCount-WindowWriteCount:]...)
+		expectCompleteFrom(t, table, 1)
+		table.AddWrite(Origin{1, writeCount + 1, writeCount + 1}, 1, writeCount+1)
+		if actual := cap(table.sessions[0].receipts); actual > maxSpareReceiptCount {
+			t.Errorf("a session with one receipt has the capacity for %d", actual)
+		}
+	}
 }
 
 func TestDecodeTable(t *testing.T) {

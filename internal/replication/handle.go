@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/epochvol/epochvol/internal/blockio"
-	"github.com/epochvol/epochvol/internal/receipt"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -42,8 +41,8 @@ type Handle struct {
 	index int
 	// hasSubmittedWrite spares other handles the search of all waiting writes when they close.
 	hasSubmittedWrite bool
-	// receipts are those of the writes that the session's earlier connections left in the log.
-	receipts []receipt.Receipt
+	// lastInheritedNumber is the highest write number that the session's earlier connections left in the log.
+	lastInheritedNumber uint64
 
 	// owner serves a live volume. It is nil for a read-only handle of pinnedSequence.
 	owner          *owner

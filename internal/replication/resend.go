@@ -1,9 +1,7 @@
 package replication
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/epochvol/epochvol/internal/blockio"
 	"github.com/epochvol/epochvol/internal/receipt"
@@ -25,27 +23,51 @@ func (h *Handle) getOrigin(request *blockio.Request) receipt.Origin {
 
 // loadReceipts requires that the session's earlier connections are closed, so that they add no more.
 func (h *Handle) loadReceipts() error {
+	receipts, err := h.listReceipts()
+	if len(receipts) > 0 {
+		h.lastInheritedNumber = receipts[len(receipts)-1].Number
+	}
+	return err
+}
+
+// listReceipts fails if a receipt that the connection needs may have been evicted.
+func (h *Handle) listReceipts() ([]receipt.Receipt, error) {
 	minSequence := store.Sequence(h.connection.MinResentSequence)
 	if minSequence == 0 {
-		return nil
+		return nil, nil
 	}
 	receipts, isComplete := h.group.engine.store.ListReceipts(h.group.id, h.connection.SessionID, minSequence)
 	if !isComplete {
-		return fmt.Errorf("%w: since sequence %d the group has had more than %d sessions or %d unanswered writes",
+		return nil, fmt.Errorf("%w: since sequence %d the group has had more than %d sessions or %d unanswered writes",
 			blockio.ErrOutcomeUnknown, minSequence, receipt.MaxSessionCount, receipt.MaxReceiptCount)
 	}
-	h.receipts = receipts
-	return nil
+	return receipts, nil
+}
+
+// findReceipt returns the receipt of an earlier attempt of the write origin. A handle keeps no
+// copy of the receipts, so they can be evicted after it has opened.
+func (h *Handle) findReceipt(origin receipt.Origin) (first receipt.Receipt, isInLog bool, err error) {
+	if origin.Number == 0 || origin.Number > h.lastInheritedNumber {
+		return first, false, nil
+	}
+	first, isInLog = h.group.engine.store.FindReceipt(h.group.id, origin)
+	if !isInLog {
+		_, err = h.listReceipts()
+	}
+	return first, isInLog, err
 }
 
 // submitWrite queues w for a sequence, unless an earlier attempt has one.
 func (o *owner) submitWrite(w *write) {
-	receipts := w.handle.receipts
-	index, isInLog := slices.BinarySearchFunc(receipts, w.record.Origin.Number, func(r receipt.Receipt, number uint64) int {
-		return cmp.Compare(r.Number, number)
-	})
+	first, isInLog, err := w.handle.findReceipt(w.record.Origin)
+	if err != nil { // The client gets the error in its next handshake.
+		w.handle.Close()
+		w.handle.disconnect()
+		w.request.CompleteRequest(blockio.ErrDisconnected)
+		return
+	}
 	if isInLog {
-		o.answerResentWrite(w.request, receipts[index])
+		o.answerResentWrite(w.request, first)
 	} else {
 		o.enqueueWrite(w)
 	}

@@ -15,6 +15,13 @@ func (s *Store) ListReceipts(group GroupID, sessionID uint64, minSequence Sequen
 	return s.getReceipts(group).ListReceipts(sessionID, uint64(minSequence))
 }
 
+// FindReceipt returns the result of receipt.Table.FindReceipt for the replica.
+func (s *Store) FindReceipt(group GroupID, origin receipt.Origin) (_ receipt.Receipt, exists bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getReceipts(group).FindReceipt(origin)
+}
+
 // CopyReceipts returns the replica's receipts for the sequences in r.
 func (s *Store) CopyReceipts(group GroupID, r Range) *receipt.Table {
 	s.mutex.Lock()

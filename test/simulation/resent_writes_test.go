@@ -8,7 +8,6 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/node/exports"
-	"github.com/epochvol/epochvol/internal/receipt"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/vfs"
 )
@@ -182,11 +181,7 @@ func TestResentWriteIsAnsweredBeforeLaterWrites(t *testing.T) {
 func TestSessionWithEvictedReceiptsIsRefused(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		client := c.loseReplies()[0].client
-		for range receipt.MaxSessionCount {
-			other := c.connectSession().connection
-			c.requireSuccess(c.awaitOperation(c.task, c.submitWrite(other, 0)))
-			other.closeConnection()
-		}
+		c.evictReceipts()
 		client.ConnectionNumber++
 		for _, test := range []struct {
 			minSequence uint64
