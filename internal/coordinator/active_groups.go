@@ -77,6 +77,9 @@ func (c *Coordinator) areMembersSteady(record *wire.GroupRecord) bool {
 
 func (c *Coordinator) areReportsSteady(g *group, now time.Duration) bool {
 	for _, report := range g.record.Reports {
+		if c.findUncopiedIncident(report) != nil {
+			return false
+		}
 		// Any later status of the old mirror can show that such a cut is outdated.
 		mayGetNote := report.ItemizationNote == "" && report.OwnerCut != nil && report.OwnerCut.StartPosition != nil
 		if isDue, _ := c.planItemization(g, report, now); isDue || mayGetNote || isItemizable(report) {

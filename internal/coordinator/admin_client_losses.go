@@ -18,6 +18,8 @@ import (
 const (
 	// maxReportingClientCount clients of one volume can add to one report.
 	maxReportingClientCount = 16
+	// maxUnconfirmedWriteCount exceeds the number of records that fit in an owner's log in memory.
+	maxUnconfirmedWriteCount = 1 << 24
 	// Beyond maxClientLossBytes in the quorum and the queue, only a client's count is kept.
 	maxClientLossBytes = 64 << 20
 	// One commit of about maxUploadBatchBytes is in flight, and the next follows after uploadInterval.
@@ -78,6 +80,9 @@ func validateClientLoss(request *epochvolv1.AddLostWritesRequest, volume *wire.V
 	case listedCount > min(request.LostWriteCount, epochvolv1.MaxClientWriteCount):
 		return createError(connect.CodeInvalidArgument, "lost_writes has %d entries, expected at most lost_write_count=%d and at most %d",
 			listedCount, request.LostWriteCount, epochvolv1.MaxClientWriteCount)
+	case len(report.VoidGuarantees) == 0 && request.LastSequence > report.LastKnownSequence+maxUnconfirmedWriteCount:
+		return createError(connect.CodeInvalidArgument, "last_sequence=%d is more than %d above the last known sequence %d, which no owner reaches",
+			request.LastSequence, maxUnconfirmedWriteCount, report.LastKnownSequence)
 	case request.LostWriteCount > maxWriteCount:
 		return createError(connect.CodeInvalidArgument, "lost_write_count=%d, expected at most %d for last_sequence=%d",
 			request.LostWriteCount, maxWriteCount, request.LastSequence)

@@ -118,11 +118,11 @@ func (c *Coordinator) chooseTargetRegion(record *wire.GroupRecord, target string
 		return "", nil
 	}
 	if target == "" {
-		standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+		standby := c.findListedStandby(record)
 		if standby == nil {
 			return "", createError(connect.CodeUnavailable, "volume %s has no standby at present", record.Volumes[0].Name)
 		}
-		target = standby.Member.Region
+		target = standby.Region
 	}
 	_, err := c.findActiveRegion(target)
 	return target, err

@@ -83,6 +83,7 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 	described.LocalCopies, described.IsMirrorComplete = record.CountLocalCopies(), c.isMirrorComplete(g, status, now)
 	described.MaxIops, described.HasOwnMaxIops = volume.MaxIops, volume.HasOwnMaxIops
 	described.MaxBandwidthBytes, described.HasOwnMaxBandwidth = volume.MaxBandwidthBytes, volume.HasOwnMaxBandwidth
+	described.IsUpdatePending = record.PendingUpdateVersion != 0
 	described.MirrorBackfill = addBackfill(nil, status.GetMirrorBackfill())
 	described.UsedBytes, described.CorruptBlockCount = g.getUsedBytes(volume), status.GetDamage().GetBlockCount()
 	if !c.isUpgrading() {

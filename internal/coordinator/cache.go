@@ -100,8 +100,6 @@ type node struct {
 	readFailureTimes map[string]time.Duration
 	pollState
 	health nodeHealth
-	// recordedState is that of the node's last event, or empty.
-	recordedState string
 }
 
 type group struct {

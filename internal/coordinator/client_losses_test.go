@@ -114,6 +114,7 @@ func TestInvalidClientListIsRefused(t *testing.T) {
 		"repeated sequence":          func(r *request) { r.LostWrites[1].Sequence = 1 },
 		"write of the new epoch":     func(r *request) { r.LostWrites[0].Epoch = 2 },
 		"range beyond the volume":    func(r *request) { r.LostWrites[0].Length = 1<<64 - 1 },
+		"sequence beyond any log":    func(r *request) { r.LastSequence = 1<<64 - 1 },
 		"count below the list":       func(r *request) { r.LostWriteCount = 1 },
 		"count above the sequences":  func(r *request) { r.LostWriteCount = 3 },
 	} {

@@ -85,6 +85,8 @@ type Coordinator struct {
 	// callers holds the sender of each request in progress.
 	callers          map[any]string
 	eventRecordCount uint64
+	// recordedNodeStates holds the state in each node's last event. It outlasts the node's removal.
+	recordedNodeStates map[string]string
 }
 
 // NewCoordinator returns a coordinator that starts to work with the first call of ApplyUpdate.
@@ -92,6 +94,7 @@ func NewCoordinator(options Options) *Coordinator {
 	c := &Coordinator{options: options, scheduler: eventloop.NewScheduler(options.Loop), logger: options.Logger}
 	c.cache = newCache(options.Cluster.Regions)
 	c.ledgers, c.callers = map[string]*quotaLedger{}, map[any]string{}
+	c.recordedNodeStates = map[string]string{}
 	c.termID, c.observationStart = c.generateID(), c.getTime()
 	return c
 }

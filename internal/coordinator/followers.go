@@ -119,6 +119,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 	planHomeRegion(&edit)
 	planLastAsyncSequences(&edit, status)
 	planFormerTenantSequence(&edit, status)
+	c.planIncidentTimes(&edit)
 	c.planTenantDefaults(&edit)
 	c.planRegionReturn(&edit, p.now)
 	c.planSuccessor(g, &edit, p)

@@ -19,7 +19,7 @@ func (c *Coordinator) describeFailure(report *wire.FailoverReport) *wire.Inciden
 	header := &wire.IncidentHeader{
 		Id: report.IncidentId, Reason: report.Reason, Region: report.OldOwner.Region,
 		StartUnixNanoseconds:    cmp.Or(report.LastContactUnixNanoseconds, report.DetectedUnixNanoseconds),
-		DetectedUnixNanoseconds: report.DetectedUnixNanoseconds,
+		DetectedUnixNanoseconds: report.DetectedUnixNanoseconds, EndUnixNanoseconds: report.IncidentEndUnixNanoseconds,
 	}
 	if recoveryCause(report.Reason) != causeRegionLoss {
 		header.Node = report.OldOwner.Node
@@ -137,8 +137,10 @@ func (c *Coordinator) copyReports(g *group) {
 		}
 		incident.EditGroup(g.record.Id, report, func(entry *wire.IncidentGroup) {
 			c.copyLoss(entry, g, report)
-			// The report's epoch can end before its owner has sent a status.
-			if entry.WritableUnixNanoseconds == 0 && report.NewEpoch <= g.writableEpoch {
+			entry.WritableUnixNanoseconds = cmp.Or(entry.WritableUnixNanoseconds, report.WritableUnixNanoseconds)
+			// The report's epoch can end before its owner has sent a status. An epoch after a rebuild is no such case.
+			endsOutage := report.NewEpoch <= g.writableEpoch && g.writableEpoch < report.NewEpoch+rebuildMargin
+			if entry.WritableUnixNanoseconds == 0 && endsOutage {
 				entry.WritableUnixNanoseconds = g.writableUnixNanoseconds
 			}
 		})

@@ -30,8 +30,12 @@ func (c *Coordinator) planItemization(g *group, report *wire.FailoverReport, now
 // findItemizationNote returns why the report lacks lost writes for good, including a cause that is not committed yet.
 func (c *Coordinator) findItemizationNote(g *group, report *wire.FailoverReport) string {
 	if report.ItemizationNote == "" && report.OwnerCut != nil && c.isCutOutdated(g, report) {
-		return fmt.Sprintf("node %s returned with an older state of its disk, which ends at sequence %d: later lost writes are not in its list",
+		note := fmt.Sprintf("node %s returned with an older state of its disk, which ends at sequence %d: later lost writes are not in its list",
 			report.OldOwner.Node, report.OwnerCut.End)
+		if claimed := c.clientLosses.findLastSequence(g.record, report); claimed > report.OwnerCut.End {
+			note = fmt.Sprintf("a client reports a write with sequence %d, so %s", claimed, note)
+		}
+		return note
 	}
 	if report.ItemizationNote == "" && c.isArchiveLostBeforeBackup(report) {
 		return describeLostStore(report)

@@ -41,7 +41,7 @@ func (c *Coordinator) planMirrorReturn(edit *recordEdit, owner *node, p *placeme
 		return
 	}
 	n := c.findRetiredCopy(edit.record, func(n *node) bool {
-		return n.region == owner.region && p.isEligible(n, owner, role, nil)
+		return !isLeaving(edit.record, n) && n.region == owner.region && p.isEligible(n, owner, role, nil)
 	})
 	if n == nil {
 		return

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/quorum"
@@ -60,7 +62,7 @@ func (c *Coordinator) observeNodes(now time.Duration) (events []*wire.StoredEven
 		state, cause := c.getNodeState(n, now), string(n.getHealth(now))
 		observed := strings.TrimSpace(state + " " + cause)
 		isUndecided := state == "unknown" || n.record.StoreId == 0 || n.isConnecting(now)
-		if isUndecided || observed == cmp.Or(n.recordedState, "up") {
+		if isUndecided || observed == cmp.Or(c.recordedNodeStates[n.record.Name], "up") {
 			continue
 		}
 		event := c.encodeEvent(&epochvolv1.Event{
@@ -112,9 +114,13 @@ func (c *Coordinator) applyEventRecords(update quorum.Update) error {
 		if event.ObservedState == "" {
 			continue
 		}
-		if n := c.nodes[event.ObservedNode]; n != nil {
-			n.recordedState = event.ObservedState
-		} else if g := c.findByName(quorum.TableVolumeNames, event.Volume); g != nil {
+		if event.ObservedNode != "" {
+			c.recordedNodeStates[event.ObservedNode] = event.ObservedState
+			continue
+		}
+		decoded := &epochvolv1.Event{}
+		err = cmp.Or(err, proto.Unmarshal(event.Encoded, decoded))
+		if g := c.findByName(quorum.TableVolumeNames, event.Volume); g != nil && !c.isNameReused(event.Volume, decoded.VolumeId) {
 			g.recordedProtection = event.ObservedState
 		}
 	}

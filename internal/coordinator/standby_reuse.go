@@ -54,7 +54,7 @@ func (c *Coordinator) findRetiredCopy(record *wire.GroupRecord, isAccepted func(
 		switch n := c.findStore(follower.Member); {
 		case follower.State != wire.FollowerState_FOLLOWER_STATE_RETIRED:
 		case follower.Role != wire.Role_ROLE_STANDBY && !follower.HoldsCopy:
-		case n != nil && !isLeaving(record, n) && isAccepted(n):
+		case n != nil && isAccepted(n):
 			return n
 		}
 	}
@@ -72,7 +72,7 @@ func (c *Coordinator) planStandbyReuse(g *group, status *wire.GroupStatus, edit 
 	case status.IsStandbyCurrent && status.MissingBytes > 0 && status.LearnerNumber == 0 &&
 		edit.record.FindLearner(role) == nil:
 		n := c.findRetiredCopy(edit.record, func(n *node) bool {
-			return n.region.name == standby.Member.Region && p.isAvailable(n) && !n.status.IsFirstCopyPaused
+			return n.region.name == standby.Member.Region && !isLeaving(edit.record, n) && p.isAvailable(n) && !n.status.IsFirstCopyPaused
 		})
 		if n != nil {
 			edit.addLearner(n, role)

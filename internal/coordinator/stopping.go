@@ -16,7 +16,7 @@ import (
 
 func (n *node) isStopping() bool { return n.status.GetIsStopping() }
 
-// announceStop tells the owners, through the record of n, to release their mirrors on it.
+// announceStop records that the stop of n is no failure, which also tells the owners to release their mirrors on it.
 func (c *Coordinator) announceStop(task *eventloop.Task, n *node) {
 	if !n.isStopping() || n.record.IsStopping() || c.canStop(n, c.getTime()) {
 		return
@@ -39,7 +39,7 @@ func (c *Coordinator) canStop(n *node, now time.Duration) bool {
 			return false
 		}
 	}
-	return true
+	return n.record.IsStopping()
 }
 
 // isDelayingStop reports whether n has a role in g that it can give up.

@@ -67,6 +67,8 @@ type Ownership struct {
 	ServedSizeBytes uint64        `json:"served_size_bytes,omitempty"`
 	RequestTime     time.Duration `json:"request_time"`
 	ReplyTime       time.Duration `json:"reply_time"`
+	// IsModeChanged means that the opposite of Volume.IsSynchronous holds.
+	IsModeChanged bool `json:"is_mode_changed,omitempty"`
 }
 
 // Fault is an injected failure. It applies to every history that is checked with this one.

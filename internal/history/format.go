@@ -25,7 +25,7 @@ import (
 // A file without recordEnd lacks the writes that were in flight, so it cannot be checked.
 const (
 	fileMagic      = "epochvol history\n"
-	formatVersion  = 1
+	formatVersion  = 2
 	maxRecordBytes = 1 << 20
 	// maxTransferBytes is the largest read or write, as in NBD. A KindZero may be longer.
 	maxTransferBytes = 32 << 20
@@ -135,8 +135,8 @@ func openReader(input io.Reader) (*reader, Header, error) {
 	if string(prefix[:len(fileMagic)]) != fileMagic {
 		return nil, header, fmt.Errorf("not a history file: expected the prefix %q", fileMagic)
 	}
-	if version := prefix[len(fileMagic)]; version != formatVersion {
-		return nil, header, fmt.Errorf("history format version is %d, expected %d", version, formatVersion)
+	if version := prefix[len(fileMagic)]; version < 1 || version > formatVersion {
+		return nil, header, fmt.Errorf("history format version is %d, expected 1 to %d", version, formatVersion)
 	}
 	r := &reader{stream: bufio.NewReader(s2.NewReader(input))}
 	recordType, err := r.readRecord()

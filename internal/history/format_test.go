@@ -28,7 +28,7 @@ func TestLoadHistoryRejectsBadInput(t *testing.T) {
 	for expected, inputs := range map[string][][]byte{
 		"read the first":        {nil},
 		"expected the prefix":   {changeByte(0)},
-		"format version is 2":   {changeByte(len(fileMagic))},
+		"format version is 3":   {changeByte(len(fileMagic))},
 		"incomplete or corrupt": {valid[:len(valid)-1]},
 		"crc mismatch":          {changeByte(len(fileMagic) + 1 + 10 + 4)},
 		"disjoint volumes":      {valid, valid},

@@ -170,7 +170,7 @@ func (r *replay) replayOperations(current *era) {
 
 // noteDurability records that operation promised the survival of every write up to sequence.
 func (r *replay) noteDurability(operation *operationRecord, sequence uint64) {
-	if !operation.connection.volume.IsSynchronous {
+	if !operation.connection.volume.isSynchronousDuring(operation) {
 		return
 	}
 	if r.eraIndex+1 < len(r.eras) {

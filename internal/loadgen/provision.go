@@ -51,10 +51,11 @@ func (r *Run) provisionVolumes(ctx context.Context) error {
 	for index, listing := range listings {
 		v := r.volumes[index]
 		declaration := &history.Volume{
-			Name: v.name, ID: listing.GetId(), Group: listing.GetGroup(), IsSynchronous: listing.GetMode() == "sync",
+			Name: v.name, ID: listing.GetId(), Group: listing.GetGroup(), IsSynchronous: isSynchronous(listing),
 			IsReused: v.isReused, Epoch: listing.GetEpoch(), Generation: listing.GetGeneration(),
 		}
 		v.listing, v.payloads = listing, history.NewPayloads(r.runID, declaration)
+		v.isInitiallySynchronous = declaration.IsSynchronous
 		r.recordEvent(history.Event{Volume: declaration})
 		r.recordOwnership(listing, requestTime, r.getTime())
 	}

@@ -113,7 +113,7 @@ func newRun(options Options) (*Run, error) {
 			return nil, fmt.Errorf("create history: %w", err)
 		}
 		r.recorder = history.NewWriter(r.historyFile, history.Header{StartTime: r.startTime, RunID: r.runID})
-		r.closeHistory = sync.OnceValue(func() error { return errors.Join(r.recorder.Close(), r.historyFile.Close()) })
+		r.closeHistory = sync.OnceValue(r.historyFile.Close)
 	}
 	return r, nil
 }
@@ -221,15 +221,29 @@ func (r *Run) StopLoad(ctx context.Context) (*Result, error) {
 	}
 	r.stopSupervisors()
 	r.stopWatchers()
-	if r.recorder != nil && ctx.Err() == nil {
-		// The reports come last, so that they explain every epoch in the history.
-		regionError := r.pollRegions(ctx)
-		var reportError error
-		result.OpenReportCount, reportError = r.collectReports(ctx)
-		err = errors.Join(err, regionError, reportError)
+	if r.recorder != nil {
+		var historyError error
+		result.OpenReportCount, historyError = r.completeHistory(ctx)
+		err = errors.Join(err, historyError)
 	}
 	result.ErrorCount = r.errorCount.Load()
 	return result, errors.Join(r.GetError(), err, r.closeHistory())
+}
+
+// completeHistory records the last modes and reports, which explain every flush and epoch, and then the
+// history's end. After an error the history has no end, and the checker refuses it.
+func (r *Run) completeHistory(ctx context.Context) (openReportCount int, err error) {
+	if ctx.Err() != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), itemizationTimeout)
+		defer cancel()
+	}
+	pollError := errors.Join(r.pollRegions(ctx), r.pollVolumes(ctx, r.names))
+	openReportCount, err = r.collectReports(ctx)
+	if err = errors.Join(pollError, err); err != nil {
+		return openReportCount, fmt.Errorf("the history is incomplete: %w", err)
+	}
+	return openReportCount, r.recorder.Close()
 }
 
 func (r *Run) readEverything(ctx context.Context) error {

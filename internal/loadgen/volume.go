@@ -71,6 +71,8 @@ type volume struct {
 	cancelDial context.CancelFunc
 	// replacementError counts one error once another volume has the name.
 	replacementError sync.Once
+
+	isInitiallySynchronous bool
 	// session is nil while the volume is disconnected.
 	session   *session
 	generator *generator

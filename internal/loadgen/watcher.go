@@ -142,6 +142,11 @@ func (v *volume) updateListing(listing *epochvolv1.Volume) bool {
 	return true
 }
 
+// isSynchronous reports whether every connection of the volume has the synchronous mode.
+func isSynchronous(listing *epochvolv1.Volume) bool {
+	return listing.GetMode() == "sync" && !listing.GetIsUpdatePending()
+}
+
 // recordOwnership records the first and the last observation of each state. It requires r.pollMutex.
 func (r *Run) recordOwnership(listing *epochvolv1.Volume, requestTime, replyTime time.Duration) {
 	if r.recorder == nil {
@@ -151,6 +156,7 @@ func (r *Run) recordOwnership(listing *epochvolv1.Volume, requestTime, replyTime
 	if listing.GetIsServing() {
 		current.ServedSizeBytes = listing.GetSizeBytes()
 	}
+	current.IsModeChanged = isSynchronous(listing) != r.volumesByName[current.Volume].isInitiallySynchronous
 	last, isKnown := r.lastOwnerships[current.Volume]
 	current.RequestTime, current.ReplyTime = last.RequestTime, last.ReplyTime
 	isChanged := current != last

@@ -1322,8 +1322,11 @@ type FailoverReport struct {
 	IncidentId uint64 `protobuf:"varint,30,opt,name=incident_id,json=incidentId,proto3" json:"incident_id,omitempty"`
 	// The lost writes may include those of a tenant that the group no longer has.
 	HasFormerTenantWrites bool `protobuf:"varint,40,opt,name=has_former_tenant_writes,json=hasFormerTenantWrites,proto3" json:"has_former_tenant_writes,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Copied from the incident once it has ended, so that a rebuild of the quorum restores them. 0 if unknown.
+	IncidentEndUnixNanoseconds int64 `protobuf:"varint,61,opt,name=incident_end_unix_nanoseconds,json=incidentEndUnixNanoseconds,proto3" json:"incident_end_unix_nanoseconds,omitempty"`
+	WritableUnixNanoseconds    int64 `protobuf:"varint,62,opt,name=writable_unix_nanoseconds,json=writableUnixNanoseconds,proto3" json:"writable_unix_nanoseconds,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *FailoverReport) Reset() {
@@ -1585,6 +1588,20 @@ func (x *FailoverReport) GetHasFormerTenantWrites() bool {
 		return x.HasFormerTenantWrites
 	}
 	return false
+}
+
+func (x *FailoverReport) GetIncidentEndUnixNanoseconds() int64 {
+	if x != nil {
+		return x.IncidentEndUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *FailoverReport) GetWritableUnixNanoseconds() int64 {
+	if x != nil {
+		return x.WritableUnixNanoseconds
+	}
+	return 0
 }
 
 type VolumeLoss struct {
@@ -3775,7 +3792,7 @@ const file_records_proto_rawDesc = "" +
 	"is_exposed\x18\b \x01(\bR\tisExposed\x1aD\n" +
 	"\x16SizeBytesByVolumeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x86\r\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x85\x0e\n" +
 	"\x0eFailoverReport\x12\x1b\n" +
 	"\tnew_epoch\x18\x01 \x01(\x04R\bnewEpoch\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x122\n" +
@@ -3814,7 +3831,9 @@ const file_records_proto_rawDesc = "" +
 	"\towner_cut\x18\x1d \x01(\v2\x17.epochvol.wire.OwnerCutR\bownerCut\x12\x1f\n" +
 	"\vincident_id\x18\x1e \x01(\x04R\n" +
 	"incidentId\x127\n" +
-	"\x18has_former_tenant_writes\x18( \x01(\bR\x15hasFormerTenantWritesB\x1f\n" +
+	"\x18has_former_tenant_writes\x18( \x01(\bR\x15hasFormerTenantWrites\x12A\n" +
+	"\x1dincident_end_unix_nanoseconds\x18= \x01(\x03R\x1aincidentEndUnixNanoseconds\x12:\n" +
+	"\x19writable_unix_nanoseconds\x18> \x01(\x03R\x17writableUnixNanosecondsB\x1f\n" +
 	"\x1d_clock_correction_nanoseconds\"i\n" +
 	"\n" +
 	"VolumeLoss\x12\x1b\n" +

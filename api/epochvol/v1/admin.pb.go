@@ -91,6 +91,8 @@ type Volume struct {
 	Attachments []*Attachment `protobuf:"bytes,40,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	// Rises with each change of attachments. Absent until the whole cluster supports them.
 	AttachmentVersion *uint64 `protobuf:"varint,41,opt,name=attachment_version,json=attachmentVersion,proto3,oneof" json:"attachment_version,omitempty"`
+	// A connection may still have the mode, tenant or limits from before the last update.
+	IsUpdatePending bool `protobuf:"varint,70,opt,name=is_update_pending,json=isUpdatePending,proto3" json:"is_update_pending,omitempty"`
 	// The corrupt blocks that no replica has repaired yet, in the group's copy that has the most.
 	CorruptBlockCount uint64 `protobuf:"varint,90,opt,name=corrupt_block_count,json=corruptBlockCount,proto3" json:"corrupt_block_count,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -398,6 +400,13 @@ func (x *Volume) GetAttachmentVersion() uint64 {
 		return *x.AttachmentVersion
 	}
 	return 0
+}
+
+func (x *Volume) GetIsUpdatePending() bool {
+	if x != nil {
+		return x.IsUpdatePending
+	}
+	return false
 }
 
 func (x *Volume) GetCorruptBlockCount() uint64 {
@@ -5289,7 +5298,7 @@ var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
 
 const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa8\f\n" +
+	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd4\f\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uri\x18\x02 \x01(\tR\x03uri\x12\x16\n" +
@@ -5340,7 +5349,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x182 \x01(\x04H\x02R\tusedBytes\x88\x01\x01\x129\n" +
 	"\vattachments\x18( \x03(\v2\x17.epochvol.v1.AttachmentR\vattachments\x122\n" +
-	"\x12attachment_version\x18) \x01(\x04H\x03R\x11attachmentVersion\x88\x01\x01\x12.\n" +
+	"\x12attachment_version\x18) \x01(\x04H\x03R\x11attachmentVersion\x88\x01\x01\x12*\n" +
+	"\x11is_update_pending\x18F \x01(\bR\x0fisUpdatePending\x12.\n" +
 	"\x13corrupt_block_count\x18Z \x01(\x04R\x11corruptBlockCountB\x0e\n" +
 	"\f_lag_secondsB\x1d\n" +
 	"\x1b_estimated_recovery_secondsB\r\n" +

@@ -78,6 +78,26 @@ func (i *Incident) EditGroup(groupID uint64, report *wire.FailoverReport, edit f
 	}
 }
 
+// FindGroup returns the entry of one failover, or nil.
+func (i *Incident) FindGroup(groupID uint64, report *wire.FailoverReport) *wire.IncidentGroup {
+	if p := i.parts[i.formatKey(report.OldOwner.Node)]; p != nil {
+		return p.groups[groupKey{groupID, report.NewEpoch}]
+	}
+	return nil
+}
+
+func (t *Table) searchIncident(id uint64) (index int, exists bool) {
+	return slices.BinarySearchFunc(t.Incidents, id, func(i *Incident, id uint64) int { return cmp.Compare(i.Id, id) })
+}
+
+// FindIncident returns the incident id, or nil.
+func (t *Table) FindIncident(id uint64) *Incident {
+	if index, exists := t.searchIncident(id); exists {
+		return t.Incidents[index]
+	}
+	return nil
+}
+
 // OpenIncident returns the first incident of the header's region and node that had not
 // ended when this failure was detected. Otherwise it adds one with the next ID.
 func (t *Table) OpenIncident(header *wire.IncidentHeader) *Incident {
@@ -110,8 +130,7 @@ func (t *Table) EnsureIncident(header *wire.IncidentHeader) *Incident {
 	if header.Id <= t.lastEvictedID {
 		return nil
 	}
-	compareID := func(i *Incident, id uint64) int { return cmp.Compare(i.Id, id) }
-	index, exists := slices.BinarySearchFunc(t.Incidents, header.Id, compareID)
+	index, exists := t.searchIncident(header.Id)
 	if !exists {
 		t.Incidents = slices.Insert(t.Incidents, index, &Incident{header, map[string]*part{}})
 	}
