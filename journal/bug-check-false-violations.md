@@ -9,3 +9,5 @@
 **Fix.** The last collection runs after an interruption too, and only its success writes the history's end. Each listing records the mode. A flush counts as synchronous if the listings before and after it say so, and no update was pending. The history format is now version 2, and version 1 is still read.
 
 **Tests.** `TestHistoryOfRunInterruptedAfterFailoverPasses`, `TestFlushIsJudgedByTheModeOfItsTime` and, for the earlier format, `TestHistoryOfFormatVersion1IsChecked`.
+
+Each regression test failed without its fix.

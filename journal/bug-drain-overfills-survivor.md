@@ -9,3 +9,5 @@
 **Fix.** The search returns every retired copy. The two callers that reuse a copy exclude a draining node themselves.
 
 **Test.** `TestDrainOfDeadStandbyWaitsForRoom`.
+
+Each regression test failed without its fix.

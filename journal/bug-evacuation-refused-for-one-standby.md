@@ -9,3 +9,5 @@
 **Fix.** The target is the region of the suspended standby. That move waits for a standby there, and the others proceed.
 
 **Test.** `TestEvacuationAcceptsSuspendedStandby`.
+
+Each regression test failed without its fix.

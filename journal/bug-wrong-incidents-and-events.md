@@ -12,3 +12,5 @@
 **A failed attempt.** The first version woke a group when this controller ended its incident. The simulation's check of idle groups failed in 11 of 295 seeds. A group now stays in the plan until it has the times.
 
 **Cost.** One more commit for each group after an incident, and one for each clean stop. A client can still claim up to 2^24 writes beyond the owner's list, since a restored disk looks the same.
+
+Each regression test failed without its fix.

@@ -1579,8 +1579,8 @@
   test: TestClientListExposesRestoredOwner
   edits:
     - file: internal/coordinator/itemization.go
-      old: "c.clientLosses.findLastSequence(g.record, report)"
-      new: "0"
+      old: "report.MinOwnerEnd, c.clientLosses.findLastSequence(g.record, report)"
+      new: "report.MinOwnerEnd, 0"
 - name: removal-destroys-lost-writes
   rule: A node that keeps lost writes is not removed
   test: TestRemovalOfStoppedNodeWithLostWritesIsRefused
