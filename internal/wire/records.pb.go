@@ -2869,8 +2869,6 @@ type ReplicaMetadata struct {
 	GrowthStoredBytes uint64  `protobuf:"varint,71,opt,name=growth_stored_bytes,json=growthStoredBytes,proto3" json:"growth_stored_bytes,omitempty"`
 	// Replaces `record` while the quorum neither assigns the group to the node nor permits its removal.
 	UnlistedRecord *GroupRecord `protobuf:"bytes,35,opt,name=unlisted_record,json=unlistedRecord,proto3" json:"unlisted_record,omitempty"`
-	// Tombstones beyond the limit of NodeMetadata.deleted_group_ids, until every node has seen them.
-	DeletedGroupIds []uint64 `protobuf:"fixed64,36,rep,packed,name=deleted_group_ids,json=deletedGroupIds,proto3" json:"deleted_group_ids,omitempty"`
 	// Covers every block that the replica has found corrupt, or holds as a placeholder.
 	DamagedExtents []*DamagedExtent `protobuf:"bytes,90,rep,name=damaged_extents,json=damagedExtents,proto3" json:"damaged_extents,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -3001,13 +2999,6 @@ func (x *ReplicaMetadata) GetGrowthStoredBytes() uint64 {
 func (x *ReplicaMetadata) GetUnlistedRecord() *GroupRecord {
 	if x != nil {
 		return x.UnlistedRecord
-	}
-	return nil
-}
-
-func (x *ReplicaMetadata) GetDeletedGroupIds() []uint64 {
-	if x != nil {
-		return x.DeletedGroupIds
 	}
 	return nil
 }
@@ -3944,7 +3935,7 @@ const file_records_proto_rawDesc = "" +
 	"\fOptionalCopy\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x12\x1d\n" +
 	"\n" +
-	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\x84\t\n" +
+	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\xd8\b\n" +
 	"\x0fReplicaMetadata\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12!\n" +
 	"\fsealed_epoch\x18\x02 \x01(\x04R\vsealedEpoch\x12?\n" +
@@ -3963,8 +3954,7 @@ const file_records_proto_rawDesc = "" +
 	"\roptional_copy\x18\v \x01(\v2\x1b.epochvol.wire.OptionalCopyR\foptionalCopy\x12!\n" +
 	"\fgrowth_share\x18F \x01(\x01R\vgrowthShare\x12.\n" +
 	"\x13growth_stored_bytes\x18G \x01(\x04R\x11growthStoredBytes\x12C\n" +
-	"\x0funlisted_record\x18# \x01(\v2\x1a.epochvol.wire.GroupRecordR\x0eunlistedRecord\x12*\n" +
-	"\x11deleted_group_ids\x18$ \x03(\x06R\x0fdeletedGroupIds\x12E\n" +
+	"\x0funlisted_record\x18# \x01(\v2\x1a.epochvol.wire.GroupRecordR\x0eunlistedRecord\x12E\n" +
 	"\x0fdamaged_extents\x18Z \x03(\v2\x1c.epochvol.wire.DamagedExtentR\x0edamagedExtents\x1a>\n" +
 	"\x10CutHorizonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +

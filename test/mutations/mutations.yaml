@@ -3056,3 +3056,31 @@
     - file: internal/node/exports/export.go
       old: "\tinfo.Tenant = x.handle.GetTenant()\n"
       new: ""
+- name: removed-owner-loses-its-seals
+  rule: A follower keeps the seals of a removed node
+  test: TestRemovedOwnerStaysFenced
+  edits:
+    - file: internal/replication/peer.go
+      old: "\t\t\tp.record = nil\n"
+      new: "\t\t\tp.record = nil\n\t\t\tp.forgetSeals(e.sealNumber)\n"
+- name: unlisted-group-is-removed
+  rule: A node keeps a group that has neither a record nor a tombstone
+  test: TestGroupWithoutRecordIsKeptAndNotServed
+  edits:
+    - file: internal/replication/unlisted.go
+      old: "case assignment.KeepsUnlistedGroups:"
+      new: "case false:"
+- name: deletion-in-one-region
+  rule: A deletion commits once two regions store its mark
+  test: TestDeletionWaitsForSecondRegion
+  edits:
+    - file: internal/coordinator/fence.go
+      old: "len(regions) >= 2"
+      new: "len(regions) >= 1"
+- name: log-outruns-new-volume
+  rule: A stream carries a volume's record before its writes
+  test: TestRebuildKeepsMemberWithSynchronousFlush
+  edits:
+    - file: internal/replication/stream.go
+      old: "appendCommand(&wire.StreamCommand{Record: record})"
+      new: ""
