@@ -35,6 +35,10 @@ type Session interface {
 	IsCongested(interval time.Duration) bool
 	// SetPathCongested stops the duplicates that silence causes, while isCongested is true.
 	SetPathCongested(isCongested bool)
+	// GetPartialBytes returns what has arrived of the messages that are not yet delivered.
+	GetPartialBytes() int
+	// GetQueuedBytes returns the size of the messages that are not yet completely sent.
+	GetQueuedBytes() int
 	Close()
 }
 

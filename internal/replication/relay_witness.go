@@ -26,6 +26,8 @@ const (
 	// The recovery estimate must be an upper bound, so it assumes the least that a link must carry.
 	defaultRelayBytesPerSecond = 10e6
 	minLinkBytesPerSecond      = 0.5e6
+	// A standby that fetches less than minRelayBytesPerSecond counts as unreachable, and slows no writer.
+	minRelayBytesPerSecond = minLinkBytesPerSecond / 32
 )
 
 // witnessRelay is a witness's state for one group.
@@ -140,6 +142,7 @@ func (e *Engine) measureBacklogs(task *eventloop.Task, groups []*group) error {
 func (p *peer) sendRelayStatuses(groups []*group, now time.Duration) {
 	rate := cmp.Or(p.relay.reportedBytesPerSecond, defaultRelayBytesPerSecond)
 	fetchRate := cmp.Or(p.relay.reportedBytesPerSecond, minLinkBytesPerSecond)
+	canFetch := !p.isSuspected(now) && rate >= minRelayBytesPerSecond
 	var totalBytes, relayedBytes uint64
 	for _, g := range groups {
 		totalBytes += g.getBacklogBytes()
@@ -159,7 +162,7 @@ func (p *peer) sendRelayStatuses(groups []*group, now time.Duration) {
 			GroupId: uint64(g.id), Epoch: uint64(g.getEpoch()),
 			StandbyNumber:      g.metadata.Record.FindCountedFollower(wire.Role_ROLE_STANDBY).Number,
 			StandbyCompleteEnd: progress.GetCompleteEnd(),
-			IsRelayed:          progress.GetIsRelayed() && !p.isSuspected(now),
+			IsRelayed:          progress.GetIsRelayed() && canFetch,
 			FetchNanoseconds:   int64(float64(fetchBytes) / float64(fetchRate) * float64(time.Second)),
 		})
 	}

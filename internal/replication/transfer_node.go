@@ -49,6 +49,13 @@ func (p transferPeer) SendRequest(request *wire.SourceRequest) {
 	p.getSourceLink().sendMessage(message, nil)
 }
 
+func (p transferPeer) GetPartialBytes() int {
+	if p.sourceLink == nil {
+		return 0
+	}
+	return p.sourceLink.session.GetPartialBytes()
+}
+
 func (p transferPeer) IsUnreachable(now time.Duration) bool {
 	return !p.isReachable(now) && p.heartbeatStartTime != 0
 }
@@ -73,7 +80,7 @@ func (p *peer) getSourceLink() *link {
 // serveSource answers a peer's read from a replica.
 func (e *Engine) serveSource(l *link, request *wire.SourceRequest) {
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
-		result := l.peer.source.ServeRequest(task, request)
+		result := l.peer.source.ServeRequest(task, request, l.session.GetQueuedBytes)
 		var records batch
 		for _, record := range result.DecodedRecords {
 			records.appendFragment(createFirstFragment(record), record.Data, record.Buffer)

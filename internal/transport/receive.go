@@ -44,6 +44,8 @@ type receiver struct {
 	nextMessageNumber uint64
 	isDelivering      bool
 	isClosed          bool
+	// partialBytes is what has arrived of messages, after decompression.
+	partialBytes int
 }
 
 func (r *receiver) initializeReceiver(parameters hello) {
@@ -99,9 +101,10 @@ func (r *receiver) reserveChunk(header chunkHeader, shouldWait bool) (*incomingM
 }
 
 // completeChunk delivers every message that is complete and next, unless another stripe is doing so.
-func (r *receiver) completeChunk(message *incomingMessage, savedBytes int) error {
+func (r *receiver) completeChunk(message *incomingMessage, chunkBytes, savedBytes int) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.partialBytes += chunkBytes
 	message.remainingChunkCount--
 	message.savedBytes += savedBytes
 	return r.deliverMessages()
@@ -127,6 +130,7 @@ func (r *receiver) deliverMessages() error {
 		}
 		delete(r.messages, r.nextMessageNumber)
 		r.nextMessageNumber++
+		r.partialBytes -= len(next.buffer.Data)
 		r.bufferedBytes -= len(next.buffer.Data) + messageOverheadBytes
 		r.progress.Broadcast()
 		r.isDelivering = true

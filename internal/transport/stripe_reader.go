@@ -104,5 +104,5 @@ func (s *stripeReader) finishChunk() error {
 	s.message = nil
 	s.expectBytes(s.encodedHeader[:], (*stripeReader).startChunk)
 	start, end := s.header.getRange(s.receiver.parameters.getChunkBytes())
-	return s.receiver.completeChunk(message, max(end-start-s.header.payloadBytes, 0))
+	return s.receiver.completeChunk(message, end-start, max(end-start-s.header.payloadBytes, 0))
 }

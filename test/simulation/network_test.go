@@ -137,6 +137,10 @@ func (*endpoint) IsCongested(time.Duration) bool { return false }
 
 func (*endpoint) SetPathCongested(bool) {}
 
+// A simulated message leaves at once, and arrives whole.
+func (*endpoint) GetPartialBytes() int { return 0 }
+func (*endpoint) GetQueuedBytes() int  { return 0 }
+
 func (e *endpoint) Close() {
 	if !e.instance.isDead {
 		e.closeEndpoint()

@@ -24,6 +24,8 @@ type groupFetch struct {
 	recoveryJob, relayJob *fetchJob
 	// isRunning means that one of them is changing the replica.
 	isRunning bool
+	// isAwaitingRecords means that it waits for a reply, which the source times out if it makes no progress.
+	isAwaitingRecords bool
 	// scannedBytes is what the present scan has received.
 	scannedBytes uint64
 }
@@ -76,11 +78,14 @@ func (m *Manager) startRecoveryFetch(fetch *wire.GroupFetch) *fetchJob {
 		return &fetchJob{isDone: true, err: err}
 	}
 	// The group that lacks the fewest sequences starts first.
-	job := &fetchJob{rank: fetch.Fork - uint64(g.getCompleteEnd())}
+	job := &fetchJob{rank: fetch.Fork - uint64(g.getCompleteEnd()), epoch: g.getEpoch()}
 	job.runFetch = func(task *eventloop.Task, queue *FetchQueue) error {
 		isIdle := func() bool { return !g.fetch.isRunning }
-		if !task.WaitUntil(m.options.StateChanged, SourceTimeout, isIdle) {
-			return fmt.Errorf("an earlier fetch on node %s has not ended within %s", m.options.NodeName, SourceTimeout)
+		defer func() { job.relayedRecords = nil }()
+		for !task.WaitUntil(m.options.StateChanged, SourceTimeout, isIdle) {
+			if !g.fetch.isAwaitingRecords {
+				return fmt.Errorf("an earlier fetch on node %s has not ended within %s", m.options.NodeName, SourceTimeout)
+			}
 		}
 		if m.findCandidate(fetch) != g {
 			return ErrReplicaChanged
@@ -171,14 +176,39 @@ func (g *Group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, que
 			end = min(end, held.Start)
 		}
 	}
-	result, err := g.CallSource(task, source.Node, &wire.SourceRequest{
-		Operation: wire.SourceOperation_SOURCE_OPERATION_RECORDS, After: uint64(start), Through: uint64(end),
-		MaxBytes: uint32(queue.GetRequestBytes()),
-	})
+	records, err := g.fetchRecords(task, source.Node, store.Range{Start: start, End: end}, queue)
 	if err != nil {
 		return err
 	}
-	return g.addFetchedRecords(task, start, result.DecodedRecords)
+	return g.addFetchedRecords(task, start, records)
+}
+
+// fetchRecords returns the first records of span. One record can take a minute, so a relay that a seal
+// has ended passes its last reply to the recovery. Within an epoch, a sequence has only one record.
+func (g *Group) fetchRecords(task *eventloop.Task, node string, span store.Range, queue *FetchQueue) ([]*store.Record, error) {
+	epoch, changeCount := g.getEpoch(), g.getChangeCount()
+	if job := g.fetch.recoveryJob; job.isPending() && job.epoch == epoch {
+		if records := job.relayedRecords; len(records) > 0 && records[0].Sequence == span.Start+1 {
+			job.relayedRecords = nil
+			return records[:min(len(records), int(span.End-span.Start))], nil
+		}
+	}
+	g.fetch.isAwaitingRecords = true
+	result, err := g.awaitReply(task, node, &wire.SourceRequest{
+		Operation: wire.SourceOperation_SOURCE_OPERATION_RECORDS, After: uint64(span.Start), Through: uint64(span.End),
+		MaxBytes: uint32(queue.GetRequestBytes()),
+	})
+	g.fetch.isAwaitingRecords = false
+	if g.getChangeCount() != changeCount {
+		if job := g.fetch.recoveryJob; err == nil && job.isPending() && job.epoch == epoch {
+			job.relayedRecords = result.DecodedRecords
+		}
+		return nil, ErrReplicaChanged
+	}
+	if err != nil {
+		return nil, err
+	}
+	return result.DecodedRecords, nil
 }
 
 // selectSource returns the source that reaches furthest from start, and how far, up to the fork.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
 )
 
 const (
@@ -24,6 +25,9 @@ type fetchJob struct {
 	runFetch func(*eventloop.Task, *FetchQueue) error
 	isDone   bool
 	err      error
+	// relayedRecords is the reply that a relay was still receiving when this recovery's job began.
+	relayedRecords []*store.Record
+	epoch          store.Epoch
 }
 
 // isPending accepts a nil job.

@@ -74,6 +74,8 @@ type testNode struct {
 	requestCount int
 	// The session ends during the request with the number failingRequestNumber.
 	failingRequestNumber int
+	// link carries the replies to this node. If it is nil, they arrive at once.
+	link *slowLink
 }
 
 // startNodePair returns an owner that has writeCount writes, and an empty standby.
@@ -173,9 +175,13 @@ func (n *testNode) SendRequest(request *wire.SourceRequest) {
 		return
 	}
 	n.other.manager.options.Scheduler.SpawnTask(func(task *eventloop.Task) {
-		result := n.other.source.ServeRequest(task, request)
+		result := n.other.source.ServeRequest(task, request, n.link.getQueuedBytes)
 		for _, version := range result.DecodedVersions {
 			result.DataBytes += len(version.Data)
+		}
+		if n.link != nil {
+			n.link.queueReply(result)
+			return
 		}
 		n.source.ApplyReply(n.loop.now, result)
 	})

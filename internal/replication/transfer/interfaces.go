@@ -29,6 +29,8 @@ type Peer interface {
 	SendRequest(request *wire.SourceRequest)
 	// CloseSession does nothing if there is no session.
 	CloseSession()
+	// GetPartialBytes returns what has arrived of the session's undelivered messages, or 0.
+	GetPartialBytes() int
 	// IsUnreachable reports whether the peer has missed its recent heartbeats.
 	IsUnreachable(now time.Duration) bool
 	// IsDisconnected reports whether both the heartbeats and a call, which has had no progress

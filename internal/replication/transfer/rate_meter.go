@@ -47,6 +47,9 @@ func (m *rateMeter) advanceTime(now time.Duration, isBusy bool) {
 		m.sampleTime, m.isSampling = now, isBusy
 	case isBusy:
 		return
+	case m.sampledSeconds > 0 && float64(m.pendingBytes)*m.sampledSeconds > m.sampledBytes*duration.Seconds():
+		// A short transfer gives a lower bound of the bandwidth, which disproves a lower measurement.
+		m.sampledBytes, m.sampledSeconds = float64(m.pendingBytes), duration.Seconds()
 	}
 	m.pendingBytes, m.pendingTime = 0, now
 }

@@ -22,6 +22,8 @@ func TestRateMeterMeasuresOnlyLongTransfers(t *testing.T) {
 		{"short transfers after a long one", 30 * time.Second, 2, 4096, 10e6},
 		{"expiry", rateLifetime, 0, 0, 0},
 		{"stalled link", 5 * time.Second, 10, 0, minMeasuredBytesPerSecond},
+		{"pause after the stall", time.Second, 0, 0, minMeasuredBytesPerSecond},
+		{"short transfers after the stall", time.Second, 1, 200e3, 1e6},
 	} {
 		for tick := range int(phase.duration / tickInterval) {
 			isBusy := tick%10 < phase.busyTickCount

@@ -21,6 +21,10 @@ type Source struct {
 	progressTime time.Duration
 	// backfillTime paces the scans that this node serves to the peer while the live log needs the link.
 	backfillTime time.Duration
+	// isRereading means that a request of the peer, which has waited for the send queue, is reading.
+	isRereading bool
+	// partialBytes is what rate has already counted of the replies that are still arriving.
+	partialBytes int
 
 	rate rateMeter
 	// A recovery does not wait for relays or for copies of archives.
@@ -30,6 +34,8 @@ type Source struct {
 type sourceCall struct {
 	number uint64
 	wake   func()
+	// isTransfer is false if the duration of the call does not depend on the bandwidth.
+	isTransfer bool
 	// reply stays nil if the session ends first.
 	reply *Result
 }
@@ -67,7 +73,13 @@ func (m *Manager) NewSource(peer Peer) *Source {
 
 // RunTick measures the rate, and closes a session that is idle or makes no progress.
 func (c *Source) RunTick(now time.Duration) {
-	c.rate.advanceTime(now, len(c.calls)+c.recoveryFetches.runningCount+c.backgroundFetches.runningCount > 0)
+	if partialBytes := c.peer.GetPartialBytes(); len(c.calls) > 0 && partialBytes > c.partialBytes {
+		c.rate.addBytes(partialBytes - c.partialBytes)
+		c.partialBytes, c.progressTime = partialBytes, now
+	}
+	isFetching := c.recoveryFetches.runningCount+c.backgroundFetches.runningCount > 0
+	hasTransfer := slices.ContainsFunc(c.calls, func(call *sourceCall) bool { return call.isTransfer })
+	c.rate.advanceTime(now, isFetching || hasTransfer)
 	silence := now - c.progressTime
 	if silence > SourceTimeout || len(c.calls) > 0 && c.peer.IsDisconnected(now, silence) {
 		c.peer.CloseSession()
@@ -87,7 +99,7 @@ func (c *Source) GetBytesPerSecond() uint64 { return c.rate.getBytesPerSecond() 
 // FailCalls ends the calls in progress, after the session has closed.
 func (c *Source) FailCalls() {
 	calls := c.calls
-	c.calls = nil
+	c.calls, c.partialBytes = nil, 0
 	for _, call := range calls {
 		call.wake()
 	}
@@ -97,7 +109,9 @@ func (c *Source) FailCalls() {
 func (c *Source) ApplyReply(now time.Duration, reply *Result) {
 	number := reply.RequestNumber
 	if index := slices.IndexFunc(c.calls, func(call *sourceCall) bool { return call.number == number }); index >= 0 {
-		c.rate.addBytes(reply.DataBytes)
+		countedBytes := min(c.partialBytes, reply.DataBytes)
+		c.rate.addBytes(reply.DataBytes - countedBytes)
+		c.partialBytes = min(c.partialBytes-countedBytes, c.peer.GetPartialBytes())
 		call := c.calls[index]
 		c.calls, c.progressTime, call.reply = slices.Delete(c.calls, index, index+1), now, reply
 		call.wake()
@@ -107,13 +121,23 @@ func (c *Source) ApplyReply(now time.Duration, reply *Result) {
 // CallSource sends request for the group's epoch to node. It returns ErrReplicaChanged
 // if the reply no longer applies to this replica.
 func (g *Group) CallSource(task *eventloop.Task, node string, request *wire.SourceRequest) (*Result, error) {
-	c, changeCount := g.manager.node.GetSource(node), g.getChangeCount()
+	changeCount := g.getChangeCount()
+	result, err := g.awaitReply(task, node, request)
+	if g.getChangeCount() != changeCount {
+		return nil, ErrReplicaChanged
+	}
+	return result, err
+}
+
+// awaitReply is CallSource, but also returns a reply that arrives after the replica has changed.
+func (g *Group) awaitReply(task *eventloop.Task, node string, request *wire.SourceRequest) (*Result, error) {
+	c := g.manager.node.GetSource(node)
 	if !c.peer.CanConnect() {
 		return nil, fmt.Errorf("read from node %s: it is not in the list of nodes", node)
 	}
 	c.ResetIdleTime()
 	c.lastNumber++
-	call := &sourceCall{number: c.lastNumber}
+	call := &sourceCall{number: c.lastNumber, isTransfer: request.MaxBytes > 0 && !request.OmitsData}
 	request.RequestNumber, request.GroupId, request.Epoch = call.number, uint64(g.id), uint64(g.getEpoch())
 	task.AwaitCallback(func(wake func()) {
 		call.wake = wake
@@ -121,8 +145,6 @@ func (g *Group) CallSource(task *eventloop.Task, node string, request *wire.Sour
 		c.peer.SendRequest(request)
 	})
 	switch {
-	case g.getChangeCount() != changeCount:
-		return nil, ErrReplicaChanged
 	case call.reply == nil:
 		return nil, &sessionEndedError{node: node}
 	case call.reply.Error != "":

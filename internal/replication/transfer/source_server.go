@@ -13,9 +13,30 @@ import (
 // backfillShare is the fraction of a saturated link's drain rate that backfill gets, so that it still converges.
 const backfillShare = 0.25
 
+// A reply with records waits while its session has more than maxQueuedReplyBytes to send.
+const maxQueuedReplyBytes = 2 * maxFetchBytes
+
 // ServeRequest answers the peer's read from a replica. The caller encodes the result's
-// DecodedVersions and DecodedRecords.
-func (c *Source) ServeRequest(task *eventloop.Task, request *wire.SourceRequest) *Result {
+// DecodedVersions and DecodedRecords, and at once adds it to the queue of getQueuedBytes.
+func (c *Source) ServeRequest(task *eventloop.Task, request *wire.SourceRequest, getQueuedBytes func() int) *Result {
+	// The reader's window does not bound records, since a reply has at least a whole one.
+	hasRoom := func() bool { return getQueuedBytes() <= maxQueuedReplyBytes }
+	result := c.readReply(task, request)
+	for len(result.DecodedRecords) > 0 && !hasRoom() {
+		// The records are read again, by one request at a time, so that waiting takes no memory.
+		isReady := func() bool { return !c.isRereading && hasRoom() }
+		for !isReady() {
+			task.WaitUntil(c.manager.options.StateChanged, SourceTimeout, isReady)
+		}
+		c.isRereading = true
+		result = c.readReply(task, request)
+		c.isRereading = false
+		c.manager.options.StateChanged.NotifyWaiters()
+	}
+	return result
+}
+
+func (c *Source) readReply(task *eventloop.Task, request *wire.SourceRequest) *Result {
 	result := &Result{SourceReply: &wire.SourceReply{}}
 	if err := c.manager.readSource(task, c, request, result); err != nil {
 		result = &Result{SourceReply: &wire.SourceReply{Error: wire.DescribeError(err)}}
