@@ -54,6 +54,7 @@ func (s *stream) hasBudgetFor(sequence store.Sequence, now time.Duration) bool {
 		UnsentBytes:        s.countUnsentBytes(sequence) - s.share.UnsentBytes,
 		ExposedBytes:       o.countBytesBetween(max(o.confirmed, sequence-1), sequence),
 		GroupBytes:         o.countBytesBetween(o.confirmed, o.appended),
+		IsConfirmed:        sequence <= o.confirmed,
 		IsStandbySuspended: o.standby != nil && o.standby.peer.sender.flow.IsSuspended(now),
 	}, now)
 }

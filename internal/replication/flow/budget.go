@@ -36,6 +36,8 @@ type Write struct {
 	ExposedBytes uint64
 	// GroupBytes is the group's unconfirmed log, acknowledged or not. It includes the write.
 	GroupBytes uint64
+	// IsConfirmed means that the other follower has the write, so this link only sets the pace.
+	IsConfirmed bool
 	// IsStandbySuspended is IsSuspended of the link to the group's standby. It also counts on the
 	// witness's link, which has not carried the group's load yet.
 	IsStandbySuspended bool
@@ -87,7 +89,7 @@ func (l *Link) CanSendUnacknowledged(now time.Duration) bool {
 // A group leaves headroom in proportion to its outstanding bytes, so heavy groups wait first.
 func (l *Link) getBudgetBytes(a *account, write Write, now time.Duration) uint64 {
 	measuredBytes, minBytes := l.getMeasuredBudgetBytes(a, now), l.getMinBudgetBytes(now)
-	if a != &l.account {
+	if a != &l.account && !write.IsConfirmed {
 		measuredBytes = min(measuredBytes, l.getMaxRegionBudgetBytes())
 	}
 	if l.IsSuspended(now) || write.IsStandbySuspended {
