@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math"
 
 	"google.golang.org/protobuf/proto"
 
@@ -98,7 +99,11 @@ func (c *Client) ListFailovers(ctx context.Context, request *epochvolv1.ListFail
 
 // ListLostWrites returns one page of a complete report; IterateLostWrites visits all pages.
 func (c *Client) ListLostWrites(ctx context.Context, request *epochvolv1.ListLostWritesRequest) (*epochvolv1.ListLostWritesResponse, error) {
-	return callHedged(ctx, c, adminService.ListLostWrites, request)
+	delays := callDelays{hedge: hedgeDelay, retry: minimumRetryDelay}
+	if request.GetIncludeData() {
+		delays.hedge = math.MaxInt64 // A page can have 32 MiB, so only a failure justifies a second copy.
+	}
+	return callHedgedWithDelays(ctx, c, delays, adminService.ListLostWrites, request)
 }
 
 // GetStatus returns the state of the regions, links and nodes, and a summary of the volumes.

@@ -15,6 +15,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/clock"
+	"github.com/epochvol/epochvol/internal/network"
 )
 
 const (
@@ -22,8 +23,8 @@ const (
 	hedgeDelay = 300 * time.Millisecond
 	// minimumRetryDelay separates the attempts at one controller. Jitter adds up to the same amount.
 	minimumRetryDelay = 50 * time.Millisecond
-	// initialAttemptTimeout ends an attempt that was forwarded to a paused controller. It doubles
-	// after each attempt that times out, so that a slow call still completes.
+	// initialAttemptTimeout ends an attempt without progress, as after a forward to a paused controller.
+	// It doubles after each attempt that times out, so that a slow call still completes.
 	initialAttemptTimeout = 2 * time.Second
 
 	// probeInterval and probeTimeout govern the liveness probes that accompany a long call.
@@ -87,12 +88,17 @@ func callHedgedWithDelays[Request, Response any](
 	startTime := time.Now()
 	var callContext context.Context
 	var cancelCall context.CancelFunc
-	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+	_, hasDeadline := ctx.Deadline()
+	if hasDeadline {
 		callContext, cancelCall = context.WithCancel(ctx)
 	} else {
-		callContext, cancelCall = context.WithTimeout(ctx, c.retryTimeout)
+		callContext, cancelCall = network.WithProgressTimeout(ctx, c.retryTimeout)
 	}
 	defer cancelCall()
+	// An attempt that makes progress may outlast the retry timeout, but none starts after it.
+	canStartAttempt := func() bool {
+		return callContext.Err() == nil && (hasDeadline || time.Since(startTime) < c.retryTimeout)
+	}
 	// The hedge delay ends with this context.
 	hedgeContext, startHedging := context.WithTimeout(callContext, delays.hedge)
 	defer startHedging()
@@ -111,8 +117,8 @@ func callHedgedWithDelays[Request, Response any](
 			if index != preferredIndex {
 				<-hedgeContext.Done()
 			}
-			for attemptTimeout := initialAttemptTimeout; callContext.Err() == nil; {
-				attemptContext, cancelAttempt := context.WithTimeout(callContext, attemptTimeout)
+			for attemptTimeout := initialAttemptTimeout; canStartAttempt(); {
+				attemptContext, cancelAttempt := network.WithProgressTimeout(callContext, attemptTimeout)
 				attemptResponse, err := method(controller.service, attemptContext, request)
 				cancelAttempt()
 				outcome := classifyAttempt(err)
@@ -125,7 +131,8 @@ func callHedgedWithDelays[Request, Response any](
 					return
 				}
 				startHedging()
-				if code := connect.CodeOf(err); code == connect.CodeDeadlineExceeded {
+				isTimedOut := errors.Is(context.Cause(attemptContext), context.DeadlineExceeded)
+				if isTimedOut || connect.CodeOf(err) == connect.CodeDeadlineExceeded {
 					attemptTimeout *= 2
 				} else if callContext.Err() == nil {
 					lastErrors[index] = err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/network"
 	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -110,7 +111,7 @@ func (c *controller) newCoordinatorOptions(ctx context.Context, loop eventloop.L
 			var response *wire.NodeResponse
 			var err error
 			loop.RunBlocking(func() {
-				ctx, cancel := context.WithTimeout(ctx, timeout)
+				ctx, cancel := network.WithProgressTimeout(ctx, timeout)
 				defer cancel()
 				response, err = c.router.callNode(ctx, call)
 				c.metrics.countNodeCall(call.Region, err)

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/textproto"
 	"sync"
 	"time"
 
@@ -54,7 +55,20 @@ func (h *hostTransports) RoundTrip(request *http.Request) (*http.Response, error
 	transport := h.getTransport(request.URL.Host)
 	hasConnection := false
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnection = true }}
-	response, err := transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+	ctx := request.Context()
+	trace.Got1xxResponse = func(int, textproto.MIMEHeader) error {
+		ReportProgress(ctx)
+		return nil
+	}
+	request = request.Clone(httptrace.WithClientTrace(ctx, trace))
+	hasProgressTimeout := ctx.Value(progressKey{}) != nil
+	if hasProgressTimeout {
+		request.Header.Set(progressHeader, "1")
+	}
+	response, err := transport.RoundTrip(request)
+	if err == nil && hasProgressTimeout {
+		response.Body = &progressBody{ReadCloser: response.Body, onProgress: func() { ReportProgress(ctx) }}
+	}
 	// CloseIdleConnections would also cancel a handshake that has outlasted its call, and that the next call can use.
 	if err != nil && hasConnection {
 		transport.CloseIdleConnections()

@@ -56,7 +56,7 @@ func RequireRole(handler http.Handler, roles ...security.Role) http.Handler {
 func (n *Network) ServeHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	limiter := NewClientLimiter(maxConnectionsPerClient)
 	server := &http.Server{
-		Handler:           n.guardHandler(handler),
+		Handler:           n.guardHandler(serveWithProgress(handler)),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       requestReadTimeout,
 		IdleTimeout:       serverIdleTimeout,

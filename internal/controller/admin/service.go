@@ -125,6 +125,9 @@ func (s *service) ListFailovers(
 func (s *service) ListLostWrites(
 	ctx context.Context, request *epochvolv1.ListLostWritesRequest,
 ) (*epochvolv1.ListLostWritesResponse, error) {
+	if request.IncludeData && s.Controller.FindActiveTerm() != nil {
+		go reportProgressUntilDone(ctx)
+	}
 	return dispatchCall(ctx, s, request, (*coordinator.Coordinator).ListLostWrites, adminClient.ListLostWrites)
 }
 

@@ -21,11 +21,11 @@ const (
 type slowLink struct {
 	replies                                   []*Result
 	partialBytes, queuedBytes, maxQueuedBytes int
-	isStalled                                 bool
+	isStalled, isClosed                       bool
 }
 
 func (l *slowLink) getQueuedBytes() int {
-	if l == nil {
+	if l == nil || l.isClosed {
 		return 0
 	}
 	return l.queuedBytes
@@ -62,14 +62,13 @@ func (n *testNode) advanceLink() {
 func (n *testNode) runTaskOnSlowLink(body func(*eventloop.Task)) {
 	n.link = &slowLink{}
 	n.runTask(func(task *eventloop.Task) {
-		isDone := false
 		n.manager.options.Scheduler.SpawnTask(func(task *eventloop.Task) {
-			for ; !isDone; task.SleepFor(linkTickInterval) {
+			for ; !n.link.isClosed; task.SleepFor(linkTickInterval) {
 				n.advanceLink()
 			}
 		})
 		body(task)
-		isDone = true
+		n.link.isClosed = true
 	})
 }
 
