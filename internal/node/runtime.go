@@ -91,12 +91,7 @@ func (p *process) scaleToMemoryLimit(defaultBytes uint64) uint64 {
 }
 
 func (p *process) getNBDLimits() nbd.Limits {
-	connectionCount := p.scaleToMemoryLimit(nbd.DefaultMaxConnectionCount)
-	// Clients leave an eighth of the descriptors to the store and the peers.
-	var fileLimit unix.Rlimit
-	if unix.Getrlimit(unix.RLIMIT_NOFILE, &fileLimit) == nil {
-		connectionCount = min(connectionCount, fileLimit.Cur-fileLimit.Cur/8)
-	}
+	connectionCount := min(p.scaleToMemoryLimit(nbd.DefaultMaxConnectionCount), getDescriptorShares().connectionCount)
 	return nbd.Limits{
 		MaxConnectionCount: int(connectionCount),
 		MaxRequestBytes:    int64(p.scaleToMemoryLimit(nbd.DefaultMaxRequestBytes)),

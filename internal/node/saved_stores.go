@@ -78,9 +78,10 @@ func (d *dataDirectory) measureAvailableBytes() (uint64, error) {
 func (p *process) openStore() (*store.Store, error) {
 	options := store.Options{
 		Filesystem: vfs.NewThrottled(p.slowdown), Directory: p.directory.getStorePath(),
-		CapacityBytes:     uint64(p.settings.Capacity),
-		IndexMemoryBytes:  p.IndexMemoryBytes,
-		MaxTailCacheBytes: p.scaleToMemoryLimit(store.DefaultMaxTailCacheBytes),
+		CapacityBytes:      uint64(p.settings.Capacity),
+		IndexMemoryBytes:   p.IndexMemoryBytes,
+		MaxTailCacheBytes:  p.scaleToMemoryLimit(store.DefaultMaxTailCacheBytes),
+		MaxDescriptorCount: int(getDescriptorShares().segmentCount),
 		CheckMetadata: func(value []byte) error {
 			_, err := replication.DecodeNodeMetadata(value, p.Cluster.ClusterID, p.Name)
 			return err

@@ -34,7 +34,7 @@ func TestDescriptorsDoNotGrowWithSegments(t *testing.T) {
 	const recordBlockCount = 64 // About one segment.
 	filesystem := &descriptorCounter{Memory: vfs.NewMemory()}
 	options := makeTestOptions(filesystem)
-	options.maxDescriptorCount, options.CheckpointIntervalBytes = 4, 512<<10
+	options.MaxDescriptorCount, options.CheckpointIntervalBytes = 4, 512<<10
 	s := openStore(t, options)
 	var records []*Record
 	for index := range uint64(60) {

@@ -19,7 +19,7 @@ type fillerLoad struct {
 // startHighFillHistory fills 70 to 88% of the usable bytes.
 func startHighFillHistory(t *testing.T, seed uint64) (*history, *fillerLoad) {
 	h := newHistory(seed)
-	h.options.CapacityBytes, h.options.maxDescriptorCount = 32<<20, 4<<(seed%3*4)
+	h.options.CapacityBytes, h.options.MaxDescriptorCount = 32<<20, 4<<(seed%3*4)
 	h.store = openStore(t, h.options)
 	filler := &fillerLoad{random: rand.New(rand.NewPCG(seed, 2))}
 	filler.blockCount = h.store.limits.usableBytes / BlockSizeBytes * (70 + seed%4*6) / 100

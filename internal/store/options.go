@@ -57,8 +57,8 @@ type Options struct {
 
 	// LeafVersionCount is the size of a leaf. It lets a test build deep trees from few blocks.
 	LeafVersionCount int
-	// maxDescriptorCount lets a test evict descriptors with few segments.
-	maxDescriptorCount int
+	// MaxDescriptorCount bounds the segment files that stay open between uses. 0 selects the default.
+	MaxDescriptorCount int
 	// garbagePercent is the garbage that a busy store tolerates, relative to its live data.
 	garbagePercent uint64
 	// usesGreedySelection ignores the age of victims. It gains nothing, and copies up to 4% more of

@@ -145,7 +145,7 @@ func (s *Store) openFiles() (staleOffsets []int64, err error) {
 	s.pool.InitializePool(segment.Options{
 		Filesystem: filesystem, Directory: directory, SegmentBytes: s.options.SegmentBytes,
 		MaxFileCount: s.limits.segmentCount, OverdraftCount: s.limits.overdraftCount,
-		MaxDescriptorCount: s.options.maxDescriptorCount,
+		MaxDescriptorCount: s.options.MaxDescriptorCount,
 	}, numbers)
 	return staleOffsets, nil
 }
