@@ -209,6 +209,13 @@ func (d *Device) GetName() string { return d.name }
 // GetGeneration returns the generation that was opened.
 func (d *Device) GetGeneration() uint64 { return d.generation }
 
+// GetOwnerName returns the node that the cluster has last reported as the volume's owner.
+func (d *Device) GetOwnerName() string {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.ownerName
+}
+
 // GetSize returns the size in bytes. It follows a resize within a few seconds; see RefreshSize.
 func (d *Device) GetSize() int64 {
 	d.mutex.Lock()

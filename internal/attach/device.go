@@ -49,8 +49,11 @@ type export struct {
 	sizeBytes uint64
 }
 
+// GetInfo gives the volumes of one owner one share of the host's memory, since they stall together.
 func (e export) GetInfo() nbd.ExportInfo {
-	return nbd.ExportInfo{SizeBytes: e.sizeBytes, PermitsRecycling: true}
+	return nbd.ExportInfo{
+		SizeBytes: e.sizeBytes, PermitsRecycling: true, Tenant: e.device.GetOwnerName(), Volume: e.device.GetName(),
+	}
 }
 
 func (e export) SubmitRequest(request *nbd.Request) {

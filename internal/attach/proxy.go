@@ -51,6 +51,7 @@ type Opener struct {
 	network         *network.Network
 	allowsPlaintext bool
 	logger          *slog.Logger
+	budget          *nbd.SharedBudget
 }
 
 // NewOpener requires that clusterClient is a client of cluster.
@@ -59,10 +60,10 @@ func NewOpener(cluster *config.Cluster, clusterClient *client.Client, logger *sl
 	if err != nil {
 		return nil, err
 	}
-	return &Opener{clusterClient, clusterNetwork, cluster.Security.AllowPlaintextNBD, logger}, nil
+	return &Opener{clusterClient, clusterNetwork, cluster.Security.AllowPlaintextNBD, logger, newSharedBudget()}, nil
 }
 
-// Proxy is one local export. It has its own NBD server, and so shares no limit with another proxy.
+// Proxy is one local export. It has its own NBD server. The proxies of volumes share their Opener's memory.
 type Proxy struct {
 	URI string
 	// Device is nil for a snapshot.
@@ -102,7 +103,7 @@ func (o *Opener) openVolume(ctx context.Context, proxy *Proxy, options client.At
 	}
 	proxy.Device = device
 	proxy.listener = reactor.AdoptListener(proxy.listener)
-	o.createServer(proxy, getQualifiedName(device), nbd.ServerOptions{Backend: backend{device}})
+	o.createServer(proxy, getQualifiedName(device), nbd.ServerOptions{Backend: backend{device}, SharedBudget: o.budget})
 	return nil
 }
 

@@ -74,6 +74,8 @@ type ServerOptions struct {
 	TLSConfig *tls.Config
 	Logger    *slog.Logger
 	Limits    Limits
+	// SharedBudget, if not nil, replaces the Limits on requests and socket buffers.
+	SharedBudget *SharedBudget
 	// ReportSocketBytes is called four times a second with the kernel's memory that clients can fill.
 	ReportSocketBytes func(byteCount int64)
 }
@@ -101,20 +103,27 @@ type Server struct {
 	// handshakes holds each *connection that is still negotiating, oldest first.
 	handshakes list.List
 	watched    map[*connection]struct{}
+	// orders has an entry for each ExportInfo.Volume with a connection.
+	orders map[string]*writeOrder
 }
 
 // NewServer returns a server that is not yet listening.
 func NewServer(options ServerOptions) *Server {
 	limits := options.Limits.applyDefaults()
+	budget := newServerBudget(&limits)
+	if options.SharedBudget != nil {
+		budget = options.SharedBudget.budget
+	}
 	return &Server{
 		backend:   options.Backend,
 		relay:     options.Relay,
 		tlsConfig: options.TLSConfig,
 		logger:    cmp.Or(options.Logger, slog.Default()),
 		limits:    limits,
-		budget:    newServerBudget(&limits),
+		budget:    budget,
 		warnings:  rate.Sometimes{First: 10, Interval: warningInterval},
 		watched:   map[*connection]struct{}{},
+		orders:    map[string]*writeOrder{},
 
 		reportSocketBytes: options.ReportSocketBytes,
 	}

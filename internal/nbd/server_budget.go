@@ -2,6 +2,7 @@ package nbd
 
 import (
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -67,8 +68,6 @@ type volumeAccount struct {
 	used        amounts
 	pausedCount int32
 	waiters     *fairqueue.Flow[*requestWaiter]
-	// order has its own mutex.
-	order writeOrder
 }
 
 // connectionBudget is the account of a connection that has an export.
@@ -78,6 +77,16 @@ type connectionBudget struct {
 	used     amounts
 	requests budgetUsage
 	released chan struct{}
+}
+
+// SharedBudget is the memory of several servers, which count as one in the shares of tenants and volumes.
+type SharedBudget struct{ budget *serverBudget }
+
+// NewSharedBudget takes the values of Limits.MaxRequestBytes and Limits.MaxSocketBytes.
+// A connection has the default limits, and each server bounds its own connections.
+func NewSharedBudget(maxRequestBytes, maxSocketBytes int64) *SharedBudget {
+	limits := Limits{MaxConnectionCount: math.MaxInt32, MaxRequestBytes: maxRequestBytes, MaxSocketBytes: maxSocketBytes}
+	return &SharedBudget{newServerBudget(new(limits.applyDefaults()))}
 }
 
 func newServerBudget(limits *Limits) *serverBudget {

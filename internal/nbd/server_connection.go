@@ -43,6 +43,7 @@ type connection struct {
 	features   negotiatedFeatures
 	budget     *connectionBudget
 
+	order                   *writeOrder
 	socketMemory            *socketMemory
 	receiveStall, sendStall stallTimer
 
@@ -100,6 +101,8 @@ func (c *connection) serveClient(ctx context.Context) {
 	}
 	c.updateTenant()
 	c.socketMemory = newSocketMemory(c)
+	c.order = c.server.acquireWriteOrder(c.info.Volume)
+	defer c.server.releaseWriteOrder(c.info.Volume)
 	defer c.server.watchConnection(c)()
 	var sender sync.WaitGroup
 	sender.Go(c.sendReplies)

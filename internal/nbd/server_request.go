@@ -170,7 +170,7 @@ func (d *requestDecoder) advancePayload(byteCount int) error {
 		request.CompleteRequest(request.Err)
 	case !request.Command.IsModification():
 		c.submitRequest(request)
-	case !c.budget.volume.order.submitInOrder(c, request):
+	case !c.order.submitInOrder(c, request):
 		return d.pauseInput(d.awaitWriteOrder)
 	}
 	d.partial = nil

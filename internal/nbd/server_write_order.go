@@ -27,12 +27,34 @@ const (
 
 // writeOrder orders the modifications of one volume's connections, by their acceptNumber.
 type writeOrder struct {
+	// connectionCount is guarded by Server.mutex.
+	connectionCount int
+
 	mutex sync.Mutex
 	// lastWriterNumber is the highest of a connection that has submitted a modification.
 	lastWriterNumber uint64
 	// probes has the confirmedNumber that each probe in progress will establish. A higher
 	// lastWriterNumber would invalidate the probe, which cannot be repeated.
 	probes map[*connection]uint64
+}
+
+func (s *Server) acquireWriteOrder(volume string) *writeOrder {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.orders[volume] == nil {
+		s.orders[volume] = &writeOrder{probes: map[*connection]uint64{}}
+	}
+	s.orders[volume].connectionCount++
+	return s.orders[volume]
+}
+
+func (s *Server) releaseWriteOrder(volume string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.orders[volume].connectionCount--
+	if s.orders[volume].connectionCount == 0 {
+		delete(s.orders, volume)
+	}
 }
 
 // submitInOrder returns false if request has to wait, for c's peer or for another connection's probe.
@@ -64,9 +86,6 @@ func (o *writeOrder) isConfirmed(c *connection) bool {
 func (o *writeOrder) beginProbe(c *connection) uint64 {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.probes == nil {
-		o.probes = map[*connection]uint64{}
-	}
 	o.probes[c] = c.server.acceptCount.Load()
 	return o.probes[c]
 }
@@ -79,9 +98,8 @@ func (o *writeOrder) endProbe(c *connection) {
 
 // awaitSubmission submits a modification that submitInOrder has refused, unless it returns an error.
 func (c *connection) awaitSubmission(request *serverRequest) error {
-	order := &c.budget.volume.order
-	for !order.submitInOrder(c, request) {
-		if order.isConfirmed(c) {
+	for !c.order.submitInOrder(c, request) {
+		if c.order.isConfirmed(c) {
 			if !clock.SleepFor(c.stopContext, maxPeerPollInterval) {
 				return context.Cause(c.stopContext)
 			}
@@ -116,14 +134,13 @@ func (c *connection) confirmPeerByReplies() (isConfirmed bool, _ error) {
 // submitAfterProbe requires that request is the connection's only one. It returns after the reply,
 // since no other reply may follow the probe.
 func (c *connection) submitAfterProbe(request *serverRequest) error {
-	order := &c.budget.volume.order
-	number := order.beginProbe(c)
+	number := c.order.beginProbe(c)
 	err := c.probePeer(request.header)
 	if err == nil {
 		c.confirmedNumber, request.replyPart = number, replyAfterProbe
 		c.submitRequest(request)
 	}
-	order.endProbe(c)
+	c.order.endProbe(c)
 	if err == nil {
 		c.budget.waitUntilIdle(c.stopContext)
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
@@ -87,6 +88,7 @@ func TestClosedClientsWriteDoesNotFollowLaterConnectionsWrite(t *testing.T) {
 
 			first, err := net.Dial(test.network, uri.Address)
 			nbdtest.RequireSuccess(t, err)
+			nbdtest.RequireSuccess(t, first.SetDeadline(time.Now().Add(30*time.Second)))
 			nbdtest.RequireSuccess(t, first.(interface{ SetWriteBuffer(int) error }).SetWriteBuffer(200<<10))
 			_, err = first.Write(encodeFields(uint32(3), encodeOption(1, "disk")))
 			nbdtest.RequireSuccess(t, err)
@@ -98,6 +100,8 @@ func TestClosedClientsWriteDoesNotFollowLaterConnectionsWrite(t *testing.T) {
 			resume := nbdtest.ReceiveValue(t, backend.resumes)
 			nbdtest.RequireSuccess(t, first.Close())
 
+			// The order spans the accounts of tenants, which at a proxy change with the volume's owner.
+			f.volume.SetInfo(nbd.ExportInfo{SizeBytes: volumeBytes, Tenant: "shop"})
 			second, err := nbd.DialExport(t.Context(), uri.String(), nbd.DialOptions{})
 			nbdtest.RequireSuccess(t, err)
 			defer second.Close()

@@ -1,0 +1,61 @@
+package attach
+
+import (
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"sync"
+	"testing"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/client"
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
+)
+
+func TestStalledVolumesShareOneBudgetAndLeaveSomeToOthers(t *testing.T) {
+	const maxRequestBytes, stalledCount, writeCount, writeBytes = 128 << 20, 12, 24, 1 << 20
+	controller, owners := nbdtest.StartController(t), nbdtest.NewBackend()
+	server := nbdtest.StartServer(t, nbd.ServerOptions{Backend: owners})
+	clusterClient, err := client.NewClient(controller.Cluster)
+	nbdtest.RequireSuccess(t, err)
+	t.Cleanup(clusterClient.Close)
+	previousLimit := debug.SetMemoryLimit(maxRequestBytes / 2 * 7)
+	opener, err := NewOpener(controller.Cluster, clusterClient, slog.New(slog.DiscardHandler))
+	debug.SetMemoryLimit(previousLimit)
+	nbdtest.RequireSuccess(t, err)
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	attachVolume := func(name, node string, volume *nbdtest.Volume) (*Proxy, *nbd.Client) {
+		volume.SetInfo(nbd.ExportInfo{SizeBytes: writeBytes, Tenant: node, Volume: name})
+		owners.AddVolume(name, volume)
+		controller.EditVolume(name, func(volume *epochvolv1.Volume) { volume.Uri, volume.Node = server.GetURI(name), node })
+		proxy, err := opener.OpenProxy(t.Context(), Target{Name: name, Address: "127.0.0.1:0"}, client.AttachOptions{})
+		nbdtest.RequireSuccess(t, err)
+		serving.Go(func() { _ = proxy.ServeClients(t.Context()) })
+		guest, err := nbd.DialExport(t.Context(), proxy.URI, nbd.DialOptions{})
+		nbdtest.RequireSuccess(t, err)
+		t.Cleanup(func() { _ = guest.Close() })
+		return proxy, guest
+	}
+
+	data := make([]byte, writeBytes)
+	for index := range stalledCount {
+		volume := nbdtest.NewVolume(writeBytes)
+		volume.HoldRequests()
+		_, guest := attachVolume(fmt.Sprint("stalled-", index), "east-1", volume)
+		for range writeCount {
+			guest.SubmitRequest(&nbd.Request{Command: nbd.CommandWrite, Length: writeBytes, Data: data, OnComplete: func(*nbd.Request) {}})
+		}
+	}
+	proxy, guest := attachVolume("healthy", "north-1", nbdtest.NewVolume(writeBytes))
+	nbdtest.WaitUntil(t, "the stalled writes were charged to the host", func() bool {
+		return proxy.server.GetPooledBytes() >= maxRequestBytes/4
+	})
+	for range writeCount {
+		nbdtest.RequireSuccess(t, guest.WriteData(t.Context(), data, 0))
+	}
+	if actual := proxy.server.GetPooledBytes(); actual > maxRequestBytes {
+		t.Errorf("the proxies hold %d bytes, expected at most %d", actual, maxRequestBytes)
+	}
+}
