@@ -115,7 +115,7 @@ func (s *session) insertReceipt(r Receipt) {
 
 func (s *session) getLastSequence() uint64 { return s.receipts[len(s.receipts)-1].Sequence }
 
-func (t *Table) evictOldestSession() {
+func (t *Table) evictOldestSession() (freedBytes int) {
 	oldest := slices.MinFunc(t.sessions, func(a, b session) int {
 		return cmp.Compare(a.getLastSequence(), b.getLastSequence())
 	})
@@ -125,6 +125,7 @@ func (t *Table) evictOldestSession() {
 	t.receiptCount -= len(oldest.receipts)
 	index, _ := t.searchSessions(oldest.id)
 	t.sessions = slices.Delete(t.sessions, index, index+1)
+	return oldest.countBytes()
 }
 
 // ListReceipts returns a copy of a session's receipts, sorted by Number. isComplete is false if

@@ -21,7 +21,8 @@ const (
 
 // appliedState is guarded by Store.maintenanceMutex.
 type appliedState struct {
-	replicas map[GroupID]*replica
+	replicas       map[GroupID]*replica
+	receiptLimiter receiptLimiter
 	// logEnd is the cursor after the last applied commit.
 	logEnd log.Cursor
 	// coldSegment is the segment that receives relocated blocks.
@@ -156,6 +157,7 @@ func (s *Store) applyLoggedMutation(m *mutation) error {
 		}
 	}
 	effect := r.applyMutation(m)
+	s.applied.receiptLimiter.limitReceipts(m, s.applied.replicas)
 	for _, e := range effect.foldedEntries {
 		s.applied.foldQueue = append(s.applied.foldQueue, foldedEntry{e, r, m.current})
 	}

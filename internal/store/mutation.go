@@ -199,6 +199,7 @@ func (s *Store) addMutation(m mutation) {
 	if r.applyMutation(&m).isTailReset {
 		r.resetPosition = s.position
 	}
+	s.receiptLimiter.limitReceipts(&m, s.replicas)
 	m.current = r
 	s.pendingMutations = append(s.pendingMutations, m)
 	s.space.addUnappliedMutation(&m)

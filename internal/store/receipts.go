@@ -46,6 +46,31 @@ func (s *Store) MergeReceipts(group GroupID, receipts *receipt.Table) {
 	}
 }
 
+// receiptCheckInterval is the number of added receipts between two calls of receipt.LimitTables.
+const receiptCheckInterval = 16384
+
+// receiptLimiter bounds the receipts of the current or the applied replicas. The two may evict
+// different sessions, since each table records its own evictions.
+type receiptLimiter struct{ addedCount int }
+
+// limitReceipts is called once m is applied to one of replicas.
+func (l *receiptLimiter) limitReceipts(m *mutation, replicas map[GroupID]*replica) {
+	if m.kind == mutationAppend && m.entry.origin.SessionID != 0 {
+		l.addedCount++
+	} else if m.kind == mutationMergeReceipts {
+		l.addedCount += m.details.receipts.GetReceiptCount()
+	}
+	if l.addedCount < receiptCheckInterval {
+		return
+	}
+	l.addedCount = 0
+	tables := make([]*receipt.Table, 0, len(replicas))
+	for _, r := range replicas {
+		tables = append(tables, &r.receipts)
+	}
+	receipt.LimitTables(tables)
+}
+
 func readReceipts(d *codec.Decoder) receipt.Table {
 	receipts, err := receipt.DecodeTable(codec.ReadIntegerList[uint64](d))
 	d.RequireCondition(err == nil, "receipts")

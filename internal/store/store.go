@@ -78,6 +78,7 @@ type Store struct {
 
 	mutex              sync.Mutex
 	replicas           map[GroupID]*replica
+	receiptLimiter     receiptLimiter
 	position           Position
 	lastDeletePosition Position
 	pendingMutations   []mutation
