@@ -111,7 +111,7 @@ func newNodeRemoveCommand(app *application) *cobra.Command {
 		Args: requireNames("node", 1, 1), ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	isPreconfirmed := addYesFlag(command)
-	abandonsLostWrites := command.Flags().Bool("abandon-lost-writes", false, "remove the node although it has the only copy of a report's lost writes")
+	abandonsLostWrites := command.Flags().Bool("abandon-lost-writes", false, "remove the node although it has the only copy of a report's lost writes or of a corrupt block")
 	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		name := arguments[0]
 		if _, err := admin.GetNode(ctx, name); err != nil {

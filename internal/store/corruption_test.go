@@ -53,7 +53,7 @@ func TestCorruptBlockSurvivesCollectionAndIsRepaired(t *testing.T) {
 	s, record := createSparseSegments(t, filesystem)
 	address := findBlockLocation(t, s, 3)
 	flipBit(t, s, address+100)
-	expected := CorruptionError{1, 1, 3, record.Sequence, findIndexedBlock(t, s, 1, 3).Checksum}
+	expected := CorruptionError{1, 1, 3, record.Sequence, findIndexedBlock(t, s, 3).Checksum}
 	requireCorruption(t, s, expected)
 	collectSegment(t, s, address)
 	requireCorruption(t, s, expected)

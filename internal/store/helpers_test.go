@@ -199,19 +199,19 @@ func findLeafPage(t testing.TB, s *Store) (leaf index.PageReference) {
 	return leaf
 }
 
-// findIndexedBlock returns the newest version of a block of volume 1 in the index.
-func findIndexedBlock(t testing.TB, s *Store, group GroupID, block uint64) blockSource {
+// findIndexedBlock returns the newest version of a block of volume 1 of group 1 in the index.
+func findIndexedBlock(t testing.TB, s *Store, block uint64) blockSource {
 	window := blockWindow{volume: 1, blocks: index.MakeRange(block, block+1), sources: make([]blockSource, 1)}
 	reader := s.index.NewReader()
 	reader.IsBlocking = true
-	requireNoError(t, window.mergeIndex(reader, s.applied.replicas[group].findTree(1), maxSequence))
+	requireNoError(t, window.mergeIndex(reader, s.applied.replicas[1].findTree(1), maxSequence))
 	return window.sources[0]
 }
 
 // findBlockLocation returns where the newest version of a block of volume 1 of group 1 is in the index.
 func findBlockLocation(t testing.TB, s *Store, block uint64) segment.Location {
 	t.Helper()
-	return findIndexedBlock(t, s, 1, block).Location
+	return findIndexedBlock(t, s, block).Location
 }
 
 func flipBit(t testing.TB, s *Store, address segment.Location) {

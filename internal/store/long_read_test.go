@@ -22,7 +22,7 @@ func TestReadAfterCheckpointSurvivesNewTargets(t *testing.T) {
 	reads := make([]blockRead, len(l.expected)/BlockSizeBytes)
 	for range 100 {
 		for block := range reads {
-			source := findIndexedBlock(t, s, 1, uint64(block))
+			source := findIndexedBlock(t, s, uint64(block))
 			reads[block] = blockRead{BlockReference: source.BlockReference, bufferIndex: block}
 		}
 		requireNoError(t, s.resolveSegments(reads))

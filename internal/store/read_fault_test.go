@@ -146,7 +146,7 @@ func TestCollectionKeepsAnUnreadableBlock(t *testing.T) {
 	address := findBlockLocation(t, s, 3)
 	victim := s.pool.GetSegment(address.GetSegmentNumber())
 	failReadsAt(s, filesystem, address)
-	expected := CorruptionError{1, 1, 3, record.Sequence, findIndexedBlock(t, s, 1, 3).Checksum}
+	expected := CorruptionError{1, 1, 3, record.Sequence, findIndexedBlock(t, s, 3).Checksum}
 	requireCorruption(t, s, expected)
 	foldRecord(s, KindZero, 4, 1000)
 	pollUntilIdle(t, s)

@@ -140,7 +140,7 @@ func TestReadOfReusedSlotIsRepeated(t *testing.T) {
 	l := startOverwriteLoad(t, 0)
 	reads := make([]blockRead, len(l.expected)/BlockSizeBytes)
 	for block := range reads {
-		reads[block].BlockReference = findIndexedBlock(t, l.store, 1, uint64(block)).BlockReference
+		reads[block].BlockReference = findIndexedBlock(t, l.store, uint64(block)).BlockReference
 	}
 	requireNoError(t, l.store.resolveSegments(reads))
 	l.overwriteBlocks(t, reuseBlockCount/2)

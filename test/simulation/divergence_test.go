@@ -27,9 +27,9 @@ func (c *scenario) failStandbyRegion() {
 	c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_ACTIVE)
 }
 
-func (c *scenario) requireMismatchCount(expected uint64) {
-	if count := c.owner.instance.engine.GetMetrics().DigestMismatchCount; count != expected {
-		c.reportFailure("digestMismatchCount=%d, expected %d", count, expected)
+func (c *scenario) requireOneMismatch() {
+	if count := c.owner.instance.engine.GetMetrics().DigestMismatchCount; count != 1 {
+		c.reportFailure("digestMismatchCount=%d, expected 1", count)
 	}
 }
 
@@ -43,7 +43,7 @@ func TestRegionWaitsForStandbyWithDivergentOldBlocks(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
 		c.eraseData(c.standby)
 		c.failStandbyRegion()
-		c.requireMismatchCount(1)
+		c.requireOneMismatch()
 		c.requireIdenticalCopies()
 	})
 }
@@ -54,7 +54,7 @@ func TestRegionWaitsForStandbyWithDivergentSnapshot(t *testing.T) {
 		c.eraseData(c.standby)
 		c.writeBlocks(0, 1) // Only the snapshot differs now.
 		c.failStandbyRegion()
-		c.requireMismatchCount(1)
+		c.requireOneMismatch()
 		c.requireIdenticalCopies()
 	})
 }
@@ -68,7 +68,7 @@ func TestRegionWaitsForStandbyWithDivergentChanges(t *testing.T) {
 			return false
 		}
 		c.failStandbyRegion()
-		c.requireMismatchCount(1)
+		c.requireOneMismatch()
 		c.requireIdenticalCopies()
 		c.network.isCallLost = nil
 	})
@@ -91,7 +91,7 @@ func TestHandoverWaitsForComparisonOfReturnedMirror(t *testing.T) {
 		c.electLeader(0)
 		c.network.isCallLost = nil
 		c.waitUntilEpoch(4)
-		c.requireMismatchCount(1)
+		c.requireOneMismatch()
 		c.waitUntil(c.task, recoveryTimeout, func() error { return c.checkWritable(c.task, c.group) })
 		c.connectToOwner()
 		c.requireAnswer(c.connection)

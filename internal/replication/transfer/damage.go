@@ -98,7 +98,8 @@ func addDamagedBlock(metadata *wire.ReplicaMetadata, block *store.CorruptionErro
 	extents := metadata.DamagedExtents
 	index := slices.IndexFunc(extents, func(extent *wire.DamagedExtent) bool { return isInOrAfterExtent(block, extent) })
 	if index < 0 && len(extents) < maxDamagedExtentCount {
-		metadata.DamagedExtents = append(extents, createExtent(getAddress(block), getAddress(block), block.Sequence-1, block.Sequence))
+		added := createExtent(getAddress(block), getAddress(block), block.Sequence-1, block.Sequence)
+		metadata.DamagedExtents = append(metadata.DamagedExtents, added)
 		return true
 	}
 	if index < 0 {
