@@ -3084,3 +3084,11 @@
     - file: internal/replication/stream.go
       old: "appendCommand(&wire.StreamCommand{Record: record})"
       new: ""
+- name: closed-client-writes-after-successor
+  rule: A closed client's write does not follow a later connection's
+  package: ./internal/nbd
+  test: TestClosedClientsWriteDoesNotFollowLaterConnectionsWrite
+  edits:
+    - file: internal/nbd/server_write_order.go
+      old: "if o.lastWriterNumber > c.confirmedNumber {"
+      new: "if false {"

@@ -1,0 +1,38 @@
+# A closed client's write overwrote its successor's flushed write
+
+**Found by** two independent tests, one of the core and one of the clients.
+
+**Symptom.** `qemu-io` was killed while the server did not read its connection, because of a volume's limit or 28 MiB in flight.
+A new client wrote and flushed block 0. Seconds later the block had the dead client's data, without any report.
+It showed on a node and through `attach`.
+
+**Cause.** A paused connection resumed, and submitted what its socket held. Only a failed reply ended it.
+
+## Options
+Only the last one was built.
+
+| Option | Why not |
+|---|---|
+| Check `POLLRDHUP` after a pause | With a closed window, the FIN is behind unsent data in the dead client's kernel |
+| A TCP keepalive probe | A closed socket that still has output acknowledges it |
+| A byte of urgent data | A second one can put the first into the stream |
+| Close the earlier connection at a conflict | It fails live multi-conn clients |
+| The new connection waits until each earlier one has drained or ended | One throttled or stalled connection would block every new writer, and the waits would form chains |
+| **The earlier connection proves that its peer is open** | |
+
+**Fix** (`internal/nbd/server_write_order.go`). A closed TCP socket answers new data with a reset, and never acknowledges it.
+Once a later connection has modified a volume, an earlier one submits no modification until its peer has acknowledged output
+that was written after the later one was accepted. A busy connection's replies are that output. A connection without another
+request sends the first byte of the write's own reply early, which no client can distinguish from a split segment.
+On a Unix socket, `POLLHUP` is exact.
+
+**Cost.** Each earlier writer waits once for each new writing connection. On loopback that write took 49 to 53 ms instead of about 1 ms,
+because of the client's delayed acknowledgement. fio at depth 32 had 11,400 IOPS alone, 10,900 with a new writer every second, and 9,300
+with one every 0.1 s (one run of 5 s each, on 3 busy cores). Under `EPVS`, a probed write's error has the `EPVR` layout, which the
+released client already decodes.
+
+**Limits.** A TCP proxy between client and server acknowledges in the client's place. Two connections that have both
+written while both clients ran are concurrent, and only a takeover of an attachment orders them.
+
+**Tests.** `TestClosedClientsWriteDoesNotFollowLaterConnectionsWrite` fails without the fix with a FIN that has arrived, with one behind
+unsent data, and on a Unix socket. The other tests of its file cover live and half-closed clients. All five variants of the original scripts pass.
