@@ -110,6 +110,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 	c.planStandbyReturn(&edit, p.now)
 	c.planRoles(g, status, &edit, p)
 	c.planReplacement(g, status, &edit, p)
+	c.planInterimStandby(g, status, &edit, p)
 	c.planMirrorMove(&edit, status, p)
 	p.addMissingFollowers(&edit, owner, replaced)
 	c.planStandbyReuse(g, status, &edit, p)

@@ -61,6 +61,10 @@ func (c *Coordinator) findRetiredCopy(record *wire.GroupRecord, isAccepted func(
 	return nil
 }
 
+func canReuseCopy(record *wire.GroupRecord, n *node, p *placementBatch) bool {
+	return !isLeaving(record, n) && p.isAvailable(n) && !n.status.IsFirstCopyPaused
+}
+
 // planStandbyReuse makes a retired copy in the standby's region a learner, while the standby
 // receives its first copy. planReplacement keeps the one that is complete first.
 func (c *Coordinator) planStandbyReuse(g *group, status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
@@ -69,10 +73,11 @@ func (c *Coordinator) planStandbyReuse(g *group, status *wire.GroupStatus, edit 
 	case standby == nil:
 	case standby.Number != status.StandbyNumber:
 		g.standbyFailTime = 0 // That time describes its predecessor.
-	case status.IsStandbyCurrent && status.MissingBytes > 0 && status.LearnerNumber == 0 &&
+	case status.IsStandbyCurrent && (status.MissingBytes > 0 || standby.AwaitedNode != "" && !status.IsStandbyComplete) &&
+		status.LearnerNumber == 0 &&
 		edit.record.FindLearner(role) == nil:
 		n := c.findRetiredCopy(edit.record, func(n *node) bool {
-			return n.region.name == standby.Member.Region && !isLeaving(edit.record, n) && p.isAvailable(n) && !n.status.IsFirstCopyPaused
+			return n.region.name == standby.Member.Region && canReuseCopy(edit.record, n, p)
 		})
 		if n != nil {
 			edit.addLearner(n, role)

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/replication/flow"
@@ -107,6 +108,12 @@ func (o *owner) takeSecondCopyBytes(sequence store.Sequence, now time.Duration) 
 // areHolesCovered reports whether the witness holds what the standby lacks. The live log then needs only the
 // standby, which halves the traffic during a backfill. Each further interruption adds a range, so their number is bounded.
 func (o *owner) areHolesCovered() bool {
-	return len(o.witness.rangeBounds) <= 2*maxIdleWitnessRangeCount &&
-		wire.GetChainEnd(append(o.standby.listRanges(), o.witness.listRanges()...)) >= uint64(o.standby.end)
+	witnessRanges := o.witness.listRanges()
+	ranges := append(o.standby.listRanges(), witnessRanges...)
+	firstIndex := slices.IndexFunc(witnessRanges, func(held *wire.SequenceRange) bool { return held.Start < held.End })
+	if o.standby.follower.AwaitedNode != "" && firstIndex >= 0 {
+		// The witness took over from the awaited node.
+		ranges = append(ranges, &wire.SequenceRange{End: witnessRanges[firstIndex].Start})
+	}
+	return len(o.witness.rangeBounds) <= 2*maxIdleWitnessRangeCount && wire.GetChainEnd(ranges) >= uint64(o.standby.end)
 }

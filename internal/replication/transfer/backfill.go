@@ -144,6 +144,9 @@ func (g *Group) findUnscannedHole() *wire.Hole {
 	if index < 0 || !g.replica.GetState().IsReceivingLog || g.replica.GetMaxPieceBytes() == 0 {
 		return nil
 	}
+	if g.getRecord().FindFollower(g.manager.options.NodeName).GetAwaitedNode() != "" {
+		return nil // That node is expected to return with the older blocks.
+	}
 	return g.getHoles()[index]
 }
 

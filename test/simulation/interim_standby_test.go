@@ -1,0 +1,95 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
+)
+
+const promisedRecoveryTime = 2 * time.Minute
+
+// fillVolumesWithoutStandby keeps the standby's node off while its volumes are written, lightly until
+// node_timeout has passed. Those writes would need over 5 minutes on the relay link.
+func (c *backlogScenario) fillVolumesWithoutStandby() (powerOn func()) {
+	c.cluster.Timeouts.NodeTimeout = 30 * time.Second
+	c.network.relayBytesPerSecond = slowRelayBytesPerSecond / 5
+	c.connections = slices.DeleteFunc(c.connections, func(writing *connection) bool {
+		return writing.epoch.record.FindFollower(c.standby.name) == nil
+	})
+	powerOn = (&reuseScenario{scenario: c.scenario}).powerOffNode(c.standby)
+	for range 40 {
+		for _, writing := range c.connections {
+			c.submitWrite(writing, 1)
+		}
+		c.task.SleepFor(time.Second)
+	}
+	c.requireUnthrottledWriters()
+	return powerOn
+}
+
+func hasInterimStandby(g *groupModel) bool {
+	return g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetAwaitedNode() != ""
+}
+
+func TestRecoveryIsBoundedAfterAnOutageOfTheStandbysNode(t *testing.T) {
+	runBacklogScenarioOnNodes(t, 2, func(c *backlogScenario) {
+		c.fillVolumesWithoutStandby()()
+		c.requireRecoveryWithin(promisedRecoveryTime, c.groups...)
+	})
+}
+
+func TestInterimStandbyCopiesNothingAndYieldsToTheReturningNode(t *testing.T) {
+	runBacklogScenarioOnNodes(t, 2, func(c *backlogScenario) {
+		other := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.region == north && n != c.standby })]
+		initialBytes := other.instance.engine.GetMetrics().BackfilledBytes
+		powerOn := c.fillVolumesWithoutStandby()
+		if !slices.ContainsFunc(c.groups, hasInterimStandby) {
+			c.reportFailure("no group has an interim standby")
+		}
+		powerOn()
+		c.waitUntilTrue("the standby has its role again", func() bool { return !slices.ContainsFunc(c.groups, hasInterimStandby) })
+		c.waitUntilRepaired()
+		if copiedBytes := other.instance.engine.GetMetrics().BackfilledBytes - initialBytes; copiedBytes > 0 {
+			c.reportFailure("node %s has backfilled %d bytes, expected 0", other.name, copiedBytes)
+		}
+	})
+}
+
+func TestInterimStandbyGetsItsCopyAfterRebuildDelay(t *testing.T) {
+	runBacklogScenarioOnNodes(t, 2, func(c *backlogScenario) {
+		c.cluster.Timeouts.RebuildDelay = 90 * time.Second
+		defer c.fillVolumesWithoutStandby()()
+		c.task.SleepFor(time.Minute)
+		c.requireRecoveryWithin(2*backlogRegionTimeout, c.groups...)
+	})
+}
+
+func TestRegionThatReturnsWithoutTheOldOwnerCanTakeOver(t *testing.T) {
+	runReuseScenario(t, 3, func(c *reuseScenario) {
+		c.cutRegionPower(east, time.Minute)
+		powerOn := c.powerOffNode(c.owner)
+		c.changeBlocks()
+		c.task.SleepFor(2 * time.Minute)
+		c.cutRegionPower(north, untilEnd)
+		c.requireOwnerRegionAfter(promisedRecoveryTime, east)
+		powerOn()
+	})
+}
+
+// No node of the standby's region can take the log, and each volume's backlog is too small to promote its witness.
+func TestRecoveryIsBoundedAfterAnOutageOfTheStandbysRegion(t *testing.T) {
+	runBacklogScenario(t, func(c *backlogScenario) {
+		c.network.relayBytesPerSecond = slowRelayBytesPerSecond / 2
+		c.writeWhileStandbyIsDown()
+		c.cutRegionPower(east, untilEnd)
+		var err error
+		if c.task.SleepFor(promisedRecoveryTime); slices.ContainsFunc(c.groups, isOwnedByEast) {
+			err = errors.New("a volume is not promoted two minutes after the loss of its region")
+		}
+		knownissue.ExpectFailure(t, "Slow failover before a standby has caught up", err)
+	})
+}
