@@ -129,7 +129,7 @@ func (e *Engine) measureBacklogs(task *eventloop.Task, groups []*group) error {
 	var err error
 	task.RunBlocking(func() {
 		for index := 0; index < len(groups) && err == nil; index++ {
-			storedBytes[index], err = e.store.EstimateScanBytes(groups[index].id, spans[index])
+			storedBytes[index], err = e.store.EstimateTransferBytes(groups[index].id, spans[index])
 		}
 	})
 	for index, g := range groups {

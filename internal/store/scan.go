@@ -141,25 +141,37 @@ func (v *versionScan) addVersion(found index.Version) {
 
 // EstimateScanBytes approximates the data that ScanVersions returns for r. It is exact for small
 // indexes. For large ones it counts whole subtrees that have changed since r.Start.
-func (s *Store) EstimateScanBytes(group GroupID, r Range) (sizeBytes uint64, err error) {
+func (s *Store) EstimateScanBytes(group GroupID, r Range) (uint64, error) {
+	return s.estimateRangeBytes(group, r, 0)
+}
+
+// ZeroRunTransferBytes is about the size of a version without data in a message.
+const ZeroRunTransferBytes = 32
+
+// EstimateTransferBytes adds ZeroRunTransferBytes for each zeroed run to EstimateScanBytes.
+func (s *Store) EstimateTransferBytes(group GroupID, r Range) (uint64, error) {
+	return s.estimateRangeBytes(group, r, ZeroRunTransferBytes)
+}
+
+func (s *Store) estimateRangeBytes(group GroupID, r Range, zeroRunBytes uint64) (sizeBytes uint64, err error) {
 	err = s.readReplica(group, viewRequirement{usesIndex: true}, func(view *replicaView, _ *readPlan) error {
 		sizeBytes = 0
 		if r.Start >= r.End {
 			return nil
 		}
 		for _, e := range view.tail[countThrough(view.tail, r.Start):countThrough(view.tail, r.End)] {
-			sizeBytes += e.getLayout().countDataBlocks() * BlockSizeBytes
+			sizeBytes += max(e.getLayout().countDataBlocks()*BlockSizeBytes, zeroRunBytes)
 		}
 		if view.applied == nil {
 			return nil
 		}
 		leafBudget := denseStepLeafCount
 		for _, t := range view.applied.trees {
-			blockCount, err := estimateBlockCount(view.reader, t, r, &leafBudget)
+			blockCount, zeroRunCount, err := estimateBlockCount(view.reader, t, r, &leafBudget)
 			if err != nil {
 				return err
 			}
-			sizeBytes += blockCount * BlockSizeBytes
+			sizeBytes += blockCount*BlockSizeBytes + zeroRunCount*zeroRunBytes
 		}
 		return nil
 	})
@@ -167,7 +179,7 @@ func (s *Store) EstimateScanBytes(group GroupID, r Range) (sizeBytes uint64, err
 }
 
 // estimateBlockCount counts the versions in at most leafBudget leaves, and adds the summaries of the rest.
-func estimateBlockCount(reader *index.Reader, t *index.Tree, r Range, leafBudget *int) (blockCount uint64, err error) {
+func estimateBlockCount(reader *index.Reader, t *index.Tree, r Range, leafBudget *int) (blockCount, zeroRunCount uint64, err error) {
 	walk := index.Walk{Blocks: index.MakeRange(0, maxBlockCount), MaxLeafCount: *leafBudget, After: r.Start}
 	walk.IncludesSubtree = func(summary index.Summary, _ index.Range) bool {
 		isWhole := r.Start == 0 && summary.MaxSequence <= r.End && summary.PendingBlockCount == 0 && !summary.IsStale
@@ -176,19 +188,24 @@ func estimateBlockCount(reader *index.Reader, t *index.Tree, r Range, leafBudget
 	walk.VisitSkipped = func(summary index.Summary) {
 		if summary.MaxSequence > r.Start {
 			blockCount += summary.DataCount
+			// A summary does not count zeroed runs, so this assumes full leaves.
+			versionCount := summary.LeafCount*index.DefaultLeafVersionCount + summary.UpdateCount
+			zeroRunCount += versionCount - min(versionCount, summary.DataCount)
 		}
 	}
 	walk.VisitLeaf = func(versions []index.Version, bounds index.Range) uint64 {
 		for _, version := range versions {
-			blockCount += codec.ConvertToInteger(version.HasData() && version.Sequence > r.Start && version.Sequence <= r.End)
+			isIncluded := version.Sequence > r.Start && version.Sequence <= r.End
+			blockCount += codec.ConvertToInteger(isIncluded && version.HasData())
+			zeroRunCount += codec.ConvertToInteger(isIncluded && !version.HasData())
 		}
 		return bounds.End
 	}
 	if err := reader.WalkTree(t, &walk); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	*leafBudget, walk.MaxLeafCount = walk.MaxLeafCount, 1
 	walk.IncludesSubtree = func(_ index.Summary, bounds index.Range) bool { return bounds.Start < walk.Blocks.Start }
 	err = reader.WalkTree(t, &walk)
-	return blockCount, err
+	return blockCount, zeroRunCount, err
 }

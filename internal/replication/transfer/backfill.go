@@ -36,6 +36,7 @@ type groupBackfill struct {
 	// The progress of the holes that are open now.
 	startTime        time.Duration
 	transferredBytes uint64
+	zeroRunBytes     uint64
 	isOutOfSpace     bool
 	// The replica has the trims of its holes through trimmedThrough.
 	trimmedThrough uint64
@@ -254,6 +255,7 @@ func (g *Group) recordProgress(hole *wire.Hole, result *Result) {
 	hole.RemainingBytes = max(hole.RemainingBytes, result.EstimatedBytes, uint64(result.DataBytes)) - uint64(result.DataBytes)
 	g.backfill.transferredBytes += uint64(result.DataBytes)
 	g.backfill.totalBytes += uint64(result.DataBytes)
+	g.backfill.zeroRunBytes += uint64(result.getZeroRunBytes())
 	g.replica.SaveMetadata()
 	g.replica.ScheduleConfirmation()
 }

@@ -138,7 +138,7 @@ func (g *Group) IsFetching() bool { return g.fetch.isRunning }
 
 // GetReceivedHoleBytes returns what a fetch or the backfill has received of the open holes.
 func (g *Group) GetReceivedHoleBytes() uint64 {
-	return max(g.fetch.scannedBytes, g.backfill.transferredBytes)
+	return max(g.fetch.scannedBytes, g.backfill.transferredBytes+g.backfill.zeroRunBytes)
 }
 
 // fetchThroughFork ends when ReplicaState.ChangeCount changes. A stream and a backfill may run beside it.

@@ -48,6 +48,21 @@ type Result struct {
 	DataBytes       int
 }
 
+// getZeroRunBytes returns the weight that store.EstimateTransferBytes gives to the items without data.
+func (r *Result) getZeroRunBytes() (byteCount int) {
+	for _, version := range r.DecodedVersions {
+		if len(version.Data) == 0 {
+			byteCount += store.ZeroRunTransferBytes
+		}
+	}
+	for _, record := range r.DecodedRecords {
+		if len(record.Data) == 0 {
+			byteCount += store.ZeroRunTransferBytes
+		}
+	}
+	return byteCount
+}
+
 // ErrReplicaChanged means that work in progress no longer applies to the replica.
 var ErrReplicaChanged = errors.New("the replica changed its epoch or role")
 
@@ -109,8 +124,9 @@ func (c *Source) FailCalls() {
 func (c *Source) ApplyReply(now time.Duration, reply *Result) {
 	number := reply.RequestNumber
 	if index := slices.IndexFunc(c.calls, func(call *sourceCall) bool { return call.number == number }); index >= 0 {
-		countedBytes := min(c.partialBytes, reply.DataBytes)
-		c.rate.addBytes(reply.DataBytes - countedBytes)
+		replyBytes := reply.DataBytes + reply.getZeroRunBytes()
+		countedBytes := min(c.partialBytes, replyBytes)
+		c.rate.addBytes(replyBytes - countedBytes)
 		c.partialBytes = min(c.partialBytes-countedBytes, c.peer.GetPartialBytes())
 		call := c.calls[index]
 		c.calls, c.progressTime, call.reply = slices.Delete(c.calls, index, index+1), now, reply
