@@ -1,0 +1,20 @@
+# A failover took over two minutes after an outage of the standby
+
+**Found by** the simulation ([relay](relay.md)), and shown on real processes by an independent test of the core under load.
+
+**How it showed.** A client wrote 300 MiB while the standby's node was down. The home region was lost as that node returned, and the fetch at 2 MB/s needed about 160 s. Also, a region that returned without the old owner had no standby for `rebuild_delay`, so a second failover did not happen.
+
+**Cause.** For up to `rebuild_delay`, only the witness received the log, and all of it had to cross a link between regions before a promotion. The candidate was chosen by sequences, not by bytes.
+
+**Fix, in part.**
+- After `node_timeout`, another node of the standby's region becomes an interim standby, and the witness stops receiving the log (`coordinator/interim_standby.go`). It copies no older block until `rebuild_delay`, so a reboot still costs only the changes. A failover fetches most of the outage's writes within the region. Groups whose load would leave under 30 MB for the node keep waiting as before.
+- If another node of that region has a retired copy, such as the former mirror, it becomes the standby after `node_timeout`.
+- A region's failover promotes the witness if that holds 5 MB more than twice the data of the other remote replicas (`coordinator/witness_promotion.go`). The case above then took 11 s. This helps only a volume that was mostly written during the outage.
+
+**Cost.** Until the standby has caught up, a failover needs the interim standby's node too. An old owner that returns after its former mirror has replaced it needs a full copy within the region. A volume can fail over to the witness's region.
+
+**What remains.** The fetch is still unbounded if the standby's whole region was away, if that region has no other node with room, if the standby is slow instead of down, or if the writes before `node_timeout` far exceed the link. The volume is `degraded` meanwhile.
+
+With the standby's region away, its survivors hold the old blocks and the witness's region holds the new ones. Both parts can exceed two minutes of the link between them, and a promotion needs both on one node. Only two designs avoid that, and neither was built: stopping the writers during a follower's outage, which breaks another promise, and serving during the fetch.
+
+**Tests.** `test/simulation/interim_standby_test.go` and `TestFailoverPromotesTheReplicaWithFarLessToFetch`. `TestRecoveryIsBoundedAfterAnOutageOfTheStandbysRegion` is expected to fail.
