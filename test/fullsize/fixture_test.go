@@ -253,7 +253,7 @@ func (f *fixture) verifyData(v *volume, block int, data []byte) {
 func (f *fixture) verifyRandomBlocks(blockCount int) {
 	for range blockCount {
 		v, block := f.drawBlock()
-		data, err := f.store.ReadBlocks(v.group, volumeID, uint64(block), 1, v.end)
+		data, err := f.store.InspectBlocks(v.group, volumeID, uint64(block), 1, v.end) // v may be deleted.
 		f.requireSuccess(err)
 		f.verifyData(v, block, data)
 	}
