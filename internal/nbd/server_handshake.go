@@ -211,6 +211,7 @@ func (h *serverHandshake) startTLS(ctx context.Context) error {
 // answerPrivateOption acknowledges or refuses an option that starts with its version.
 //
 //nolint:unparam // Each option has its own version.
+//nolint:unparam // Each option has a version of its own.
 func (h *serverHandshake) answerPrivateOption(name string, data []byte, version uint32, length int) (isAccepted bool) {
 	switch {
 	case len(data) >= 4 && byteOrder.Uint32(data) != version:
