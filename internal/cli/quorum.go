@@ -21,13 +21,14 @@ import (
 type quorumMemberRow struct {
 	Name   string `json:"name"`
 	Region string `json:"region"`
-	// State is leader, voter, learner, waiting or unreachable.
-	State         string `json:"state"`
-	MemberID      string `json:"member_id,omitempty"`
-	Term          uint64 `json:"term,omitempty"`
-	AppliedIndex  uint64 `json:"applied_index,omitempty"`
-	DatabaseBytes uint64 `json:"database_bytes,omitempty"`
-	Detail        string `json:"detail,omitempty"`
+	// State is leader, voter, learner, waiting, unreachable or unconfigured.
+	State string `json:"state"`
+	// The next four are nil unless the controller's member runs. An unconfigured member has only its ID.
+	MemberID      *string `json:"member_id"`
+	Term          *uint64 `json:"term"`
+	AppliedIndex  *uint64 `json:"applied_index"`
+	DatabaseBytes *uint64 `json:"database_bytes"`
+	Detail        string  `json:"detail"`
 }
 
 func newQuorumCommand(app *application) *cobra.Command {
@@ -70,17 +71,33 @@ func newQuorumStatusCommand(app *application) *cobra.Command {
 		for _, controller := range cluster.Controllers {
 			rows = append(rows, newQuorumMemberRow(controller, states[controller.Name], failures[controller.Name]))
 		}
+		answers := slices.Collect(maps.Values(states))
+		leader := quorum.FindLeader(answers)
+		rows = append(rows, listUnconfiguredMembers(cluster, leader)...)
 		if *isJSON {
 			err = app.printJSON(rows)
 		} else {
 			err = app.printQuorumMembers(rows)
 		}
-		if answers := slices.Collect(maps.Values(states)); err == nil && quorum.FindLeader(answers) == nil {
+		if err == nil && leader == nil {
 			return quorum.ExplainMissingLeader(answers...)
 		}
 		return err
 	}
 	return command
+}
+
+// listUnconfiguredMembers returns the members of leader, which may be nil, that cluster does not list.
+func listUnconfiguredMembers(cluster *config.Cluster, leader *wire.MemberState) (rows []quorumMemberRow) {
+	for _, member := range leader.GetRaft().GetMembers() {
+		if _, err := cluster.FindController(member.Name); err != nil {
+			rows = append(rows, quorumMemberRow{
+				Name: member.Name, State: "unconfigured", MemberID: new(strconv.FormatUint(member.Id, 16)),
+				Detail: "still a member; restart the controllers whose configuration lists it",
+			})
+		}
+	}
+	return rows
 }
 
 func newQuorumMemberRow(controller config.Controller, state *wire.MemberState, failure error) quorumMemberRow {
@@ -107,20 +124,23 @@ func newQuorumMemberRow(controller config.Controller, state *wire.MemberState, f
 	} else if state.Raft.LeaderId == 0 {
 		row.Detail = "knows no leader"
 	}
-	row.MemberID = strconv.FormatUint(state.Raft.MemberId, 16)
-	row.Term, row.AppliedIndex, row.DatabaseBytes = state.Raft.Term, state.Raft.AppliedIndex, state.Raft.DatabaseBytes
+	row.MemberID = new(strconv.FormatUint(state.Raft.MemberId, 16))
+	row.Term, row.AppliedIndex, row.DatabaseBytes = &state.Raft.Term, &state.Raft.AppliedIndex, &state.Raft.DatabaseBytes
 	return row
 }
 
 func (a *application) printQuorumMembers(rows []quorumMemberRow) error {
 	var cells [][]string
 	for _, row := range rows {
-		var term, appliedIndex, databaseSize string
-		if row.MemberID != "" {
-			term, appliedIndex = strconv.FormatUint(row.Term, 10), strconv.FormatUint(row.AppliedIndex, 10)
-			databaseSize = config.ByteSize(row.DatabaseBytes).String()
+		var memberID, term, appliedIndex, databaseSize string
+		if row.MemberID != nil {
+			memberID = *row.MemberID
 		}
-		cells = append(cells, []string{row.Name, row.Region, row.State, row.MemberID, term, appliedIndex, databaseSize, row.Detail})
+		if row.Term != nil {
+			term, appliedIndex = strconv.FormatUint(*row.Term, 10), strconv.FormatUint(*row.AppliedIndex, 10)
+			databaseSize = config.ByteSize(*row.DatabaseBytes).String()
+		}
+		cells = append(cells, []string{row.Name, row.Region, row.State, memberID, term, appliedIndex, databaseSize, row.Detail})
 	}
 	return a.printTable([]string{"NAME", "REGION", "STATE", "MEMBER ID", "TERM", "APPLIED INDEX", "DATABASE", "DETAIL"}, cells)
 }

@@ -100,9 +100,7 @@ func RunController(ctx context.Context, options Options) error {
 		Peers: map[string]wireconnect.QuorumServiceClient{}, Registerer: registry,
 	}
 	if files, usesTLS := c.network.GetQuorumTLSFiles(); usesTLS {
-		memberOptions.PeerTLS = &quorum.PeerTLS{
-			AuthorityFile: files.BundleFile, CertificateFile: files.CertificateFile, KeyFile: files.KeyFile, ServerName: security.ControllerHostName,
-		}
+		memberOptions.PeerTLS = &quorum.PeerTLS{Credentials: c.network.GetCredentials(), Files: files}
 	}
 	for _, peer := range c.Cluster.Controllers {
 		if peer.Name != c.Name {

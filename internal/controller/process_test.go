@@ -125,12 +125,7 @@ func startTestCluster(t *testing.T, usesTLS bool) *testCluster {
 		_, handler := wireconnect.NewNodeServiceHandler(&c.nodes[index])
 		go func() { _ = nodeNetwork.ServeHTTP(t.Context(), listener, handler) }()
 	}
-	c.network, err = network.NewNetwork(c.config, security.Identity{Role: security.RoleAdministrator, Name: security.DefaultAdministratorName}, "")
-	checkError(t, err)
-	for index, controller := range c.config.Controllers {
-		c.httpClients[index] = c.network.NewHTTPClient(security.GetControllerIdentity(controller.Name), "")
-		c.httpClients[index].Timeout = 5 * time.Second
-	}
+	c.createHTTPClients()
 	t.Cleanup(func() {
 		for index, process := range c.processes {
 			if process != nil {
@@ -143,6 +138,16 @@ func startTestCluster(t *testing.T, usesTLS bool) *testCluster {
 	}
 	c.waitForActiveController("bootstrap", 0, 1, 2)
 	return c
+}
+
+func (c *testCluster) createHTTPClients() {
+	var err error
+	c.network, err = network.NewNetwork(c.config, security.Identity{Role: security.RoleAdministrator, Name: security.DefaultAdministratorName}, "")
+	checkError(c.T, err)
+	for index, controller := range c.config.Controllers {
+		c.httpClients[index] = c.network.NewHTTPClient(security.GetControllerIdentity(controller.Name), "")
+		c.httpClients[index].Timeout = 5 * time.Second
+	}
 }
 
 func (c *testCluster) startController(index int, bootstrap bool) {

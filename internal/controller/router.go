@@ -24,7 +24,7 @@ type route int
 
 const (
 	routeDirect route = iota
-	// routeRelay passes through a controller of the region that is neither the caller's nor the node's.
+	// routeRelay passes through a controller of a region that is neither the caller's nor the node's.
 	routeRelay
 	routeCount
 )
@@ -46,7 +46,7 @@ type regionRoutes struct {
 	lastProbeTime     time.Time
 }
 
-// router calls nodes directly, or through a third region while the direct link is cut. The state is per
+// router calls nodes directly, or through another region while the direct route is cut. The state is per
 // region and not per node: one silent node among answering ones is a failed node and not a cut link.
 type router struct {
 	transport   nodeTransport
@@ -68,7 +68,7 @@ func newRouter(cluster *config.Cluster, ownRegion string, transport nodeTranspor
 	for _, region := range cluster.Regions {
 		routes := &regionRoutes{}
 		for _, controller := range cluster.Controllers {
-			if region != ownRegion && controller.Region != ownRegion && controller.Region != region {
+			if controller.Region != ownRegion && controller.Region != region {
 				routes.relayNames = append(routes.relayNames, controller.Name)
 			}
 		}

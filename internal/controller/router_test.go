@@ -121,6 +121,22 @@ func TestRouterKeepsTheDirectRouteForSlowAndFailedNodes(t *testing.T) {
 	})
 }
 
+func TestRouterRelaysToItsOwnRegion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &config.Cluster{Regions: []string{"east"}, Controllers: []config.Controller{
+			{Name: "east-controller", Region: "east"}, {Name: "north-controller", Region: "north"},
+		}}
+		transport := &fakeTransport{}
+		transport.isDirectCut.Store(true)
+		router := newRouter(cluster, "east", transport, func(string) bool { return true }, slog.New(slog.DiscardHandler))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := router.callNode(ctx, &wire.RelayRequest{Region: "east", ControlAddress: "node"}); err != nil {
+			t.Fatalf("the call failed with %v, expected an answer through north", err)
+		}
+	})
+}
+
 func TestRouterDoesNotWaitForAnUnreachableRelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		transport, callNode := newTestRouter(t)

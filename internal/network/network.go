@@ -72,8 +72,6 @@ func (n *Network) UsesNBDTLS() bool {
 func (n *Network) GetCredentials() *security.Credentials { return n.credentials }
 
 // GetQuorumTLSFiles returns the files for etcd's peer TLS, or false if the quorum uses plaintext.
-// To admit only controllers, set etcd's AllowedHostnames to security.ControllerHostName. Each
-// controller's certificate is also valid for its hosts and for security.GetQuorumServerName.
 func (n *Network) GetQuorumTLSFiles() (security.Files, bool) {
 	return security.GetFiles(n.cluster.Security.CertificateDirectory, n.identity), n.UsesClusterTLS()
 }

@@ -74,7 +74,7 @@ func (d dataDirectory) writeObservations(observedIndexes map[uint64]uint64) erro
 }
 
 // readLogPosition returns the end of the write-ahead log, or nil if there is no log.
-// The etcd server must be stopped.
+// It fails if the log or the database is damaged. The etcd server must be stopped.
 func (d dataDirectory) readLogPosition() (*wire.LogPosition, error) {
 	if !d.hasLog() {
 		return nil, nil
@@ -105,6 +105,11 @@ func (d dataDirectory) readLogPosition() (*wire.LogPosition, error) {
 		RaftClusterId: metadata.GetClusterID(), MemberId: metadata.GetNodeID(),
 		LastTerm: snapshot.GetTerm(), LastIndex: snapshot.GetIndex(),
 	}
+	database, err := d.checkDatabase(snapshot.GetIndex())
+	if err != nil {
+		return nil, err
+	}
+	position.VoterCount = uint32(database.voterCount)
 	if len(entries) > 0 {
 		position.LastTerm, position.LastIndex = entries[len(entries)-1].GetTerm(), entries[len(entries)-1].GetIndex()
 	}

@@ -30,18 +30,18 @@ func installAppendFilter(server *etcdserver.EtcdServer) *appendFilter {
 	return filter
 }
 
-// replaceDialers applies requirePeerNames to each transport, and makes a member replace a stream that
+// replaceDialers applies dialPeersByName to each transport, and makes a member replace a stream that
 // is silent for 5 s. etcd puts that timeout in Dial, but also sets DialContext, which takes precedence.
 // The peers are added again because they already use the old dialer.
 func (m *Member) replaceDialers(server *etcdserver.EtcdServer, transport *rafthttp.Transport) {
 	transport.RemoveAllPeers()
 	roundTripper := getField[http.RoundTripper](transport, "streamRt")
-	m.requirePeerNames(server, (*roundTripper).(*http.Transport)) // The health probe keeps using it.
+	m.dialPeersByName(server, (*roundTripper).(*http.Transport)) // The health probe keeps using it.
 	corrected := (*roundTripper).(*http.Transport).Clone()
 	corrected.DialContext, *roundTripper = nil, corrected
-	m.requirePeerNames(server, corrected)
-	m.requirePeerNames(server, (*getField[http.RoundTripper](transport, "pipelineRt")).(*http.Transport))
-	m.requirePeerNames(server, (*getField[http.RoundTripper](server, "peerRt")).(*http.Transport))
+	m.dialPeersByName(server, corrected)
+	m.dialPeersByName(server, (*getField[http.RoundTripper](transport, "pipelineRt")).(*http.Transport))
+	m.dialPeersByName(server, (*getField[http.RoundTripper](server, "peerRt")).(*http.Transport))
 	for _, member := range server.Cluster().Members() {
 		if member.ID != server.MemberID() {
 			transport.AddPeer(member.ID, member.PeerURLs)

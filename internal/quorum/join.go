@@ -27,7 +27,7 @@ type startPlan struct {
 func (m *Member) waitForAdmission(ctx context.Context) (startPlan, error) {
 	position, err := m.directory.readLogPosition()
 	if err != nil {
-		m.logger.Error("the log is unreadable; the member will be replaced once the quorum has a leader", "error", err)
+		m.logger.Error("the log or the database is unreadable; the member will be replaced once the quorum has a leader", "error", err)
 	}
 	m.setLogPosition(position)
 	view := joinView{

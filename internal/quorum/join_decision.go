@@ -15,6 +15,8 @@ const (
 	absentPeerDelay = 2 * time.Second
 	// shorterLogDelay is how long a member waits for a majority with longer logs to elect a leader.
 	shorterLogDelay = 6 * time.Second
+	// minControllerCount is the size of the smallest valid configuration.
+	minControllerCount = 3
 )
 
 type joinAction int
@@ -93,12 +95,16 @@ func (v joinView) decideWithoutLeader() joinDecision {
 	usableCount, precedingCount := 1, 0
 	for _, peer := range v.peers {
 		switch {
+		case peer.Raft != nil && peer.Raft.RaftClusterId != log.RaftClusterId:
+		case peer.Raft.GetLeaderId() != 0 && !peer.Raft.IsCaughtUp:
+			// A new learner lists itself as a voter until it has applied the entry that added it.
 		case peer.Raft.GetLeaderId() != 0 && !IsVoter(peer):
 			// A learner never campaigns, so it names its last leader for as long as no other is elected.
-		case peer.Raft != nil && peer.Raft.RaftClusterId == log.RaftClusterId:
-			if peer.Raft.LeaderId != 0 {
-				return joinDecision{reason: "the other controllers have a leader that does not answer this one"}
-			}
+			// Its vote counts if that leader had committed its promotion.
+			usableCount++
+		case peer.Raft.GetLeaderId() != 0:
+			return joinDecision{reason: "the other controllers have a leader that does not answer this one"}
+		case peer.Raft != nil:
 			usableCount++
 			precedingCount++
 		case peer.Log != nil && peer.Log.RaftClusterId == log.RaftClusterId && !v.isOutdated(peer.Log):
@@ -108,7 +114,7 @@ func (v joinView) decideWithoutLeader() joinDecision {
 			}
 		}
 	}
-	majorityCount := v.controllerCount/2 + 1
+	majorityCount := computeMajority(v.countVoters())
 	switch {
 	case usableCount < majorityCount:
 		return joinDecision{reason: fmt.Sprintf("%d of %d controllers have a usable log; waiting for %d", usableCount, v.controllerCount, majorityCount)}
@@ -119,6 +125,14 @@ func (v joinView) decideWithoutLeader() joinDecision {
 	}
 	return joinDecision{action: actionStart, hasMajority: true}
 }
+
+// countVoters is below controllerCount while the configuration lists controllers that have not joined yet.
+func (v joinView) countVoters() int {
+	storedCount := cmp.Or(int(v.local.Log.VoterCount), v.controllerCount)
+	return min(v.controllerCount, max(storedCount, minControllerCount))
+}
+
+func computeMajority(count int) int { return count/2 + 1 }
 
 // isOutdated reports whether any controller has seen the member apply an entry that log lacks.
 func (v joinView) isOutdated(log *wire.LogPosition) bool {

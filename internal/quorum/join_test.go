@@ -191,25 +191,29 @@ func TestDecideJoinWithoutALeader(t *testing.T) {
 	observer.ObservedIndexes, foreign.Log.RaftClusterId = map[uint64]uint64{1: 51}, 9
 	newFollower := func(isLearner bool) *wire.MemberState {
 		members := []*wire.RaftMember{{Id: 2, Name: "2", IsLearner: isLearner}}
-		return &wire.MemberState{Name: "2", Raft: &wire.RaftState{RaftClusterId: 1, MemberId: 2, LeaderId: 3, Members: members}}
+		return &wire.MemberState{Name: "2", Raft: &wire.RaftState{RaftClusterId: 1, MemberId: 2, LeaderId: 3, IsCaughtUp: true, Members: members}}
 	}
 	follower, learner := newFollower(false), newFollower(true)
+	newLearner := newFollower(false)
+	newLearner.Raft.IsCaughtUp = false
 	for name, test := range map[string]struct {
 		peers    []*wire.MemberState
 		duration time.Duration
 		expected joinAction
 	}{
-		"alone":                            {nil, time.Hour, actionWait},
-		"majority, at once":                {[]*wire.MemberState{newState(2, 50)}, 0, actionWait},
-		"majority, after the delay":        {[]*wire.MemberState{newState(2, 50)}, absentPeerDelay, actionStart},
-		"all, second longest log":          {[]*wire.MemberState{newState(2, 60), newState(3, 40)}, 0, actionStart},
-		"all, shortest log":                {[]*wire.MemberState{newState(2, 60), newState(3, 55)}, 0, actionWait},
-		"all, shortest log, no election":   {[]*wire.MemberState{newState(2, 60), newState(3, 55)}, shorterLogDelay, actionStart},
-		"observed beyond the log":          {[]*wire.MemberState{observer, newState(3, 50)}, time.Hour, actionWait},
-		"peer of another quorum":           {[]*wire.MemberState{foreign}, time.Hour, actionWait},
-		"peer follows an unreached leader": {[]*wire.MemberState{follower}, time.Hour, actionWait},
-		"learner names a stopped leader":   {[]*wire.MemberState{learner, newState(3, 50)}, 0, actionStart},
-		"learner is no part of a majority": {[]*wire.MemberState{learner}, time.Hour, actionWait},
+		"alone":                                {nil, time.Hour, actionWait},
+		"majority, at once":                    {[]*wire.MemberState{newState(2, 50)}, 0, actionWait},
+		"majority, after the delay":            {[]*wire.MemberState{newState(2, 50)}, absentPeerDelay, actionStart},
+		"all, second longest log":              {[]*wire.MemberState{newState(2, 60), newState(3, 40)}, 0, actionStart},
+		"all, shortest log":                    {[]*wire.MemberState{newState(2, 60), newState(3, 55)}, 0, actionWait},
+		"all, shortest log, no election":       {[]*wire.MemberState{newState(2, 60), newState(3, 55)}, shorterLogDelay, actionStart},
+		"observed beyond the log":              {[]*wire.MemberState{observer, newState(3, 50)}, time.Hour, actionWait},
+		"peer of another quorum":               {[]*wire.MemberState{foreign}, time.Hour, actionWait},
+		"peer follows an unreached leader":     {[]*wire.MemberState{follower}, time.Hour, actionWait},
+		"learner names a stopped leader":       {[]*wire.MemberState{learner, newState(3, 50)}, 0, actionStart},
+		"new learner names a stopped leader":   {[]*wire.MemberState{newLearner, newState(3, 50)}, 0, actionStart},
+		"new learner is no part of a majority": {[]*wire.MemberState{newLearner}, time.Hour, actionWait},
+		"learner may have been promoted":       {[]*wire.MemberState{learner}, time.Hour, actionStart},
 	} {
 		view := joinView{controllerCount: 3, local: newState(1, 50), peers: test.peers, majorityDuration: test.duration}
 		if decision := view.decideJoin(); decision.action != test.expected {

@@ -20,6 +20,8 @@ type testLink struct {
 	stalledMemberID atomic.Uint64
 	// A stream of appends from an earlier generation is half-open: it discards what is written.
 	generation atomic.Int64
+	// smallMTUAddress selects a member whose streams deliver nothing after their first large write.
+	smallMTUAddress atomic.Value
 }
 
 type linkListener struct {
@@ -39,8 +41,9 @@ type linkConnection struct {
 	*net.TCPConn
 	link *testLink
 	// receiverID is 0 unless this is a stream of appends.
-	receiverID atomic.Uint64
-	generation int64
+	receiverID    atomic.Uint64
+	generation    int64
+	hasLostPacket atomic.Bool
 }
 
 func (c *linkConnection) Read(buffer []byte) (int, error) {
@@ -56,7 +59,10 @@ func (c *linkConnection) Read(buffer []byte) (int, error) {
 }
 
 func (c *linkConnection) Write(data []byte) (writtenBytes int, err error) {
-	if c.receiverID.Load() != 0 && c.generation < c.link.generation.Load() {
+	if len(data) > 1400 && c.link.smallMTUAddress.Load() == c.LocalAddr().String() {
+		c.hasLostPacket.Store(true)
+	}
+	if c.hasLostPacket.Load() || c.receiverID.Load() != 0 && c.generation < c.link.generation.Load() {
 		return len(data), nil
 	}
 	for c.receiverID.Load() != 0 && c.receiverID.Load() == c.link.stalledMemberID.Load() {

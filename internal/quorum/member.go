@@ -66,6 +66,8 @@ type Member struct {
 	requestSlots chan struct{}
 	// membershipMutex serializes the leader's membership changes.
 	membershipMutex sync.Mutex
+	// receivedAppendBytes is wire.MemberState.ReceivedAppendBytes.
+	receivedAppendBytes atomic.Uint64
 
 	mutex              sync.Mutex
 	logPosition        *wire.LogPosition
@@ -176,6 +178,10 @@ func (m *Member) GetState() *wire.MemberState {
 		Bootstrap:          m.bootstrap,
 		WaitingReason:      m.waitingReason,
 		IsCutOff:           2*(1+len(m.peerStates)) <= len(m.options.Cluster.Controllers),
+
+		PeerUrl:             m.getPeerURL(m.controller),
+		ControllerNames:     m.listControllerNames(),
+		ReceivedAppendBytes: m.receivedAppendBytes.Load(),
 
 		BinaryVersion:          buildinfo.GetVersion(),
 		MaxRecordFormatVersion: wire.FormatVersion,

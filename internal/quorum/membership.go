@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,12 +32,16 @@ func (m *Member) GetMemberState(context.Context, *wire.GetMemberStateRequest) (*
 
 // AdmitMember implements wireconnect.QuorumServiceHandler.
 func (m *Member) AdmitMember(ctx context.Context, request *wire.AdmitMemberRequest) (*wire.AdmitMemberResponse, error) {
+	controller, err := m.options.Cluster.FindController(request.Name)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeNotFound, err)
+	}
 	response := &wire.AdmitMemberResponse{}
-	err := m.changeMembership(ctx, request.Name, request.ListedMemberId, func(ctx context.Context, server *runningServer, controller config.Controller) error {
+	err = m.changeMembership(ctx, request.Name, request.ListedMemberId, func(ctx context.Context, server *runningServer) error {
 		log := request.Log
 		listed := FindMember(listMembers(server.EtcdServer), request.Name)
 		if log != nil && listed != nil && log.RaftClusterId == uint64(server.Cluster().ID()) && log.MemberId == listed.Id &&
-			listed.PeerUrl == m.getPeerURL(controller) && log.LastIndex >= getMatchIndex(server, listed.Id) {
+			log.LastIndex >= getMatchIndex(server, listed.Id) {
 			return nil
 		}
 		if err := m.replaceWithLearner(ctx, server, controller, request.ListedMemberId); err != nil {
@@ -50,8 +55,12 @@ func (m *Member) AdmitMember(ctx context.Context, request *wire.AdmitMemberReque
 
 // ReplaceMember implements wireconnect.QuorumServiceHandler.
 func (m *Member) ReplaceMember(ctx context.Context, request *wire.ReplaceMemberRequest) (*wire.ReplaceMemberResponse, error) {
+	controller, err := m.options.Cluster.FindController(request.Name)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeNotFound, err)
+	}
 	return &wire.ReplaceMemberResponse{}, m.changeMembership(ctx, request.Name, request.ListedMemberId,
-		func(ctx context.Context, server *runningServer, controller config.Controller) error {
+		func(ctx context.Context, server *runningServer) error {
 			return m.replaceWithLearner(ctx, server, controller, request.ListedMemberId)
 		})
 }
@@ -60,11 +69,7 @@ func (m *Member) ReplaceMember(ctx context.Context, request *wire.ReplaceMemberR
 // that is not running cannot have acknowledged the barrier, so a majority without that member
 // then holds every committed entry, and whatever the member has forgotten is harmless.
 func (m *Member) changeMembership(ctx context.Context, name string, listedMemberID uint64,
-	change func(context.Context, *runningServer, config.Controller) error) error {
-	controller, err := m.options.Cluster.FindController(name)
-	if err != nil {
-		return connect.NewError(connect.CodeNotFound, err)
-	}
+	change func(context.Context, *runningServer) error) error {
 	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
 	defer cancel()
 	m.membershipMutex.Lock()
@@ -82,7 +87,7 @@ func (m *Member) changeMembership(ctx context.Context, name string, listedMember
 	if actualID := FindMember(listMembers(server.EtcdServer), name).GetId(); actualID != listedMemberID {
 		return connect.NewError(connect.CodeAborted, fmt.Errorf("member %s has ID %x, expected %x", name, actualID, listedMemberID))
 	}
-	err = change(ctx, server, controller)
+	err := change(ctx, server)
 	if err != nil && connect.CodeOf(err) == connect.CodeUnknown {
 		return connect.NewError(connect.CodeUnavailable, err)
 	}
@@ -92,30 +97,15 @@ func (m *Member) changeMembership(ctx context.Context, name string, listedMember
 // replaceWithLearner removes the member oldID, unless that is 0, and adds controller as a learner.
 func (m *Member) replaceWithLearner(ctx context.Context, server *runningServer, controller config.Controller, oldID uint64) error {
 	if oldID != 0 {
-		isOld := func(id uint64) bool { return id == oldID }
-		healthyVoters := slices.DeleteFunc(m.getHealthyVoters(server), isOld)
-		remainingCount := 0
-		for _, member := range listMembers(server.EtcdServer) {
-			if !member.IsLearner && !isOld(member.Id) {
-				remainingCount++
-			}
-		}
-		if len(healthyVoters) < remainingCount/2+1 {
-			return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
-				"replacing %s would stop the quorum: %d of the other %d voters are healthy", controller.Name, len(healthyVoters), remainingCount))
-		}
-		if isOld(uint64(server.MemberID())) {
-			transferLeadership(server, healthyVoters)
-			return errors.New("the member to replace was the leader; retry on the new leader")
-		}
-		if _, err := server.RemoveMember(ctx, oldID); err != nil {
-			return fmt.Errorf("remove member %s: %w", controller.Name, err)
+		if err := m.removeMember(ctx, server, controller.Name); err != nil {
+			return err
 		}
 	}
+	peerURL := cmp.Or(m.getAnnouncedURL(controller.Name), m.getPeerURL(controller))
 	// etcd derives IDs from the time in seconds, and rejects the reuse of a removed ID.
 	learner := membership.Member{
 		ID:             types.ID(rand.Uint64() | 1),
-		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{m.getPeerURL(controller)}, IsLearner: true},
+		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{peerURL}, IsLearner: true},
 		Attributes:     membership.Attributes{Name: controller.Name},
 	}
 	if _, err := server.AddMember(ctx, learner); err != nil {
@@ -126,6 +116,50 @@ func (m *Member) replaceWithLearner(ctx context.Context, server *runningServer, 
 	return nil
 }
 
+// removeMember requires that the membership lists name.
+func (m *Member) removeMember(ctx context.Context, server *runningServer, name string) error {
+	member := FindMember(listMembers(server.EtcdServer), name)
+	if err := m.checkRemoval(server, member); err != nil {
+		return connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	if member.Id == uint64(server.MemberID()) {
+		transferLeadership(server, m.getHealthyVoters(server))
+		return errors.New("the member to replace was the leader; retry on the new leader")
+	}
+	if _, err := server.RemoveMember(ctx, member.Id); err != nil {
+		return fmt.Errorf("remove member %s: %w", name, err)
+	}
+	return nil
+}
+
+// checkRemoval returns an error unless the healthy voters without removed are a majority
+// of the remaining voters, and of the configured controllers.
+func (m *Member) checkRemoval(server *runningServer, removed *wire.RaftMember) error {
+	if removed.IsLearner {
+		return nil
+	}
+	healthyIDs, progress := m.getHealthyVoters(server), server.raftNode.Status().Progress
+	configuredNames := m.listControllerNames()
+	var remainingCount, healthyCount, activeUnconfiguredCount int
+	for _, member := range listMembers(server.EtcdServer) {
+		if member.IsLearner || member.Id == removed.Id {
+			continue
+		}
+		remainingCount++
+		if slices.Contains(healthyIDs, member.Id) {
+			healthyCount++
+		} else if !slices.Contains(configuredNames, member.Name) && progress[member.Id].RecentActive {
+			activeUnconfiguredCount++ // No poll covers it.
+		}
+	}
+	requiredCount := max(computeMajority(len(configuredNames)), computeMajority(remainingCount)-activeUnconfiguredCount)
+	if healthyCount < requiredCount {
+		return fmt.Errorf("replacing %s would stop the quorum: %d of the other controllers are healthy voters, expected %d",
+			removed.Name, healthyCount, requiredCount)
+	}
+	return nil
+}
+
 // promoteLearners makes each learner that has caught up a voter.
 func (m *Member) promoteLearners(ctx context.Context, server *runningServer) {
 	for _, peer := range m.getPeerStates() {
@@ -133,7 +167,7 @@ func (m *Member) promoteLearners(ctx context.Context, server *runningServer) {
 		if !member.GetIsLearner() || member.Id != peer.Raft.GetMemberId() || !peer.Raft.IsCaughtUp {
 			continue
 		}
-		err := m.changeMembership(ctx, peer.Name, member.Id, func(ctx context.Context, server *runningServer, _ config.Controller) error {
+		err := m.changeMembership(ctx, peer.Name, member.Id, func(ctx context.Context, server *runningServer) error {
 			_, err := server.PromoteMember(ctx, member.Id)
 			return err
 		})

@@ -2,13 +2,11 @@ package quorum
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -17,6 +15,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/network"
+	"github.com/epochvol/epochvol/internal/security"
 )
 
 // bodyStallTimeout is longer than the timeout of a stream, since a snapshot restarts from its first byte.
@@ -24,17 +23,19 @@ const bodyStallTimeout = 15 * time.Second
 
 const peerIdleTimeout = 5 * time.Minute
 
-// PeerTLS names the files with which etcd connects to its peers. etcd reads the certificate
-// and key at each handshake. A change of the authority file restarts the etcd server.
+// PeerTLS configures the connections that etcd opens.
 type PeerTLS struct {
-	AuthorityFile, CertificateFile, KeyFile string
-	// ServerName is a DNS name in the certificate of every controller, and of nothing else.
-	ServerName string
+	// Credentials serve every connection of a started server.
+	Credentials *security.Credentials
+	// Files serve only a starting learner's request for the membership, for which etcd takes no dialer.
+	Files security.Files
 }
 
 // peerTransport serves etcd's peer traffic for the lifetime of the process.
 type peerTransport struct {
-	server    *http.Server
+	server     *http.Server
+	learnerTLS transport.TLSInfo
+	// clientTLS names no file, so that an incomplete copy of the certificates cannot fail a start.
 	clientTLS transport.TLSInfo
 }
 
@@ -54,11 +55,12 @@ func (m *Member) getPeerURL(controller config.Controller) string {
 func (m *Member) startPeerTransport() (*peerTransport, error) {
 	result := &peerTransport{}
 	var listener net.Listener = stallTimeoutListener{m.options.Listener}
-	if files := m.options.PeerTLS; files != nil {
-		result.clientTLS = transport.TLSInfo{
-			TrustedCAFile: files.AuthorityFile, CertFile: files.CertificateFile, KeyFile: files.KeyFile,
-			ServerName: files.ServerName, MinVersion: tls.VersionTLS13, Logger: zap.NewNop(),
-			// A starting server asks any controller for the membership. Then requirePeerNames applies.
+	if m.options.PeerTLS != nil {
+		files := m.options.PeerTLS.Files
+		result.learnerTLS = transport.TLSInfo{
+			TrustedCAFile: files.BundleFile, CertFile: files.CertificateFile, KeyFile: files.KeyFile,
+			ServerName: security.ControllerHostName, MinVersion: tls.VersionTLS13, Logger: zap.NewNop(),
+			// A starting learner asks any controller for the membership. Then dialPeersByName applies.
 			AllowedCNs: m.listControllerIdentities(),
 		}
 	} else if m.options.Cluster.Emulation != nil {
@@ -69,6 +71,7 @@ func (m *Member) startPeerTransport() (*peerTransport, error) {
 		}
 		listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}})
 		result.clientTLS = transport.TLSInfo{InsecureSkipVerify: true}
+		result.learnerTLS = result.clientTLS
 	}
 	result.server = &http.Server{
 		Handler:           limitBodyStalls(m.servePeer, bodyStallTimeout),
@@ -78,18 +81,6 @@ func (m *Member) startPeerTransport() (*peerTransport, error) {
 	}
 	go func() { _ = result.server.Serve(listener) }() // Returns when the server is closed.
 	return result, nil
-}
-
-// readAuthorities returns the content of PeerTLS.AuthorityFile, or "" unless it holds a certificate.
-func (m *Member) readAuthorities() string {
-	if m.options.PeerTLS == nil {
-		return ""
-	}
-	content, err := os.ReadFile(m.options.PeerTLS.AuthorityFile)
-	if err != nil || !x509.NewCertPool().AppendCertsFromPEM(content) {
-		return ""
-	}
-	return string(content)
 }
 
 func (t *peerTransport) closeTransport() { _ = t.server.Close() }

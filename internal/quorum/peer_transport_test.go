@@ -37,6 +37,8 @@ func TestHalfOpenStreamsAreReplaced(t *testing.T) {
 	for index := range c.members {
 		c.checkKeys(index, "earlier")
 	}
+	// With both followers, the leader would resign instead.
+	c.stopMembers((c.findLeader() + 1) % len(c.members))
 	c.link.generation.Add(1)
 	c.putKey(c.findLeader(), "later")
 }

@@ -86,6 +86,13 @@ func (m *Member) GetPeerVersion(name string) string {
 	return m.peerStates[name].GetBinaryVersion()
 }
 
+// getAnnouncedURL returns the peer URL in the controller's answer to its latest poll, or "".
+func (m *Member) getAnnouncedURL(name string) string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.peerStates[name].GetPeerUrl()
+}
+
 // ListOutdatedPeers returns the controllers whose latest poll did not show support for wire.FormatVersion.
 func (m *Member) ListOutdatedPeers() []string {
 	m.mutex.Lock()

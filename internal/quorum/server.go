@@ -45,8 +45,6 @@ type runningServer struct {
 	peerHandler http.Handler
 	// raftNode has Raft's own status. Its Applied advances only after the log is durable, while etcd's AppliedIndex can run ahead of the log.
 	raftNode raft.Node
-	// authorities is the content of PeerTLS.AuthorityFile at the start.
-	authorities string
 	// isCorrupt means that a record in the database has failed its checksum.
 	isCorrupt atomic.Bool
 }
@@ -62,19 +60,22 @@ func (m *Member) startServer(plan startPlan, peerTransport *peerTransport) (*run
 	if err != nil {
 		return nil, err
 	}
-	authorities := m.readAuthorities()
+	clientTLS := peerTransport.clientTLS
+	if plan.learnerID != 0 {
+		clientTLS = peerTransport.learnerTLS
+	}
 	logger := newEtcdLogger(m.options.Logger.With("component", "etcd"))
 	server, err := etcdserver.NewServer(serverconfig.ServerConfig{
 		Name:                m.options.Name,
 		DataDir:             m.directory.path,
 		PeerURLs:            ownURLs,
-		PeerTLSInfo:         peerTransport.clientTLS,
+		PeerTLSInfo:         clientTLS,
 		InitialPeerURLsMap:  initialURLs,
 		InitialClusterToken: plan.bootstrapToken,
 		NewCluster:          plan.bootstrapToken != "",
 		// etcd's own check for a repeated bootstrap costs round trips and is weaker than decideJoin.
 		BootstrapTimeout: time.Nanosecond,
-		// replaceWithLearner checks for a majority without etcd's delay of 5 s.
+		// checkRemoval checks for a majority without etcd's delay of 5 s.
 		StrictReconfigCheck: false,
 		MaxLearners:         len(m.options.Cluster.Controllers),
 
@@ -117,7 +118,7 @@ func (m *Member) startServer(plan startPlan, peerTransport *peerTransport) (*run
 	m.replaceDialers(server, filter.Transport)
 	server.Start()
 	return &runningServer{
-		EtcdServer: server, client: v3client.New(server), raftNode: filter.raftNode, authorities: authorities,
+		EtcdServer: server, client: v3client.New(server), raftNode: filter.raftNode,
 		peerHandler: filter.trackStreams(etcdhttp.NewPeerHandler(logger, server)),
 	}, nil
 }
@@ -131,19 +132,25 @@ func (s *runningServer) stopServer() {
 	s.HardStop()
 }
 
-// maintainServer promotes learners, defragments the database and has a corrupt one replaced, until ctx is done,
+// maintainServer updates the membership, defragments the database and has a corrupt one replaced, until ctx is done,
 // server stops, or server must restart.
 func (m *Member) maintainServer(ctx context.Context, server *runningServer) {
+	var monitor commitMonitor
 	for clock.WaitForTick(ctx, maintenanceInterval) && !isClosed(server.StoppingNotify()) {
-		if authorities := m.readAuthorities(); authorities != "" && authorities != server.authorities {
-			m.logger.Info("the trusted certificate authorities changed, and etcd reads them only at its start")
+		if m.shouldResign(server, &monitor) {
+			// Raft transfers leadership only to a follower that has every entry.
+			m.logger.Error("this leader's entries reach no majority; restarting its member, so that the others elect a leader",
+				"timeout", commitStallTimeout)
+			server.HardStop()
 			return
 		}
+		m.updateOwnURL(ctx, server)
 		if server.isCorrupt.Load() {
 			m.requestReplacement(ctx, server)
 		}
 		if server.isLeader() {
 			m.promoteLearners(ctx, server)
+			m.removeUnconfiguredMembers(ctx, server)
 		}
 		// Free pages are reused, so only a lasting decrease of the data leaves this many.
 		totalBytes, usedBytes := server.Backend().Size(), server.Backend().SizeInUse()

@@ -64,7 +64,7 @@ type MemberState struct {
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	ClusterId     string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	// Absent while the member runs, and if its directory has no readable log.
+	// Absent while the member runs, and if its directory has no readable log and database.
 	Log *LogPosition `protobuf:"bytes,4,opt,name=log,proto3" json:"log,omitempty"`
 	// Absent until the member runs.
 	Raft *RaftState `protobuf:"bytes,5,opt,name=raft,proto3" json:"raft,omitempty"`
@@ -80,6 +80,12 @@ type MemberState struct {
 	MaxRecordFormatVersion uint32 `protobuf:"varint,10,opt,name=max_record_format_version,json=maxRecordFormatVersion,proto3" json:"max_record_format_version,omitempty"`
 	// For display only.
 	BinaryVersion string `protobuf:"bytes,11,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
+	// The URL at which this process accepts etcd's peer traffic. Empty in earlier releases.
+	PeerUrl string `protobuf:"bytes,12,opt,name=peer_url,json=peerUrl,proto3" json:"peer_url,omitempty"`
+	// The controllers in this process's configuration. Empty in earlier releases.
+	ControllerNames []string `protobuf:"bytes,13,rep,name=controller_names,json=controllerNames,proto3" json:"controller_names,omitempty"`
+	// How much this process has read from Raft's streams of appends.
+	ReceivedAppendBytes uint64 `protobuf:"varint,14,opt,name=received_append_bytes,json=receivedAppendBytes,proto3" json:"received_append_bytes,omitempty"`
 	// This controller and those that answered its latest polls are no majority.
 	IsCutOff      bool `protobuf:"varint,20,opt,name=is_cut_off,json=isCutOff,proto3" json:"is_cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -193,6 +199,27 @@ func (x *MemberState) GetBinaryVersion() string {
 	return ""
 }
 
+func (x *MemberState) GetPeerUrl() string {
+	if x != nil {
+		return x.PeerUrl
+	}
+	return ""
+}
+
+func (x *MemberState) GetControllerNames() []string {
+	if x != nil {
+		return x.ControllerNames
+	}
+	return nil
+}
+
+func (x *MemberState) GetReceivedAppendBytes() uint64 {
+	if x != nil {
+		return x.ReceivedAppendBytes
+	}
+	return 0
+}
+
 func (x *MemberState) GetIsCutOff() bool {
 	if x != nil {
 		return x.IsCutOff
@@ -207,6 +234,8 @@ type LogPosition struct {
 	MemberId      uint64                 `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	LastTerm      uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex     uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The voters in the member's database, or 0 if unknown.
+	VoterCount    uint32 `protobuf:"varint,5,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +294,13 @@ func (x *LogPosition) GetLastTerm() uint64 {
 func (x *LogPosition) GetLastIndex() uint64 {
 	if x != nil {
 		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *LogPosition) GetVoterCount() uint32 {
+	if x != nil {
+		return x.VoterCount
 	}
 	return 0
 }
@@ -762,7 +798,7 @@ var File_quorum_proto protoreflect.FileDescriptor
 const file_quorum_proto_rawDesc = "" +
 	"\n" +
 	"\fquorum.proto\x12\repochvol.wire\"\x17\n" +
-	"\x15GetMemberStateRequest\"\xf4\x04\n" +
+	"\x15GetMemberStateRequest\"\xee\x05\n" +
 	"\vMemberState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -776,18 +812,23 @@ const file_quorum_proto_rawDesc = "" +
 	"\x0ewaiting_reason\x18\t \x01(\tR\rwaitingReason\x129\n" +
 	"\x19max_record_format_version\x18\n" +
 	" \x01(\rR\x16maxRecordFormatVersion\x12%\n" +
-	"\x0ebinary_version\x18\v \x01(\tR\rbinaryVersion\x12\x1c\n" +
+	"\x0ebinary_version\x18\v \x01(\tR\rbinaryVersion\x12\x19\n" +
+	"\bpeer_url\x18\f \x01(\tR\apeerUrl\x12)\n" +
+	"\x10controller_names\x18\r \x03(\tR\x0fcontrollerNames\x122\n" +
+	"\x15received_append_bytes\x18\x0e \x01(\x04R\x13receivedAppendBytes\x12\x1c\n" +
 	"\n" +
 	"is_cut_off\x18\x14 \x01(\bR\bisCutOff\x1aB\n" +
 	"\x14ObservedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8e\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x01\n" +
 	"\vLogPosition\x12&\n" +
 	"\x0fraft_cluster_id\x18\x01 \x01(\x06R\rraftClusterId\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x04 \x01(\x04R\tlastIndex\"\xa4\x02\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x1f\n" +
+	"\vvoter_count\x18\x05 \x01(\rR\n" +
+	"voterCount\"\xa4\x02\n" +
 	"\tRaftState\x12&\n" +
 	"\x0fraft_cluster_id\x18\x01 \x01(\x06R\rraftClusterId\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12\x1b\n" +

@@ -1,0 +1,27 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"testing"
+
+	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+func TestQuorumStatusHasNullForUnknownFields(t *testing.T) {
+	actual, err := json.Marshal(newQuorumMemberRow(config.Controller{Name: "a", Region: "east"}, nil, errors.New("refused")))
+	expected := `{"name":"a","region":"east","state":"unreachable",` +
+		`"member_id":null,"term":null,"applied_index":null,"database_bytes":null,"detail":"refused"}`
+	if err != nil || string(actual) != expected {
+		t.Errorf("the row is %s with error %v, expected %s", actual, err, expected)
+	}
+}
+
+func TestQuorumStatusListsUnconfiguredMembers(t *testing.T) {
+	leader := &wire.MemberState{Raft: &wire.RaftState{Members: []*wire.RaftMember{{Id: 1, Name: "a"}, {Id: 2, Name: "b"}}}}
+	rows := listUnconfiguredMembers(&config.Cluster{Controllers: []config.Controller{{Name: "a"}}}, leader)
+	if len(rows) != 1 || rows[0].Name != "b" {
+		t.Errorf("the rows are %+v, expected only b", rows)
+	}
+}

@@ -1,0 +1,53 @@
+package quorum
+
+import (
+	"context"
+	"slices"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// This file makes Raft's membership follow the configuration.
+
+// updateOwnURL proposes this member's URL if the membership lists another. A starting learner
+// depends on the listed URLs, and so does a peer whose polls do not reach this member.
+func (m *Member) updateOwnURL(ctx context.Context, server *runningServer) {
+	ownURL := m.getPeerURL(m.controller)
+	// etcd also refuses a URL that another member still has.
+	hasOwnURL := func(member *wire.RaftMember) bool { return member.PeerUrl == ownURL }
+	if server.Leader() == 0 || !isClosed(server.ReadyNotify()) || slices.ContainsFunc(listMembers(server.EtcdServer), hasOwnURL) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
+	defer cancel()
+	update := membership.Member{ID: server.MemberID(), RaftAttributes: membership.RaftAttributes{PeerURLs: []string{ownURL}}}
+	if _, err := server.UpdateMember(ctx, update); err != nil {
+		m.logger.Info("updating this member's URL failed; retrying", "url", ownURL, "error", err)
+	} else {
+		m.logger.Info("updated this member's URL", "url", ownURL)
+	}
+}
+
+// removeUnconfiguredMembers removes each member that the configuration of no answering controller
+// lists. It would count towards the size of a majority, and never vote.
+func (m *Member) removeUnconfiguredMembers(ctx context.Context, server *runningServer) {
+	states := append(m.getPeerStates(), m.GetState())
+	for _, member := range listMembers(server.EtcdServer) {
+		mayListMember := func(state *wire.MemberState) bool {
+			return len(state.ControllerNames) == 0 || slices.Contains(state.ControllerNames, member.Name)
+		}
+		if slices.ContainsFunc(states, mayListMember) || m.checkRemoval(server, member) != nil {
+			continue
+		}
+		err := m.changeMembership(ctx, member.Name, member.Id, func(ctx context.Context, server *runningServer) error {
+			return m.removeMember(ctx, server, member.Name)
+		})
+		if err != nil {
+			m.logger.Info("removing an unconfigured member failed; retrying", "peer", member.Name, "error", err)
+		} else {
+			m.logger.Warn("removed a quorum member that the configuration does not list", "peer", member.Name)
+		}
+	}
+}
