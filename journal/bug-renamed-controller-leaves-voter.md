@@ -1,0 +1,13 @@
+# A renamed controller left a hidden voter
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** After a controller was replaced under a new name, the loss of another region stopped the quorum.
+
+**Cause.** Nothing removed or showed a member that the configuration lacked, so a majority was three of four.
+
+**Fix.** The leader removes a member that no answering controller has in its configuration, under the same condition as a replacement. Its own configuration is not enough, since a leader with the old file would remove the new member. `quorum status` shows the member as `unconfigured` until then.
+
+**Cost.** A controller that is deleted from every configuration stops voting even if it still runs. A change from nine controllers to three was not run.
+
+**Test.** `TestRenamedControllerLeavesNoVoterBehind`, `TestQuorumStatusListsUnconfiguredMembers`.
