@@ -77,7 +77,7 @@ func (c *Coordinator) areMembersSteady(record *wire.GroupRecord) bool {
 
 func (c *Coordinator) areReportsSteady(g *group, now time.Duration) bool {
 	for _, report := range g.record.Reports {
-		if c.findUncopiedIncident(report) != nil {
+		if report.IncidentEndUnixNanoseconds == 0 && c.incidents.IsRetained(report.IncidentId) {
 			return false
 		}
 		// Any later status of the old mirror can show that such a cut is outdated.

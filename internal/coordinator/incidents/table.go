@@ -90,6 +90,9 @@ func (t *Table) searchIncident(id uint64) (index int, exists bool) {
 	return slices.BinarySearchFunc(t.Incidents, id, func(i *Incident, id uint64) int { return cmp.Compare(i.Id, id) })
 }
 
+// IsRetained reports whether the table has, or will get, the incident id. It is false for 0.
+func (t *Table) IsRetained(id uint64) bool { return id > t.lastEvictedID }
+
 // FindIncident returns the incident id, or nil.
 func (t *Table) FindIncident(id uint64) *Incident {
 	if index, exists := t.searchIncident(id); exists {
@@ -127,7 +130,7 @@ func (t *Table) OpenIncidentAfter(header *wire.IncidentHeader, arrivalUnixNanose
 
 // EnsureIncident returns the incident header.Id, which it adds if necessary, or nil if that was evicted.
 func (t *Table) EnsureIncident(header *wire.IncidentHeader) *Incident {
-	if header.Id <= t.lastEvictedID {
+	if !t.IsRetained(header.Id) {
 		return nil
 	}
 	index, exists := t.searchIncident(header.Id)
