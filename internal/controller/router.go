@@ -46,8 +46,8 @@ type regionRoutes struct {
 	lastProbeTime     time.Time
 }
 
-// router calls nodes directly, or through another region while the direct route is cut. The state is per
-// region and not per node: one silent node among answering ones is a failed node and not a cut link.
+// router calls nodes directly, or through another region while the direct route is cut. Each region has a
+// preferred route. A silent node among answering ones has failed, or its own route is cut, so it is called on both.
 type router struct {
 	transport   nodeTransport
 	isReachable func(controllerName string) bool
@@ -55,6 +55,8 @@ type router struct {
 
 	mutex   sync.Mutex
 	regions map[string]*regionRoutes
+	// silentAddresses holds each control address that has failed a call, and has not answered on the preferred route since.
+	silentAddresses sync.Map
 }
 
 type attemptResult struct {
@@ -114,7 +116,8 @@ func (r *router) callNode(ctx context.Context, call *wire.RelayRequest) (*wire.N
 		}()
 	}
 	second := routeRelay - first
-	if startAttempt(first); pendingCount == 0 {
+	_, isNodeSilent := r.silentAddresses.Load(call.ControlAddress)
+	if startAttempt(first); pendingCount == 0 || isNodeSilent {
 		startAttempt(second)
 	}
 	ticker := time.NewTicker(routeCheckInterval)
@@ -132,7 +135,12 @@ func (r *router) callNode(ctx context.Context, call *wire.RelayRequest) (*wire.N
 		case result := <-results:
 			pendingCount--
 			if remote.IsAnswer(result.err) {
-				r.recordAnswer(routes, call.Region, result.route)
+				if result.route == first {
+					r.silentAddresses.Delete(call.ControlAddress)
+				}
+				if result.route == first || !isNodeSilent || r.isSilent(routes, first) {
+					r.recordAnswer(routes, call.Region, result.route)
+				}
 				return result.response, result.err
 			}
 			if firstError == nil {
@@ -141,6 +149,7 @@ func (r *router) callNode(ctx context.Context, call *wire.RelayRequest) (*wire.N
 			startAttempt(second)
 		}
 	}
+	r.silentAddresses.Store(call.ControlAddress, true)
 	return nil, fmt.Errorf("call node at %s in %s: %w", call.ControlAddress, call.Region, firstError)
 }
 

@@ -18,7 +18,8 @@ const (
 	relayLatency  = 140 * time.Millisecond
 )
 
-// fakeTransport delays each attempt in virtual time. The node "failed" refuses connections.
+// fakeTransport delays each attempt in virtual time. The node "failed" refuses connections,
+// and only a relay reaches the node "cut".
 type fakeTransport struct {
 	isDirectCut, isRelayCut atomic.Bool
 	relayCount              atomic.Int32
@@ -41,6 +42,9 @@ func (f *fakeTransport) waitForAnswer(ctx context.Context, isCut *atomic.Bool, l
 }
 
 func (f *fakeTransport) callDirect(ctx context.Context, call *wire.RelayRequest) (*wire.NodeResponse, error) {
+	if call.ControlAddress == "cut" {
+		<-ctx.Done()
+	}
 	return f.waitForAnswer(ctx, &f.isDirectCut, directLatency, call.ControlAddress)
 }
 
@@ -134,6 +138,24 @@ func TestRouterRelaysToItsOwnRegion(t *testing.T) {
 		if _, err := router.callNode(ctx, &wire.RelayRequest{Region: "east", ControlAddress: "node"}); err != nil {
 			t.Fatalf("the call failed with %v, expected an answer through north", err)
 		}
+	})
+}
+
+func TestRouterRelaysToOneNodeAmongAnsweringOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, callNode := newTestRouter(t)
+		secondResult := make(chan error, 1)
+		go func() {
+			_, _ = callNode("cut")
+			_, err := callNode("cut")
+			secondResult <- err
+		}()
+		for len(secondResult) == 0 {
+			if actual, err := callNode("node"); err != nil || actual != directLatency {
+				t.Fatalf("the call to another node took %s with error %v, expected %s", actual, err, directLatency)
+			}
+		}
+		checkError(t, <-secondResult)
 	})
 }
 

@@ -24,6 +24,8 @@ const (
 	maxVolumeAttachmentCount = 16
 	// Beyond maxQueuedAttachmentCount changes, another is `unavailable`.
 	maxQueuedAttachmentCount = 16384
+	// maxTenantAttachmentCount bounds the changes in progress of one tenant, so that it cannot fill the queue.
+	maxTenantAttachmentCount = maxQueuedAttachmentCount / 2
 	// attachmentFenceTimeout is short, so that one volume's fence does not delay a request's other results.
 	attachmentFenceTimeout = time.Second
 )
@@ -34,6 +36,18 @@ var hostPattern = regexp.MustCompile(`^[[:graph:]]{1,64}$`)
 type attachmentQueue struct {
 	changes      []*attachmentChange
 	isCommitting bool
+	// tenantCounts holds the number of changes in progress, by tenant.
+	tenantCounts map[string]int
+}
+
+func (q *attachmentQueue) changeTenantCount(tenant string, difference int) {
+	if q.tenantCounts == nil {
+		q.tenantCounts = map[string]int{}
+	}
+	q.tenantCounts[tenant] += difference
+	if q.tenantCounts[tenant] == 0 {
+		delete(q.tenantCounts, tenant)
+	}
 }
 
 type attachmentChange struct {
@@ -71,6 +85,13 @@ func (c *Coordinator) UpdateAttachments(
 	if err := c.checkUpgraded("attachments"); err != nil {
 		return nil, err
 	}
+	pendingCount := c.attachmentQueue.tenantCounts[request.Tenant]
+	if request.Tenant != "" && pendingCount+changeCount > maxTenantAttachmentCount {
+		return nil, createError(connect.CodeUnavailable,
+			"tenant %s has %d changes of attachments in progress", request.Tenant, pendingCount)
+	}
+	c.attachmentQueue.changeTenantCount(request.Tenant, changeCount)
+	defer c.attachmentQueue.changeTenantCount(request.Tenant, -changeCount)
 	results := make([]*epochvolv1.AttachmentResult, changeCount)
 	task.RunParallel(changeCount, changeCount, func(task *eventloop.Task, index int) {
 		change := &attachmentChange{request: request.Changes[index], tenant: request.Tenant, caller: c.callers[request]}

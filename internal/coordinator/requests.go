@@ -95,7 +95,7 @@ func (c *Coordinator) executeOnce(task *eventloop.Task, request identifiedReques
 			if !isRefusal || refusal.Code() == connect.CodeUnavailable {
 				return err
 			}
-			outcome.ErrorCode, outcome.ErrorMessage = uint32(refusal.Code()), refusal.Message()
+			outcome.ErrorCode, outcome.ErrorMessage = uint32(refusal.Code()), truncateText(refusal.Message())
 		}
 	}
 	err := c.applyChanges(task, func() ([]quorum.Transaction, error) {

@@ -25,6 +25,7 @@ const (
 	maxConnectionsPerClient = 12288
 	headerTimeout           = 5 * time.Second // Also bounds the TLS handshake.
 	requestReadTimeout      = 30 * time.Second
+	responseStallTimeout    = 30 * time.Second
 	serverIdleTimeout       = 90 * time.Second
 	shutdownTimeout         = time.Second
 )
@@ -52,21 +53,27 @@ func RequireRole(handler http.Handler, roles ...security.Role) http.Handler {
 
 // ServeHTTP serves handler until ctx is done, and then returns nil. It refuses requests that a web page
 // of another origin makes, except reads by a controller's status page, and bounds
-// the size and duration of what a client sends.
+// the size and duration of what a client sends or leaves unread.
 func (n *Network) ServeHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	limiter := NewClientLimiter(maxConnectionsPerClient)
+	tenants := &tenantLimiter{connections: newUsageCounter(tenantConnectionLimits), messages: newUsageCounter(tenantMessageLimits)}
 	server := &http.Server{
-		Handler:           n.guardHandler(serveWithProgress(handler)),
+		ConnContext:       attachConnection,
+		Handler:           n.guardHandler(tenants.limitHandler(serveWithProgress(handler))),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       requestReadTimeout,
 		IdleTimeout:       serverIdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 		ConnState: func(connection net.Conn, state http.ConnState) {
-			if state == http.StateNew && !limiter.AddConnection(connection) {
-				_ = connection.Close()
-			} else if state == http.StateClosed || state == http.StateHijacked {
+			switch state {
+			case http.StateNew:
+				if !limiter.AddConnection(connection) || SetStallTimeout(connection, responseStallTimeout) != nil {
+					_ = connection.Close()
+				}
+			case http.StateClosed, http.StateHijacked:
 				limiter.RemoveConnection(connection)
+				tenants.removeConnection(connection)
 			}
 		},
 	}
@@ -107,7 +114,7 @@ func (n *Network) guardHandler(handler http.Handler) http.Handler {
 			return
 		}
 		limitBytes := int64(maxBodyBytes)
-		if identity, _ := GetPeerIdentity(request); identity.Role == security.RoleTenant || identity.Role == security.RoleMonitor {
+		if identity, _ := GetPeerIdentity(request); hasTenantLimits(identity) {
 			limitBytes = MaxTenantBodyBytes
 		}
 		if request.ContentLength > limitBytes {

@@ -18,7 +18,7 @@ import (
 // probeTimeout bounds the wait of a health check or a scrape for the loop.
 const probeTimeout = 2 * time.Second
 
-// newControlHandler serves the control address. Metrics and health need no role beyond the listener's.
+// newControlHandler serves the control address. Health needs no role beyond the listener's.
 func (i *instance) newControlHandler() http.Handler {
 	// Without gzip, the bound of network.ServeHTTP on a body also bounds its message.
 	servicePath, service := wireconnect.NewNodeServiceHandler(i, connect.WithCompression("gzip", nil, nil))
@@ -30,10 +30,30 @@ func (i *instance) newControlHandler() http.Handler {
 	router := http.NewServeMux()
 	router.Handle(servicePath, network.RequireRole(service, security.RoleController))
 	router.Handle("GET /debug/pprof/", network.RequireRole(profiles, security.RoleAdministrator))
-	router.Handle("GET /metrics", i.newMetricsHandler())
+	router.Handle("GET /metrics", i.refuseUnlistedNodes(i.newMetricsHandler()))
 	router.Handle("GET /healthz", i.newProbeHandler(false))
 	router.Handle("GET /readyz", i.newProbeHandler(true))
 	return router
+}
+
+// refuseUnlistedNodes refuses the certificate of a removed node, which stays valid.
+func (i *instance) refuseUnlistedNodes(handler http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if identity, _ := network.GetPeerIdentity(request); identity.Role == security.RoleNode {
+			ctx, cancel := context.WithTimeout(request.Context(), probeTimeout)
+			defer cancel()
+			isListed, err := callEngine(ctx, i, func(reply func(bool)) { reply(i.engine.IsNodeListed(identity.Name)) })
+			if err != nil {
+				http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+				return
+			}
+			if !isListed {
+				http.Error(writer, fmt.Sprintf("%s is refused: the cluster does not list it", identity), http.StatusForbidden)
+				return
+			}
+		}
+		handler.ServeHTTP(writer, request)
+	}
 }
 
 // Call implements wireconnect.NodeServiceHandler.

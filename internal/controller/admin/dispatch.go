@@ -17,6 +17,8 @@ const (
 	// forwardedHeader marks a call that must not be forwarded again.
 	forwardedHeader     = "Epochvol-Forwarded"
 	leaderCheckInterval = 100 * time.Millisecond
+	// maxForwardedTenantCallCount keeps one tenant from taking every connection to the leader.
+	maxForwardedTenantCallCount = 512
 )
 
 // ErrNotConfirmed means that the controller is the leader and not yet active.
@@ -62,6 +64,13 @@ func forwardCall[Request, Response any](ctx context.Context, s *service, request
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go s.cancelOnLeaderChange(ctx, leaderName, cancel)
+	if ctx.Value(tenantContextKey{}) != nil {
+		release, err := s.forwardedTenantCalls.acquireSlot(ctx)
+		if err != nil {
+			return nil, remote.NewUnavailableError("wait for the earlier calls of %s: %v", getCaller(ctx), err)
+		}
+		defer release()
+	}
 	response, err := remoteMethod(s.Peers[leaderName], ctx, request)
 	return response, remote.ConvertError(err, "forward to leader "+leaderName)
 }

@@ -27,6 +27,15 @@ type monitorService struct {
 	epochvolv1connect.AdminServiceHandler
 }
 
+func (s monitorService) ListVolumes(
+	ctx context.Context, request *epochvolv1.ListVolumesRequest,
+) (*epochvolv1.ListVolumesResponse, error) {
+	if err := checkNameCount(request.Names); err != nil {
+		return nil, err
+	}
+	return s.AdminServiceHandler.ListVolumes(ctx, request)
+}
+
 // ListLostWrites also omits the checksums, since that of a short write reveals its data.
 func (s monitorService) ListLostWrites(
 	ctx context.Context, request *epochvolv1.ListLostWritesRequest,

@@ -51,6 +51,7 @@ type service struct {
 	volumePacer, failoverPacer, incidentPacer listingPacer
 
 	forwardedEventCallCount atomic.Int32
+	forwardedTenantCalls    callerSlots
 }
 
 // NewHandler returns the path and the handler of the API.
@@ -60,6 +61,8 @@ func NewHandler(options Options, handlerOptions ...connect.HandlerOption) (strin
 		volumePacer:   newListingPacer(),
 		failoverPacer: newListingPacer(),
 		incidentPacer: newListingPacer(),
+
+		forwardedTenantCalls: callerSlots{slotCount: maxForwardedTenantCallCount},
 	}
 	audit := connect.WithInterceptors(NewAuditInterceptor(options.Logger))
 	path, handler := newAdminHandler(full, audit, connect.WithHandlerOptions(handlerOptions...))

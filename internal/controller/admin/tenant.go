@@ -34,8 +34,10 @@ type tenantContextKey struct{}
 func newAdminHandler(service epochvolv1connect.AdminServiceHandler, options ...connect.HandlerOption) (string, http.Handler) {
 	path, fullHandler := epochvolv1connect.NewAdminServiceHandler(service, options...)
 	fullHandler = network.RequireRole(fullHandler, security.RoleAdministrator, security.RoleController)
-	_, tenantHandler := epochvolv1connect.NewAdminServiceHandler(tenantService{full: service}, options...)
-	_, monitorHandler := epochvolv1connect.NewAdminServiceHandler(monitorService{service}, options...)
+	// The server's limit on a body does not bound what gzip expands it to.
+	limitedOptions := append(slices.Clone(options), connect.WithReadMaxBytes(network.MaxTenantBodyBytes))
+	_, tenantHandler := epochvolv1connect.NewAdminServiceHandler(tenantService{full: service}, limitedOptions...)
+	_, monitorHandler := epochvolv1connect.NewAdminServiceHandler(monitorService{service}, limitedOptions...)
 	errorWriter := connect.NewErrorWriter(options...)
 	return path, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch identity, _ := network.GetPeerIdentity(request); {
@@ -111,6 +113,9 @@ func listOwnItems[Item interface{ GetVolume() string }](ctx context.Context, s t
 }
 
 func (s tenantService) ListVolumes(ctx context.Context, request *epochvolv1.ListVolumesRequest) (*epochvolv1.ListVolumesResponse, error) {
+	if err := checkNameCount(request.Names); err != nil {
+		return nil, err
+	}
 	volumes, err := s.listOwnVolumes(ctx, request.Names...)
 	return &epochvolv1.ListVolumesResponse{Volumes: volumes}, err
 }
