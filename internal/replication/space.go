@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
 )
@@ -73,7 +74,7 @@ func (o *owner) findFollowerSpace(w *write, now time.Duration) store.SpaceState 
 	if e := o.engine; e.isFreeingSpace() && (e.isFull() || !e.store.CanFit(dataBytes)) {
 		return store.SpaceThrottled
 	}
-	if o.mustLeaveSpaceShare(now) {
+	if o.mustLeaveSpaceShare(now) || o.mustAwaitFreedVersions(now) {
 		return store.SpaceThrottled
 	}
 	for _, s := range [...]*stream{o.standby, o.witness} {
@@ -104,6 +105,14 @@ func (o *owner) mustLeaveSpaceShare(now time.Duration) bool {
 	// With the margin of two batches, the stream is still heavy at its next admission.
 	hasBacklog := s.countUnsentBytes(o.appended) > heavyStreamBytes+2*maxBatchBytes
 	return hasBacklog && o.engine.isShared() && s.isCurrent(now)
+}
+
+// mustAwaitFreedVersions reports whether the group's log beyond the horizon is large, while the
+// node's log exceeds half of its free space. Overwritten versions stay live until the horizon passes them.
+func (o *owner) mustAwaitFreedVersions(now time.Duration) bool {
+	e, logBytes := o.engine, o.countBytesBetween(o.getHorizon(), o.appended)
+	return logBytes > lightGroupBytes && now-o.progressTime < reserveReleaseDelay &&
+		e.admission.retainedBytes > e.getUnclaimedBytes(capacity.ClassOwner)/2
 }
 
 // getFreeBytes returns the space that the follower has reported for new writes of the group.
