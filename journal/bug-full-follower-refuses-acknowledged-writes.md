@@ -12,3 +12,4 @@ and the standby or the witness stores it in that margin. The owners acknowledge 
 **Cost.** A full store can grow by that margin, at most 1/32 of its capacity. A follower whose margin is also used up has failed, as one with a failed disk has.
 
 **Tests.** `TestFullFollowerStoresAnAcknowledgedWrite` fails without the fix, for both roles. The simulation's check has neither the exemption nor the further 5 s for a follower that was full.
+10,000 seeds on full nodes pass, among them the four.

@@ -19,6 +19,8 @@ These figures are from the model, which has no resends.
 | The same, and a lasting queue raises the mean | 5.06 | Under 1% |
 | **The same, and a lasting queue exempts 70% while it lasts** | **4.46** | **Up to 2.7%** |
 
+The first version also bounded the pace of confirmed writes, and stalled them for up to 381 ms while a standby caught up. `TestReturningStandbyStallsWritesOnlyBriefly` caught that.
+
 **Cost,** in the model, whose limits were raised to match:
 
 | Measure | Former limit | Now |

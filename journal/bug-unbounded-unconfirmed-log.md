@@ -13,8 +13,9 @@ Light groups share a further quarter of the limit.
 A smaller share for light groups changed nothing. A group whose writes wait for the link now counts as heavy, which gives 107 and 104.
 
 **Cost.** A burst on an idle link reaches its rate over several round trips, and its writes wait in the NBD server's memory.
+One volume on emulated links of 40 MB/s carries 38.1 to 38.4 MiB/s before and after, in three alternating runs of 10 s on a shared machine.
 
 **What remains.** A record cannot be divided, so one write of any size passes below the limit. A takeover can wait for it: 17 s for 32 MiB at 2 MB/s.
 `TestUnconfirmedLogOfManyGroupsIsBounded` marks that as expected to fail. A write above 2 MiB is acknowledged only once it is confirmed, so a recovery could end its fork before an unconfirmed one. That was not tried.
 
-**Test.** `TestMirrorTakesOverInTimeBehindQueuedWrites` fails without the fix. In the two original scripts, reads resume after 4.7 and 4.6 s.
+**Test.** `TestMirrorTakesOverInTimeBehindQueuedWrites` fails without the fix. In the two original scripts, reads resume after 4.7 and 4.6 s. The evacuation moves all 8 volumes, with pauses of up to 2.2 s.
