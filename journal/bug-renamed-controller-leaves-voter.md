@@ -6,8 +6,8 @@
 
 **Cause.** Nothing removed or showed a member that the configuration lacked, so a majority was three of four.
 
-**Fix.** The leader removes a member that no answering controller has in its configuration, under the same condition as a replacement. Its own configuration is not enough, since a leader with the old file would remove the new member. `quorum status` shows the member as `unconfigured` until then.
+**Fix.** The leader removes a member that no answering controller has in its configuration, under the same condition as a replacement. Its own configuration is not enough, since a leader with the old file would remove the new member. `quorum status` shows the member as `unconfigured` until then. The first version failed a change from nine controllers to three whose leader was one of the six: nobody removed them. A leader that the configuration of a peer lacks now transfers leadership.
 
-**Cost.** A controller that is deleted from every configuration stops voting even if it still runs. A change from nine controllers to three was not run.
+**Cost.** A controller that is deleted from every configuration stops voting even if it still runs.
 
-**Test.** `TestRenamedControllerLeavesNoVoterBehind`, `TestQuorumStatusListsUnconfiguredMembers`.
+**Test.** `TestRenamedControllerLeavesNoVoterBehind`, `TestRunningLeaderIsRemovedFromTheConfiguration`, `TestQuorumStatusListsUnconfiguredMembers`.

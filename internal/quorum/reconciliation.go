@@ -30,14 +30,37 @@ func (m *Member) updateOwnURL(ctx context.Context, server *runningServer) {
 	}
 }
 
+// mayListController is true for an earlier release, which does not report its configuration.
+func mayListController(state *wire.MemberState, name string) bool {
+	return len(state.ControllerNames) == 0 || slices.Contains(state.ControllerNames, name)
+}
+
+// transferToListedVoter passes leadership on if a peer's configuration lacks this controller.
+// That peer could neither ask it for admission nor forward a call to it.
+func (m *Member) transferToListedVoter(server *runningServer) {
+	peers := m.getPeerStates()
+	isListedByAll := func(name string) bool {
+		return !slices.ContainsFunc(peers, func(peer *wire.MemberState) bool { return !mayListController(peer, name) })
+	}
+	if isListedByAll(m.options.Name) {
+		return
+	}
+	var candidateIDs []uint64
+	healthyIDs := m.getHealthyVoters(server)
+	for _, member := range listMembers(server.EtcdServer) {
+		if slices.Contains(healthyIDs, member.Id) && isListedByAll(member.Name) {
+			candidateIDs = append(candidateIDs, member.Id)
+		}
+	}
+	transferLeadership(server, candidateIDs)
+}
+
 // removeUnconfiguredMembers removes each member that the configuration of no answering controller
 // lists. It would count towards the size of a majority, and never vote.
 func (m *Member) removeUnconfiguredMembers(ctx context.Context, server *runningServer) {
 	states := append(m.getPeerStates(), m.GetState())
 	for _, member := range listMembers(server.EtcdServer) {
-		mayListMember := func(state *wire.MemberState) bool {
-			return len(state.ControllerNames) == 0 || slices.Contains(state.ControllerNames, member.Name)
-		}
+		mayListMember := func(state *wire.MemberState) bool { return mayListController(state, member.Name) }
 		if slices.ContainsFunc(states, mayListMember) || m.checkRemoval(server, member) != nil {
 			continue
 		}

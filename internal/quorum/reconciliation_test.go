@@ -55,16 +55,34 @@ func TestQuorumElectsALeaderAfterEveryAddressHasChanged(t *testing.T) {
 	c.checkKeys(1, "a")
 }
 
+func (c *testCluster) renameController(index int) {
+	controller := c.editController(index)
+	c.operator = maps.Clone(c.operator)
+	c.operator["renamed"] = c.operator[controller.Name]
+	delete(c.operator, controller.Name)
+	controller.Name = "renamed"
+}
+
+func TestRunningLeaderIsRemovedFromTheConfiguration(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	leaderIndex := c.findLeader()
+	c.renameController(leaderIndex)
+	followerIndexes := []int{(leaderIndex + 1) % 3, (leaderIndex + 2) % 3}
+	for _, index := range followerIndexes {
+		c.stopMembers(index)
+		c.startMembers(false, index)
+		c.waitUntilReady(index)
+	}
+	c.waitUntil("two members remain", func() bool { return len(c.members[followerIndexes[0]].GetState().GetRaft().GetMembers()) == 2 })
+}
+
 func TestRenamedControllerLeavesNoVoterBehind(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t)
 	c.stopMembers(2)
 	c.wipeDirectory(2)
-	controller := c.editController(2)
-	c.operator = maps.Clone(c.operator)
-	c.operator["renamed"] = c.operator[controller.Name]
-	delete(c.operator, controller.Name)
-	controller.Name = "renamed"
+	c.renameController(2)
 	for index := range c.members {
 		c.stopMembers(index)
 		c.startMembers(false, index)

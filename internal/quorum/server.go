@@ -151,6 +151,7 @@ func (m *Member) maintainServer(ctx context.Context, server *runningServer) {
 		if server.isLeader() {
 			m.promoteLearners(ctx, server)
 			m.removeUnconfiguredMembers(ctx, server)
+			m.transferToListedVoter(server)
 		}
 		// Free pages are reused, so only a lasting decrease of the data leaves this many.
 		totalBytes, usedBytes := server.Backend().Size(), server.Backend().SizeInUse()
