@@ -13,7 +13,7 @@ func (s *simulation) loseDisk(n *node, disk *vfs.Memory, duration time.Duration)
 		return
 	}
 	s.writeTrace("%s gets another disk", n.name)
-	s.faults.diskLossCount++
+	s.countDiskLoss(n)
 	n.cutPower()
 	n.replaceDisk(disk)
 	s.beginOutage(n, duration)
@@ -56,7 +56,8 @@ func (s *simulation) flipBits(n *node, _ time.Duration) {
 		})
 		if !isOverwritten && n.disk.FlipBit(write.Path, offset, s.random.UintN(8)) == nil {
 			s.writeTrace("%s has a flipped bit in %s at offset %d", n.name, write.Path, offset)
-			s.faults.diskLossCount, s.faults.maxDiskLossCount, n.hasFlippedBit, n.hasLostDisk = 1, 1, true, true
+			s.countDiskLoss(n)
+			s.faults.maxDiskLossCount, n.hasFlippedBit, n.hasLostDisk = 1, true, true
 		}
 	}
 }

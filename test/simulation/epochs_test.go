@@ -283,7 +283,7 @@ func (s *simulation) checkSnapshots(g *groupModel) {
 func (s *simulation) checkCompletedReport(old *epochModel, report *wire.FailoverReport) {
 	if report.ItemizationNote != "" {
 		s.countPath("report cannot be itemized")
-		if !s.findNode(report.OldOwner.Node).hasLostDisk && len(s.faults.forcedEpochs) == 0 && !s.faults.hasHiddenRestore {
+		if !s.findNode(report.OldOwner.Node).hasLostDisk && !s.wasForcedSince(old) && !s.faults.hasHiddenRestore {
 			s.reportFailure("the report of %s is not itemized, although its owner's disk is intact: %s", old, report.ItemizationNote)
 		}
 		return

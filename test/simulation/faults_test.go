@@ -21,7 +21,7 @@ type faultState struct {
 	commandCount int
 
 	// The following record that a documented limit was exceeded.
-	hasInvalidClock  bool
+	clockFaults      []*clockFault
 	diskLossCount    int
 	maxDiskLossCount int
 	forcedEpochs     []*epochModel
@@ -328,12 +328,4 @@ func (s *simulation) cutLink(a, b int, duration time.Duration) {
 func (s *simulation) pauseProcess(p *process, duration time.Duration) {
 	p.pauseCount++
 	s.scheduleFaultEnd(duration, p.resumeProcess)
-}
-
-// setInvalidClock gives a clock a rate that voids lease exclusivity and the loss window, and no other promise.
-func (s *simulation) setInvalidClock(p *process, rate float64, duration time.Duration) {
-	s.writeTrace("the clock of %s has rate %.1f", p.name, rate)
-	s.faults.hasInvalidClock = true
-	p.setClockRate(rate)
-	s.scheduleFaultEnd(duration, func() { p.setClockRate(1) })
 }

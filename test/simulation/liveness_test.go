@@ -78,13 +78,8 @@ func (s *simulation) checkLiveness(task *eventloop.Task) {
 
 // forceBlockedGroups does what an operator does after a double failure. After any other, recovery must need nobody.
 func (s *simulation) forceBlockedGroups(task *eventloop.Task) {
-	failureCount := s.faults.diskLossCount
-	for _, e := range s.faults.forcedEpochs {
-		if e.isVoid() {
-			failureCount++
-		}
-	}
 	for _, g := range s.listLiveGroups() {
+		failureCount := g.countDataLosses()
 		if failureCount == 0 || failureCount == 1 && !g.getCurrentEpoch().isExposedByFailover() {
 			continue
 		}

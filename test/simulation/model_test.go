@@ -49,6 +49,7 @@ type groupModel struct {
 	modes            map[uint32]modeModel
 	// permittedTenants are those of the records since the last one that was fenced.
 	permittedTenants []string
+	diskLossCount    int
 }
 
 type epochModel struct {
@@ -277,7 +278,7 @@ func (i *instance) checkReply(o *operation) {
 	case !e.isForkConfirmed:
 		s.reportFailure("node %s answered %s before a remote follower confirmed the fork of %s", i.name, o, e)
 	case e.next == nil:
-	case s.faults.hasInvalidClock || e.isVoid():
+	case s.hasInvalidMemberClock(e, s.now) || e.isVoid():
 		s.countPath("reply after the fence, within a documented limit")
 	default:
 		s.reportFailure("node %s answered %s after %s was fenced", i.name, o, e)
@@ -313,7 +314,7 @@ func (i *instance) checkAcknowledgement(o *operation) {
 		s.reportFailure("sequence %d of %s was acknowledged beyond the fork of a lossless recovery", o.sequence, e)
 	}
 	for _, entry := range e.log[min(e.confirmed, o.sequence):o.sequence] {
-		if old := entry.operation; old != nil && old.isAcknowledged && s.now-old.acknowledgeTime > lossWindow && !s.faults.hasInvalidClock {
+		if old := entry.operation; old != nil && old.isAcknowledged && s.now-old.acknowledgeTime > lossWindow && !s.hasInvalidClock(i.node, old.acknowledgeTime) {
 			s.reportFailure("sequence %d of %s was acknowledged while sequence %d has been unconfirmed for %s", o.sequence, e, old.sequence, s.now-old.acknowledgeTime)
 		}
 	}

@@ -17,17 +17,17 @@ func (s *simulation) checkReportBounds(t *term, old *epochModel, followers []*wi
 	getTrueTime := func(unixNanoseconds int64) time.Duration {
 		return s.now - t.GetWallTime().Sub(time.Unix(0, unixNanoseconds))
 	}
-	if report.SurvivedBeforeUnixNanoseconds != 0 && !s.faults.hasInvalidClock {
+	if report.SurvivedBeforeUnixNanoseconds != 0 {
 		survivedBefore := getTrueTime(report.SurvivedBeforeUnixNanoseconds)
 		for _, lost := range old.listLostWrites() {
 			s.countPath("lost write compared with the report's lower bound")
-			if lost.acknowledgeTime < survivedBefore {
+			if lost.acknowledgeTime < survivedBefore && !s.hasInvalidMemberOrControllerClock(old, lost.acknowledgeTime) {
 				s.reportFailure("%s lost sequence %d, acknowledged at %s, and its report says that all before %s survived",
 					old, lost.sequence, lost.acknowledgeTime, survivedBefore)
 			}
 		}
 	}
-	if report.AcknowledgedUntilUnixNanoseconds != 0 && !s.faults.hasInvalidClock {
+	if report.AcknowledgedUntilUnixNanoseconds != 0 {
 		s.countPath("acknowledgements compared with the report's upper bound")
 		for e := old; e != nil && e.acknowledgedUntil == 0; e = e.previous {
 			e.acknowledgedUntil = getTrueTime(report.AcknowledgedUntilUnixNanoseconds)
@@ -36,7 +36,7 @@ func (s *simulation) checkReportBounds(t *term, old *epochModel, followers []*wi
 				break // That owner may never have been fenced, as its own report says.
 			}
 		}
-	} else if !old.isVoid() && !s.faults.hasInvalidClock {
+	} else if !old.isVoid() {
 		s.reportFailure("the report of %s has no bound for its last acknowledgement", old)
 	}
 	s.checkFlushClaims(old, followers, old.next.record.Volumes)
@@ -44,7 +44,7 @@ func (s *simulation) checkReportBounds(t *term, old *epochModel, followers []*wi
 
 // checkLastAcknowledgement runs when the epoch's report is committed, and at each later acknowledgement.
 func (s *simulation) checkLastAcknowledgement(e *epochModel) {
-	if e.acknowledgedUntil != 0 && e.lastAcknowledgeTime > e.acknowledgedUntil && !s.faults.hasInvalidClock {
+	if e.acknowledgedUntil != 0 && e.lastAcknowledgeTime > e.acknowledgedUntil && !s.hasInvalidMemberOrControllerClock(e, e.acknowledgedUntil) {
 		s.reportFailure("%s acknowledged a write at %s, and a report says none after %s", e, e.lastAcknowledgeTime, e.acknowledgedUntil)
 	}
 }

@@ -80,7 +80,8 @@ func (c *connection) mayEvadeFence() bool {
 	isVoid := slices.ContainsFunc(c.group.epochs, func(e *epochModel) bool {
 		return e.isVoid() && (e == c.epoch || c.isPinned && e.number > c.epoch.number)
 	})
-	return isVoid || c.instance.simulation.faults.hasInvalidClock
+	s := c.instance.simulation
+	return isVoid || s.hasInvalidClock(c.instance.node, s.now) || s.hasInvalidMemberOrControllerClock(c.epoch, s.now)
 }
 
 // isSynchronous reports whether the volume has been synchronous since o was first submitted.
