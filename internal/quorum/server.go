@@ -147,6 +147,8 @@ func (m *Member) maintainServer(ctx context.Context, server *runningServer) {
 		m.updateOwnURL(ctx, server)
 		if server.isCorrupt.Load() {
 			m.requestReplacement(ctx, server)
+		} else {
+			m.replaceOutdatedLeader(ctx, server)
 		}
 		if server.isLeader() {
 			m.promoteLearners(ctx, server)
