@@ -38,11 +38,9 @@ func (c *Coordinator) describeFailover(g *group, volume *wire.VolumeRecord, repo
 		FetchedTime:               wire.ConvertTime(report.FetchedUnixNanoseconds),
 	}
 	loss := findVolumeLoss(report, volume.Id)
-	if c.isReportComplete(g, report) {
+	if c.isReportComplete(g, report) && loss != nil {
 		failover.State = "complete"
-		if loss != nil {
-			failover.LostWriteCount, failover.LostBytes = new(loss.WriteCount), new(loss.ByteCount)
-		}
+		failover.LostWriteCount, failover.LostBytes = new(loss.WriteCount), new(loss.ByteCount)
 		return failover
 	}
 	var clientWriteCount uint64

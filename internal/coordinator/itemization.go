@@ -17,7 +17,7 @@ import (
 // planItemization returns whether the report needs completeReports now, and whether its region waits for it.
 func (c *Coordinator) planItemization(g *group, report *wire.FailoverReport, now time.Duration) (isDue, isPending bool) {
 	if !isItemizable(report) {
-		return c.findItemizationNote(g, report) != report.ItemizationNote, false
+		return c.findItemizationNote(g, report) != report.ItemizationNote || c.canCountVolumeLosses(report, now), false
 	}
 	oldOwner, oldMirror := c.findStore(report.OldOwner), c.findStore(report.OldMirror)
 	if oldOwner == nil {
@@ -39,6 +39,9 @@ func (c *Coordinator) findItemizationNote(g *group, report *wire.FailoverReport)
 	}
 	if report.ItemizationNote == "" && c.isArchiveLostBeforeBackup(report) {
 		return describeLostStore(report)
+	}
+	if lacksVolumeLosses(report) && len(c.listArchiveNodes(report)) == 0 {
+		return describeUncountedLoss(report)
 	}
 	return report.ItemizationNote
 }
@@ -92,6 +95,9 @@ func (c *Coordinator) completeReports(task *eventloop.Task, n *node, groups []*g
 	}
 	for index, next := range records {
 		for _, report := range next.Reports {
+			if c.canCountVolumeLosses(report, c.getTime()) {
+				c.countVolumeLosses(task, groups[index], report)
+			}
 			report.ItemizationNote = c.findItemizationNote(groups[index], report)
 		}
 	}
