@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/store/segment"
+	"github.com/epochvol/epochvol/internal/vfs"
 )
 
 func getCurrentTarget(s *Store) *segment.Segment {
@@ -14,7 +15,7 @@ func getCurrentTarget(s *Store) *segment.Segment {
 }
 
 // A large read of a randomly written volume touches nearly every cold segment. If each new target
-// made it stale, it would fail after maxAttemptCount attempts whenever collection is busy.
+// made it stale, it would need the index's lock whenever collection is busy.
 func TestReadAfterCheckpointSurvivesNewTargets(t *testing.T) {
 	t.Parallel()
 	l := startOverwriteLoad(t, 0)
@@ -40,4 +41,37 @@ func TestReadAfterCheckpointSurvivesNewTargets(t *testing.T) {
 		return
 	}
 	t.Fatal("collection opened no target between two checkpoints")
+}
+
+// Each disk read that holds no lock is delayed until its segment has been released.
+func TestReadSucceedsAlthoughEveryAttemptSpansACheckpoint(t *testing.T) {
+	t.Parallel()
+	filesystem := vfs.NewMemory()
+	s := openStore(t, makeTestOptions(filesystem))
+	expected := make([]byte, BlockSizeBytes)
+	overwriteBlock := func() {
+		copy(expected, foldRecord(s, KindWrite, 0, 32).Data)
+		settleStore(t, s)
+	}
+	overwriteBlock()
+	isCollecting, releaseCount := false, 0
+	filesystem.SetFaultInjector(func(operation vfs.Operation) error {
+		if operation.Kind != vfs.OperationRead || isCollecting || !s.indexMutex.TryLock() {
+			return nil
+		}
+		s.indexMutex.Unlock()
+		isCollecting = true
+		source := s.pool.GetSegment(findBlockLocation(t, s, 0).GetSegmentNumber())
+		for !source.IsReleased.Load() {
+			overwriteBlock()
+		}
+		isCollecting = false
+		releaseCount++
+		return nil
+	})
+	requireBlocks(t, s, 0, expected)
+	filesystem.SetFaultInjector(nil)
+	if releaseCount < maxUnlockedReadCount {
+		t.Fatalf("releaseCount=%d, expected at least %d", releaseCount, maxUnlockedReadCount)
+	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
@@ -88,25 +89,52 @@ func (s *Store) lookUpBlocks(group GroupID, requirement viewRequirement, lookUp 
 	}
 }
 
+// maxUnlockedReadCount bounds the attempts of a read that garbage collection can invalidate.
+const maxUnlockedReadCount = 8
+
 // readReplica calls lookUpBlocks, then reads and verifies the blocks that lookUp planned, without a
-// lock. It repeats both if one of the blocks was moved in between.
+// lock. It repeats both if one of the blocks was moved in between, and finally calls readLocked.
 func (s *Store) readReplica(group GroupID, requirement viewRequirement, lookUp func(*replicaView, *readPlan) error) error {
-	for range maxAttemptCount {
+	for range maxUnlockedReadCount {
 		plan, err := s.lookUpBlocks(group, requirement, lookUp)
-		var corruptions corruptionList
 		if err != nil {
 			return err
-		} else if len(plan.reads) > 0 {
-			corruptions, err = s.readVerifiedBlocks(plan)
 		}
-		if corruptions = append(corruptions, plan.cachedPlaceholders...); err == nil && len(corruptions) > 0 {
-			return corruptions
-		}
-		if !errors.Is(err, errSegmentReleased) {
+		if err := s.readPlannedBlocks(plan); !errors.Is(err, errSegmentReleased) {
 			return err
 		}
 	}
-	return fmt.Errorf("read group=%d: attemptCount=%d: %w", group, maxAttemptCount, errSegmentReleased)
+	return s.readLocked(group, requirement, lookUp)
+}
+
+// readLocked reads the blocks under the index's read lock. No checkpoint can end meanwhile, so none
+// of their locations is released or reused.
+func (s *Store) readLocked(group GroupID, requirement viewRequirement, lookUp func(*replicaView, *readPlan) error) error {
+	var readErr error // lookUpBlocks would take a corrupt block for a corrupt index page.
+	_, err := s.lookUpBlocks(group, requirement, func(view *replicaView, plan *readPlan) error {
+		if err := lookUp(view, plan); err != nil {
+			return err
+		}
+		// The shared read queue runs on the reactor, which must not be awaited under the lock.
+		plan.queueBytes = cmp.Or(plan.queueBytes, scratchBufferBytes)
+		if readErr = s.resolveSegments(plan.reads); readErr == nil {
+			readErr = s.readPlannedBlocks(plan)
+		}
+		return nil
+	})
+	return cmp.Or(err, readErr)
+}
+
+// readPlannedBlocks fills plan.buffer, and returns a corruptionList if a block is corrupt.
+func (s *Store) readPlannedBlocks(plan *readPlan) (err error) {
+	var corruptions corruptionList
+	if len(plan.reads) > 0 {
+		corruptions, err = s.readVerifiedBlocks(plan)
+	}
+	if corruptions = append(corruptions, plan.cachedPlaceholders...); err == nil && len(corruptions) > 0 {
+		return corruptions
+	}
+	return err
 }
 
 // lockView returns with indexMutex held for reading, unless it fails. Appends are visible through
