@@ -16,6 +16,9 @@ import (
 const (
 	// maxRetransmissionTimeout is the kernel's minimum. Without it, an outage of 2.5 s can stall a connection for 5 s.
 	maxRetransmissionTimeout = time.Second
+	// maxNBDRetransmissionTimeout applies to accepted NBD connections, whose clients may not reconnect.
+	// The kernel's limit of 15 retransmissions then takes 39 s, which exceeds the server's transfer timeout.
+	maxNBDRetransmissionTimeout = 3 * time.Second
 	// crossRegionStallTimeout equals the time in which keepAlive ends an idle connection. The kernel's
 	// own limit counts retransmissions: 15 s with maxRetransmissionTimeout, and 15 minutes without.
 	crossRegionStallTimeout = 20 * time.Second
@@ -65,7 +68,7 @@ func tuneConnection(connection net.Conn, congestionControl string) {
 					"congestion_control", congestionControl, "error", err)
 			})
 		}
-		return limitRetransmissionTimeout(descriptor)
+		return limitRetransmissionTimeout(descriptor, maxRetransmissionTimeout)
 	})
 }
 
@@ -74,14 +77,24 @@ func tuneConnection(connection net.Conn, congestionControl string) {
 func NewDialer() *net.Dialer {
 	control := func(_, _ string, socket syscall.RawConn) error {
 		return socket.Control(func(descriptor uintptr) {
-			_ = limitRetransmissionTimeout(int(descriptor)) // Fails before Linux 6.15, and on a Unix socket.
+			_ = limitRetransmissionTimeout(int(descriptor), maxRetransmissionTimeout) // Fails before Linux 6.15, and on a Unix socket.
 		})
 	}
 	return &net.Dialer{KeepAliveConfig: keepAlive, Control: control}
 }
 
-func limitRetransmissionTimeout(descriptor int) error {
-	milliseconds := int(maxRetransmissionTimeout.Milliseconds())
+// configureNBDListener is a net.ListenConfig.Control. Accepted sockets inherit the options.
+func configureNBDListener(network, address string, socket syscall.RawConn) error {
+	if err := setInitialReceiveBuffer(network, address, socket); err != nil {
+		return err
+	}
+	return socket.Control(func(descriptor uintptr) {
+		_ = limitRetransmissionTimeout(int(descriptor), maxNBDRetransmissionTimeout) // Fails before Linux 6.15.
+	})
+}
+
+func limitRetransmissionTimeout(descriptor int, timeout time.Duration) error {
+	milliseconds := int(timeout.Milliseconds())
 	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, milliseconds)
 }
 

@@ -8,8 +8,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/epochvol/epochvol/internal/config"
 )
 
 func dialLoopback(t *testing.T) net.Conn {
@@ -36,12 +39,17 @@ func getTCPOption(connection net.Conn, option int) (value int, err error) {
 }
 
 func TestDialerLimitsTheRetransmissionTimeout(t *testing.T) {
-	milliseconds, err := getTCPOption(dialLoopback(t), unix.TCP_RTO_MAX_MS)
+	requireRetransmissionTimeout(t, dialLoopback(t), maxRetransmissionTimeout)
+}
+
+func requireRetransmissionTimeout(t *testing.T, connection net.Conn, expected time.Duration) {
+	t.Helper()
+	milliseconds, err := getTCPOption(connection, unix.TCP_RTO_MAX_MS)
 	if errors.Is(err, unix.ENOPROTOOPT) {
 		t.Skip("the kernel has no TCP_RTO_MAX_MS")
 	}
-	if err != nil || int64(milliseconds) != maxRetransmissionTimeout.Milliseconds() {
-		t.Errorf("TCP_RTO_MAX_MS=%d err=%v, expected %s", milliseconds, err, maxRetransmissionTimeout)
+	if err != nil || int64(milliseconds) != expected.Milliseconds() {
+		t.Errorf("TCP_RTO_MAX_MS=%d err=%v, expected %s", milliseconds, err, expected)
 	}
 }
 
@@ -61,4 +69,23 @@ func TestRefusedCongestionControlIsLoggedOnceAndLeavesTheStallTimeout(t *testing
 	if err != nil || int64(milliseconds) != crossRegionStallTimeout.Milliseconds() {
 		t.Errorf("TCP_USER_TIMEOUT=%d ms err=%v, expected %s", milliseconds, err, crossRegionStallTimeout)
 	}
+}
+
+func TestAcceptedNBDConnectionLimitsTheRetransmissionTimeout(t *testing.T) {
+	listener, _, err := (&Network{cluster: &config.Cluster{}}).ListenNBD("127.0.0.1:0", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	accepted, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer accepted.Close()
+	requireRetransmissionTimeout(t, accepted, maxNBDRetransmissionTimeout)
 }

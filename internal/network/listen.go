@@ -30,7 +30,7 @@ func (n *Network) ListenNBD(address, listenHost string) (net.Listener, *tls.Conf
 	if err != nil {
 		return nil, nil, err
 	}
-	listener, err := n.listenTCP(listenAddress, net.ListenConfig{Control: setInitialReceiveBuffer})
+	listener, err := n.listenTCP(listenAddress, net.ListenConfig{Control: configureNBDListener})
 	if err != nil || !n.UsesNBDTLS() {
 		return listener, nil, err
 	}
