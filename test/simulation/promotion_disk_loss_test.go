@@ -1,0 +1,44 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/vfs"
+	"github.com/epochvol/epochvol/test/knownissue"
+)
+
+// loseDiskAfterRecovery kills the owner while only its mirror has an unanswered write. The next owner
+// inherits that write and loses its disk at once. The first owner then returns with every acknowledged write.
+func (c *scenario) loseDiskAfterRecovery(localCopies uint32) {
+	c.selectNewVolume(8, localCopies)
+	c.writeBlocks(0, 1)
+	c.task.SleepFor(5 * time.Second)
+	c.blockRemoteLog()
+	c.incrementFor(&c.owner.instance.diskStallCount, untilEnd)
+	c.submitWrite(c.connection, 2)
+	c.task.SleepFor(100 * time.Millisecond)
+	c.owner.killProcess()
+	c.beginOutage(c.owner, untilEnd)
+	c.waitUntilEpoch(2)
+	if fork := c.group.record.GetFork(); fork != 3 {
+		c.reportFailure("the fork is %d, and the scenario needs 3", fork)
+	}
+	c.restoreBackup(c.findNode(c.group.record.Owner.Node), vfs.NewMemory())
+	c.endAllFaults()
+}
+
+func TestDiskLossAfterMirrorPromotionNeedsNoForce(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		c.loseDiskAfterRecovery(2)
+		c.waitUntilRepaired()
+	})
+}
+
+func TestDiskLossAfterFailoverThroughMirrorNeedsNoForce(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		c.loseDiskAfterRecovery(1)
+		c.task.SleepFor(recoveryTimeout)
+		knownissue.ExpectFailure(t, "A disk loss just after a failover needs --force", c.checkProtected(c.task))
+	})
+}
