@@ -67,7 +67,7 @@ func (c *Client) ResizeVolume(ctx context.Context, request *epochvolv1.ResizeVol
 	return callHedged(ctx, c, adminService.ResizeVolume, assignRequestID(request))
 }
 
-// VerifyVolume compares the digests of the owner's and the standby's copy at one sequence.
+// VerifyVolume compares the volume and its snapshots on the owner, the standby and a complete mirror.
 func (c *Client) VerifyVolume(ctx context.Context, request *epochvolv1.VerifyVolumeRequest) (*epochvolv1.VerifyVolumeResponse, error) {
 	return callMonitored(ctx, c, adminService.VerifyVolume, request)
 }
@@ -97,7 +97,8 @@ func (c *Client) ListFailovers(ctx context.Context, request *epochvolv1.ListFail
 	return callHedged(ctx, c, adminService.ListFailovers, request)
 }
 
-// ListLostWrites returns one page of a complete report; IterateLostWrites visits all pages.
+// ListLostWrites returns one page of a report; IterateLostWrites visits all pages.
+// An open report has only the writes that are known so far.
 func (c *Client) ListLostWrites(ctx context.Context, request *epochvolv1.ListLostWritesRequest) (*epochvolv1.ListLostWritesResponse, error) {
 	delays := callDelays{hedge: hedgeDelay, retry: minimumRetryDelay}
 	if request.GetIncludeData() {
@@ -178,7 +179,7 @@ func (c *Client) GetVolume(ctx context.Context, name string) (*epochvolv1.Volume
 }
 
 // IterateLostWrites yields, in sequence order, every lost write of the volume name in the
-// complete report whose new epoch is newEpoch. It ends after yielding an error.
+// report whose new epoch is newEpoch. It ends after yielding an error.
 func (c *Client) IterateLostWrites(ctx context.Context, name string, newEpoch uint64, includeData bool) iter.Seq2[*epochvolv1.LostWrite, error] {
 	return func(yield func(*epochvolv1.LostWrite, error) bool) {
 		for afterSequence := uint64(0); ; {

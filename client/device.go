@@ -216,7 +216,7 @@ func (d *Device) GetOwnerName() string {
 	return d.ownerName
 }
 
-// GetSize returns the size in bytes. It follows a resize within a few seconds; see RefreshSize.
+// GetSize returns the size in bytes. It follows a resize within about 1 s; see RefreshSize.
 func (d *Device) GetSize() int64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
