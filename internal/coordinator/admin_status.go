@@ -23,7 +23,8 @@ var protectionNames = map[wire.Protection]string{
 	wire.Protection_PROTECTION_DEGRADED: "degraded", wire.Protection_PROTECTION_EXPOSED: "exposed",
 }
 
-// getProtection returns the state that the owner reports, unless a follower that it relies on has lost its store since.
+// getProtection returns the state that the owner reports, unless a follower that it relies on has lost its store since,
+// or a failover could not seal one.
 func (c *Coordinator) getProtection(g *group, status *wire.GroupStatus) wire.Protection {
 	standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
 	if status != nil && !status.IsSealed && c.findStore(c.findListedStandby(g.record)) == nil {
@@ -31,6 +32,13 @@ func (c *Coordinator) getProtection(g *group, status *wire.GroupStatus) wire.Pro
 	}
 	if standby != nil && status.GetStandbyNumber() != standby.Number {
 		return wire.Protection_PROTECTION_UNKNOWN
+	}
+	isBlockingFailover := func(follower *wire.Follower) bool {
+		n := c.findStore(follower.Member)
+		return isRemote(follower) && (n == nil || n.wasPolled && !n.isReachable(c.getTime()))
+	}
+	if status.GetProtection() == wire.Protection_PROTECTION_PROTECTED && slices.ContainsFunc(g.record.Followers, isBlockingFailover) {
+		return wire.Protection_PROTECTION_DEGRADED
 	}
 	return status.GetProtection()
 }

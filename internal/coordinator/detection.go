@@ -16,7 +16,7 @@ func (c *Coordinator) getDetection(g *group) *wire.FailureDetection {
 	}
 	detection := &wire.FailureDetection{DetectedUnixNanoseconds: c.getUnixNanoseconds()}
 	if owner := c.nodes[g.record.Owner.Node]; owner != nil && owner.remoteContactTime > 0 {
-		silence := c.getTime() - owner.remoteContactTime
+		silence := max(c.getTime()-owner.remoteContactTime, c.getOwnerSilence(g.record, c.getTime()))
 		detection.LastContactUnixNanoseconds = detection.DetectedUnixNanoseconds - int64(silence)
 	}
 	return detection

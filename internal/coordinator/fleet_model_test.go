@@ -256,15 +256,20 @@ func (m *fleetModel) sealReplica(n *modelNode, record *wire.GroupRecord) *wire.S
 	return &wire.SealResult{Ranges: []*wire.SequenceRange{held}}
 }
 
+// startHeartbeats adds a contact for both nodes.
+func (m *fleetModel) startHeartbeats(n *modelNode, peerName string) {
+	if !slices.Contains(n.partners, peerName) {
+		n.partners = append(n.partners, peerName)
+		m.nodes[peerName].partners = append(m.nodes[peerName].partners, n.name)
+	}
+}
+
 func (m *fleetModel) applyAssignment(n *modelNode, assignment *wire.Assignment) {
 	n.assignment = assignment
 	if index := slices.IndexFunc(assignment.Nodes, func(r *wire.NodeRecord) bool { return r.Name == n.name }); index >= 0 {
 		for _, region := range m.coordinator.options.Cluster.Regions {
 			for _, name := range wire.ListPartners(assignment.Nodes, assignment.Nodes[index], region) {
-				if !slices.Contains(n.partners, name) { // Heartbeats are a contact for both nodes.
-					n.partners = append(n.partners, name)
-					m.nodes[name].partners = append(m.nodes[name].partners, n.name)
-				}
+				m.startHeartbeats(n, name)
 			}
 		}
 	}
@@ -273,6 +278,11 @@ func (m *fleetModel) applyAssignment(n *modelNode, assignment *wire.Assignment) 
 	}
 	for _, record := range assignment.Groups {
 		v, isOwner, follower := m.volumes[record.Volumes[0].Name], record.Owner.Node == n.name, record.FindFollower(n.name)
+		for _, other := range record.Followers {
+			if follower.GetHoldsCopy() && isRemote(other) {
+				m.startHeartbeats(n, other.Member.Node)
+			}
+		}
 		if n.copies[record.Id] = (modelCopy{record, v, isOwner}); !isOwner && (follower == nil || follower.Role != wire.Role_ROLE_STANDBY) {
 			delete(n.copies, record.Id)
 		}

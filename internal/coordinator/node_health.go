@@ -43,6 +43,8 @@ func (n *node) getHealth(now time.Duration) health.Cause {
 	switch {
 	case n.wasPolled && !n.hasReplied(now):
 		return health.Silent
+	case n.isInCrashLoop():
+		return health.CrashLoop
 	case n.status.GetAreFilesMissing():
 		return health.FilesMissing
 	case n.status.GetIsDiskStalled(), n.status.GetIsProbeStalled():

@@ -76,7 +76,7 @@ func (c *Coordinator) observeNodes(now time.Duration) (events []*wire.StoredEven
 
 // noteProtection queues g for observeProtection if its status differs from the recorded protection.
 func (c *Coordinator) noteProtection(g *group) {
-	if protectionNames[g.status.Protection] != g.getRecordedProtection() {
+	if protectionNames[c.getProtection(g, g.status)] != g.getRecordedProtection() {
 		c.protectionChanges[g.record.Id] = g
 	}
 }

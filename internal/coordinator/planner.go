@@ -101,15 +101,20 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
 			continue
 		}
+		isInCrashLoop := c.findStore(g.record.Owner).isInCrashLoop()
+		if cause == causeNone || cause == causeRestart && isInCrashLoop {
+			if mirror := c.findPromotionTarget(g, now); mirror != nil {
+				promotions.addItem(mirror, g)
+				continue
+			}
+		}
 		if cause != causeNone {
 			isAwaitingFollower := cause == causeRestart && c.hasStartingFollower(g, now)
-			if !isAwaitingFollower && !c.isAwaitingLocalReplica(g.record, now) {
+			// Each process of a crash loop would begin the wait for the local replica again.
+			isOwnerAbandoned := cause != causeRestart && isInCrashLoop
+			if isOwnerAbandoned || !isAwaitingFollower && !c.isAwaitingLocalReplica(g.record, now) {
 				recoveries = append(recoveries, c.newRecovery(g, cause))
 			}
-			continue
-		}
-		if mirror := c.findPromotionTarget(g, now); mirror != nil {
-			promotions.addItem(mirror, g)
 			continue
 		}
 		status := c.getStatus(g, now)
@@ -171,7 +176,7 @@ func (c *Coordinator) findRecoveryCause(g *group, now time.Duration) recoveryCau
 		return causeRegionLoss
 	case owner == nil:
 		return causeDiskLoss
-	case c.isTimedOut(owner, now):
+	case c.isTimedOut(owner, now), c.isCutOffFromFollowers(g, owner, now):
 		return causeNodeLoss
 	case owner.isReachable(now) && owner.record.Incarnation != record.OwnerIncarnation, c.getStatus(g, now).GetIsSealed():
 		return causeRestart
@@ -179,4 +184,12 @@ func (c *Coordinator) findRecoveryCause(g *group, now time.Duration) recoveryCau
 		return causeRestart
 	}
 	return causeNone
+}
+
+// isCutOffFromFollowers reports whether the process that owns g has not served it for node_timeout,
+// although other nodes may hear it.
+func (c *Coordinator) isCutOffFromFollowers(g *group, owner *node, now time.Duration) bool {
+	timeout := c.options.Cluster.Timeouts.NodeTimeout
+	return owner.record.Incarnation == g.record.OwnerIncarnation &&
+		now-max(g.epochTime, owner.region.changeTime) >= timeout && c.hasOwnerFailed(g, timeout, now)
 }

@@ -61,6 +61,7 @@ type pollState struct {
 	storePosition uint64
 	// processTime is when status.ProcessId first answered.
 	processTime time.Duration
+	crashes     crashHistory
 	clock       nodeClock
 	// readLease is the grant that the next poll delivers, or nil.
 	readLease *wire.ReadLease
@@ -81,9 +82,9 @@ func (n *node) isReachable(now time.Duration) bool {
 	return n.hasReplied(now) && n.status.ProcessId == n.record.ProcessId && n.status.Revision != 0 && n.lastError == "" && !n.status.IsDiskStalled
 }
 
-// isUp reports whether the node is reachable and hears another region.
+// isUp reports whether the node is reachable, hears another region, and is in no crash loop.
 func (n *node) isUp(now time.Duration) bool {
-	return n.isReachable(now) && n.status.ConnectedNanoseconds > 0
+	return n.isReachable(now) && n.status.ConnectedNanoseconds > 0 && !n.isInCrashLoop()
 }
 
 // isConnecting reports whether the node's process is not up yet, but answers and is too new to have heard another region.
@@ -228,8 +229,9 @@ func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
 func (c *Coordinator) applyStatus(n *node, status *wire.NodeStatus, hasGroups bool, requestTime time.Duration) {
 	now := c.getTime()
 	if status.ProcessId != n.status.GetProcessId() {
-		n.processTime = now
+		c.noteNewProcess(n, now)
 	}
+	c.discountCrashLoops(status.Contacts, now)
 	n.status, n.replyTime = status, now
 	c.noteOwnerPositions(status)
 	defer c.stateChanged.NotifyWaiters()

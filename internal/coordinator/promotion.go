@@ -29,7 +29,7 @@ func (c *Coordinator) findCopyHolder(mirror *wire.Follower, now time.Duration) *
 }
 
 // findHandoverTarget returns the mirror's node if the owner reports that it can take over with a
-// short pause. Otherwise it returns nil.
+// short pause, and it would get a lease. Otherwise it returns nil.
 func (c *Coordinator) findHandoverTarget(g *group, now time.Duration) *node {
 	status := c.getStatus(g, now)
 	if g.isBusy || g.isDeleted || status.GetVersion() != g.record.Version {
@@ -38,7 +38,10 @@ func (c *Coordinator) findHandoverTarget(g *group, now time.Duration) *node {
 	if !status.IsServing || !status.IsMirrorComplete {
 		return nil
 	}
-	return c.findMirrorCandidate(g.record, now)
+	if mirror := c.findMirrorCandidate(g.record, now); c.canObtainLease(g.record, mirror, now) {
+		return mirror
+	}
+	return nil
 }
 
 // HandOverGroup makes the mirror the owner of the volume or group called name, without pacing.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
@@ -58,28 +59,57 @@ func (n *node) getPeerSilence(peerName string) time.Duration {
 	return time.Duration(silence)
 }
 
+// getOwnerSilence returns for how long no remote follower of record has heard its owner.
+// It returns 0 unless all of them are reachable.
+func (c *Coordinator) getOwnerSilence(record *wire.GroupRecord, now time.Duration) time.Duration {
+	var silences []time.Duration
+	for _, follower := range record.Followers {
+		switch n := c.findStore(follower.Member); {
+		case !isRemote(follower):
+		case !n.isReachable(now):
+			return 0
+		default:
+			silences = append(silences, n.getPeerSilence(record.Owner.Node))
+		}
+	}
+	if len(silences) == 0 {
+		return 0
+	}
+	return slices.Min(silences)
+}
+
+// hasOwnerFailed reports whether the owner has been unable to serve g for timeout, whatever the reason.
+func (c *Coordinator) hasOwnerFailed(g *group, timeout, now time.Duration) bool {
+	// The silence of a node from before it became the owner is no failure. A crash loop begins epochs all the time.
+	mayServe := c.getStatus(g, now).GetIsServing() || now-g.epochTime < ownerSilenceTimeout
+	if mayServe && !c.findStore(g.record.Owner).isInCrashLoop() {
+		return false
+	}
+	return c.getOwnerSilence(g.record, now) >= timeout
+}
+
+// canObtainLease reports whether a remote follower of record hears n, which may be nil.
+func (c *Coordinator) canObtainLease(record *wire.GroupRecord, n *node, now time.Duration) bool {
+	return n != nil && slices.ContainsFunc(record.Followers, func(follower *wire.Follower) bool {
+		grantor := c.findStore(follower.Member)
+		return isRemote(follower) && grantor.isReachable(now) && grantor.getPeerSilence(n.record.Name) < contactTimeout
+	})
+}
+
 // findPromotionTarget returns the local copy's node if every remote follower can be sealed, hears that
 // node and does not hear the owner. Otherwise it returns nil, as it does when the region is lost.
 func (c *Coordinator) findPromotionTarget(g *group, now time.Duration) *node {
-	if now < g.promotionRetryTime || c.getStatus(g, now).GetIsServing() {
+	owner := c.findStore(g.record.Owner)
+	if owner == nil || now < g.promotionRetryTime || !c.hasOwnerFailed(g, owner.promotions.getSilenceTimeout(now), now) {
 		return nil
 	}
-	// The silence of a node from before it became the owner is no failure.
-	if now-g.epochTime < ownerSilenceTimeout {
-		return nil
-	}
-	owner, copies := c.findStore(g.record.Owner), c.listLocalCopies(g.record, now)
-	if owner == nil || len(copies) == 0 || !c.hasRemoteStore(g.record) {
+	copies := c.listLocalCopies(g.record, now)
+	if len(copies) == 0 {
 		return nil
 	}
 	mirror := c.findStore(copies[0].Member)
-	timeout := owner.promotions.getSilenceTimeout(now)
 	for _, follower := range g.record.Followers {
-		switch n := c.findStore(follower.Member); {
-		case !isRemote(follower):
-		case !n.isReachable(now),
-			n.getPeerSilence(owner.record.Name) < timeout,
-			n.getPeerSilence(mirror.record.Name) >= contactTimeout:
+		if isRemote(follower) && c.findStore(follower.Member).getPeerSilence(mirror.record.Name) >= contactTimeout {
 			return nil
 		}
 	}
@@ -122,6 +152,7 @@ func (c *Coordinator) promoteMirrors(task *eventloop.Task, groups []*group) {
 	for _, r := range recoveries {
 		if owner := c.nodes[r.record.Owner.Node]; owner != nil && r.err == nil {
 			owner.promotions.countPromotion(c.getTime())
+			owner.health.lastUnhealthyTime = c.getTime()
 		}
 	}
 }

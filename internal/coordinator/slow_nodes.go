@@ -37,6 +37,7 @@ func (c *Coordinator) canLeaveSlowOwner(g *group, now time.Duration) bool {
 }
 
 var healthExplanations = map[health.Cause]string{
+	health.CrashLoop:    "its process ends within seconds of each start; read its log",
 	health.DiskHung:     "its disk finishes no write, or no read",
 	health.FilesMissing: "its data directory was deleted or unmounted; repair that, and restart the node",
 	health.DiskSlow:     "its disk is much slower than the others of its region",

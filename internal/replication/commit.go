@@ -37,8 +37,10 @@ func (e *Engine) callWhenDurable(callback func()) {
 
 func (e *Engine) awaitDurable(task *eventloop.Task) { task.AwaitCallback(e.callWhenDurable) }
 
+// isDiskStalled includes the probe, since a node that is idle or only reads has no commit.
 func (e *Engine) isDiskStalled(now time.Duration) bool {
-	return e.health.filesError != nil || e.commit.isRunning && now-e.commit.startTime > diskStallTimeout
+	return e.health.filesError != nil || e.isProbeStalled(now) ||
+		e.commit.isRunning && now-e.commit.startTime > diskStallTimeout
 }
 
 // resetForStart empties what waits, since the commit that starts at time now has taken it.

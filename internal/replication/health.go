@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/coordinator/health"
@@ -179,10 +180,12 @@ func (e *Engine) CheckReadiness() error {
 		return errors.New("no controller has registered this node since it started")
 	case e.health.filesError != nil:
 		return fmt.Errorf("files_missing: %w", e.health.filesError)
-	case e.isDiskStalled(now) || e.isProbeStalled(now):
+	case e.isDiskStalled(now):
 		return fmt.Errorf("disk_hung: an operation has not finished within %s", diskStallTimeout)
 	case e.health.slowCause != "":
 		return fmt.Errorf("%s: the node is much slower than the others of its region", e.health.slowCause)
+	case slices.ContainsFunc(e.owners, func(o *owner) bool { return !o.isFenced && o.isForkConfirmed && !o.canServe(now) }):
+		return errors.New("a volume of this node has no lease: neither its standby nor its witness answers in time")
 	}
 	return nil
 }

@@ -41,11 +41,13 @@ type grantState struct {
 	// bounds are those of the peer's last two incarnations, newest first.
 	bounds         [2]receivedBound
 	mirrorActivity mirrorActivity
+	heartbeats     heartbeatState
 }
 
 func (p *peer) raiseIncarnation(incarnation uint64) {
 	if incarnation > p.incarnation {
 		p.incarnation, p.earlierGrantTime = incarnation, p.lastGrantTime
+		p.heartbeats = heartbeatState{}
 		// A power loss closes no session, and an idle stream would keep the confirmation of the previous process.
 		p.engine.closeLink(p.sender.link)
 	}
@@ -61,7 +63,7 @@ func (p *peer) getLastGrantTime(incarnation uint64) time.Duration {
 
 func (p *peer) noteContact(now time.Duration) {
 	p.hasContact, p.lastContactTime = true, now
-	if e := p.engine; p.isRemote() {
+	if e := p.engine; p.isRemote() && !p.isAwaitingLease(now) {
 		if now-e.lastRemoteContact > isolationTimeout {
 			e.connectedTime = now
 		}
@@ -84,12 +86,19 @@ func (p *peer) isReachable(now time.Duration) bool {
 	return p.record != nil && p.getSilence(now) < contactTimeout+p.minRoundTrip
 }
 
+func (p *peer) getLeaseSessionTimeout() time.Duration {
+	if !p.leaseLink.hasGrant && p.lastContactTime > p.leaseProgressTime {
+		return leaseHandshakeTimeout
+	}
+	return leaseSessionTimeout
+}
+
 func (p *peer) requestLease(now time.Duration) {
 	e := p.engine
 	if p.record == nil || e.isDiskStalled(now) {
 		return
 	}
-	if now-p.leaseProgressTime > leaseSessionTimeout {
+	if p.leaseLink != nil && now-p.leaseProgressTime > p.getLeaseSessionTimeout() {
 		e.closeLink(p.leaseLink)
 	}
 	if p.heartbeatStartTime == 0 {
@@ -102,6 +111,7 @@ func (p *peer) requestLease(now time.Duration) {
 	p.leaseLink.sendMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_LeaseRequest{LeaseRequest: &wire.LeaseRequest{
 		SendNanoseconds: int64(now), AppliedSealNumber: p.appliedSealNumber,
 		ConfirmationBound: e.createConfirmationBound(p.receipt, now),
+		LacksLease:        now >= p.leaseExpiry, Padding: p.takePadding(now),
 	}}}, nil)
 }
 
@@ -113,6 +123,7 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 		return
 	}
 	p.noteContact(now)
+	p.heartbeats.noteAttempt(!request.LacksLease, now)
 	p.keepConfirmationBound(l.incarnation, request.ConfirmationBound)
 	if e.isDiskStalled(now) {
 		return

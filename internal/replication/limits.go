@@ -19,6 +19,8 @@ const (
 	contactTimeout = time.Second
 	// A lease session without a grant for this long is reopened, since TCP's own retries back off.
 	leaseSessionTimeout = 2 * time.Second
+	// leaseHandshakeTimeout replaces it until the first grant, if the peer is heard: that takes up to 5 round trips.
+	leaseHandshakeTimeout = 5 * time.Second
 	// A node that hears no other region for this long is isolated, and its observations of other nodes do not count.
 	isolationTimeout = 3 * time.Second
 	pauseThreshold   = time.Second

@@ -50,6 +50,9 @@ type link struct {
 	receiver    *receiver
 	// isForkRequestPending limits a lease session to one such request, so that they never delay a grant for long.
 	isForkRequestPending bool
+	// For a lease session that this node opened: whether it has delivered a grant, and its last padded request.
+	hasGrant    bool
+	paddingTime time.Duration
 }
 
 func (e *Engine) getPeer(name string) *peer {
@@ -191,6 +194,7 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 		p.grantLease(l, kind.LeaseRequest)
 		p.saveOwnerPosition(l.incarnation, message.header)
 	case *wire.PeerMessage_LeaseGrant:
+		l.hasGrant = true
 		p.applyGrant(kind.LeaseGrant)
 	case *wire.PeerMessage_ForkRequest:
 		e.confirmForks(l, kind.ForkRequest)
@@ -245,5 +249,6 @@ func (e *Engine) acceptSession(session Session, hello *wire.Hello) {
 	// A node whose disk hangs still reopens its other sessions.
 	if l.lane == LaneLease {
 		p.noteContact(l.acceptTime)
+		p.heartbeats.noteAttempt(false, l.acceptTime)
 	}
 }

@@ -46,7 +46,7 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 	for _, p := range e.peerList {
 		if p.hasContact && p.record != nil {
 			status.Contacts = append(status.Contacts, &wire.PeerContact{
-				Node: p.name, SilenceNanoseconds: int64(now - p.lastContactTime), RoundTripNanoseconds: int64(p.roundTrip),
+				Node: p.name, SilenceNanoseconds: int64(p.getReportedSilence(now)), RoundTripNanoseconds: int64(p.roundTrip),
 				StoreId: p.storeID, StorePosition: p.storePosition,
 			})
 		}

@@ -458,8 +458,12 @@ type LeaseRequest struct {
 	AppliedSealNumber uint64 `protobuf:"varint,2,opt,name=applied_seal_number,json=appliedSealNumber,proto3" json:"applied_seal_number,omitempty"`
 	// Absent until this session has delivered a grant.
 	ConfirmationBound *ConfirmationBound `protobuf:"bytes,3,opt,name=confirmation_bound,json=confirmationBound,proto3" json:"confirmation_bound,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sender holds no valid lease of the receiver, so the request is no heartbeat.
+	LacksLease bool `protobuf:"varint,14,opt,name=lacks_lease,json=lacksLease,proto3" json:"lacks_lease,omitempty"`
+	// Tests whether the path carries full-size packets.
+	Padding       []byte `protobuf:"bytes,15,opt,name=padding,proto3" json:"padding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseRequest) Reset() {
@@ -509,6 +513,20 @@ func (x *LeaseRequest) GetAppliedSealNumber() uint64 {
 func (x *LeaseRequest) GetConfirmationBound() *ConfirmationBound {
 	if x != nil {
 		return x.ConfirmationBound
+	}
+	return nil
+}
+
+func (x *LeaseRequest) GetLacksLease() bool {
+	if x != nil {
+		return x.LacksLease
+	}
+	return false
+}
+
+func (x *LeaseRequest) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
 	}
 	return nil
 }
@@ -2147,11 +2165,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12)\n" +
 	"\x10destination_node\x18\x05 \x01(\tR\x0fdestinationNode\x12\x12\n" +
-	"\x04lane\x18\x06 \x01(\rR\x04lane\"\xba\x01\n" +
+	"\x04lane\x18\x06 \x01(\rR\x04lane\"\xf5\x01\n" +
 	"\fLeaseRequest\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12.\n" +
 	"\x13applied_seal_number\x18\x02 \x01(\x04R\x11appliedSealNumber\x12O\n" +
-	"\x12confirmation_bound\x18\x03 \x01(\v2 .epochvol.wire.ConfirmationBoundR\x11confirmationBound\"\xf8\x01\n" +
+	"\x12confirmation_bound\x18\x03 \x01(\v2 .epochvol.wire.ConfirmationBoundR\x11confirmationBound\x12\x1f\n" +
+	"\vlacks_lease\x18\x0e \x01(\bR\n" +
+	"lacksLease\x12\x18\n" +
+	"\apadding\x18\x0f \x01(\fR\apadding\"\xf8\x01\n" +
 	"\x11ConfirmationBound\x12+\n" +
 	"\x11grant_nanoseconds\x18\x01 \x01(\x03R\x10grantNanoseconds\x124\n" +
 	"\x16owner_unix_nanoseconds\x18\x02 \x01(\x03R\x14ownerUnixNanoseconds\x12\x1b\n" +

@@ -17,6 +17,7 @@ type Cause string
 const (
 	Healthy      Cause = ""
 	Silent       Cause = "silent"
+	CrashLoop    Cause = "crash_loop"
 	DiskHung     Cause = "disk_hung"
 	FilesMissing Cause = "files_missing"
 	DiskSlow     Cause = "disk_slow"
@@ -26,7 +27,7 @@ const (
 
 // ListCauses returns every Cause but Healthy.
 func ListCauses() []Cause {
-	return []Cause{Silent, DiskHung, FilesMissing, DiskSlow, NetworkSlow, CPUStarved}
+	return []Cause{Silent, CrashLoop, DiskHung, FilesMissing, DiskSlow, NetworkSlow, CPUStarved}
 }
 
 const (
