@@ -13,3 +13,5 @@
 **Not changed.** An API deletion without `ids` still deletes by name, since that is what its caller asks for and released programs do it. With a `request_id`, a later copy of it gets the first outcome. `node remove` has no identity: it refuses any node that is not drained, so a later node of that name is removed only if it was drained too.
 
 **Tests.** `TestDeletionNamesTheVolumeFromBeforeItsPrompt`, `TestRunLeavesLaterVolumeOfTheSameNameAlone`, `TestNameSelectsOneGroup`, `TestSharedNameOfEarlierReleaseNeedsPrefix` and `TestSnapshotCreationFailsIfItsSnapshotIsRemoved`. Each failed without the fix, and the three original cases pass on real processes.
+
+**What an independent test of the fix found.** The command line refused the two prefixes as invalid names, so after an upgrade no command could select a shared name. Only the controller had been tested. The commands now accept them (`TestTargetMayHaveAPrefix`), and `switchover` and a snapshot's attachment, which always name a volume, need none.

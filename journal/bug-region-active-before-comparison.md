@@ -22,3 +22,8 @@ A failure may still promote a complete copy that is not compared, and so may a s
 A mirror is compared only while the standby is current, so a drain just after a failback also waits for the standby.
 
 **Tests.** `test/simulation/divergence_test.go`. Its scenarios of a snapshot and of a mirror fail without their rules. The scenario of older blocks replaces one that required the region to be `active` before the difference was found.
+
+**What an independent test of the fix found.** Two regressions, both mended:
+
+- The deletion of any snapshot voided the whole comparison, so a rotation of snapshots kept a region `resyncing` for over 150 s. The comparison now omits only that snapshot. `TestDeletionOfSnapshotDoesNotRestartComparison` failed before.
+- A returned mirror was compared only together with a current standby, so a drain hung while the standby was down. It is now compared alone in that case. `TestReturnedMirrorIsComparedWithoutTheStandby` failed before.

@@ -43,6 +43,16 @@ func requireNames(kind string, minimumCount, maximumCount int) cobra.PositionalA
 	})
 }
 
+// requireTargetAndNames is requireNames for arguments of which the first is a target, which may have a prefix.
+func requireTargetAndNames(kind string, minimumCount, maximumCount int) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if len(arguments) > 0 {
+			arguments = append([]string{epochvolv1.GetTargetName(arguments[0])}, arguments[1:]...)
+		}
+		return requireNames(kind, minimumCount, maximumCount)(command, arguments)
+	}
+}
+
 // nameFlag is a pflag.Value that accepts only a valid name.
 type nameFlag struct {
 	kind string

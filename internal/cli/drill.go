@@ -28,7 +28,7 @@ func newDrillCommand(app *application) *cobra.Command {
 		Long: "Opens a consistent read-only copy of a volume or consistency group at its standby, and reports the loss that a\n" +
 			"failover would have had at that moment. Replication continues and the owner is not affected.\n" +
 			"The copy stays open until this command is interrupted or --duration has elapsed.",
-		Args: requireNames("target", 1, 1), ValidArgsFunction: app.completeVolumeNames,
+		Args: requireTargetAndNames("target", 1, 1), ValidArgsFunction: app.completeVolumeNames,
 	}
 	duration := command.Flags().Duration("duration", 0, "close the copy after this long (default: when interrupted)")
 	isJSON := addJSONFlag(command)

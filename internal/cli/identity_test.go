@@ -38,3 +38,15 @@ func TestSnapshotCreationFailsIfItsSnapshotIsRemoved(t *testing.T) {
 		mock.expectFailure("snapshot create db nightly", "was removed before it was ready")
 	}
 }
+
+func TestTargetMayHaveAPrefix(t *testing.T) {
+	mock := startMockAdminCluster(t)
+	answerCall[epochvolv1.CreateSnapshotRequest](mock, &epochvolv1.CreateSnapshotResponse{})
+	answerCall[epochvolv1.UpdateVolumeRequest](mock, &epochvolv1.UpdateVolumeResponse{})
+	mock.expectSuccess("snapshot create group:orders nightly --no-wait")
+	mock.expectSuccess("volume update volume:orders --mode sync --no-wait")
+	mock.expectFailure("snapshot create tenant:orders nightly --no-wait", "tenant:orders")
+	if requests := getRequests[*epochvolv1.CreateSnapshotRequest](mock); len(requests) != 1 || requests[0].GetTarget() != "group:orders" {
+		t.Errorf("requests are %v, expected one with the target group:orders", requests)
+	}
+}

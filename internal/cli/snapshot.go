@@ -24,7 +24,7 @@ func newSnapshotCommand(app *application) *cobra.Command {
 func newSnapshotCreateCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use: "create TARGET NAME", Short: "Create a snapshot, and print its NBD URIs once another region holds it",
-		Args: requireNames("target or snapshot", 2, 2), ValidArgsFunction: app.completeVolumeNames,
+		Args: requireTargetAndNames("target or snapshot", 2, 2), ValidArgsFunction: app.completeVolumeNames,
 	}
 	isJSON, wait := addJSONFlag(command), addWaitFlags(command)
 	command.MarkFlagsMutuallyExclusive("json", "no-wait")
@@ -76,7 +76,7 @@ func (a *application) printSnapshotURIs(snapshots []*epochvolv1.Snapshot, target
 func newSnapshotListCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use: "list [TARGET]", Short: "List the snapshots of one target or of all",
-		Args: requireNames("target", 0, 1), ValidArgsFunction: app.completeVolumeNames,
+		Args: requireTargetAndNames("target", 0, 1), ValidArgsFunction: app.completeVolumeNames,
 	}
 	isJSON := addJSONFlag(command)
 	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
@@ -109,7 +109,7 @@ func newSnapshotListCommand(app *application) *cobra.Command {
 func newSnapshotURICommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use: "uri TARGET NAME", Short: "Print a snapshot's read-only NBD URI, one line for each volume of a group",
-		Args: requireNames("target or snapshot", 2, 2), ValidArgsFunction: app.completeVolumeNames,
+		Args: requireTargetAndNames("target or snapshot", 2, 2), ValidArgsFunction: app.completeVolumeNames,
 		RunE: app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 			snapshots, err := admin.GetSnapshot(ctx, arguments[0], arguments[1])
 			if err != nil {
@@ -124,7 +124,7 @@ func newSnapshotURICommand(app *application) *cobra.Command {
 func newSnapshotDeleteCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use: "delete TARGET NAME", Short: "Delete a snapshot and free its space",
-		Args: requireNames("target or snapshot", 2, 2), ValidArgsFunction: app.completeVolumeNames,
+		Args: requireTargetAndNames("target or snapshot", 2, 2), ValidArgsFunction: app.completeVolumeNames,
 	}
 	isPreconfirmed := addYesFlag(command)
 	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {

@@ -25,7 +25,7 @@ func newVolumeUpdateCommand(app *application) *cobra.Command {
 			"To change all volumes of a group, name the group or pass --whole-group.",
 		Example: "  epochvol volume update db --mode sync --max-iops 5000\n" +
 			"  epochvol volume update db --home west",
-		Args: requireNames("volume", 1, 1), ValidArgsFunction: app.completeVolumeNames,
+		Args: requireTargetAndNames("volume", 1, 1), ValidArgsFunction: app.completeVolumeNames,
 	}
 	request, flags := &epochvolv1.UpdateVolumeRequest{}, command.Flags()
 	flags.StringVar(&request.Mode, "mode", "", "async, or sync for flushes that survive the loss of a region")

@@ -73,6 +73,9 @@ func (c *Coordinator) selectMovedGroups(request *epochvolv1.MoveVolumesRequest, 
 	case hasNames && failbackRegion == "" && request.EvacuateRegion == "":
 		isListed := map[*group]bool{}
 		for _, name := range request.Names {
+			if c.findByName(quorum.TableVolumeNames, name) != nil {
+				name = epochvolv1.VolumeTargetPrefix + name // These are the names of volumes first.
+			}
 			g, err := c.findTarget(name)
 			if err != nil {
 				return nil, "", err

@@ -75,7 +75,7 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 // planVerification reports whether it has added g to the plan.
 func (c *Coordinator) planVerification(g *group, plan *inspectionPlan, now time.Duration) bool {
 	owner := c.nodes[g.record.Owner.Node]
-	canStart := g.verifiedStandby == nil && c.canVerifyStandby(g, now) &&
+	canStart := g.verifiedStandby == nil && g.verifiedMirror == nil && c.canVerifyStandby(g, now) &&
 		!owner.isVerifying && len(plan.verifications.items[owner]) < maxInspectionBatchSize
 	if canStart {
 		plan.verifications.addItem(owner, g)
@@ -85,7 +85,9 @@ func (c *Coordinator) planVerification(g *group, plan *inspectionPlan, now time.
 
 func (c *Coordinator) canVerifyStandby(g *group, now time.Duration) bool {
 	status := c.getStatus(g, now)
-	return status.GetVersion() == g.record.Version && status.IsStandbyComplete && status.IsStandbyCurrent
+	// A handover waits for the mirror's comparison, which therefore does not wait for the standby.
+	isMirrorDue := status.GetIsMirrorComplete() && isUnverified(g.record, g.record.FindCountedFollower(wire.Role_ROLE_MIRROR))
+	return status.GetVersion() == g.record.Version && (status.IsStandbyComplete && status.IsStandbyCurrent || isMirrorDue)
 }
 
 func (c *Coordinator) startInspections(plan *inspectionPlan) {
@@ -132,14 +134,14 @@ func (c *Coordinator) callVerify(task *eventloop.Task, owner *node, request *wir
 }
 
 func (c *Coordinator) verifyStandbys(task *eventloop.Task, owner *node, groups []*group) {
-	request := &wire.VerifyRequest{ResetsOnMismatch: true, CoversAllCopies: true}
+	request := &wire.VerifyRequest{ResetsOnMismatch: true, CoversAllCopies: true, MayOmitStandby: true}
 	var applyResults []func(*wire.GroupResult)
 	for _, g := range groups {
 		request.GroupIds = append(request.GroupIds, g.record.Id)
 		standby, mirror := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY), g.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
 		standbyVerification, mirrorVerification := c.describeVerification(standby), c.describeVerification(mirror)
 		applyResults = append(applyResults, func(result *wire.GroupResult) {
-			if result.OwnerDigest == result.StandbyDigest && isCopyIdentical(result, standby.GetMember().GetNode()) {
+			if !result.IsStandbyOmitted && result.OwnerDigest == result.StandbyDigest && isCopyIdentical(result, standby.GetMember().GetNode()) {
 				g.verifiedStandby = standbyVerification
 			}
 			if result.MirrorNode == mirror.GetMember().GetNode() && isCopyIdentical(result, result.MirrorNode) {

@@ -22,7 +22,7 @@ func planSnapshots(edit *recordEdit, status *wire.GroupStatus, floor uint64) {
 		snapshot.Sequence, snapshot.IsExposed, edit.record.Floor = pin.Sequence, true, floor
 	}
 	hasRemoteCopy := status.Protection == wire.Protection_PROTECTION_PROTECTED ||
-		status.Protection == wire.Protection_PROTECTION_DEGRADED
+		status.Protection == wire.Protection_PROTECTION_DEGRADED && !status.IsRemoteCopyUnproven
 	for index, snapshot := range edit.record.Snapshots {
 		if snapshot.IsExposed && hasRemoteCopy {
 			edit.editRecord().Snapshots[index].IsExposed = false

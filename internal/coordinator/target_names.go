@@ -6,37 +6,34 @@ import (
 
 	"connectrpc.com/connect"
 
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // A target names a volume or a consistency group. A new name never selects two groups. Records of
 // format version 2 can have such a name, which a prefix resolves.
-const (
-	volumeTargetPrefix = "volume:"
-	groupTargetPrefix  = "group:"
-)
 
 // findTarget returns the group of the volume called target, or the consistency group called target.
 func (c *Coordinator) findTarget(target string) (*group, error) {
 	if err := cmp.Or(c.checkReady(), c.checkVolumesKnown()); err != nil {
 		return nil, err
 	}
-	byVolume := c.findByName(quorum.TableVolumeNames, strings.TrimPrefix(target, volumeTargetPrefix))
-	byGroup := c.findByName(quorum.TableGroupNames, strings.TrimPrefix(target, groupTargetPrefix))
+	byVolume := c.findByName(quorum.TableVolumeNames, strings.TrimPrefix(target, epochvolv1.VolumeTargetPrefix))
+	byGroup := c.findByName(quorum.TableGroupNames, strings.TrimPrefix(target, epochvolv1.GroupTargetPrefix))
 	switch {
 	case byVolume == nil && byGroup == nil:
 		return nil, createError(connect.CodeNotFound, "no volume or group is called %q", target)
 	case byVolume != nil && byGroup != nil && byVolume != byGroup:
 		return nil, createError(connect.CodeFailedPrecondition, "%q names both a volume and another group: write %q or %q",
-			target, volumeTargetPrefix+target, groupTargetPrefix+target)
+			target, epochvolv1.VolumeTargetPrefix+target, epochvolv1.GroupTargetPrefix+target)
 	}
 	return cmp.Or(byVolume, byGroup), nil
 }
 
 // selectTargetVolumes returns the volume that target names, or every volume if it names the group of record.
 func selectTargetVolumes(record *wire.GroupRecord, target string) []*wire.VolumeRecord {
-	if volume := record.FindVolume(strings.TrimPrefix(target, volumeTargetPrefix)); volume != nil {
+	if volume := record.FindVolume(strings.TrimPrefix(target, epochvolv1.VolumeTargetPrefix)); volume != nil {
 		return []*wire.VolumeRecord{volume}
 	}
 	return record.Volumes

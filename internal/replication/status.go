@@ -101,6 +101,9 @@ func (g *group) getStatus(now time.Duration) *wire.GroupStatus {
 	o.describeMirrors(status, now)
 	o.describeDamage(status)
 	for _, snapshot := range record.Snapshots {
+		if snapshot.Sequence == 0 || snapshot.IsExposed {
+			status.IsRemoteCopyUnproven = !o.isRemoteCopyProven(now)
+		}
 		if sequence := g.findSnapshotPin(snapshot.Id); snapshot.Sequence == 0 && sequence != 0 && sequence <= o.confirmed {
 			status.ConfirmedSnapshots = append(status.ConfirmedSnapshots, &wire.SnapshotPin{SnapshotId: snapshot.Id, Sequence: uint64(sequence)})
 		}
@@ -118,7 +121,22 @@ func (o *owner) getProtection(now time.Duration) wire.Protection {
 		return wire.Protection_PROTECTION_PROTECTED
 	}
 	// `reachable` counts only while the standby is up.
-	reachable, all := []*wire.SequenceRange{o.getRelayedRange()}, []*wire.SequenceRange{o.getRelayedRange()}
+	reachable, all := o.listRemoteRanges(now)
+	isStandbyUp := o.standby.isResponsive(now) && !o.standby.isOutOfSpace()
+	switch confirmed := uint64(o.confirmed); {
+	case isStandbyUp && !o.standby.hasConfirmation:
+		return wire.Protection_PROTECTION_UNKNOWN
+	case isStandbyUp && wire.GetChainEnd(reachable) >= confirmed && o.isRecoveryBounded():
+		return wire.Protection_PROTECTION_PROTECTED
+	case o.standby != nil && !o.standby.hasConfirmation, wire.GetChainEnd(all) >= confirmed:
+		return wire.Protection_PROTECTION_DEGRADED
+	}
+	return wire.Protection_PROTECTION_EXPOSED
+}
+
+// listRemoteRanges returns the ranges of the responsive remote followers, and those of all.
+func (o *owner) listRemoteRanges(now time.Duration) (reachable, all []*wire.SequenceRange) {
+	reachable, all = []*wire.SequenceRange{o.getRelayedRange()}, []*wire.SequenceRange{o.getRelayedRange()}
 	for _, s := range [...]*stream{o.standby, o.witness} {
 		ranges := s.listRanges()
 		if all = append(all, ranges...); s.isResponsive(now) {
@@ -135,14 +153,20 @@ func (o *owner) getProtection(now time.Duration) wire.Protection {
 		// The former followers keep the optional part, whether or not this epoch has heard from them.
 		all = append(all, &wire.SequenceRange{End: o.standby.backfill.GetOptionalCopy().GetEnd()})
 	}
-	isStandbyUp := o.standby.isResponsive(now) && !o.standby.isOutOfSpace()
-	switch confirmed := uint64(o.confirmed); {
-	case isStandbyUp && !o.standby.hasConfirmation:
-		return wire.Protection_PROTECTION_UNKNOWN
-	case isStandbyUp && wire.GetChainEnd(reachable) >= confirmed && o.isRecoveryBounded():
-		return wire.Protection_PROTECTION_PROTECTED
-	case o.standby != nil && !o.standby.hasConfirmation, wire.GetChainEnd(all) >= confirmed:
-		return wire.Protection_PROTECTION_DEGRADED
+	return reachable, all
+}
+
+// isRemoteCopyProven reports whether the remote followers, up or not, are known to hold the group through `confirmed`.
+func (o *owner) isRemoteCopyProven(now time.Duration) bool {
+	_, ranges := o.listRemoteRanges(now)
+	record := o.group.metadata.Record
+	for _, report := range record.Reports {
+		// An old owner that has not returned from its failover still has the log through the fork.
+		member := record.FindFollower(report.OldOwner.Node).GetMember()
+		isAbsent := !report.IsComplete && report.ItemizationNote == ""
+		if isAbsent && member.GetStoreId() == report.OldOwner.StoreId && member.Region != record.Owner.Region {
+			ranges = append(ranges, &wire.SequenceRange{End: report.Fork})
+		}
 	}
-	return wire.Protection_PROTECTION_EXPOSED
+	return wire.GetChainEnd(ranges) >= uint64(o.confirmed)
 }

@@ -128,10 +128,10 @@ func (r transferReplica) PlanVerification(task *eventloop.Task, includesMirror b
 	}
 	// The loss window bounds the standby's delay only up to the last acknowledged write.
 	plan := &transfer.VerificationPlan{Sequence: max(o.acknowledged, o.confirmed)}
-	if !o.standby.isComplete() || !o.standby.isFlowing() || !o.standby.isCurrent(now) {
-		return plan
+	plan.IsStandbyOmitted = !o.standby.isComplete() || !o.standby.isFlowing() || !o.standby.isCurrent(now)
+	if !plan.IsStandbyOmitted {
+		plan.Followers = append(plan.Followers, transferFollower{o.standby})
 	}
-	plan.Followers = append(plan.Followers, transferFollower{o.standby})
 	if includesMirror && o.mirror.isCurrent(now) && o.mirror.isFlowing() && o.mirror.isMirrorComplete {
 		plan.Followers = append(plan.Followers, transferFollower{o.mirror})
 	}

@@ -1664,8 +1664,10 @@ type GroupStatus struct {
 	// The snapshots that the record lists as pending and whose marker is confirmed.
 	ConfirmedSnapshots []*SnapshotPin `protobuf:"bytes,16,rep,name=confirmed_snapshots,json=confirmedSnapshots,proto3" json:"confirmed_snapshots,omitempty"`
 	// The last sequence that the owner has assigned.
-	Appended uint64            `protobuf:"varint,90,opt,name=appended,proto3" json:"appended,omitempty"`
-	Backfill *BackfillProgress `protobuf:"bytes,17,opt,name=backfill,proto3" json:"backfill,omitempty"`
+	Appended uint64 `protobuf:"varint,90,opt,name=appended,proto3" json:"appended,omitempty"`
+	// The ranges that the remote followers are known to hold do not rebuild the group through `confirmed`.
+	IsRemoteCopyUnproven bool              `protobuf:"varint,91,opt,name=is_remote_copy_unproven,json=isRemoteCopyUnproven,proto3" json:"is_remote_copy_unproven,omitempty"`
+	Backfill             *BackfillProgress `protobuf:"bytes,17,opt,name=backfill,proto3" json:"backfill,omitempty"`
 	// The follower number of the standby that the status describes.
 	StandbyNumber uint64 `protobuf:"varint,18,opt,name=standby_number,json=standbyNumber,proto3" json:"standby_number,omitempty"`
 	// The same of the witness, as is true of a former standby.
@@ -1847,6 +1849,13 @@ func (x *GroupStatus) GetAppended() uint64 {
 		return x.Appended
 	}
 	return 0
+}
+
+func (x *GroupStatus) GetIsRemoteCopyUnproven() bool {
+	if x != nil {
+		return x.IsRemoteCopyUnproven
+	}
+	return false
 }
 
 func (x *GroupStatus) GetBackfill() *BackfillProgress {
@@ -2718,8 +2727,10 @@ type VerifyRequest struct {
 	ResetsOnMismatch bool `protobuf:"varint,4,opt,name=resets_on_mismatch,json=resetsOnMismatch,proto3" json:"resets_on_mismatch,omitempty"`
 	// Also compare the snapshots, and the mirror's copy if it is complete.
 	CoversAllCopies bool `protobuf:"varint,5,opt,name=covers_all_copies,json=coversAllCopies,proto3" json:"covers_all_copies,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Compare the mirror alone if the standby is not current. GroupResult.is_standby_omitted then is true.
+	MayOmitStandby bool `protobuf:"varint,8,opt,name=may_omit_standby,json=mayOmitStandby,proto3" json:"may_omit_standby,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VerifyRequest) Reset() {
@@ -2787,6 +2798,13 @@ func (x *VerifyRequest) GetCoversAllCopies() bool {
 	return false
 }
 
+func (x *VerifyRequest) GetMayOmitStandby() bool {
+	if x != nil {
+		return x.MayOmitStandby
+	}
+	return false
+}
+
 type GroupResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -2798,6 +2816,8 @@ type GroupResult struct {
 	IsPending bool `protobuf:"varint,6,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	// The fetch has failed, because the session with this source ended.
 	UnreadableNode string `protobuf:"bytes,30,opt,name=unreadable_node,json=unreadableNode,proto3" json:"unreadable_node,omitempty"`
+	// Only the mirror was compared.
+	IsStandbyOmitted bool `protobuf:"varint,31,opt,name=is_standby_omitted,json=isStandbyOmitted,proto3" json:"is_standby_omitted,omitempty"`
 	// Empty unless a mirror's copy was compared.
 	MirrorNode string `protobuf:"bytes,7,opt,name=mirror_node,json=mirrorNode,proto3" json:"mirror_node,omitempty"`
 	// The number of snapshots that were compared.
@@ -2884,6 +2904,13 @@ func (x *GroupResult) GetUnreadableNode() string {
 		return x.UnreadableNode
 	}
 	return ""
+}
+
+func (x *GroupResult) GetIsStandbyOmitted() bool {
+	if x != nil {
+		return x.IsStandbyOmitted
+	}
+	return false
 }
 
 func (x *GroupResult) GetMirrorNode() string {
@@ -3910,7 +3937,7 @@ const file_control_proto_rawDesc = "" +
 	"\x13silence_nanoseconds\x18\x02 \x01(\x03R\x12silenceNanoseconds\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x03 \x01(\x03R\x14roundTripNanoseconds\x12\x19\n" +
 	"\bstore_id\x18\x04 \x01(\x06R\astoreId\x12%\n" +
-	"\x0estore_position\x18\x05 \x01(\x04R\rstorePosition\"\xd8\v\n" +
+	"\x0estore_position\x18\x05 \x01(\x04R\rstorePosition\"\x8f\f\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3932,7 +3959,8 @@ const file_control_proto_rawDesc = "" +
 	"\x16is_mirror_synchronized\x18\x0e \x01(\bR\x14isMirrorSynchronized\x124\n" +
 	"\x16is_mirror_unresponsive\x18\x0f \x01(\bR\x14isMirrorUnresponsive\x12K\n" +
 	"\x13confirmed_snapshots\x18\x10 \x03(\v2\x1a.epochvol.wire.SnapshotPinR\x12confirmedSnapshots\x12\x1a\n" +
-	"\bappended\x18Z \x01(\x04R\bappended\x12;\n" +
+	"\bappended\x18Z \x01(\x04R\bappended\x125\n" +
+	"\x17is_remote_copy_unproven\x18[ \x01(\bR\x14isRemoteCopyUnproven\x12;\n" +
 	"\bbackfill\x18\x11 \x01(\v2\x1f.epochvol.wire.BackfillProgressR\bbackfill\x12%\n" +
 	"\x0estandby_number\x18\x12 \x01(\x04R\rstandbyNumber\x12.\n" +
 	"\x13is_witness_complete\x18\x13 \x01(\bR\x11isWitnessComplete\x12,\n" +
@@ -4019,14 +4047,15 @@ const file_control_proto_rawDesc = "" +
 	"\x04fork\x18\x03 \x01(\x04R\x04fork\x124\n" +
 	"\asources\x18\x04 \x03(\v2\x1a.epochvol.wire.FetchSourceR\asources\"A\n" +
 	"\fFetchRequest\x121\n" +
-	"\x06groups\x18\x01 \x03(\v2\x19.epochvol.wire.GroupFetchR\x06groups\"\xce\x01\n" +
+	"\x06groups\x18\x01 \x03(\v2\x19.epochvol.wire.GroupFetchR\x06groups\"\xf8\x01\n" +
 	"\rVerifyRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\x06R\bgroupIds\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\rR\bvolumeId\x12\x1d\n" +
 	"\n" +
 	"reads_data\x18\x03 \x01(\bR\treadsData\x12,\n" +
 	"\x12resets_on_mismatch\x18\x04 \x01(\bR\x10resetsOnMismatch\x12*\n" +
-	"\x11covers_all_copies\x18\x05 \x01(\bR\x0fcoversAllCopiesJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\x81\x03\n" +
+	"\x11covers_all_copies\x18\x05 \x01(\bR\x0fcoversAllCopies\x12(\n" +
+	"\x10may_omit_standby\x18\b \x01(\bR\x0emayOmitStandbyJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xaf\x03\n" +
 	"\vGroupResult\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
@@ -4036,7 +4065,8 @@ const file_control_proto_rawDesc = "" +
 	"blockCount\x12\x1d\n" +
 	"\n" +
 	"is_pending\x18\x06 \x01(\bR\tisPending\x12'\n" +
-	"\x0funreadable_node\x18\x1e \x01(\tR\x0eunreadableNode\x12\x1f\n" +
+	"\x0funreadable_node\x18\x1e \x01(\tR\x0eunreadableNode\x12,\n" +
+	"\x12is_standby_omitted\x18\x1f \x01(\bR\x10isStandbyOmitted\x12\x1f\n" +
 	"\vmirror_node\x18\a \x01(\tR\n" +
 	"mirrorNode\x12%\n" +
 	"\x0esnapshot_count\x18\b \x01(\rR\rsnapshotCount\x12?\n" +

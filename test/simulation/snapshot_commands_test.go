@@ -86,3 +86,29 @@ func TestSnapshotEndsWithItsLastVolume(t *testing.T) {
 		c.requireSnapshotCounts(1, 1)
 	})
 }
+
+// The new owner has not heard from the standby, so the volume is degraded although no remote copy exists.
+func TestSnapshotIsNotReadyWhileIncompleteStandbyIsDown(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.blockBackfills()
+		c.faults.maxDiskLossCount = 1
+		c.loseDisk(c.standby, vfs.NewMemory(), 0)
+		c.task.SleepFor(10 * time.Second)
+		c.stopNode(c.standby)
+		c.restartNode(c.owner)
+		c.requestSnapshot("first")
+		c.task.SleepFor(20 * time.Second)
+		c.requireProtection("degraded")
+		c.requireSnapshotCounts(1, 0)
+	})
+}
+
+func TestSnapshotIsReadyWhileTheOldOwnersRegionIsFailed(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.failHomeRegion()
+		c.task.SleepFor(5 * time.Second)
+		c.requestSnapshot("first")
+		c.task.SleepFor(5 * time.Second)
+		c.requireSnapshotCounts(1, 1)
+	})
+}

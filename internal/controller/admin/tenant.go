@@ -164,7 +164,7 @@ func (s tenantService) ListSnapshots(ctx context.Context, request *epochvolv1.Li
 			return nil, err
 		}
 		if !slices.ContainsFunc(volumes, func(volume *epochvolv1.Volume) bool {
-			return volume.Name == request.Target || volume.Group == request.Target
+			return volume.Name == request.Target || volume.Group != "" && volume.Group == strings.TrimPrefix(request.Target, epochvolv1.GroupTargetPrefix)
 		}) {
 			return nil, newNotFoundError(ctx, request.Target)
 		}

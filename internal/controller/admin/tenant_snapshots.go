@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"strings"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 )
@@ -11,7 +12,8 @@ import (
 func (s tenantService) listVolumeSnapshots(
 	ctx context.Context, request *epochvolv1.ListSnapshotsRequest,
 ) (*epochvolv1.ListSnapshotsResponse, error) {
-	before, err := s.listOwnVolumes(ctx, request.Target)
+	name := strings.TrimPrefix(request.Target, epochvolv1.VolumeTargetPrefix)
+	before, err := s.listOwnVolumes(ctx, name)
 	if err != nil {
 		return nil, err
 	}
@@ -19,7 +21,7 @@ func (s tenantService) listVolumeSnapshots(
 	if err != nil {
 		return nil, err
 	}
-	after, err := s.listOwnVolumes(ctx, request.Target)
+	after, err := s.listOwnVolumes(ctx, name)
 	if err != nil {
 		return nil, err
 	}

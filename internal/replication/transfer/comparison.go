@@ -16,7 +16,7 @@ type comparison struct {
 	pin   *Pin
 	// readsData also checks each block against its checksum.
 	readsData bool
-	// followers starts with the standby.
+	// followers starts with the standby, unless that is omitted.
 	followers []Follower
 	// states is sorted by sequence, and ends with the state at pin.
 	states []comparedState
@@ -80,15 +80,25 @@ func (c *comparison) computeDigests(task *eventloop.Task) error {
 		slices.ContainsFunc(c.states[0].volumes, g.replica.IsVolumeDeleted) {
 		return cmp.Or(c.err, ErrReplicaChanged)
 	}
+	c.states = slices.DeleteFunc(c.states, c.canOmitState)
 	return cmp.Or(c.err, c.checkSnapshotsExist())
+}
+
+func (c *comparison) isSnapshotDeleted(state comparedState) bool {
+	current := c.group.getRecord().FindSnapshotByID(state.snapshot.GetId())
+	return state.snapshot != nil && (current == nil || current.IsDeleting)
+}
+
+// canOmitState reports whether the result holds without state. With readsData, a state also reads blocks of the later ones.
+func (c *comparison) canOmitState(state comparedState) bool {
+	return !c.readsData && c.isSnapshotDeleted(state)
 }
 
 // checkSnapshotsExist fails once the deletion of a compared snapshot has begun. A follower may still
 // pin its sequence, after fetching that part of the log from a source that had released the pin.
 func (c *comparison) checkSnapshotsExist() error {
-	for _, state := range c.states[:len(c.states)-1] {
-		current := c.group.getRecord().FindSnapshotByID(state.snapshot.Id)
-		if current == nil || current.IsDeleting {
+	for _, state := range c.states {
+		if c.isSnapshotDeleted(state) {
 			return fmt.Errorf("snapshot %s was deleted during the verification", state.snapshot.Name)
 		}
 	}
@@ -102,6 +112,9 @@ func (c *comparison) computeReplicaDigests(task *eventloop.Task, replicaIndex in
 			for !step.IsDone && c.err == nil {
 				var err error
 				step, err = c.runStep(task, replicaIndex, digestRequest{state.span, step.Next, c.readsData})
+				if c.canOmitState(state) {
+					break
+				}
 				if err != nil && state.snapshot != nil {
 					err = fmt.Errorf("snapshot %s: %w", state.snapshot.Name, err)
 				}

@@ -112,8 +112,9 @@ type ReplicaReader interface {
 // VerificationPlan selects the state and the followers that an owner compares.
 type VerificationPlan struct {
 	Sequence store.Sequence
-	// Followers has the standby, and then at most the mirror. It is empty if the standby is not current.
-	Followers []Follower
+	// Followers has the standby and then the mirror, each only if it is current.
+	Followers        []Follower
+	IsStandbyOmitted bool
 }
 
 // Follower is an owner's stream to one follower.

@@ -38,7 +38,7 @@ func (m *Manager) verifyGroup(task *eventloop.Task, g *Group, request *wire.Veri
 	if plan == nil {
 		return fmt.Errorf("node %s does not serve the group", m.options.NodeName)
 	}
-	if len(plan.Followers) == 0 {
+	if len(plan.Followers) == 0 || plan.IsStandbyOmitted && !request.MayOmitStandby {
 		return errors.New("the standby is unreachable or not complete yet")
 	}
 	pin, err := g.replica.AddPin(plan.Sequence, m.getTime()+digestPinLifetime)
@@ -46,12 +46,12 @@ func (m *Manager) verifyGroup(task *eventloop.Task, g *Group, request *wire.Veri
 		return err
 	}
 	defer g.replica.RemovePin(pin)
-	result.Sequence = uint64(pin.Sequence)
+	result.Sequence, result.IsStandbyOmitted = uint64(pin.Sequence), plan.IsStandbyOmitted
 
 	c := comparison{group: g, pin: pin, followers: plan.Followers, readsData: request.ReadsData}
 	if request.CoversAllCopies {
-		if len(plan.Followers) > 1 {
-			result.MirrorNode = plan.Followers[1].GetNodeName()
+		if len(plan.Followers) > 1 || plan.IsStandbyOmitted {
+			result.MirrorNode = plan.Followers[len(plan.Followers)-1].GetNodeName()
 		}
 		c.addSnapshots(request.VolumeId)
 	}
