@@ -10,6 +10,6 @@
 | A forced promotion | Every report without a list | That group's reports, up to the forced epoch |
 | Two lost disks or voided epochs | Every blocked group was forced | A group that had both |
 
-The rules are in `test/simulation/exemptions_test.go`. 2,000 fresh seeds passed with them, so they exposed no defect.
+The rules are in `test/simulation/exemptions_test.go`. 4,000 fresh seeds passed with them, so they exposed no defect.
 
 **Not narrowed.** A node that has lost a disk stays exempt from `checkShipped` and `checkResynchronized`, and any lost disk relaxes `observeFloor`.
