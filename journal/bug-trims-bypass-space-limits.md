@@ -48,3 +48,5 @@
 
 The previous release was also driven to its exit three times, with 237 to 250 MiB live in 256 MiB. This code opened those stores, returned all 174 MiB
 of another tenant's volume, and accepted the deletion of the trimmed volume and then a write.
+
+**Still open.** An independent test of the fix found that an unaligned trim which covers a whole block with data stores both edge blocks, even if it leaves them unchanged. On a full node, under a snapshot, it gets `ENOSPC`. Omitting such an edge needs further record kinds, and was not attempted. `TestZeroingThatLeavesItsEdgesUnchangedNeedsNoSpace` is expected to fail.

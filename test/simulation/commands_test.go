@@ -68,9 +68,9 @@ func (c *scenario) deleteVolume(name string) {
 		&epochvolv1.DeleteVolumesRequest{RequestId: c.random.Uint64(), Names: []string{name}})
 }
 
-func (c *scenario) deleteSnapshot(target, name string) {
+func (c *scenario) deleteSnapshot(name string) {
 	requireCommand(c, (*coordinator.Coordinator).DeleteSnapshot,
-		&epochvolv1.DeleteSnapshotRequest{RequestId: c.random.Uint64(), Target: target, Name: name})
+		&epochvolv1.DeleteSnapshotRequest{RequestId: c.random.Uint64(), Target: "first", Name: name})
 }
 
 func (c *scenario) recreateVolume() {

@@ -23,7 +23,7 @@ func TestDeletionOfSnapshotDoesNotRestartComparison(t *testing.T) {
 		c.isolateRegion(north, 8*time.Second)
 		c.waitUntilTrue("the comparison has begun", func() bool { return verificationCount > 0 })
 		c.task.SleepFor(500 * time.Millisecond)
-		c.deleteSnapshot("first", "nightly")
+		c.deleteSnapshot("nightly")
 		c.blockSessions(nil)
 		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_ACTIVE)
 		if c.network.isCallLost = nil; verificationCount != 1 {

@@ -122,7 +122,7 @@ func TestDeletionOfSnapshotFencesItsReaders(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		reader := c.connectToNewSnapshot()
 		c.loseOwnerCalls()
-		c.deleteSnapshot("first", "nightly")
+		c.deleteSnapshot("nightly")
 		c.requireNoAnswer(reader)
 		c.writeBlocks(2)
 	})
@@ -135,7 +135,7 @@ func TestDeletionOfSnapshotFencesFormerOwner(t *testing.T) {
 		c.waitUntilRepaired()
 		c.requireAnswer(reader)
 		c.isolateRegion(east, untilEnd)
-		c.deleteSnapshot("first", "nightly")
+		c.deleteSnapshot("nightly")
 		c.requireNoAnswer(reader)
 	})
 }

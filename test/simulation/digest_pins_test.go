@@ -81,7 +81,7 @@ func TestVerificationRefusesSnapshotDeletedDuringRelay(t *testing.T) {
 		}
 		waitForVerification := c.startVerification()
 		c.task.SleepFor(300 * time.Millisecond)
-		c.deleteSnapshot("first", "nightly")
+		c.deleteSnapshot("nightly")
 		c.waitUntilTrue("the witness has released the snapshot", func() bool {
 			return len(c.witness.instance.getReplica(c.group).ReplicaMetadata.Pins) == 0
 		})

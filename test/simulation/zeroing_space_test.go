@@ -2,12 +2,14 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // zeroRangesOfVolumes sends one request of lengthBytes for each strideBytes of each volume, from
@@ -150,4 +152,25 @@ func TestFullStandbyHasBoundedRanges(t *testing.T) {
 			c.reportFailure("rangeCount=%d, expected at most 20", rangeCount)
 		}
 	})
+}
+
+// Each request covers one whole block, and one sector of zeros on either side.
+func TestZeroingThatLeavesItsEdgesUnchangedNeedsNoSpace(t *testing.T) {
+	var refusal error
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		const strideBytes = 4 * store.BlockSizeBytes
+		c.faults.allowsFullDisk = true
+		volumes := c.useLargeGroup(10)[:1]
+		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
+		for _, sector := range []uint64{7, 16} {
+			c.requireNoRefusal(c.zeroRangesOfVolumes(volumes, sector*sectorBytes, sectorBytes, strideBytes))
+		}
+		c.snapshotLargeGroup()
+		c.fillNodeExactly(c.owner, 97)
+		c.requireNoRefusal(c.zeroRangesOfVolumes(volumes, 3*store.BlockSizeBytes, store.BlockSizeBytes, strideBytes))
+		if count := c.zeroRangesOfVolumes(volumes, 7*sectorBytes, 10*sectorBytes, strideBytes); count > 0 {
+			refusal = fmt.Errorf("%d requests got ENOSPC", count)
+		}
+	})
+	knownissue.ExpectFailure(t, "An unaligned trim can get ENOSPC for blocks that it does not change", refusal)
 }
