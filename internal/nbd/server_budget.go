@@ -37,6 +37,8 @@ const marginFactor, marginDivisor = 256, 16
 type serverBudget struct {
 	limits   *Limits
 	capacity amounts
+	// isOfHost marks a SharedBudget. Its tenants are nodes, whose stalled requests no reset can reclaim.
+	isOfHost bool
 
 	mutex   sync.Mutex
 	used    amounts
@@ -86,7 +88,9 @@ type SharedBudget struct{ budget *serverBudget }
 // A connection has the default limits, and each server bounds its own connections.
 func NewSharedBudget(maxRequestBytes, maxSocketBytes int64) *SharedBudget {
 	limits := Limits{MaxConnectionCount: math.MaxInt32, MaxRequestBytes: maxRequestBytes, MaxSocketBytes: maxSocketBytes}
-	return &SharedBudget{newServerBudget(new(limits.applyDefaults()))}
+	budget := newServerBudget(new(limits.applyDefaults()))
+	budget.isOfHost = true
+	return &SharedBudget{budget}
 }
 
 func newServerBudget(limits *Limits) *serverBudget {

@@ -16,6 +16,8 @@ const (
 	// overdraftBytes is the part of the memory that goes to waiters strictly in turn, whatever their
 	// share. Without it, smaller requests could keep a large one waiting forever.
 	overdraftBytes = maxRequestCostBytes
+	// A request of up to 1/smallRequestDivisor of the capacity fits in the margin that busy tenants leave.
+	smallRequestDivisor = 2 * marginDivisor
 )
 
 // budgetUsage is what one or more requests hold, from their header until their reply is sent.
@@ -70,7 +72,7 @@ func (b *connectionBudget) awaitTurn(ctx context.Context, costBytes int64) (budg
 	waiter := &requestWaiter{budget: b, costBytes: costBytes, granted: make(chan struct{})}
 	s.mutex.Lock()
 	b.volume.waiters.PushItem(waiter)
-	s.admitWaiters()
+	s.admitWaiters(nil)
 	s.mutex.Unlock()
 	select {
 	case <-waiter.granted:
@@ -82,14 +84,14 @@ func (b *connectionBudget) awaitTurn(ctx context.Context, costBytes int64) (budg
 		return waiter.usage, nil
 	}
 	waiter.isCanceled = true
-	s.admitWaiters()
+	s.admitWaiters(nil)
 	return budgetUsage{}, context.Cause(ctx)
 }
 
 func (b *connectionBudget) releaseUsage(usage budgetUsage) {
 	b.server.mutex.Lock()
 	b.chargeUsage(budgetUsage{-usage.requestCount, -usage.sharedBytes, -usage.overdraftBytes})
-	b.server.admitWaiters()
+	b.server.admitWaiters(b.getTenant())
 	b.server.mutex.Unlock()
 	notifyChannel(b.released)
 }
@@ -131,7 +133,8 @@ func (b *connectionBudget) chargeUsage(usage budgetUsage) budgetUsage {
 }
 
 // admitWaiters offers each tenant its share, and the overdraft only to the waiter whose turn it is.
-func (s *serverBudget) admitWaiters() {
+// releasingTenant, which may be nil, has just released a request.
+func (s *serverBudget) admitWaiters(releasingTenant *tenantAccount) {
 	isFirstInTurn := true
 	for flow := s.waiters.GetNextFlow(); flow != nil; flow = s.waiters.GetNextFlow() {
 		w := flow.PeekItem()
@@ -140,15 +143,25 @@ func (s *serverBudget) admitWaiters() {
 			continue
 		}
 		w.usage = w.budget.acquireShared(w.costBytes)
-		if w.usage.requestCount == 0 && isFirstInTurn && s.usedOverdraftBytes+w.costBytes <= overdraftBytes {
+		isEligible := s.isEligibleForOverdraft(w, releasingTenant)
+		fitsOverdraft := s.usedOverdraftBytes+w.costBytes <= overdraftBytes
+		if w.usage.requestCount == 0 && isEligible && isFirstInTurn && fitsOverdraft {
 			w.usage = w.budget.chargeUsage(budgetUsage{requestCount: 1, overdraftBytes: w.costBytes})
 		}
 		if w.usage.requestCount > 0 {
 			close(flow.PopItem(w.costBytes).granted)
 		} else {
-			isFirstInTurn = false
+			isFirstInTurn = isFirstInTurn && !isEligible
 			flow.SuspendTenant()
 		}
 	}
 	s.waiters.ResumeAll()
+}
+
+// isEligibleForOverdraft excludes a host's small requests for a node that is not answering,
+// since they would hold the overdraft until that node's failover.
+func (s *serverBudget) isEligibleForOverdraft(w *requestWaiter, releasingTenant *tenantAccount) bool {
+	tenant := w.budget.getTenant()
+	mayBeStalled := s.isOfHost && tenant != releasingTenant && tenant.used[resourceRequestBytes] > 0
+	return !mayBeStalled || w.costBytes > s.capacity[resourceRequestBytes]/smallRequestDivisor
 }

@@ -63,7 +63,11 @@ func (c *connection) resetConnection() {
 }
 
 // penalizeStall returns what the connection holds, or 0 if its share has room for any request.
+// On a host, unrelated volumes fill that share, so only the TransferTimeout ends a stalled client.
 func (b *connectionBudget) penalizeStall() (heldBytes int64) {
+	if b.server.isOfHost {
+		return 0
+	}
 	b.server.mutex.Lock()
 	defer b.server.mutex.Unlock()
 	if b.requests.overdraftBytes == 0 && b.isWithinShare(resourceRequestBytes, maxRequestCostBytes) {
@@ -79,5 +83,5 @@ func (s *serverBudget) advancePenalties() {
 	for _, tenant := range s.tenants {
 		tenant.penaltyScanCount = max(tenant.penaltyScanCount-1, 0)
 	}
-	s.admitWaiters()
+	s.admitWaiters(nil)
 }
