@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
@@ -92,5 +93,21 @@ func TestLongestListOfLostWritesFitsTenantRequests(t *testing.T) {
 	err := f.device.WaitUntilLossReported(t.Context())
 	if actual := service.writeCount.Load(); err != nil || actual != epochvolv1.MaxClientWriteCount {
 		t.Errorf("%d writes were uploaded (err=%v), expected %d", actual, err, epochvolv1.MaxClientWriteCount)
+	}
+}
+
+func TestClosedDeviceAddsOnlyAListWithWrites(t *testing.T) {
+	for forkSequence, expectedCallCount := range map[uint64]int64{2: 1, 3: 0} {
+		t.Run(fmt.Sprint(forkSequence), func(t *testing.T) {
+			f, service := startLossFixture(t)
+			f.writeSectors(t, 0, 3)
+			nbdtest.RequireSuccess(t, f.device.Close())
+			f.announceFork(2, forkSequence)
+			nbdtest.ReceiveValue(t, f.device.settled)
+			err := f.device.WaitUntilLossReported(t.Context())
+			if actual := service.callCount.Load(); err != nil || actual != expectedCallCount {
+				t.Errorf("forkSequence=%d: %d uploads (err=%v), expected %d", forkSequence, actual, err, expectedCallCount)
+			}
+		})
 	}
 }

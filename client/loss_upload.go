@@ -102,8 +102,10 @@ func (d *Device) hasEveryFork(volume *epochvolv1.Volume) bool {
 
 // createLossRequests assigns each lost write to the first failover that lost it. The failover
 // that ended the device also gets an empty list, which says that this client lost nothing.
+// A closed device sends no empty list, since a report counts only a few clients.
 func (d *Device) createLossRequests(forks []*epochvolv1.Fork) (requests []*epochvolv1.AddLostWritesRequest) {
 	remaining := slices.Clone(d.journal.lostWrites)
+	sendsEmptyList := !d.journal.hasUnlistedLoss && !errors.Is(d.failure, ErrDeviceClosed)
 	for _, fork := range forks {
 		request := &epochvolv1.AddLostWritesRequest{Name: d.name, VolumeId: d.volumeID, NewEpoch: fork.GetEpoch(), ClientId: d.sessionID}
 		remaining = slices.DeleteFunc(remaining, func(write LostWrite) bool {
@@ -114,7 +116,7 @@ func (d *Device) createLossRequests(forks []*epochvolv1.Fork) (requests []*epoch
 			return isLost
 		})
 		hasEndedDevice := len(requests) == 0 && fork.GetEpoch() > d.epoch
-		if request.LostWriteCount > 0 || hasEndedDevice && !d.journal.hasUnlistedLoss {
+		if request.LostWriteCount > 0 || hasEndedDevice && sendsEmptyList {
 			requests = append(requests, request)
 		}
 	}

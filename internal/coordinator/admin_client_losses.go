@@ -16,7 +16,7 @@ import (
 // Every client of a lost region uploads its list at the same moment. A call only queues the list,
 // and one task commits the queue at a bounded rate.
 const (
-	// maxReportingClientCount clients of one volume can add to one report.
+	// maxReportingClientCount clients of one volume can add to one report. A further list replaces an empty one.
 	maxReportingClientCount = 16
 	// maxUnconfirmedWriteCount exceeds the number of records that fit in an owner's log in memory.
 	maxUnconfirmedWriteCount = 1 << 24
@@ -57,12 +57,14 @@ func (c *Coordinator) AddLostWrites(_ *eventloop.Task, request *epochvolv1.AddLo
 	}
 	stored := c.clientLosses.findClient(key, request.ClientId)
 	loss, err := c.extendClientLoss(key, stored, request)
+	clients := c.clientLosses.entries[key].clients
+	isFull := stored == nil && len(clients) >= maxReportingClientCount
 	switch {
 	case err != nil:
 		return nil, err
-	case stored != nil && loss.ListedCount == stored.ListedCount:
+	case stored != nil && loss.ListedCount == stored.ListedCount, isFull && isClientLossEmpty(loss):
 		return &epochvolv1.AddLostWritesResponse{IsStored: true}, nil
-	case stored == nil && len(c.clientLosses.entries[key].clients) >= maxReportingClientCount:
+	case isFull && !slices.ContainsFunc(clients, isClientLossEmpty):
 		return nil, createError(connect.CodeResourceExhausted,
 			"the report of volume %s already has the lists of %d clients", volume.Name, maxReportingClientCount)
 	case c.uploads.losses[key] == nil:
@@ -70,6 +72,8 @@ func (c *Coordinator) AddLostWrites(_ *eventloop.Task, request *epochvolv1.AddLo
 	}
 	return &epochvolv1.AddLostWritesResponse{}, nil
 }
+
+func isClientLossEmpty(loss *wire.ClientLoss) bool { return loss.WriteCount == 0 }
 
 func validateClientLoss(request *epochvolv1.AddLostWritesRequest, volume *wire.VolumeRecord, report *wire.FailoverReport) error {
 	maxWriteCount := min(request.LastSequence-min(request.LastSequence, report.Fork), math.MaxUint32)
@@ -153,6 +157,9 @@ func (c *Coordinator) commitUploads(task *eventloop.Task) {
 		clients := slices.DeleteFunc(slices.Clone(c.clientLosses.entries[key].clients), func(other *wire.ClientLoss) bool {
 			return other.ClientId == loss.ClientId
 		})
+		if index := slices.IndexFunc(clients, isClientLossEmpty); index >= 0 && len(clients) >= maxReportingClientCount {
+			clients = slices.Delete(clients, index, index+1)
+		}
 		transaction := createPut(quorumKey, c.keyRevisions[quorumKey], &wire.ClientLossRecord{Clients: append(clients, loss)})
 		transactions = append(transactions, transaction)
 		batchBytes += 2*len(quorumKey) + len(transaction.Changes[0].Value)

@@ -153,3 +153,23 @@ func TestPagesOfOneClientFormOneList(t *testing.T) {
 		t.Errorf("%d writes of %d clients are stored (err=%v), expected %d of 1", len(writes), clientCount, err, writeCount)
 	}
 }
+
+func TestListWithWritesReplacesEmptyList(t *testing.T) {
+	m, requests := createLossRequests(t, 1, 1)
+	request := requests[0]
+	emptyRequest := &epochvolv1.AddLostWritesRequest{Name: request.Name, VolumeId: request.VolumeId, NewEpoch: 2}
+	for index := range uint64(maxReportingClientCount + 1) {
+		emptyRequest.ClientId = 100 + index
+		m.uploadLists(0, emptyRequest)
+	}
+	for ; request.ClientId < maxReportingClientCount; request.ClientId++ {
+		m.uploadLists(0, request)
+	}
+	key := clientLossKey{1, 2, 1}
+	writes, err := m.coordinator.clientLosses.listWrites(key, request.Name)
+	clientCount := len(m.coordinator.clientLosses.entries[key].clients)
+	if err != nil || len(writes) != maxReportingClientCount || clientCount != maxReportingClientCount {
+		t.Errorf("%d writes of %d clients are stored (err=%v), expected %d of each",
+			len(writes), clientCount, err, maxReportingClientCount)
+	}
+}
