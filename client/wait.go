@@ -137,12 +137,18 @@ func (c *Client) WaitUntilSnapshotReady(ctx context.Context, target, name string
 			return Progress{}, err
 		}
 		progress.TotalCount = len(snapshots)
+		var pendingNames []string
 		for _, snapshot := range snapshots {
 			if snapshot.GetIsReady() {
 				progress.CompletedCount++
 			} else {
 				progress.Detail = fmt.Sprintf("no remote follower holds snapshot %s of %s yet", name, snapshot.GetVolume())
+				pendingNames = append(pendingNames, snapshot.GetVolume())
 			}
+		}
+		volumes, _ := c.ListExistingVolumes(ctx, pendingNames) // A failure only hides this poll's progress.
+		for _, volume := range volumes {
+			progress.TransferredBytes += volume.GetBackfill().GetTransferredBytes()
 		}
 		return progress, nil
 	})
