@@ -45,13 +45,25 @@ func (s *blockedFenceService) UpdateAttachments(
 
 func TestAttachmentIsReleasedAfterItsFenceTimesOut(t *testing.T) {
 	t.Parallel()
+	expectReleaseAfterFenceTimeout(t.Context(), t, AttachOptions{IsTakeover: true})
+}
+
+func TestPlainAttachmentIsReleasedAfterItsDeadline(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	expectReleaseAfterFenceTimeout(ctx, t, AttachOptions{})
+}
+
+func expectReleaseAfterFenceTimeout(ctx context.Context, t *testing.T, options AttachOptions) {
+	t.Helper()
 	client, err := NewClient(nbdtest.StartController(t).Cluster, WithRetryTimeout(2*time.Second))
 	nbdtest.RequireSuccess(t, err)
 	defer client.Close()
 	service := &blockedFenceService{}
 	client.controllers = client.controllers[:1]
 	client.controllers[0].service = service
-	_, err = client.AttachDevice(t.Context(), "db", AttachOptions{IsTakeover: true})
+	_, err = client.AttachDevice(ctx, "db", options)
 	service.mutex.Lock()
 	defer service.mutex.Unlock()
 	if err == nil || service.additionCount == 0 || len(service.attachedIDs) > 0 {

@@ -17,9 +17,11 @@ func TestReservationIsReplacedButNotResumed(t *testing.T) {
 	volume := &epochvolv1.Volume{
 		Name: "db", AttachmentVersion: new(uint64(1)), Attachments: []*epochvolv1.Attachment{reservation},
 	}
-	resumption := AttachOptions{IsResuming: true, ResumedID: UnknownAttachmentID}
-	if _, err := createAttachRequest(volume, resumption); !errors.Is(err, ErrFenced) {
-		t.Errorf("resuming returned %v, expected ErrFenced", err)
+	for _, resumedID := range []uint64{UnknownAttachmentID, 7} {
+		resumption := AttachOptions{IsResuming: true, ResumedID: resumedID}
+		if _, err := createAttachRequest(volume, resumption); !errors.Is(err, ErrFenced) {
+			t.Errorf("resuming returned %v, expected ErrFenced", err)
+		}
 	}
 	// All volumes' reservations have the same ID, so its lock proves nothing.
 	if lock, err := lockAttachment(0); err == nil {

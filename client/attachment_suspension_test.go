@@ -19,4 +19,11 @@ func TestResumptionRequiresOwnSuspendedAttachment(t *testing.T) {
 	volume.Attachments = append(volume.Attachments, suspended)
 	_, err = createAttachRequest(volume, options)
 	nbdtest.RequireSuccess(t, err)
+
+	options.ResumedID = suspended.Id
+	_, err = createAttachRequest(volume, options)
+	nbdtest.RequireSuccess(t, err)
+	volume.Attachments = nil
+	_, err = createAttachRequest(volume, options)
+	nbdtest.RequireError(t, err, ErrFenced)
 }
