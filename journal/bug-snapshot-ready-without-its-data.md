@@ -13,3 +13,5 @@
 **Tests.** `TestLossyFailoverRemovesPendingSnapshot` and `TestSnapshotIsNotReadyWhileStandbyLacksEarlierData` failed without the fix. The simulation's check of snapshots no longer exempts an earlier write that a failover removed, and in turn accepts the removal of a pending snapshot by a lossy failover. Both original cases pass on real processes.
 
 **What an independent test of the fix found.** The first fix took `degraded` for proof of a remote copy. But an owner also reports `degraded` while it has not heard from the standby in its epoch, so a snapshot became ready with 8 of 64 MiB in other regions. The owner now reports whether the ranges that it knows form a chain. An old owner that has not returned from its failover counts through the fork. After an owner's restart, a snapshot therefore waits for a standby that is down. `TestSnapshotIsNotReadyWhileIncompleteStandbyIsDown` failed before, and `TestSnapshotIsReadyWhileTheOldOwnersRegionIsFailed` guards the other side.
+
+**Regression of the wait.** An independent test of the fixes saw `snapshot create` fail with "no progress" while the backfill that it waited for was advancing. The wait now reports the backfill's bytes, at the cost of one more listing for each poll. `TestBackfillIsProgressOfPendingSnapshot` failed without the fix.

@@ -14,3 +14,19 @@ volumes would together take what the healthy ones need.
 **Cost.** The requests of a host's volumes on one node hold about 60% of 512 MiB at most. Beyond that, their clients wait.
 
 **Test.** `TestStalledVolumesShareOneBudgetAndLeaveSomeToOthers` fails without the shared budget.
+
+## Regressions of the fix
+
+An independent test of the fixes found the first on real processes, and the second by reading.
+
+**A paused client was reset.** Sixteen limited volumes had deep queues, and the client of another volume of their node did not read a reply
+for 5 s. The node's rule for stalls judged it by the memory of its neighbours. A host now applies only the transfer timeout, so a stopped client
+keeps its memory for at least 30 s. `TestPausedClientOfHostIsNotResetForOtherVolumes` failed without the fix. This case and the original one
+pass on real processes, in one run each.
+
+**Stalled nodes took the overdraft**, the 32 MiB that admit a request beyond its share, so a healthy node's large request waited for their failover.
+A small request (up to 15 MiB without a memory cap) now gets the overdraft only when its node holds nothing or has just answered.
+`TestStalledNodesLeaveOverdraftToLargeRequest` failed without the fix.
+
+**Open.** Larger requests of stalled nodes can still hold the overdraft (`TestLargeStalledRequestsLeaveOverdraftToLargeRequest`, an expected failure).
+Excluding them too would make a large request wait for a stalled volume of its own node. An overdraft for each node would leave the memory without a bound.
