@@ -74,6 +74,7 @@ type region struct {
 	// changeTime is when this coordinator saw the state change.
 	changeTime          time.Duration
 	nodes               []*node // Sorted by name.
+	lostOwners          []string
 	pendingReplicaCount int
 	isBusy              bool
 }
@@ -298,7 +299,10 @@ func (c *Coordinator) applyRegion(name string, event quorum.Event) error {
 		return fmt.Errorf("region %q is not in the configuration", name)
 	}
 	err := proto.Unmarshal(event.Value, record)
-	r.state, r.revision, r.changeTime = record.State, event.Revision, c.getTime()
+	if r.revision == 0 || r.state != record.State || slices.Equal(r.lostOwners, record.LostOwners) {
+		r.changeTime = c.getTime()
+	}
+	r.state, r.revision, r.lostOwners = record.State, event.Revision, record.LostOwners
 	c.pass = nil
 	return err
 }

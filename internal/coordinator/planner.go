@@ -176,6 +176,8 @@ func (c *Coordinator) findRecoveryCause(g *group, now time.Duration) recoveryCau
 		return causeRegionLoss
 	case owner == nil:
 		return causeDiskLoss
+	case owner.wasPolled && owner.isLostWithRegion(now):
+		return causeRegionLoss
 	case c.isTimedOut(owner, now), c.isCutOffFromFollowers(g, owner, now):
 		return causeNodeLoss
 	case owner.isReachable(now) && owner.record.Incarnation != record.OwnerIncarnation, c.getStatus(g, now).GetIsSealed():

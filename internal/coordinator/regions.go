@@ -77,6 +77,22 @@ func (c *Coordinator) isAwaitingVote(r *region, now time.Duration) bool {
 	return c.options.IsRegionVoting != nil && now-r.changeTime < c.options.Cluster.Timeouts.NodeTimeout && !c.options.IsRegionVoting(r.name)
 }
 
+// isLostWithRegion reports whether n has not returned since its region failed.
+func (n *node) isLostWithRegion(now time.Duration) bool {
+	hasReturned := n.hasReplied(now) && !n.isInCrashLoop() || now-n.remoteContactTime < contactTimeout
+	return !hasReturned && (n.region.isFailed() || slices.Contains(n.region.lostOwners, n.record.Name))
+}
+
+// listLostOwners returns RegionRecord.lost_owners for nextState.
+func (r *region) listLostOwners(nextState wire.RegionState, now time.Duration) (names []string) {
+	for _, n := range r.nodes {
+		if nextState != wire.RegionState_REGION_STATE_FAILED && len(n.ownedGroups) > 0 && n.isLostWithRegion(now) {
+			names = append(names, n.record.Name)
+		}
+	}
+	return names
+}
+
 // planRegion moves a region through active, failed and resyncing.
 func (c *Coordinator) planRegion(r *region, isResynchronized bool, now time.Duration) {
 	state := r.state
@@ -91,12 +107,18 @@ func (c *Coordinator) planRegion(r *region, isResynchronized bool, now time.Dura
 	case !r.isActive() && isResynchronized && slices.ContainsFunc(r.nodes, func(n *node) bool { return n.isUp(now) }) && !c.isAwaitingVote(r, now):
 		state = wire.RegionState_REGION_STATE_ACTIVE
 	}
-	if state == r.state {
+	lostOwners := r.listLostOwners(state, now)
+	if state == r.state && slices.Equal(lostOwners, r.lostOwners) {
 		return
 	}
 	r.isBusy = true
 	c.SpawnTask(func(task *eventloop.Task) {
-		change := createPut(quorum.TableRegions.GetKey(r.name), r.revision, &wire.RegionRecord{State: state})
+		change := createPut(quorum.TableRegions.GetKey(r.name), r.revision, &wire.RegionRecord{State: state, LostOwners: lostOwners})
+		if state == r.state {
+			c.commitTransactions(task, change)
+			r.isBusy = false
+			return
+		}
 		event := &epochvolv1.Event{Type: epochvolv1.EventRegion, Region: r.name, State: regionStateNames[state]}
 		if c.commitTransactions(task, c.addEvents(change, c.encodeEvent(event)))[0] == nil {
 			c.logger.Warn("a region changed its state", "region", r.name, "state", regionStateNames[state])

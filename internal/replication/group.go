@@ -196,6 +196,7 @@ func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
 	g.applyCatalog(previous)
 	g.applyRole()
 	g.synchronizeFormerOwner(previous)
+	g.synchronizeAtEpochStart(previous)
 	g.activateMirror()
 	e.roleIndex = nil
 	g.saveMetadata()

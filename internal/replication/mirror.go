@@ -52,6 +52,26 @@ func (g *group) synchronizeFormerOwner(previous *wire.GroupRecord) {
 	}
 }
 
+// synchronizeAtEpochStart sets the target of a counted mirror that adopts an epoch's first record, so
+// that the owner may fail before it starts the stream. A process that is ready has run since before
+// that record, and so has all that the mirror confirmed in the epoch.
+func (g *group) synchronizeAtEpochStart(previous *wire.GroupRecord) {
+	record := g.metadata.Record
+	isFirstRecord := record.Epoch > previous.GetEpoch() && record.Version == record.EpochStartVersion
+	if g.mirror == nil || !isFirstRecord || !g.engine.IsReady() || g.membership.State != wire.FollowerState_FOLLOWER_STATE_COUNTED {
+		return
+	}
+	target := mirrorTarget{epoch: g.getEpoch(), followerNumber: g.membership.Number, ownerEnd: store.Sequence(record.GetFork())}
+	var position store.Sequence
+	if earlier := g.mirror.target; earlier.epoch != 0 && earlier.followerNumber == target.followerNumber {
+		// What a restarted owner inherits beyond this mirror's end is unacknowledged or confirmed.
+		target.ownerEnd = min(target.ownerEnd, earlier.ownerEnd)
+	} else if record.Floor >= record.GetFork() {
+		position = target.ownerEnd
+	}
+	g.mirror.startAt(position, target)
+}
+
 // startAt prepares for the record after position, which is at most the owner's `confirmed`.
 func (m *mirrorTail) startAt(position store.Sequence, target mirrorTarget) {
 	if target.epoch != m.target.epoch || target.followerNumber != m.target.followerNumber {

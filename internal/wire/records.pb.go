@@ -329,8 +329,10 @@ func (x *CoordinatorTerm) GetStartRevision() int64 {
 }
 
 type RegionRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         RegionState            `protobuf:"varint,1,opt,name=state,proto3,enum=epochvol.wire.RegionState" json:"state,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State RegionState            `protobuf:"varint,1,opt,name=state,proto3,enum=epochvol.wire.RegionState" json:"state,omitempty"`
+	// The owners that have not returned since the region failed. Their groups still fail over.
+	LostOwners    []string `protobuf:"bytes,20,rep,name=lost_owners,json=lostOwners,proto3" json:"lost_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +372,13 @@ func (x *RegionRecord) GetState() RegionState {
 		return x.State
 	}
 	return RegionState_REGION_STATE_ACTIVE
+}
+
+func (x *RegionRecord) GetLostOwners() []string {
+	if x != nil {
+		return x.LostOwners
+	}
+	return nil
 }
 
 type NodeRecord struct {
@@ -2110,8 +2119,10 @@ type GroupRecord struct {
 	UnverifiedNodes []string `protobuf:"bytes,90,rep,name=unverified_nodes,json=unverifiedNodes,proto3" json:"unverified_nodes,omitempty"`
 	// No node is awaited by two of them.
 	UnprovenRestarts []*UnprovenRestart `protobuf:"bytes,110,rep,name=unproven_restarts,json=unprovenRestarts,proto3" json:"unproven_restarts,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Equal to version in the record that a recovery commits.
+	EpochStartVersion uint64 `protobuf:"varint,151,opt,name=epoch_start_version,json=epochStartVersion,proto3" json:"epoch_start_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -2394,6 +2405,13 @@ func (x *GroupRecord) GetUnprovenRestarts() []*UnprovenRestart {
 		return x.UnprovenRestarts
 	}
 	return nil
+}
+
+func (x *GroupRecord) GetEpochStartVersion() uint64 {
+	if x != nil {
+		return x.EpochStartVersion
+	}
+	return 0
 }
 
 // The standby whose digest last matched the owner's. It counts only while its region's record
@@ -3691,9 +3709,11 @@ const file_records_proto_rawDesc = "" +
 	"\x05terms\x18\a \x03(\v2\x1e.epochvol.wire.CoordinatorTermR\x05terms\"H\n" +
 	"\x0fCoordinatorTerm\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
-	"\x0estart_revision\x18\x02 \x01(\x03R\rstartRevision\"@\n" +
+	"\x0estart_revision\x18\x02 \x01(\x03R\rstartRevision\"a\n" +
 	"\fRegionRecord\x120\n" +
-	"\x05state\x18\x01 \x01(\x0e2\x1a.epochvol.wire.RegionStateR\x05state\"\xaa\x04\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1a.epochvol.wire.RegionStateR\x05state\x12\x1f\n" +
+	"\vlost_owners\x18\x14 \x03(\tR\n" +
+	"lostOwners\"\xaa\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -3870,7 +3890,7 @@ const file_records_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"\xc8\f\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\xf9\f\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -3909,7 +3929,8 @@ const file_records_proto_rawDesc = "" +
 	"\x14home_preferred_owner\x18$ \x01(\tR\x12homePreferredOwner\x12=\n" +
 	"\x1blast_former_tenant_sequence\x182 \x01(\x04R\x18lastFormerTenantSequence\x12)\n" +
 	"\x10unverified_nodes\x18Z \x03(\tR\x0funverifiedNodes\x12K\n" +
-	"\x11unproven_restarts\x18n \x03(\v2\x1e.epochvol.wire.UnprovenRestartR\x10unprovenRestarts\"\x9f\x01\n" +
+	"\x11unproven_restarts\x18n \x03(\v2\x1e.epochvol.wire.UnprovenRestartR\x10unprovenRestarts\x12/\n" +
+	"\x13epoch_start_version\x18\x97\x01 \x01(\x04R\x11epochStartVersion\"\x9f\x01\n" +
 	"\x0fVerifiedStandby\x12'\n" +
 	"\x0ffollower_number\x18\x01 \x01(\x04R\x0efollowerNumber\x12\x1b\n" +
 	"\tquorum_id\x18\x02 \x01(\x06R\bquorumId\x12'\n" +
