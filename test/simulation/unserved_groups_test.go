@@ -9,8 +9,8 @@ import (
 	"github.com/epochvol/epochvol/test/knownissue"
 )
 
-// crashRepeatedly kills each process of n shortly after it is ready, until all faults end.
-func (c *scenario) crashRepeatedly(n *node) {
+// crashRepeatedly kills each process of n once it has been ready for lifetime, until all faults end.
+func (c *scenario) crashRepeatedly(n *node, lifetime time.Duration) {
 	isActive := true
 	c.scheduleFaultEnd(untilEnd, func() { isActive = false })
 	c.tasks.SpawnTask(func(task *eventloop.Task) {
@@ -20,7 +20,7 @@ func (c *scenario) crashRepeatedly(n *node) {
 			for n.instance == nil || !n.instance.engine.IsReady() {
 				task.SleepFor(10 * time.Millisecond)
 			}
-			task.SleepFor(300 * time.Millisecond)
+			task.SleepFor(lifetime)
 		}
 	})
 }
@@ -31,7 +31,7 @@ var heardNodeFaults = map[string]func(c *scenario, n *node, isSelected func(*nod
 		c.blockTraffic(untilEnd, func(from, to host) bool { return to == n.host && from.region != east })
 	},
 	"hung idle disk": func(c *scenario, n *node, _ func(*node) bool) { c.incrementFor(&n.instance.diskStallCount, untilEnd) },
-	"crash loop":     func(c *scenario, n *node, _ func(*node) bool) { c.crashRepeatedly(n) },
+	"crash loop":     func(c *scenario, n *node, _ func(*node) bool) { c.crashRepeatedly(n, 300*time.Millisecond) },
 	"large packets are dropped": func(c *scenario, n *node, isSelected func(*node) bool) {
 		c.blockSessions(func(from *endpoint) bool {
 			return isSelected(from.node) != isSelected(from.remote.node) && len(from.inFlight[0].data) > 1400
@@ -103,5 +103,18 @@ func TestRegionFailsOverWhileIdleWitnessIsDown(t *testing.T) {
 			err = errors.New("no failover within 2 minutes")
 		}
 		knownissue.ExpectFailure(t, "A failover waits for a witness that fails together with the region", err)
+	})
+}
+
+func TestCrashLoopEndsWithinPromotionTime(t *testing.T) {
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		c.callFaultPercent = 0
+		mirror := c.waitUntilMirrorComplete()
+		c.crashRepeatedly(c.owner, 2*time.Second)
+		var err error
+		if c.task.SleepFor(maxPromotionTime); !c.isOwnedBy(mirror) {
+			err = errors.New("the volume is still on the node that crashes")
+		}
+		knownissue.ExpectFailure(t, "A takeover from a node in a crash loop takes over 6 s", err)
 	})
 }

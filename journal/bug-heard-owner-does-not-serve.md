@@ -1,0 +1,30 @@
+# An owner that was heard and did not serve was never replaced
+
+**Found by** independent tests of client histories, of field faults, of replicas and of the core.
+
+**How it showed.** No write was answered for as long as the fault lasted if an owner or its region got no lease in time, dropped full-size packets, crashed after each start, or had a hung disk without a commit. A volume also returned, about 60 times in 130 s, to a node that reached neither of its remote followers.
+
+**Cause.** Every failure detector used the time since any message of a lease session.
+
+**Fix.** The detectors stay, and the silence that they read now means "could not serve" (`replication/heartbeat.go`, `coordinator/crash_loops.go`).
+
+- A request counts only if its sender holds the receiver's lease. A session's first grant gets 5 s instead of 2 s if the peer is heard.
+- A request has 9 KiB of padding at the start of a session, every 20 s, and once for each stall of the log.
+- A stalled probe is a stalled disk.
+- After three processes in a row that ran for under 5 s, the node is silent since the loop began.
+- An owner that its own followers have not heard for `node_timeout` is lost for that group.
+- A handover needs a destination that a remote follower hears. A promotion restarts the old owner's 30 s of health, and is dated from the group's followers.
+
+| Real processes, one run each | Before | After |
+|---|---|---|
+| Round trip of 800 ms after a cut of 3 s | Over 130 s | 5 s, no failover |
+| Owner delayed by 2.5 s | Over 58 s | A write within 8 s |
+| Full-size packets dropped | 70 of 70 s | 4.4 s |
+| Owner cut off from its followers | 105 of 130 s | 2.6 s, one epoch |
+| Crash loop | No move in 130 s | 19 s, on a loaded machine |
+
+**Cost.** About 0.5 KB/s for each lease session. A region that gets no lease from either other region for `region_timeout` now fails over, with a reported loss.
+
+**What remains.** The takeover from a crash loop waits for the fourth start, so it exceeds 6 s.
+
+**Tests.** `TestOwnerThatIsHeardAndCannotServeIsReplaced`, `TestRegionThatIsHeardAndCannotServeFailsOver` and `TestVolumeDoesNotReturnToNodeWithoutPathToItsFollowers`. Each case fails without the fix, except a single owner's hung idle disk, which its slow verdict revealed. `TestCrashLoopEndsWithinPromotionTime` is expected to fail.
