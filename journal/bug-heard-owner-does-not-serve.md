@@ -21,10 +21,12 @@
 | Owner delayed by 2.5 s | Over 58 s | A write within 8 s |
 | Full-size packets dropped | 70 of 70 s | 4.4 s |
 | Owner cut off from its followers | 105 of 130 s | 2.6 s, one epoch |
-| Crash loop | No move in 130 s | 19 s, on a loaded machine |
+| Crash loop | No move in 130 s | A move after 20 s in two runs, on a loaded machine |
 
 **Cost.** About 0.5 KB/s for each lease session. A region that gets no lease from either other region for `region_timeout` now fails over, with a reported loss.
 
 **What remains.** The takeover from a crash loop waits for the fourth start, so it exceeds 6 s.
+
+**The fleet model.** Its mirrors send heartbeats only to partners, so the drain's test adds the others. With them in every test, `TestLostNodeIsRebuiltByManyNodes` gives one node 0.22 of the mirrors' rebuild, above its limit of 0.20, before and after this fix. That test keeps its original model.
 
 **Tests.** `TestOwnerThatIsHeardAndCannotServeIsReplaced`, `TestRegionThatIsHeardAndCannotServeFailsOver` and `TestVolumeDoesNotReturnToNodeWithoutPathToItsFollowers`. Each case fails without the fix, except a single owner's hung idle disk, which its slow verdict revealed. `TestCrashLoopEndsWithinPromotionTime` is expected to fail.

@@ -278,11 +278,6 @@ func (m *fleetModel) applyAssignment(n *modelNode, assignment *wire.Assignment) 
 	}
 	for _, record := range assignment.Groups {
 		v, isOwner, follower := m.volumes[record.Volumes[0].Name], record.Owner.Node == n.name, record.FindFollower(n.name)
-		for _, other := range record.Followers {
-			if follower.GetHoldsCopy() && isRemote(other) {
-				m.startHeartbeats(n, other.Member.Node)
-			}
-		}
 		if n.copies[record.Id] = (modelCopy{record, v, isOwner}); !isOwner && (follower == nil || follower.Role != wire.Role_ROLE_STANDBY) {
 			delete(n.copies, record.Id)
 		}

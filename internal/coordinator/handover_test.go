@@ -97,6 +97,14 @@ func TestGroupThatWouldMakeAnyNodeHotStays(t *testing.T) {
 func TestDrainIsPacedAndStaysInTheRegion(t *testing.T) {
 	t.Parallel()
 	m := newFleetModel(t, 8)
+	// A handover needs a mirror that the remote followers hear, and any node of east may become one.
+	for _, n := range m.coordinator.regions["east"].nodes {
+		for _, other := range m.coordinator.nodeList {
+			if other.region != n.region {
+				m.startHeartbeats(m.nodes[n.record.Name], other.record.Name)
+			}
+		}
+	}
 	m.createVolumes("east", createSkewedLoads(rand.New(rand.NewPCG(5, 6)), 1332, 1<<30, 75*4096))
 	m.runFor(10 * time.Second)
 	drained, startTime := m.listNodes("east")[0], m.now
