@@ -22,3 +22,8 @@ No fix of these was attempted. Each has a test that is expected to fail.
 | A full standby gives up the state before its hole | `TestFullStandbyKeepsAStateForAForcedPromotion` |
 | A burst above a mirror's disk rate leaves a hole in its copy | `TestMirrorKeepsItsCopyThroughABurstAboveItsDiskRate` |
 | A filesystem that fills before `capacity` ends the node | `TestStoreServesReadsOnAFullFilesystem` |
+| A trim does not free the older ranges of a witness | `TestTrimFreesAWitnessWithSeveralRanges` |
+| One tenant's overwrites fill a witness, or a standby with a drill, for all tenants | `TestOverwritesThatFillAFollowerAreRefusedFirst` |
+| An admitted write waits if both followers then fill up | `TestAdmittedWriteEndsWhenBothFollowersFillUp` |
+
+With a full standby, the other tenant also gets `ENOSPC` if new data fills the witness instead of overwrites. That cause was not traced.

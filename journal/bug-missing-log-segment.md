@@ -22,3 +22,5 @@ The node's peers remain a second check, since they remember its position.
 On real processes the node now stops, and has all 8 writes once the file is back.
 
 The changed timing exposed two races in the setup of scenarios. A filler that aimed at 95% reached 100.7%, and `requireCause` read a node's readiness 40 ms before its assignment arrived.
+
+**Open.** `TestDamageAfterTheLastLogMarkIsALoss` is expected to fail: the store drops 3 of 4 durable commits, and reports no lost data.

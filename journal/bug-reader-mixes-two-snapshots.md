@@ -11,3 +11,5 @@
 **Cost.** Snapshot URIs change their form once the cluster has format version 3.
 
 **Test.** `TestPrintedURIDoesNotReachLaterSnapshotOfSameName` fails without the fix. In one run of the script, the copy exited 1 with nothing of the second snapshot.
+
+**Open.** `TestReconnectionByNameDoesNotReachALaterSnapshot` uses the plain name, and is expected to fail.

@@ -28,3 +28,5 @@
 **What remains, from reading.** A session that breaks repeats the record that it was carrying, and an interrupted copy of lost writes repeats that report's writes. An assignment is one message, so a region whose only node needs longer than `region_timeout` to receive it after a restart can still fail over.
 
 **Tests.** `transfer/slow_link_test.go`, `transport/progress_test.go`, `network/progress_test.go` and `client/slow_response_test.go`.
+
+**Open.** `TestArchiveCopyResumesAcrossSessionResets` is expected to fail: with a reset every 8 s, a copy that needs 16 s of the link is unfinished after 96 s. The repeated record and the assignment have no test, since the simulation delivers each message whole.

@@ -13,3 +13,5 @@ The rule applies from cluster format 3, because an earlier controller writes no 
 **Cost.** A node that restarts frees a deleted group one poll later. The quorum keeps 32,768 tombstones, and more while a node is away. An unlisted group takes space until a rebuild, or until the node is emptied. Commands still say that its volumes do not exist.
 
 **Tests.** `TestGroupWithoutRecordIsKeptAndNotServed` failed without the fix. `TestRebuiltQuorumDeliversTombstoneToAbsentNode` and `TestOldestTombstonesAreEvictedOnceEveryNodeHasAppliedThem` cover the tombstones.
+
+**Open.** `TestVolumeOfAnUnlistedGroupIsNotReportedAsAbsent` is expected to fail: a listing answers `not_found` for a volume that the warning names.
