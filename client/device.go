@@ -117,6 +117,7 @@ type deviceRequest struct {
 	submitTime time.Time
 	// minSequence is the lowest sequence that a write can have. It is 0 until the write is first sent.
 	minSequence uint64
+	isCanceled  bool
 }
 
 // OpenDevice connects to the volume name. If a failover or a move is under way, it waits for the new

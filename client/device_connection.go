@@ -41,7 +41,11 @@ func (d *Device) followOwner() {
 		d.mutex.Lock()
 		d.cancelAttempt = cancel
 		uri, ownerName, failure := d.uri, d.ownerName, d.failure
+		canceled := d.removeCanceledRequests()
 		d.mutex.Unlock()
+		for _, request := range canceled {
+			request.CompleteRequest(context.Canceled)
+		}
 		if failure != nil {
 			cancel()
 			d.finishDevice(failure)

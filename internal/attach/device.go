@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/epochvol/epochvol/client"
@@ -21,7 +22,10 @@ func getQualifiedName(device *client.Device) string {
 }
 
 // backend exports one device.
-type backend struct{ device *client.Device }
+type backend struct {
+	device   *client.Device
+	isShared bool
+}
 
 func (b backend) ListExports(context.Context, nbd.ClientInfo) ([]string, error) {
 	return []string{getQualifiedName(b.device)}, nil
@@ -40,30 +44,39 @@ func (b backend) OpenExport(ctx context.Context, name string, _ nbd.ClientInfo, 
 	if err := b.device.GetError(); err != nil {
 		return nil, fmt.Errorf("%w: %w", nbd.ErrUnavailable, err)
 	}
-	return export{device: b.device, sizeBytes: uint64(sizeBytes)}, nil
+	return &export{backend: b, sizeBytes: uint64(sizeBytes)}, nil
 }
 
 // export passes requests to the one device, whose single order makes multi-conn consistent.
 type export struct {
-	device    *client.Device
+	backend
 	sizeBytes uint64
+	// pendingWrites has a key for each unanswered modification, if the attachment is shared.
+	pendingWrites sync.Map
 }
 
 // GetInfo gives the volumes of one owner one share of the host's memory, since they stall together.
-func (e export) GetInfo() nbd.ExportInfo {
+func (e *export) GetInfo() nbd.ExportInfo {
 	return nbd.ExportInfo{
 		SizeBytes: e.sizeBytes, PermitsRecycling: true, Tenant: e.device.GetOwnerName(), Volume: e.device.GetName(),
 	}
 }
 
-func (e export) SubmitRequest(request *nbd.Request) {
+func (e *export) SubmitRequest(request *nbd.Request) {
 	if request.Command == nbd.CommandRead {
 		// A read succeeds only once the owner has filled the whole buffer.
 		request.Buffer = pool.AllocateDirtyBuffer(int(request.Length))
 		request.Data = request.Buffer.Data
 	}
+	isTracked := e.isShared && request.Command.IsModification()
+	if isTracked {
+		e.pendingWrites.Store(request, nil)
+	}
 	sendReply := request.OnComplete
 	request.OnComplete = func(request *nbd.Request) {
+		if isTracked {
+			e.pendingWrites.Delete(request)
+		}
 		// An error reply would claim that the write has no effect, which is unknown.
 		if errors.Is(request.Err, client.ErrGenerationChanged) || errors.Is(request.Err, client.ErrDeviceClosed) ||
 			errors.Is(request.Err, client.ErrOutcomeUnknown) || errors.Is(request.Err, nbd.ErrExportRefused) {
@@ -74,4 +87,11 @@ func (e export) SubmitRequest(request *nbd.Request) {
 	e.device.SubmitRequest(request)
 }
 
-func (export) Close() {}
+// Close cancels the client's unanswered writes. The device's order puts them before those of a
+// successor at this proxy, but a shared volume's successor may use any other connection.
+func (e *export) Close() {
+	e.device.CancelRequests(func(request *nbd.Request) bool {
+		_, isPending := e.pendingWrites.Load(request)
+		return isPending
+	})
+}

@@ -103,7 +103,7 @@ func (o *Opener) openVolume(ctx context.Context, proxy *Proxy, options client.At
 	}
 	proxy.Device = device
 	proxy.listener = reactor.AdoptListener(proxy.listener)
-	o.createServer(proxy, getQualifiedName(device), nbd.ServerOptions{Backend: backend{device}, SharedBudget: o.budget})
+	o.createServer(proxy, getQualifiedName(device), nbd.ServerOptions{Backend: backend{device, options.IsShared}, SharedBudget: o.budget})
 	return nil
 }
 
