@@ -16,7 +16,7 @@ type replyPart uint8
 
 const (
 	replyWhole replyPart = iota
-	// replyProbe is the first probeBytes, which do not depend on the result.
+	// replyProbe is the byte at probeIndex, which does not depend on the result.
 	replyProbe
 	replyAfterProbe
 )
@@ -49,10 +49,10 @@ func appendReply(batch *outputBatch, request *serverRequest, features negotiated
 	default:
 		output = appendReplyHeader(output, magicSimpleReply, errno, header.cookie)
 	}
-	if start := len(batch.headers); request.replyPart == replyProbe {
-		output = output[:start+probeBytes]
+	if start, index := len(batch.headers), int(request.probeIndex); request.replyPart == replyProbe {
+		output = append(output[:start], output[start+index])
 	} else if request.replyPart == replyAfterProbe {
-		output = slices.Delete(output, start, start+probeBytes)
+		output = slices.Delete(output, start, start+index+1)
 	}
 	batch.headers = output
 	if errno == 0 && header.command == CommandRead {

@@ -12,7 +12,9 @@ type serverRequest struct {
 	connection  *connection
 	isCompleted bool
 	replyPart   replyPart
-	wait        requestWait
+	// probeIndex is the index in the reply of the last byte that a probe sends.
+	probeIndex uint8
+	wait       requestWait
 	// onComplete is enqueueReply, bound once for all uses of the object.
 	onComplete func(*Request)
 }

@@ -19,8 +19,8 @@ import (
 // The output is another request's reply, or else a probe: the start of the modification's own reply.
 
 const (
-	// probeBytes of a reply precede the execution of a probed request.
-	probeBytes = 1
+	// Each probe sends one byte of the reply's magic number, which has four.
+	lastProbeIndex = 3
 	// The kernel signals no acknowledgement, so it is polled at intervals that double.
 	minPeerPollInterval, maxPeerPollInterval = 100 * time.Microsecond, 10 * time.Millisecond
 )
@@ -33,7 +33,7 @@ type writeOrder struct {
 	mutex sync.Mutex
 	// lastWriterNumber is the highest of a connection that has submitted a modification.
 	lastWriterNumber uint64
-	// probes has the confirmedNumber that each probe in progress will establish. A higher
+	// probes has the confirmedNumber that each last probe in progress will establish. A higher
 	// lastWriterNumber would invalidate the probe, which cannot be repeated.
 	probes map[*connection]uint64
 }
@@ -134,27 +134,42 @@ func (c *connection) confirmPeerByReplies() (isConfirmed bool, _ error) {
 // submitAfterProbe requires that request is the connection's only one. It returns after the reply,
 // since no other reply may follow the probe.
 func (c *connection) submitAfterProbe(request *serverRequest) error {
-	number := c.order.beginProbe(c)
-	err := c.probePeer(request.header)
-	if err == nil {
-		c.confirmedNumber, request.replyPart = number, replyAfterProbe
-		c.submitRequest(request)
+	request.replyPart = replyAfterProbe
+	for request.probeIndex = 0; ; request.probeIndex++ {
+		isSubmitted, err := c.probeAndSubmit(request)
+		if err != nil {
+			return err
+		}
+		if isSubmitted {
+			c.budget.waitUntilIdle(c.stopContext)
+			return nil
+		}
 	}
-	c.order.endProbe(c)
-	if err == nil {
-		c.budget.waitUntilIdle(c.stopContext)
-	}
-	return err
 }
 
-// probePeer sends the first probeBytes of the reply to header, and waits for their acknowledgement.
-func (c *connection) probePeer(header requestHeader) error {
+// probeAndSubmit returns false if a connection that was accepted during the probe has modified the
+// volume. Only the last probe delays such connections, so an unreachable peer's first one delays none.
+func (c *connection) probeAndSubmit(request *serverRequest) (isSubmitted bool, _ error) {
+	number := c.server.acceptCount.Load()
+	if request.probeIndex == lastProbeIndex {
+		number = c.order.beginProbe(c)
+		defer c.order.endProbe(c)
+	}
+	if err := c.probePeer(request.header, request.probeIndex); err != nil {
+		return false, err
+	}
+	c.confirmedNumber = number
+	return c.order.submitInOrder(c, request), nil
+}
+
+// probePeer sends the byte at index of the reply to header, and waits for its acknowledgement.
+func (c *connection) probePeer(header requestHeader, index uint8) error {
 	writtenBytes, err := network.CountWrittenBytes(c.socket)
 	if err != nil {
 		return err
 	}
 	probe := c.newServerRequest(header, budgetUsage{})
-	probe.replyPart = replyProbe
+	probe.replyPart, probe.probeIndex = replyProbe, index
 	probe.CompleteRequest(nil)
 
 	timeout := c.server.limits.TransferTimeout
