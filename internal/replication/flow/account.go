@@ -9,6 +9,8 @@ type account struct {
 	inFlightBytes uint64
 	// groupCount is the number of shares with UnconfirmedBytes.
 	groupCount uint64
+	// longLogBytes is the part of load.UnconfirmedBytes in shares above maxShortLogBytes.
+	longLogBytes uint64
 
 	// bytesPerSecond and loadBytesPerSecond are moving averages over averagingTime and loadTime, as
 	// of sampleTime. Both keep their values while nothing is confirmed. They count bytes after
@@ -37,6 +39,7 @@ func (a *account) replaceShare(previous, next Share) {
 	replaceTerm(&a.load.UnsentBytes, previous.UnsentBytes, next.UnsentBytes)
 	replaceTerm(&a.load.UnconfirmedBytes, previous.UnconfirmedBytes, next.UnconfirmedBytes)
 	replaceTerm(&a.groupCount, min(previous.UnconfirmedBytes, 1), min(next.UnconfirmedBytes, 1))
+	replaceTerm(&a.longLogBytes, previous.getLongLogBytes(), next.getLongLogBytes())
 }
 
 // addRateSample records the rate of the confirmations over at least one round trip.

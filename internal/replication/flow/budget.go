@@ -28,6 +28,13 @@ type Share struct {
 	UnconfirmedBytes uint64
 }
 
+func (s Share) getLongLogBytes() uint64 {
+	if s.UnconfirmedBytes <= maxShortLogBytes {
+		return 0
+	}
+	return s.UnconfirmedBytes
+}
+
 // Write describes the next write of a group that awaits its acknowledgement.
 type Write struct {
 	// UnsentBytes is what the acknowledgement would add to the link's backlog.
@@ -69,7 +76,12 @@ func (l *Link) CanAcknowledge(write Write, now time.Duration) bool {
 // A write of any size fits below the limit. Above it, light groups get equal shares of a quarter of it.
 func (l *Link) CanAssignSequence(writeBytes, groupBytes uint64) bool {
 	limitBytes := max(uint64(l.bytesPerSecond*unconfirmedLogTime.Seconds()), MinBudgetBytes)
-	return l.load.UnconfirmedBytes < limitBytes || groupBytes+writeBytes <= limitBytes/4/(l.groupCount+1)
+	countedBytes := l.load.UnconfirmedBytes
+	// A large record exceeds the limit for its whole transfer, so it leaves half of it to the short logs.
+	if l.longLogBytes > limitBytes+maxShortLogBytes && groupBytes+writeBytes <= maxShortLogBytes {
+		countedBytes = countedBytes - l.longLogBytes + limitBytes/2
+	}
+	return countedBytes < limitBytes || groupBytes+writeBytes <= limitBytes/4/(l.groupCount+1)
 }
 
 // GetAverageBudgetBytes returns what the link has recently delivered in BudgetTime.

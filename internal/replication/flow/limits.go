@@ -15,6 +15,8 @@ const (
 	// unconfirmedLogTime is how long a link may need for all log that has sequences. It covers the
 	// owner's commit and the link's window, so the link stays busy.
 	unconfirmedLogTime = 750 * time.Millisecond
+	// maxShortLogBytes holds one unaligned write of 2 MiB. A group with more unconfirmed log has a long log.
+	maxShortLogBytes = 2<<20 + 16<<10
 	// lateFraction of the average budget remains while a batch is late without a standing queue,
 	// which is the first sign that the bandwidth has fallen.
 	lateFraction = 0.5

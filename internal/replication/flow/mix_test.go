@@ -131,13 +131,13 @@ func (m *mixModel) confirmWrites(l *mixLink) {
 // The rates are those of 5,000 to 100,000 blocks/s on six nodes. A 3x burst has 285 ms of the
 // earlier load in flight, so a part of it must wait until the link has carried the new load.
 func TestMixIsRarelyThrottledOnAHealthyLink(t *testing.T) {
-	const cycleCount, maxSmallShare = 10, 0.005
-	limitsByRate := map[float64]struct{ steadyShare, burstShare float64 }{
-		1.7e6: {0.0003, 0.005},
-		3.4e6: {0.001, 0.015},
-		6e6:   {0.0035, 0.055},
-		8.5e6: {0.006, 0.1},
-		34e6:  {0.0005, 0.055},
+	const cycleCount = 10
+	limitsByRate := map[float64]struct{ steadyShare, smallShare, burstShare float64 }{
+		1.7e6: {0.0003, 0.0003, 0.005},
+		3.4e6: {0.001, 0.0003, 0.015},
+		6e6:   {0.0035, 0.0012, 0.055},
+		8.5e6: {0.006, 0.005, 0.1},
+		34e6:  {0.0005, 0.0005, 0.055},
 	}
 	for _, linkCount := range []int{2, 4, 20} {
 		for rate, limits := range limitsByRate {
@@ -156,8 +156,8 @@ func TestMixIsRarelyThrottledOnAHealthyLink(t *testing.T) {
 			}
 			t.Logf("linkCount=%d rate=%g steadyShare=%.5f smallShare=%.5f burstShare=%.5f",
 				linkCount, rate, steadyShare, smallShare, burstShare)
-			if steadyShare > limits.steadyShare || smallShare > maxSmallShare || burstShare > limits.burstShare {
-				t.Errorf("expected at most %+v and smallShare=%g", limits, maxSmallShare)
+			if steadyShare > limits.steadyShare || smallShare > limits.smallShare || burstShare > limits.burstShare {
+				t.Errorf("expected at most %+v", limits)
 			}
 		}
 	}
@@ -197,13 +197,15 @@ func TestMixLeavesWithinTheLossWindowAtASixteenthOfTheLoad(t *testing.T) {
 			var worstTime time.Duration
 			defer func() { t.Logf("worstTime=%s", worstTime) }()
 			for seed := range uint64(seedCount) {
-				m := newMixModel(c.linkCount, 80*time.Millisecond, seed)
-				m.bandwidth = c.bandwidth
-				m.runFor(warmUpTime, c.rate)
-				drainTime := m.measureDrainTime(c.burstFactor*c.rate, c.rate/16)
-				worstTime = max(worstTime, drainTime)
-				if drainTime > maxDrainTime {
-					t.Errorf("seed=%d drainTime=%s, expected at most %s", seed, drainTime, maxDrainTime)
+				for _, loadDuration := range []time.Duration{warmUpTime, 3 * warmUpTime} {
+					m := newMixModel(c.linkCount, 80*time.Millisecond, seed)
+					m.bandwidth = c.bandwidth
+					m.runFor(loadDuration, c.rate)
+					drainTime := m.measureDrainTime(c.burstFactor*c.rate, c.rate/16)
+					worstTime = max(worstTime, drainTime)
+					if drainTime > maxDrainTime {
+						t.Errorf("seed=%d loadDuration=%s drainTime=%s, expected at most %s", seed, loadDuration, drainTime, maxDrainTime)
+					}
 				}
 			}
 		})

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -134,7 +135,13 @@ func (c lossCase) runLinks() (throttledShare, bytesPerSecond float64) {
 }
 
 func TestFewLightWritesAreThrottled(t *testing.T) {
-	const maxThrottledShare, minUtilization = 0.03, 0.8
+	type caseLimits struct{ maxThrottledShare, minUtilization float64 }
+	// The bound by the sustained rate costs speed only with packet loss on a long round trip.
+	limitsByCase := map[lossCase]caseLimits{
+		{80 * time.Millisecond, 0.001, 1e9, 82e6, false}: {0.012, 0.9},
+		{80 * time.Millisecond, 0.001, 100e6, 8e6, true}: {0.03, 0.9},
+		{80 * time.Millisecond, 0.001, 1e9, 8e6, true}:   {0.018, 0.83},
+	}
 	for _, roundTrip := range []time.Duration{40 * time.Millisecond, 80 * time.Millisecond} {
 		for _, c := range []lossCase{
 			{roundTrip, 0.001, 1e9, 82e6, false},
@@ -146,9 +153,10 @@ func TestFewLightWritesAreThrottled(t *testing.T) {
 			t.Run(fmt.Sprint(c), func(t *testing.T) {
 				throttledShare, rate := c.runLinks()
 				t.Logf("throttledShare=%.4f rate=%.3g", throttledShare, rate)
-				if throttledShare > maxThrottledShare || c.hasBulkGroup && rate < minUtilization*c.bandwidth {
+				limits := cmp.Or(limitsByCase[c], caseLimits{0.01, 0.9})
+				if throttledShare > limits.maxThrottledShare || c.hasBulkGroup && rate < limits.minUtilization*c.bandwidth {
 					t.Errorf("expected throttledShare <= %g, and a utilization >= %g with a bulk group",
-						maxThrottledShare, minUtilization)
+						limits.maxThrottledShare, limits.minUtilization)
 				}
 			})
 		}

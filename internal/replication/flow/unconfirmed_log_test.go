@@ -31,3 +31,30 @@ func TestUnconfirmedLogOfManyGroupsIsBounded(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "A takeover waits for one large write", checkUnconfirmedLog(blockio.MaxPayloadBytes))
 }
+
+// checkWritesBesideLargeRecord fails unless other groups get a bounded, nonzero amount of log.
+func checkWritesBesideLargeRecord(writeBytes uint64) error {
+	m := newLinkModel(&Region{}, 2e6)
+	m.runFor(5*time.Second, true)
+	m.ReplaceShare(Share{}, Share{UnconfirmedBytes: blockio.MaxPayloadBytes})
+	if m.CanAssignSequence(writeBytes, blockio.MaxPayloadBytes) {
+		return fmt.Errorf("the large record's group may add writeBytes=%d", writeBytes)
+	}
+	var logBytes uint64
+	for ; logBytes < 1<<30 && m.CanAssignSequence(writeBytes, 0); logBytes += writeBytes {
+		m.ReplaceShare(Share{}, Share{UnconfirmedBytes: writeBytes})
+	}
+	if minBytes, maxBytes := uint64(MinBudgetBytes/2), max(writeBytes, 1<<20); logBytes < minBytes || logBytes > maxBytes {
+		return fmt.Errorf("writeBytes=%d: other groups got logBytes=%d, expected %d to %d", writeBytes, logBytes, minBytes, maxBytes)
+	}
+	return nil
+}
+
+func TestLargeRecordLeavesLogToOtherGroups(t *testing.T) {
+	for _, writeBytes := range []uint64{4 << 10, 256 << 10, 1 << 20, 2 << 20} {
+		if err := checkWritesBesideLargeRecord(writeBytes); err != nil {
+			t.Error(err)
+		}
+	}
+	knownissue.ExpectFailure(t, "A write above 2 MiB waits for another volume's large write", checkWritesBesideLargeRecord(3<<20))
+}
