@@ -36,3 +36,15 @@ written while both clients ran are concurrent, and only a takeover of an attachm
 
 **Tests.** `TestClosedClientsWriteDoesNotFollowLaterConnectionsWrite` fails without the fix with a FIN that has arrived, with one behind
 unsent data, and on a Unix socket. The other tests of its file cover live and half-closed clients. All five variants of the original scripts pass.
+
+## Two finds of an independent test of this fix
+
+**An unreachable client blocked new writers for 29 s.** A probe could not be repeated, so connections that were accepted during it waited for its end.
+They now proceed, and the probe is repeated with the next byte of the reply's magic number. Only the fourth probe delays them, which needs a peer that
+has just acknowledged three. The write took 0.03 s. A probed write can now take four round trips. Test: `TestProbeOfUnreachableClientDelaysNoLaterConnection`.
+
+**A killed client of a shared attachment overwrote another attachment's flushed write.** The proxy had forwarded the writes, and its own connection stayed open.
+It now cancels them and replaces that connection, so the owner discards what it has not read. The cost is one reconnection for the proxy's other clients.
+The block kept the successor's data in 3 of 3 rounds, instead of 0 of 6. Test: `TestSharedAttachmentCancelsClosedClientsWrites`.
+The overwrite remains possible until the proxy has seen the close and reached the owner.
+`TestSharedAttachmentCancelsWritesOfClientThatClosesUnderBackpressure` marks that as expected to fail.
