@@ -17,3 +17,8 @@ Otherwise it would grow during the wait, and the next pause would drop input aga
 
 **Test.** `TestPausedClientInRetransmissionBackoffIsNotStalled` got the reset without the fix. The original script now closes 0 of 400
 connections, and 11,464 writes are answered in its 40 s.
+
+**Missed variant**, found by an independent test of this fix. Under TLS, 1 to 5 of 300 `nbdcopy` processes were still reset in each of 3 runs. After its
+retransmission, the client's TCP waited again for 8.7 s with an open window. BBR's pacing is the suspected cause, which was not confirmed.
+The delay now also covers twice the silence before the retransmission, so a client that really stops keeps its memory for up to 270 s longer.
+3 of 3 runs then had no reset. `TestResumeDelayCoversTheWaitAfterARetransmission` checks the estimate against the recorded times.

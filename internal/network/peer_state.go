@@ -60,8 +60,14 @@ func GetRetransmissionDelay(connection net.Conn) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	delay := min(time.Duration(info.Last_data_recv)*time.Millisecond, maxPeerRetransmissionTimeout)
-	return delay + delay/4, nil // The kernel's timers expire up to an eighth late.
+	return estimateResumeDelay(time.Duration(info.Last_data_recv) * time.Millisecond), nil
+}
+
+func estimateResumeDelay(silence time.Duration) time.Duration {
+	silence = min(silence, maxPeerRetransmissionTimeout)
+	delay := silence + silence/4 // The kernel's timers expire up to an eighth late.
+	// After its first segments, a Linux peer can wait again, for longer than the whole silence before them.
+	return delay + min(2*(silence+delay), maxPeerRetransmissionTimeout)
 }
 
 func countDroppedSegments(connection net.Conn) (uint32, error) {
