@@ -26,4 +26,4 @@ A mirror is compared only while the standby is current, so a drain just after a 
 **What an independent test of the fix found.** Two regressions, both mended:
 
 - The deletion of any snapshot voided the whole comparison, so a rotation of snapshots kept a region `resyncing` for over 150 s. The comparison now omits only that snapshot. `TestDeletionOfSnapshotDoesNotRestartComparison` failed before.
-- A returned mirror was compared only together with a current standby, so a drain hung while the standby was down. It is now compared alone in that case. `TestReturnedMirrorIsComparedWithoutTheStandby` failed before.
+- A returned mirror was compared only together with a current standby, so a drain hung while the standby was down. It is now compared alone in that case. `TestReturnedMirrorIsComparedWithoutTheStandby` failed before. The first mend missed a standby in a failed region, as the rerun on real processes showed; `TestReturnedMirrorIsComparedWhileTheStandbysRegionIsFailed` covers that.

@@ -67,7 +67,7 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 		return
 	}
 	plan.pendingReplicaCounts[target]++
-	if isIdle && !target.isFailed() {
+	if isIdle && (!target.isFailed() || isMirrorComparisonDue(c.getStatus(g, now), g.record)) {
 		c.planVerification(g, plan, now)
 	}
 }
@@ -85,9 +85,7 @@ func (c *Coordinator) planVerification(g *group, plan *inspectionPlan, now time.
 
 func (c *Coordinator) canVerifyStandby(g *group, now time.Duration) bool {
 	status := c.getStatus(g, now)
-	// A handover waits for the mirror's comparison, which therefore does not wait for the standby.
-	isMirrorDue := status.GetIsMirrorComplete() && isUnverified(g.record, g.record.FindCountedFollower(wire.Role_ROLE_MIRROR))
-	return status.GetVersion() == g.record.Version && (status.IsStandbyComplete && status.IsStandbyCurrent || isMirrorDue)
+	return status.GetVersion() == g.record.Version && (status.IsStandbyComplete && status.IsStandbyCurrent || isMirrorComparisonDue(status, g.record))
 }
 
 func (c *Coordinator) startInspections(plan *inspectionPlan) {

@@ -36,7 +36,12 @@ func isUnverified(record *wire.GroupRecord, follower *wire.Follower) bool {
 // An earlier release may have compared only the standby's changes.
 func hasUnverifiedCopy(status *wire.GroupStatus, record *wire.GroupRecord) bool {
 	return record.VerifiedStandby.GetIsPartial() || isUnverified(record, record.FindCountedFollower(wire.Role_ROLE_STANDBY)) ||
-		isUnverified(record, record.FindCountedFollower(wire.Role_ROLE_MIRROR)) && status.GetIsMirrorComplete()
+		isMirrorComparisonDue(status, record)
+}
+
+// isMirrorComparisonDue does not depend on the standby, since a handover waits for that comparison.
+func isMirrorComparisonDue(status *wire.GroupStatus, record *wire.GroupRecord) bool {
+	return isUnverified(record, record.FindCountedFollower(wire.Role_ROLE_MIRROR)) && status.GetIsMirrorComplete()
 }
 
 // clearUnverifiedCopy removes follower, which may be nil, from the list if verification still describes it.

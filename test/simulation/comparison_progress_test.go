@@ -33,6 +33,14 @@ func TestDeletionOfSnapshotDoesNotRestartComparison(t *testing.T) {
 }
 
 func TestReturnedMirrorIsComparedWithoutTheStandby(t *testing.T) {
+	checkDrainToReturnedMirror(t, func(c *scenario) { c.stopNode(c.findFollower(wire.Role_ROLE_STANDBY)) })
+}
+
+func TestReturnedMirrorIsComparedWhileTheStandbysRegionIsFailed(t *testing.T) {
+	checkDrainToReturnedMirror(t, func(c *scenario) { c.cutRegionPower(north, untilEnd) })
+}
+
+func checkDrainToReturnedMirror(t *testing.T, stopStandby func(*scenario)) {
 	runScenario(t, 2, 3*time.Second, func(c *scenario) {
 		mirror := c.waitUntilMirrorComplete()
 		c.cutRegionPower(east, 15*time.Second)
@@ -41,7 +49,7 @@ func TestReturnedMirrorIsComparedWithoutTheStandby(t *testing.T) {
 		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool { return request.GetVerify() != nil }
 		c.switchOverToRegion(east)
 		c.waitUntilMirrorComplete()
-		c.stopNode(c.findFollower(wire.Role_ROLE_STANDBY))
+		stopStandby(c)
 		c.task.SleepFor(10 * time.Second)
 		c.electLeader(0)
 		c.network.isCallLost = nil

@@ -2891,7 +2891,7 @@ type Node struct {
 	// For a draining node that is not timed out: the lists of lost writes that have yet to leave it.
 	LostWriteListCount uint32 `protobuf:"varint,14,opt,name=lost_write_list_count,json=lostWriteListCount,proto3" json:"lost_write_list_count,omitempty"`
 	// Empty, or what is wrong with the node: "silent", "disk_hung", "files_missing", "disk_slow",
-	// "network_slow" or "cpu_starved".
+	// "network_slow", "cpu_starved" or "crash_loop".
 	HealthCause string `protobuf:"bytes,15,opt,name=health_cause,json=healthCause,proto3" json:"health_cause,omitempty"`
 	// A mirror shares its owner's failure domain only in a region that has no other.
 	FailureDomain string `protobuf:"bytes,16,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
