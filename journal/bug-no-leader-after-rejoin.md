@@ -11,3 +11,5 @@
 **Cost.** A second replacement waits until the first has finished.
 
 **Test.** `TestDecideJoinWithoutALeader`, `TestSecondReplacementWaitsForTheFirst`, `TestVotersStartBeforeAddedControllersHaveJoined`. On real processes the first case has a leader 3 s after the restart.
+
+**Regression.** An independent test of this fix wiped one of three voters whose configuration already listed nine controllers. It was not replaced, since that needed five healthy voters. The removal now counts no more controllers than the quorum has members, and at least three, like the start. `TestWipedVoterIsReplacedBeforeAddedControllersHaveJoined` shows it.

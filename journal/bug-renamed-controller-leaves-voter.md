@@ -11,3 +11,5 @@
 **Cost.** A controller that is deleted from every configuration stops voting even if it still runs.
 
 **Test.** `TestRenamedControllerLeavesNoVoterBehind`, `TestRunningLeaderIsRemovedFromTheConfiguration`, `TestQuorumStatusListsUnconfiguredMembers`.
+
+**Regression.** An independent test of this fix grew three controllers to nine while only one of the three had the new file. When that one stopped, the next leader removed six healthy voters, since it polls only the controllers of its own file. The leader now removes nothing until every member in its configuration answers, so an unreachable member delays the removal. `TestRemovalWaitsForTheConfigurationOfEveryMember` shows it.

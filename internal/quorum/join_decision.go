@@ -129,7 +129,11 @@ func (v joinView) decideWithoutLeader() joinDecision {
 // countVoters is below controllerCount while the configuration lists controllers that have not joined yet.
 func (v joinView) countVoters() int {
 	storedCount := cmp.Or(int(v.local.Log.VoterCount), v.controllerCount)
-	return min(v.controllerCount, max(storedCount, minControllerCount))
+	return countJoinedControllers(v.controllerCount, storedCount)
+}
+
+func countJoinedControllers(configuredCount, memberCount int) int {
+	return min(configuredCount, max(memberCount, minControllerCount))
 }
 
 func computeMajority(count int) int { return count/2 + 1 }

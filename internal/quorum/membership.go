@@ -133,15 +133,16 @@ func (m *Member) removeMember(ctx context.Context, server *runningServer, name s
 }
 
 // checkRemoval returns an error unless the healthy voters without removed are a majority
-// of the remaining voters, and of the configured controllers.
+// of the remaining voters, and of the configured controllers. It does not count more
+// controllers than the quorum has members, since added ones may not have joined yet.
 func (m *Member) checkRemoval(server *runningServer, removed *wire.RaftMember) error {
 	if removed.IsLearner {
 		return nil
 	}
 	healthyIDs, progress := m.getHealthyVoters(server), server.raftNode.Status().Progress
-	configuredNames := m.listControllerNames()
+	configuredNames, members := m.listControllerNames(), listMembers(server.EtcdServer)
 	var remainingCount, healthyCount, activeUnconfiguredCount int
-	for _, member := range listMembers(server.EtcdServer) {
+	for _, member := range members {
 		if member.IsLearner || member.Id == removed.Id {
 			continue
 		}
@@ -152,7 +153,8 @@ func (m *Member) checkRemoval(server *runningServer, removed *wire.RaftMember) e
 			activeUnconfiguredCount++ // No poll covers it.
 		}
 	}
-	requiredCount := max(computeMajority(len(configuredNames)), computeMajority(remainingCount)-activeUnconfiguredCount)
+	joinedCount := countJoinedControllers(len(configuredNames), len(members))
+	requiredCount := max(computeMajority(joinedCount), computeMajority(remainingCount)-activeUnconfiguredCount)
 	if healthyCount < requiredCount {
 		return fmt.Errorf("replacing %s would stop the quorum: %d of the other controllers are healthy voters, expected %d",
 			removed.Name, healthyCount, requiredCount)

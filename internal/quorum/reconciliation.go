@@ -55,11 +55,17 @@ func (m *Member) transferToListedVoter(server *runningServer) {
 	transferLeadership(server, candidateIDs)
 }
 
-// removeUnconfiguredMembers removes each member that the configuration of no answering controller
-// lists. It would count towards the size of a majority, and never vote.
+// removeUnconfiguredMembers removes each member that the configuration of no controller lists.
+// It would count towards the size of a majority, and never vote.
 func (m *Member) removeUnconfiguredMembers(ctx context.Context, server *runningServer) {
-	states := append(m.getPeerStates(), m.GetState())
-	for _, member := range listMembers(server.EtcdServer) {
+	states, members := append(m.getPeerStates(), m.GetState()), listMembers(server.EtcdServer)
+	for _, name := range m.listControllerNames() {
+		hasAnswered := slices.ContainsFunc(states, func(state *wire.MemberState) bool { return state.Name == name })
+		if !hasAnswered && FindMember(members, name) != nil {
+			return // This member may have a newer configuration, and have admitted the others as the leader.
+		}
+	}
+	for _, member := range members {
 		mayListMember := func(state *wire.MemberState) bool { return mayListController(state, member.Name) }
 		if slices.ContainsFunc(states, mayListMember) || m.checkRemoval(server, member) != nil {
 			continue

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -77,7 +78,8 @@ func (m *Member) startServer(plan startPlan, peerTransport *peerTransport) (*run
 		BootstrapTimeout: time.Nanosecond,
 		// checkRemoval checks for a majority without etcd's delay of 5 s.
 		StrictReconfigCheck: false,
-		MaxLearners:         len(m.options.Cluster.Controllers),
+		// Each member checks MaxLearners when it applies an entry, so it must not depend on the configuration.
+		MaxLearners: math.MaxInt,
 
 		TickMs:                     uint(heartbeatInterval.Milliseconds()),
 		ElectionTicks:              int(electionTimeout / heartbeatInterval),
