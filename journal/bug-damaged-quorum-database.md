@@ -11,3 +11,7 @@
 **Cost.** Each start reads the database once more. Damage that appears while the process runs can still crash it once.
 
 **Test.** `TestMemberWithADamagedDatabaseIsReplaced`, `TestAbsentDatabaseNeedsACompleteLog`.
+
+**Still open.** An independent test of this fix found damage that passes the check, and that a044907 has too. A smaller element count in a page header hides records, and that controller later led without one of 40 volumes. A wrong overflow count, or a damaged `clusterVersion`, still panics at every start. `TestMemberWithMissingDatabaseEntriesIsReplaced` and `TestDatabaseWithOverlappingPagesIsRefused` are expected failures.
+
+No fix was tried. Two short ones were rejected after reading the libraries. etcd's initial hash check needs equal compaction revisions, and a mismatch does not say which member is damaged, so an intact one could discard its copy. bbolt's page walk continues in another goroutine after its panic has closed the transaction. A comparison of hashes with a majority, and a count of unfinished starts, remain to be tried.
