@@ -30,3 +30,5 @@
 **The fleet model.** Its mirrors send heartbeats only to partners, so the drain's test adds the others. With them in every test, `TestLostNodeIsRebuiltByManyNodes` gives one node 0.22 of the mirrors' rebuild, above its limit of 0.20, before and after this fix. That test keeps its original model.
 
 **Tests.** `TestOwnerThatIsHeardAndCannotServeIsReplaced`, `TestRegionThatIsHeardAndCannotServeFailsOver` and `TestVolumeDoesNotReturnToNodeWithoutPathToItsFollowers`. Each case fails without the fix, except a single owner's hung idle disk, which its slow verdict revealed. `TestCrashLoopEndsWithinPromotionTime` is expected to fail.
+
+**What an independent test of the fix found.** Read load alone counted as a hung disk: at a queue depth of 4,096 on 300 IOPS, the probe waited over 2 s behind the reads, and a healthy region failed over twice in 45 s. A probe now counts as stalled only if no read has completed for 2 s either. While reads that need no disk keep completing, a hung disk is found only by its next commit. `TestDiskThatCompletesReadsIsNotHung` failed before.

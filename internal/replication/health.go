@@ -40,6 +40,7 @@ type healthState struct {
 	filesError     error
 	isProbing      bool
 	probeStartTime time.Duration
+	lastReadTime   time.Duration
 	window         healthWindow
 	// sample is nil until the first window has ended.
 	sample *wire.HealthSample
@@ -130,7 +131,10 @@ func (e *Engine) getProbeAge(now time.Duration) time.Duration {
 	return now - e.health.probeStartTime
 }
 
-func (e *Engine) isProbeStalled(now time.Duration) bool { return e.getProbeAge(now) > diskStallTimeout }
+// isProbeStalled is false while reads complete, since the probe may only be waiting behind them.
+func (e *Engine) isProbeStalled(now time.Duration) bool {
+	return min(e.getProbeAge(now), now-e.health.lastReadTime) > diskStallTimeout
+}
 
 // startProbe measures the disk with the same operation on every node, whether it is busy or idle.
 // A slow disk is probed continuously, since it has lost its load and only load reveals a rate limit.

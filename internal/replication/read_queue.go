@@ -49,6 +49,7 @@ func (e *Engine) awaitReadTurn(task *eventloop.Task, costBytes int) {
 }
 
 func (e *Engine) finishQueuedRead(costBytes int) {
+	e.health.lastReadTime = e.getTime()
 	e.reads.runningBytes -= min(costBytes, maxReadWeightBytes)
 	e.startQueuedReads()
 }

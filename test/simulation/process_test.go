@@ -76,7 +76,8 @@ func (p *process) RunBlocking(work, done func()) {
 		p.isInDiskWork = true
 		work()
 		p.isInDiskWork = false
-		p.PostAfter(s.chooseDuration(0, s.maxDiskLatency/2), done)
+		p.PostAfter(p.workDelay+s.chooseDuration(0, s.maxDiskLatency/2), done)
+		p.workDelay = 0
 	}
 	p.PostAfter(p.reserveDisk(s.now)+s.chooseDuration(10*time.Microsecond, s.maxDiskLatency/2), runWork)
 }

@@ -9,6 +9,9 @@ import (
 
 // slowness holds the faults that make a process slow. They end with the process.
 type slowness struct {
+	// probeDelay is added to each probe of the disk, through workDelay of the work that is running.
+	probeDelay, workDelay time.Duration
+
 	// diskDelay is added to all blocking work, and sendDelay to each message to a peer.
 	diskDelay, sendDelay time.Duration
 	stalledTime          time.Duration
@@ -35,7 +38,7 @@ func (s *slowness) CheckFiles() error {
 }
 
 // ProbeDisk implements replication.Machine. RunBlocking gives it the disk's latency.
-func (*slowness) ProbeDisk() {}
+func (s *slowness) ProbeDisk() { s.workDelay = s.probeDelay }
 
 // GetStalledTime implements replication.Machine.
 func (s *slowness) GetStalledTime() time.Duration { return s.stalledTime }
