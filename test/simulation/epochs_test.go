@@ -108,7 +108,7 @@ func (s *simulation) observeGroup(t *term, id uint64, event quorum.Event) {
 func (s *simulation) addGroup(record *wire.GroupRecord) *groupModel {
 	g := &groupModel{name: fmt.Sprintf("group%d", len(s.groups)+1), record: record, snapshotMinimums: map[uint64]*operation{}}
 	g.id, g.epochs = store.GroupID(record.Id), []*epochModel{{group: g, number: 1, record: record}}
-	g.modes = map[uint32]modeModel{}
+	g.modes, g.diskLossCount = map[uint32]modeModel{}, s.countLostStores(record)
 	s.groups = append(s.groups, g)
 	return g
 }

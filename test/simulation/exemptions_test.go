@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // A fault beyond a documented limit exempts only the groups and the period that it can affect.
@@ -61,11 +63,26 @@ func (s *simulation) hasInvalidMemberOrControllerClock(e *epochModel, startTime 
 // countDiskLoss counts the loss or corruption of n's disk for each group that names n.
 func (s *simulation) countDiskLoss(n *node) {
 	s.faults.diskLossCount++
+	s.faults.lostStoreIDs = append(s.faults.lostStoreIDs, s.quorum.nodes[n.name].GetStoreId())
 	for _, g := range s.groups {
 		if slices.Contains(g.record.ListNodes(), n.name) {
 			g.diskLossCount++
 		}
 	}
+}
+
+// countLostStores counts the members of a new group whose stores were lost before the quorum learned of it.
+func (s *simulation) countLostStores(record *wire.GroupRecord) (lostCount int) {
+	members := []*wire.Member{record.Owner}
+	for _, follower := range record.Followers {
+		members = append(members, follower.Member)
+	}
+	for _, member := range members {
+		if slices.Contains(s.faults.lostStoreIDs, member.StoreId) {
+			lostCount++
+		}
+	}
+	return lostCount
 }
 
 // countDataLosses returns the number of lost disks and voided epochs of g.

@@ -22,6 +22,7 @@ type faultState struct {
 
 	// The following record that a documented limit was exceeded.
 	clockFaults      []*clockFault
+	lostStoreIDs     []uint64
 	diskLossCount    int
 	maxDiskLossCount int
 	forcedEpochs     []*epochModel

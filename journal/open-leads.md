@@ -1,0 +1,25 @@
+# Leads that nobody has confirmed
+
+Independent tests of the fixes reported these. Each was seen once without a control, or only read.
+
+| Area | Lead | Suspected place |
+|---|---|---|
+| Rebuild | After a lossy failover, a rebuild without the old owner's region calls its intact store lost, and `failover export` fails | `inferIdentities` ignores the reports' old owners |
+| Rebuild | The standby misses a deletion, the witness's disk is replaced, and the home region and the quorum are lost. An unforced rebuild lists the volume again | The deletion's second copy was on the witness |
+| Upgrade | A volume deleted under a044907 is `unlisted` once a removed node is added again, and `status` advises restoring it | That release kept no tombstone |
+| Upgrade | A rebuild in mid-upgrade succeeds, and old nodes refuse its format | Nothing enforces the documented order |
+| Comparison | An uncompared copy that a failure or a shutdown promotes becomes the reference, and a mismatch then resets both other copies | `ResetsOnMismatch` |
+| Space | A follower above its hard limit refuses even a trim that frees space | `hardLimitBytes` |
+| Space | With a full standby, new data that fills the witness gives a second tenant `ENOSPC` | The growth shares of a witness |
+| Quorum | Renaming two of three controllers in one edit leaves all waiting | `internal/quorum/reconciliation.go` |
+| Placement | With mirrors' heartbeats in the fleet model, one node's share of a rebuild is 0.22, against the test's limit of 0.20 | `TestLostNodeIsRebuiltByManyNodes` |
+
+Reviews found these tests less strict than at a044907:
+
+- `checkFlushClaims` exempts more than the product's rule, and `checkLostWrites` accepts `corrupt` if only the backup is damaged.
+- The simulation reads complete replicas through `InspectBlocks`, which cannot show a false `ErrNotRetained`.
+- Some cases of `TestMixIsRarelyThrottledOnAHealthyLink` and `TestFewLightWritesAreThrottled` allow more throttling, which is the cost of the smaller budget.
+- `TestHalfOpenStreamsAreReplaced` covers one follower, and `TestCutOffLeaderStopsAnswering` forwards no listing.
+- No scenario has an election during a standby's comparison.
+
+Counting the simulation's lost disks for each group at first failed 8 of 24,000 seeds. Each had a group that was created on a store which was already lost, and that then lost a second one. The count now includes such a store.
