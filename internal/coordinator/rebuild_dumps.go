@@ -34,18 +34,24 @@ func discardRemovedNodeReplicas(dumps []nodeDump, newest *wire.DumpResult) {
 }
 
 // listTombstones returns the sorted IDs of the groups for which any node has a tombstone,
-// unless a later quorum than that node's has restored the group.
+// unless a rebuild has restored the group: a later quorum than that node's lists it, or a node has
+// adopted it after its tombstone. Format version 2 kept the tombstone then.
 func listTombstones(dumps []nodeDump) (groupIDs []uint64) {
-	listedGenerations := map[uint64]uint64{}
+	listedGenerations, isRestored := map[uint64]uint64{}, map[uint64]bool{}
+	isLive := func(volume *wire.VolumeRecord) bool { return !volume.IsDeleting() }
 	for _, dump := range dumps {
+		deletedIDs := slices.Sorted(slices.Values(dump.Node.DeletedGroupIds))
 		for _, replica := range dump.Replicas {
 			id := replica.Record.GetId()
+			if _, hasTombstone := slices.BinarySearch(deletedIDs, id); hasTombstone && slices.ContainsFunc(replica.Record.GetVolumes(), isLive) {
+				isRestored[id] = true
+			}
 			listedGenerations[id] = max(listedGenerations[id], dump.Node.QuorumGeneration)
 		}
 	}
 	for _, dump := range dumps {
 		for _, id := range dump.Node.DeletedGroupIds {
-			if listedGenerations[id] <= dump.Node.QuorumGeneration {
+			if listedGenerations[id] <= dump.Node.QuorumGeneration && !isRestored[id] {
 				groupIDs = append(groupIDs, id)
 			}
 		}
@@ -65,13 +71,24 @@ func discardDeletedGroups(dumps []nodeDump) {
 	}
 }
 
+// listTargetNames returns the names that select the group of record, which may be nil.
+func listTargetNames(record *wire.GroupRecord) (names []string) {
+	for _, volume := range record.GetVolumes() {
+		names = append(names, volume.Name)
+	}
+	if record.GetName() != "" {
+		names = append(names, record.Name)
+	}
+	return names
+}
+
 // relistGroups gives each unlisted replica of dumps its record again, unless another group has one of
-// its volumes' names: the rebuild would delete one of the two volumes.
+// its names: the rebuild would delete one of the two volumes, or take the name from one of the groups.
 func relistGroups(dumps []nodeDump) (warnings []string) {
 	groupIDsByName := map[string]uint64{}
 	reserveNames := func(record *wire.GroupRecord) {
-		for _, volume := range record.GetVolumes() {
-			groupIDsByName[volume.Name] = record.Id
+		for _, name := range listTargetNames(record) {
+			groupIDsByName[name] = record.Id
 		}
 	}
 	var unlisted []*wire.ReplicaMetadata
@@ -86,18 +103,17 @@ func relistGroups(dumps []nodeDump) (warnings []string) {
 	clashes := map[string]bool{}
 	for _, replica := range unlisted {
 		record := replica.UnlistedRecord
-		index := slices.IndexFunc(record.Volumes, func(volume *wire.VolumeRecord) bool {
-			return cmp.Or(groupIDsByName[volume.Name], record.Id) != record.Id
-		})
+		names := listTargetNames(record)
+		index := slices.IndexFunc(names, func(name string) bool { return cmp.Or(groupIDsByName[name], record.Id) != record.Id })
 		if index >= 0 {
-			clashes[record.Volumes[index].Name] = true
+			clashes[names[index]] = true
 			continue
 		}
 		replica.Record = record
 		reserveNames(record)
 	}
 	for _, name := range slices.Sorted(maps.Keys(clashes)) {
-		warnings = append(warnings, fmt.Sprintf("the unlisted group of volume %s was not restored, since another volume has that name", name))
+		warnings = append(warnings, fmt.Sprintf("the unlisted group of %s was not restored, since another volume or group has that name", name))
 	}
 	return warnings
 }

@@ -157,6 +157,14 @@ func (p *rebuildPlan) inferIdentities(dumps []nodeDump) {
 			}
 		}
 	}
+	// A node without a role may still hold a report's lost writes. A role's store is the later one.
+	for _, g := range p.groups {
+		for _, report := range slices.Backward(g.record.Reports) {
+			for _, holder := range report.ListArchiveHolders() {
+				noteIdentity(holder.GetNode(), holder.GetStoreId(), 0)
+			}
+		}
+	}
 }
 
 // applyStatuses replaces what was inferred with what each node says of itself, unless its store is empty or older.

@@ -1,0 +1,40 @@
+package coordinator
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+func newTestDump(deletedGroupIDs []uint64, replicas ...*wire.ReplicaMetadata) nodeDump {
+	return nodeDump{DumpResult: &wire.DumpResult{Node: &wire.NodeMetadata{DeletedGroupIds: deletedGroupIDs}, Replicas: replicas}}
+}
+
+func TestTombstoneIsVoidIfItsNodeHasAdoptedTheGroupAgain(t *testing.T) {
+	dumps := []nodeDump{
+		newTestDump([]uint64{1, 2}, &wire.ReplicaMetadata{Record: createTestRecord(1, 1, 1, "restored", 1)}),
+		newTestDump([]uint64{1}, &wire.ReplicaMetadata{Record: createTestRecord(2, 1, 1, "deleted", 1)}),
+	}
+	if actual := listTombstones(dumps); !slices.Equal(actual, []uint64{2}) {
+		t.Errorf("the deleted groups are %v, expected [2]", actual)
+	}
+}
+
+func TestUnlistedGroupDoesNotTakeTheNameOfALiveGroup(t *testing.T) {
+	live := &wire.ReplicaMetadata{Record: createTestRecord(1, 1, 1, "new-data", 1)}
+	unlisted := &wire.ReplicaMetadata{UnlistedRecord: createTestRecord(2, 1, 1, "old-data", 1)}
+	live.Record.Name, unlisted.UnlistedRecord.Name = "orders", "orders"
+	if warnings := relistGroups([]nodeDump{newTestDump(nil, live, unlisted)}); len(warnings) != 1 || unlisted.Record != nil {
+		t.Errorf("the unlisted group has the record %v and the warnings %v, expected no record and one warning", unlisted.Record, warnings)
+	}
+}
+
+func TestRebuildKeepsTheStoreThatOnlyAReportNames(t *testing.T) {
+	record := createTestRecord(1, 2, 2, "db", 2)
+	record.Reports = []*wire.FailoverReport{{OldOwner: &wire.Member{Node: "absent", StoreId: 7}, IsLossPossible: true}}
+	plan := rebuildPlan{nodes: map[string]*wire.NodeRecord{"absent": {}}, groups: []*rebuiltGroup{{record: record}}}
+	if plan.inferIdentities(nil); plan.nodes["absent"].StoreId != 7 {
+		t.Errorf("the old owner has the store ID %d, expected 7", plan.nodes["absent"].StoreId)
+	}
+}
