@@ -4,10 +4,7 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 
 | Area | Lead | Suspected place |
 |---|---|---|
-| Rebuild | After a lossy failover, a rebuild without the old owner's region calls its intact store lost, and `failover export` fails | `inferIdentities` ignores the reports' old owners |
-| Rebuild | The standby misses a deletion, the witness's disk is replaced, and the home region and the quorum are lost. An unforced rebuild lists the volume again | The deletion's second copy was on the witness |
 | Upgrade | A volume deleted under a044907 is `unlisted` once a removed node is added again, and `status` advises restoring it | That release kept no tombstone |
-| Upgrade | A rebuild in mid-upgrade succeeds, and old nodes refuse its format | Nothing enforces the documented order |
 | Comparison | An uncompared copy that a failure or a shutdown promotes becomes the reference, and a mismatch then resets both other copies | `ResetsOnMismatch` |
 | Space | A follower above its hard limit refuses even a trim that frees space | `hardLimitBytes` |
 | Space | With a full standby, new data that fills the witness gives a second tenant `ENOSPC` | The growth shares of a witness |

@@ -21,7 +21,7 @@ func newQuorumRebuildCommand(app *application) *cobra.Command {
 	isForced := command.Flags().Bool("force", false, "continue although the nodes that answer may not know every volume and epoch")
 	isPreconfirmed := addYesFlag(command)
 	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, _ []string) error {
-		question := "A volume or an epoch that only absent nodes know is lost, and they discard its data when they return. Continue?"
+		question := "A volume that only absent nodes know is not restored. An epoch that only they know is lost, with its data. Continue?"
 		if err := app.requestConfirmation(ctx, *isPreconfirmed || !*isForced, question); err != nil {
 			return err
 		}

@@ -251,7 +251,6 @@ func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {
 		for _, r := range items {
 			request.Records = append(request.Records, r.record)
 			request.StoresMirrorTail = request.StoresMirrorTail || r.cause == causeHandover
-			request.MeasuresData = request.MeasuresData || r.cause == causeRegionLoss
 		}
 		for index, result := range c.callSeal(task, n, request, getSealTimeout(request)) {
 			if result.IsSuperseded || len(result.Ranges) == 0 {
@@ -339,9 +338,6 @@ func (c *Coordinator) chooseCandidate(r *recovery) error {
 		if replica.member.Region != record.Owner.Region && (r.candidate == nil || getRank(replica) > getRank(r.candidate)) {
 			r.candidate = replica
 		}
-	}
-	if witness := c.findWitnessWithMostData(r); witness != nil {
-		r.candidate = witness
 	}
 	if index := slices.IndexFunc(r.replicas, func(replica *sealedReplica) bool { return replica.member.Node == record.Owner.Node }); r.candidate == nil && index >= 0 {
 		r.candidate = r.replicas[index]

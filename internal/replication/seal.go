@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/replication/transfer"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -41,24 +40,7 @@ func (e *Engine) sealGroups(request *wire.SealRequest, reply func(*wire.NodeResp
 			results[index].IsMirrorTailStored = g.end >= g.mirror.getEnd()
 		}
 	}
-	if !request.MeasuresData {
-		e.replyWithSeals(results, reply)
-		return
-	}
-	e.scheduler.SpawnTask(func(task *eventloop.Task) {
-		if e.measureSealedReplicas(task, request.Records, results) == nil {
-			e.replyWithSeals(results, reply)
-		}
-	})
-}
-
-func (e *Engine) measureSealedReplicas(task *eventloop.Task, records []*wire.GroupRecord, results []*wire.SealResult) (err error) {
-	task.RunBlocking(func() {
-		for index := 0; index < len(records) && err == nil; index++ {
-			results[index].DataBytes, _, err = e.store.CountStoredBytes(store.GroupID(records[index].Id))
-		}
-	})
-	return e.checkStoreError(err)
+	e.replyWithSeals(results, reply)
 }
 
 func (e *Engine) replyWithSeals(results []*wire.SealResult, reply func(*wire.NodeResponse)) {

@@ -2212,10 +2212,8 @@ type SealRequest struct {
 	IsFence bool `protobuf:"varint,3,opt,name=is_fence,json=isFence,proto3" json:"is_fence,omitempty"`
 	// A complete mirror also stores its tail, because it is expected to become the owner.
 	StoresMirrorTail bool `protobuf:"varint,4,opt,name=stores_mirror_tail,json=storesMirrorTail,proto3" json:"stores_mirror_tail,omitempty"`
-	// The results have data_bytes.
-	MeasuresData  bool `protobuf:"varint,12,opt,name=measures_data,json=measuresData,proto3" json:"measures_data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SealRequest) Reset() {
@@ -2276,13 +2274,6 @@ func (x *SealRequest) GetStoresMirrorTail() bool {
 	return false
 }
 
-func (x *SealRequest) GetMeasuresData() bool {
-	if x != nil {
-		return x.MeasuresData
-	}
-	return false
-}
-
 type SealResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node has adopted a later record, so that this recovery cannot commit.
@@ -2306,8 +2297,6 @@ type SealResult struct {
 	IsMirrorComplete bool `protobuf:"varint,10,opt,name=is_mirror_complete,json=isMirrorComplete,proto3" json:"is_mirror_complete,omitempty"`
 	// The mirror has stored all of `ranges` durably, for SealRequest.stores_mirror_tail.
 	IsMirrorTailStored bool `protobuf:"varint,11,opt,name=is_mirror_tail_stored,json=isMirrorTailStored,proto3" json:"is_mirror_tail_stored,omitempty"`
-	// The stored data of the replica, for SealRequest.measures_data.
-	DataBytes uint64 `protobuf:"varint,20,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
 	// The highest StreamStart.confirmed that this process has received in the epoch.
 	OwnerConfirmed uint64 `protobuf:"varint,90,opt,name=owner_confirmed,json=ownerConfirmed,proto3" json:"owner_confirmed,omitempty"`
 	// The epoch began before this process did, and the owner has sent it no StreamStart.confirmed.
@@ -2422,13 +2411,6 @@ func (x *SealResult) GetIsMirrorTailStored() bool {
 		return x.IsMirrorTailStored
 	}
 	return false
-}
-
-func (x *SealResult) GetDataBytes() uint64 {
-	if x != nil {
-		return x.DataBytes
-	}
-	return 0
 }
 
 func (x *SealResult) GetOwnerConfirmed() uint64 {
@@ -3999,14 +3981,13 @@ const file_control_proto_rawDesc = "" +
 	"\x06Damage\x12\x1f\n" +
 	"\vblock_count\x18\x01 \x01(\x04R\n" +
 	"blockCount\x12#\n" +
-	"\rawaited_nodes\x18\x02 \x03(\tR\fawaitedNodes\"\xd0\x01\n" +
+	"\rawaited_nodes\x18\x02 \x03(\tR\fawaitedNodes\"\xab\x01\n" +
 	"\vSealRequest\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.epochvol.wire.GroupRecordR\arecords\x12\x1d\n" +
 	"\n" +
 	"is_preview\x18\x02 \x01(\bR\tisPreview\x12\x19\n" +
 	"\bis_fence\x18\x03 \x01(\bR\aisFence\x12,\n" +
-	"\x12stores_mirror_tail\x18\x04 \x01(\bR\x10storesMirrorTail\x12#\n" +
-	"\rmeasures_data\x18\f \x01(\bR\fmeasuresData\"\x8c\x05\n" +
+	"\x12stores_mirror_tail\x18\x04 \x01(\bR\x10storesMirrorTail\"\xed\x04\n" +
 	"\n" +
 	"SealResult\x12#\n" +
 	"\ris_superseded\x18\x01 \x01(\bR\fisSuperseded\x124\n" +
@@ -4020,9 +4001,7 @@ const file_control_proto_rawDesc = "" +
 	"\x13has_unpinned_ranges\x18\t \x01(\bR\x11hasUnpinnedRanges\x12,\n" +
 	"\x12is_mirror_complete\x18\n" +
 	" \x01(\bR\x10isMirrorComplete\x121\n" +
-	"\x15is_mirror_tail_stored\x18\v \x01(\bR\x12isMirrorTailStored\x12\x1d\n" +
-	"\n" +
-	"data_bytes\x18\x14 \x01(\x04R\tdataBytes\x12'\n" +
+	"\x15is_mirror_tail_stored\x18\v \x01(\bR\x12isMirrorTailStored\x12'\n" +
 	"\x0fowner_confirmed\x18Z \x01(\x04R\x0eownerConfirmed\x12&\n" +
 	"\x0fis_end_unproven\x18[ \x01(\bR\risEndUnproven\"\xfa\x02\n" +
 	"\tSealTimes\x12\x1d\n" +
