@@ -1330,6 +1330,8 @@ type FailoverReport struct {
 	ArchiveBackup *Member `protobuf:"bytes,75,opt,name=archive_backup,json=archiveBackup,proto3" json:"archive_backup,omitempty"`
 	// The lost writes have never had a second copy, so the report is shown as open.
 	IsBackupPending bool `protobuf:"varint,76,opt,name=is_backup_pending,json=isBackupPending,proto3" json:"is_backup_pending,omitempty"`
+	// old_mirror keeps the lost writes that it has, in case the old owner cannot list them.
+	RetainsMirrorArchive bool `protobuf:"varint,171,opt,name=retains_mirror_archive,json=retainsMirrorArchive,proto3" json:"retains_mirror_archive,omitempty"`
 	// An intact store of the old owner reaches min_owner_end, and every position
 	// that old_mirror has stored for old_owner_incarnation.
 	MinOwnerEnd         uint64    `protobuf:"varint,26,opt,name=min_owner_end,json=minOwnerEnd,proto3" json:"min_owner_end,omitempty"`
@@ -1562,6 +1564,13 @@ func (x *FailoverReport) GetArchiveBackup() *Member {
 func (x *FailoverReport) GetIsBackupPending() bool {
 	if x != nil {
 		return x.IsBackupPending
+	}
+	return false
+}
+
+func (x *FailoverReport) GetRetainsMirrorArchive() bool {
+	if x != nil {
+		return x.RetainsMirrorArchive
 	}
 	return false
 }
@@ -2121,8 +2130,11 @@ type GroupRecord struct {
 	UnprovenRestarts []*UnprovenRestart `protobuf:"bytes,110,rep,name=unproven_restarts,json=unprovenRestarts,proto3" json:"unproven_restarts,omitempty"`
 	// Equal to version in the record that a recovery commits.
 	EpochStartVersion uint64 `protobuf:"varint,151,opt,name=epoch_start_version,json=epochStartVersion,proto3" json:"epoch_start_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The former owner, after a failover to a copy that was not compared. No comparison discards
+	// a copy until this follower has matched the owner, or is the owner again.
+	ReferenceCopy *Member `protobuf:"bytes,171,opt,name=reference_copy,json=referenceCopy,proto3" json:"reference_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -2412,6 +2424,13 @@ func (x *GroupRecord) GetEpochStartVersion() uint64 {
 		return x.EpochStartVersion
 	}
 	return 0
+}
+
+func (x *GroupRecord) GetReferenceCopy() *Member {
+	if x != nil {
+		return x.ReferenceCopy
+	}
+	return nil
 }
 
 // The standby whose digest last matched the owner's. It counts only while its region's record
@@ -3813,7 +3832,7 @@ const file_records_proto_rawDesc = "" +
 	"is_exposed\x18\b \x01(\bR\tisExposed\x1aD\n" +
 	"\x16SizeBytesByVolumeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x85\x0e\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbc\x0e\n" +
 	"\x0eFailoverReport\x12\x1b\n" +
 	"\tnew_epoch\x18\x01 \x01(\x04R\bnewEpoch\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x122\n" +
@@ -3844,7 +3863,8 @@ const file_records_proto_rawDesc = "" +
 	"\rvolume_losses\x18\x18 \x03(\v2\x19.epochvol.wire.VolumeLossR\fvolumeLosses\x12<\n" +
 	"\x0earchive_holder\x18\x19 \x01(\v2\x15.epochvol.wire.MemberR\rarchiveHolder\x12<\n" +
 	"\x0earchive_backup\x18K \x01(\v2\x15.epochvol.wire.MemberR\rarchiveBackup\x12*\n" +
-	"\x11is_backup_pending\x18L \x01(\bR\x0fisBackupPending\x12\"\n" +
+	"\x11is_backup_pending\x18L \x01(\bR\x0fisBackupPending\x125\n" +
+	"\x16retains_mirror_archive\x18\xab\x01 \x01(\bR\x14retainsMirrorArchive\x12\"\n" +
 	"\rmin_owner_end\x18\x1a \x01(\x04R\vminOwnerEnd\x124\n" +
 	"\n" +
 	"old_mirror\x18\x1b \x01(\v2\x15.epochvol.wire.MemberR\toldMirror\x122\n" +
@@ -3890,7 +3910,7 @@ const file_records_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"\xf9\f\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\xb8\r\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -3930,7 +3950,8 @@ const file_records_proto_rawDesc = "" +
 	"\x1blast_former_tenant_sequence\x182 \x01(\x04R\x18lastFormerTenantSequence\x12)\n" +
 	"\x10unverified_nodes\x18Z \x03(\tR\x0funverifiedNodes\x12K\n" +
 	"\x11unproven_restarts\x18n \x03(\v2\x1e.epochvol.wire.UnprovenRestartR\x10unprovenRestarts\x12/\n" +
-	"\x13epoch_start_version\x18\x97\x01 \x01(\x04R\x11epochStartVersion\"\x9f\x01\n" +
+	"\x13epoch_start_version\x18\x97\x01 \x01(\x04R\x11epochStartVersion\x12=\n" +
+	"\x0ereference_copy\x18\xab\x01 \x01(\v2\x15.epochvol.wire.MemberR\rreferenceCopy\"\x9f\x01\n" +
 	"\x0fVerifiedStandby\x12'\n" +
 	"\x0ffollower_number\x18\x01 \x01(\x04R\x0efollowerNumber\x12\x1b\n" +
 	"\tquorum_id\x18\x02 \x01(\x06R\bquorumId\x12'\n" +
@@ -4153,28 +4174,29 @@ var file_records_proto_depIdxs = []int32{
 	18, // 22: epochvol.wire.GroupRecord.detection:type_name -> epochvol.wire.FailureDetection
 	24, // 23: epochvol.wire.GroupRecord.verified_standby:type_name -> epochvol.wire.VerifiedStandby
 	25, // 24: epochvol.wire.GroupRecord.unproven_restarts:type_name -> epochvol.wire.UnprovenRestart
-	15, // 25: epochvol.wire.UnprovenRestart.report:type_name -> epochvol.wire.FailoverReport
-	38, // 26: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
-	23, // 27: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
-	28, // 28: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
-	27, // 29: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
-	29, // 30: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
-	42, // 31: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	43, // 32: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	44, // 33: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
-	34, // 34: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
-	30, // 35: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	23, // 36: epochvol.wire.ReplicaMetadata.unlisted_record:type_name -> epochvol.wire.GroupRecord
-	32, // 37: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
-	22, // 38: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	33, // 39: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
-	11, // 40: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
-	17, // 41: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	9,  // 25: epochvol.wire.GroupRecord.reference_copy:type_name -> epochvol.wire.Member
+	15, // 26: epochvol.wire.UnprovenRestart.report:type_name -> epochvol.wire.FailoverReport
+	38, // 27: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	23, // 28: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
+	28, // 29: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
+	27, // 30: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
+	29, // 31: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
+	42, // 32: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	43, // 33: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	44, // 34: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	34, // 35: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
+	30, // 36: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	23, // 37: epochvol.wire.ReplicaMetadata.unlisted_record:type_name -> epochvol.wire.GroupRecord
+	32, // 38: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
+	22, // 39: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	33, // 40: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
+	11, // 41: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
+	17, // 42: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
