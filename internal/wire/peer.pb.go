@@ -882,7 +882,9 @@ type FollowerSpace struct {
 	LiveBytes         uint64 `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	HasSeveralTenants bool   `protobuf:"varint,8,opt,name=has_several_tenants,json=hasSeveralTenants,proto3" json:"has_several_tenants,omitempty"`
 	// Present while the store is short of space.
-	GrowthShares  []*GrowthShare `protobuf:"bytes,9,rep,name=growth_shares,json=growthShares,proto3" json:"growth_shares,omitempty"`
+	GrowthShares []*GrowthShare `protobuf:"bytes,9,rep,name=growth_shares,json=growthShares,proto3" json:"growth_shares,omitempty"`
+	// The newest state that a drill retains of each group, while growth_shares is set.
+	DrillPins     []*DrillPin `protobuf:"bytes,40,rep,name=drill_pins,json=drillPins,proto3" json:"drill_pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -980,6 +982,65 @@ func (x *FollowerSpace) GetGrowthShares() []*GrowthShare {
 	return nil
 }
 
+func (x *FollowerSpace) GetDrillPins() []*DrillPin {
+	if x != nil {
+		return x.DrillPins
+	}
+	return nil
+}
+
+type DrillPin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrillPin) Reset() {
+	*x = DrillPin{}
+	mi := &file_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrillPin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrillPin) ProtoMessage() {}
+
+func (x *DrillPin) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrillPin.ProtoReflect.Descriptor instead.
+func (*DrillPin) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DrillPin) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *DrillPin) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 // The part of a store's recent growth that either a tenant or a group has caused.
 type GrowthShare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -992,7 +1053,7 @@ type GrowthShare struct {
 
 func (x *GrowthShare) Reset() {
 	*x = GrowthShare{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1065,7 @@ func (x *GrowthShare) String() string {
 func (*GrowthShare) ProtoMessage() {}
 
 func (x *GrowthShare) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1078,7 @@ func (x *GrowthShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowthShare.ProtoReflect.Descriptor instead.
 func (*GrowthShare) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GrowthShare) GetTenant() string {
@@ -1064,7 +1125,7 @@ type StreamStart struct {
 
 func (x *StreamStart) Reset() {
 	*x = StreamStart{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1137,7 @@ func (x *StreamStart) String() string {
 func (*StreamStart) ProtoMessage() {}
 
 func (x *StreamStart) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1150,7 @@ func (x *StreamStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStart.ProtoReflect.Descriptor instead.
 func (*StreamStart) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamStart) GetRecord() *GroupRecord {
@@ -1168,7 +1229,7 @@ type StreamCommand struct {
 
 func (x *StreamCommand) Reset() {
 	*x = StreamCommand{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1241,7 @@ func (x *StreamCommand) String() string {
 func (*StreamCommand) ProtoMessage() {}
 
 func (x *StreamCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1254,7 @@ func (x *StreamCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCommand.ProtoReflect.Descriptor instead.
 func (*StreamCommand) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamCommand) GetGroupId() uint64 {
@@ -1263,7 +1324,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1336,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1349,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogBatch) GetCommands() []*StreamCommand {
@@ -1342,7 +1403,7 @@ type LogReply struct {
 
 func (x *LogReply) Reset() {
 	*x = LogReply{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1415,7 @@ func (x *LogReply) String() string {
 func (*LogReply) ProtoMessage() {}
 
 func (x *LogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1428,7 @@ func (x *LogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReply.ProtoReflect.Descriptor instead.
 func (*LogReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogReply) GetConfirmations() []uint64 {
@@ -1430,7 +1491,7 @@ type SourceRequest struct {
 
 func (x *SourceRequest) Reset() {
 	*x = SourceRequest{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1503,7 @@ func (x *SourceRequest) String() string {
 func (*SourceRequest) ProtoMessage() {}
 
 func (x *SourceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1516,7 @@ func (x *SourceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceRequest.ProtoReflect.Descriptor instead.
 func (*SourceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SourceRequest) GetRequestNumber() uint64 {
@@ -1563,7 +1624,7 @@ type BlockVersion struct {
 
 func (x *BlockVersion) Reset() {
 	*x = BlockVersion{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1636,7 @@ func (x *BlockVersion) String() string {
 func (*BlockVersion) ProtoMessage() {}
 
 func (x *BlockVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1649,7 @@ func (x *BlockVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockVersion.ProtoReflect.Descriptor instead.
 func (*BlockVersion) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BlockVersion) GetVolumeId() uint32 {
@@ -1646,14 +1707,16 @@ type SourceReply struct {
 	// For the last reply of a scan: the encoded receipt.Table of the scanned sequences.
 	Receipts []uint64 `protobuf:"varint,14,rep,packed,name=receipts,proto3" json:"receipts,omitempty"`
 	// With omits_data: the owner's view of the group.
-	Protection    Protection `protobuf:"varint,13,opt,name=protection,proto3,enum=epochvol.wire.Protection" json:"protection,omitempty"`
+	Protection Protection `protobuf:"varint,13,opt,name=protection,proto3,enum=epochvol.wire.Protection" json:"protection,omitempty"`
+	// With omits_data: the data in the owner's replica. 0 in an earlier release.
+	StoredBytes   uint64 `protobuf:"varint,40,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SourceReply) Reset() {
 	*x = SourceReply{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1728,7 @@ func (x *SourceReply) String() string {
 func (*SourceReply) ProtoMessage() {}
 
 func (x *SourceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1741,7 @@ func (x *SourceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReply.ProtoReflect.Descriptor instead.
 func (*SourceReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SourceReply) GetRequestNumber() uint64 {
@@ -1779,6 +1842,13 @@ func (x *SourceReply) GetProtection() Protection {
 	return Protection_PROTECTION_UNKNOWN
 }
 
+func (x *SourceReply) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
 // A standby's answer to an offer.
 type RelayReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1791,7 +1861,7 @@ type RelayReport struct {
 
 func (x *RelayReport) Reset() {
 	*x = RelayReport{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1873,7 @@ func (x *RelayReport) String() string {
 func (*RelayReport) ProtoMessage() {}
 
 func (x *RelayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1886,7 @@ func (x *RelayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
 func (*RelayReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RelayReport) GetGroups() []*RelayProgress {
@@ -1852,7 +1922,7 @@ type RelayProgress struct {
 
 func (x *RelayProgress) Reset() {
 	*x = RelayProgress{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1934,7 @@ func (x *RelayProgress) String() string {
 func (*RelayProgress) ProtoMessage() {}
 
 func (x *RelayProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1947,7 @@ func (x *RelayProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayProgress.ProtoReflect.Descriptor instead.
 func (*RelayProgress) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RelayProgress) GetGroupId() uint64 {
@@ -1937,7 +2007,7 @@ type RelayStatus struct {
 
 func (x *RelayStatus) Reset() {
 	*x = RelayStatus{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2019,7 @@ func (x *RelayStatus) String() string {
 func (*RelayStatus) ProtoMessage() {}
 
 func (x *RelayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2032,7 @@ func (x *RelayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayStatus.ProtoReflect.Descriptor instead.
 func (*RelayStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RelayStatus) GetGroups() []*RelayedGroup {
@@ -2009,7 +2079,7 @@ type RelayedGroup struct {
 
 func (x *RelayedGroup) Reset() {
 	*x = RelayedGroup{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2091,7 @@ func (x *RelayedGroup) String() string {
 func (*RelayedGroup) ProtoMessage() {}
 
 func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2104,7 @@ func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedGroup.ProtoReflect.Descriptor instead.
 func (*RelayedGroup) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RelayedGroup) GetGroupId() uint64 {
@@ -2090,7 +2160,7 @@ type FinalReplyMark struct {
 
 func (x *FinalReplyMark) Reset() {
 	*x = FinalReplyMark{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2172,7 @@ func (x *FinalReplyMark) String() string {
 func (*FinalReplyMark) ProtoMessage() {}
 
 func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2185,7 @@ func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalReplyMark.ProtoReflect.Descriptor instead.
 func (*FinalReplyMark) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FinalReplyMark) GetGroupId() uint64 {
@@ -2197,7 +2267,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0ffollower_number\x18\x03 \x01(\x04R\x0efollowerNumber\":\n" +
 	"\bForkList\x12.\n" +
-	"\x05forks\x18\x01 \x03(\v2\x18.epochvol.wire.GroupForkR\x05forks\"\x80\x03\n" +
+	"\x05forks\x18\x01 \x03(\v2\x18.epochvol.wire.GroupForkR\x05forks\"\xb8\x03\n" +
 	"\rFollowerSpace\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12'\n" +
@@ -2210,7 +2280,12 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"live_bytes\x18\a \x01(\x04R\tliveBytes\x12.\n" +
 	"\x13has_several_tenants\x18\b \x01(\bR\x11hasSeveralTenants\x12?\n" +
-	"\rgrowth_shares\x18\t \x03(\v2\x1a.epochvol.wire.GrowthShareR\fgrowthShares\"V\n" +
+	"\rgrowth_shares\x18\t \x03(\v2\x1a.epochvol.wire.GrowthShareR\fgrowthShares\x126\n" +
+	"\n" +
+	"drill_pins\x18( \x03(\v2\x17.epochvol.wire.DrillPinR\tdrillPins\"A\n" +
+	"\bDrillPin\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"V\n" +
 	"\vGrowthShare\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x14\n" +
@@ -2272,7 +2347,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
 	"blockCount\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1c\n" +
-	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"\xa0\x04\n" +
+	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"\xc3\x04\n" +
 	"\vSourceReply\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x127\n" +
@@ -2291,7 +2366,8 @@ const file_peer_proto_rawDesc = "" +
 	"\breceipts\x18\x0e \x03(\x04R\breceipts\x129\n" +
 	"\n" +
 	"protection\x18\r \x01(\x0e2\x19.epochvol.wire.ProtectionR\n" +
-	"protectionJ\x04\b\x0f\x10\x10\"m\n" +
+	"protection\x12!\n" +
+	"\fstored_bytes\x18( \x01(\x04R\vstoredBytesJ\x04\b\x0f\x10\x10\"m\n" +
 	"\vRelayReport\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.epochvol.wire.RelayProgressR\x06groups\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xdb\x01\n" +
@@ -2341,7 +2417,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_peer_proto_goTypes = []any{
 	(SourceOperation)(0),      // 0: epochvol.wire.SourceOperation
 	(*PeerMessage)(nil),       // 1: epochvol.wire.PeerMessage
@@ -2353,66 +2429,68 @@ var file_peer_proto_goTypes = []any{
 	(*GroupFork)(nil),         // 7: epochvol.wire.GroupFork
 	(*ForkList)(nil),          // 8: epochvol.wire.ForkList
 	(*FollowerSpace)(nil),     // 9: epochvol.wire.FollowerSpace
-	(*GrowthShare)(nil),       // 10: epochvol.wire.GrowthShare
-	(*StreamStart)(nil),       // 11: epochvol.wire.StreamStart
-	(*StreamCommand)(nil),     // 12: epochvol.wire.StreamCommand
-	(*LogBatch)(nil),          // 13: epochvol.wire.LogBatch
-	(*LogReply)(nil),          // 14: epochvol.wire.LogReply
-	(*SourceRequest)(nil),     // 15: epochvol.wire.SourceRequest
-	(*BlockVersion)(nil),      // 16: epochvol.wire.BlockVersion
-	(*SourceReply)(nil),       // 17: epochvol.wire.SourceReply
-	(*RelayReport)(nil),       // 18: epochvol.wire.RelayReport
-	(*RelayProgress)(nil),     // 19: epochvol.wire.RelayProgress
-	(*RelayStatus)(nil),       // 20: epochvol.wire.RelayStatus
-	(*RelayedGroup)(nil),      // 21: epochvol.wire.RelayedGroup
-	(*FinalReplyMark)(nil),    // 22: epochvol.wire.FinalReplyMark
-	(*FetchRequest)(nil),      // 23: epochvol.wire.FetchRequest
-	(*ExportCatalog)(nil),     // 24: epochvol.wire.ExportCatalog
-	(*GroupRecord)(nil),       // 25: epochvol.wire.GroupRecord
-	(*BackfillProgress)(nil),  // 26: epochvol.wire.BackfillProgress
-	(*SnapshotPin)(nil),       // 27: epochvol.wire.SnapshotPin
-	(Protection)(0),           // 28: epochvol.wire.Protection
-	(*ReplyMark)(nil),         // 29: epochvol.wire.ReplyMark
+	(*DrillPin)(nil),          // 10: epochvol.wire.DrillPin
+	(*GrowthShare)(nil),       // 11: epochvol.wire.GrowthShare
+	(*StreamStart)(nil),       // 12: epochvol.wire.StreamStart
+	(*StreamCommand)(nil),     // 13: epochvol.wire.StreamCommand
+	(*LogBatch)(nil),          // 14: epochvol.wire.LogBatch
+	(*LogReply)(nil),          // 15: epochvol.wire.LogReply
+	(*SourceRequest)(nil),     // 16: epochvol.wire.SourceRequest
+	(*BlockVersion)(nil),      // 17: epochvol.wire.BlockVersion
+	(*SourceReply)(nil),       // 18: epochvol.wire.SourceReply
+	(*RelayReport)(nil),       // 19: epochvol.wire.RelayReport
+	(*RelayProgress)(nil),     // 20: epochvol.wire.RelayProgress
+	(*RelayStatus)(nil),       // 21: epochvol.wire.RelayStatus
+	(*RelayedGroup)(nil),      // 22: epochvol.wire.RelayedGroup
+	(*FinalReplyMark)(nil),    // 23: epochvol.wire.FinalReplyMark
+	(*FetchRequest)(nil),      // 24: epochvol.wire.FetchRequest
+	(*ExportCatalog)(nil),     // 25: epochvol.wire.ExportCatalog
+	(*GroupRecord)(nil),       // 26: epochvol.wire.GroupRecord
+	(*BackfillProgress)(nil),  // 27: epochvol.wire.BackfillProgress
+	(*SnapshotPin)(nil),       // 28: epochvol.wire.SnapshotPin
+	(Protection)(0),           // 29: epochvol.wire.Protection
+	(*ReplyMark)(nil),         // 30: epochvol.wire.ReplyMark
 }
 var file_peer_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
 	3,  // 1: epochvol.wire.PeerMessage.lease_request:type_name -> epochvol.wire.LeaseRequest
 	6,  // 2: epochvol.wire.PeerMessage.lease_grant:type_name -> epochvol.wire.LeaseGrant
-	13, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
-	14, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
-	15, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
-	17, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
-	23, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
+	14, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
+	15, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
+	16, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
+	18, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
+	24, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
 	8,  // 8: epochvol.wire.PeerMessage.fork_request:type_name -> epochvol.wire.ForkList
 	8,  // 9: epochvol.wire.PeerMessage.fork_reply:type_name -> epochvol.wire.ForkList
-	18, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
-	20, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
-	22, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
+	19, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
+	21, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
+	23, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
 	4,  // 13: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
-	24, // 14: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	25, // 14: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
 	5,  // 15: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
 	9,  // 16: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
 	7,  // 17: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
-	10, // 18: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
-	25, // 19: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
-	11, // 20: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
-	25, // 21: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
-	12, // 22: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
-	26, // 23: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
-	9,  // 24: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
-	0,  // 25: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
-	16, // 26: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
-	13, // 27: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
-	27, // 28: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	28, // 29: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
-	19, // 30: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
-	21, // 31: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
-	29, // 32: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	11, // 18: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
+	10, // 19: epochvol.wire.FollowerSpace.drill_pins:type_name -> epochvol.wire.DrillPin
+	26, // 20: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
+	12, // 21: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
+	26, // 22: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
+	13, // 23: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
+	27, // 24: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
+	9,  // 25: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
+	0,  // 26: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
+	17, // 27: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
+	14, // 28: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
+	28, // 29: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	29, // 30: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
+	20, // 31: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
+	22, // 32: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
+	30, // 33: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2437,15 +2515,15 @@ func file_peer_proto_init() {
 		(*PeerMessage_RelayStatus)(nil),
 		(*PeerMessage_FinalReplyMark)(nil),
 	}
-	file_peer_proto_msgTypes[10].OneofWrappers = []any{}
 	file_peer_proto_msgTypes[11].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
