@@ -11,8 +11,6 @@ An owner that stops sends its final mark to the mirror, so a handover is exact. 
 
 **Cost.** After a crash, a write that was never answered can count as lag, and as a breach. Only the dead process knew.
 
-**What remains.** A restart on the same node omits the downtime, which only the wall clock spans. A new owner counts no breach in its first second with a lease, in which its followers say what they hold.
+**What remained** is in [the next entry](bug-lag-omits-downtime.md).
 
 **Test.** `TestLagFollowsTheWritesToTheMirror` fails without the fix, for a handover and for a crash. The original script shows a lag of 60.1 s for a write 59.8 s old, and one breach.
-
-**Open.** Two tests are expected to fail. `TestLagIncludesTheDowntimeOfARestartedOwner` reads a lag under 4 s for a write that is over 23 s old. `TestNewOwnerCountsABreachThatEndsInItsFirstSecond` finds no breach after a lag of 6 to 7 s.

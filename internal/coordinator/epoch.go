@@ -73,6 +73,7 @@ func (r *recovery) createNextRecord(owner *node, p *placementBatch) *wire.GroupR
 		p.coordinator.addLossBounds(r)
 		next.Reports = append(next.Reports, report)
 	}
+	next.InheritedLog = p.coordinator.describeInheritedLog(r, next, owner)
 	p.coordinator.reportRefutedRestarts(next)
 	p.coordinator.noteUnprovenRestart(r, next)
 	r.pruneHistory(next)

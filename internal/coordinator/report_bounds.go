@@ -12,7 +12,6 @@ func (c *Coordinator) addLossBounds(r *recovery) {
 	keepsConfirmedWrites := len(report.VoidGuarantees) == 0 && (r.choice.isLossless || !r.choice.isEndUnproven)
 	// An owner's bound covers only its own epoch, so the inherited writes must all survive too.
 	keepsInheritedWrites := report.Fork >= r.record.GetFork()
-	var lastGrantTime int64
 	for _, replica := range r.replicas {
 		clock, times := c.findClock(replica), replica.Times
 		if clock == nil || times.ConfirmedBeforeNanoseconds == nil {
@@ -22,18 +21,30 @@ func (c *Coordinator) addLossBounds(r *recovery) {
 			earliest, _ := clock.convertTime(*times.ConfirmedBeforeNanoseconds)
 			report.SurvivedBeforeUnixNanoseconds = max(report.SurvivedBeforeUnixNanoseconds, earliest)
 		}
-		// The owner read its clock after the grant, so that a corrected time is early rather than late.
-		if grantTime, _ := clock.convertTime(times.GrantNanoseconds); grantTime > lastGrantTime {
-			lastGrantTime = grantTime
-			report.ClockCorrectionNanoseconds = new(grantTime - times.OwnerUnixNanoseconds)
-		}
 	}
+	report.ClockCorrectionNanoseconds = c.findClockCorrection(r)
 	report.AcknowledgedUntilUnixNanoseconds = c.findLastAcknowledgementBound(r)
 	for _, volume := range r.record.Volumes {
 		if volume.AreFlushesWithin(report.Fork) && keepsConfirmedWrites {
 			report.FlushPreservingVolumeIds = append(report.FlushPreservingVolumeIds, volume.Id)
 		}
 	}
+}
+
+// findClockCorrection returns the controller's wall clock minus the old owner's, or nil if that is unknown.
+func (c *Coordinator) findClockCorrection(r *recovery) (correction *int64) {
+	var lastGrantTime int64
+	for _, replica := range r.replicas {
+		clock, times := c.findClock(replica), replica.Times
+		if clock == nil || times.ConfirmedBeforeNanoseconds == nil {
+			continue
+		}
+		// The owner read its clock after the grant, so that a corrected time is early rather than late.
+		if grantTime, _ := clock.convertTime(times.GrantNanoseconds); grantTime > lastGrantTime {
+			lastGrantTime, correction = grantTime, new(grantTime-times.OwnerUnixNanoseconds)
+		}
+	}
+	return correction
 }
 
 // findLastAcknowledgementBound returns when the last lease of the old owner had expired, or 0 if that is unknown.

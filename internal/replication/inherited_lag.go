@@ -12,6 +12,22 @@ import (
 // for its successor, on its own node and on its mirror. A crash leaves none for the last writes, so
 // a write that no mark covers counts as answered when it reached the new owner's node.
 
+// inheritedLog is what the recovery has learned from the followers.
+type inheritedLog struct {
+	remoteEnd store.Sequence
+	// clockOffset is the previous owner's wall clock minus this process's monotonic clock.
+	clockOffset    time.Duration
+	epochStartTime time.Duration
+}
+
+// convertTime returns the monotonic time of a reading of the previous owner's wall clock.
+func (l inheritedLog) convertTime(unixNanoseconds int64) time.Duration {
+	return min(time.Duration(unixNanoseconds)-l.clockOffset, l.epochStartTime)
+}
+
+// getRemoteEnd returns the last sequence that is known to have reached another region.
+func (o *owner) getRemoteEnd() store.Sequence { return max(o.confirmed, o.inheritedLog.remoteEnd) }
+
 // replyMark means that the unconfirmed writes of epoch through sequence were answered, the oldest at
 // replyTime. The later ones through unansweredEnd get no reply before their confirmation.
 type replyMark struct {
@@ -57,15 +73,33 @@ func (g *group) recordArrival(horizon, end store.Sequence) {
 
 // createLagState returns the state for the owner of the record's epoch.
 func (g *group) createLagState() lagState {
-	g.recordArrival(g.horizon, g.end)
-	return lagState{leaseStartTime: g.engine.getTime(), inheritedMark: g.getInheritedMark()}
+	e, recorded := g.engine, g.metadata.Record.InheritedLog
+	if store.Epoch(recorded.GetEpoch()) != g.getEpoch() {
+		recorded = &wire.InheritedLog{}
+	}
+	log := inheritedLog{
+		remoteEnd: store.Sequence(recorded.RemoteEnd), epochStartTime: e.getTime(),
+		clockOffset: time.Duration(recorded.PreviousUnixNanoseconds - recorded.OwnerNanoseconds),
+	}
+	if recorded.PreviousUnixNanoseconds == 0 {
+		// The followers have restarted too, so only the node's wall clock spans the downtime.
+		log.clockOffset = time.Duration(e.scheduler.GetWallTime().UnixNano()) - e.getTime()
+	}
+	state := lagState{inheritedLog: log, inheritedMark: g.getInheritedMark(log)}
+	if age := time.Duration(recorded.FetchedAgeNanoseconds); age > LossWindow {
+		state.uncountedLag = age
+	}
+	return state
 }
 
-func (g *group) getInheritedMark() replyMark {
+func (g *group) getInheritedMark(log inheritedLog) replyMark {
 	mark := g.replyMark
-	if mark.epoch == 0 {
-		// Only the wall clock spans a restart, and it can jump. The downtime therefore counts as 0.
-		mark = decodeReplyMark(g.metadata.ReplyMark, g.engine.startTime)
+	if saved := g.metadata.ReplyMark; mark.epoch == 0 {
+		saveTime := g.engine.startTime
+		if saved.GetSaveUnixNanoseconds() != 0 {
+			saveTime = min(saveTime, log.convertTime(saved.SaveUnixNanoseconds))
+		}
+		mark = decodeReplyMark(saved, saveTime)
 	}
 	history, end := g.metadata.Record.History, max(mark.sequence, mark.unansweredEnd)
 	if store.Epoch(history[0].Epoch) > mark.epoch+1 {
@@ -91,9 +125,13 @@ func (o *owner) getInheritedLag(now time.Duration) time.Duration {
 	case entry.record.Sequence <= mark.unansweredEnd:
 		return 0
 	}
-	arrivals := o.group.arrivals // They reach the fork.
-	index := slices.IndexFunc(arrivals, func(a arrival) bool { return a.end >= entry.record.Sequence })
-	return now - arrivals[index].startTime
+	for _, a := range o.group.arrivals {
+		if a.end >= entry.record.Sequence {
+			return now - a.startTime
+		}
+	}
+	// An earlier process has stored the write, or the recovery has fetched it.
+	return now - o.inheritedLog.convertTime(entry.record.UnixNanoseconds)
 }
 
 func (o *owner) isNextReplyHeld() bool {
@@ -122,6 +160,7 @@ func (o *owner) saveReplyMark(now time.Duration) {
 	if isSameMark && (mark.AgeNanoseconds == 0 || time.Duration(saved.GetAgeNanoseconds()) > LossWindow) {
 		return
 	}
+	mark.SaveUnixNanoseconds = o.engine.scheduler.GetWallTime().UnixNano()
 	o.markSaveTime, o.group.metadata.ReplyMark = now, mark
 	o.group.saveMetadata()
 	o.engine.callWhenDurable(func() {}) // Starts a commit.
@@ -148,6 +187,6 @@ func (e *Engine) applyFinalReplyMark(final *wire.FinalReplyMark) {
 	}
 	g.replyMark = mark
 	if g.owner != nil {
-		g.owner.inheritedMark = g.getInheritedMark()
+		g.owner.inheritedMark = g.getInheritedMark(g.owner.inheritedLog)
 	}
 }

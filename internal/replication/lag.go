@@ -15,12 +15,11 @@ const maxProtectedLag = LossWindow - 3*time.Second
 
 // lagState is an owner's state for the loss window.
 type lagState struct {
-	// leaseStartTime is when the epoch began on this node, or when the owner last had no lease.
-	leaseStartTime time.Duration
 	// exposedBytes is the group's part of the node's acknowledged and unconfirmed bytes.
 	exposedBytes uint64
 	// inheritedMark covers the writes through the fork that are known to have been answered.
 	inheritedMark replyMark
+	inheritedLog  inheritedLog
 	markSaveTime  time.Duration
 	isInBreach    bool
 	// uncountedLag is that of a breach which is not reported yet, or 0.
@@ -38,9 +37,9 @@ func (o *owner) getLag(now time.Duration) time.Duration {
 	return 0
 }
 
-// findUnconfirmedWrite returns the first entry in (confirmed, end] that a client wrote, or nil.
+// findUnconfirmedWrite returns the first entry in (getRemoteEnd(), end] that a client wrote, or nil.
 func (o *owner) findUnconfirmedWrite(end store.Sequence) *logEntry {
-	for sequence := o.confirmed + 1; sequence <= end; sequence++ {
+	for sequence := o.getRemoteEnd() + 1; sequence <= end; sequence++ {
 		if entry := o.getEntry(sequence); entry.record.Kind != store.KindMarker {
 			return entry
 		}
@@ -60,9 +59,6 @@ func (o *owner) monitorLag(now time.Duration) {
 		o.saveReplyMark(now)
 	}
 	hasLease := o.standby.hasLease(now) || o.witness.hasLease(now)
-	if lag > 0 && !hasLease {
-		o.leaseStartTime = now
-	}
 	o.detectBreach(now)
 	// Only a lease shows that no successor has delivered the writes meanwhile.
 	if o.uncountedLag > 0 && hasLease {
@@ -73,10 +69,6 @@ func (o *owner) monitorLag(now time.Duration) {
 
 // detectBreach runs at each tick, and before each confirmation.
 func (o *owner) detectBreach(now time.Duration) {
-	// The followers may already hold the inherited writes, and get time to say so.
-	if o.confirmed < o.fork && now-o.leaseStartTime <= flow.StallTimeout {
-		return
-	}
 	lag := o.getLag(now)
 	if lag > LossWindow && !o.isInBreach {
 		o.uncountedLag = lag

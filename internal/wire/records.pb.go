@@ -1135,6 +1135,89 @@ func (x *AttachmentRecord) GetIsAddedByTenant() bool {
 }
 
 // Epoch `epoch` inherited the sequences through `fork`.
+// What the owner of an epoch needs for the lag of the writes that it inherits.
+// It is absent if a remote follower had them all at the floor.
+type InheritedLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A controller of an earlier release copies the message into later epochs.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Another region had the writes through this sequence before the recovery.
+	RemoteEnd uint64 `protobuf:"varint,2,opt,name=remote_end,json=remoteEnd,proto3" json:"remote_end,omitempty"`
+	// The previous owner's wall clock would have read previous_unix_nanoseconds when the owner's
+	// monotonic clock read owner_nanoseconds. Both are 0 if no follower remembers the previous owner.
+	PreviousUnixNanoseconds int64 `protobuf:"varint,3,opt,name=previous_unix_nanoseconds,json=previousUnixNanoseconds,proto3" json:"previous_unix_nanoseconds,omitempty"`
+	OwnerNanoseconds        int64 `protobuf:"varint,4,opt,name=owner_nanoseconds,json=ownerNanoseconds,proto3" json:"owner_nanoseconds,omitempty"`
+	// The age of the newest write that only the recovery's fetch has carried to another region, or 0.
+	FetchedAgeNanoseconds int64 `protobuf:"varint,5,opt,name=fetched_age_nanoseconds,json=fetchedAgeNanoseconds,proto3" json:"fetched_age_nanoseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *InheritedLog) Reset() {
+	*x = InheritedLog{}
+	mi := &file_records_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InheritedLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InheritedLog) ProtoMessage() {}
+
+func (x *InheritedLog) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InheritedLog.ProtoReflect.Descriptor instead.
+func (*InheritedLog) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *InheritedLog) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *InheritedLog) GetRemoteEnd() uint64 {
+	if x != nil {
+		return x.RemoteEnd
+	}
+	return 0
+}
+
+func (x *InheritedLog) GetPreviousUnixNanoseconds() int64 {
+	if x != nil {
+		return x.PreviousUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *InheritedLog) GetOwnerNanoseconds() int64 {
+	if x != nil {
+		return x.OwnerNanoseconds
+	}
+	return 0
+}
+
+func (x *InheritedLog) GetFetchedAgeNanoseconds() int64 {
+	if x != nil {
+		return x.FetchedAgeNanoseconds
+	}
+	return 0
+}
+
 type EpochEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1145,7 +1228,7 @@ type EpochEntry struct {
 
 func (x *EpochEntry) Reset() {
 	*x = EpochEntry{}
-	mi := &file_records_proto_msgTypes[10]
+	mi := &file_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1240,7 @@ func (x *EpochEntry) String() string {
 func (*EpochEntry) ProtoMessage() {}
 
 func (x *EpochEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[10]
+	mi := &file_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1253,7 @@ func (x *EpochEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochEntry.ProtoReflect.Descriptor instead.
 func (*EpochEntry) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{10}
+	return file_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EpochEntry) GetEpoch() uint64 {
@@ -1206,7 +1289,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_records_proto_msgTypes[11]
+	mi := &file_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1301,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[11]
+	mi := &file_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1314,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{11}
+	return file_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotRecord) GetId() uint64 {
@@ -1351,7 +1434,7 @@ type FailoverReport struct {
 
 func (x *FailoverReport) Reset() {
 	*x = FailoverReport{}
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1446,7 @@ func (x *FailoverReport) String() string {
 func (*FailoverReport) ProtoMessage() {}
 
 func (x *FailoverReport) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1459,7 @@ func (x *FailoverReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverReport.ProtoReflect.Descriptor instead.
 func (*FailoverReport) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{12}
+	return file_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FailoverReport) GetNewEpoch() uint64 {
@@ -1642,7 +1725,7 @@ type VolumeLoss struct {
 
 func (x *VolumeLoss) Reset() {
 	*x = VolumeLoss{}
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1737,7 @@ func (x *VolumeLoss) String() string {
 func (*VolumeLoss) ProtoMessage() {}
 
 func (x *VolumeLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1750,7 @@ func (x *VolumeLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeLoss.ProtoReflect.Descriptor instead.
 func (*VolumeLoss) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{13}
+	return file_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VolumeLoss) GetVolumeId() uint32 {
@@ -1704,7 +1787,7 @@ type OwnerCut struct {
 
 func (x *OwnerCut) Reset() {
 	*x = OwnerCut{}
-	mi := &file_records_proto_msgTypes[14]
+	mi := &file_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1799,7 @@ func (x *OwnerCut) String() string {
 func (*OwnerCut) ProtoMessage() {}
 
 func (x *OwnerCut) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[14]
+	mi := &file_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1812,7 @@ func (x *OwnerCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerCut.ProtoReflect.Descriptor instead.
 func (*OwnerCut) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{14}
+	return file_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OwnerCut) GetEnd() uint64 {
@@ -1757,7 +1840,7 @@ type FailureDetection struct {
 
 func (x *FailureDetection) Reset() {
 	*x = FailureDetection{}
-	mi := &file_records_proto_msgTypes[15]
+	mi := &file_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1852,7 @@ func (x *FailureDetection) String() string {
 func (*FailureDetection) ProtoMessage() {}
 
 func (x *FailureDetection) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[15]
+	mi := &file_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1865,7 @@ func (x *FailureDetection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailureDetection.ProtoReflect.Descriptor instead.
 func (*FailureDetection) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{15}
+	return file_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FailureDetection) GetDetectedUnixNanoseconds() int64 {
@@ -1809,7 +1892,7 @@ type ClientLossRecord struct {
 
 func (x *ClientLossRecord) Reset() {
 	*x = ClientLossRecord{}
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1904,7 @@ func (x *ClientLossRecord) String() string {
 func (*ClientLossRecord) ProtoMessage() {}
 
 func (x *ClientLossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1917,7 @@ func (x *ClientLossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientLossRecord.ProtoReflect.Descriptor instead.
 func (*ClientLossRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{16}
+	return file_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClientLossRecord) GetClients() []*ClientLoss {
@@ -1858,7 +1941,7 @@ type ClientLoss struct {
 
 func (x *ClientLoss) Reset() {
 	*x = ClientLoss{}
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1953,7 @@ func (x *ClientLoss) String() string {
 func (*ClientLoss) ProtoMessage() {}
 
 func (x *ClientLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1966,7 @@ func (x *ClientLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientLoss.ProtoReflect.Descriptor instead.
 func (*ClientLoss) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{17}
+	return file_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClientLoss) GetClientId() uint64 {
@@ -1935,7 +2018,7 @@ type ClientWriteList struct {
 
 func (x *ClientWriteList) Reset() {
 	*x = ClientWriteList{}
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2030,7 @@ func (x *ClientWriteList) String() string {
 func (*ClientWriteList) ProtoMessage() {}
 
 func (x *ClientWriteList) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2043,7 @@ func (x *ClientWriteList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientWriteList.ProtoReflect.Descriptor instead.
 func (*ClientWriteList) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{18}
+	return file_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClientWriteList) GetSequences() []uint64 {
@@ -2011,7 +2094,7 @@ type OwnerPosition struct {
 
 func (x *OwnerPosition) Reset() {
 	*x = OwnerPosition{}
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2106,7 @@ func (x *OwnerPosition) String() string {
 func (*OwnerPosition) ProtoMessage() {}
 
 func (x *OwnerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2119,7 @@ func (x *OwnerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerPosition.ProtoReflect.Descriptor instead.
 func (*OwnerPosition) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{19}
+	return file_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OwnerPosition) GetNode() string {
@@ -2132,14 +2215,15 @@ type GroupRecord struct {
 	EpochStartVersion uint64 `protobuf:"varint,151,opt,name=epoch_start_version,json=epochStartVersion,proto3" json:"epoch_start_version,omitempty"`
 	// The former owner, after a failover to a copy that was not compared. No comparison discards
 	// a copy until this follower has matched the owner, or is the owner again.
-	ReferenceCopy *Member `protobuf:"bytes,171,opt,name=reference_copy,json=referenceCopy,proto3" json:"reference_copy,omitempty"`
+	ReferenceCopy *Member       `protobuf:"bytes,171,opt,name=reference_copy,json=referenceCopy,proto3" json:"reference_copy,omitempty"`
+	InheritedLog  *InheritedLog `protobuf:"bytes,170,opt,name=inherited_log,json=inheritedLog,proto3" json:"inherited_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
 	*x = GroupRecord{}
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2235,7 @@ func (x *GroupRecord) String() string {
 func (*GroupRecord) ProtoMessage() {}
 
 func (x *GroupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2248,7 @@ func (x *GroupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecord.ProtoReflect.Descriptor instead.
 func (*GroupRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{20}
+	return file_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupRecord) GetId() uint64 {
@@ -2433,6 +2517,13 @@ func (x *GroupRecord) GetReferenceCopy() *Member {
 	return nil
 }
 
+func (x *GroupRecord) GetInheritedLog() *InheritedLog {
+	if x != nil {
+		return x.InheritedLog
+	}
+	return nil
+}
+
 // The standby whose digest last matched the owner's. It counts only while its region's record
 // keeps this revision of this quorum, so a change of the region's state invalidates it.
 type VerifiedStandby struct {
@@ -2448,7 +2539,7 @@ type VerifiedStandby struct {
 
 func (x *VerifiedStandby) Reset() {
 	*x = VerifiedStandby{}
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2551,7 @@ func (x *VerifiedStandby) String() string {
 func (*VerifiedStandby) ProtoMessage() {}
 
 func (x *VerifiedStandby) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2564,7 @@ func (x *VerifiedStandby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedStandby.ProtoReflect.Descriptor instead.
 func (*VerifiedStandby) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{21}
+	return file_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VerifiedStandby) GetFollowerNumber() uint64 {
@@ -2517,7 +2608,7 @@ type UnprovenRestart struct {
 
 func (x *UnprovenRestart) Reset() {
 	*x = UnprovenRestart{}
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2620,7 @@ func (x *UnprovenRestart) String() string {
 func (*UnprovenRestart) ProtoMessage() {}
 
 func (x *UnprovenRestart) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2633,7 @@ func (x *UnprovenRestart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnprovenRestart.ProtoReflect.Descriptor instead.
 func (*UnprovenRestart) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{22}
+	return file_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UnprovenRestart) GetReport() *FailoverReport {
@@ -2576,7 +2667,7 @@ type SequenceRange struct {
 
 func (x *SequenceRange) Reset() {
 	*x = SequenceRange{}
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2679,7 @@ func (x *SequenceRange) String() string {
 func (*SequenceRange) ProtoMessage() {}
 
 func (x *SequenceRange) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2692,7 @@ func (x *SequenceRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequenceRange.ProtoReflect.Descriptor instead.
 func (*SequenceRange) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{23}
+	return file_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SequenceRange) GetStart() uint64 {
@@ -2628,7 +2719,7 @@ type SnapshotPin struct {
 
 func (x *SnapshotPin) Reset() {
 	*x = SnapshotPin{}
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2731,7 @@ func (x *SnapshotPin) String() string {
 func (*SnapshotPin) ProtoMessage() {}
 
 func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2744,7 @@ func (x *SnapshotPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPin.ProtoReflect.Descriptor instead.
 func (*SnapshotPin) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{24}
+	return file_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotPin) GetSnapshotId() uint64 {
@@ -2685,7 +2776,7 @@ type PendingSeal struct {
 
 func (x *PendingSeal) Reset() {
 	*x = PendingSeal{}
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2788,7 @@ func (x *PendingSeal) String() string {
 func (*PendingSeal) ProtoMessage() {}
 
 func (x *PendingSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2801,7 @@ func (x *PendingSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSeal.ProtoReflect.Descriptor instead.
 func (*PendingSeal) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{25}
+	return file_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PendingSeal) GetOwnerNode() string {
@@ -2759,7 +2850,7 @@ type Hole struct {
 
 func (x *Hole) Reset() {
 	*x = Hole{}
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2862,7 @@ func (x *Hole) String() string {
 func (*Hole) ProtoMessage() {}
 
 func (x *Hole) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +2875,7 @@ func (x *Hole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hole.ProtoReflect.Descriptor instead.
 func (*Hole) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{26}
+	return file_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Hole) GetStart() uint64 {
@@ -2848,7 +2939,7 @@ type OptionalCopy struct {
 
 func (x *OptionalCopy) Reset() {
 	*x = OptionalCopy{}
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2951,7 @@ func (x *OptionalCopy) String() string {
 func (*OptionalCopy) ProtoMessage() {}
 
 func (x *OptionalCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2964,7 @@ func (x *OptionalCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OptionalCopy.ProtoReflect.Descriptor instead.
 func (*OptionalCopy) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{27}
+	return file_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OptionalCopy) GetEnd() uint64 {
@@ -2923,7 +3014,7 @@ type ReplicaMetadata struct {
 
 func (x *ReplicaMetadata) Reset() {
 	*x = ReplicaMetadata{}
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2935,7 +3026,7 @@ func (x *ReplicaMetadata) String() string {
 func (*ReplicaMetadata) ProtoMessage() {}
 
 func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2948,7 +3039,7 @@ func (x *ReplicaMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMetadata.ProtoReflect.Descriptor instead.
 func (*ReplicaMetadata) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{28}
+	return file_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaMetadata) GetRecord() *GroupRecord {
@@ -3071,7 +3162,7 @@ type DamagedExtent struct {
 
 func (x *DamagedExtent) Reset() {
 	*x = DamagedExtent{}
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3174,7 @@ func (x *DamagedExtent) String() string {
 func (*DamagedExtent) ProtoMessage() {}
 
 func (x *DamagedExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3187,7 @@ func (x *DamagedExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamagedExtent.ProtoReflect.Descriptor instead.
 func (*DamagedExtent) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{29}
+	return file_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DamagedExtent) GetFirstVolume() uint32 {
@@ -3151,7 +3242,7 @@ type LagBreach struct {
 
 func (x *LagBreach) Reset() {
 	*x = LagBreach{}
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3254,7 @@ func (x *LagBreach) String() string {
 func (*LagBreach) ProtoMessage() {}
 
 func (x *LagBreach) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3267,7 @@ func (x *LagBreach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagBreach.ProtoReflect.Descriptor instead.
 func (*LagBreach) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{30}
+	return file_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LagBreach) GetUnixNanoseconds() int64 {
@@ -3201,13 +3292,15 @@ type ReplyMark struct {
 	AgeNanoseconds int64                  `protobuf:"varint,3,opt,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
 	// The later writes through unanswered_end get no reply before their confirmation.
 	UnansweredEnd uint64 `protobuf:"varint,4,opt,name=unanswered_end,json=unansweredEnd,proto3" json:"unanswered_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The wall clock when the mark was stored, or 0.
+	SaveUnixNanoseconds int64 `protobuf:"varint,5,opt,name=save_unix_nanoseconds,json=saveUnixNanoseconds,proto3" json:"save_unix_nanoseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplyMark) Reset() {
 	*x = ReplyMark{}
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3312,7 @@ func (x *ReplyMark) String() string {
 func (*ReplyMark) ProtoMessage() {}
 
 func (x *ReplyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3325,7 @@ func (x *ReplyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyMark.ProtoReflect.Descriptor instead.
 func (*ReplyMark) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{31}
+	return file_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReplyMark) GetEpoch() uint64 {
@@ -3263,6 +3356,13 @@ func (x *ReplyMark) GetUnansweredEnd() uint64 {
 	return 0
 }
 
+func (x *ReplyMark) GetSaveUnixNanoseconds() int64 {
+	if x != nil {
+		return x.SaveUnixNanoseconds
+	}
+	return 0
+}
+
 // The registered nodes of the last list that a node has applied.
 type NodeDirectory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3273,7 +3373,7 @@ type NodeDirectory struct {
 
 func (x *NodeDirectory) Reset() {
 	*x = NodeDirectory{}
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3385,7 @@ func (x *NodeDirectory) String() string {
 func (*NodeDirectory) ProtoMessage() {}
 
 func (x *NodeDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3398,7 @@ func (x *NodeDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDirectory.ProtoReflect.Descriptor instead.
 func (*NodeDirectory) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{32}
+	return file_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeDirectory) GetNodeNames() []string {
@@ -3318,7 +3418,7 @@ type DeletionRecord struct {
 
 func (x *DeletionRecord) Reset() {
 	*x = DeletionRecord{}
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3330,7 +3430,7 @@ func (x *DeletionRecord) String() string {
 func (*DeletionRecord) ProtoMessage() {}
 
 func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3343,7 +3443,7 @@ func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionRecord.ProtoReflect.Descriptor instead.
 func (*DeletionRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{33}
+	return file_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DeletionRecord) GetGroupIds() []uint64 {
@@ -3384,7 +3484,7 @@ type NodeMetadata struct {
 
 func (x *NodeMetadata) Reset() {
 	*x = NodeMetadata{}
-	mi := &file_records_proto_msgTypes[34]
+	mi := &file_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3496,7 @@ func (x *NodeMetadata) String() string {
 func (*NodeMetadata) ProtoMessage() {}
 
 func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[34]
+	mi := &file_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3509,7 @@ func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMetadata.ProtoReflect.Descriptor instead.
 func (*NodeMetadata) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{34}
+	return file_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NodeMetadata) GetFormatVersion() uint32 {
@@ -3530,7 +3630,7 @@ type ExportCatalog struct {
 
 func (x *ExportCatalog) Reset() {
 	*x = ExportCatalog{}
-	mi := &file_records_proto_msgTypes[35]
+	mi := &file_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3642,7 @@ func (x *ExportCatalog) String() string {
 func (*ExportCatalog) ProtoMessage() {}
 
 func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[35]
+	mi := &file_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3655,7 @@ func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCatalog.ProtoReflect.Descriptor instead.
 func (*ExportCatalog) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{35}
+	return file_records_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ExportCatalog) GetVersion() uint64 {
@@ -3598,7 +3698,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_records_proto_msgTypes[36]
+	mi := &file_records_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3710,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[36]
+	mi := &file_records_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3723,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{36}
+	return file_records_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RequestRecord) GetErrorCode() uint32 {
@@ -3656,7 +3756,7 @@ type TenantRecord struct {
 
 func (x *TenantRecord) Reset() {
 	*x = TenantRecord{}
-	mi := &file_records_proto_msgTypes[37]
+	mi := &file_records_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3768,7 @@ func (x *TenantRecord) String() string {
 func (*TenantRecord) ProtoMessage() {}
 
 func (x *TenantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[37]
+	mi := &file_records_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +3781,7 @@ func (x *TenantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantRecord.ProtoReflect.Descriptor instead.
 func (*TenantRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{37}
+	return file_records_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TenantRecord) GetQuotaBytes() uint64 {
@@ -3813,7 +3913,14 @@ const file_records_proto_rawDesc = "" +
 	"machine_id\x18\x06 \x01(\x06R\tmachineId\x12\x17\n" +
 	"\aboot_id\x18\a \x01(\x06R\x06bootId\x12!\n" +
 	"\fnamespace_id\x18\b \x01(\x06R\vnamespaceId\x12+\n" +
-	"\x12is_added_by_tenant\x18\t \x01(\bR\x0fisAddedByTenant\"6\n" +
+	"\x12is_added_by_tenant\x18\t \x01(\bR\x0fisAddedByTenant\"\xe4\x01\n" +
+	"\fInheritedLog\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"remote_end\x18\x02 \x01(\x04R\tremoteEnd\x12:\n" +
+	"\x19previous_unix_nanoseconds\x18\x03 \x01(\x03R\x17previousUnixNanoseconds\x12+\n" +
+	"\x11owner_nanoseconds\x18\x04 \x01(\x03R\x10ownerNanoseconds\x126\n" +
+	"\x17fetched_age_nanoseconds\x18\x05 \x01(\x03R\x15fetchedAgeNanoseconds\"6\n" +
 	"\n" +
 	"EpochEntry\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -3910,7 +4017,7 @@ const file_records_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"\xb8\r\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\xfb\r\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -3951,7 +4058,8 @@ const file_records_proto_rawDesc = "" +
 	"\x10unverified_nodes\x18Z \x03(\tR\x0funverifiedNodes\x12K\n" +
 	"\x11unproven_restarts\x18n \x03(\v2\x1e.epochvol.wire.UnprovenRestartR\x10unprovenRestarts\x12/\n" +
 	"\x13epoch_start_version\x18\x97\x01 \x01(\x04R\x11epochStartVersion\x12=\n" +
-	"\x0ereference_copy\x18\xab\x01 \x01(\v2\x15.epochvol.wire.MemberR\rreferenceCopy\"\x9f\x01\n" +
+	"\x0ereference_copy\x18\xab\x01 \x01(\v2\x15.epochvol.wire.MemberR\rreferenceCopy\x12A\n" +
+	"\rinherited_log\x18\xaa\x01 \x01(\v2\x1b.epochvol.wire.InheritedLogR\finheritedLog\"\x9f\x01\n" +
 	"\x0fVerifiedStandby\x12'\n" +
 	"\x0ffollower_number\x18\x01 \x01(\x04R\x0efollowerNumber\x12\x1b\n" +
 	"\tquorum_id\x18\x02 \x01(\x06R\bquorumId\x12'\n" +
@@ -4029,12 +4137,13 @@ const file_records_proto_rawDesc = "" +
 	"\athrough\x18\x06 \x01(\x04R\athrough\"N\n" +
 	"\tLagBreach\x12)\n" +
 	"\x10unix_nanoseconds\x18\x01 \x01(\x03R\x0funixNanoseconds\x12\x16\n" +
-	"\x06volume\x18\x02 \x01(\tR\x06volume\"\x8d\x01\n" +
+	"\x06volume\x18\x02 \x01(\tR\x06volume\"\xc1\x01\n" +
 	"\tReplyMark\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
 	"\x0fage_nanoseconds\x18\x03 \x01(\x03R\x0eageNanoseconds\x12%\n" +
-	"\x0eunanswered_end\x18\x04 \x01(\x04R\runansweredEnd\".\n" +
+	"\x0eunanswered_end\x18\x04 \x01(\x04R\runansweredEnd\x122\n" +
+	"\x15save_unix_nanoseconds\x18\x05 \x01(\x03R\x13saveUnixNanoseconds\".\n" +
 	"\rNodeDirectory\x12\x1d\n" +
 	"\n" +
 	"node_names\x18\x01 \x03(\tR\tnodeNames\"-\n" +
@@ -4100,7 +4209,7 @@ func file_records_proto_rawDescGZIP() []byte {
 }
 
 var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_records_proto_goTypes = []any{
 	(RegionState)(0),         // 0: epochvol.wire.RegionState
 	(Role)(0),                // 1: epochvol.wire.Role
@@ -4115,38 +4224,39 @@ var file_records_proto_goTypes = []any{
 	(*Follower)(nil),         // 10: epochvol.wire.Follower
 	(*VolumeRecord)(nil),     // 11: epochvol.wire.VolumeRecord
 	(*AttachmentRecord)(nil), // 12: epochvol.wire.AttachmentRecord
-	(*EpochEntry)(nil),       // 13: epochvol.wire.EpochEntry
-	(*SnapshotRecord)(nil),   // 14: epochvol.wire.SnapshotRecord
-	(*FailoverReport)(nil),   // 15: epochvol.wire.FailoverReport
-	(*VolumeLoss)(nil),       // 16: epochvol.wire.VolumeLoss
-	(*OwnerCut)(nil),         // 17: epochvol.wire.OwnerCut
-	(*FailureDetection)(nil), // 18: epochvol.wire.FailureDetection
-	(*ClientLossRecord)(nil), // 19: epochvol.wire.ClientLossRecord
-	(*ClientLoss)(nil),       // 20: epochvol.wire.ClientLoss
-	(*ClientWriteList)(nil),  // 21: epochvol.wire.ClientWriteList
-	(*OwnerPosition)(nil),    // 22: epochvol.wire.OwnerPosition
-	(*GroupRecord)(nil),      // 23: epochvol.wire.GroupRecord
-	(*VerifiedStandby)(nil),  // 24: epochvol.wire.VerifiedStandby
-	(*UnprovenRestart)(nil),  // 25: epochvol.wire.UnprovenRestart
-	(*SequenceRange)(nil),    // 26: epochvol.wire.SequenceRange
-	(*SnapshotPin)(nil),      // 27: epochvol.wire.SnapshotPin
-	(*PendingSeal)(nil),      // 28: epochvol.wire.PendingSeal
-	(*Hole)(nil),             // 29: epochvol.wire.Hole
-	(*OptionalCopy)(nil),     // 30: epochvol.wire.OptionalCopy
-	(*ReplicaMetadata)(nil),  // 31: epochvol.wire.ReplicaMetadata
-	(*DamagedExtent)(nil),    // 32: epochvol.wire.DamagedExtent
-	(*LagBreach)(nil),        // 33: epochvol.wire.LagBreach
-	(*ReplyMark)(nil),        // 34: epochvol.wire.ReplyMark
-	(*NodeDirectory)(nil),    // 35: epochvol.wire.NodeDirectory
-	(*DeletionRecord)(nil),   // 36: epochvol.wire.DeletionRecord
-	(*NodeMetadata)(nil),     // 37: epochvol.wire.NodeMetadata
-	(*ExportCatalog)(nil),    // 38: epochvol.wire.ExportCatalog
-	(*RequestRecord)(nil),    // 39: epochvol.wire.RequestRecord
-	(*TenantRecord)(nil),     // 40: epochvol.wire.TenantRecord
-	nil,                      // 41: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
-	nil,                      // 42: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	nil,                      // 43: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	nil,                      // 44: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	(*InheritedLog)(nil),     // 13: epochvol.wire.InheritedLog
+	(*EpochEntry)(nil),       // 14: epochvol.wire.EpochEntry
+	(*SnapshotRecord)(nil),   // 15: epochvol.wire.SnapshotRecord
+	(*FailoverReport)(nil),   // 16: epochvol.wire.FailoverReport
+	(*VolumeLoss)(nil),       // 17: epochvol.wire.VolumeLoss
+	(*OwnerCut)(nil),         // 18: epochvol.wire.OwnerCut
+	(*FailureDetection)(nil), // 19: epochvol.wire.FailureDetection
+	(*ClientLossRecord)(nil), // 20: epochvol.wire.ClientLossRecord
+	(*ClientLoss)(nil),       // 21: epochvol.wire.ClientLoss
+	(*ClientWriteList)(nil),  // 22: epochvol.wire.ClientWriteList
+	(*OwnerPosition)(nil),    // 23: epochvol.wire.OwnerPosition
+	(*GroupRecord)(nil),      // 24: epochvol.wire.GroupRecord
+	(*VerifiedStandby)(nil),  // 25: epochvol.wire.VerifiedStandby
+	(*UnprovenRestart)(nil),  // 26: epochvol.wire.UnprovenRestart
+	(*SequenceRange)(nil),    // 27: epochvol.wire.SequenceRange
+	(*SnapshotPin)(nil),      // 28: epochvol.wire.SnapshotPin
+	(*PendingSeal)(nil),      // 29: epochvol.wire.PendingSeal
+	(*Hole)(nil),             // 30: epochvol.wire.Hole
+	(*OptionalCopy)(nil),     // 31: epochvol.wire.OptionalCopy
+	(*ReplicaMetadata)(nil),  // 32: epochvol.wire.ReplicaMetadata
+	(*DamagedExtent)(nil),    // 33: epochvol.wire.DamagedExtent
+	(*LagBreach)(nil),        // 34: epochvol.wire.LagBreach
+	(*ReplyMark)(nil),        // 35: epochvol.wire.ReplyMark
+	(*NodeDirectory)(nil),    // 36: epochvol.wire.NodeDirectory
+	(*DeletionRecord)(nil),   // 37: epochvol.wire.DeletionRecord
+	(*NodeMetadata)(nil),     // 38: epochvol.wire.NodeMetadata
+	(*ExportCatalog)(nil),    // 39: epochvol.wire.ExportCatalog
+	(*RequestRecord)(nil),    // 40: epochvol.wire.RequestRecord
+	(*TenantRecord)(nil),     // 41: epochvol.wire.TenantRecord
+	nil,                      // 42: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	nil,                      // 43: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	nil,                      // 44: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	nil,                      // 45: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: epochvol.wire.ClusterRecord.terms:type_name -> epochvol.wire.CoordinatorTerm
@@ -4156,47 +4266,48 @@ var file_records_proto_depIdxs = []int32{
 	1,  // 4: epochvol.wire.Follower.role:type_name -> epochvol.wire.Role
 	2,  // 5: epochvol.wire.Follower.state:type_name -> epochvol.wire.FollowerState
 	12, // 6: epochvol.wire.VolumeRecord.attachments:type_name -> epochvol.wire.AttachmentRecord
-	41, // 7: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	42, // 7: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
 	9,  // 8: epochvol.wire.FailoverReport.old_owner:type_name -> epochvol.wire.Member
 	9,  // 9: epochvol.wire.FailoverReport.new_owner:type_name -> epochvol.wire.Member
-	16, // 10: epochvol.wire.FailoverReport.volume_losses:type_name -> epochvol.wire.VolumeLoss
+	17, // 10: epochvol.wire.FailoverReport.volume_losses:type_name -> epochvol.wire.VolumeLoss
 	9,  // 11: epochvol.wire.FailoverReport.archive_holder:type_name -> epochvol.wire.Member
 	9,  // 12: epochvol.wire.FailoverReport.archive_backup:type_name -> epochvol.wire.Member
 	9,  // 13: epochvol.wire.FailoverReport.old_mirror:type_name -> epochvol.wire.Member
-	17, // 14: epochvol.wire.FailoverReport.owner_cut:type_name -> epochvol.wire.OwnerCut
-	20, // 15: epochvol.wire.ClientLossRecord.clients:type_name -> epochvol.wire.ClientLoss
+	18, // 14: epochvol.wire.FailoverReport.owner_cut:type_name -> epochvol.wire.OwnerCut
+	21, // 15: epochvol.wire.ClientLossRecord.clients:type_name -> epochvol.wire.ClientLoss
 	9,  // 16: epochvol.wire.GroupRecord.owner:type_name -> epochvol.wire.Member
 	10, // 17: epochvol.wire.GroupRecord.followers:type_name -> epochvol.wire.Follower
-	13, // 18: epochvol.wire.GroupRecord.history:type_name -> epochvol.wire.EpochEntry
+	14, // 18: epochvol.wire.GroupRecord.history:type_name -> epochvol.wire.EpochEntry
 	11, // 19: epochvol.wire.GroupRecord.volumes:type_name -> epochvol.wire.VolumeRecord
-	14, // 20: epochvol.wire.GroupRecord.snapshots:type_name -> epochvol.wire.SnapshotRecord
-	15, // 21: epochvol.wire.GroupRecord.reports:type_name -> epochvol.wire.FailoverReport
-	18, // 22: epochvol.wire.GroupRecord.detection:type_name -> epochvol.wire.FailureDetection
-	24, // 23: epochvol.wire.GroupRecord.verified_standby:type_name -> epochvol.wire.VerifiedStandby
-	25, // 24: epochvol.wire.GroupRecord.unproven_restarts:type_name -> epochvol.wire.UnprovenRestart
+	15, // 20: epochvol.wire.GroupRecord.snapshots:type_name -> epochvol.wire.SnapshotRecord
+	16, // 21: epochvol.wire.GroupRecord.reports:type_name -> epochvol.wire.FailoverReport
+	19, // 22: epochvol.wire.GroupRecord.detection:type_name -> epochvol.wire.FailureDetection
+	25, // 23: epochvol.wire.GroupRecord.verified_standby:type_name -> epochvol.wire.VerifiedStandby
+	26, // 24: epochvol.wire.GroupRecord.unproven_restarts:type_name -> epochvol.wire.UnprovenRestart
 	9,  // 25: epochvol.wire.GroupRecord.reference_copy:type_name -> epochvol.wire.Member
-	15, // 26: epochvol.wire.UnprovenRestart.report:type_name -> epochvol.wire.FailoverReport
-	38, // 27: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
-	23, // 28: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
-	28, // 29: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
-	27, // 30: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
-	29, // 31: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
-	42, // 32: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	43, // 33: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	44, // 34: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
-	34, // 35: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
-	30, // 36: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	23, // 37: epochvol.wire.ReplicaMetadata.unlisted_record:type_name -> epochvol.wire.GroupRecord
-	32, // 38: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
-	22, // 39: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	33, // 40: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
-	11, // 41: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
-	17, // 42: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	13, // 26: epochvol.wire.GroupRecord.inherited_log:type_name -> epochvol.wire.InheritedLog
+	16, // 27: epochvol.wire.UnprovenRestart.report:type_name -> epochvol.wire.FailoverReport
+	39, // 28: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	24, // 29: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
+	29, // 30: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
+	28, // 31: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
+	30, // 32: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
+	43, // 33: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	44, // 34: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	45, // 35: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	35, // 36: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
+	31, // 37: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	24, // 38: epochvol.wire.ReplicaMetadata.unlisted_record:type_name -> epochvol.wire.GroupRecord
+	33, // 39: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
+	23, // 40: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	34, // 41: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
+	11, // 42: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
+	18, // 43: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -4204,15 +4315,15 @@ func file_records_proto_init() {
 	if File_records_proto != nil {
 		return
 	}
-	file_records_proto_msgTypes[12].OneofWrappers = []any{}
-	file_records_proto_msgTypes[14].OneofWrappers = []any{}
+	file_records_proto_msgTypes[13].OneofWrappers = []any{}
+	file_records_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

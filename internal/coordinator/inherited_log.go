@@ -1,0 +1,35 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// describeInheritedLog tells the owner of next which inherited writes are in one region only, and how to
+// read their times. It returns nil if the floor shows that there is no such write.
+func (c *Coordinator) describeInheritedLog(r *recovery, next *wire.GroupRecord, owner *node) *wire.InheritedLog {
+	choice := &r.choice
+	log := &wire.InheritedLog{Epoch: next.Epoch, RemoteEnd: min(choice.lastKnownSequence, choice.fork)}
+	if min(log.RemoteEnd, next.Floor) >= choice.fork {
+		return nil
+	}
+	correction := c.findClockCorrection(r)
+	if correction == nil {
+		return log
+	}
+	if samples := owner.clock.samples; len(samples) > 0 && owner.clock.processID == owner.record.ProcessId {
+		log.OwnerNanoseconds = samples[len(samples)-1].nodeNanoseconds
+		controllerTime, _ := owner.clock.convertTime(log.OwnerNanoseconds)
+		log.PreviousUnixNanoseconds = controllerTime - *correction
+	}
+	isForkRemote := slices.ContainsFunc(r.replicas, func(replica *sealedReplica) bool {
+		return replica.member.Region != r.record.Owner.Region && replica.getEnd()-replica.FetchedRecordCount >= choice.fork
+	})
+	isForkFetched := next.Owner.Region != r.record.Owner.Region && !isForkRemote
+	// In a planned move, the old owner has counted its breaches, and its last writes may have no reply.
+	if isForkFetched && !r.cause.isPlanned() && choice.forkUnixNanoseconds != 0 {
+		log.FetchedAgeNanoseconds = c.getUnixNanoseconds() - *correction - choice.forkUnixNanoseconds
+	}
+	return log
+}
