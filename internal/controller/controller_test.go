@@ -23,8 +23,15 @@ func TestCutOffLeaderStopsAnswering(t *testing.T) {
 	if !strings.Contains(c.fetchText(leader, "/metrics"), regionMetric) || strings.Contains(c.fetchText(others[0], "/metrics"), regionMetric) {
 		t.Fatalf("expected only the active controller to export %s", regionMetric)
 	}
-	follower := epochvolv1connect.NewAdminServiceClient(c.httpClients[others[0]], c.getURL(others[0]))
-	if _, err := follower.DrainNode(t.Context(), &epochvolv1.DrainNodeRequest{Name: "absent"}); connect.CodeOf(err) != connect.CodeNotFound {
+	listAbsentVolume := func(index int) error {
+		_, err := epochvolv1connect.NewAdminServiceClient(c.httpClients[index], c.getURL(index)).ListVolumes(t.Context(), &epochvolv1.ListVolumesRequest{Names: []string{"absent"}})
+		return err
+	}
+	// Only the leader's own wait for the nodes of a new quorum is excused. The forwarded call gets one attempt.
+	c.waitUntil("the end of the leader's wait for its nodes", func() bool {
+		return !strings.Contains(fmt.Sprint(listAbsentVolume(leader)), "the quorum is new")
+	})
+	if err := listAbsentVolume(others[0]); connect.CodeOf(err) != connect.CodeNotFound {
 		t.Fatalf("a forwarded call returned %v, expected the leader's not_found", err)
 	}
 	c.setPartitioned(true, leader, others...)

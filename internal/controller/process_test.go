@@ -51,12 +51,12 @@ func TestMain(m *testing.M) {
 	}
 }
 
-// countingNode counts the calls that it refuses.
+// countingNode counts the calls that it refuses. Its empty status shows that the cluster is new.
 type countingNode struct{ callCount atomic.Int64 }
 
 func (n *countingNode) Call(context.Context, *wire.NodeRequest) (*wire.NodeResponse, error) {
 	n.callCount.Add(1)
-	return &wire.NodeResponse{Error: "this node only counts calls"}, nil
+	return &wire.NodeResponse{Error: "this node only counts calls", Status: &wire.NodeStatus{}}, nil
 }
 
 // testCluster is three controller processes and three counting nodes behind an emulated WAN. Indexes select a region.
