@@ -64,7 +64,24 @@ func scanDatabase(path string) (summary databaseSummary, err error) {
 		return summary, err
 	}
 	defer database.Close()
-	err = database.View(func(transaction *bbolt.Tx) error { return transaction.ForEach(summary.scanBucket) })
+	file, err := os.Open(path)
+	if err != nil {
+		return summary, err
+	}
+	defer file.Close()
+	err = database.View(func(transaction *bbolt.Tx) error {
+		pageBytes := int64(database.Info().PageSize)
+		pages := pageChecker{file: file, pageBytes: pageBytes, isUsed: make([]bool, transaction.Size()/pageBytes)}
+		if err := pages.checkTree(uint64(transaction.Cursor().Bucket().Root())); err != nil {
+			return err
+		}
+		return transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
+			if err := pages.checkTree(uint64(bucket.Root())); err != nil {
+				return err
+			}
+			return summary.scanBucket(name, bucket)
+		})
+	})
 	return summary, err
 }
 

@@ -88,7 +88,7 @@ func (m *Member) adoptBootstrap(bootstrap *wire.Bootstrap) startPlan {
 
 func (m *Member) requestAdmission(ctx context.Context, view joinView, leader *wire.MemberState) ([]*wire.RaftMember, error) {
 	request := &wire.AdmitMemberRequest{Name: m.options.Name, ListedMemberId: FindMember(leader.Raft.Members, m.options.Name).GetId()}
-	if log := view.local.Log; log != nil && !view.isOutdated(log) {
+	if log := view.local.Log; log != nil && !view.isOutdated(log) && m.directory.countUnfinishedStarts() < maxUnfinishedStartCount {
 		request.Log = log
 	}
 	ctx, cancel := context.WithTimeout(ctx, membershipTimeout+peerPollTimeout)
@@ -102,7 +102,7 @@ func (m *Member) adoptAdmission(members []*wire.RaftMember) (startPlan, error) {
 	if len(members) == 0 {
 		return startPlan{}, nil
 	}
-	m.logger.Warn("the leader replaced this member, whose log is absent or outdated; joining as a learner")
+	m.logger.Warn("the leader replaced this member, whose state is absent, outdated or damaged; joining as a learner")
 	m.mutex.Lock()
 	m.logPosition, m.bootstrapProcessID = nil, 0
 	m.mutex.Unlock()

@@ -141,6 +141,9 @@ func (m *Member) joinAndServe(ctx context.Context, peerTransport *peerTransport)
 	if err != nil {
 		return err
 	}
+	if err := m.directory.addUnfinishedStart(); err != nil {
+		return fmt.Errorf("count the start of the quorum member: %w", err)
+	}
 	server, err := m.startServer(plan, peerTransport)
 	if err != nil {
 		if plan.learnerID != 0 {
@@ -153,11 +156,17 @@ func (m *Member) joinAndServe(ctx context.Context, peerTransport *peerTransport)
 	}
 	m.server.Store(server)
 	m.logger.Info("quorum member started", "member_id", server.MemberID().String(), "is_replacement", plan.learnerID != 0)
+	verificationContext, stopVerification := context.WithCancel(ctx)
+	var verification sync.WaitGroup
+	verification.Go(func() { m.verifyDatabases(verificationContext, server) })
 	m.maintainServer(ctx, server)
+	stopVerification()
+	verification.Wait()
 	transferLeadership(server, m.getHealthyVoters(server))
 	m.setLogPosition(nil)
 	m.server.Store(nil)
 	server.stopServer()
+	m.finishStart()
 	if ctx.Err() == nil {
 		m.logger.Warn("quorum member stopped; joining again")
 		clock.SleepFor(ctx, peerPollIntervalRunning)

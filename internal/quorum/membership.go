@@ -96,6 +96,9 @@ func (m *Member) changeMembership(ctx context.Context, name string, listedMember
 
 // replaceWithLearner removes the member oldID, unless that is 0, and adds controller as a learner.
 func (m *Member) replaceWithLearner(ctx context.Context, server *runningServer, controller config.Controller, oldID uint64) error {
+	if !server.isVerified() { // The learner would copy this database, and then confirm it.
+		return errUnverifiedDatabase
+	}
 	if oldID != 0 {
 		if err := m.removeMember(ctx, server, controller.Name); err != nil {
 			return err

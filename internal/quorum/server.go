@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/raft/v3"
 
 	"github.com/epochvol/epochvol/internal/clock"
@@ -46,8 +47,10 @@ type runningServer struct {
 	peerHandler http.Handler
 	// raftNode has Raft's own status. Its Applied advances only after the log is durable, while etcd's AppliedIndex can run ahead of the log.
 	raftNode raft.Node
-	// isCorrupt means that a record in the database has failed its checksum.
+	// isCorrupt means that a record in the database has failed its checksum, or that the records differ from the peers'.
 	isCorrupt atomic.Bool
+	// verifiedBackend is the database that verifyDatabases has accepted, or nil.
+	verifiedBackend atomic.Pointer[backend.Backend]
 }
 
 // startServer uses etcdserver rather than embed, so that the listener and its TLS

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -39,9 +40,12 @@ func (m *Member) watchFromSnapshot(ctx context.Context, apply func(Update)) erro
 	if server.isCorrupt.Load() {
 		return errCorruptDatabase
 	}
+	if !server.isVerified() {
+		return errUnverifiedDatabase
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	snapshot, err := m.readSnapshot(ctx, server)
+	snapshot, err := m.readSnapshot(ctx, server, 0)
 	if err != nil {
 		return err
 	}
@@ -80,15 +84,16 @@ func (m *Member) watchFromSnapshot(ctx context.Context, apply func(Update)) erro
 	return ErrNotRunning
 }
 
-func (m *Member) readSnapshot(ctx context.Context, server *runningServer) (Update, error) {
+// readSnapshot returns the records at revision, or the latest ones if that is 0.
+func (m *Member) readSnapshot(ctx context.Context, server *runningServer, revision int64) (Update, error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
 	// All keys are read, because a corrupt one may have lost schemaPrefix.
-	response, err := server.client.Get(ctx, "", clientv3.WithPrefix())
+	response, err := server.client.Get(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(revision))
 	if err != nil {
 		return Update{}, fmt.Errorf("read snapshot: %w", err)
 	}
-	snapshot := Update{IsSnapshot: true, Revision: response.Header.Revision, Events: make([]Event, len(response.Kvs))}
+	snapshot := Update{IsSnapshot: true, Revision: cmp.Or(revision, response.Header.Revision), Events: make([]Event, len(response.Kvs))}
 	firstCheckedRevision := findFirstCheckedRevision(response.Kvs)
 	for index, entry := range response.Kvs {
 		if snapshot.Events[index], err = m.decodeEntry(server, entry, false, firstCheckedRevision); err != nil {

@@ -724,6 +724,103 @@ func (*ReplaceMemberResponse) Descriptor() ([]byte, []int) {
 	return file_quorum_proto_rawDescGZIP(), []int{9}
 }
 
+type GetRecordDigestRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRecordDigestRequest) Reset() {
+	*x = GetRecordDigestRequest{}
+	mi := &file_quorum_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRecordDigestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRecordDigestRequest) ProtoMessage() {}
+
+func (x *GetRecordDigestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorum_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRecordDigestRequest.ProtoReflect.Descriptor instead.
+func (*GetRecordDigestRequest) Descriptor() ([]byte, []int) {
+	return file_quorum_proto_rawDescGZIP(), []int{10}
+}
+
+type RecordDigest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RaftClusterId uint64                 `protobuf:"fixed64,1,opt,name=raft_cluster_id,json=raftClusterId,proto3" json:"raft_cluster_id,omitempty"`
+	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// CRC-64 (ECMA) of the key, the revision and the value of each record at `revision`, in the order of the keys.
+	Digest        uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordDigest) Reset() {
+	*x = RecordDigest{}
+	mi := &file_quorum_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordDigest) ProtoMessage() {}
+
+func (x *RecordDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorum_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordDigest.ProtoReflect.Descriptor instead.
+func (*RecordDigest) Descriptor() ([]byte, []int) {
+	return file_quorum_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RecordDigest) GetRaftClusterId() uint64 {
+	if x != nil {
+		return x.RaftClusterId
+	}
+	return 0
+}
+
+func (x *RecordDigest) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RecordDigest) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // The file `observations` in a controller's data directory.
 type ObservationFile struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -737,7 +834,7 @@ type ObservationFile struct {
 
 func (x *ObservationFile) Reset() {
 	*x = ObservationFile{}
-	mi := &file_quorum_proto_msgTypes[10]
+	mi := &file_quorum_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +846,7 @@ func (x *ObservationFile) String() string {
 func (*ObservationFile) ProtoMessage() {}
 
 func (x *ObservationFile) ProtoReflect() protoreflect.Message {
-	mi := &file_quorum_proto_msgTypes[10]
+	mi := &file_quorum_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +859,7 @@ func (x *ObservationFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservationFile.ProtoReflect.Descriptor instead.
 func (*ObservationFile) Descriptor() ([]byte, []int) {
-	return file_quorum_proto_rawDescGZIP(), []int{10}
+	return file_quorum_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ObservationFile) GetFormatVersion() uint32 {
@@ -859,7 +956,12 @@ const file_quorum_proto_rawDesc = "" +
 	"\x14ReplaceMemberRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x10listed_member_id\x18\x02 \x01(\x06R\x0elistedMemberId\"\x17\n" +
-	"\x15ReplaceMemberResponse\"\x8f\x02\n" +
+	"\x15ReplaceMemberResponse\"\x18\n" +
+	"\x16GetRecordDigestRequest\"j\n" +
+	"\fRecordDigest\x12&\n" +
+	"\x0fraft_cluster_id\x18\x01 \x01(\x06R\rraftClusterId\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\x8f\x02\n" +
 	"\x0fObservationFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -868,11 +970,12 @@ const file_quorum_proto_rawDesc = "" +
 	"\x10observed_indexes\x18\x04 \x03(\v23.epochvol.wire.ObservationFile.ObservedIndexesEntryR\x0fobservedIndexes\x1aB\n" +
 	"\x14ObservedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x95\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xec\x02\n" +
 	"\rQuorumService\x12R\n" +
 	"\x0eGetMemberState\x12$.epochvol.wire.GetMemberStateRequest\x1a\x1a.epochvol.wire.MemberState\x12T\n" +
 	"\vAdmitMember\x12!.epochvol.wire.AdmitMemberRequest\x1a\".epochvol.wire.AdmitMemberResponse\x12Z\n" +
-	"\rReplaceMember\x12#.epochvol.wire.ReplaceMemberRequest\x1a$.epochvol.wire.ReplaceMemberResponseB,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
+	"\rReplaceMember\x12#.epochvol.wire.ReplaceMemberRequest\x1a$.epochvol.wire.ReplaceMemberResponse\x12U\n" +
+	"\x0fGetRecordDigest\x12%.epochvol.wire.GetRecordDigestRequest\x1a\x1b.epochvol.wire.RecordDigestB,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
 
 var (
 	file_quorum_proto_rawDescOnce sync.Once
@@ -886,39 +989,43 @@ func file_quorum_proto_rawDescGZIP() []byte {
 	return file_quorum_proto_rawDescData
 }
 
-var file_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_quorum_proto_goTypes = []any{
-	(*GetMemberStateRequest)(nil), // 0: epochvol.wire.GetMemberStateRequest
-	(*MemberState)(nil),           // 1: epochvol.wire.MemberState
-	(*LogPosition)(nil),           // 2: epochvol.wire.LogPosition
-	(*RaftState)(nil),             // 3: epochvol.wire.RaftState
-	(*RaftMember)(nil),            // 4: epochvol.wire.RaftMember
-	(*Bootstrap)(nil),             // 5: epochvol.wire.Bootstrap
-	(*AdmitMemberRequest)(nil),    // 6: epochvol.wire.AdmitMemberRequest
-	(*AdmitMemberResponse)(nil),   // 7: epochvol.wire.AdmitMemberResponse
-	(*ReplaceMemberRequest)(nil),  // 8: epochvol.wire.ReplaceMemberRequest
-	(*ReplaceMemberResponse)(nil), // 9: epochvol.wire.ReplaceMemberResponse
-	(*ObservationFile)(nil),       // 10: epochvol.wire.ObservationFile
-	nil,                           // 11: epochvol.wire.MemberState.ObservedIndexesEntry
-	nil,                           // 12: epochvol.wire.ObservationFile.ObservedIndexesEntry
+	(*GetMemberStateRequest)(nil),  // 0: epochvol.wire.GetMemberStateRequest
+	(*MemberState)(nil),            // 1: epochvol.wire.MemberState
+	(*LogPosition)(nil),            // 2: epochvol.wire.LogPosition
+	(*RaftState)(nil),              // 3: epochvol.wire.RaftState
+	(*RaftMember)(nil),             // 4: epochvol.wire.RaftMember
+	(*Bootstrap)(nil),              // 5: epochvol.wire.Bootstrap
+	(*AdmitMemberRequest)(nil),     // 6: epochvol.wire.AdmitMemberRequest
+	(*AdmitMemberResponse)(nil),    // 7: epochvol.wire.AdmitMemberResponse
+	(*ReplaceMemberRequest)(nil),   // 8: epochvol.wire.ReplaceMemberRequest
+	(*ReplaceMemberResponse)(nil),  // 9: epochvol.wire.ReplaceMemberResponse
+	(*GetRecordDigestRequest)(nil), // 10: epochvol.wire.GetRecordDigestRequest
+	(*RecordDigest)(nil),           // 11: epochvol.wire.RecordDigest
+	(*ObservationFile)(nil),        // 12: epochvol.wire.ObservationFile
+	nil,                            // 13: epochvol.wire.MemberState.ObservedIndexesEntry
+	nil,                            // 14: epochvol.wire.ObservationFile.ObservedIndexesEntry
 }
 var file_quorum_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.MemberState.log:type_name -> epochvol.wire.LogPosition
 	3,  // 1: epochvol.wire.MemberState.raft:type_name -> epochvol.wire.RaftState
-	11, // 2: epochvol.wire.MemberState.observed_indexes:type_name -> epochvol.wire.MemberState.ObservedIndexesEntry
+	13, // 2: epochvol.wire.MemberState.observed_indexes:type_name -> epochvol.wire.MemberState.ObservedIndexesEntry
 	5,  // 3: epochvol.wire.MemberState.bootstrap:type_name -> epochvol.wire.Bootstrap
 	4,  // 4: epochvol.wire.RaftState.members:type_name -> epochvol.wire.RaftMember
 	2,  // 5: epochvol.wire.AdmitMemberRequest.log:type_name -> epochvol.wire.LogPosition
 	4,  // 6: epochvol.wire.AdmitMemberResponse.members:type_name -> epochvol.wire.RaftMember
-	12, // 7: epochvol.wire.ObservationFile.observed_indexes:type_name -> epochvol.wire.ObservationFile.ObservedIndexesEntry
+	14, // 7: epochvol.wire.ObservationFile.observed_indexes:type_name -> epochvol.wire.ObservationFile.ObservedIndexesEntry
 	0,  // 8: epochvol.wire.QuorumService.GetMemberState:input_type -> epochvol.wire.GetMemberStateRequest
 	6,  // 9: epochvol.wire.QuorumService.AdmitMember:input_type -> epochvol.wire.AdmitMemberRequest
 	8,  // 10: epochvol.wire.QuorumService.ReplaceMember:input_type -> epochvol.wire.ReplaceMemberRequest
-	1,  // 11: epochvol.wire.QuorumService.GetMemberState:output_type -> epochvol.wire.MemberState
-	7,  // 12: epochvol.wire.QuorumService.AdmitMember:output_type -> epochvol.wire.AdmitMemberResponse
-	9,  // 13: epochvol.wire.QuorumService.ReplaceMember:output_type -> epochvol.wire.ReplaceMemberResponse
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
+	10, // 11: epochvol.wire.QuorumService.GetRecordDigest:input_type -> epochvol.wire.GetRecordDigestRequest
+	1,  // 12: epochvol.wire.QuorumService.GetMemberState:output_type -> epochvol.wire.MemberState
+	7,  // 13: epochvol.wire.QuorumService.AdmitMember:output_type -> epochvol.wire.AdmitMemberResponse
+	9,  // 14: epochvol.wire.QuorumService.ReplaceMember:output_type -> epochvol.wire.ReplaceMemberResponse
+	11, // 15: epochvol.wire.QuorumService.GetRecordDigest:output_type -> epochvol.wire.RecordDigest
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -935,7 +1042,7 @@ func file_quorum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorum_proto_rawDesc), len(file_quorum_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

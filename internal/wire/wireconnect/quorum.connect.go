@@ -44,6 +44,9 @@ const (
 	// QuorumServiceReplaceMemberProcedure is the fully-qualified name of the QuorumService's
 	// ReplaceMember RPC.
 	QuorumServiceReplaceMemberProcedure = "/epochvol.wire.QuorumService/ReplaceMember"
+	// QuorumServiceGetRecordDigestProcedure is the fully-qualified name of the QuorumService's
+	// GetRecordDigest RPC.
+	QuorumServiceGetRecordDigestProcedure = "/epochvol.wire.QuorumService/GetRecordDigest"
 )
 
 // QuorumServiceClient is a client for the epochvol.wire.QuorumService service.
@@ -53,6 +56,8 @@ type QuorumServiceClient interface {
 	AdmitMember(context.Context, *wire.AdmitMemberRequest) (*wire.AdmitMemberResponse, error)
 	// Leader only. Removes a member and adds it as a learner, which the leader promotes once it has caught up.
 	ReplaceMember(context.Context, *wire.ReplaceMemberRequest) (*wire.ReplaceMemberResponse, error)
+	// Reads every record linearizably. Fails with DATA_LOSS if the member is corrupt. Earlier releases lack this call.
+	GetRecordDigest(context.Context, *wire.GetRecordDigestRequest) (*wire.RecordDigest, error)
 }
 
 // NewQuorumServiceClient constructs a client for the epochvol.wire.QuorumService service. By
@@ -84,14 +89,21 @@ func NewQuorumServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(quorumServiceMethods.ByName("ReplaceMember")),
 			connect.WithClientOptions(opts...),
 		),
+		getRecordDigest: connect.NewClient[wire.GetRecordDigestRequest, wire.RecordDigest](
+			httpClient,
+			baseURL+QuorumServiceGetRecordDigestProcedure,
+			connect.WithSchema(quorumServiceMethods.ByName("GetRecordDigest")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // quorumServiceClient implements QuorumServiceClient.
 type quorumServiceClient struct {
-	getMemberState *connect.Client[wire.GetMemberStateRequest, wire.MemberState]
-	admitMember    *connect.Client[wire.AdmitMemberRequest, wire.AdmitMemberResponse]
-	replaceMember  *connect.Client[wire.ReplaceMemberRequest, wire.ReplaceMemberResponse]
+	getMemberState  *connect.Client[wire.GetMemberStateRequest, wire.MemberState]
+	admitMember     *connect.Client[wire.AdmitMemberRequest, wire.AdmitMemberResponse]
+	replaceMember   *connect.Client[wire.ReplaceMemberRequest, wire.ReplaceMemberResponse]
+	getRecordDigest *connect.Client[wire.GetRecordDigestRequest, wire.RecordDigest]
 }
 
 // GetMemberState calls epochvol.wire.QuorumService.GetMemberState.
@@ -121,6 +133,15 @@ func (c *quorumServiceClient) ReplaceMember(ctx context.Context, req *wire.Repla
 	return nil, err
 }
 
+// GetRecordDigest calls epochvol.wire.QuorumService.GetRecordDigest.
+func (c *quorumServiceClient) GetRecordDigest(ctx context.Context, req *wire.GetRecordDigestRequest) (*wire.RecordDigest, error) {
+	response, err := c.getRecordDigest.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // QuorumServiceHandler is an implementation of the epochvol.wire.QuorumService service.
 type QuorumServiceHandler interface {
 	GetMemberState(context.Context, *wire.GetMemberStateRequest) (*wire.MemberState, error)
@@ -128,6 +149,8 @@ type QuorumServiceHandler interface {
 	AdmitMember(context.Context, *wire.AdmitMemberRequest) (*wire.AdmitMemberResponse, error)
 	// Leader only. Removes a member and adds it as a learner, which the leader promotes once it has caught up.
 	ReplaceMember(context.Context, *wire.ReplaceMemberRequest) (*wire.ReplaceMemberResponse, error)
+	// Reads every record linearizably. Fails with DATA_LOSS if the member is corrupt. Earlier releases lack this call.
+	GetRecordDigest(context.Context, *wire.GetRecordDigestRequest) (*wire.RecordDigest, error)
 }
 
 // NewQuorumServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -155,6 +178,12 @@ func NewQuorumServiceHandler(svc QuorumServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(quorumServiceMethods.ByName("ReplaceMember")),
 		connect.WithHandlerOptions(opts...),
 	)
+	quorumServiceGetRecordDigestHandler := connect.NewUnaryHandlerSimple(
+		QuorumServiceGetRecordDigestProcedure,
+		svc.GetRecordDigest,
+		connect.WithSchema(quorumServiceMethods.ByName("GetRecordDigest")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/epochvol.wire.QuorumService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case QuorumServiceGetMemberStateProcedure:
@@ -163,6 +192,8 @@ func NewQuorumServiceHandler(svc QuorumServiceHandler, opts ...connect.HandlerOp
 			quorumServiceAdmitMemberHandler.ServeHTTP(w, r)
 		case QuorumServiceReplaceMemberProcedure:
 			quorumServiceReplaceMemberHandler.ServeHTTP(w, r)
+		case QuorumServiceGetRecordDigestProcedure:
+			quorumServiceGetRecordDigestHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -182,4 +213,8 @@ func (UnimplementedQuorumServiceHandler) AdmitMember(context.Context, *wire.Admi
 
 func (UnimplementedQuorumServiceHandler) ReplaceMember(context.Context, *wire.ReplaceMemberRequest) (*wire.ReplaceMemberResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("epochvol.wire.QuorumService.ReplaceMember is not implemented"))
+}
+
+func (UnimplementedQuorumServiceHandler) GetRecordDigest(context.Context, *wire.GetRecordDigestRequest) (*wire.RecordDigest, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("epochvol.wire.QuorumService.GetRecordDigest is not implemented"))
 }
