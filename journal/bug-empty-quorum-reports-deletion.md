@@ -12,4 +12,4 @@ One answer would not do, since that node can be empty. Waiting for all nodes wou
 
 **Cost.** In a new cluster without volumes, `volume list` fails while two regions each have a node that has never started. `status` names them.
 
-**Tests.** `TestEmptyQuorumReportsNoVolumeAsAbsent` failed without the fix. Both scripts that showed the bug passed. `TestCutOffLeaderStopsAnswering` expected the wrong `not_found`, and now forwards a call for an absent node.
+**Tests.** `TestEmptyQuorumReportsNoVolumeAsAbsent` failed without the fix. Both scripts that showed the bug passed. `TestCutOffLeaderStopsAnswering` expected the wrong `not_found`, since its nodes returned no status. They now return an empty one, and the test is unchanged.
