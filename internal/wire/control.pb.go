@@ -591,7 +591,10 @@ type UnlistedGroup struct {
 	Version         uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	FirstVolumeName string                 `protobuf:"bytes,4,opt,name=first_volume_name,json=firstVolumeName,proto3" json:"first_volume_name,omitempty"`
 	// Set by the controller: the quorum has the group's tombstone.
-	IsDeleted     bool `protobuf:"varint,5,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	IsDeleted bool `protobuf:"varint,5,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	// The names of the group's volumes, and its own.
+	TargetNames   []string `protobuf:"bytes,6,rep,name=target_names,json=targetNames,proto3" json:"target_names,omitempty"`
+	Tenant        string   `protobuf:"bytes,7,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,6 +662,20 @@ func (x *UnlistedGroup) GetIsDeleted() bool {
 		return x.IsDeleted
 	}
 	return false
+}
+
+func (x *UnlistedGroup) GetTargetNames() []string {
+	if x != nil {
+		return x.TargetNames
+	}
+	return nil
+}
+
+func (x *UnlistedGroup) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
 }
 
 type Registration struct {
@@ -744,7 +761,7 @@ type Assignment struct {
 	UnlistedGroupIds []uint64 `protobuf:"fixed64,31,rep,packed,name=unlisted_group_ids,json=unlistedGroupIds,proto3" json:"unlisted_group_ids,omitempty"`
 	// Every node has removed every group that was deleted through `revision`.
 	AreDeletionsApplied bool `protobuf:"varint,32,opt,name=are_deletions_applied,json=areDeletionsApplied,proto3" json:"are_deletions_applied,omitempty"`
-	// For a node that joins a rebuilt quorum: every group, in ascending order. Their tombstones are void.
+	// For a node that joins a rebuilt quorum or gets a later format version: every group, in ascending order. Their tombstones are void.
 	ExistingGroupIds []uint64 `protobuf:"fixed64,33,rep,packed,name=existing_group_ids,json=existingGroupIds,proto3" json:"existing_group_ids,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -938,8 +955,10 @@ type NodeStatus struct {
 	UnlistedGroups []*UnlistedGroup `protobuf:"bytes,95,rep,name=unlisted_groups,json=unlistedGroups,proto3" json:"unlisted_groups,omitempty"`
 	// The records through revision minus this are durable on the node.
 	VolatileRevisionCount int64 `protobuf:"varint,120,opt,name=volatile_revision_count,json=volatileRevisionCount,proto3" json:"volatile_revision_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The node has applied no assignment of max_format_version.
+	HasEarlierFormat bool `protobuf:"varint,160,opt,name=has_earlier_format,json=hasEarlierFormat,proto3" json:"has_earlier_format,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1243,6 +1262,13 @@ func (x *NodeStatus) GetVolatileRevisionCount() int64 {
 		return x.VolatileRevisionCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetHasEarlierFormat() bool {
+	if x != nil {
+		return x.HasEarlierFormat
+	}
+	return false
 }
 
 // Describes NodeStatus.groups.
@@ -2301,9 +2327,10 @@ type SealResult struct {
 	OwnerConfirmed uint64 `protobuf:"varint,90,opt,name=owner_confirmed,json=ownerConfirmed,proto3" json:"owner_confirmed,omitempty"`
 	// The epoch began before this process did, and the owner has sent it no StreamStart.confirmed.
 	// A restore of the disk may then have removed confirmed records unnoticed.
-	IsEndUnproven bool `protobuf:"varint,91,opt,name=is_end_unproven,json=isEndUnproven,proto3" json:"is_end_unproven,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsEndUnproven   bool             `protobuf:"varint,91,opt,name=is_end_unproven,json=isEndUnproven,proto3" json:"is_end_unproven,omitempty"`
+	UndoneDeletions *UndoneDeletions `protobuf:"bytes,160,opt,name=undone_deletions,json=undoneDeletions,proto3" json:"undone_deletions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SealResult) Reset() {
@@ -2425,6 +2452,13 @@ func (x *SealResult) GetIsEndUnproven() bool {
 		return x.IsEndUnproven
 	}
 	return false
+}
+
+func (x *SealResult) GetUndoneDeletions() *UndoneDeletions {
+	if x != nil {
+		return x.UndoneDeletions
+	}
+	return nil
 }
 
 // What a follower knows of when the owner acknowledged writes, on the follower's monotonic clock.
@@ -3811,14 +3845,16 @@ const file_control_proto_rawDesc = "" +
 	"\bmay_stop\x18\x06 \x01(\bR\amayStop\x12$\n" +
 	"\x0ebase_report_id\x18\b \x01(\x06R\fbaseReportId\x12'\n" +
 	"\x0fmin_incarnation\x18# \x01(\x04R\x0eminIncarnation\x12E\n" +
-	"\x0fobsolete_groups\x18$ \x03(\v2\x1c.epochvol.wire.UnlistedGroupR\x0eobsoleteGroupsJ\x04\b\a\x10\b\"\x9a\x01\n" +
+	"\x0fobsolete_groups\x18$ \x03(\v2\x1c.epochvol.wire.UnlistedGroupR\x0eobsoleteGroupsJ\x04\b\a\x10\b\"\xd5\x01\n" +
 	"\rUnlistedGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12*\n" +
 	"\x11first_volume_name\x18\x04 \x01(\tR\x0ffirstVolumeName\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x05 \x01(\bR\tisDeleted\"j\n" +
+	"is_deleted\x18\x05 \x01(\bR\tisDeleted\x12!\n" +
+	"\ftarget_names\x18\x06 \x03(\tR\vtargetNames\x12\x16\n" +
+	"\x06tenant\x18\a \x01(\tR\x06tenant\"j\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x19\n" +
@@ -3838,7 +3874,7 @@ const file_control_proto_rawDesc = "" +
 	"\x15keeps_unlisted_groups\x18\x1e \x01(\bR\x13keepsUnlistedGroups\x12,\n" +
 	"\x12unlisted_group_ids\x18\x1f \x03(\x06R\x10unlistedGroupIds\x122\n" +
 	"\x15are_deletions_applied\x18  \x01(\bR\x13areDeletionsApplied\x12,\n" +
-	"\x12existing_group_ids\x18! \x03(\x06R\x10existingGroupIds\"\x8f\x0e\n" +
+	"\x12existing_group_ids\x18! \x03(\x06R\x10existingGroupIds\"\xbe\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -3883,7 +3919,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0ebinary_version\x18F \x01(\tR\rbinaryVersion\x12;\n" +
 	"\flag_breaches\x18< \x03(\v2\x18.epochvol.wire.LagBreachR\vlagBreaches\x12E\n" +
 	"\x0funlisted_groups\x18_ \x03(\v2\x1c.epochvol.wire.UnlistedGroupR\x0eunlistedGroups\x126\n" +
-	"\x17volatile_revision_count\x18x \x01(\x03R\x15volatileRevisionCountJ\x04\b)\x10*\"\xff\x01\n" +
+	"\x17volatile_revision_count\x18x \x01(\x03R\x15volatileRevisionCount\x12-\n" +
+	"\x12has_earlier_format\x18\xa0\x01 \x01(\bR\x10hasEarlierFormatJ\x04\b)\x10*\"\xff\x01\n" +
 	"\vGroupReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0eis_incremental\x18\x02 \x01(\bR\risIncremental\x12)\n" +
@@ -3987,7 +4024,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"is_preview\x18\x02 \x01(\bR\tisPreview\x12\x19\n" +
 	"\bis_fence\x18\x03 \x01(\bR\aisFence\x12,\n" +
-	"\x12stores_mirror_tail\x18\x04 \x01(\bR\x10storesMirrorTail\"\xed\x04\n" +
+	"\x12stores_mirror_tail\x18\x04 \x01(\bR\x10storesMirrorTail\"\xb9\x05\n" +
 	"\n" +
 	"SealResult\x12#\n" +
 	"\ris_superseded\x18\x01 \x01(\bR\fisSuperseded\x124\n" +
@@ -4003,7 +4040,8 @@ const file_control_proto_rawDesc = "" +
 	" \x01(\bR\x10isMirrorComplete\x121\n" +
 	"\x15is_mirror_tail_stored\x18\v \x01(\bR\x12isMirrorTailStored\x12'\n" +
 	"\x0fowner_confirmed\x18Z \x01(\x04R\x0eownerConfirmed\x12&\n" +
-	"\x0fis_end_unproven\x18[ \x01(\bR\risEndUnproven\"\xfa\x02\n" +
+	"\x0fis_end_unproven\x18[ \x01(\bR\risEndUnproven\x12J\n" +
+	"\x10undone_deletions\x18\xa0\x01 \x01(\v2\x1e.epochvol.wire.UndoneDeletionsR\x0fundoneDeletions\"\xfa\x02\n" +
 	"\tSealTimes\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12'\n" +
@@ -4191,11 +4229,12 @@ var file_control_proto_goTypes = []any{
 	(*SnapshotPin)(nil),          // 45: epochvol.wire.SnapshotPin
 	(*OptionalCopy)(nil),         // 46: epochvol.wire.OptionalCopy
 	(*SequenceRange)(nil),        // 47: epochvol.wire.SequenceRange
-	(*VolumeLoss)(nil),           // 48: epochvol.wire.VolumeLoss
-	(*OwnerCut)(nil),             // 49: epochvol.wire.OwnerCut
-	(*NodeMetadata)(nil),         // 50: epochvol.wire.NodeMetadata
-	(*ReplicaMetadata)(nil),      // 51: epochvol.wire.ReplicaMetadata
-	(*NodeDirectory)(nil),        // 52: epochvol.wire.NodeDirectory
+	(*UndoneDeletions)(nil),      // 48: epochvol.wire.UndoneDeletions
+	(*VolumeLoss)(nil),           // 49: epochvol.wire.VolumeLoss
+	(*OwnerCut)(nil),             // 50: epochvol.wire.OwnerCut
+	(*NodeMetadata)(nil),         // 51: epochvol.wire.NodeMetadata
+	(*ReplicaMetadata)(nil),      // 52: epochvol.wire.ReplicaMetadata
+	(*NodeDirectory)(nil),        // 53: epochvol.wire.NodeDirectory
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.RelayRequest.request:type_name -> epochvol.wire.NodeRequest
@@ -4245,31 +4284,32 @@ var file_control_proto_depIdxs = []int32{
 	41, // 44: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
 	47, // 45: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
 	20, // 46: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
-	47, // 47: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
-	21, // 48: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
-	22, // 49: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
-	26, // 50: epochvol.wire.GroupResult.differences:type_name -> epochvol.wire.CopyDifference
-	27, // 51: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
-	47, // 52: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
-	29, // 53: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
-	48, // 54: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
-	49, // 55: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
-	32, // 56: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
-	41, // 57: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
-	50, // 58: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
-	51, // 59: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
-	42, // 60: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
-	52, // 61: epochvol.wire.DumpResult.directory:type_name -> epochvol.wire.NodeDirectory
-	41, // 62: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
-	2,  // 63: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
-	1,  // 64: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
-	3,  // 65: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
-	3,  // 66: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
-	65, // [65:67] is the sub-list for method output_type
-	63, // [63:65] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	48, // 47: epochvol.wire.SealResult.undone_deletions:type_name -> epochvol.wire.UndoneDeletions
+	47, // 48: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
+	21, // 49: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
+	22, // 50: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
+	26, // 51: epochvol.wire.GroupResult.differences:type_name -> epochvol.wire.CopyDifference
+	27, // 52: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
+	47, // 53: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
+	29, // 54: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
+	49, // 55: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
+	50, // 56: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
+	32, // 57: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
+	41, // 58: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
+	51, // 59: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
+	52, // 60: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
+	42, // 61: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
+	53, // 62: epochvol.wire.DumpResult.directory:type_name -> epochvol.wire.NodeDirectory
+	41, // 63: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
+	2,  // 64: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
+	1,  // 65: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
+	3,  // 66: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
+	3,  // 67: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
+	66, // [66:68] is the sub-list for method output_type
+	64, // [64:66] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

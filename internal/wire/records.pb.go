@@ -3008,8 +3008,10 @@ type ReplicaMetadata struct {
 	UnlistedRecord *GroupRecord `protobuf:"bytes,35,opt,name=unlisted_record,json=unlistedRecord,proto3" json:"unlisted_record,omitempty"`
 	// Covers every block that the replica has found corrupt, or holds as a placeholder.
 	DamagedExtents []*DamagedExtent `protobuf:"bytes,90,rep,name=damaged_extents,json=damagedExtents,proto3" json:"damaged_extents,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent if there are none.
+	UndoneDeletions *UndoneDeletions `protobuf:"bytes,160,opt,name=undone_deletions,json=undoneDeletions,proto3" json:"undone_deletions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaMetadata) Reset() {
@@ -3143,6 +3145,13 @@ func (x *ReplicaMetadata) GetUnlistedRecord() *GroupRecord {
 func (x *ReplicaMetadata) GetDamagedExtents() []*DamagedExtent {
 	if x != nil {
 		return x.DamagedExtents
+	}
+	return nil
+}
+
+func (x *ReplicaMetadata) GetUndoneDeletions() *UndoneDeletions {
+	if x != nil {
+		return x.UndoneDeletions
 	}
 	return nil
 }
@@ -3812,6 +3821,59 @@ func (x *TenantRecord) GetFencingToken() uint64 {
 	return 0
 }
 
+// What a replica has freed, and a forced rebuild of the quorum has listed again.
+type UndoneDeletions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VolumeIds     []uint32               `protobuf:"varint,1,rep,packed,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
+	SnapshotIds   []uint64               `protobuf:"varint,2,rep,packed,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndoneDeletions) Reset() {
+	*x = UndoneDeletions{}
+	mi := &file_records_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndoneDeletions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndoneDeletions) ProtoMessage() {}
+
+func (x *UndoneDeletions) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndoneDeletions.ProtoReflect.Descriptor instead.
+func (*UndoneDeletions) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *UndoneDeletions) GetVolumeIds() []uint32 {
+	if x != nil {
+		return x.VolumeIds
+	}
+	return nil
+}
+
+func (x *UndoneDeletions) GetSnapshotIds() []uint64 {
+	if x != nil {
+		return x.SnapshotIds
+	}
+	return nil
+}
+
 var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
@@ -4095,7 +4157,7 @@ const file_records_proto_rawDesc = "" +
 	"\fOptionalCopy\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x12\x1d\n" +
 	"\n" +
-	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\xd8\b\n" +
+	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\xa4\t\n" +
 	"\x0fReplicaMetadata\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12!\n" +
 	"\fsealed_epoch\x18\x02 \x01(\x04R\vsealedEpoch\x12?\n" +
@@ -4115,7 +4177,8 @@ const file_records_proto_rawDesc = "" +
 	"\fgrowth_share\x18F \x01(\x01R\vgrowthShare\x12.\n" +
 	"\x13growth_stored_bytes\x18G \x01(\x04R\x11growthStoredBytes\x12C\n" +
 	"\x0funlisted_record\x18# \x01(\v2\x1a.epochvol.wire.GroupRecordR\x0eunlistedRecord\x12E\n" +
-	"\x0fdamaged_extents\x18Z \x03(\v2\x1c.epochvol.wire.DamagedExtentR\x0edamagedExtents\x1a>\n" +
+	"\x0fdamaged_extents\x18Z \x03(\v2\x1c.epochvol.wire.DamagedExtentR\x0edamagedExtents\x12J\n" +
+	"\x10undone_deletions\x18\xa0\x01 \x01(\v2\x1e.epochvol.wire.UndoneDeletionsR\x0fundoneDeletions\x1a>\n" +
 	"\x10CutHorizonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aU\n" +
@@ -4181,7 +4244,11 @@ const file_records_proto_rawDesc = "" +
 	"quotaBytes\x12\x19\n" +
 	"\bmax_iops\x18\x02 \x01(\x04R\amaxIops\x12.\n" +
 	"\x13max_bandwidth_bytes\x18\x03 \x01(\x04R\x11maxBandwidthBytes\x12#\n" +
-	"\rfencing_token\x18\x04 \x01(\x06R\ffencingToken*[\n" +
+	"\rfencing_token\x18\x04 \x01(\x06R\ffencingToken\"S\n" +
+	"\x0fUndoneDeletions\x12\x1d\n" +
+	"\n" +
+	"volume_ids\x18\x01 \x03(\rR\tvolumeIds\x12!\n" +
+	"\fsnapshot_ids\x18\x02 \x03(\x04R\vsnapshotIds*[\n" +
 	"\vRegionState\x12\x17\n" +
 	"\x13REGION_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13REGION_STATE_FAILED\x10\x01\x12\x1a\n" +
@@ -4209,7 +4276,7 @@ func file_records_proto_rawDescGZIP() []byte {
 }
 
 var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_records_proto_goTypes = []any{
 	(RegionState)(0),         // 0: epochvol.wire.RegionState
 	(Role)(0),                // 1: epochvol.wire.Role
@@ -4253,10 +4320,11 @@ var file_records_proto_goTypes = []any{
 	(*ExportCatalog)(nil),    // 39: epochvol.wire.ExportCatalog
 	(*RequestRecord)(nil),    // 40: epochvol.wire.RequestRecord
 	(*TenantRecord)(nil),     // 41: epochvol.wire.TenantRecord
-	nil,                      // 42: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
-	nil,                      // 43: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	nil,                      // 44: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	nil,                      // 45: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	(*UndoneDeletions)(nil),  // 42: epochvol.wire.UndoneDeletions
+	nil,                      // 43: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	nil,                      // 44: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	nil,                      // 45: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	nil,                      // 46: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: epochvol.wire.ClusterRecord.terms:type_name -> epochvol.wire.CoordinatorTerm
@@ -4266,7 +4334,7 @@ var file_records_proto_depIdxs = []int32{
 	1,  // 4: epochvol.wire.Follower.role:type_name -> epochvol.wire.Role
 	2,  // 5: epochvol.wire.Follower.state:type_name -> epochvol.wire.FollowerState
 	12, // 6: epochvol.wire.VolumeRecord.attachments:type_name -> epochvol.wire.AttachmentRecord
-	42, // 7: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	43, // 7: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
 	9,  // 8: epochvol.wire.FailoverReport.old_owner:type_name -> epochvol.wire.Member
 	9,  // 9: epochvol.wire.FailoverReport.new_owner:type_name -> epochvol.wire.Member
 	17, // 10: epochvol.wire.FailoverReport.volume_losses:type_name -> epochvol.wire.VolumeLoss
@@ -4292,22 +4360,23 @@ var file_records_proto_depIdxs = []int32{
 	29, // 30: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
 	28, // 31: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
 	30, // 32: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
-	43, // 33: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	44, // 34: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	45, // 35: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	44, // 33: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	45, // 34: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	46, // 35: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
 	35, // 36: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
 	31, // 37: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
 	24, // 38: epochvol.wire.ReplicaMetadata.unlisted_record:type_name -> epochvol.wire.GroupRecord
 	33, // 39: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
-	23, // 40: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	34, // 41: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
-	11, // 42: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
-	18, // 43: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	42, // 40: epochvol.wire.ReplicaMetadata.undone_deletions:type_name -> epochvol.wire.UndoneDeletions
+	23, // 41: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	34, // 42: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
+	11, // 43: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
+	18, // 44: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -4323,7 +4392,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
