@@ -57,7 +57,8 @@ func (s *simulation) flipBits(n *node, _ time.Duration) {
 		if !isOverwritten && n.disk.FlipBit(write.Path, offset, s.random.UintN(8)) == nil {
 			s.writeTrace("%s has a flipped bit in %s at offset %d", n.name, write.Path, offset)
 			s.countDiskLoss(n)
-			s.faults.maxDiskLossCount, n.hasFlippedBit, n.hasLostDisk = 1, true, true
+			s.markStoreLost(n)
+			s.faults.maxDiskLossCount, n.hasFlippedBit = 1, true
 		}
 	}
 }

@@ -42,7 +42,7 @@ func (s *simulation) observeChange(t *term, event quorum.Event) {
 		previous, record := s.quorum.nodes[name], decodeValue(s, event, &wire.NodeRecord{})
 		s.writeTrace("quorum: node %s store=%04x incarnation=%d draining=%t deleted=%t", name, uint16(record.StoreId), record.Incarnation, record.IsDraining, event.IsDelete)
 		if n := s.findNode(name); event.IsDelete && slices.Max(s.faults.impairedUntil[n.region][:]) > s.now-s.timeouts.NodeTimeout {
-			n.hasLostDisk = true // To remove a node that is down gives up the lost writes that it keeps.
+			s.faults.abandonedStoreIDs = append(s.faults.abandonedStoreIDs, previous.GetStoreId())
 		}
 		if s.quorum.nodes[name] = record; previous.GetStoreId() == 0 || record.StoreId == previous.StoreId || record.StoreId == 0 {
 			return
@@ -60,8 +60,8 @@ func (s *simulation) observeChange(t *term, event quorum.Event) {
 }
 
 func (s *simulation) observeFloor(e *epochModel, floor uint64) {
-	// A lost store may have confirmed an earlier epoch up to the fork.
-	if floor > max(e.confirmed, e.record.Floor) && (floor > e.getFork() || s.faults.diskLossCount == 0) {
+	// A lost store of the group may have confirmed an earlier epoch up to the fork.
+	if floor > max(e.confirmed, e.record.Floor) && (floor > e.getFork() || e.group.diskLossCount == 0) {
 		s.reportFailure("the floor of %s is %d, and only sequence %d was confirmed", e, floor, e.confirmed)
 	}
 	e.promised, e.floor = max(e.promised, floor), max(e.floor, floor)
@@ -283,7 +283,7 @@ func (s *simulation) checkSnapshots(g *groupModel) {
 func (s *simulation) checkCompletedReport(old *epochModel, report *wire.FailoverReport) {
 	if report.ItemizationNote != "" {
 		s.countPath("report cannot be itemized")
-		if !s.findNode(report.OldOwner.Node).hasLostDisk && !s.wasForcedSince(old) && !s.faults.hasHiddenRestore {
+		if !s.isArchiveLost(report.OldOwner) && !s.wasForcedSince(old) && !s.faults.hasHiddenRestore {
 			s.reportFailure("the report of %s is not itemized, although its owner's disk is intact: %s", old, report.ItemizationNote)
 		}
 		return
@@ -326,7 +326,7 @@ func (s *simulation) checkResynchronized(g *groupModel, region int) {
 		return
 	}
 	n := s.findNode(standby.Member.Node)
-	if n.instance == nil || n.hasLostDisk {
+	if n.instance == nil || s.isStoreLost(standby.Member) {
 		return
 	}
 	s.countPath("resynchronization checked")

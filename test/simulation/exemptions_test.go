@@ -60,10 +60,23 @@ func (s *simulation) hasInvalidMemberOrControllerClock(e *epochModel, startTime 
 	return s.hasInvalidClock(nil, startTime) || s.hasInvalidMemberClock(e, startTime)
 }
 
+// markStoreLost records that the disk of n was replaced, restored or corrupted. The node's next store is not exempt.
+func (s *simulation) markStoreLost(n *node) {
+	s.faults.lostStoreIDs = append(s.faults.lostStoreIDs, s.quorum.nodes[n.name].GetStoreId())
+}
+
+func (s *simulation) isStoreLost(member *wire.Member) bool {
+	return slices.Contains(s.faults.lostStoreIDs, member.StoreId)
+}
+
+// isArchiveLost extends isStoreLost: the removal of a node that is down gives up the lost writes that it keeps.
+func (s *simulation) isArchiveLost(member *wire.Member) bool {
+	return s.isStoreLost(member) || slices.Contains(s.faults.abandonedStoreIDs, member.StoreId)
+}
+
 // countDiskLoss counts the loss or corruption of n's disk for each group that names n.
 func (s *simulation) countDiskLoss(n *node) {
 	s.faults.diskLossCount++
-	s.faults.lostStoreIDs = append(s.faults.lostStoreIDs, s.quorum.nodes[n.name].GetStoreId())
 	for _, g := range s.groups {
 		if slices.Contains(g.record.ListNodes(), n.name) {
 			g.diskLossCount++
@@ -78,7 +91,7 @@ func (s *simulation) countLostStores(record *wire.GroupRecord) (lostCount int) {
 		members = append(members, follower.Member)
 	}
 	for _, member := range members {
-		if slices.Contains(s.faults.lostStoreIDs, member.StoreId) {
+		if s.isStoreLost(member) {
 			lostCount++
 		}
 	}

@@ -21,12 +21,14 @@ type faultState struct {
 	commandCount int
 
 	// The following record that a documented limit was exceeded.
-	clockFaults      []*clockFault
-	lostStoreIDs     []uint64
-	diskLossCount    int
-	maxDiskLossCount int
-	forcedEpochs     []*epochModel
-	allowsFullDisk   bool
+	clockFaults  []*clockFault
+	lostStoreIDs []uint64
+	// abandonedStoreIDs belong to nodes that were removed while they were down.
+	abandonedStoreIDs []uint64
+	diskLossCount     int
+	maxDiskLossCount  int
+	forcedEpochs      []*epochModel
+	allowsFullDisk    bool
 	// hasHiddenRestore means that no running process knew a restored follower's later state.
 	hasHiddenRestore bool
 	// hasHiddenOwnerRestore is the same for an owner. The scenario then checks the report itself.

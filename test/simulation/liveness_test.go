@@ -236,10 +236,13 @@ func (s *simulation) checkLostWrites(task *eventloop.Task, old *epochModel, volu
 	request := &epochvolv1.ListLostWritesRequest{Name: volume.Name, NewEpoch: report.NewEpoch, IncludeData: true}
 	oldOwner, holder := s.findNode(report.OldOwner.Node), s.findNode(report.FindArchiveHolder().Node)
 	backup := s.findNode(cmp.Or(report.ArchiveBackup, report.FindArchiveHolder()).Node)
+	hasIntactCopy := slices.ContainsFunc(report.ListArchiveHolders(), func(member *wire.Member) bool { return !s.isArchiveLost(member) })
+	// A copy inherits the damage of its source, and the backup matters only if the holder's copy is lost.
+	mayBeCorrupt := oldOwner.hasFlippedBit || holder.hasFlippedBit || backup.hasFlippedBit && !hasIntactCopy
 	missing := slices.DeleteFunc(old.listLostWrites(), func(o *operation) bool { return o.connection.volume != volume.Id })
 	for isFirst := true; isFirst || request.AfterSequence != 0; isFirst = false {
 		response, err := callAdmin(s, task, (*coordinator.Coordinator).ListLostWrites, request)
-		if code := connect.CodeOf(err); (code == connect.CodeFailedPrecondition || code == connect.CodeDataLoss) && holder.hasLostDisk && backup.hasLostDisk {
+		if code := connect.CodeOf(err); (code == connect.CodeFailedPrecondition || code == connect.CodeDataLoss) && !hasIntactCopy {
 			return nil
 		} else if err != nil {
 			return err
@@ -250,7 +253,7 @@ func (s *simulation) checkLostWrites(task *eventloop.Task, old *epochModel, volu
 			if lost.Sequence > report.Fork && lost.Sequence <= uint64(len(old.log)) {
 				o = old.log[lost.Sequence-1].operation
 			}
-			isCorrupt := lost.Kind == "corrupt" && (oldOwner.hasFlippedBit || holder.hasFlippedBit || backup.hasFlippedBit) && lost.Data == nil
+			isCorrupt := lost.Kind == "corrupt" && mayBeCorrupt && lost.Data == nil
 			if o == nil || lost.Epoch != o.connection.epoch.number || lost.Offset != o.request.Offset || lost.Length != uint64(o.request.Length) ||
 				!isCorrupt && (!slices.Equal(lost.Data, o.request.Data) || lost.Checksum != store.ComputeChecksum(o.request.Data)) {
 				s.reportFailure("the report of %s lists sequence %d of epoch %d, which differs from the lost write %v", old, lost.Sequence, lost.Epoch, o)

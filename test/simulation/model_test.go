@@ -81,6 +81,8 @@ type epochModel struct {
 	followers map[uint64]followerProgress
 	// sealedStores holds the ID of each store that has answered a seal.
 	sealedStores []uint64
+	// unprovenStores holds those that answered with is_end_unproven.
+	unprovenStores []uint64
 	// sealedRemoteEnd is the highest end with which a store of another region has answered a seal.
 	sealedRemoteEnd uint64
 }
@@ -346,7 +348,7 @@ func (s *simulation) checkShipped(o *operation, record *wire.GroupRecord) {
 	for _, follower := range record.Followers {
 		n, current := s.findNode(follower.Member.Node), e.group.record.FindFollower(follower.Member.Node)
 		if n.region != home && current.GetNumber() == follower.Number && current.State == wire.FollowerState_FOLLOWER_STATE_COUNTED &&
-			!n.hasLostDisk && s.faults.impairedUntil[home][n.region] < o.acknowledgeTime-lossWindow {
+			!s.isStoreLost(follower.Member) && s.faults.impairedUntil[home][n.region] < o.acknowledgeTime-lossWindow {
 			s.reportFailure("sequence %d of %s is in no other region %s after its acknowledgement, although follower %s had no fault", o.sequence, e, lossWindow, n.name)
 		}
 	}

@@ -37,8 +37,6 @@ type node struct {
 	backups       []diskBackup
 	diskWrites    []diskWrite
 	hasFlippedBit bool
-	// hasLostDisk is true once the disk has been replaced, restored or corrupted.
-	hasLostDisk bool
 	// needsNewStoreID is true from then until the node serves again.
 	needsNewStoreID bool
 }
@@ -188,7 +186,8 @@ func (n *node) cloneCrashedDisk() *vfs.Memory {
 }
 
 func (n *node) replaceDisk(disk *vfs.Memory) {
-	n.disk, n.diskWrites, n.hasLostDisk, n.needsNewStoreID = disk, nil, true, true
+	n.simulation.markStoreLost(n)
+	n.disk, n.diskWrites, n.needsNewStoreID = disk, nil, true
 }
 
 func (i *instance) injectDiskFault(operation vfs.Operation) error {
@@ -237,7 +236,7 @@ func (i *instance) handleStoreFailure(err error) {
 	s.countPath("store failure")
 	n.killProcess()
 	switch {
-	case errors.Is(err, replication.ErrIncarnationEnded):
+	case errors.Is(err, replication.ErrIncarnationEnded) && i.getIdentity().Incarnation < s.quorum.nodes[n.name].GetMinIncarnation():
 	case errors.Is(err, store.ErrCorrupt) && n.hasFlippedBit:
 		s.countPath("corrupt store discarded")
 		n.replaceDisk(vfs.NewMemory())

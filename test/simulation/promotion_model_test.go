@@ -51,15 +51,19 @@ func (i *instance) observeSealedEnd(e *epochModel, result *wire.SealResult) {
 		end := result.Ranges[len(result.Ranges)-1].End
 		e.sealedRemoteEnd = max(e.sealedRemoteEnd, end)
 	}
+	if result.IsEndUnproven {
+		e.unprovenStores = append(e.unprovenStores, i.getIdentity().StoreId)
+	}
 }
 
 // getMaxNextFloor bounds the floor after a recovery within the region. Only the promotion of the
-// mirror also counts what a remote follower has reported in a seal and in no confirmation.
+// mirror also counts its horizon, which may rest on a confirmation of an earlier epoch, and what
+// a remote follower has reported in a seal and in no confirmation.
 func (e *epochModel) getMaxNextFloor() uint64 {
 	if e.next.record.Owner.Node == e.record.Owner.Node {
 		return e.getRemoteEnd()
 	}
-	return max(e.getRemoteEnd(), e.sealedRemoteEnd)
+	return max(e.getMaxHorizon(), e.sealedRemoteEnd)
 }
 
 // checkRecoveryWithinRegion checks the record that ends old, whose last record was previous.

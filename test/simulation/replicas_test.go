@@ -36,7 +36,7 @@ func (i *instance) checkReplica(g *groupModel) {
 	if bound := e.getMaxHorizon(); uint64(replica.Horizon) > bound {
 		i.simulation.reportFailure("node %s discards versions of %s through sequence %d, and only sequence %d was confirmed", i.name, e, replica.Horizon, bound)
 	}
-	if follower := replica.Record.FindFollower(i.name); follower != nil && !i.node.hasLostDisk {
+	if follower := replica.Record.FindFollower(i.name); follower != nil && !i.simulation.isStoreLost(follower.Member) {
 		i.checkRetention(e, follower.Number, getReplicaEnd(replica.ReplicaState))
 	}
 	err := i.compareTail(e, replica)
@@ -130,12 +130,16 @@ func (i *instance) compareTail(e *epochModel, replica replicaView) error {
 
 // readVolume omits only the blocks whose errors a bit flip explains, so that the others are still compared.
 func (i *instance) readVolume(group store.GroupID, volume store.VolumeID, blockCount uint64, at store.Sequence) (data []byte, unreadableBlocks map[uint64]bool, err error) {
-	if data, err = i.store.InspectBlocks(group, volume, 0, blockCount, at); err == nil {
+	readBlocks := i.store.ReadBlocks
+	if replica := i.store.GetReplica(group); at > replica.Ranges[0].End || i.store.HasUnpinnedRanges(group) && !slices.Contains(replica.Pins, at) {
+		readBlocks = i.store.InspectBlocks // The replica does not hold the whole state.
+	}
+	if data, err = readBlocks(group, volume, 0, blockCount, at); err == nil {
 		return data, nil, nil
 	}
 	data, unreadableBlocks = make([]byte, blockCount*store.BlockSizeBytes), map[uint64]bool{}
 	for block := range blockCount {
-		blockData, err := i.store.InspectBlocks(group, volume, block, 1, at)
+		blockData, err := readBlocks(group, volume, block, 1, at)
 		if i.filterReadError(err) != nil {
 			return nil, nil, err
 		}

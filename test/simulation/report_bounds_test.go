@@ -56,7 +56,8 @@ func (s *simulation) checkFlushClaims(old *epochModel, followers []*wire.Followe
 	hasUnprovenFollower := slices.ContainsFunc(followers, func(follower *wire.Follower) bool {
 		confirming := old.followers[follower.Number].instance
 		isCounted := follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED || follower.State == wire.FollowerState_FOLLOWER_STATE_REMOVING
-		return isCounted && follower.Role != wire.Role_ROLE_MIRROR && (confirming == nil || confirming != confirming.node.instance)
+		return isCounted && follower.Role != wire.Role_ROLE_MIRROR && (confirming == nil || confirming != confirming.node.instance) &&
+			slices.Contains(old.unprovenStores, follower.Member.StoreId)
 	})
 	for _, volume := range volumes {
 		isClaimed := slices.Contains(old.report.FlushPreservingVolumeIds, volume.Id)
