@@ -17,6 +17,7 @@ func (c *Coordinator) planInterimStandby(g *group, status *wire.GroupStatus, edi
 			edit.editFollower(follower).AwaitedNode = ""
 		}
 	}
+	c.planUnsuppliedInterimStandby(status, edit, p)
 	absent := c.findStore(c.findListedStandby(edit.record))
 	if absent == nil || !c.isTimedOut(absent, p.now) || c.needsStandbyRebuild(edit.record, absent, p.now) {
 		return
@@ -44,6 +45,25 @@ func (c *Coordinator) planInterimStandby(g *group, status *wire.GroupStatus, edi
 	if standby != nil {
 		edit.beginRemoval(standby)
 	}
+}
+
+// planUnsuppliedInterimStandby gives the returned node its role at once if the owner's log does not reach the
+// interim standby. A learner needs the owner's link too, and the relay supplies only a counted standby that has the older blocks.
+func (c *Coordinator) planUnsuppliedInterimStandby(status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
+	interim := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+	if interim.GetAwaitedNode() == "" || status.IsStandbyCurrent || status.IsStandbyComplete {
+		return
+	}
+	former := edit.record.FindFollower(interim.AwaitedNode)
+	n := c.findStore(former.Member)
+	if former.State == wire.FollowerState_FOLLOWER_STATE_REMOVING || !canReuseCopy(edit.record, n, p) {
+		return
+	}
+	edit.addFollower(n, wire.Role_ROLE_STANDBY)
+	edit.beginRemoval(interim)
+	// It has only a part of the log, which it relays like any retired witness.
+	source := edit.editFollower(interim)
+	source.Role, source.AwaitedNode = wire.Role_ROLE_WITNESS, ""
 }
 
 // expectsLargeBacklog reports whether the groups of absent, at the write rate of g, would exceed

@@ -59,6 +59,28 @@ func TestInterimStandbyCopiesNothingAndYieldsToTheReturningNode(t *testing.T) {
 	})
 }
 
+// The standby needs the writes of the witness, then those of the interim standby, and then the witness's again.
+func TestRelaySuppliesAStandbyThatReturnsBehindACutLink(t *testing.T) {
+	runBacklogScenarioOnNodes(t, 2, func(c *backlogScenario) {
+		powerOn := c.fillVolumesWithoutStandby()
+		groups := slices.DeleteFunc(slices.Clone(c.groups), func(g *groupModel) bool { return !hasInterimStandby(g) })
+		if len(groups) == 0 {
+			c.reportFailure("no group has an interim standby")
+		}
+		c.network.relayBytesPerSecond = 0
+		c.cutLink(east, north, untilEnd)
+		powerOn()
+		c.requireUnthrottledWriters()
+		for _, c.group = range groups {
+			if ranges := c.getRanges(c.standby); len(ranges) != 1 || ranges[0].End < maxVolumeBlocks {
+				c.reportFailure("the standby has the ranges %v, expected the whole log", ranges)
+			}
+		}
+		c.network.relayBytesPerSecond = slowRelayBytesPerSecond / 5
+		c.requireRecoveryWithin(2*backlogRegionTimeout, groups...)
+	})
+}
+
 func TestInterimStandbyGetsItsCopyAfterRebuildDelay(t *testing.T) {
 	runBacklogScenarioOnNodes(t, 2, func(c *backlogScenario) {
 		c.cluster.Timeouts.RebuildDelay = 90 * time.Second
