@@ -15,6 +15,9 @@ import (
 // A drain copies the lost writes that a node keeps to another node. Their sequences belong to another
 // history than that of the destination's replica, so each copy has a store replica of its own.
 
+// The requests of an attempt double from firstArchiveRequestBytes, so that even a short session makes progress.
+const firstArchiveRequestBytes = 64 << 10
+
 // getArchiveCopyID returns the store's key of a copy. Group IDs are random, so a collision is as
 // unlikely as one between two groups.
 func (g *group) getArchiveCopyID(newEpoch uint64) store.GroupID {
@@ -65,7 +68,9 @@ func (e *Engine) copyArchive(task *eventloop.Task, request *wire.ArchiveCopy) er
 	}
 	g.isCopyingArchive = true
 	defer func() { g.isCopyingArchive = false }()
-	g.deleteArchiveCopy(newEpoch)
+	if len(e.store.GetReplica(g.getArchiveCopyID(newEpoch)).Archives) > 0 {
+		g.deleteArchiveCopy(newEpoch) // An earlier attempt has failed after its cut.
+	}
 	g.saveArchiveCopyState(newEpoch, false)
 	source := cmp.Or(request.SourceNode, request.Record.FindReport(newEpoch).FindArchiveHolder().Node)
 	changeCount := g.changeCount
@@ -91,25 +96,28 @@ func (g *group) saveArchiveCopyState(newEpoch uint64, isFinished bool) {
 }
 
 // fetchArchive appends the source's records to the copy's replica, and then cuts them into its archive.
+// It continues after the records that an earlier attempt has stored.
 func (g *group) fetchArchive(task *eventloop.Task, source string, newEpoch uint64, queue *transfer.FetchQueue) error {
 	e, copyID, changeCount := g.engine, g.getArchiveCopyID(newEpoch), g.changeCount
-	var start, end store.Sequence
-	for remainingCount := g.metadata.Record.FindReport(newEpoch).LostWriteCount; remainingCount > 0; {
+	ranges := e.store.GetReplica(copyID).Ranges
+	start, end := ranges[len(ranges)-1].Start, ranges[len(ranges)-1].End
+	for maxBytes := firstArchiveRequestBytes; ; maxBytes = min(2*maxBytes, transfer.MaxSourceBytes) {
 		result, err := g.transfer.CallSource(task, source, &wire.SourceRequest{
 			Operation: wire.SourceOperation_SOURCE_OPERATION_ARCHIVE,
-			After:     uint64(end), Through: newEpoch, MaxBytes: uint32(queue.GetRequestBytes()),
+			After:     uint64(end), Through: newEpoch, MaxBytes: uint32(min(maxBytes, queue.GetRequestBytes())),
 		})
 		if err != nil {
 			return err
 		}
 		e.awaitSpace(task)
 		switch {
-		case g.changeCount != changeCount:
+		case g.changeCount != changeCount || g.metadata.Record.FindReport(newEpoch) == nil:
 			return transfer.ErrReplicaChanged
+		case len(result.DecodedRecords) == 0:
+			e.store.CutReplica(copyID, start, store.Epoch(newEpoch))
+			return g.checkArchiveCopy(source, newEpoch)
 		case e.isFull():
 			return fmt.Errorf("node %s is full", e.options.NodeName)
-		case len(result.DecodedRecords) == 0:
-			return fmt.Errorf("node %s lacks %d writes after sequence %d", source, remainingCount, end)
 		case end == 0:
 			start = result.DecodedRecords[0].Sequence - 1
 			end = start
@@ -121,11 +129,18 @@ func (g *group) fetchArchive(task *eventloop.Task, source string, newEpoch uint6
 			}
 			e.store.AppendRecord(copyID, record)
 			end++
-			if record.Kind != store.KindMarker {
-				remainingCount--
-			}
 		}
 	}
-	e.store.CutReplica(copyID, start, store.Epoch(newEpoch))
+}
+
+// checkArchiveCopy returns an error unless the copy has as many writes as the report.
+func (g *group) checkArchiveCopy(source string, newEpoch uint64) error {
+	var writeCount uint64
+	for _, archive := range g.engine.store.GetReplica(g.getArchiveCopyID(newEpoch)).Archives {
+		writeCount += archive.WriteCount
+	}
+	if expected := g.metadata.Record.FindReport(newEpoch).LostWriteCount; writeCount < expected {
+		return fmt.Errorf("node %s has %d lost writes, expected %d", source, writeCount, expected)
+	}
 	return nil
 }
