@@ -10,7 +10,7 @@
 - After `node_timeout`, another node of the standby's region becomes an interim standby, and the witness stops receiving the log (`coordinator/interim_standby.go`). It copies no older block until `rebuild_delay`, so a reboot still costs only the changes. A failover fetches most of the outage's writes within the region. Groups whose load would leave under 30 MB for the node keep waiting as before.
 - If another node of that region has a retired copy, such as the former mirror, it becomes the standby after `node_timeout`.
 
-**Cost.** Until the standby has caught up, a failover needs the interim standby's node too. An old owner that returns after its former mirror has replaced it needs a full copy within the region. A volume can fail over to the witness's region.
+**Cost.** Until the standby has caught up, a failover needs the interim standby's node too. An old owner that returns after its former mirror has replaced it needs a full copy within the region.
 
 **What remains.** The fetch is still unbounded if the standby's whole region was away, if that region has no other node with room, if the standby is slow instead of down, or if the writes before `node_timeout` far exceed the link. The volume is `degraded` meanwhile.
 
@@ -20,4 +20,4 @@ With the standby's region away, its survivors hold the old blocks and the witnes
 
 **An attempt that was undone.** A region's failover promoted the witness if that held 5 MB more than twice the data of the other remote replicas. The case above then took 11 s. But it helped only a volume that was mostly written during the outage, and an independent test found it worse than the bug: a witness without room was promoted, filled to 97%, and gave `ENOSPC` to unrelated volumes. With compressible data it also chose the slower side. Without it, the case above exceeds two minutes again.
 
-**An open regression.** The same test cut the link between the owner and the standby's region while an interim standby existed. The witness then relayed nothing, even after the standby had returned, and the estimate grew beyond 180 s, against 10 s before. That needs two faults, and the bug needs one, so the interim standby stays.
+**A regression** of the interim standby has [its own entry](bug-interim-standby-blocks-relay.md).

@@ -9,6 +9,7 @@ import (
 // startRelayFollower returns a follower in role with the confirmed writes 1 to 4. The node "other" has otherRole.
 func startRelayFollower(t *testing.T, role, otherRole wire.Role) *testMirror {
 	follower := startTestMirror(t)
+	follower.inbound = inboundStream{}
 	follower.changeRecord(func(record *wire.GroupRecord) {
 		record.Followers[0].Role = role
 		record.Followers = append(record.Followers, &wire.Follower{Member: &wire.Member{Node: "other"}, Role: otherRole, Number: 2})

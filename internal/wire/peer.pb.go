@@ -1484,7 +1484,9 @@ type SourceRequest struct {
 	// Without this, a scan of an unpinned range fails.
 	AcceptsUnpinnedRange bool `protobuf:"varint,12,opt,name=accepts_unpinned_range,json=acceptsUnpinnedRange,proto3" json:"accepts_unpinned_range,omitempty"`
 	// For a digest: the pin of the verification, if it is above `through`, which is then a snapshot's.
-	PinSequence   uint64 `protobuf:"varint,13,opt,name=pin_sequence,json=pinSequence,proto3" json:"pin_sequence,omitempty"`
+	PinSequence uint64 `protobuf:"varint,13,opt,name=pin_sequence,json=pinSequence,proto3" json:"pin_sequence,omitempty"`
+	// If present, the reader accepts a large first record in pieces, and has this many bytes of its data.
+	RecordOffset  *uint32 `protobuf:"varint,170,opt,name=record_offset,json=recordOffset,proto3,oneof" json:"record_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1610,6 +1612,13 @@ func (x *SourceRequest) GetPinSequence() uint64 {
 	return 0
 }
 
+func (x *SourceRequest) GetRecordOffset() uint32 {
+	if x != nil && x.RecordOffset != nil {
+		return *x.RecordOffset
+	}
+	return 0
+}
+
 type BlockVersion struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId   uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -1708,6 +1717,8 @@ type SourceReply struct {
 	Receipts []uint64 `protobuf:"varint,14,rep,packed,name=receipts,proto3" json:"receipts,omitempty"`
 	// With omits_data: the owner's view of the group.
 	Protection Protection `protobuf:"varint,13,opt,name=protection,proto3,enum=epochvol.wire.Protection" json:"protection,omitempty"`
+	// A piece of one record's data, from record_offset. With the last piece, `records` has that record without data.
+	RecordPiece []byte `protobuf:"bytes,170,opt,name=record_piece,json=recordPiece,proto3" json:"record_piece,omitempty"`
 	// With omits_data: the data in the owner's replica. 0 in an earlier release.
 	StoredBytes   uint64 `protobuf:"varint,40,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1840,6 +1851,13 @@ func (x *SourceReply) GetProtection() Protection {
 		return x.Protection
 	}
 	return Protection_PROTECTION_UNKNOWN
+}
+
+func (x *SourceReply) GetRecordPiece() []byte {
+	if x != nil {
+		return x.RecordPiece
+	}
+	return nil
 }
 
 func (x *SourceReply) GetStoredBytes() uint64 {
@@ -2323,7 +2341,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x02 \x01(\x04R\rreceivedBytes\x12\x1f\n" +
 	"\vsaved_bytes\x18\x05 \x01(\x04R\n" +
 	"savedBytes\x122\n" +
-	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"\xd7\x03\n" +
+	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"\x94\x04\n" +
 	"\rSourceRequest\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12<\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1e.epochvol.wire.SourceOperationR\toperation\x12\x19\n" +
@@ -2340,14 +2358,16 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"omits_data\x18\v \x01(\bR\tomitsData\x124\n" +
 	"\x16accepts_unpinned_range\x18\f \x01(\bR\x14acceptsUnpinnedRange\x12!\n" +
-	"\fpin_sequence\x18\r \x01(\x04R\vpinSequenceJ\x04\b\x0e\x10\x0f\"\x9c\x01\n" +
+	"\fpin_sequence\x18\r \x01(\x04R\vpinSequence\x12)\n" +
+	"\rrecord_offset\x18\xaa\x01 \x01(\rH\x00R\frecordOffset\x88\x01\x01B\x10\n" +
+	"\x0e_record_offsetJ\x04\b\x0e\x10\x0f\"\x9c\x01\n" +
 	"\fBlockVersion\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\x04R\x05block\x12\x1f\n" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
 	"blockCount\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1c\n" +
-	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"\xc3\x04\n" +
+	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"\xe7\x04\n" +
 	"\vSourceReply\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x127\n" +
@@ -2366,7 +2386,8 @@ const file_peer_proto_rawDesc = "" +
 	"\breceipts\x18\x0e \x03(\x04R\breceipts\x129\n" +
 	"\n" +
 	"protection\x18\r \x01(\x0e2\x19.epochvol.wire.ProtectionR\n" +
-	"protection\x12!\n" +
+	"protection\x12\"\n" +
+	"\frecord_piece\x18\xaa\x01 \x01(\fR\vrecordPiece\x12!\n" +
 	"\fstored_bytes\x18( \x01(\x04R\vstoredBytesJ\x04\b\x0f\x10\x10\"m\n" +
 	"\vRelayReport\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.epochvol.wire.RelayProgressR\x06groups\x12(\n" +
@@ -2517,6 +2538,7 @@ func file_peer_proto_init() {
 	}
 	file_peer_proto_msgTypes[11].OneofWrappers = []any{}
 	file_peer_proto_msgTypes[12].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
