@@ -8,7 +8,7 @@ import (
 )
 
 // A write that would take a node beyond its group's growth limit (package capacity) is admitted
-// only if it is an overwrite. The index is read for no other write.
+// only if it is an overwrite on that node. The index is read for no other write.
 
 // Above dominantGrowthShare, a writer may not leave a standby that it has filled to the witness.
 const dominantGrowthShare = 0.5
@@ -30,6 +30,8 @@ type writeGrowth struct {
 	isRefused bool
 	// growthBytes is what a trim or write-zeroes adds to a replica, index included, once effect is known.
 	growthBytes uint64
+	// oldestSequence is at most that of each version that an overwrite replaces.
+	oldestSequence store.Sequence
 }
 
 // getRequiredBytes returns the space that w needs in a replica.
@@ -62,15 +64,17 @@ func (f nodeFill) findGrowthSpace(dataBytes uint64, share float64) store.SpaceSt
 
 // decideGrowth sets w.growth.isRefused for the first waiting write. It returns false if w must wait.
 func (o *owner) decideGrowth(w *write, now time.Duration) (isDecided bool) {
-	if w.growth.effect == effectOverwrite || w.growth.effect == effectReduction {
+	if w.growth.effect == effectOverwrite && len(w.record.Data) == 0 || w.growth.effect == effectReduction {
 		w.growth.isRefused = false
 		return true
 	}
 	if w.growth.effect == effectLookupRunning {
 		return false
 	}
-	dataBytes := w.getRequiredBytes()
-	state := max(o.findLocalGrowthSpace(dataBytes), o.findRemoteGrowthSpace(dataBytes, now))
+	state := o.findRemoteGrowthSpace(w, now)
+	if w.growth.effect != effectOverwrite {
+		state = max(state, o.findLocalGrowthSpace(w.getRequiredBytes()))
+	}
 	if state != store.SpaceAvailable && w.growth.effect == effectUnknown {
 		o.lookUpEffect(w)
 		return false
@@ -98,34 +102,36 @@ func (e *Engine) hasGrowthReserve() bool { return len(e.groups) > 1 }
 
 // findRemoteGrowthSpace requires space on one remote follower. A full standby sends every group's
 // overwrites to its witness, so a tenant may not fill one that other tenants use.
-func (o *owner) findRemoteGrowthSpace(dataBytes uint64, now time.Duration) store.SpaceState {
-	state, share := o.standby.findGrowthSpace(dataBytes, now)
+func (o *owner) findRemoteGrowthSpace(w *write, now time.Duration) store.SpaceState {
+	state, share := o.standby.findGrowthSpace(w, now)
 	mayBeDominant := state == store.SpaceThrottled || share > dominantGrowthShare
 	if state == store.SpaceAvailable || mayBeDominant && o.standby.peer.space.HasSeveralTenants {
 		return state
 	}
-	witnessState, _ := o.witness.findGrowthSpace(dataBytes, now)
+	witnessState, _ := o.witness.findGrowthSpace(w, now)
 	return min(state, witnessState)
 }
 
 // findGrowthSpace also returns the group's share of the follower's growth. It accepts a nil stream.
-func (s *stream) findGrowthSpace(dataBytes uint64, now time.Duration) (state store.SpaceState, share float64) {
+func (s *stream) findGrowthSpace(w *write, now time.Duration) (state store.SpaceState, share float64) {
 	if !s.hasLease(now) {
 		return store.SpaceFull, 0
 	}
-	space := s.peer.space
-	if space.GetUsableBytes() == 0 {
-		return store.SpaceAvailable, 0
-	}
-	fill := nodeFill{space.UsableBytes, space.LiveBytes, s.getFreeBytes(now), s.peer.getPendingBytes()}
-	if isShortOfSpace(space.LiveBytes, space.UsableBytes) {
+	space, dataBytes := s.peer.space, w.getRequiredBytes()
+	fill := nodeFill{space.GetUsableBytes(), space.GetLiveBytes(), s.getFreeBytes(now), s.peer.getPendingBytes()}
+	switch {
+	case space.GetUsableBytes() == 0 || s.isOverwriteOnFollower(w):
+	case isShortOfSpace(space.LiveBytes, space.UsableBytes):
 		share = s.owner.group.findGrowthShare(space.GrowthShares)
 		state = fill.findGrowthSpace(dataBytes, share)
-	} else {
+	default:
 		// The pending writes stop at the reserve until the follower has reported the shares.
 		state = fill.findGrowthSpace(0, 1)
 	}
-	if space.IsEvicting {
+	if dataBytes > fill.freeBytes {
+		state = store.SpaceFull
+	}
+	if space.GetIsEvicting() {
 		state = min(state, store.SpaceThrottled)
 	}
 	return state, share
@@ -142,14 +148,17 @@ func (o *owner) lookUpEffect(w *write) {
 	g, volume := o.group, w.record.Volume
 	block, blockCount := w.record.Offset/store.BlockSizeBytes, uint64(len(w.record.Checksums))
 	pinnedEnd, end := g.getLastSnapshotPin(), g.end
-	var isOverwrite bool
+	var oldestSequence store.Sequence
 	g.queueBlockingRead(0, func() (err error) {
-		isOverwrite, err = g.engine.store.HasDataAfter(g.id, volume, block, blockCount, pinnedEnd, end)
+		oldestSequence, err = g.engine.store.FindOldestSequence(g.id, volume, block, blockCount, end)
 		return err
 	}, func(err error) {
 		w.growth.effect = effectGrowth
-		if err != nil || isOverwrite {
-			w.growth.effect = effectOverwrite
+		if err != nil {
+			oldestSequence = end + 1
+		}
+		if oldestSequence > pinnedEnd {
+			w.growth.effect, w.growth.oldestSequence = effectOverwrite, oldestSequence
 		}
 		o.scheduleAdmission()
 	})

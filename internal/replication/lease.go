@@ -19,6 +19,8 @@ type leaseState struct {
 	leaseExpiry  time.Duration
 	// space is the peer's last report, from a grant or a confirmation.
 	space *wire.FollowerSpace
+	// lastReserveTime is when a report last replaced one that had free space or a reserve.
+	lastReserveTime time.Duration
 	// receipt is zero until leaseLink has delivered a grant, since the peer's next process has another clock.
 	receipt grantReceipt
 
@@ -154,7 +156,8 @@ func (p *peer) applyGrant(grant *wire.LeaseGrant) {
 		e.applySeal(store.GroupID(seal.GroupId), store.Epoch(seal.Epoch))
 	}
 	hadLease := p.leaseExpiry > now && p.leaseStoreID == grant.StoreId
-	p.appliedSealNumber, p.leaseStoreID, p.space = grant.SealNumber, grant.StoreId, grant.Space
+	p.appliedSealNumber, p.leaseStoreID = grant.SealNumber, grant.StoreId
+	p.applySpace(grant.Space, now)
 	p.leaseExpiry, p.leaseProgressTime = min(sendTime, now)+LeaseDuration, now
 	p.noteContact(now)
 	if p.isRemote() {

@@ -21,6 +21,7 @@ type receiver struct {
 	savedBytes uint64
 	// assemblingGroups may have a large record in inbound.partial.
 	assemblingGroups []*group
+	zeroings         receivedZeroings
 	// pendingBytes is what a remote peer has added to the next commit.
 	pendingBytes int
 	// changedGroups have a confirmation due.
@@ -68,6 +69,9 @@ func (r *receiver) applyHeldBatches() {
 		}
 		if r.link.peer.isRemote() && !e.takeSpace(len((*r.held.getItem(0)).payload)) {
 			e.waitForSpace(r.applyHeldBatches)
+			return
+		}
+		if r.startZeroingLookup(*r.held.getItem(0)) {
 			return
 		}
 		message := r.held.popFront()

@@ -246,7 +246,7 @@ func (s *sender) applyReply(reply *wire.LogReply) {
 		e.resumeWaitingWrites()
 	}
 	s.watchSilence(now)
-	s.peer.space = reply.Space
+	s.peer.applySpace(reply.Space, now)
 	if err := reply.VisitConfirmations(func(confirmation wire.Confirmation) { e.applyConfirmation(s.peer, &confirmation, now) }); err != nil {
 		e.logger.Error("a peer sent an invalid message", "peer", s.peer.name, "error", err)
 		e.closeLink(s.link)

@@ -61,7 +61,8 @@ func (e *Engine) pollSpace() {
 // A write that has a sequence can no longer be refused, and one that no remote follower can store would
 // stay outside the loss window. So the owner admits a write only if a follower has reported space for it
 // and for the node's other unconfirmed writes. Other nodes count on the same space, so the owner
-// acknowledges a write before its confirmation only within the node's equal share.
+// acknowledges a write before its confirmation only within the node's equal share. Beyond its share
+// with the reserve, each group has only one write in flight, or lightGroupBytes.
 
 // findFollowerSpace returns SpaceFull if w fits in no remote follower that grants a lease, and
 // SpaceThrottled if that depends on the space that the node's unconfirmed writes will take, or
@@ -83,10 +84,10 @@ func (o *owner) findFollowerSpace(w *write, now time.Duration) store.SpaceState 
 		}
 		freeBytes := s.getFreeBytes(now)
 		if w.growth.effect == effectReduction { // It needs the follower's reserve only until it is applied.
-			freeBytes = s.peer.space.GetFreeBytes() + s.peer.space.GetBeyondLimitBytes()
+			freeBytes = s.peer.getFreeBytesWithReserve()
 		}
 		switch {
-		case s.peer.getPendingBytes()+dataBytes <= freeBytes:
+		case s.peer.getPendingBytes()+dataBytes <= freeBytes && s.hasAdmissionShare(dataBytes):
 			return store.SpaceAvailable
 		case dataBytes <= freeBytes || s.peer.space.GetIsEvicting():
 			state = store.SpaceThrottled

@@ -21,12 +21,15 @@ type classSpace struct {
 	isBackfillPaused [capacity.ClassCount]bool
 	optionalCopies
 	withdrawal reserveWithdrawal
+	// drillPins is immutable, and is nil unless the node is short of space.
+	drillPins []*wire.DrillPin
 }
 
 func (e *Engine) updateSpaceState() {
 	e.measureClasses()
 	e.startEviction()
 	e.logFastestGrower()
+	e.updateDrillPins()
 }
 
 // measureClasses divides the live bytes among the classes.
@@ -110,7 +113,7 @@ func (e *Engine) describeSpace() *wire.FollowerSpace {
 		space.UsableBytes, space.LiveBytes = usage.UsableBytes, usage.LiveBytes
 		space.HasSeveralTenants = len(e.getRoleIndex().tenants) > 1
 		if isShortOfSpace(usage.LiveBytes, usage.UsableBytes) {
-			space.GrowthShares = e.growth.shares
+			space.GrowthShares, space.DrillPins = e.growth.shares, e.classSpace.drillPins
 		}
 	}
 	return space
@@ -124,6 +127,8 @@ func (g *group) canStoreRecord(record *store.Record) bool {
 	switch {
 	case g.mustKeepLastRangeEmpty() && record.Sequence > g.inbound.requiredThrough:
 		return false
+	case record.Kind != store.KindWrite && g.isKnownToFreeSpace(record):
+		return true
 	case dataBytes == 0:
 		return !record.HasZeroedBlocks() || e.store.IsWithinHardLimit()
 	case record.Sequence <= g.inbound.overdueThrough:
@@ -179,4 +184,12 @@ func (g *group) getMaxPieceBytes() int {
 		return 0
 	}
 	return int(min(g.engine.updateBackfillSpace(g.getBackfillClass()), transfer.BackfillCommitBytes))
+}
+
+// GetCatchUpFreeBytes implements transfer.Replica.
+func (r transferReplica) GetCatchUpFreeBytes() int64 {
+	usage := r.engine.classSpace.usage
+	usage.UsableBytes = r.engine.store.GetUsableBytes()
+	limitBytes := int64(usage.GetLimitBytes(r.getBackfillClass())) - transfer.BackfillCommitBytes
+	return limitBytes - int64(r.engine.store.GetClaimedBytes())
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // A follower's reserve is the space between the standbys' limit and a full store. It keeps the loss
@@ -17,6 +18,7 @@ import (
 //  3. A confirmed record does not use the reserve, since rule 1 does not count it.
 //  4. Other data that exceeds a node's share of the reserve waits for reserveReleaseDelay.
 //  5. If the reserve is taken anyway, an overdue acknowledged record uses the margin of a full store.
+//     An admitted record cannot fail either, so it follows after reserveReleaseDelay.
 
 // reserveReleaseDelay is the time in which the owners stop counting on a reserve, and the records
 // that they have acknowledged become overdue and are stored.
@@ -54,7 +56,36 @@ func (o *owner) canEachFollowerStoreLog(now time.Duration) bool {
 }
 
 func (p *peer) isWithinReserveShare() bool {
-	return p.isWithinShare(p.getPendingBytes(), p.space.GetFreeBytes()+p.space.GetBeyondLimitBytes())
+	return p.isWithinShare(p.getPendingBytes(), p.getFreeBytesWithReserve())
+}
+
+// hasAdmissionShare reports whether the group may add dataBytes to the node's pending bytes.
+func (s *stream) hasAdmissionShare(dataBytes uint64) bool {
+	p := s.peer
+	return s.unconfirmedBytes == 0 || s.unconfirmedBytes+dataBytes <= lightGroupBytes ||
+		p.isWithinShare(p.getPendingBytes()+dataBytes, p.getFreeBytesWithReserve())
+}
+
+func (p *peer) getFreeBytesWithReserve() uint64 {
+	return p.space.GetFreeBytes() + p.space.GetBeyondLimitBytes()
+}
+
+// applySpace stores the peer's report.
+func (p *peer) applySpace(space *wire.FollowerSpace, now time.Duration) {
+	if p.getFreeBytesWithReserve() > 0 {
+		p.lastReserveTime = now
+	}
+	p.space = space
+}
+
+// getMarginEnd returns the last record that the follower must store even if it is full, or 0.
+func (s *stream) getMarginEnd(now time.Duration) store.Sequence {
+	o, p := s.owner, s.peer
+	isFull := s.canConfirm() && p.space != nil && p.getFreeBytesWithReserve() == 0
+	if isFull && o.confirmed < o.appended && now-max(o.progressTime, p.lastReserveTime) >= reserveReleaseDelay {
+		return o.appended
+	}
+	return s.getOverdueEnd(now)
 }
 
 // getRequiredEnd returns the last record that the follower must store beyond its limit, or 0.
@@ -67,7 +98,7 @@ func (s *stream) getRequiredEnd(now time.Duration) store.Sequence {
 		now-o.progressTime >= flow.StallTimeout && s.peer.isWithinReserveShare():
 		return o.appended
 	}
-	return s.getOverdueEnd(now)
+	return s.getMarginEnd(now)
 }
 
 // getOverdueEnd returns the last acknowledged record if the oldest unconfirmed one is overdue, or 0.

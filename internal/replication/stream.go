@@ -228,7 +228,7 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 		appendCommand(&wire.StreamCommand{Start: &wire.StreamStart{
 			Record: o.group.metadata.Record, FollowerNumber: s.follower.Number,
 			Position: uint64(s.position), OwnerEnd: uint64(o.appended), IsProbe: !s.isActive,
-			RequiredThrough: uint64(s.getRequiredEnd(now)), OverdueThrough: uint64(s.getOverdueEnd(now)), Confirmed: new(uint64(o.confirmed)),
+			RequiredThrough: uint64(s.getRequiredEnd(now)), OverdueThrough: uint64(s.getMarginEnd(now)), Confirmed: new(uint64(o.confirmed)),
 		}})
 	}
 	for _, command := range s.commands {

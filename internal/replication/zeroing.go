@@ -184,7 +184,7 @@ func (o *owner) lookUpZeroingEffect(w *write) {
 		case growthBytes > 0:
 			w.growth = writeGrowth{effect: effectGrowth, growthBytes: uint64(growthBytes)}
 		case growthBytes == 0:
-			w.growth = writeGrowth{effect: effectOverwrite}
+			w.growth = writeGrowth{effect: effectOverwrite, oldestSequence: 1}
 		default:
 			w.growth = writeGrowth{effect: effectReduction}
 		}

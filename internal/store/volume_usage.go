@@ -22,24 +22,25 @@ func (s *Store) CountStoredBytes(group GroupID) (sizeBytes uint64, volumeBytes m
 	return sizeBytes, volumeBytes, err
 }
 
-// HasDataAfter reports whether each of the blocks has data at the sequence at, and was written
-// after the sequence after. at is as in ReadBlocks.
-func (s *Store) HasDataAfter(
-	group GroupID, volume VolumeID, block, blockCount uint64, after, at Sequence,
-) (bool, error) {
+// FindOldestSequence returns the lowest sequence that has written one of the blocks as of the
+// sequence at, or 0 if one of them has no data. at is as in ReadBlocks.
+func (s *Store) FindOldestSequence(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) (Sequence, error) {
 	blocks, err := checkBlockRange(block, blockCount)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
-	nextBlock := block
+	nextBlock, oldest := block, maxSequence
 	err = s.visitVisibleBlocks(group, volume, blocks, at, func(found visibleBlock) bool {
-		isNext := found.block == nextBlock && found.sequence > after
+		isNext := found.block == nextBlock
 		if isNext {
-			nextBlock++
+			nextBlock, oldest = nextBlock+1, min(oldest, found.sequence)
 		}
 		return isNext
 	})
-	return nextBlock == blocks.End, err
+	if nextBlock < blocks.End {
+		return 0, err
+	}
+	return oldest, err
 }
 
 // GetUsableBytes returns Usage.UsableBytes, which is constant.

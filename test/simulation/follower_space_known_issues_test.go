@@ -1,16 +1,12 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
-	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/replication"
-	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 	"github.com/epochvol/epochvol/test/knownissue"
 )
@@ -48,61 +44,5 @@ func TestTrimFreesAWitnessWithSeveralRanges(t *testing.T) {
 			err = fmt.Errorf("the witness keeps %d of %d bytes after a trim of every volume", liveBytes, initialBytes)
 		}
 		knownissue.ExpectFailure(t, "A trim does not free the older ranges of a witness", err)
-	})
-}
-
-// The overwrites add no data on the owner. They do on a witness, which lacks the old versions, and on
-// a standby whose drill pins them.
-func TestOverwritesThatFillAFollowerAreRefusedFirst(t *testing.T) {
-	t.Parallel()
-	for name, prepareFollowers := range map[string]func(*scenario){
-		"witness": func(c *scenario) {
-			c.fillNodeExactly(c.standby, 97)
-			c.fillNodeExactly(c.witness, 70)
-		},
-		"drill": func(c *scenario) {
-			requireCommand(c, (*coordinator.Coordinator).UpdateDrill,
-				&epochvolv1.UpdateDrillRequest{Target: "large", DrillId: scenarioDrillID, LifetimeSeconds: 120})
-			c.fillNodeExactly(c.standby, 70)
-			c.fillNodeExactly(c.witness, 97)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, 1, time.Minute, func(c *scenario) {
-				filler := c.createFillerGroup()
-				c.applyToVolumes(filler, nbd.CommandWrite, filler.record.Volumes)
-				prepareFollowers(c)
-				c.writeUntilRefused(filler)
-				var err error
-				for block := uint64(0); block < 8 && err == nil; block++ {
-					err = c.awaitOperation(c.task, c.submitWrite(c.connection, block))
-					c.task.SleepFor(time.Second)
-				}
-				if !errors.Is(err, nbd.ErrNoSpace) {
-					c.requireSuccess(err)
-				}
-				knownissue.ExpectFailure(t, "One tenant's overwrites can fill a follower for all tenants", err)
-			})
-		})
-	}
-}
-
-// The filler represents the writes that other owners have admitted for the same free space.
-func TestAdmittedWriteEndsWhenBothFollowersFillUp(t *testing.T) {
-	runScenarioInMode(t, "sync", 1, 10*time.Minute, func(c *scenario) {
-		c.faults.allowsFullDisk = true
-		c.blockRemoteLog()
-		write := c.submitRequest(c.connection, nbd.Request{
-			Command: nbd.CommandWrite, Offset: 2 * store.BlockSizeBytes, Length: store.BlockSizeBytes, IsFUA: true,
-		})
-		c.fillNodeExactly(c.standby, 100)
-		c.fillNodeExactly(c.witness, 100)
-		c.blockSessions(nil)
-		c.task.SleepFor(recoveryTimeout)
-		var err error
-		if !write.isCompleted {
-			err = fmt.Errorf("%s has no reply after %s, expected success or ENOSPC", write, recoveryTimeout)
-		}
-		knownissue.ExpectFailure(t, "A write waits if both followers fill up after its admission", err)
 	})
 }

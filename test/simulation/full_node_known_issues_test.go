@@ -43,12 +43,12 @@ func TestExposedGroupRegainsProtectionOnANearlyFullStandby(t *testing.T) {
 	})
 }
 
-func TestFullStandbyKeepsAStateForAForcedPromotion(t *testing.T) {
+func TestFullStandbyKeepsAStateDuringItsCatchUp(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		c.unpinStandby()
 		standby := c.standby.instance
 		first := standby.getReplica(c.group).Ranges[0]
-		knownissue.ExpectFailure(t, "A full standby gives up the state that a forced promotion needs",
+		knownissue.ExpectFailure(t, "A nearly full standby has no state of its own during a catch-up",
 			standby.compareRange(c.group.getCurrentEpoch(), first, first.End))
 	})
 }

@@ -175,8 +175,8 @@ func TestOnlyFollowerStoresAdmittedWritesBeyondItsLimit(t *testing.T) {
 	})
 }
 
-// unpinStandby leaves the standby incomplete, and without the first volume's old versions.
-func (c *scenario) unpinStandby() {
+// trimOverfilledStandby trims less than the standby needs for its catch-up.
+func (c *scenario) trimOverfilledStandby() {
 	volumes := c.overfillStandby()
 	c.applyToVolumes(c.group, nbd.CommandTrim, volumes[:1])
 	c.task.SleepFor(2 * lossWindow)
@@ -184,9 +184,45 @@ func (c *scenario) unpinStandby() {
 	c.applyToVolumes(c.group, nbd.CommandTrim, volumes[1:2])
 	c.applyToVolumes(c.group, nbd.CommandWrite, volumes[2:3])
 	c.task.SleepFor(2 * lossWindow)
-	if !c.standby.instance.store.HasUnpinnedRanges(c.group.id) {
+}
+
+// unpinStandby returns during the standby's catch-up, for which it has given up its first range's state.
+func (c *scenario) unpinStandby() {
+	volumes := c.overfillStandby()
+	isUnpinned := func() bool { return c.standby.instance.store.HasUnpinnedRanges(c.group.id) }
+	c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneBulk && isUnpinned() })
+	c.applyToVolumes(c.group, nbd.CommandTrim, volumes[3:len(volumes)-1])
+	c.task.SleepFor(2 * lossWindow)
+	c.snapshotLargeGroup()
+	c.applyToVolumes(c.group, nbd.CommandTrim, volumes[1:2])
+	c.applyToVolumes(c.group, nbd.CommandWrite, volumes[2:3])
+	c.task.SleepFor(2 * lossWindow)
+	if !isUnpinned() {
 		c.reportFailure("the scenario needs a standby with unpinned ranges")
 	}
+	c.blockSessions(nil)
+}
+
+// The trims are too small for the standby to catch up, so giving up its state would gain nothing.
+func TestFullStandbyKeepsAStateForAForcedPromotion(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.trimOverfilledStandby()
+		expected := uint64(c.standby.instance.getReplica(c.group).Ranges[0].End)
+		if fork := c.forcePromotionOfStandby(); fork != expected || fork == 0 {
+			c.reportFailure("the fork is %d, expected the end %d of the standby's first range", fork, expected)
+		}
+	})
+}
+
+// forcePromotionOfStandby follows the loss of the two other regions' disks.
+func (c *scenario) forcePromotionOfStandby() (fork uint64) {
+	c.cutRegionPower(east, untilEnd)
+	c.faults.maxDiskLossCount = 2
+	c.loseDisk(c.owner, vfs.NewMemory(), untilEnd)
+	c.loseDisk(c.witness, vfs.NewMemory(), 0)
+	c.waitUntilRegionState(east, wire.RegionState_REGION_STATE_FAILED)
+	c.waitUntil(c.task, recoveryTimeout, func() error { return c.promoteGroup(c.task, c.group, true) })
+	return c.findEpoch(c.group, 2).getFork()
 }
 
 func TestFailoverCombinesUnpinnedRangesWithTheWitness(t *testing.T) {
@@ -202,13 +238,7 @@ func TestFailoverCombinesUnpinnedRangesWithTheWitness(t *testing.T) {
 func TestForcedPromotionDoesNotServeAnUnpinnedRange(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
 		c.unpinStandby()
-		c.cutRegionPower(east, untilEnd)
-		c.faults.maxDiskLossCount = 2
-		c.loseDisk(c.owner, vfs.NewMemory(), untilEnd)
-		c.loseDisk(c.witness, vfs.NewMemory(), 0)
-		c.waitUntilRegionState(east, wire.RegionState_REGION_STATE_FAILED)
-		c.waitUntil(c.task, recoveryTimeout, func() error { return c.promoteGroup(c.task, c.group, true) })
-		if fork := c.findEpoch(c.group, 2).getFork(); fork != 0 {
+		if fork := c.forcePromotionOfStandby(); fork != 0 {
 			c.reportFailure("the fork is %d, expected 0", fork)
 		}
 	})

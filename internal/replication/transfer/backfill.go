@@ -24,6 +24,8 @@ type backfillState struct {
 	pendingBytes int
 	isInserting  bool
 	insertDone   eventloop.Signal
+	// Until unpinnedPriorityDeadline, only replicas with unpinned ranges scan their holes.
+	unpinnedPriorityDeadline time.Duration
 	// The backfills of mirrors stay within the region, and have their own limits.
 	mirrorTaskCount       int
 	nextMirrorRequestTime time.Duration
@@ -40,6 +42,10 @@ type groupBackfill struct {
 	isOutOfSpace     bool
 	// The replica has the trims of its holes through trimmedThrough.
 	trimmedThrough uint64
+	// freeableBytes is what unpinning would free, and reservedBytes what the unpinned replica will gain.
+	freeableBytes, reservedBytes int64
+	// isShrinking means that the unpinned replica holds more than the owner's, so its trims free space.
+	isShrinking bool
 }
 
 // ReconcileHoles makes the holes match the gaps between the ranges, and keeps the progress of
@@ -142,7 +148,7 @@ func (g *Group) canStartBackfill(now time.Duration) bool {
 // findUnscannedHole returns nil unless the owner's stream is flowing, since a scan needs the owner, and the store has space.
 func (g *Group) findUnscannedHole() *wire.Hole {
 	index := slices.IndexFunc(g.getHoles(), func(hole *wire.Hole) bool { return !hole.IsScanned })
-	if index < 0 || !g.replica.GetState().IsReceivingLog || g.replica.GetMaxPieceBytes() == 0 {
+	if index < 0 || !g.replica.GetState().IsReceivingLog || g.replica.GetMaxPieceBytes() == 0 || g.mustLeaveSpace() {
 		return nil
 	}
 	if g.getRecord().FindFollower(g.manager.options.NodeName).GetAwaitedNode() != "" {
@@ -171,6 +177,9 @@ func (g *Group) runBackfill(task *eventloop.Task) {
 			m.options.Logger.Debug("backfill will be retried", "group", g.id, "error", err)
 		}
 		g.backfill.retryTime = m.getTime() + retryInterval
+		if errors.Is(err, errResultTooLarge) {
+			g.backfill.retryTime = m.getTime() + spaceRetryInterval
+		}
 		return
 	}
 	g.CloseHoles()
@@ -286,6 +295,7 @@ func (g *Group) requestScan(task *eventloop.Task, node string, request *wire.Sou
 }
 
 func (g *Group) applyScan(task *eventloop.Task, hole *wire.Hole, result *Result) error {
+	g.extendUnpinnedPriority()
 	if err := g.insertVersions(task, result.DecodedVersions); err != nil {
 		return err
 	}
@@ -312,7 +322,7 @@ func (g *Group) insertVersions(task *eventloop.Task, versions []store.Version) e
 		}
 		maxPieceBytes := BackfillCommitBytes // Zeroed runs alone may free space.
 		hasData := slices.ContainsFunc(versions, func(version store.Version) bool { return len(version.Data) > 0 })
-		if hasData || !m.store.IsWithinHardLimit() {
+		if hasData || !m.store.IsWithinHardLimit() && !g.backfill.isShrinking {
 			maxPieceBytes = g.replica.GetMaxPieceBytes()
 		}
 		switch {

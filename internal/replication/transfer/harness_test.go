@@ -204,6 +204,8 @@ func (n *testNode) ReconcileHoles()                    { n.group.ReconcileHoles(
 func (*testNode) ScheduleConfirmation()                {}
 func (*testNode) ReportDamage()                        {}
 func (*testNode) StoreMirrorTail()                     {}
+func (*testNode) GetCatchUpFreeBytes() int64           { return 0 }
+func (*testNode) HasDrill() bool                       { return false }
 func (*testNode) GetMaxPieceBytes() int                { return BackfillCommitBytes }
 func (*testNode) IsRelayEnding(time.Duration) bool     { return false }
 func (*testNode) IsOwnerSuspected(time.Duration) bool  { return false }

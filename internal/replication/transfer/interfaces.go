@@ -83,6 +83,8 @@ type ReplicaWriter interface {
 	AwaitSpace(task *eventloop.Task)
 	// GetMaxPieceBytes returns how much data may be inserted next, or 0 if there is no space.
 	GetMaxPieceBytes() int
+	// GetCatchUpFreeBytes returns what the store may gain without pausing a catch-up. It can be negative.
+	GetCatchUpFreeBytes() int64
 	CanStoreRecord(record *store.Record) bool
 	// IsRelayEnding reports whether a relay runs that the witness's next offer will end.
 	IsRelayEnding(now time.Duration) bool
@@ -148,4 +150,5 @@ type PinSet interface {
 	RemovePinsInside(span store.Range)
 	// ListPins includes the sequences of snapshots.
 	ListPins() []store.Sequence
+	HasDrill() bool
 }

@@ -110,13 +110,17 @@ func (g *Group) scanVersions(task *eventloop.Task, reader *Source, span store.Ra
 		m.node.AwaitReadTurn(task, maxBytes)
 	}
 	scan := m.store.ScanVersions
-	if omitsData && g.replica.GetState().IsOwner {
+	describesOwner := omitsData && g.replica.GetState().IsOwner
+	if describesOwner {
 		scan, result.Protection = m.store.ScanZeroRuns, g.replica.GetKnownProtection()
 	}
 	var next store.Cursor
 	err := g.ReadForCopy(task, func() (err error) {
 		if result.DecodedVersions, next, result.IsDone, err = scan(g.id, span, cursor, maxBytes); err == nil && cursor == (store.Cursor{}) && !result.IsDone {
 			result.EstimatedBytes, err = m.store.EstimateScanBytes(g.id, span)
+		}
+		if err == nil && describesOwner {
+			result.StoredBytes, _, err = m.store.CountStoredBytes(g.id)
 		}
 		return err
 	})

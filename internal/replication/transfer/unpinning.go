@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
@@ -17,11 +18,22 @@ import (
 //
 // An unpinned range lacks versions that are overwritten at or below the replica's horizon. It is
 // valid only in a chain of ranges that reaches that horizon, as every fork does unless it is forced.
+// The standby alone then has no state until its catch-up ends, so it unpins only if the result fits.
 
 // maxTrimReplyBytes holds a thousand zeroed runs.
 const maxTrimReplyBytes = 64 << 10
 
-var errOnlyRemoteState = errors.New("the first range is the only state outside the owner's region")
+const (
+	// spaceRetryInterval separates the requests of a standby that has no space for its catch-up's result.
+	spaceRetryInterval = 2 * time.Second
+	// unpinnedPriorityDuration covers the freeing of trimmed blocks, and the restart of the stream.
+	unpinnedPriorityDuration = 5 * time.Second
+)
+
+var (
+	errOnlyRemoteState = errors.New("the first range is the only state outside the owner's region")
+	errResultTooLarge  = errors.New("the result of the catch-up does not fit in the store")
+)
 
 // updateSpaceShortage notes whether the backfill waits for space, and tells the owner of a change.
 func (g *Group) updateSpaceShortage() {
@@ -29,6 +41,9 @@ func (g *Group) updateSpaceShortage() {
 	if isOutOfSpace != g.backfill.isOutOfSpace {
 		g.backfill.isOutOfSpace = isOutOfSpace
 		g.replica.ScheduleConfirmation()
+	}
+	if !g.replica.GetState().HasOwnerSession {
+		g.backfill.freeableBytes = 0
 	}
 }
 
@@ -57,7 +72,7 @@ func (g *Group) unpinAndTrim(task *eventloop.Task) error {
 		request.OmitsData = true
 		result, err := g.requestScan(task, g.getRecord().Owner.Node, request)
 		if err == nil && isFirstReply {
-			err = g.unpinRanges(span.End, result.Protection)
+			err = g.unpinRanges(task, span.End, result)
 		}
 		if err == nil {
 			err = g.applyScan(task, span, result)
@@ -71,15 +86,63 @@ func (g *Group) unpinAndTrim(task *eventloop.Task) error {
 }
 
 // unpinRanges requires that the replica has the pins of all snapshots through pinnedThrough.
-func (g *Group) unpinRanges(pinnedThrough uint64, protection wire.Protection) error {
+func (g *Group) unpinRanges(task *eventloop.Task, pinnedThrough uint64, owner *Result) error {
+	changeCount, protection := g.getChangeCount(), owner.Protection
+	var storedBytes uint64
+	var err error
+	task.RunBlocking(func() { storedBytes, _, err = g.manager.store.CountStoredBytes(g.id) })
+	g.backfill.freeableBytes = 0
 	switch {
-	case g.getLastHoleEnd() != pinnedThrough || protection == wire.Protection_PROTECTION_UNKNOWN:
+	case err != nil:
+		return g.manager.node.CheckStoreError(err)
+	case g.getChangeCount() != changeCount || g.fetch.isRunning,
+		g.getLastHoleEnd() != pinnedThrough || protection == wire.Protection_PROTECTION_UNKNOWN:
 		return ErrReplicaChanged
 	case protection == wire.Protection_PROTECTION_EXPOSED && g.getCompleteEnd() > 0:
 		return errOnlyRemoteState
 	}
+	growthBytes := int64(owner.StoredBytes) - int64(storedBytes)
+	if !g.manager.store.HasUnpinnedRanges(g.id) && !g.reserveCatchUpSpace(growthBytes) {
+		return errResultTooLarge
+	}
+	g.backfill.isShrinking = growthBytes < 0
 	g.manager.store.UnpinRanges(g.id)
 	return nil
+}
+
+// reserveCatchUpSpace reports whether the replica fits once it has grown by growthBytes. Replicas
+// that shrink count on each other, since none of them may free enough by itself.
+func (g *Group) reserveCatchUpSpace(growthBytes int64) bool {
+	if g.replica.HasDrill() { // Its pin would keep the older versions.
+		return false
+	}
+	g.backfill.freeableBytes = max(-growthBytes, 0)
+	freeBytes := g.replica.GetCatchUpFreeBytes()
+	for _, waiting := range g.manager.backfill.groups {
+		if growthBytes < 0 {
+			freeBytes += waiting.backfill.freeableBytes
+		} else {
+			freeBytes -= waiting.backfill.reservedBytes
+		}
+	}
+	if max(growthBytes, 0) > freeBytes {
+		return false
+	}
+	g.backfill.freeableBytes, g.backfill.reservedBytes = 0, max(growthBytes, 0)
+	return true
+}
+
+// mustLeaveSpace reports whether the backfill could take the space that an unpinned replica counts on.
+func (g *Group) mustLeaveSpace() bool {
+	m := g.manager
+	return m.getTime() < m.backfill.unpinnedPriorityDeadline && !m.store.HasUnpinnedRanges(g.id)
+}
+
+// extendUnpinnedPriority precedes each insertion. The priority ends if no unpinned replica makes progress.
+func (g *Group) extendUnpinnedPriority() {
+	if m := g.manager; m.store.HasUnpinnedRanges(g.id) {
+		m.backfill.unpinnedPriorityDeadline = m.getTime() + unpinnedPriorityDuration
+	}
 }
 
 // checkScanIsPinned refuses to serve an unpinned range to a reader that would take it for a whole one.
