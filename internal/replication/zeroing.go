@@ -61,16 +61,29 @@ func (e writeEdge) coversNonzeroBytes() bool {
 	return e.content.err != nil || !containsOnlyZeros(e.content.data[e.start:e.end])
 }
 
-// omitZeroEdges adds the merged edges that hold only zeros to the record's zeroed blocks.
+// getEffect takes the record's data, in which the edge is merged.
+func (e writeEdge) getEffect(data []byte) store.EdgeEffect {
+	switch {
+	case containsOnlyZeros(data[e.dataIndex*store.BlockSizeBytes:][:store.BlockSizeBytes]):
+		return store.EdgeZeroed
+	case e.coversNonzeroBytes():
+		return store.EdgeStored
+	}
+	return store.EdgeUnchanged
+}
+
+// omitZeroEdges removes the merged edges that hold only zeros, or are unchanged, from the record's data.
 func (o *owner) omitZeroEdges(w *write) {
-	switch data := w.record.Data; {
-	case containsOnlyZeros(data[:store.BlockSizeBytes]) && containsOnlyZeros(data[store.BlockSizeBytes:]):
-		o.replaceZeroing(w, store.KindZeroEdges, nil)
-	case len(w.edges) == 1:
-	case containsOnlyZeros(data[:store.BlockSizeBytes]):
-		o.replaceZeroing(w, store.KindZeroHead, data[store.BlockSizeBytes:])
-	case containsOnlyZeros(data[store.BlockSizeBytes:]):
-		o.replaceZeroing(w, store.KindZeroTail, data[:store.BlockSizeBytes])
+	data := w.record.Data
+	head, tail := w.edges[0].getEffect(data), w.edges[len(w.edges)-1].getEffect(data)
+	switch kind := store.GetZeroingKind(head, tail); {
+	case kind == store.KindZero:
+	case head == store.EdgeStored:
+		o.replaceZeroing(w, kind, data[:store.BlockSizeBytes])
+	case tail == store.EdgeStored:
+		o.replaceZeroing(w, kind, data[store.BlockSizeBytes:])
+	default:
+		o.replaceZeroing(w, kind, nil)
 	}
 }
 

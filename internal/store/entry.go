@@ -80,11 +80,17 @@ func computeLayout(kind RecordKind, offset, length uint64) entryLayout {
 	}
 	start, end := offset/BlockSizeBytes, codec.DivideRoundingUp(offset+length, BlockSizeBytes)
 	zeroStart, zeroEnd := codec.DivideRoundingUp(offset, BlockSizeBytes), (offset+length)/BlockSizeBytes
-	if kind == KindZeroHead || kind == KindZeroEdges {
+	switch zeroingEdges[kind].head {
+	case EdgeZeroed:
 		zeroStart = start
+	case EdgeUnchanged:
+		start = min(zeroStart, zeroEnd) // Only invalid input has both ends in one block.
 	}
-	if kind == KindZeroTail || kind == KindZeroEdges {
+	switch zeroingEdges[kind].tail {
+	case EdgeZeroed:
 		zeroEnd = end
+	case EdgeUnchanged:
+		end = zeroEnd
 	}
 	if kind == KindWrite || zeroStart >= zeroEnd {
 		return entryLayout{start, end, end, end}

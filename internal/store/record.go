@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 
 	"github.com/epochvol/epochvol/internal/pool"
@@ -34,9 +35,40 @@ const (
 	KindZeroTail
 	// KindZeroEdges is the same for both, so it has no Data.
 	KindZeroEdges
-	// MaxRecordKind is the highest valid kind.
-	MaxRecordKind = KindZeroEdges
+	// The five kinds through MaxRecordKind have an EdgeUnchanged. GetZeroingKind selects them.
+	MaxRecordKind = KindZeroEdges + 5
 )
+
+// EdgeEffect is what a zeroing does to its first or last block, if it covers that in part.
+type EdgeEffect uint8
+
+const (
+	// EdgeStored means that Data holds the block.
+	EdgeStored EdgeEffect = iota
+	// EdgeZeroed zeroes the whole block.
+	EdgeZeroed
+	// EdgeUnchanged creates no version of the block, whose covered bytes are already zeros.
+	EdgeUnchanged
+)
+
+type edgeEffects struct{ head, tail EdgeEffect }
+
+// zeroingEdges is indexed by kind, and is part of the store's and the peers' formats.
+var zeroingEdges = [math.MaxUint8 + 1]edgeEffects{
+	KindZeroHead:  {EdgeZeroed, EdgeStored},
+	KindZeroTail:  {EdgeStored, EdgeZeroed},
+	KindZeroEdges: {EdgeZeroed, EdgeZeroed},
+	{EdgeUnchanged, EdgeStored},
+	{EdgeUnchanged, EdgeZeroed},
+	{EdgeUnchanged, EdgeUnchanged},
+	{EdgeStored, EdgeUnchanged},
+	{EdgeZeroed, EdgeUnchanged},
+}
+
+// GetZeroingKind requires that head equals tail if the record touches only one block.
+func GetZeroingKind(head, tail EdgeEffect) RecordKind {
+	return KindZero + RecordKind(slices.Index(zeroingEdges[KindZero:], edgeEffects{head, tail}))
+}
 
 // Record is one entry of a group's log. It is immutable once appended.
 type Record struct {

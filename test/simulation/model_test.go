@@ -259,9 +259,12 @@ func (i *instance) appendEntry(e *epochModel, record *store.Record) {
 		entry.operation.sequence = uint64(record.Sequence)
 		s.checkNotExcluded(entry.operation)
 		state := *e.getVolumeState(uint32(record.Volume), uint64(len(e.log)))
+		versions := record.AppendVersions(nil)
 		for sector := record.Offset / sectorBytes; sector < (record.Offset+record.Length)/sectorBytes; sector++ {
-			// A redundant record creates no version. Where it is not redundant, the replicas differ from the model.
-			if record.Kind != store.KindZeroRedundant || e.isDataWrite(state[sector]) {
+			// A zeroing creates no version of a block that it leaves unchanged. If it should, the replicas differ from the model.
+			block := sector * sectorBytes / store.BlockSizeBytes
+			hasVersion := slices.ContainsFunc(versions, func(v store.Version) bool { return v.Block <= block && block < v.Block+v.BlockCount })
+			if record.Kind == store.KindWrite || hasVersion || e.isDataWrite(state[sector]) {
 				state[sector] = uint16(record.Sequence)
 			}
 		}

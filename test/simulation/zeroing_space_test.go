@@ -2,14 +2,12 @@ package simulation
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // zeroRangesOfVolumes sends one request of lengthBytes for each strideBytes of each volume, from
@@ -156,7 +154,6 @@ func TestFullStandbyHasBoundedRanges(t *testing.T) {
 
 // Each request covers one whole block, and one sector of zeros on either side.
 func TestZeroingThatLeavesItsEdgesUnchangedNeedsNoSpace(t *testing.T) {
-	var refusal error
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		const strideBytes = 4 * store.BlockSizeBytes
 		c.faults.allowsFullDisk = true
@@ -168,9 +165,33 @@ func TestZeroingThatLeavesItsEdgesUnchangedNeedsNoSpace(t *testing.T) {
 		c.snapshotLargeGroup()
 		c.fillNodeExactly(c.owner, 97)
 		c.requireNoRefusal(c.zeroRangesOfVolumes(volumes, 3*store.BlockSizeBytes, store.BlockSizeBytes, strideBytes))
-		if count := c.zeroRangesOfVolumes(volumes, 7*sectorBytes, 10*sectorBytes, strideBytes); count > 0 {
-			refusal = fmt.Errorf("%d requests got ENOSPC", count)
+		c.requireNoRefusal(c.zeroRangesOfVolumes(volumes, 7*sectorBytes, 10*sectorBytes, strideBytes))
+	})
+}
+
+// Each edge has data in its covered sector, only elsewhere, or nowhere else. The model checks every replica.
+func TestZeroingWithEachCombinationOfEdges(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		const blockSectorCount = store.BlockSizeBytes / sectorBytes
+		applyRequest := func(command nbd.Command, sector, sectorCount uint64) {
+			request := nbd.Request{Command: command, Offset: sector * sectorBytes, Length: uint32(sectorCount * sectorBytes)}
+			c.requireSuccess(c.awaitOperation(c.task, c.submitRequest(c.connection, request)))
+		}
+		for index := range uint64(18) {
+			head, tail, tailSector := store.EdgeEffect(index%3), store.EdgeEffect(index/3%3), (1+index/9)*blockSectorCount
+			prepareEdge := func(effect store.EdgeEffect, coveredSector, firstOtherSector uint64) {
+				switch effect {
+				case store.EdgeUnchanged:
+					applyRequest(nbd.CommandTrim, coveredSector, 1)
+				case store.EdgeZeroed:
+					applyRequest(nbd.CommandTrim, firstOtherSector, blockSectorCount-1)
+				}
+			}
+			applyRequest(nbd.CommandWrite, 0, 3*blockSectorCount)
+			prepareEdge(head, blockSectorCount-1, 0)
+			prepareEdge(tail, tailSector, tailSector+1)
+			applyRequest(nbd.CommandTrim, blockSectorCount-1, tailSector-blockSectorCount+2)
+			applyRequest(nbd.CommandRead, 0, 3*blockSectorCount)
 		}
 	})
-	knownissue.ExpectFailure(t, "An unaligned trim can get ENOSPC for blocks that it does not change", refusal)
 }
