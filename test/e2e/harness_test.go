@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -124,13 +125,24 @@ type testCluster struct {
 	configPath    string
 	config        *config.Cluster
 	isRaceChecked bool
+	// wrapperPath, unless empty, is a script that runs the binary in the cluster's network namespace.
+	wrapperPath string
 }
 
 func (c *testCluster) getBinaryPath() string {
 	if c.isRaceChecked {
 		return raceBinaryPath
 	}
-	return binaryPath
+	return cmp.Or(c.wrapperPath, binaryPath)
+}
+
+// createSocketDirectory replaces t.TempDir, whose path can exceed the limit of a socket's address.
+func createSocketDirectory(t *testing.T) string {
+	t.Helper()
+	directory, err := os.MkdirTemp("", "epochvol-") //nolint:usetesting // See above.
+	requireSuccess(t, err)
+	t.Cleanup(func() { requireSuccess(t, os.RemoveAll(directory)) })
+	return directory
 }
 
 // markParallel makes the test parallel. With -targets, tests run one at a time.
@@ -181,11 +193,15 @@ func (c *testCluster) bringUp(flags ...string) string {
 	return c.runLocal("up", append([]string{"--owner-pid", strconv.Itoa(os.Getpid())}, flags...)...)
 }
 
-// stopAndCheckLogs fails the test if any process has panicked or raced, and keeps the logs of a failed test.
 func (c *testCluster) stopAndCheckLogs() {
 	if result := c.tryLocal("down"); result.err != nil && c.config != nil {
 		c.t.Error(result)
 	}
+	c.checkLogs()
+}
+
+// checkLogs fails the test if any process has panicked or raced, and keeps the logs of a failed test.
+func (c *testCluster) checkLogs() {
 	logPaths, _ := filepath.Glob(filepath.Join(c.directory, "logs", "*.log")) // The pattern is valid.
 	var tails strings.Builder
 	for _, path := range logPaths {

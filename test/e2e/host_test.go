@@ -25,11 +25,7 @@ type testHost struct {
 }
 
 func (c *testCluster) startHost() *testHost {
-	// The path of t.TempDir can exceed the limit of a socket's address.
-	directory, err := os.MkdirTemp("", "epochvol-host-") //nolint:usetesting // See above.
-	requireSuccess(c.t, err)
-	c.t.Cleanup(func() { requireSuccess(c.t, os.RemoveAll(directory)) })
-	h := &testHost{t: c.t, cluster: c, directory: directory}
+	h := &testHost{t: c.t, cluster: c, directory: createSocketDirectory(c.t)}
 	h.startProcess()
 	return h
 }

@@ -11,10 +11,17 @@ import (
 func RequirePrograms(t *testing.T, programs ...string) {
 	t.Helper()
 	for _, program := range programs {
-		if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") != "" {
-			t.Fatal(err)
-		} else if err != nil {
-			t.Skip(err)
-		}
+		_, err := exec.LookPath(program)
+		RequireSuccess(t, err)
+	}
+}
+
+// RequireSuccess skips the test if the check of a prerequisite returned err, or fails it if the variable CI is set.
+func RequireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil && os.Getenv("CI") != "" {
+		t.Fatal(err)
+	} else if err != nil {
+		t.Skip(err)
 	}
 }
