@@ -155,6 +155,7 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 		response.Warnings = append(response.Warnings, errors.Unwrap(err).Error())
 	}
 	c.describeDisplacedVolumes(response)
+	c.describeUnresolvedMismatches(response)
 	response.Warnings = append(response.Warnings, c.listUpgradeWarnings(now)...)
 	response.Warnings = append(response.Warnings, c.listDamageWarnings(blockedReasons, now)...)
 	c.describeMirrorCopies(response, now)

@@ -63,7 +63,7 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 	}
 	target := c.regions[standby.Member.Region]
 	// A sealed epoch has no owner to compare digests with, and its recovery waits for this region.
-	if n := c.findStore(g.completedCandidate); n != nil && n.region == target {
+	if n := c.findStore(g.completedCandidate); n != nil && n.region == target && !c.hasUnlistedCandidate(g) {
 		return
 	}
 	plan.pendingReplicaCounts[target]++
@@ -76,7 +76,7 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 func (c *Coordinator) planVerification(g *group, plan *inspectionPlan, now time.Duration) bool {
 	owner := c.nodes[g.record.Owner.Node]
 	canStart := g.verifiedStandby == nil && g.verifiedMirror == nil && c.canVerifyStandby(g, now) &&
-		!owner.isVerifying && len(plan.verifications.items[owner]) < maxInspectionBatchSize
+		!g.hasUnresolvedMismatch() && !owner.isVerifying && len(plan.verifications.items[owner]) < maxInspectionBatchSize
 	if canStart {
 		plan.verifications.addItem(owner, g)
 	}
@@ -138,7 +138,11 @@ func (c *Coordinator) verifyStandbys(task *eventloop.Task, owner *node, groups [
 		request.GroupIds = append(request.GroupIds, g.record.Id)
 		standby, mirror := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY), g.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
 		standbyVerification, mirrorVerification := c.describeVerification(standby), c.describeVerification(mirror)
+		version := g.record.Version
 		applyResults = append(applyResults, func(result *wire.GroupResult) {
+			if len(result.Differences) > 0 {
+				g.mismatchVersion = version
+			}
 			if !result.IsStandbyOmitted && result.OwnerDigest == result.StandbyDigest && isCopyIdentical(result, standby.GetMember().GetNode()) {
 				g.verifiedStandby = standbyVerification
 			}
@@ -187,6 +191,7 @@ func (c *Coordinator) planVerifiedStandby(g *group, edit *recordEdit) {
 		edit.editRecord().VerifiedStandby = g.verifiedStandby
 	}
 	c.markUnverifiedCopies(edit)
+	c.dropLostReferenceCopy(edit)
 	c.clearUnverifiedCopy(edit, standby, g.verifiedStandby)
 	c.clearUnverifiedCopy(edit, edit.record.FindCountedFollower(wire.Role_ROLE_MIRROR), g.verifiedMirror)
 	if !edit.isChanged {

@@ -25,7 +25,7 @@ func (c *Coordinator) listLocalCopies(record *wire.GroupRecord, now time.Duratio
 	preferred := []*wire.Follower{counted, record.FindLearner(wire.Role_ROLE_MIRROR)}
 	for _, follower := range slices.Concat(preferred, record.Followers) {
 		isUsable := c.findCopyHolder(follower, now) != nil && follower.Member.Region == record.Owner.Region
-		if isUsable && !slices.Contains(copies, follower) {
+		if isUsable && !isUnverified(record, follower) && !slices.Contains(copies, follower) {
 			copies = append(copies, follower)
 		}
 	}

@@ -79,8 +79,9 @@ func (c *Coordinator) sumMirrorCopyBytes(n *node, now time.Duration) int64 {
 	return sum
 }
 
-// isMirrorComplete reports whether the counted mirror holds a full copy. status may be nil.
+// isMirrorComplete reports whether the counted mirror holds a full copy that needs no comparison. status may be nil.
 func (c *Coordinator) isMirrorComplete(g *group, status *wire.GroupStatus, now time.Duration) bool {
 	mirror := g.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
-	return status.GetIsMirrorComplete() && mirror.GetHoldsCopy() && c.findStore(mirror.Member).isUp(now)
+	return status.GetIsMirrorComplete() && mirror.GetHoldsCopy() && !isUnverified(g.record, mirror) &&
+		c.findStore(mirror.Member).isUp(now)
 }

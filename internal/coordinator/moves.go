@@ -97,10 +97,9 @@ func (c *Coordinator) planTarget(edit *recordEdit, owner *node) {
 }
 
 // findMove returns the move that g needs and that can start now, or nil.
-// An owner that is about to exit cannot wait for the comparison of its mirror.
 func (c *Coordinator) findMove(g *group, now time.Duration) *move {
 	m := c.findReadyMove(g, now)
-	if m != nil && m.purpose != purposeShutdown && slices.Contains(g.record.UnverifiedNodes, m.destination.record.Name) {
+	if m != nil && slices.Contains(g.record.UnverifiedNodes, m.destination.record.Name) {
 		return nil
 	}
 	return m

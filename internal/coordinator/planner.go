@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -97,7 +98,7 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			continue
 		}
 		cause := c.findRecoveryCause(g, now)
-		if next := c.planDetection(g, cause, now); next != nil {
+		if next := cmp.Or(c.planDetection(g, cause, now), c.planUncomparedCandidate(g)); next != nil {
 			changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
 			continue
 		}

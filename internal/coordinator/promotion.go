@@ -35,7 +35,7 @@ func (c *Coordinator) findHandoverTarget(g *group, now time.Duration) *node {
 	if g.isBusy || g.isDeleted || status.GetVersion() != g.record.Version {
 		return nil
 	}
-	if !status.IsServing || !status.IsMirrorComplete {
+	if !status.IsServing || !c.isMirrorComplete(g, status, now) {
 		return nil
 	}
 	if mirror := c.findMirrorCandidate(g.record, now); c.canObtainLease(g.record, mirror, now) {
@@ -82,7 +82,7 @@ func (cause recoveryCause) prefersMirror() bool {
 // findPromotableMirror returns the sealed r.localCopy if it can take over and its promotion keeps
 // the generation. Otherwise it returns nil.
 func (c *Coordinator) findPromotableMirror(r *recovery) *sealedReplica {
-	if !r.choice.isLossless || c.findCopyHolder(r.localCopy, c.getTime()) == nil {
+	if !r.choice.isLossless || isUnverified(r.record, r.localCopy) || c.findCopyHolder(r.localCopy, c.getTime()) == nil {
 		return nil
 	}
 	if mirror := r.findMirror(); mirror != nil && canTakeOver(r.localCopy, mirror.SealResult, r.choice.fork) {

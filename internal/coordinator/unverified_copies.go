@@ -8,7 +8,7 @@ import (
 
 // A region waits only for its standbys. Its other replicas cannot be compared until they follow the
 // log again, so the record lists them. Each is compared once it is a complete standby or mirror, and
-// no planned move leads to it before that.
+// until then no planned move leads to it, and no mirror is promoted.
 
 // markUnverifiedCopies updates the list in a record that changes anyway. That happens before the region
 // becomes active: either its standby is verified, or a follower's role changes.
@@ -18,13 +18,23 @@ func (c *Coordinator) markUnverifiedCopies(edit *recordEdit) {
 	}
 	var names []string
 	for _, follower := range edit.record.Followers {
-		wasAbsent := !c.regions[follower.Member.Region].isActive() && storesReplica(follower) &&
-			!isVerificationValid(edit.record.VerifiedStandby, c.describeVerification(follower))
-		if wasAbsent || isUnverified(edit.record, follower) {
+		if c.needsComparison(edit.record, follower) {
 			names = append(names, follower.Member.Node)
 		}
 	}
 	edit.record.UnverifiedNodes = slices.Sorted(slices.Values(names))
+}
+
+// needsComparison is isUnverified, also for a follower that record does not list yet.
+func (c *Coordinator) needsComparison(record *wire.GroupRecord, follower *wire.Follower) bool {
+	wasAbsent := !c.regions[follower.Member.Region].isActive() && storesReplica(follower) &&
+		!isVerificationValid(record.VerifiedStandby, c.describeVerification(follower))
+	return wasAbsent || isUnverified(record, follower)
+}
+
+// awaitsComparison accepts a nil follower.
+func awaitsComparison(record *wire.GroupRecord, follower *wire.Follower) bool {
+	return isUnverified(record, follower) || isReferenceCopy(record, follower)
 }
 
 // isUnverified accepts a nil follower.
@@ -35,19 +45,22 @@ func isUnverified(record *wire.GroupRecord, follower *wire.Follower) bool {
 // hasUnverifiedCopy reports whether a comparison is due although no region waits for it.
 // An earlier release may have compared only the standby's changes.
 func hasUnverifiedCopy(status *wire.GroupStatus, record *wire.GroupRecord) bool {
-	return record.VerifiedStandby.GetIsPartial() || isUnverified(record, record.FindCountedFollower(wire.Role_ROLE_STANDBY)) ||
+	return record.VerifiedStandby.GetIsPartial() || awaitsComparison(record, record.FindCountedFollower(wire.Role_ROLE_STANDBY)) ||
 		isMirrorComparisonDue(status, record)
 }
 
 // isMirrorComparisonDue does not depend on the standby, since a handover waits for that comparison.
 func isMirrorComparisonDue(status *wire.GroupStatus, record *wire.GroupRecord) bool {
-	return isUnverified(record, record.FindCountedFollower(wire.Role_ROLE_MIRROR)) && status.GetIsMirrorComplete()
+	return awaitsComparison(record, record.FindCountedFollower(wire.Role_ROLE_MIRROR)) && status.GetIsMirrorComplete()
 }
 
 // clearUnverifiedCopy removes follower, which may be nil, from the list if verification still describes it.
 func (c *Coordinator) clearUnverifiedCopy(edit *recordEdit, follower *wire.Follower, verification *wire.VerifiedStandby) {
-	if isUnverified(edit.record, follower) && isVerificationValid(verification, c.describeVerification(follower)) {
+	if awaitsComparison(edit.record, follower) && isVerificationValid(verification, c.describeVerification(follower)) {
 		record := edit.editRecord()
+		if isReferenceCopy(record, follower) {
+			record.ReferenceCopy = nil
+		}
 		record.UnverifiedNodes = slices.DeleteFunc(record.UnverifiedNodes, func(name string) bool { return name == follower.Member.Node })
 	}
 }

@@ -494,7 +494,7 @@
   test: TestRegionWaitsForGroupThatNeedsPromotion
   edits:
     - file: internal/coordinator/inspection.go
-      old: "n != nil && n.region == target {"
+      old: "n != nil && n.region == target && !c.hasUnlistedCandidate(g) {"
       new: "n != nil && n.region == target || g.blockedReason != \"\" {"
 - name: region-waits-for-completed-candidate
   rule: A region does not wait for a replica that a recovery has completed
@@ -735,8 +735,18 @@
   test: TestHandoverWaitsForComparisonOfReturnedMirror
   edits:
     - file: internal/coordinator/moves.go
-      old: "m.purpose != purposeShutdown &&"
-      new: "false &&"
+      old: "if m != nil && slices.Contains("
+      new: "if false && slices.Contains("
+    - file: internal/coordinator/mirror_copies.go
+      old: " && !isUnverified(g.record, mirror)"
+      new: ""
+- name: uncompared-owner-resets-copies
+  rule: An owner that took over before its comparison discards no other copy
+  test: TestUncomparedOwnerDiscardsNoCopyAfterSecondRegionFailure
+  edits:
+    - file: internal/replication/transfer/verify.go
+      old: "g.getRecord().GetReferenceCopy() != nil"
+      new: "false"
 - name: store-reads-missing-state
   rule: The store refuses a read of a state that it does not hold
   package: ./internal/store

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -77,15 +76,7 @@ func TestRegionWaitsForStandbyWithDivergentChanges(t *testing.T) {
 // The mirror's copy follows no log while the volume is away, so it is compared after the failback.
 func TestHandoverWaitsForComparisonOfReturnedMirror(t *testing.T) {
 	runScenario(t, 2, 3*time.Second, func(c *scenario) {
-		mirror := c.waitUntilMirrorComplete()
-		c.task.SleepFor(time.Second)
-		c.cutRegionPower(east, 15*time.Second)
-		c.waitUntilEpoch(2)
-		c.waitUntilRepaired()
-		c.eraseData(mirror)
-		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool { return request.GetVerify() != nil }
-		c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[east]}))
-		c.waitUntilEpoch(3)
+		c.failBackWithDivergentMirror()
 		c.drainNode(c.owner)
 		c.requireEpochAfter(10*time.Second, 3)
 		c.electLeader(0)

@@ -65,6 +65,9 @@ func (m *Manager) verifyGroup(task *eventloop.Task, g *Group, request *wire.Veri
 		m.options.Logger.Error("a replica's digest differs from the owner's", "group", g.id,
 			"sequence", result.Sequence, "differences", result.Differences)
 	}
+	if g.getRecord().GetReferenceCopy() != nil {
+		return nil // This node's copy may be the wrong one.
+	}
 	for _, follower := range plan.Followers {
 		isOfFollower := func(difference *wire.CopyDifference) bool { return difference.Node == follower.GetNodeName() }
 		if request.ResetsOnMismatch && slices.ContainsFunc(result.Differences, isOfFollower) {

@@ -1,0 +1,136 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+func (c *scenario) blockComparisons() {
+	c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool { return request.GetVerify() != nil }
+}
+
+// failBackWithDivergentMirror ends in epoch 3, with a complete mirror whose comparison is blocked.
+func (c *scenario) failBackWithDivergentMirror() (mirror *node) {
+	mirror = c.waitUntilMirrorComplete()
+	c.task.SleepFor(time.Second)
+	c.cutRegionPower(east, 15*time.Second)
+	c.waitUntilEpoch(2)
+	c.waitUntilRepaired()
+	c.eraseData(mirror)
+	c.blockComparisons()
+	c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[east]}))
+	c.waitUntilEpoch(3)
+	return mirror
+}
+
+// requireCorrectCopies reads the volume, and compares its copies once the cluster is repaired.
+func (c *scenario) requireCorrectCopies() {
+	c.waitUntilRepaired()
+	c.waitUntilTrue("the standby is compared", func() bool {
+		c.task.SleepFor(time.Second)
+		return c.checkProtected(c.task) == nil && c.group.record.ReferenceCopy == nil &&
+			!slices.Contains(c.group.record.UnverifiedNodes, c.findFollower(wire.Role_ROLE_STANDBY).name)
+	})
+	c.connectToOwner()
+	c.requireAnswer(c.connection)
+	c.requireIdenticalCopies()
+}
+
+func TestNodeFailureDoesNotPromoteUncomparedMirror(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		mirror := c.failBackWithDivergentMirror()
+		c.task.SleepFor(10 * time.Second)
+		c.owner.killProcess()
+		c.beginOutage(c.owner, untilEnd)
+		if c.waitUntilEpoch(4); c.group.record.Owner.Node == mirror.name {
+			c.reportFailure("the uncompared mirror %s was promoted", mirror.name)
+		}
+		c.requireLostWriteCount(3, 0)
+		c.endAllFaults()
+		c.waitUntilEpoch(5)
+		c.waitUntilMirrorCompleteIs(true)
+	})
+}
+
+func TestShutdownWaitsForComparisonOfReturnedMirror(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.failBackWithDivergentMirror()
+		c.task.SleepFor(10 * time.Second)
+		c.terminateNode(c.owner, 2*time.Second)
+		c.requireEpochAfter(3*time.Second, 3)
+		c.network.isCallLost = nil
+		c.waitUntilEpoch(4)
+	})
+}
+
+// promoteDivergentStandby calls failOwner while the returned standby is complete and not compared.
+func (c *scenario) promoteDivergentStandby(failOwner func()) {
+	c.eraseData(c.standby)
+	c.blockComparisons()
+	c.isolateRegion(north, 8*time.Second)
+	c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_RESYNCING)
+	c.task.SleepFor(10 * time.Second)
+	failOwner()
+	c.waitUntilEpoch(2)
+	c.electLeader(0)
+	c.network.isCallLost = nil
+	c.endAllFaults()
+	c.waitUntilWarning("the copies of volume first differ")
+	c.task.SleepFor(5 * time.Second)
+	digest, err := c.owner.instance.store.ComputeDigestAfter(c.group.id, 0, 2, store.Cursor{Volume: 1}, true)
+	if c.requireSuccess(err); digest.BlockCount != 2 {
+		c.reportFailure("the former owner has %d blocks, expected 2", digest.BlockCount)
+	}
+}
+
+func TestFormerOwnerRepairsUncomparedStandbyAfterNodeFailure(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.commitLocalCopies(1)
+		c.promoteDivergentStandby(func() {
+			c.owner.killProcess()
+			c.beginOutage(c.owner, untilEnd)
+		})
+		c.waitUntilEpoch(3)
+		c.requireCorrectCopies()
+	})
+}
+
+func TestUncomparedOwnerDiscardsNoCopyAfterSecondRegionFailure(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.promoteDivergentStandby(func() { c.cutRegionPower(east, untilEnd) })
+		c.waitUntilRegionState(east, wire.RegionState_REGION_STATE_RESYNCING)
+		c.requireSuccess(c.promoteGroup(c.task, c.group, true))
+		c.requireCorrectCopies()
+	})
+}
+
+// The comparison of the first leader ends after the election, and the second leader's is held back.
+func TestElectionDuringComparisonOfDivergentStandby(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.eraseData(c.standby)
+		requestCount := 0
+		c.network.isCallLost = func(_ *node, request *wire.NodeRequest) bool {
+			if request.GetVerify() == nil {
+				return false
+			}
+			requestCount++
+			return requestCount > 1
+		}
+		c.isolateRegion(north, 8*time.Second)
+		c.waitUntilTrue("a comparison has started", func() bool { return requestCount > 0 })
+		c.electLeader(0)
+		c.task.SleepFor(20 * time.Second)
+		c.requireOneMismatch()
+		if state := c.quorum.regions[north].state; state != wire.RegionState_REGION_STATE_RESYNCING {
+			c.reportFailure("the region is %s without a comparison that has matched", state)
+		}
+		c.network.isCallLost = nil
+		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_ACTIVE)
+		c.requireIdenticalCopies()
+	})
+}
