@@ -114,8 +114,8 @@ func (s *Store) writeEncoded(mutations []mutation, sizeBytes uint64) error {
 			newSegments = append(newSegments, markedSegment{uint64(written.Number), start.CommitNumber})
 		}
 	}
-	if err == nil && len(newSegments) > 0 {
-		err = s.writeLogMark(state.writer.CommitNumber, newSegments)
+	if err == nil {
+		err = s.writeLogMark(newSegments)
 	}
 	return s.finishCommit(mutations, sizeBytes, extents, err)
 }
@@ -128,7 +128,6 @@ func (s *Store) finishCommit(mutations []mutation, sizeBytes uint64, extents []l
 		return s.failStore(fmt.Errorf("commit mutationCount=%d: %w", len(mutations), err))
 	}
 	state.hasSynced = true
-	s.durableCommitNumber.Store(state.writer.CommitNumber)
 	s.cacheCommittedEntries(mutations)
 	s.counters.commitCount.Add(1)
 	s.counters.logBytes.Add(sizeBytes)

@@ -43,7 +43,12 @@ func (s *Store) startWrite(mutations []mutation, done func(error)) {
 		return
 	}
 	extents := []log.Extent{{Segment: writer.Segment, EndOffset: writer.Offset}}
+	finish := func(err error) { done(s.finishCommit(mutations, sizeBytes, extents, err)) }
 	writer.Segment.StartDurableWrite(frame, writer.Offset-uint64(len(frame)), func(err error) {
-		done(s.finishCommit(mutations, sizeBytes, extents, err))
+		if err != nil {
+			finish(err)
+			return
+		}
+		s.startLogMark(finish)
 	})
 }

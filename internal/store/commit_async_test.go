@@ -34,6 +34,12 @@ func (f deferringFile) StartDurableWrite(buffer []byte, offset int64, done func(
 	}
 }
 
+func (f deferringFilesystem) completeWrites() {
+	for len(f.writes) > 0 {
+		(<-f.writes)(nil)
+	}
+}
+
 func openDeferringStore(t *testing.T) (*Store, deferringFilesystem) {
 	filesystem := deferringFilesystem{vfs.NewMemory(), make(chan func(error), 1)}
 	options := makeTestOptions(filesystem)
@@ -69,10 +75,11 @@ func TestStartedCommitsSurvivePowerLossAcrossSegments(t *testing.T) {
 		select {
 		case position = <-positions: // It filled a segment.
 		case completeWrite := <-filesystem.writes:
-			if Position(s.durablePosition.Load()) == s.GetPosition() {
-				t.Fatal("the commit is durable before its write has completed")
-			}
 			completeWrite(nil)
+			if Position(s.durablePosition.Load()) == s.GetPosition() {
+				t.Fatal("the commit is durable before its write and its log mark have completed")
+			}
+			(<-filesystem.writes)(nil)
 			position = <-positions
 			deferredCount++
 		}
@@ -99,7 +106,7 @@ func TestStartCommitLeavesLargeAndOverlappingCommitsPending(t *testing.T) {
 	if !isFirstStarted || s.StartCommit(ignoreResult) {
 		t.Fatal("expected only the first of two overlapping commits to start")
 	}
-	(<-filesystem.writes)(nil)
+	filesystem.completeWrites()
 	large := appendRecord(s, 1, KindWrite, 0, maxStartedCommitBytes/BlockSizeBytes)
 	if s.StartCommit(ignoreResult) {
 		t.Fatal("a commit above maxStartedCommitBytes started")
@@ -108,12 +115,17 @@ func TestStartCommitLeavesLargeAndOverlappingCommitsPending(t *testing.T) {
 }
 
 func TestFailedDurableWriteFailsTheStore(t *testing.T) {
-	s, filesystem := openDeferringStore(t)
-	appendRecord(s, 1, KindWrite, 0, 1)
-	var firstErr error
-	s.StartCommit(func(_ Position, err error) { firstErr = err })
-	(<-filesystem.writes)(syscall.EIO)
-	if _, err := s.CommitMutations(); !errors.Is(firstErr, ErrFailed) || !errors.Is(err, ErrFailed) {
-		t.Errorf("the commits returned %v and %v, expected ErrFailed", firstErr, err)
+	for failedIndex := range 2 { // The commit's frame, and its log mark.
+		s, filesystem := openDeferringStore(t)
+		appendRecord(s, 1, KindWrite, 0, 1)
+		var firstErr error
+		s.StartCommit(func(_ Position, err error) { firstErr = err })
+		for range failedIndex {
+			(<-filesystem.writes)(nil)
+		}
+		(<-filesystem.writes)(syscall.EIO)
+		if _, err := s.CommitMutations(); !errors.Is(firstErr, ErrFailed) || !errors.Is(err, ErrFailed) {
+			t.Errorf("the commits returned %v and %v, expected ErrFailed", firstErr, err)
+		}
 	}
 }

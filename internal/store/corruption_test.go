@@ -102,8 +102,8 @@ func TestCorruptLogIsDistinguishedFromTornWrite(t *testing.T) {
 					header = segment.MakeLocation(s.log.writer.Segment.Number, s.log.writer.Offset-2*BlockSizeBytes)
 				}
 			}
-			for range 2 * codec.ConvertToInteger(hasLogMark) {
-				requireNoError(t, runMaintenanceSteps(s))
+			if !hasLogMark {
+				requireNoError(t, s.superblockFile.WriteRange(vfs.AllocateBuffer(logMarkBytes), superblockFileBytes))
 			}
 			flipBit(t, s, header+20)
 			expectsLoss := hasLogMark || corruptIndex < commitCount-1

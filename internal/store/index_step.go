@@ -11,7 +11,7 @@ const (
 // pollState is guarded by Store.pollMutex. Calls of RunIndexStep are the store's only measure of time.
 type pollState struct {
 	position                          Position
-	commitCount, pollCount            uint64
+	pollCount                         uint64
 	windowLogBytes, windowCommitCount uint64
 }
 
@@ -29,13 +29,9 @@ func (s *Store) RunIndexStep() (hasMoreWork bool, err error) {
 	}
 	s.measureActivity()
 	hasUncommittedMutations := Position(s.durablePosition.Load()) < s.poll.position
-	isLogIdle := s.counters.commitCount.Load() == s.poll.commitCount
-	s.poll.position, s.poll.commitCount = s.GetPosition(), s.counters.commitCount.Load()
-	if isLogIdle || s.poll.pollCount%logMarkPollCount == 0 {
-		err = s.writeLogMark(s.durableCommitNumber.Load(), nil)
-	}
-	if err != nil || !hasUncommittedMutations || !s.commitMutex.TryLock() {
-		return false, err
+	s.poll.position = s.GetPosition()
+	if !hasUncommittedMutations || !s.commitMutex.TryLock() {
+		return false, nil
 	}
 	defer s.commitMutex.Unlock()
 	err = s.commitPendingMutations()

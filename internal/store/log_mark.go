@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"path/filepath"
 	"slices"
 
@@ -12,8 +11,8 @@ import (
 )
 
 // The log alone cannot tell its end from damage, or from a missing file. The log mark records, outside
-// the log, how far that was durable. It is written before a commit in a new segment returns, and by
-// RunIndexStep after other commits. It alternates between two blocks after the superblock's slots:
+// the log, how far that was durable. It is written after each commit's sync, and before the commit
+// returns. It alternates between two blocks after the superblock's slots:
 //
 //	checksum(4) nonce commitNumber segmentCount {segmentNumber commitNumber}...
 //
@@ -23,8 +22,6 @@ const (
 	logMarkBytes = 2 * BlockSizeBytes
 	// maxMarkedSegmentCount fits a block, and exceeds the segments between two checkpoints.
 	maxMarkedSegmentCount = 256
-	// A busy store writes the mark at each logMarkPollCount-th call of RunIndexStep.
-	logMarkPollCount = 5
 )
 
 type logMark struct {
@@ -37,20 +34,20 @@ type logMark struct {
 // markedSegment has the number of the first commit with a frame in the segment.
 type markedSegment struct{ number, commitNumber uint64 }
 
-// logMarkState is guarded by Store.markMutex.
+// logMarkState is guarded by Store.commitMutex.
 type logMarkState struct {
 	logMark
 	writeCount int64
+	block      []byte
 }
 
-func (m *logMark) encodeBlock() []byte {
-	block := vfs.AllocateBuffer(BlockSizeBytes)
+func (m *logMark) encodeBlock(block []byte) {
+	clear(block)
 	fields := codec.AppendIntegers(block[:4], m.nonce, m.commitNumber, uint64(len(m.segments)))
 	for _, marked := range m.segments {
 		fields = codec.AppendIntegers(fields, marked.number, marked.commitNumber)
 	}
 	codec.ByteOrder.PutUint32(block, ComputeChecksum(block[4:]))
-	return block
 }
 
 // decodeLogMark returns the newest valid mark with nonce in blocks, or the zero value.
@@ -94,20 +91,27 @@ func (s *Store) readLogMark() (commitNumber uint64, err error) {
 	return mark.commitNumber, nil
 }
 
-// writeLogMark records that the commits below commitNumber are durable, and that the last of them
-// entered newSegments. An error fails the store.
-func (s *Store) writeLogMark(commitNumber uint64, newSegments []markedSegment) error {
-	s.markMutex.Lock()
-	defer s.markMutex.Unlock()
-	m := &s.mark
-	if err := s.getFailure(); err != nil || commitNumber <= m.commitNumber {
-		return err
+// advanceMark returns the block that marks the commits below commitNumber as durable, and its offset
+// in the superblock's file. The last of those commits entered newSegments.
+func (m *logMarkState) advanceMark(commitNumber uint64, newSegments []markedSegment) (block []byte, offset int64) {
+	if m.block == nil {
+		m.block = vfs.AllocateBuffer(BlockSizeBytes)
 	}
 	m.commitNumber, m.segments = commitNumber, append(m.segments, newSegments...)
 	m.segments = m.segments[max(len(m.segments)-maxMarkedSegmentCount, 0):]
 	m.writeCount++
-	if err := s.writeSuperblockSlot(m.encodeBlock(), superblockFileBytes+m.writeCount%2*BlockSizeBytes); err != nil {
-		return s.failStore(fmt.Errorf("write log mark: %w", err))
-	}
-	return nil
+	m.encodeBlock(m.block)
+	return m.block, superblockFileBytes + m.writeCount%2*BlockSizeBytes
+}
+
+// writeLogMark follows the sync of a commit that entered newSegments.
+func (s *Store) writeLogMark(newSegments []markedSegment) error {
+	return s.writeSuperblockSlot(s.mark.advanceMark(s.log.writer.CommitNumber, newSegments))
+}
+
+// startLogMark is writeLogMark for StartCommit. All files of a filesystem have the same type.
+func (s *Store) startLogMark(done func(error)) {
+	block, offset := s.mark.advanceMark(s.log.writer.CommitNumber, nil)
+	s.counters.writtenBytes.Add(BlockSizeBytes)
+	s.superblockFile.(vfs.DurableWriter).StartDurableWrite(block, offset, done)
 }

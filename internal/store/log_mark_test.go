@@ -37,12 +37,11 @@ func TestMissingLogSegmentStopsTheStart(t *testing.T) {
 
 func TestDamagedEndOfTheLogIsALoss(t *testing.T) {
 	for name, test := range map[string]struct {
-		pollCount              int
 		startOffset, endOffset uint64
 	}{
-		"whole last segment":          {0, 0, 16 << 20},
-		"last commits of an idle log": {2, 2 << 20, 16 << 20},
-		"more than recovery searches": {2, 1 << 20, 8 << 20},
+		"whole last segment":          {0, 16 << 20},
+		"last commits":                {2 << 20, 16 << 20},
+		"more than recovery searches": {1 << 20, 8 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			filesystem := vfs.NewMemory()
@@ -51,9 +50,6 @@ func TestDamagedEndOfTheLogIsALoss(t *testing.T) {
 			for range 10 {
 				appendRecord(s, 1, KindWrite, 0, 255)
 				commitStore(t, s)
-			}
-			for range test.pollCount {
-				requireNoError(t, runMaintenanceSteps(s))
 			}
 			zeros := vfs.AllocateBuffer(int(test.endOffset - test.startOffset))
 			requireNoError(t, s.log.writer.Segment.WriteRange(zeros, test.startOffset, len(zeros)))

@@ -45,8 +45,6 @@ type Store struct {
 	pool           segment.Pool
 
 	durablePosition, appliedPosition atomic.Uint64
-	// durableCommitNumber follows the last commit of this process, or is 0.
-	durableCommitNumber atomic.Uint64
 
 	scrubMutex sync.Mutex
 	scrub      scrubCursor
@@ -73,8 +71,7 @@ type Store struct {
 	// except by the last attempt of lookUpBlocks.
 	indexMutex indexMutex
 
-	markMutex sync.Mutex
-	mark      logMarkState
+	mark logMarkState
 
 	mutex              sync.Mutex
 	replicas           map[GroupID]*replica
@@ -143,8 +140,6 @@ func (s *Store) Close() error {
 	}
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
-	s.markMutex.Lock()
-	defer s.markMutex.Unlock()
 	s.failure.Store(new(ErrClosed))
 	return errors.Join(err, s.closeFiles())
 }

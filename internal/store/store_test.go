@@ -50,7 +50,7 @@ func TestStoreOnKernelFilesystem(t *testing.T) {
 	}
 }
 
-func TestSmallCommitIsOneWriteAndOneSync(t *testing.T) {
+func TestSmallCommitSyncsOneFrameAndThenTheLogMark(t *testing.T) {
 	filesystem := vfs.NewMemory()
 	s := openStore(t, makeTestOptions(filesystem))
 	appendRecord(s, 1, KindWrite, 0, 1)
@@ -59,8 +59,12 @@ func TestSmallCommitIsOneWriteAndOneSync(t *testing.T) {
 	filesystem.SetFaultInjector(func(o vfs.Operation) error { operations = append(operations, o); return nil })
 	record := foldRecord(s, KindWrite, 5, 1)
 	commitStore(t, s)
-	if len(operations) != 2 || operations[0].Kind != vfs.OperationWrite || operations[0].Length != 8192 || operations[1].Kind != vfs.OperationSync {
-		t.Fatalf("operations are %+v, expected a write of 8192 bytes and a sync", operations)
+	isSyncedWrite := func(index, length int) bool {
+		write := operations[index]
+		return write.Kind == vfs.OperationWrite && int(write.Length) == length && operations[index+1].Kind == vfs.OperationSync
+	}
+	if len(operations) != 4 || !isSyncedWrite(0, 8192) || !isSyncedWrite(2, 4096) {
+		t.Fatalf("operations are %+v, expected writes of 8192 and 4096 bytes, each with a sync", operations)
 	}
 	requireBlocks(t, openStore(t, makeTestOptions(filesystem.CloneAfterCrash(0, 0))), 5, record.Data)
 }
