@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/epochvol/epochvol/internal/store"
 )
 
 const (
@@ -19,6 +21,9 @@ const (
 	// marker keeps its inode, but truncates it, which frees them. A change of owner or mode does not.
 	reservedLine  = "reserved\n"
 	reservedBytes = 256 << 10
+	// superblockHeading precedes the same lines for the superblock's file. Every commit changes that
+	// file, so a restore that skips unchanged files, and with them the marker, replaces or truncates it.
+	superblockHeading = "superblock\n"
 	// statBlockBytes is the unit of st_blocks in stat(2).
 	statBlockBytes = 512
 	// ioctlGetGeneration is FS_IOC_GETVERSION of linux/fs.h.
@@ -82,8 +87,28 @@ func (m runMarker) readMismatch() (bool, error) {
 	if err != nil || !strings.HasPrefix(string(content), runningPrefix) {
 		return false, err
 	}
+	markerLines, superblockLines, hasSuperblock := strings.Cut(string(content), superblockHeading)
+	if isMismatch, err := isOtherFile(file, markerLines); isMismatch || err != nil || !hasSuperblock {
+		return isMismatch, err
+	}
+	superblock, err := os.Open(m.getSuperblockPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer superblock.Close()
+	return isOtherFile(superblock, superblockLines)
+}
+
+// isOtherFile reports whether lines, a result of formatRunningMarker, do not describe file.
+func isOtherFile(file *os.File, lines string) (bool, error) {
 	expected, err := formatRunningMarker(file)
-	return string(content) != expected && string(content)+reservedLine != expected, err
+	return lines != expected && lines+reservedLine != expected, err
+}
+
+func (m runMarker) getSuperblockPath() string {
+	return store.GetSuperblockPath(filepath.Dir(string(m)))
 }
 
 // markRunning is called after a detected copy has lost its store ID, and before the node serves.
@@ -94,7 +119,7 @@ func (m runMarker) markRunning() (*runningMarker, error) {
 	}
 	file, err := os.OpenFile(string(m), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err == nil {
-		err = errors.Join(writeRunningMarker(file), file.Close(), directory.Sync())
+		err = errors.Join(m.writeRunningMarker(file), file.Close(), directory.Sync())
 	}
 	if err != nil {
 		return nil, errors.Join(err, directory.Close())
@@ -102,17 +127,28 @@ func (m runMarker) markRunning() (*runningMarker, error) {
 	return &runningMarker{m, directory}, nil
 }
 
-func writeRunningMarker(file *os.File) error {
+func (m runMarker) writeRunningMarker(file *os.File) error {
+	superblock, err := os.OpenFile(m.getSuperblockPath(), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer superblock.Close()
+	markerLines, markerErr := reserveSpace(file)
+	superblockLines, err := reserveSpace(superblock)
+	if err = errors.Join(markerErr, err); err == nil {
+		_, err = file.WriteString(markerLines + superblockHeading + superblockLines)
+	}
+	return errors.Join(err, file.Sync())
+}
+
+// reserveSpace returns the lines that describe file with its reservation.
+func reserveSpace(file *os.File) (string, error) {
 	// If the filesystem cannot reserve space, the content has no reservedLine.
 	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, reservedBytes, reservedBytes)
 	if err := file.Sync(); err != nil {
-		return err
+		return "", err
 	}
-	content, err := formatRunningMarker(file)
-	if err == nil {
-		_, err = file.WriteString(content)
-	}
-	return errors.Join(err, file.Sync())
+	return formatRunningMarker(file)
 }
 
 // runningMarker is the marker of an open store. Its directory stays open, since a copy may take the path.

@@ -16,6 +16,7 @@ import (
 func TestRunMarkerExposesOnlyCopiesOfOpenStores(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "run-marker")
 	marker := runMarker(path)
+	requireSuccess(t, os.WriteFile(marker.getSuperblockPath(), []byte("later"), 0o600))
 	expectCopy := func(description string, expected bool) {
 		t.Helper()
 		if actual, err := marker.detectCopy(); actual != expected || err != nil {
@@ -43,11 +44,22 @@ func TestRunMarkerExposesOnlyCopiesOfOpenStores(t *testing.T) {
 	expectCopy("after a change of mode", false)
 	requireSuccess(t, os.WriteFile(path, running, 0o600))
 	expectCopy("restored in place after a crash", true)
-	requireSuccess(t, os.WriteFile(path, []byte(strings.TrimSuffix(string(running), reservedLine)), 0o600))
+	requireSuccess(t, os.WriteFile(path, []byte(strings.Split(string(running), reservedLine)[0]), 0o600))
 	expectCopy("after a crash of a release that reserves nothing", false)
 	requireSuccess(t, os.Remove(path))
 	requireSuccess(t, os.WriteFile(path, running, 0o600)) // ext4 and XFS reuse the inode number.
 	expectCopy("removed and restored", true)
+
+	markRunning()
+	superblockPath := marker.getSuperblockPath()
+	requireSuccess(t, os.Chmod(superblockPath, 0o640))
+	expectCopy("after a change of the superblock's mode", false)
+	requireSuccess(t, os.WriteFile(superblockPath, []byte("older"), 0o600))
+	expectCopy("only the changed files restored in place", true)
+	markRunning()
+	requireSuccess(t, os.WriteFile(superblockPath+".copy", []byte("older"), 0o600))
+	requireSuccess(t, os.Rename(superblockPath+".copy", superblockPath))
+	expectCopy("only the changed files replaced", true)
 }
 
 func TestRunningMarkerIsConstantOnlyIfTheIoctlIsUnsupported(t *testing.T) {

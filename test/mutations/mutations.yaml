@@ -673,7 +673,7 @@
   test: TestRunMarkerExposesOnlyCopiesOfOpenStores
   edits:
     - file: internal/node/run_marker.go
-      old: "return string(content) != expected && string(content)+reservedLine != expected, err"
+      old: "return lines != expected && lines+reservedLine != expected, err"
       new: "return expected == \"\", err"
 - name: one-read-confirms-corruption
   rule: Data is invalid only after repeated reads
