@@ -96,15 +96,16 @@ func (c *Coordinator) findVolume(name string) (*group, *wire.VolumeRecord, error
 	if err := c.checkReady(); err != nil {
 		return nil, nil, err
 	}
-	return c.findVolumeUnchecked(name)
+	return c.findVolumeUnchecked(name, "")
 }
 
 // findVolumeUnchecked is findVolume without checkReady, which visits every node.
-func (c *Coordinator) findVolumeUnchecked(name string) (*group, *wire.VolumeRecord, error) {
-	if g := c.findByName(quorum.TableVolumeNames, name); g != nil {
+// If tenant is not empty, another tenant's volume gives the same error as an unknown one.
+func (c *Coordinator) findVolumeUnchecked(name, tenant string) (*group, *wire.VolumeRecord, error) {
+	if g := c.findByName(quorum.TableVolumeNames, name); g != nil && (tenant == "" || tenant == g.record.Tenant) {
 		return g, g.record.FindVolume(name), nil
 	}
-	if err := c.checkVolumesKnown(); err != nil {
+	if err := c.checkNameAbsent(name, tenant); err != nil {
 		return nil, nil, err
 	}
 	return nil, nil, createError(connect.CodeNotFound, "volume %q does not exist", name)

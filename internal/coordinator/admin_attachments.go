@@ -222,12 +222,11 @@ func (c *Coordinator) removeTenantAttachments(
 
 // findAttachableGroup gives the same error for another tenant's volume as for an unknown one.
 func (c *Coordinator) findAttachableGroup(request *epochvolv1.AttachmentChange, tenant string) (*group, error) {
-	g, volume, err := c.findVolumeUnchecked(request.Name)
+	g, volume, err := c.findVolumeUnchecked(request.Name, tenant)
 	if connect.CodeOf(err) == connect.CodeUnavailable {
 		return nil, err
 	}
-	isAccessible := err == nil && (tenant == "" || tenant == g.record.Tenant)
-	if !isAccessible || request.VolumeId != formatVolumeID(g.record, volume) {
+	if err != nil || request.VolumeId != formatVolumeID(g.record, volume) {
 		return nil, createError(connect.CodeNotFound, "volume %q with ID %q does not exist", request.Name, request.VolumeId)
 	}
 	return g, nil

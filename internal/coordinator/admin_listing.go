@@ -18,13 +18,14 @@ type selectedVolume struct {
 }
 
 // selectVolumes returns the volumes called names, or every volume if there are no names.
-func (c *Coordinator) selectVolumes(names []string) ([]selectedVolume, error) {
+// tenant is that of findVolumeUnchecked.
+func (c *Coordinator) selectVolumes(names []string, tenant string) ([]selectedVolume, error) {
 	if err := cmp.Or(c.checkReady(), c.checkVolumesKnown()); err != nil {
 		return nil, err
 	}
 	var volumes []selectedVolume
 	for _, name := range names {
-		g, volume, err := c.findVolumeUnchecked(name)
+		g, volume, err := c.findVolumeUnchecked(name, tenant)
 		if err != nil {
 			return nil, err
 		}
@@ -42,7 +43,7 @@ func (c *Coordinator) selectVolumes(names []string) ([]selectedVolume, error) {
 
 // ListVolumes implements AdminService.
 func (c *Coordinator) ListVolumes(task *eventloop.Task, request *epochvolv1.ListVolumesRequest) (*epochvolv1.ListVolumesResponse, error) {
-	volumes, err := c.selectVolumes(request.Names)
+	volumes, err := c.selectVolumes(request.Names, c.getCallerTenant(request))
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +52,7 @@ func (c *Coordinator) ListVolumes(task *eventloop.Task, request *epochvolv1.List
 		owners[index] = c.nodes[selected.group.record.Owner.Node]
 	}
 	c.refreshStatuses(task, owners)
-	if volumes, err = c.selectVolumes(request.Names); err != nil {
+	if volumes, err = c.selectVolumes(request.Names, c.getCallerTenant(request)); err != nil {
 		return nil, err
 	}
 	response, now := &epochvolv1.ListVolumesResponse{}, c.getTime()

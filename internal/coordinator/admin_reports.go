@@ -74,7 +74,7 @@ func (c *Coordinator) ListFailovers(_ *eventloop.Task, request *epochvolv1.ListF
 	if request.Name != "" {
 		names = []string{request.Name}
 	}
-	volumes, err := c.selectVolumes(names)
+	volumes, err := c.selectVolumes(names, "")
 	response := &epochvolv1.ListFailoversResponse{}
 	for _, selected := range volumes {
 		for _, report := range selected.group.record.Reports {

@@ -73,7 +73,7 @@ func (c *Coordinator) ListSnapshots(_ *eventloop.Task, request *epochvolv1.ListS
 			names = append(names, volume.Name)
 		}
 	}
-	volumes, err := c.selectVolumes(names)
+	volumes, err := c.selectVolumes(names, "")
 	response := &epochvolv1.ListSnapshotsResponse{}
 	for _, selected := range volumes {
 		record, volume := selected.group.record, selected.volume

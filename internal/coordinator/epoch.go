@@ -24,6 +24,7 @@ func (r *recovery) createNextRecord(owner *node, p *placementBatch) *wire.GroupR
 	next.Snapshots = slices.DeleteFunc(next.Snapshots, func(snapshot *wire.SnapshotRecord) bool {
 		return snapshot.Sequence > choice.fork || isSnapshotPending(snapshot) && !choice.isLossless
 	})
+	r.repeatUndoneDeletions(next)
 
 	// The floor is the new owner's initial `confirmed`. An owner that recovers to itself may hold
 	// writes that no other region has, so it keeps the value that it had and ships the rest.

@@ -129,7 +129,13 @@ func (c *Coordinator) isTimedOut(n *node, now time.Duration) bool {
 
 func (c *Coordinator) hasChangesFor(n *node) bool {
 	return n.status != nil && n.status.ProcessId == n.record.ProcessId && c.cluster != nil && !c.cluster.IsRebuilding &&
-		(len(n.changedGroups) > 0 || n.status.Revision < max(c.directoryRevision, c.snapshotRevision) || n.status.QuorumId != c.cluster.QuorumId)
+		(len(n.changedGroups) > 0 || n.status.Revision < max(c.directoryRevision, c.snapshotRevision) ||
+			n.status.QuorumId != c.cluster.QuorumId || c.needsFormatRaise(n))
+}
+
+// needsFormatRaise reports whether the next assignment gives n the cluster's format version.
+func (c *Coordinator) needsFormatRaise(n *node) bool {
+	return n.status.HasEarlierFormat && c.hasFormatVersion(n.status.MaxFormatVersion)
 }
 
 func (c *Coordinator) createPollRequest(n *node, now time.Duration) *wire.SynchronizeRequest {
@@ -204,8 +210,9 @@ func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
 		return nil
 	}
 	assignment := &wire.Assignment{QuorumId: c.cluster.QuorumId, QuorumGeneration: c.cluster.QuorumGeneration, Revision: c.revision, TermId: c.findTermID(c.revision)}
-	// A controller of an earlier format version deletes a group without a tombstone.
-	assignment.KeepsUnlistedGroups, assignment.AreDeletionsApplied = c.hasFormatVersion(3), c.areDeletionsApplied()
+	// A controller of an earlier format version deletes a group without a tombstone, also while a node is removed.
+	mayLackTombstones := !c.hasFormatVersion(3) || c.needsFormatRaise(n) && n.status.QuorumId == c.cluster.QuorumId
+	assignment.KeepsUnlistedGroups, assignment.AreDeletionsApplied = !mayLackTombstones, c.areDeletionsApplied()
 	ids := maps.Keys(n.groups)
 	if n.status.QuorumId == c.cluster.QuorumId && n.status.Revision >= c.snapshotRevision {
 		assignment.BaseRevision, ids = n.status.Revision, maps.Keys(n.changedGroups)
@@ -217,7 +224,10 @@ func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
 			c.addOmittedGroup(assignment, id)
 		}
 	}
-	if n.status.QuorumId != 0 && n.status.QuorumId != c.cluster.QuorumId {
+	if n.status.QuorumId == 0 {
+		// The store that this one replaces may have had its region's only tombstone of a group.
+		assignment.DeletedGroupIds = slices.Sorted(maps.Keys(c.deletions.recordCounts))
+	} else if n.status.QuorumId != c.cluster.QuorumId || c.needsFormatRaise(n) {
 		assignment.ExistingGroupIds = slices.Sorted(maps.Keys(c.groups))
 	}
 	if assignment.BaseRevision < c.directoryRevision {

@@ -101,7 +101,10 @@ func (c *Coordinator) RebuildQuorum(task *eventloop.Task, request *epochvolv1.Re
 	c.isRebuildRunning = true
 	defer func() { c.isRebuildRunning = false }()
 	cluster, clusterRevision := c.cluster, c.clusterRevision
-	dumps := c.fetchDumps(task)
+	dumps, err := c.fetchDumps(task)
+	if err != nil {
+		return nil, createError(connect.CodeFailedPrecondition, "upgrade or stop each node that refuses the rebuild, and repeat the command: %w", err)
+	}
 	if !cluster.IsRebuilding && !slices.ContainsFunc(dumps, func(dump nodeDump) bool { return c.holdsForeignRecords(dump.status) }) {
 		return nil, createError(connect.CodeFailedPrecondition, "none of the %d nodes that answered holds the records of an earlier quorum", len(dumps))
 	}
@@ -141,19 +144,23 @@ func (c *Coordinator) countVolumes() (volumeCount uint32) {
 	return volumeCount
 }
 
-// fetchDumps returns the answers in the order of the nodes' names.
-func (c *Coordinator) fetchDumps(task *eventloop.Task) []nodeDump {
+// fetchDumps returns the answers in the order of the nodes' names. It fails if a node refuses, as one
+// of an earlier release does: that node would go on serving, unknown to the rebuilt quorum.
+func (c *Coordinator) fetchDumps(task *eventloop.Task) ([]nodeDump, error) {
 	nodes := c.nodeList
 	dumps := make([]nodeDump, len(nodes))
+	var refusal error
 	task.RunParallel(len(nodes), maxParallelDumpCount, func(task *eventloop.Task, index int) {
 		response, err := c.callNode(task, nodes[index], &wire.NodeRequest{Kind: &wire.NodeRequest_Dump{Dump: &wire.DumpRequest{}}}, dumpTimeout)
-		if err != nil {
+		if response.GetError() != "" {
+			refusal = err
+		} else if err != nil {
 			c.logger.Warn("a node did not return its records", "error", err)
 		} else if response.Dump.GetNode() != nil && response.Status != nil {
 			dumps[index] = nodeDump{response.Dump, response.Status}
 		}
 	})
-	return slices.DeleteFunc(dumps, func(dump nodeDump) bool { return dump.DumpResult == nil })
+	return slices.DeleteFunc(dumps, func(dump nodeDump) bool { return dump.DumpResult == nil }), refusal
 }
 
 // listRebuildObstacles returns why the dumps may lack a group or an epoch. Every epoch that has served is stored

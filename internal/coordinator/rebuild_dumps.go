@@ -71,23 +71,12 @@ func discardDeletedGroups(dumps []nodeDump) {
 	}
 }
 
-// listTargetNames returns the names that select the group of record, which may be nil.
-func listTargetNames(record *wire.GroupRecord) (names []string) {
-	for _, volume := range record.GetVolumes() {
-		names = append(names, volume.Name)
-	}
-	if record.GetName() != "" {
-		names = append(names, record.Name)
-	}
-	return names
-}
-
 // relistGroups gives each unlisted replica of dumps its record again, unless another group has one of
 // its names: the rebuild would delete one of the two volumes, or take the name from one of the groups.
 func relistGroups(dumps []nodeDump) (warnings []string) {
 	groupIDsByName := map[string]uint64{}
 	reserveNames := func(record *wire.GroupRecord) {
-		for _, name := range listTargetNames(record) {
+		for _, name := range record.ListTargetNames() {
 			groupIDsByName[name] = record.Id
 		}
 	}
@@ -103,7 +92,7 @@ func relistGroups(dumps []nodeDump) (warnings []string) {
 	clashes := map[string]bool{}
 	for _, replica := range unlisted {
 		record := replica.UnlistedRecord
-		names := listTargetNames(record)
+		names := record.ListTargetNames()
 		index := slices.IndexFunc(names, func(name string) bool { return cmp.Or(groupIDsByName[name], record.Id) != record.Id })
 		if index >= 0 {
 			clashes[names[index]] = true

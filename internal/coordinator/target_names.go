@@ -19,11 +19,12 @@ func (c *Coordinator) findTarget(target string) (*group, error) {
 	if err := cmp.Or(c.checkReady(), c.checkVolumesKnown()); err != nil {
 		return nil, err
 	}
-	byVolume := c.findByName(quorum.TableVolumeNames, strings.TrimPrefix(target, epochvolv1.VolumeTargetPrefix))
-	byGroup := c.findByName(quorum.TableGroupNames, strings.TrimPrefix(target, epochvolv1.GroupTargetPrefix))
+	volumeName, groupName := strings.TrimPrefix(target, epochvolv1.VolumeTargetPrefix), strings.TrimPrefix(target, epochvolv1.GroupTargetPrefix)
+	byVolume, byGroup := c.findByName(quorum.TableVolumeNames, volumeName), c.findByName(quorum.TableGroupNames, groupName)
 	switch {
 	case byVolume == nil && byGroup == nil:
-		return nil, createError(connect.CodeNotFound, "no volume or group is called %q", target)
+		return nil, cmp.Or(c.checkNameAbsent(volumeName, ""), c.checkNameAbsent(groupName, ""),
+			createError(connect.CodeNotFound, "no volume or group is called %q", target))
 	case byVolume != nil && byGroup != nil && byVolume != byGroup:
 		return nil, createError(connect.CodeFailedPrecondition, "%q names both a volume and another group: write %q or %q",
 			target, epochvolv1.VolumeTargetPrefix+target, epochvolv1.GroupTargetPrefix+target)

@@ -23,9 +23,7 @@ func (e *Engine) HandleRequest(request *wire.NodeRequest, reply func(*wire.NodeR
 	}
 	switch kind := request.Kind.(type) {
 	case *wire.NodeRequest_Synchronize:
-		// The version is stored with the next assignment.
-		e.identity.FormatVersion = max(e.identity.FormatVersion, request.FormatVersion)
-		e.synchronizeNode(kind.Synchronize, reply)
+		e.synchronizeNode(kind.Synchronize, request.FormatVersion, reply)
 	case *wire.NodeRequest_Seal:
 		e.sealGroups(kind.Seal, reply)
 	case *wire.NodeRequest_SealDeletions:
@@ -86,7 +84,7 @@ func (e *Engine) checkRequest(request *wire.NodeRequest) error {
 	return nil
 }
 
-func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, reply func(*wire.NodeResponse)) {
+func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, formatVersion uint32, reply func(*wire.NodeResponse)) {
 	if e.IsReady() && e.identity.Incarnation < request.MinIncarnation {
 		reply(&wire.NodeResponse{Error: ErrIncarnationEnded.Error()})
 		e.failStore(ErrIncarnationEnded)
@@ -107,7 +105,7 @@ func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, reply func(*w
 	}
 	response := &wire.NodeResponse{}
 	if request.Assignment != nil {
-		if err := e.applyAssignment(request.Assignment); err != nil {
+		if err := e.applyAssignment(request.Assignment, formatVersion); err != nil {
 			response.Error = wire.DescribeError(err)
 		}
 	}
@@ -123,7 +121,7 @@ func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, reply func(*w
 	reply(response)
 }
 
-func (e *Engine) applyAssignment(assignment *wire.Assignment) error {
+func (e *Engine) applyAssignment(assignment *wire.Assignment, formatVersion uint32) error {
 	isComplete, isNewQuorum := assignment.BaseRevision == 0, assignment.QuorumId != e.identity.QuorumId
 	switch {
 	case isNewQuorum && e.identity.QuorumId != 0 && assignment.QuorumGeneration <= e.identity.QuorumGeneration:
@@ -136,10 +134,12 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment) error {
 		return errors.New("the quorum has not registered this process")
 	}
 	wasReady := e.IsReady()
-	if isNewQuorum {
+	if len(assignment.ExistingGroupIds) > 0 {
 		if err := e.removeTombstones(assignment.ExistingGroupIds); err != nil {
 			return err
 		}
+	}
+	if isNewQuorum {
 		e.resetRevisions(assignment)
 	}
 	if len(assignment.Nodes) > 0 {
@@ -162,6 +162,8 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment) error {
 	e.revision = assignment.Revision
 	e.identity.QuorumId, e.identity.QuorumGeneration, e.identity.QuorumRevision = assignment.QuorumId, assignment.QuorumGeneration, assignment.Revision
 	e.identity.QuorumTermId = assignment.TermId
+	// A quorum whose records the node refuses does not know what the node's peers support.
+	e.identity.FormatVersion = max(e.identity.FormatVersion, formatVersion)
 	e.saveIdentity()
 	e.callWhenDurable(func() {
 		if e.identity.QuorumId == assignment.QuorumId {

@@ -192,6 +192,7 @@ func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
 		g.endProof = endProof{isProven: e.IsReady()}
 		g.cutToHistory(store.Epoch(previous.GetEpoch()), record)
 	}
+	g.applyUndoneDeletions(record)
 	g.setRecord(record)
 	g.applyCatalog(previous)
 	g.applyRole()

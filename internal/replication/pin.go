@@ -129,6 +129,9 @@ func (g *group) removeTemporaryPin(pin *temporaryPin) {
 // canOpenDrill reports whether the first range is the replica's latest state. A round of the relay
 // begins with an empty range at its end, and the first range stays that state until the round ends.
 func (g *group) canOpenDrill() bool {
+	if g.metadata.UndoneDeletions != nil {
+		return false
+	}
 	ranges := g.getRanges()
 	isInRelayRound := g.transfer.IsRelayPending() && len(ranges) == 2 && ranges[1].Start == ranges[1].End &&
 		ranges[0].End > 0 && !g.engine.store.HasUnpinnedRanges(g.id)

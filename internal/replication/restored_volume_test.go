@@ -3,11 +3,11 @@ package replication
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // deleteAndRestoreVolume does what a forced rebuild of the quorum does to a node that applied a deletion.
@@ -45,10 +45,32 @@ func TestVolumeThatIsListedAgainKeepsNewWrites(t *testing.T) {
 	m.requireSuccess(m.compareFirstBlockAfterRestart(m.storeFirstBlock()))
 }
 
-func TestVolumeThatIsListedAgainHasItsEarlierData(t *testing.T) {
+func TestReplicaNeverServesVolumeThatItHasFreed(t *testing.T) {
 	m := startTestMirror(t)
-	expected := m.storeFirstBlock()
+	m.storeFirstBlock()
 	m.deleteAndRestoreVolume()
-	knownissue.ExpectFailure(t, "A forced rebuild can restore a deleted volume or snapshot without its data",
-		m.compareFirstBlockAfterRestart(expected))
+	m.commitStore()
+	m.restartAfterPowerLoss()
+	if m.canOpenDrill() || !slices.Equal(m.metadata.UndoneDeletions.GetVolumeIds(), []uint32{1}) {
+		t.Errorf("canOpenDrill=%t undoneDeletions={%v}, expected no drill and volume 1", m.canOpenDrill(), m.metadata.UndoneDeletions)
+	}
+	m.changeRecord(func(record *wire.GroupRecord) {
+		record.Epoch, record.History = 2, append(record.History, &wire.EpochEntry{Epoch: 2, Fork: 1})
+	})
+	if m.end != 0 || m.metadata.UndoneDeletions != nil {
+		t.Errorf("in an epoch that began without it, the replica has end=%d undoneDeletions={%v}, expected neither", m.end, m.metadata.UndoneDeletions)
+	}
+}
+
+func TestRepeatedDeletionKeepsReplica(t *testing.T) {
+	m := startTestMirror(t)
+	m.storeFirstBlock()
+	m.deleteAndRestoreVolume()
+	m.changeRecord(func(record *wire.GroupRecord) {
+		record.Epoch, record.History = 2, append(record.History, &wire.EpochEntry{Epoch: 2, Fork: 1})
+		record.Volumes[0].DeletionRequestId = 1
+	})
+	if m.end != 1 {
+		t.Errorf("the replica ends at sequence %d, expected 1", m.end)
+	}
 }

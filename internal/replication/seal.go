@@ -35,6 +35,7 @@ func (e *Engine) sealGroups(request *wire.SealRequest, reply func(*wire.NodeResp
 			g.sealEpoch()
 		}
 		results[index] = g.describeReplica(now)
+		results[index].UndoneDeletions = g.metadata.UndoneDeletions
 		if request.StoresMirrorTail && results[index].IsMirrorComplete {
 			g.storeMirrorTail()
 			results[index].IsMirrorTailStored = g.end >= g.mirror.getEnd()

@@ -32,6 +32,7 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 	status.IndexMemoryLimitBytes = e.store.GetIndexMemoryLimit()
 	status.FastestGrower = e.describeFastestGrower()
 	status.HasEvictedMirrorCopy = e.hasEvictedMirrorCopy(now)
+	status.HasEarlierFormat = e.identity.FormatVersion < wire.FormatVersion
 	status.LagBreaches = e.identity.LagBreaches
 	status.BinaryVersion = buildinfo.GetVersion()
 	status.IsStopping = e.stop.isRequested

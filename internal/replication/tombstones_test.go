@@ -12,7 +12,7 @@ func TestTombstonesStayUntilEveryNodeHasAppliedThem(t *testing.T) {
 	n.revision = 1
 	countTombstonesAfter := func(assignment *wire.Assignment) (count int) {
 		assignment.BaseRevision, assignment.Revision = n.revision, n.revision+1
-		if err := n.applyAssignment(assignment); err != nil {
+		if err := n.applyAssignment(assignment, wire.FormatVersion); err != nil {
 			t.Fatal(err)
 		}
 		n.HandleRequest(&wire.NodeRequest{

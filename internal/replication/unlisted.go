@@ -36,6 +36,7 @@ func (g *group) isUnlisted() bool { return g != nil && g.metadata.UnlistedRecord
 func describeUnlistedGroup(record *wire.GroupRecord) *wire.UnlistedGroup {
 	return &wire.UnlistedGroup{
 		Id: record.Id, Epoch: record.Epoch, Version: record.Version, FirstVolumeName: record.Volumes[0].Name,
+		TargetNames: record.ListTargetNames(), Tenant: record.Tenant,
 	}
 }
 

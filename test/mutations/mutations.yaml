@@ -2776,7 +2776,7 @@
   rule: A tenant cannot change the attachments of another tenant's volume
   test: TestAttachedVolumeRefusesConflictingCommands
   edits:
-    - file: internal/coordinator/admin_attachments.go
+    - file: internal/coordinator/admin.go
       old: " && (tenant == \"\" || tenant == g.record.Tenant)"
       new: ""
 - name: deletion-ignores-attachments

@@ -1,0 +1,44 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+func pollEngine(e *Engine, assignment *wire.Assignment) (status *wire.NodeStatus) {
+	e.HandleRequest(&wire.NodeRequest{
+		FormatVersion: wire.FormatVersion, NodeName: e.options.NodeName,
+		Kind: &wire.NodeRequest_Synchronize{Synchronize: &wire.SynchronizeRequest{Assignment: assignment}},
+	}, func(response *wire.NodeResponse) { status = response.Status })
+	return status
+}
+
+func startEngineOfVersion2(t *testing.T) *Engine {
+	e := startTestMirror(t).engine
+	e.revision, e.identity.QuorumId, e.identity.FormatVersion = 1, 1, 2
+	return e
+}
+
+func TestOnlyAcceptedAssignmentRaisesFormatVersion(t *testing.T) {
+	e := startEngineOfVersion2(t)
+	for _, assignment := range []*wire.Assignment{nil, {QuorumId: 2, Revision: 2}} {
+		if status := pollEngine(e, assignment); e.identity.FormatVersion != 2 || !status.HasEarlierFormat {
+			t.Errorf("after {%v} the version is %d and the status is {%v}, expected version 2", assignment, e.identity.FormatVersion, status)
+		}
+	}
+	status := pollEngine(e, &wire.Assignment{QuorumId: 1, BaseRevision: 1, Revision: 2})
+	if e.identity.FormatVersion != wire.FormatVersion || status.HasEarlierFormat {
+		t.Errorf("the version is %d and the status is {%v}, expected version %d", e.identity.FormatVersion, status, wire.FormatVersion)
+	}
+}
+
+func TestUpgradeVoidsTombstoneOfExistingGroup(t *testing.T) {
+	e := startEngineOfVersion2(t)
+	e.addTombstones([]uint64{1, 2})
+	pollEngine(e, &wire.Assignment{QuorumId: 1, BaseRevision: 1, Revision: 2, ExistingGroupIds: []uint64{1}})
+	if actual := e.identity.DeletedGroupIds; !slices.Equal(actual, []uint64{2}) {
+		t.Errorf("the tombstones are %v, expected [2]", actual)
+	}
+}
