@@ -8,7 +8,7 @@
 
 **Fix.** A region waits until the record says that each standby has matched in all blocks and snapshots. A copy that differs is discarded and backfilled. A former mirror cannot be compared while the volume is away, so the record lists such nodes (`coordinator/unverified_copies.go`). Each is compared once it has caught up, and no planned move leads to it before. The digest of changes and the background digest are deleted.
 
-A failure may still promote a complete copy that is not compared, and so may a shutdown, whose only alternative is that promotion. The comparison uses the stored checksums. The data is checked against them by each read and by the scrub.
+A failure or a shutdown could still promote a copy that was not compared ([bug-uncompared-copy-becomes-reference.md](bug-uncompared-copy-becomes-reference.md)). The comparison uses the stored checksums. The data is checked against them by each read and by the scrub.
 
 **What went wrong.** The planner stopped visiting a group before its mirror was complete, so the comparison never started. Seed 7100686 showed it through the check of inactive groups.
 

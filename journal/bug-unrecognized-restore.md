@@ -22,10 +22,14 @@ On real processes, the owner's script no longer showed a silent loss in 4 attemp
 
 **What went wrong.** The scenario of the stream's start passed twice without its rule. First the witness had other evidence, and then the region never counted as failed.
 
+## A restore that skips the marker
+
+`rsync` leaves an unchanged file alone, and the marker does not change while a node runs. The superblock's file now changes with [every commit](bug-missing-log-segment.md#the-mark-in-every-commit), so a restore must write it, or else its mark shows the loss. The marker therefore also records that file's inode and generation, and a reservation beyond its end.
+
+On real processes and ext4, one run each: after `rsync -a --delete` and `rsync -a --inplace`, the node did not recognize the copy by itself before the fix, and did with it. A crash without a restore was not taken for a copy. `TestRunMarkerExposesOnlyCopiesOfOpenStores` has both cases. A tool that overwrites blocks without a truncation is a block-level snapshot.
+
 ## What nothing can recognize
 
 Take two histories. In both, an owner without a mirror is cut off at time t, and the remote nodes restart before the partition ends. In the first, the owner crashes at t. In the second, it acknowledges a write, crashes, and gets a block-level snapshot of time t. Afterwards every disk and process is the same in both. The first must restart without a report, and the second needs one. The same holds for a `complete` list of lost writes, and for a snapshot from the last fraction of a second before a crash of all observers. Reporting every crash as a loss would change the export name at each power loss. `TestRestoreThatNoOtherNodeHasSeenIsReported` is expected to fail.
-
-A copy that skips the unchanged marker, as `rsync` does by default, counts as such a snapshot. The inodes of the other files might reveal it; that was not tried.
 
 **Cost.** A node commits up to a few times a second for each peer that writes, even if it only grants leases. That was not measured. If a remote follower restarts during a region's failure, a synchronous volume's report says that flushed writes may be lost, although none is. A late report ends the volume's connections.

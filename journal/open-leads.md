@@ -5,7 +5,6 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 | Area | Lead | Suspected place |
 |---|---|---|
 | Upgrade | A volume deleted under a044907 is `unlisted` once a removed node is added again, and `status` advises restoring it | That release kept no tombstone |
-| Comparison | An uncompared copy that a failure or a shutdown promotes becomes the reference, and a mismatch then resets both other copies | `ResetsOnMismatch` |
 | Space | A follower above its hard limit refuses even a trim that frees space | `hardLimitBytes` |
 | Space | With a full standby, new data that fills the witness gives a second tenant `ENOSPC` | The growth shares of a witness |
 | Quorum | Renaming two of three controllers in one edit leaves all waiting | `internal/quorum/reconciliation.go` |
@@ -17,6 +16,5 @@ Reviews found these tests less strict than at a044907:
 - The simulation reads complete replicas through `InspectBlocks`, which cannot show a false `ErrNotRetained`.
 - Some cases of `TestMixIsRarelyThrottledOnAHealthyLink` and `TestFewLightWritesAreThrottled` allow more throttling, which is the cost of the smaller budget.
 - `TestHalfOpenStreamsAreReplaced` covers one follower.
-- No scenario has an election during a standby's comparison.
 
 Counting the simulation's lost disks for each group at first failed 8 of 24,000 seeds. Each had a group that was created on a store which was already lost, and that then lost a second one. The count now includes such a store.
