@@ -91,6 +91,12 @@ type Device struct {
 	sizeBytes uint64
 	// connection is nil between connections.
 	connection *nbd.Client
+	// connectionNumber is that of the present connection or handshake.
+	connectionNumber uint64
+	// drainingConnectionNumber is the last connection whose drainTimeout has started.
+	drainingConnectionNumber uint64
+	// cancelClosedClients is nil without EnableForwarding.
+	cancelClosedClients func(context.Context)
 	// cancelAttempt ends the present connection, handshake or retry delay.
 	cancelAttempt context.CancelFunc
 	// outageTime is when the last connection ended, or when the owner changed after that.
@@ -117,7 +123,9 @@ type deviceRequest struct {
 	submitTime time.Time
 	// minSequence is the lowest sequence that a write can have. It is 0 until the write is first sent.
 	minSequence uint64
-	isCanceled  bool
+	// minConnectionNumber is 0 unless the request is from SubmitFirstWrite.
+	minConnectionNumber uint64
+	isCanceled          bool
 }
 
 // OpenDevice connects to the volume name. If a failover or a move is under way, it waits for the new
@@ -264,12 +272,12 @@ func (d *Device) failDevice(cause error) {
 // SubmitRequest starts request without blocking. The device uses request and its Data until it calls
 // OnComplete, exactly once and possibly inside SubmitRequest. OnComplete may call SubmitRequest, but must not block.
 func (d *Device) SubmitRequest(request *Request) {
-	if err := d.enqueueRequest(request); err != nil {
+	if err := d.enqueueRequest(request, false); err != nil {
 		request.CompleteRequest(err)
 	}
 }
 
-func (d *Device) enqueueRequest(request *Request) error {
+func (d *Device) enqueueRequest(request *Request, isFirstWrite bool) error {
 	pending := &deviceRequest{device: d, original: request, attempt: *request, submitTime: time.Now()}
 	pending.attempt.OnComplete = pending.handleReply
 	d.mutex.Lock()
@@ -282,6 +290,9 @@ func (d *Device) enqueueRequest(request *Request) error {
 	}
 	if d.pending.Len() == MaxPendingRequestCount {
 		return ErrQueueFull
+	}
+	if isFirstWrite {
+		pending.minConnectionNumber = d.connectionNumber + 1
 	}
 	pending.element = d.pending.PushBack(pending)
 	d.window.addRequest(pending)

@@ -39,9 +39,10 @@ func (d *Device) followOwner() {
 	for connectionNumber := uint64(1); ; connectionNumber++ {
 		ctx, cancel := context.WithCancel(context.Background())
 		d.mutex.Lock()
-		d.cancelAttempt = cancel
+		d.cancelAttempt, d.connectionNumber = cancel, connectionNumber
 		uri, ownerName, failure := d.uri, d.ownerName, d.failure
 		canceled := d.removeCanceledRequests()
+		forwarding, cancelClosedClients := d.getForwardingFlags(), d.cancelClosedClients
 		d.mutex.Unlock()
 		for _, request := range canceled {
 			request.CompleteRequest(context.Canceled)
@@ -53,8 +54,11 @@ func (d *Device) followOwner() {
 		}
 
 		startTime := time.Now()
-		connection, err := d.dialOwner(ctx, uri, ownerName, connectionNumber)
+		connection, err := d.dialOwner(ctx, uri, ownerName, connectionNumber, forwarding)
 		if err == nil {
+			if cancelClosedClients != nil {
+				cancelClosedClients(ctx) // A cancellation ends ctx, so the connection gets no request.
+			}
 			d.useConnection(ctx, connection)
 			// An owner that accepts connections only to end them is not redialed without a delay.
 			time.Sleep(minReconnectDelay - time.Since(startTime))
@@ -77,7 +81,9 @@ func (d *Device) followOwner() {
 	}
 }
 
-func (d *Device) dialOwner(ctx context.Context, uri, ownerName string, connectionNumber uint64) (*nbd.Client, error) {
+func (d *Device) dialOwner(
+	ctx context.Context, uri, ownerName string, connectionNumber uint64, forwarding nbd.ForwardingFlags,
+) (*nbd.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	connection, err := nbd.DialOwner(ctx, uri, ownerName, d.client.network.GetNBDClientTLSConfig, nbd.DialOptions{
@@ -87,6 +93,8 @@ func (d *Device) dialOwner(ctx context.Context, uri, ownerName string, connectio
 		ConnectionNumber:    connectionNumber,
 		UseWriteNumbers:     true,
 		MinResentSequence:   d.getMinResentSequence(),
+		Forwarding:          forwarding,
+		UseNotices:          true,
 		UseBlockStatus:      true,
 		AdoptConnection:     d.client.wrapConnection,
 	})
@@ -135,6 +143,7 @@ func (d *Device) useConnection(ctx context.Context, connection *nbd.Client) {
 	}
 
 	d.mutex.Lock()
+	d.window.observeSequence(connection.GetNoticeSequence())
 	d.connection, d.outageTime = nil, time.Now()
 	d.mutex.Unlock()
 	_ = connection.Close()

@@ -82,7 +82,12 @@ func (d *Device) sendRequests() {
 	if d.connection == nil {
 		return
 	}
-	for attempt := d.window.takeUnsent(); attempt != nil; attempt = d.window.takeUnsent() {
+	d.window.observeSequence(d.connection.GetNoticeSequence())
+	for !d.replaceOutdatedConnection() {
+		attempt := d.window.takeUnsent()
+		if attempt == nil {
+			return
+		}
 		d.connection.SubmitRequest(attempt)
 	}
 }

@@ -46,5 +46,36 @@ has just acknowledged three. The write took 0.03 s. A probed write can now take 
 **A killed client of a shared attachment overwrote another attachment's flushed write.** The proxy had forwarded the writes, and its own connection stayed open.
 It now cancels them and replaces that connection, so the owner discards what it has not read. The cost is one reconnection for the proxy's other clients.
 The block kept the successor's data in 3 of 3 rounds, instead of 0 of 6. Test: `TestSharedAttachmentCancelsClosedClientsWrites`.
-The overwrite remains possible until the proxy has seen the close and reached the owner.
-`TestSharedAttachmentCancelsWritesOfClientThatClosesUnderBackpressure` marks that as expected to fail.
+That left the overwrite possible until the proxy had seen the close and reached the owner.
+
+## The order through shared attachments
+
+**Symptom.** With the proxy stopped by SIGSTOP while its client closed, the successor's block was overwritten in 6 of 6 rounds. An independent test of the
+clients found the reverse case: a killed direct client overwrote a successor behind a running proxy.
+
+**Cause.** The owner orders connections, and a proxy's connection neither began nor ended with its clients.
+
+**Fix** (`internal/nbd/forwarding.go`, `client/device_forwarding.go`). A client's first write goes on a new connection of the proxy. The owner ends a proxy's
+connection where it would probe another peer. After each handshake the proxy checks its clients, before it resends anything. A reconnection without a
+new client does not count as a later writer, or two proxies would end each other forever. New writers wait for a proxy's first write, for up to 1 s.
+
+For a local client, `sock_diag` says whether a process still has the socket open. A remote client is probed as at a node, and the replies to its reads
+wait for the rest of the probed reply. Only seven bytes of a reply are independent of its result, so an eighth check disconnects that client.
+Probing local clients too would have exposed them to that limit.
+
+**Result.** The block kept the successor's data in 6 of 6 rounds, and again with a build that probes every client. The original script passes.
+
+**Cost.** fio wrote through a shared attachment at depth 32, beside a loop of new writers. Each figure is one run of 4 s on 3 cores of a busy machine.
+
+| New writers connect | fio's IOPS before | After | Median of a new writer's connection and write, before | After |
+|---|---|---|---|---|
+| Never | 7,400 | 7,500 | | |
+| To the same attachment | 9,400 | 6,000 | 51 ms | 151 ms |
+| To another attachment | 10,500 | 5,500 | 51 ms | 145 ms |
+| To the node | 600 | 1,500 | 2 ms | 5 ms |
+| To the node, once a second | 12,000 | 5,900 | 3 ms | 11 ms |
+
+A write of the proxy that needs over 1 s to reach the owner is sent again for each new writer that overtakes it. Exclusive attachments are unchanged.
+
+**Tests.** `TestClosedClientOfSharedAttachmentDoesNotOverwriteSuccessor`, `TestSharedAttachmentCancelsWritesOfClientThatClosesUnderBackpressure` and
+`TestClosedRemoteClientIsEndedUnderBackpressure` fail without the fix.

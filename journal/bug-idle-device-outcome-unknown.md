@@ -1,4 +1,4 @@
-# An idle device ends after 1,024 other clients have written
+# An idle device ended after 1,024 other clients have written
 
 **Found by** an independent test of the clients.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The device's lower bound for a write's sequence is the last sequence that it has seen. The owner has evicted receipts above that bound, so it cannot exclude that the write was among them.
 
-**Open.** No patch was tried. A listing after the write was sent gives no valid bound. Listing idle devices only narrows the interval, and adds load. Keeping the receipts of connected sessions needs a record of connections in the log, since every replica must evict alike.
+**Fix.** The owner sends every 512th acknowledged sequence of the group to each connected device (`internal/nbd/sequence_notice.go`). A receipt is evicted only after 1,024 later writes, so the bound of a new write is above the evicted ones. A device that does not read its connection meanwhile can still end, and so can one on a node whose 64 MiB of receipts are full.
 
-**Test.** `TestIdleDeviceResendsNewWriteAfterItsReceiptsWereEvicted` is marked as expected to fail.
+**Cost.** 32 bytes for each device and 512 writes of its group.
+
+**Not built.** A listing after the write was sent gives no valid bound. Listing idle devices only narrows the interval, and adds load. Keeping the receipts of connected sessions needs a record of connections in the log, since every replica must evict alike.
+
+**Test.** `TestIdleDeviceResendsNewWriteAfterItsReceiptsWereEvicted` got `ErrOutcomeUnknown` without the fix.

@@ -52,7 +52,8 @@ type export struct {
 	backend
 	sizeBytes uint64
 	// pendingWrites has a key for each unanswered modification, if the attachment is shared.
-	pendingWrites sync.Map
+	pendingWrites     sync.Map
+	hasSubmittedWrite bool
 }
 
 // GetInfo gives the volumes of one owner one share of the host's memory, since they stall together.
@@ -84,7 +85,12 @@ func (e *export) SubmitRequest(request *nbd.Request) {
 		}
 		sendReply(request)
 	}
-	e.device.SubmitRequest(request)
+	if isTracked && !e.hasSubmittedWrite {
+		e.hasSubmittedWrite = true
+		e.device.SubmitFirstWrite(request)
+	} else {
+		e.device.SubmitRequest(request)
+	}
 }
 
 // Close cancels the client's unanswered writes. The device's order puts them before those of a

@@ -104,6 +104,9 @@ func (o *Opener) openVolume(ctx context.Context, proxy *Proxy, options client.At
 	proxy.Device = device
 	proxy.listener = reactor.AdoptListener(proxy.listener)
 	o.createServer(proxy, getQualifiedName(device), nbd.ServerOptions{Backend: backend{device, options.IsShared}, SharedBudget: o.budget})
+	if options.IsShared {
+		device.EnableForwarding(proxy.server.EndClosedConnections)
+	}
 	return nil
 }
 

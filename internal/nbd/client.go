@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/network"
@@ -40,6 +41,7 @@ type Client struct {
 
 	reader, writer *socketio.Handler
 	closed         chan struct{}
+	noticeSequence atomic.Uint64
 	// sending belongs to the writer.
 	sending *outputBatch
 

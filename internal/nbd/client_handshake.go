@@ -35,6 +35,10 @@ type DialOptions struct {
 	AttachmentID uint64
 	// MinExcludingVersion becomes the server's ClientInfo if AttachmentID is 0.
 	MinExcludingVersion uint64
+	// UseNotices negotiates the notice option, for Client.GetNoticeSequence.
+	UseNotices bool
+	// Forwarding negotiates the forwarding option, unless it is 0.
+	Forwarding ForwardingFlags
 	// UseBlockStatus negotiates structured replies and base:allocation, which CommandBlockStatus requires.
 	UseBlockStatus bool
 	// BitmapName, unless it is empty, replaces base:allocation with qemu:dirty-bitmap:BitmapName.
@@ -174,8 +178,18 @@ func (h *clientHandshake) negotiateExport() error {
 			return err
 		}
 	}
+	if h.options.Forwarding != 0 {
+		if err := h.negotiateForwarding(); err != nil {
+			return err
+		}
+	}
 	if h.options.UseWriteNumbers {
 		if err := h.negotiateWriteNumbers(); err != nil {
+			return err
+		}
+	}
+	if h.options.UseNotices {
+		if err := h.negotiateNotices(); err != nil {
 			return err
 		}
 	}

@@ -79,6 +79,10 @@ func (r *replyReader) expectReply() {
 func (r *replyReader) decodeHeader() (err error) {
 	magic := byteOrder.Uint32(r.header[:])
 	r.cookie = byteOrder.Uint64(r.header[8:])
+	if magic == magicSequenceReply && r.cookie == noticeCookie {
+		r.expectBytes(r.header[simpleReplyBytes:sequenceReplyBytes], (*replyReader).decodeNotice)
+		return nil
+	}
 	if r.request, err = r.client.findRequest(r.cookie); err != nil {
 		return err
 	}

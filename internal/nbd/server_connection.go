@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/socketio"
@@ -29,12 +30,18 @@ type connection struct {
 	// acceptNumber counts the server's connections from 1. The peer is known to have been open when
 	// connection confirmedNumber had been accepted. confirmedNumber belongs to the receiver.
 	acceptNumber, confirmedNumber uint64
+	// minConfirmedNumber is the confirmedNumber that the next modification needs. writeOrder.mutex guards it.
+	minConfirmedNumber uint64
+	// probeCount is the bytes that were sent of the next reply to one of unansweredWriteCount modifications.
+	probeCount, unansweredWriteCount atomic.Int32
 	// handshakeElement is guarded by Server.mutex.
 	handshakeElement *list.Element
 	// stopContext ends when stopConnection is called.
 	stopContext    context.Context
 	cancel         context.CancelFunc
 	reader, writer *socketio.Handler
+	// exportClosed is closed after export.Close, if the handshake has succeeded.
+	exportClosed chan struct{}
 
 	// The handshake sets these.
 	export     Export
@@ -46,6 +53,8 @@ type connection struct {
 	order                   *writeOrder
 	socketMemory            *socketMemory
 	receiveStall, sendStall stallTimer
+	// unsentNoticeSequence is 0 if no notice is due.
+	unsentNoticeSequence atomic.Uint64
 
 	mutex      sync.Mutex
 	completed  []*serverRequest
@@ -59,9 +68,11 @@ type connection struct {
 
 type negotiatedFeatures struct {
 	contexts             metaContexts
+	forwarding           ForwardingFlags
 	hasStructuredReplies bool
 	hasSequences         bool
 	hasWriteNumbers      bool
+	hasNotices           bool
 	isTLS                bool
 }
 
@@ -73,7 +84,7 @@ func (f negotiatedFeatures) getRequestHeaderBytes() int {
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
-	c := &connection{server: server, socket: socket, stream: socket}
+	c := &connection{server: server, socket: socket, stream: socket, exportClosed: make(chan struct{})}
 	c.acceptNumber = server.acceptCount.Add(1)
 	c.confirmedNumber = c.acceptNumber
 	c.waits.previous, c.waits.next = &c.waits, &c.waits
@@ -103,7 +114,12 @@ func (c *connection) serveClient(ctx context.Context) {
 	c.socketMemory = newSocketMemory(c)
 	c.order = c.server.acquireWriteOrder(c.info.Volume)
 	defer c.server.releaseWriteOrder(c.info.Volume)
+	if c.features.forwarding&ForwardingHasWrites != 0 {
+		c.order.reserveFirstWrite(c)
+		defer c.order.endProbe(c)
+	}
 	defer c.server.watchConnection(c)()
+	c.startNotices()
 	var sender sync.WaitGroup
 	sender.Go(c.sendReplies)
 
@@ -118,6 +134,7 @@ func (c *connection) serveClient(ctx context.Context) {
 	}
 	c.stopConnection()
 	c.export.Close()
+	close(c.exportClosed)
 	sender.Wait()
 	c.closeOrderly()
 	// Pending requests keep the connection counted, so that reconnecting does not multiply the limits.

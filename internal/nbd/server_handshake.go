@@ -178,6 +178,10 @@ func (h *serverHandshake) handleOption(ctx context.Context, data []byte) error {
 		h.handleAttachment(data)
 	case option == optionExclusion:
 		h.handleExclusion(data)
+	case option == optionNotices:
+		h.handleNotices(data)
+	case option == optionForwarding:
+		h.handleForwarding(data)
 	default:
 		h.refuseOption(replyErrorUnsupported, "option %d is not supported", option)
 	}
@@ -252,6 +256,9 @@ func (h *serverHandshake) openExport(ctx context.Context, name string) (ExportIn
 		return ExportInfo{}, err
 	}
 	h.export, h.exportName, h.info = export, name, export.GetInfo()
+	if h.features.forwarding != 0 { // The proxy checks its clients after it has received the reply.
+		h.confirmedNumber = h.server.acceptCount.Load()
+	}
 	if name != h.statusExportName {
 		h.features.contexts = metaContexts{}
 	}

@@ -165,12 +165,18 @@ func (d *requestDecoder) advancePayload(byteCount int) error {
 		return context.Cause(c.stopContext)
 	}
 	d.deadline = time.Time{}
+	if request.Command.IsModification() {
+		c.unansweredWriteCount.Add(1)
+	}
 	switch {
 	case request.Err != nil:
 		request.CompleteRequest(request.Err)
 	case !request.Command.IsModification():
 		c.submitRequest(request)
 	case !c.order.submitInOrder(c, request):
+		if c.features.forwarding != 0 {
+			return errDisconnectRequested // The proxy resends request, unless its client has closed.
+		}
 		return d.pauseInput(d.awaitWriteOrder)
 	}
 	d.partial = nil

@@ -34,7 +34,7 @@ type writeOrder struct {
 	// lastWriterNumber is the highest of a connection that has submitted a modification.
 	lastWriterNumber uint64
 	// probes has the confirmedNumber that each last probe in progress will establish. A higher
-	// lastWriterNumber would invalidate the probe, which cannot be repeated.
+	// lastWriterNumber would invalidate the probe, which cannot be repeated. reserveFirstWrite adds entries too.
 	probes map[*connection]uint64
 }
 
@@ -61,10 +61,10 @@ func (s *Server) releaseWriteOrder(volume string) {
 func (o *writeOrder) submitInOrder(c *connection, request *serverRequest) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.lastWriterNumber > c.confirmedNumber {
+	if max(o.lastWriterNumber, c.minConfirmedNumber) > c.confirmedNumber {
 		return false
 	}
-	if c.acceptNumber > o.lastWriterNumber {
+	if c.acceptNumber > o.lastWriterNumber && c.isNewWriter() {
 		for _, number := range o.probes {
 			if number < c.acceptNumber {
 				return false
@@ -72,6 +72,7 @@ func (o *writeOrder) submitInOrder(c *connection, request *serverRequest) bool {
 		}
 		o.lastWriterNumber = c.acceptNumber
 	}
+	delete(o.probes, c)
 	c.submitRequest(request)
 	return true
 }
@@ -79,7 +80,7 @@ func (o *writeOrder) submitInOrder(c *connection, request *serverRequest) bool {
 func (o *writeOrder) isConfirmed(c *connection) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.lastWriterNumber <= c.confirmedNumber
+	return max(o.lastWriterNumber, c.minConfirmedNumber) <= c.confirmedNumber
 }
 
 // beginProbe returns the confirmedNumber that the probe establishes.
@@ -119,7 +120,7 @@ func (c *connection) awaitSubmission(request *serverRequest) error {
 }
 
 // confirmPeerByReplies reports whether the peer was open after the start of the call.
-// It returns false once no other request of the connection is left to reply to.
+// It returns false once no other request of the connection can get a reply.
 func (c *connection) confirmPeerByReplies() (isConfirmed bool, _ error) {
 	if c.socket.LocalAddr().Network() == "unix" {
 		return true, network.CheckPeerOpen(c.socket)
@@ -128,15 +129,14 @@ func (c *connection) confirmPeerByReplies() (isConfirmed bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	return c.awaitAcknowledgement(c.stopContext, writtenBytes, func() bool { return c.budget.countRequests() > 1 })
+	canReply := func() bool { return c.budget.countRequests() > 1 && c.probeCount.Load() == 0 }
+	return c.awaitAcknowledgement(c.stopContext, writtenBytes, canReply)
 }
 
-// submitAfterProbe requires that request is the connection's only one. It returns after the reply,
-// since no other reply may follow the probe.
+// submitAfterProbe returns after the reply, since no other reply may follow the probe.
 func (c *connection) submitAfterProbe(request *serverRequest) error {
-	request.replyPart = replyAfterProbe
-	for request.probeIndex = 0; ; request.probeIndex++ {
-		isSubmitted, err := c.probeAndSubmit(request)
+	for probeIndex := 0; ; probeIndex++ {
+		isSubmitted, err := c.probeAndSubmit(request, probeIndex)
 		if err != nil {
 			return err
 		}
@@ -149,37 +149,37 @@ func (c *connection) submitAfterProbe(request *serverRequest) error {
 
 // probeAndSubmit returns false if a connection that was accepted during the probe has modified the
 // volume. Only the last probe delays such connections, so an unreachable peer's first one delays none.
-func (c *connection) probeAndSubmit(request *serverRequest) (isSubmitted bool, _ error) {
+func (c *connection) probeAndSubmit(request *serverRequest, probeIndex int) (isSubmitted bool, _ error) {
 	number := c.server.acceptCount.Load()
-	if request.probeIndex == lastProbeIndex {
+	if probeIndex >= lastProbeIndex {
 		number = c.order.beginProbe(c)
 		defer c.order.endProbe(c)
 	}
-	if err := c.probePeer(request.header, request.probeIndex); err != nil {
+	c.receiveStall.restartTimer()
+	defer c.receiveStall.stopTimer()
+	if _, err := c.probePeer(); err != nil {
 		return false, err
 	}
 	c.confirmedNumber = number
 	return c.order.submitInOrder(c, request), nil
 }
 
-// probePeer sends the byte at index of the reply to header, and waits for its acknowledgement.
-func (c *connection) probePeer(header requestHeader, index uint8) error {
+// probePeer sends one more byte of the next reply to a modification, and waits for its acknowledgement.
+// It returns false if every modification is answered before that.
+func (c *connection) probePeer() (isConfirmed bool, _ error) {
 	writtenBytes, err := network.CountWrittenBytes(c.socket)
 	if err != nil {
-		return err
+		return false, err
 	}
-	probe := c.newServerRequest(header, budgetUsage{})
-	probe.replyPart, probe.probeIndex = replyProbe, index
+	probe := c.newServerRequest(requestHeader{command: CommandWrite}, budgetUsage{})
+	probe.replyPart = replyProbe
 	probe.CompleteRequest(nil)
 
 	timeout := c.server.limits.TransferTimeout
 	ctx, cancel := context.WithTimeoutCause(c.stopContext, timeout,
 		fmt.Errorf("the client has not acknowledged the start of a reply: %w", os.ErrDeadlineExceeded))
 	defer cancel()
-	c.receiveStall.restartTimer()
-	defer c.receiveStall.stopTimer()
-	_, err = c.awaitAcknowledgement(ctx, writtenBytes, func() bool { return true })
-	return err
+	return c.awaitAcknowledgement(ctx, writtenBytes, func() bool { return c.unansweredWriteCount.Load() > 0 })
 }
 
 // awaitAcknowledgement returns true once the peer has acknowledged more than writtenBytes,

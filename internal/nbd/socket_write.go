@@ -106,6 +106,8 @@ type replySender struct {
 	lease           blockio.Lease
 	isAwaitingLease bool
 	leaseTimer      *time.Timer
+	// deferred has the replies that wait for the rest of a probed one.
+	deferred []*serverRequest
 }
 
 // sendReplies returns once the connection is stopping and every queued reply is sent or discarded.
@@ -127,6 +129,11 @@ func (s *replySender) sendCompleted() error {
 		s.batchIndex, s.nextIndex = 0, 0
 		isStopping := c.isStopping
 		c.mutex.Unlock()
+		isBetweenReplies := c.probeCount.Load() == 0
+		s.arrangeProbes(isStopping)
+		if isBetweenReplies {
+			s.prependNotice()
+		}
 		switch {
 		case len(s.requests) > 0:
 		case isStopping:

@@ -43,6 +43,8 @@ type Handle struct {
 	hasSubmittedWrite bool
 	// lastInheritedNumber is the highest write number that the session's earlier connections left in the log.
 	lastInheritedNumber uint64
+	// notifySequence is nil without WatchSequences.
+	notifySequence func(sequence uint64)
 
 	// owner serves a live volume. It is nil for a read-only handle of pinnedSequence.
 	owner          *owner

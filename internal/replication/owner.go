@@ -360,6 +360,7 @@ func (o *owner) acknowledgeRequests(now time.Duration) {
 		o.acknowledged, entry.acknowledgeTime = sequence, now
 		o.endFencedWrite(entry.record.Volume)
 		o.updateExposure()
+		o.notifyWatchers()
 		if request := entry.request; request != nil {
 			entry.request = nil
 			o.engine.metrics.slowestWrites.addWrite(&entry.times, now)

@@ -1,7 +1,6 @@
 package e2e_test
 
 import (
-	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -12,7 +11,6 @@ import (
 	"github.com/epochvol/epochvol/client"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func TestOpenDeviceEndsAfterExclusiveAttachmentThatItMissed(t *testing.T) {
@@ -64,7 +62,7 @@ func TestPrintedURIDoesNotReachLaterSnapshotOfSameName(t *testing.T) {
 	expectRefusal(t, proxyURI, "serves only")
 }
 
-// The device's lower bound for the sequence of its new write predates the evicted receipts.
+// Only the owner's notices raise the lower bound for the new write's sequence above the evicted receipts.
 func TestIdleDeviceResendsNewWriteAfterItsReceiptsWereEvicted(t *testing.T) {
 	const sessionCount = 1100
 	c := startCluster(t, "--nodes-per-region", "1")
@@ -96,10 +94,8 @@ func TestIdleDeviceResendsNewWriteAfterItsReceiptsWereEvicted(t *testing.T) {
 	}
 	requireSuccess(t, sessions.Wait())
 	isBroken.Store(true)
-	if _, err = device.WriteAt([]byte("new"), 0); !errors.Is(err, client.ErrOutcomeUnknown) {
-		requireSuccess(t, err)
-	}
-	knownissue.ExpectFailure(t, "An idle device ends after 1,024 other clients have written", err)
+	_, err = device.WriteAt([]byte("new"), 0)
+	requireSuccess(t, err)
 }
 
 // breakingConnection fails the first write after isBroken is set.

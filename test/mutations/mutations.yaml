@@ -3100,5 +3100,5 @@
   test: TestClosedClientsWriteDoesNotFollowLaterConnectionsWrite
   edits:
     - file: internal/nbd/server_write_order.go
-      old: "if o.lastWriterNumber > c.confirmedNumber {"
+      old: "if max(o.lastWriterNumber, c.minConfirmedNumber) > c.confirmedNumber {"
       new: "if false {"

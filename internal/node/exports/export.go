@@ -48,6 +48,11 @@ func (x *Export) ListBases() []nbd.Base { return x.bases }
 // Close implements nbd.Export.
 func (x *Export) Close() { x.loop.PostCallback(x.handle.Close) }
 
+// WatchSequences implements nbd.SequenceWatcher.
+func (x *Export) WatchSequences(notify func(sequence uint64)) {
+	x.loop.PostCallback(func() { x.handle.WatchSequences(notify) })
+}
+
 // ThrottleRequest implements nbd.Throttler.
 func (x *Export) ThrottleRequest(command nbd.Command, length uint32, resume func()) (isDelayed bool) {
 	return x.handle.ThrottleRequest(command, length, resume)
@@ -104,7 +109,8 @@ func (x *Export) FindStage(ctx context.Context, request *nbd.Request, command nb
 }
 
 var (
-	_ nbd.BaseLister  = (*Export)(nil)
-	_ nbd.StageFinder = (*Export)(nil)
-	_ nbd.Throttler   = (*Export)(nil)
+	_ nbd.BaseLister      = (*Export)(nil)
+	_ nbd.SequenceWatcher = (*Export)(nil)
+	_ nbd.StageFinder     = (*Export)(nil)
+	_ nbd.Throttler       = (*Export)(nil)
 )
