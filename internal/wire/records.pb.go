@@ -1282,7 +1282,9 @@ type SnapshotRecord struct {
 	// True from the request to delete the snapshot until no process can serve it.
 	IsDeleting bool `protobuf:"varint,7,opt,name=is_deleting,json=isDeleting,proto3" json:"is_deleting,omitempty"`
 	// The marker is confirmed, and the remote followers still lack some of the data before it.
-	IsExposed     bool `protobuf:"varint,8,opt,name=is_exposed,json=isExposed,proto3" json:"is_exposed,omitempty"`
+	IsExposed bool `protobuf:"varint,8,opt,name=is_exposed,json=isExposed,proto3" json:"is_exposed,omitempty"`
+	// An earlier snapshot of the group had this name, so the export name needs the ID.
+	IsNameReused  bool `protobuf:"varint,9,opt,name=is_name_reused,json=isNameReused,proto3" json:"is_name_reused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1369,6 +1371,13 @@ func (x *SnapshotRecord) GetIsDeleting() bool {
 func (x *SnapshotRecord) GetIsExposed() bool {
 	if x != nil {
 		return x.IsExposed
+	}
+	return false
+}
+
+func (x *SnapshotRecord) GetIsNameReused() bool {
+	if x != nil {
+		return x.IsNameReused
 	}
 	return false
 }
@@ -2213,6 +2222,8 @@ type GroupRecord struct {
 	UnprovenRestarts []*UnprovenRestart `protobuf:"bytes,110,rep,name=unproven_restarts,json=unprovenRestarts,proto3" json:"unproven_restarts,omitempty"`
 	// Equal to version in the record that a recovery commits.
 	EpochStartVersion uint64 `protobuf:"varint,151,opt,name=epoch_start_version,json=epochStartVersion,proto3" json:"epoch_start_version,omitempty"`
+	// The CRC-32 of each name that a snapshot has had recently, oldest first.
+	SnapshotNameChecksums []uint32 `protobuf:"fixed32,190,rep,packed,name=snapshot_name_checksums,json=snapshotNameChecksums,proto3" json:"snapshot_name_checksums,omitempty"`
 	// The former owner, after a failover to a copy that was not compared. No comparison discards
 	// a copy until this follower has matched the owner, or is the owner again.
 	ReferenceCopy *Member       `protobuf:"bytes,171,opt,name=reference_copy,json=referenceCopy,proto3" json:"reference_copy,omitempty"`
@@ -2508,6 +2519,13 @@ func (x *GroupRecord) GetEpochStartVersion() uint64 {
 		return x.EpochStartVersion
 	}
 	return 0
+}
+
+func (x *GroupRecord) GetSnapshotNameChecksums() []uint32 {
+	if x != nil {
+		return x.SnapshotNameChecksums
+	}
+	return nil
 }
 
 func (x *GroupRecord) GetReferenceCopy() *Member {
@@ -3986,7 +4004,7 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"EpochEntry\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\x94\x03\n" +
+	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\xba\x03\n" +
 	"\x0eSnapshotRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -3998,7 +4016,8 @@ const file_records_proto_rawDesc = "" +
 	"\vis_deleting\x18\a \x01(\bR\n" +
 	"isDeleting\x12\x1d\n" +
 	"\n" +
-	"is_exposed\x18\b \x01(\bR\tisExposed\x1aD\n" +
+	"is_exposed\x18\b \x01(\bR\tisExposed\x12$\n" +
+	"\x0eis_name_reused\x18\t \x01(\bR\fisNameReused\x1aD\n" +
 	"\x16SizeBytesByVolumeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbc\x0e\n" +
@@ -4079,7 +4098,7 @@ const file_records_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"\xfb\r\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\xb4\x0e\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -4119,7 +4138,8 @@ const file_records_proto_rawDesc = "" +
 	"\x1blast_former_tenant_sequence\x182 \x01(\x04R\x18lastFormerTenantSequence\x12)\n" +
 	"\x10unverified_nodes\x18Z \x03(\tR\x0funverifiedNodes\x12K\n" +
 	"\x11unproven_restarts\x18n \x03(\v2\x1e.epochvol.wire.UnprovenRestartR\x10unprovenRestarts\x12/\n" +
-	"\x13epoch_start_version\x18\x97\x01 \x01(\x04R\x11epochStartVersion\x12=\n" +
+	"\x13epoch_start_version\x18\x97\x01 \x01(\x04R\x11epochStartVersion\x127\n" +
+	"\x17snapshot_name_checksums\x18\xbe\x01 \x03(\aR\x15snapshotNameChecksums\x12=\n" +
 	"\x0ereference_copy\x18\xab\x01 \x01(\v2\x15.epochvol.wire.MemberR\rreferenceCopy\x12A\n" +
 	"\rinherited_log\x18\xaa\x01 \x01(\v2\x1b.epochvol.wire.InheritedLogR\finheritedLog\"\x9f\x01\n" +
 	"\x0fVerifiedStandby\x12'\n" +
