@@ -36,6 +36,9 @@ const (
 // pollState is the conversation with one node. Each call delivers the records that changed, and returns the node's status.
 type pollState struct {
 	isPolling bool
+	// isReceivingFirstAssignment means that a process without records has answered the previous call, and
+	// that the present one carries them. A call continues only while it makes progress.
+	isReceivingFirstAssignment bool
 	// wasPolled is true once the first call has been answered or has failed.
 	wasPolled bool
 	wakeup    eventloop.Signal
@@ -158,11 +161,14 @@ func (c *Coordinator) createPollRequest(n *node, now time.Duration) *wire.Synchr
 }
 
 func (c *Coordinator) pollNode(task *eventloop.Task, n *node) {
+	wasAnswered := false
 	for !n.isRemoved {
 		startTime, startUnixNanoseconds := c.getTime(), c.getUnixNanoseconds()
 		request := c.createPollRequest(n, startTime)
 		timeout := pollTimeout + recordTimeout*time.Duration(len(request.Assignment.GetGroups()))
+		n.isReceivingFirstAssignment = wasAnswered && request.Assignment != nil && n.status.Revision == 0
 		response, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Synchronize{Synchronize: request}}, timeout)
+		n.isReceivingFirstAssignment, wasAnswered = false, err == nil
 		if n.isRemoved {
 			return // The cache and the placement no longer have the node that the reply describes.
 		}

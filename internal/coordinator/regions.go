@@ -41,7 +41,9 @@ func (c *Coordinator) findContact(observer *node, r *region) *wire.PeerContact {
 func (c *Coordinator) isRegionUnreachable(r *region, now time.Duration) bool {
 	timeout := c.options.Cluster.Timeouts.RegionTimeout
 	for _, n := range r.nodes {
-		if n.hasReplied(now) && time.Duration(n.status.UptimeNanoseconds) < timeout && n.lastError == "" && !n.isInCrashLoop() {
+		// A node sends no heartbeat before it has its records, which can take long on a slow link.
+		isRunning := n.hasReplied(now) || n.isReceivingFirstAssignment && now-n.replyTime < coldStartTimeout
+		if isRunning && time.Duration(n.status.UptimeNanoseconds) < timeout && n.lastError == "" && !n.isInCrashLoop() {
 			return false // It has just started, and may have been waiting for the quorum.
 		}
 	}

@@ -282,7 +282,8 @@ func (t *term) callNode(record *wire.NodeRecord, request *wire.NodeRequest, time
 			t.PostCallback(func() { done(response, err) })
 		}
 	}
-	s.scheduleEvent(timeout, func() { finish(nil, errTimeout) })
+	transferTime := s.getTransferTime(request)
+	s.scheduleEvent(transferTime+timeout, func() { finish(nil, errTimeout) })
 	deliver := func() {
 		i, received := n.instance, proto.CloneOf(request)
 		if i == nil {
@@ -301,6 +302,10 @@ func (t *term) callNode(record *wire.NodeRecord, request *wire.NodeRequest, time
 		})
 	}
 	if s.network.isCallLost != nil && s.network.isCallLost(n, request) {
+		return
+	}
+	if transferTime > 0 {
+		s.scheduleEvent(transferTime, func() { s.sendCallPacket(t.host, n.host, deliver) })
 		return
 	}
 	s.sendCallPacket(t.host, n.host, deliver)

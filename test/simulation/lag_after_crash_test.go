@@ -67,7 +67,9 @@ func TestLagIncludesTheDowntimeWithoutAReplyMark(t *testing.T) {
 // The standby has the write in time, and only its confirmation is lost.
 func TestRestartedOwnerCountsNoBreachForADeliveredWrite(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
-		c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneLog && from.instance != c.owner.instance })
+		c.blockSessions(func(from *endpoint) bool {
+			return from.lane == replication.LaneLog && from.instance != c.owner.instance
+		})
 		c.writeBlocks(2)
 		c.task.SleepFor(500 * time.Millisecond)
 		if !c.hasWholeLog(c.standby) || c.owner.instance.engine.GetMetrics().MaxLag == 0 {

@@ -26,6 +26,8 @@ type networkState struct {
 	// A scenario may set these, to hold back single sessions and to lose single calls.
 	isSessionBlocked func(from *endpoint) bool
 	isCallLost       func(to *node, request *wire.NodeRequest) bool
+	// assignmentTime is added to the transfer of each complete assignment, and to its call's timeout.
+	assignmentTime time.Duration
 	// wanBytesPerSecond, unless it is 0, is the rate between regions. Unlike a slow link it is no fault, so the loss window applies.
 	wanBytesPerSecond int
 	// relayBytesPerSecond, unless it is 0, is the rate from west to north: a scenario's witness to its standby.
@@ -64,6 +66,13 @@ func (s *simulation) chooseLatency(from, to host) time.Duration {
 		return s.chooseDuration(latency, latency+400*time.Millisecond)
 	}
 	return s.chooseDuration(latency, latency+latency/4)
+}
+
+func (s *simulation) getTransferTime(request *wire.NodeRequest) time.Duration {
+	if assignment := request.GetSynchronize().GetAssignment(); assignment == nil || assignment.BaseRevision != 0 {
+		return 0
+	}
+	return s.network.assignmentTime
 }
 
 // reserveBandwidth returns the time until byteCount more bytes have left the region.
