@@ -74,7 +74,7 @@ type receivedFragment struct {
 	record  store.Record
 }
 
-// decodeFragments fills m.fragments. Only a log batch may divide a record.
+// decodeFragments fills m.fragments. A source reply has whole records, unless it has a piece of one.
 func (m *Message) decodeFragments(payload *payloadReader) error {
 	sourceRecords := m.header.GetSourceReply().GetRecords()
 	logBatch := cmp.Or(m.header.GetLogBatch(), sourceRecords)
@@ -95,7 +95,7 @@ func (m *Message) decodeFragments(payload *payloadReader) error {
 				f.Sequence, f.Kind, f.VolumeID, f.Offset, f.Length, len(f.Checksums))
 		case f.Sequence != 0 && len(data) == len(f.Checksums)*store.BlockSizeBytes:
 			return verifyChecksums(data, f.Checksums)
-		case sourceRecords != nil:
+		case sourceRecords != nil && len(m.header.GetSourceReply().RecordPiece) == 0:
 			return fmt.Errorf("incomplete record in a source reply: sequence=%d payloadBytes=%d checksumCount=%d", f.Sequence, len(data), len(f.Checksums))
 		}
 		return nil // The receiver verifies a fragmented record once it is whole.

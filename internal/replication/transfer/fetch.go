@@ -194,7 +194,7 @@ func (g *Group) fetchRecords(task *eventloop.Task, node string, span store.Range
 		}
 	}
 	g.fetch.isAwaitingRecords = true
-	result, err := g.awaitReply(task, node, &wire.SourceRequest{
+	result, err := g.awaitWholeReply(task, node, &wire.SourceRequest{
 		Operation: wire.SourceOperation_SOURCE_OPERATION_RECORDS, After: uint64(span.Start), Through: uint64(span.End),
 		MaxBytes: uint32(queue.GetRequestBytes()),
 	})

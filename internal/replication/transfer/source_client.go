@@ -92,6 +92,7 @@ func (c *Source) RunTick(now time.Duration) {
 		c.rate.addBytes(partialBytes - c.partialBytes)
 		c.partialBytes, c.progressTime = partialBytes, now
 	}
+	c.manager.dropExpiredPieces(now)
 	isFetching := c.recoveryFetches.runningCount+c.backgroundFetches.runningCount > 0
 	hasTransfer := slices.ContainsFunc(c.calls, func(call *sourceCall) bool { return call.isTransfer })
 	c.rate.advanceTime(now, isFetching || hasTransfer)
@@ -124,7 +125,7 @@ func (c *Source) FailCalls() {
 func (c *Source) ApplyReply(now time.Duration, reply *Result) {
 	number := reply.RequestNumber
 	if index := slices.IndexFunc(c.calls, func(call *sourceCall) bool { return call.number == number }); index >= 0 {
-		replyBytes := reply.DataBytes + reply.getZeroRunBytes()
+		replyBytes := reply.DataBytes + len(reply.RecordPiece) + reply.getZeroRunBytes()
 		countedBytes := min(c.partialBytes, replyBytes)
 		c.rate.addBytes(replyBytes - countedBytes)
 		c.partialBytes = min(c.partialBytes-countedBytes, c.peer.GetPartialBytes())
@@ -138,14 +139,14 @@ func (c *Source) ApplyReply(now time.Duration, reply *Result) {
 // if the reply no longer applies to this replica.
 func (g *Group) CallSource(task *eventloop.Task, node string, request *wire.SourceRequest) (*Result, error) {
 	changeCount := g.getChangeCount()
-	result, err := g.awaitReply(task, node, request)
+	result, err := g.awaitWholeReply(task, node, request)
 	if g.getChangeCount() != changeCount {
 		return nil, ErrReplicaChanged
 	}
 	return result, err
 }
 
-// awaitReply is CallSource, but also returns a reply that arrives after the replica has changed.
+// awaitReply sends one request.
 func (g *Group) awaitReply(task *eventloop.Task, node string, request *wire.SourceRequest) (*Result, error) {
 	c := g.manager.node.GetSource(node)
 	if !c.peer.CanConnect() {

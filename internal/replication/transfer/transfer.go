@@ -63,6 +63,8 @@ type Manager struct {
 	backfill backfillState
 	repairs  repairPasses
 	metrics  Metrics
+
+	partialRecords []*partialRecord
 }
 
 // NewManager starts no work. The caller runs AdvanceBackfills periodically.

@@ -1,0 +1,71 @@
+package transfer
+
+import (
+	"bytes"
+	"crypto/sha3"
+	"testing"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+const testPieceCount = 4
+
+// startPairWithLargeRecord returns an empty standby, and the data of its owner's only record.
+func startPairWithLargeRecord(t *testing.T) (standby *testNode, data []byte) {
+	owner, standby := startNodePair(t, 0)
+	data = sha3.SumSHAKE128(nil, testPieceCount*minPieceBytes-store.BlockSizeBytes)
+	record := createWrite(1, 0)
+	record.Data, record.Length, record.Checksums = data, uint64(len(data)), store.ComputeBlockChecksums(data)
+	owner.AppendRecord(record)
+	owner.AwaitDurable(nil)
+	return standby, data
+}
+
+func TestLargeRecordContinuesInTheNextSession(t *testing.T) {
+	standby, data := startPairWithLargeRecord(t)
+	standby.runTask(func(task *eventloop.Task) {
+		for sessionCount := 1; sessionCount <= testPieceCount; sessionCount++ {
+			standby.failingRequestNumber = standby.requestCount + 2 // Each session carries one reply.
+			if text := standby.recoverThrough(task, 1); text == "" && sessionCount == 1 {
+				t.Error("the first reply has the whole record, expected a piece")
+			}
+		}
+	})
+	standby.expectCopy(1)
+	stored, err := standby.store.ReadBlocks(testGroupID, testVolumeID, 1, uint64(len(data)/store.BlockSizeBytes), 1)
+	if isEqual, partialCount := bytes.Equal(stored, data), len(standby.manager.partialRecords); !isEqual || partialCount > 0 {
+		t.Errorf("error=%v isEqual=%t partialCount=%d, expected the record and no pieces", err, isEqual, partialCount)
+	}
+}
+
+func TestPiecesOfAnAbandonedReadExpire(t *testing.T) {
+	standby, _ := startPairWithLargeRecord(t)
+	standby.failingRequestNumber = 2
+	standby.runTask(func(task *eventloop.Task) {
+		standby.recoverThrough(task, 1)
+		for _, expected := range []int{1, 0} {
+			if standby.source.RunTick(standby.loop.now); len(standby.manager.partialRecords) != expected {
+				t.Errorf("partialCount=%d at %s, expected %d", len(standby.manager.partialRecords), standby.loop.now, expected)
+			}
+			task.SleepFor(pieceLifetime)
+		}
+	})
+}
+
+func TestRecordsBeyondTheLimitOfPartialOnesAreReadWhole(t *testing.T) {
+	const callCount = 2 * maxPartialRecordCount
+	standby, data := startPairWithLargeRecord(t)
+	standby.runTaskOnSlowLink(func(task *eventloop.Task) {
+		task.RunParallel(callCount, callCount, func(task *eventloop.Task, _ int) {
+			request := &wire.SourceRequest{Operation: wire.SourceOperation_SOURCE_OPERATION_RECORDS, Through: 1}
+			if result, err := standby.group.CallSource(task, "owner", request); err != nil || !bytes.Equal(result.DecodedRecords[0].Data, data) {
+				t.Errorf("error=%v, expected the whole record", err)
+			}
+			if count := len(standby.manager.partialRecords); count > maxPartialRecordCount {
+				t.Errorf("partialCount=%d, expected at most %d", count, maxPartialRecordCount)
+			}
+		})
+	})
+}
