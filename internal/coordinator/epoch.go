@@ -13,6 +13,7 @@ const (
 
 // createNextRecord returns the record of the epoch that owner begins at the chosen fork, and completes r.report.
 func (r *recovery) createNextRecord(owner *node, p *placementBatch) *wire.GroupRecord {
+	r.omitUnansweredWrites()
 	edit := recordEdit{record: r.record}
 	next, choice := edit.editRecord(), &r.choice
 	next.Epoch, next.MinNextEpoch = max(next.Epoch+1, next.MinNextEpoch), 0

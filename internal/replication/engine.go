@@ -108,6 +108,8 @@ type Engine struct {
 	activeSenders       []*sender
 	// batch is the one that a sender is filling.
 	batch batch
+	// interruptedRecords are parts of large records from log sessions that have ended, oldest first.
+	interruptedRecords []interruptedRecord
 
 	admission  admissionState
 	spaceQueue spaceQueue
@@ -240,6 +242,7 @@ func (e *Engine) runTick() {
 	}
 	e.lastTickTime = now
 	e.tickCount++
+	e.dropExpiredRecords(now)
 	e.updateSpaceState()
 	if e.IsReady() {
 		e.updateRegionBacklogs(now)

@@ -4,13 +4,15 @@ import (
 	"slices"
 
 	"github.com/epochvol/epochvol/internal/blockio"
+	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/store"
 )
 
 // A follower allocates a whole record at its first fragment, and the fair order interleaves the
 // records of all groups. Three rules bound that memory:
 //
-//  1. A session starts no large record while its partly sent ones have maxSessionPartialBytes.
+//  1. A session starts no large record while its partly sent ones have maxSessionPartialBytes,
+//     unless all of those are in higher size classes.
 //  2. A follower stops a stream whose large record exceeds the node's limit. The owner sends it again later.
 //  3. A large record is therefore acknowledged only once it is confirmed.
 //
@@ -27,6 +29,21 @@ func getWholeBytes(record *store.Record) int { return len(record.Checksums) * st
 
 func isLargeRecord(record *store.Record) bool { return getWholeBytes(record) > maxSmallRecordBytes }
 
+// listLargeTailRecords returns the large records of this epoch in a mirror's tail. A promotion may omit one that is not confirmed.
+func (g *group) listLargeTailRecords() (sequences []uint64) {
+	m := g.mirror
+	if m.largeRecordEpoch != g.getEpoch() {
+		return nil
+	}
+	fork := store.Sequence(g.metadata.Record.GetFork())
+	for sequence := max(m.start, m.horizon, fork) + 1; sequence <= m.getEnd(); sequence++ {
+		if isLargeRecord(m.getRecord(sequence)) {
+			sequences = append(sequences, uint64(sequence))
+		}
+	}
+	return sequences
+}
+
 // getLargeRecordBytes returns the size of the stream's next record if that is large, and otherwise 0.
 func (s *stream) getLargeRecordBytes() int {
 	o := s.owner
@@ -40,7 +57,15 @@ func (s *stream) getLargeRecordBytes() int {
 }
 
 func (s *stream) mustAwaitLargeRecords() bool {
-	return s.peer.sender.partialBytes >= maxSessionPartialBytes && s.fragmentBytes == 0 && s.getLargeRecordBytes() > 0
+	classBytes, totalBytes := &s.peer.sender.partialBytes, 0
+	for _, byteCount := range classBytes {
+		totalBytes += byteCount
+	}
+	if totalBytes < maxSessionPartialBytes || s.fragmentBytes > 0 {
+		return false
+	}
+	recordBytes := s.getLargeRecordBytes()
+	return recordBytes > 0 && slices.Max(classBytes[:flow.GetSizeClass(uint64(recordBytes))+1]) > 0
 }
 
 // updatePartialBytes runs after a turn, so a stream that ends a record leaves the next start to the others.
@@ -49,7 +74,9 @@ func (s *stream) updatePartialBytes() {
 	if s.fragmentBytes > 0 {
 		partialBytes = s.getLargeRecordBytes()
 	}
-	s.peer.sender.partialBytes += partialBytes - s.partialBytes
+	classBytes := &s.peer.sender.partialBytes
+	classBytes[flow.GetSizeClass(uint64(s.partialBytes))] -= s.partialBytes
+	classBytes[flow.GetSizeClass(uint64(partialBytes))] += partialBytes
 	s.partialBytes = partialBytes
 }
 
@@ -81,10 +108,11 @@ func (r *receiver) updateAssemblyBytes() (assemblyBytes int) {
 	return assemblyBytes
 }
 
-// dropLargeRecords frees the incomplete records of a session that has ended.
+// dropLargeRecords takes the incomplete records from the streams of a session that has ended.
 func (r *receiver) dropLargeRecords() {
 	r.updateAssemblyBytes()
 	for _, g := range r.assemblingGroups {
+		g.keepInterruptedRecord()
 		g.inbound.partial = nil
 	}
 }

@@ -15,6 +15,8 @@ type mirrorTail struct {
 	records            queue[store.Record]
 	endUnixNanoseconds int64
 	target             mirrorTarget
+	// largeRecordEpoch is an epoch whose owner answers no large record before its confirmation.
+	largeRecordEpoch store.Epoch
 	// horizon is the highest that the owner has sent. It is at most `confirmed`.
 	horizon store.Sequence
 	// weight is that of records, and nodeBytes that of all tails of the node.
@@ -145,6 +147,9 @@ func (g *group) startMirror(start *wire.StreamStart) {
 		epoch: g.getEpoch(), followerNumber: g.membership.Number,
 		ownerEnd: store.Sequence(start.OwnerEnd),
 	})
+	if start.Confirmed != nil { // The release that omits it also answers large records early.
+		g.mirror.largeRecordEpoch = g.getEpoch()
+	}
 	g.advanceMirror(store.Sequence(start.Position))
 }
 

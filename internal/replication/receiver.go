@@ -21,7 +21,9 @@ type receiver struct {
 	savedBytes uint64
 	// assemblingGroups may have a large record in inbound.partial.
 	assemblingGroups []*group
-	zeroings         receivedZeroings
+	// heldPrefixes are due in the next reply.
+	heldPrefixes []*wire.RecordPrefix
+	zeroings     receivedZeroings
 	// pendingBytes is what a remote peer has added to the next commit.
 	pendingBytes int
 	// changedGroups have a confirmation due.
@@ -50,6 +52,8 @@ type inboundStream struct {
 	overdueThrough store.Sequence
 	// partial is a record whose data is still arriving. It has its own buffer.
 	partial *store.Record
+	// The buffer of partial has prefixBytes of its data from an earlier session.
+	prefixBytes int
 }
 
 func (r *receiver) receiveBatch(message *Message) {
@@ -131,6 +135,8 @@ func (r *receiver) applyCommand(command *wire.StreamCommand) {
 	case command.Start != nil:
 		r.startStream(command.Start)
 	case g == nil:
+	case command.SkippedPrefix != nil:
+		g.applySkippedPrefix(command.SkippedPrefix)
 	case command.Record != nil:
 		r.engine.adoptRecord(command.Record)
 	case command.ReleaseThrough != 0:
@@ -225,6 +231,7 @@ func (g *group) receiveData(piece *store.Record) {
 		buffer := pool.AllocateDirtyBuffer(len(piece.Checksums) * store.BlockSizeBytes)
 		record = new(*piece)
 		record.Data, record.Buffer, g.inbound.partial = buffer.Data[:0], buffer, record
+		g.resumeInterruptedRecord()
 	case record == nil:
 		return
 	}
@@ -282,6 +289,7 @@ func (r *receiver) prepareReply() {
 		ReceivedBytes: r.appliedBytes, SavedBytes: r.savedBytes, Space: r.engine.describeSpace(),
 		Confirmations: r.reply.Confirmations[:0],
 	}
+	r.reply.HeldPrefixes, r.heldPrefixes = r.heldPrefixes, nil
 	for _, g := range r.changedGroups {
 		if g.inbound.receiver != r || !g.inbound.isConfirmationDue {
 			continue

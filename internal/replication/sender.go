@@ -32,8 +32,8 @@ type sender struct {
 	lastSendTime                      time.Duration
 
 	flow *flow.Link
-	// partialBytes is the whole size of the large records that are sent in part.
-	partialBytes int
+	// partialBytes is the whole size of the large records that are sent in part, for each size class.
+	partialBytes [flow.SizeClassCount]int
 	// hasFailed means that the last session ended and the present one has not answered yet.
 	hasFailed bool
 	// isWatchingSilence means that the timer of watchSilence is set.
@@ -247,6 +247,7 @@ func (s *sender) applyReply(reply *wire.LogReply) {
 	}
 	s.watchSilence(now)
 	s.peer.applySpace(reply.Space, now)
+	s.peer.applyHeldPrefixes(reply.HeldPrefixes)
 	if err := reply.VisitConfirmations(func(confirmation wire.Confirmation) { e.applyConfirmation(s.peer, &confirmation, now) }); err != nil {
 		e.logger.Error("a peer sent an invalid message", "peer", s.peer.name, "error", err)
 		e.closeLink(s.link)

@@ -232,6 +232,9 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 		}})
 	}
 	for _, command := range s.commands {
+		if command.SkippedPrefix != nil && !s.skipPrefix(command.SkippedPrefix) {
+			continue
+		}
 		if command.ReleaseThrough != 0 {
 			if uint64(s.end) > command.ReleaseThrough {
 				continue // The witness has confirmed more meanwhile. It would refuse, and the group needs its ranges.

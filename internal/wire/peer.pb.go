@@ -1222,7 +1222,9 @@ type StreamCommand struct {
 	// The standby's digest differed: it discards its replica and is backfilled.
 	IsReset bool `protobuf:"varint,6,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
 	// A record with other volumes or sizes than the last one that the stream has carried.
-	Record        *GroupRecord `protobuf:"bytes,20,opt,name=record,proto3" json:"record,omitempty"`
+	Record *GroupRecord `protobuf:"bytes,20,opt,name=record,proto3" json:"record,omitempty"`
+	// The next fragment continues its record after this prefix, which the follower has reported.
+	SkippedPrefix *RecordPrefix `protobuf:"bytes,170,opt,name=skipped_prefix,json=skippedPrefix,proto3" json:"skipped_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1306,6 +1308,90 @@ func (x *StreamCommand) GetRecord() *GroupRecord {
 	return nil
 }
 
+func (x *StreamCommand) GetSkippedPrefix() *RecordPrefix {
+	if x != nil {
+		return x.SkippedPrefix
+	}
+	return nil
+}
+
+// The data of a large record that a follower has kept from an earlier session.
+type RecordPrefix struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	GroupId        uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Epoch          uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FollowerNumber uint64                 `protobuf:"varint,3,opt,name=follower_number,json=followerNumber,proto3" json:"follower_number,omitempty"`
+	Sequence       uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ByteCount      uint32                 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RecordPrefix) Reset() {
+	*x = RecordPrefix{}
+	mi := &file_peer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordPrefix) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordPrefix) ProtoMessage() {}
+
+func (x *RecordPrefix) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordPrefix.ProtoReflect.Descriptor instead.
+func (*RecordPrefix) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RecordPrefix) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *RecordPrefix) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RecordPrefix) GetFollowerNumber() uint64 {
+	if x != nil {
+		return x.FollowerNumber
+	}
+	return 0
+}
+
+func (x *RecordPrefix) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RecordPrefix) GetByteCount() uint32 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 // The receiver applies the commands in order, and then the fragments.
 type LogBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1324,7 +1410,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1422,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1435,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogBatch) GetCommands() []*StreamCommand {
@@ -1395,15 +1481,16 @@ type LogReply struct {
 	// The sent_bytes of the last batch that is applied and durable.
 	ReceivedBytes uint64 `protobuf:"varint,2,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	// The part of received_bytes that compression has removed on the wire.
-	SavedBytes    uint64         `protobuf:"varint,5,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
-	Space         *FollowerSpace `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`
+	SavedBytes    uint64          `protobuf:"varint,5,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
+	HeldPrefixes  []*RecordPrefix `protobuf:"bytes,170,rep,name=held_prefixes,json=heldPrefixes,proto3" json:"held_prefixes,omitempty"`
+	Space         *FollowerSpace  `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogReply) Reset() {
 	*x = LogReply{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1502,7 @@ func (x *LogReply) String() string {
 func (*LogReply) ProtoMessage() {}
 
 func (x *LogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1515,7 @@ func (x *LogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReply.ProtoReflect.Descriptor instead.
 func (*LogReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogReply) GetConfirmations() []uint64 {
@@ -1457,6 +1544,13 @@ func (x *LogReply) GetSavedBytes() uint64 {
 		return x.SavedBytes
 	}
 	return 0
+}
+
+func (x *LogReply) GetHeldPrefixes() []*RecordPrefix {
+	if x != nil {
+		return x.HeldPrefixes
+	}
+	return nil
 }
 
 func (x *LogReply) GetSpace() *FollowerSpace {
@@ -1493,7 +1587,7 @@ type SourceRequest struct {
 
 func (x *SourceRequest) Reset() {
 	*x = SourceRequest{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1599,7 @@ func (x *SourceRequest) String() string {
 func (*SourceRequest) ProtoMessage() {}
 
 func (x *SourceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1612,7 @@ func (x *SourceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceRequest.ProtoReflect.Descriptor instead.
 func (*SourceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SourceRequest) GetRequestNumber() uint64 {
@@ -1633,7 +1727,7 @@ type BlockVersion struct {
 
 func (x *BlockVersion) Reset() {
 	*x = BlockVersion{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1739,7 @@ func (x *BlockVersion) String() string {
 func (*BlockVersion) ProtoMessage() {}
 
 func (x *BlockVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1752,7 @@ func (x *BlockVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockVersion.ProtoReflect.Descriptor instead.
 func (*BlockVersion) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BlockVersion) GetVolumeId() uint32 {
@@ -1727,7 +1821,7 @@ type SourceReply struct {
 
 func (x *SourceReply) Reset() {
 	*x = SourceReply{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1833,7 @@ func (x *SourceReply) String() string {
 func (*SourceReply) ProtoMessage() {}
 
 func (x *SourceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1846,7 @@ func (x *SourceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReply.ProtoReflect.Descriptor instead.
 func (*SourceReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SourceReply) GetRequestNumber() uint64 {
@@ -1879,7 +1973,7 @@ type RelayReport struct {
 
 func (x *RelayReport) Reset() {
 	*x = RelayReport{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1985,7 @@ func (x *RelayReport) String() string {
 func (*RelayReport) ProtoMessage() {}
 
 func (x *RelayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1998,7 @@ func (x *RelayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
 func (*RelayReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RelayReport) GetGroups() []*RelayProgress {
@@ -1940,7 +2034,7 @@ type RelayProgress struct {
 
 func (x *RelayProgress) Reset() {
 	*x = RelayProgress{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2046,7 @@ func (x *RelayProgress) String() string {
 func (*RelayProgress) ProtoMessage() {}
 
 func (x *RelayProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2059,7 @@ func (x *RelayProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayProgress.ProtoReflect.Descriptor instead.
 func (*RelayProgress) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RelayProgress) GetGroupId() uint64 {
@@ -2025,7 +2119,7 @@ type RelayStatus struct {
 
 func (x *RelayStatus) Reset() {
 	*x = RelayStatus{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2131,7 @@ func (x *RelayStatus) String() string {
 func (*RelayStatus) ProtoMessage() {}
 
 func (x *RelayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2144,7 @@ func (x *RelayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayStatus.ProtoReflect.Descriptor instead.
 func (*RelayStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RelayStatus) GetGroups() []*RelayedGroup {
@@ -2097,7 +2191,7 @@ type RelayedGroup struct {
 
 func (x *RelayedGroup) Reset() {
 	*x = RelayedGroup{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2203,7 @@ func (x *RelayedGroup) String() string {
 func (*RelayedGroup) ProtoMessage() {}
 
 func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2216,7 @@ func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedGroup.ProtoReflect.Descriptor instead.
 func (*RelayedGroup) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RelayedGroup) GetGroupId() uint64 {
@@ -2178,7 +2272,7 @@ type FinalReplyMark struct {
 
 func (x *FinalReplyMark) Reset() {
 	*x = FinalReplyMark{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2284,7 @@ func (x *FinalReplyMark) String() string {
 func (*FinalReplyMark) ProtoMessage() {}
 
 func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2297,7 @@ func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalReplyMark.ProtoReflect.Descriptor instead.
 func (*FinalReplyMark) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FinalReplyMark) GetGroupId() uint64 {
@@ -2318,7 +2412,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x0foverdue_through\x18\x14 \x01(\x04R\x0eoverdueThrough\x12!\n" +
 	"\tconfirmed\x18Z \x01(\x04H\x00R\tconfirmed\x88\x01\x01B\f\n" +
 	"\n" +
-	"_confirmed\"\xa3\x02\n" +
+	"_confirmed\"\xe8\x02\n" +
 	"\rStreamCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -2326,21 +2420,30 @@ const file_peer_proto_rawDesc = "" +
 	"\x0frelease_through\x18\x04 \x01(\x04R\x0ereleaseThrough\x12&\n" +
 	"\fpin_sequence\x18\x05 \x01(\x04H\x00R\vpinSequence\x88\x01\x01\x12\x19\n" +
 	"\bis_reset\x18\x06 \x01(\bR\aisReset\x122\n" +
-	"\x06record\x18\x14 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06recordB\x0f\n" +
-	"\r_pin_sequence\"\xb9\x01\n" +
+	"\x06record\x18\x14 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12C\n" +
+	"\x0eskipped_prefix\x18\xaa\x01 \x01(\v2\x1b.epochvol.wire.RecordPrefixR\rskippedPrefixB\x0f\n" +
+	"\r_pin_sequence\"\xa3\x01\n" +
+	"\fRecordPrefix\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
+	"\x0ffollower_number\x18\x03 \x01(\x04R\x0efollowerNumber\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x05 \x01(\rR\tbyteCount\"\xb9\x01\n" +
 	"\bLogBatch\x128\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1c.epochvol.wire.StreamCommandR\bcommands\x12\x1d\n" +
 	"\n" +
 	"sent_bytes\x18\x02 \x01(\x04R\tsentBytes\x12\x1c\n" +
 	"\tfragments\x18\x03 \x03(\x04R\tfragments\x12\x1c\n" +
 	"\tchecksums\x18\x04 \x03(\aR\tchecksums\x12\x18\n" +
-	"\aorigins\x18\x05 \x03(\x04R\aorigins\"\xeb\x01\n" +
+	"\aorigins\x18\x05 \x03(\x04R\aorigins\"\xae\x02\n" +
 	"\bLogReply\x12$\n" +
 	"\rconfirmations\x18\x01 \x03(\x04R\rconfirmations\x12=\n" +
 	"\tbackfills\x18\x04 \x03(\v2\x1f.epochvol.wire.BackfillProgressR\tbackfills\x12%\n" +
 	"\x0ereceived_bytes\x18\x02 \x01(\x04R\rreceivedBytes\x12\x1f\n" +
 	"\vsaved_bytes\x18\x05 \x01(\x04R\n" +
-	"savedBytes\x122\n" +
+	"savedBytes\x12A\n" +
+	"\rheld_prefixes\x18\xaa\x01 \x03(\v2\x1b.epochvol.wire.RecordPrefixR\fheldPrefixes\x122\n" +
 	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"\x94\x04\n" +
 	"\rSourceRequest\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12<\n" +
@@ -2438,7 +2541,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_peer_proto_goTypes = []any{
 	(SourceOperation)(0),      // 0: epochvol.wire.SourceOperation
 	(*PeerMessage)(nil),       // 1: epochvol.wire.PeerMessage
@@ -2454,64 +2557,67 @@ var file_peer_proto_goTypes = []any{
 	(*GrowthShare)(nil),       // 11: epochvol.wire.GrowthShare
 	(*StreamStart)(nil),       // 12: epochvol.wire.StreamStart
 	(*StreamCommand)(nil),     // 13: epochvol.wire.StreamCommand
-	(*LogBatch)(nil),          // 14: epochvol.wire.LogBatch
-	(*LogReply)(nil),          // 15: epochvol.wire.LogReply
-	(*SourceRequest)(nil),     // 16: epochvol.wire.SourceRequest
-	(*BlockVersion)(nil),      // 17: epochvol.wire.BlockVersion
-	(*SourceReply)(nil),       // 18: epochvol.wire.SourceReply
-	(*RelayReport)(nil),       // 19: epochvol.wire.RelayReport
-	(*RelayProgress)(nil),     // 20: epochvol.wire.RelayProgress
-	(*RelayStatus)(nil),       // 21: epochvol.wire.RelayStatus
-	(*RelayedGroup)(nil),      // 22: epochvol.wire.RelayedGroup
-	(*FinalReplyMark)(nil),    // 23: epochvol.wire.FinalReplyMark
-	(*FetchRequest)(nil),      // 24: epochvol.wire.FetchRequest
-	(*ExportCatalog)(nil),     // 25: epochvol.wire.ExportCatalog
-	(*GroupRecord)(nil),       // 26: epochvol.wire.GroupRecord
-	(*BackfillProgress)(nil),  // 27: epochvol.wire.BackfillProgress
-	(*SnapshotPin)(nil),       // 28: epochvol.wire.SnapshotPin
-	(Protection)(0),           // 29: epochvol.wire.Protection
-	(*ReplyMark)(nil),         // 30: epochvol.wire.ReplyMark
+	(*RecordPrefix)(nil),      // 14: epochvol.wire.RecordPrefix
+	(*LogBatch)(nil),          // 15: epochvol.wire.LogBatch
+	(*LogReply)(nil),          // 16: epochvol.wire.LogReply
+	(*SourceRequest)(nil),     // 17: epochvol.wire.SourceRequest
+	(*BlockVersion)(nil),      // 18: epochvol.wire.BlockVersion
+	(*SourceReply)(nil),       // 19: epochvol.wire.SourceReply
+	(*RelayReport)(nil),       // 20: epochvol.wire.RelayReport
+	(*RelayProgress)(nil),     // 21: epochvol.wire.RelayProgress
+	(*RelayStatus)(nil),       // 22: epochvol.wire.RelayStatus
+	(*RelayedGroup)(nil),      // 23: epochvol.wire.RelayedGroup
+	(*FinalReplyMark)(nil),    // 24: epochvol.wire.FinalReplyMark
+	(*FetchRequest)(nil),      // 25: epochvol.wire.FetchRequest
+	(*ExportCatalog)(nil),     // 26: epochvol.wire.ExportCatalog
+	(*GroupRecord)(nil),       // 27: epochvol.wire.GroupRecord
+	(*BackfillProgress)(nil),  // 28: epochvol.wire.BackfillProgress
+	(*SnapshotPin)(nil),       // 29: epochvol.wire.SnapshotPin
+	(Protection)(0),           // 30: epochvol.wire.Protection
+	(*ReplyMark)(nil),         // 31: epochvol.wire.ReplyMark
 }
 var file_peer_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
 	3,  // 1: epochvol.wire.PeerMessage.lease_request:type_name -> epochvol.wire.LeaseRequest
 	6,  // 2: epochvol.wire.PeerMessage.lease_grant:type_name -> epochvol.wire.LeaseGrant
-	14, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
-	15, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
-	16, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
-	18, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
-	24, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
+	15, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
+	16, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
+	17, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
+	19, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
+	25, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
 	8,  // 8: epochvol.wire.PeerMessage.fork_request:type_name -> epochvol.wire.ForkList
 	8,  // 9: epochvol.wire.PeerMessage.fork_reply:type_name -> epochvol.wire.ForkList
-	19, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
-	21, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
-	23, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
+	20, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
+	22, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
+	24, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
 	4,  // 13: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
-	25, // 14: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	26, // 14: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
 	5,  // 15: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
 	9,  // 16: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
 	7,  // 17: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
 	11, // 18: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
 	10, // 19: epochvol.wire.FollowerSpace.drill_pins:type_name -> epochvol.wire.DrillPin
-	26, // 20: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
+	27, // 20: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
 	12, // 21: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
-	26, // 22: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
-	13, // 23: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
-	27, // 24: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
-	9,  // 25: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
-	0,  // 26: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
-	17, // 27: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
-	14, // 28: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
-	28, // 29: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	29, // 30: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
-	20, // 31: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
-	22, // 32: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
-	30, // 33: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	27, // 22: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
+	14, // 23: epochvol.wire.StreamCommand.skipped_prefix:type_name -> epochvol.wire.RecordPrefix
+	13, // 24: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
+	28, // 25: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
+	14, // 26: epochvol.wire.LogReply.held_prefixes:type_name -> epochvol.wire.RecordPrefix
+	9,  // 27: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
+	0,  // 28: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
+	18, // 29: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
+	15, // 30: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
+	29, // 31: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	30, // 32: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
+	21, // 33: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
+	23, // 34: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
+	31, // 35: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2538,14 +2644,14 @@ func file_peer_proto_init() {
 	}
 	file_peer_proto_msgTypes[11].OneofWrappers = []any{}
 	file_peer_proto_msgTypes[12].OneofWrappers = []any{}
-	file_peer_proto_msgTypes[15].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1142,8 +1142,8 @@
   test: TestSessionSendsFewLargeRecordsAtOnceAndAcknowledgesNoneEarly
   edits:
     - file: internal/replication/large_records.go
-      old: "s.peer.sender.partialBytes >= maxSessionPartialBytes && "
-      new: "false && "
+      old: "totalBytes < maxSessionPartialBytes"
+      new: "totalBytes >= 0"
 - name: large-record-is-exposed
   rule: A large record is acknowledged only once it is confirmed
   package: ./internal/replication

@@ -9,8 +9,8 @@ type account struct {
 	inFlightBytes uint64
 	// groupCount is the number of shares with UnconfirmedBytes.
 	groupCount uint64
-	// longLogBytes is the part of load.UnconfirmedBytes in shares above maxShortLogBytes.
-	longLogBytes uint64
+	// classBytes divides load.UnconfirmedBytes by the size class of each share.
+	classBytes [SizeClassCount]uint64
 
 	// bytesPerSecond and loadBytesPerSecond are moving averages over averagingTime and loadTime, as
 	// of sampleTime. Both keep their values while nothing is confirmed. They count bytes after
@@ -39,7 +39,8 @@ func (a *account) replaceShare(previous, next Share) {
 	replaceTerm(&a.load.UnsentBytes, previous.UnsentBytes, next.UnsentBytes)
 	replaceTerm(&a.load.UnconfirmedBytes, previous.UnconfirmedBytes, next.UnconfirmedBytes)
 	replaceTerm(&a.groupCount, min(previous.UnconfirmedBytes, 1), min(next.UnconfirmedBytes, 1))
-	replaceTerm(&a.longLogBytes, previous.getLongLogBytes(), next.getLongLogBytes())
+	replaceTerm(&a.classBytes[GetSizeClass(previous.UnconfirmedBytes)], previous.UnconfirmedBytes, 0)
+	a.classBytes[GetSizeClass(next.UnconfirmedBytes)] += next.UnconfirmedBytes
 }
 
 // addRateSample records the rate of the confirmations over at least one round trip.

@@ -28,11 +28,12 @@ type Share struct {
 	UnconfirmedBytes uint64
 }
 
-func (s Share) getLongLogBytes() uint64 {
-	if s.UnconfirmedBytes <= maxShortLogBytes {
-		return 0
+// GetSizeClass returns 0 for a short log. The bound of each further class is twice that of the previous one.
+func GetSizeClass(byteCount uint64) (class int) {
+	for class < SizeClassCount-1 && byteCount > maxShortLogBytes<<class {
+		class++
 	}
-	return s.UnconfirmedBytes
+	return class
 }
 
 // Write describes the next write of a group that awaits its acknowledgement.
@@ -77,9 +78,13 @@ func (l *Link) CanAcknowledge(write Write, now time.Duration) bool {
 func (l *Link) CanAssignSequence(writeBytes, groupBytes uint64) bool {
 	limitBytes := max(uint64(l.bytesPerSecond*unconfirmedLogTime.Seconds()), MinBudgetBytes)
 	countedBytes := l.load.UnconfirmedBytes
-	// A large record exceeds the limit for its whole transfer, so it leaves half of it to the short logs.
-	if l.longLogBytes > limitBytes+maxShortLogBytes && groupBytes+writeBytes <= maxShortLogBytes {
-		countedBytes = countedBytes - l.longLogBytes + limitBytes/2
+	var longerBytes uint64
+	for _, byteCount := range l.classBytes[GetSizeClass(groupBytes+writeBytes)+1:] {
+		longerBytes += byteCount
+	}
+	// A large record exceeds the limit for its whole transfer, so it leaves half of it to the logs of lower classes.
+	if longerBytes > limitBytes+maxShortLogBytes {
+		countedBytes = countedBytes - longerBytes + limitBytes/2
 	}
 	return countedBytes < limitBytes || groupBytes+writeBytes <= limitBytes/4/(l.groupCount+1)
 }

@@ -17,6 +17,8 @@ const (
 	unconfirmedLogTime = 750 * time.Millisecond
 	// maxShortLogBytes holds one unaligned write of 2 MiB. A group with more unconfirmed log has a long log.
 	maxShortLogBytes = 2<<20 + 16<<10
+	// SizeClassCount is the number of values of GetSizeClass. The largest write is in the last class.
+	SizeClassCount = 5
 	// lateFraction of the average budget remains while a batch is late without a standing queue,
 	// which is the first sign that the bandwidth has fallen.
 	lateFraction = 0.5

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/blockio"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // checkUnconfirmedLog fails if a new owner would need more than the 1.5 s that a takeover of 6 s leaves it.
@@ -29,7 +28,6 @@ func TestUnconfirmedLogOfManyGroupsIsBounded(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	knownissue.ExpectFailure(t, "A takeover waits for one large write", checkUnconfirmedLog(blockio.MaxPayloadBytes))
 }
 
 // checkWritesBesideLargeRecord fails unless other groups get a bounded, nonzero amount of log.
@@ -51,10 +49,9 @@ func checkWritesBesideLargeRecord(writeBytes uint64) error {
 }
 
 func TestLargeRecordLeavesLogToOtherGroups(t *testing.T) {
-	for _, writeBytes := range []uint64{4 << 10, 256 << 10, 1 << 20, 2 << 20} {
+	for _, writeBytes := range []uint64{4 << 10, 256 << 10, 1 << 20, 2 << 20, 3 << 20, 16 << 20} {
 		if err := checkWritesBesideLargeRecord(writeBytes); err != nil {
 			t.Error(err)
 		}
 	}
-	knownissue.ExpectFailure(t, "A write above 2 MiB waits for another volume's large write", checkWritesBesideLargeRecord(3<<20))
 }
