@@ -20,4 +20,6 @@ With the standby's region away, its survivors hold the old blocks and the witnes
 
 **An attempt that was undone.** A region's failover promoted the witness if that held 5 MB more than twice the data of the other remote replicas. The case above then took 11 s. But it helped only a volume that was mostly written during the outage, and an independent test found it worse than the bug: a witness without room was promoted, filled to 97%, and gave `ENOSPC` to unrelated volumes. With compressible data it also chose the slower side. Without it, the case above exceeds two minutes again.
 
+**A second attempt, not committed.** The copy in the witness's region started as soon as the standby was not current and the estimated fetch exceeded 60 s, instead of after `rebuild_delay`. The case above then took 11 s in one run, since its volume has only 4 KiB of older data. But `TestRecoveryIsBoundedAfterAnOutageOfTheStandbysRegion` still failed, and `TestStandbyThatReturnsBehindALargeBacklogCatchesUpFromTheWitness` failed too. Without a measured rate, 30 MB for a pair of nodes reach that estimate. Each reboot of a busy standby would thus start full copies of all its volumes between regions, and those help only if they end before the outage does.
+
 **A regression** of the interim standby has [its own entry](bug-interim-standby-blocks-relay.md).

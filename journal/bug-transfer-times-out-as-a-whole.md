@@ -25,8 +25,8 @@
 | Export of 32 MiB at 2 MB/s | Failed | 37 s |
 | Promotion of 24 volumes behind 32 MiB each | 16 to 19 failed | None failed |
 
-**What remains, from reading.** A session that breaks repeats the record that it was carrying. An assignment is one message, so a region whose only node needs longer than `region_timeout` to receive it after a restart can still fail over.
-
 **Tests.** `transfer/slow_link_test.go`, `transport/progress_test.go`, `network/progress_test.go` and `client/slow_response_test.go`.
 
 **A copy of lost writes** began by deleting what the previous attempt had stored. With a reset every 8 s, a copy that needs 16 s of the link was unfinished after 96 s. It now continues after the stored records, also after a restart. That alone failed the test, since its first request of 256 KiB took a whole session. The requests of each attempt therefore double from 64 KiB. `TestArchiveCopyResumesAcrossSessionResets` shows it.
+
+Later fixes cover [a record in a broken session](bug-large-record-starts-again.md) and [a slow assignment](bug-slow-assignment-fails-region.md).

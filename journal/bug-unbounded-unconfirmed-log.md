@@ -15,11 +15,11 @@ A smaller share for light groups changed nothing. A group whose writes wait for 
 **Cost.** A burst on an idle link reaches its rate over several round trips, and its writes wait in the NBD server's memory.
 One volume on emulated links of 40 MB/s carries 38.1 to 38.4 MiB/s before and after, in three alternating runs of 10 s on a shared machine.
 
-**What remains.** A record cannot be divided, so one write of any size passes below the limit. A takeover can wait for it: 17 s for 32 MiB at 2 MB/s.
-`TestUnconfirmedLogOfManyGroupsIsBounded` marks that as expected to fail. A write above 2 MiB is acknowledged only once it is confirmed, so a recovery could end its fork before an unconfirmed one. That was not tried.
+**What remained.** A record cannot be divided, so one write of any size passes below the limit. A takeover could wait for it: 17 s for 32 MiB at 2 MB/s.
+That has [its own fix](bug-takeover-waits-for-large-write.md).
 
 **Test.** `TestMirrorTakesOverInTimeBehindQueuedWrites` fails without the fix. In the two original scripts, reads resume after 4.7 and 4.6 s. The evacuation moves all 8 volumes, with pauses of up to 2.2 s.
 
 **Regression**, found by an independent test of this fix. One write of 32 MiB exceeded the limit for its whole transfer, so another volume's writes of 256 KiB
 waited 16.6 s at 2 MB/s. While long logs exceed the limit by over 2 MiB, groups with up to 2 MiB now share half of the limit. The slowest such write took 0.01 s.
-A takeover can wait for that much more log. `TestLargeRecordLeavesLogToOtherGroups` shows it, and marks the wait of a write above 2 MiB as expected to fail.
+A takeover can wait for that much more log. `TestLargeRecordLeavesLogToOtherGroups` shows it. A [later fix](bug-write-waits-for-larger-write.md) covers writes above 2 MiB.

@@ -1,0 +1,15 @@
+# A broken session repeated its large record
+
+**Found by** reading, after [the fix of the transfers' timeouts](bug-transfer-times-out-as-a-whole.md).
+
+**How it showed.** In a package test, a record of 8 MiB was unconfirmed after five sessions that carried 2 MiB each. It was not seen on real processes.
+
+**Cause.** A follower freed the part of a record when its log session ended. A fetch's reply had the whole record in one message.
+
+**Fix.**
+- The log: the follower keeps the part. When the next session begins that record, the follower reports its prefix and the owner skips it (`replication/interrupted_records.go`). The owner never assumes a prefix, so a follower that has restarted, or runs the previous release, needs no special case.
+- A recovery, the relay and a copy of lost writes read a record in pieces of 2 to 16 MiB. The next attempt continues after them, from any source (`transfer/record_pieces.go`).
+
+**Cost.** A node keeps up to four records of each kind for a minute, which is at most 256 MiB. A fifth one still starts again, until one of the four has ended. A source reads the whole record for each piece, and each piece takes a round trip.
+
+**Tests.** `TestLogContinuesALargeRecordInTheNextSession` and `TestLargeRecordContinuesInTheNextSession` fail without the fix.
