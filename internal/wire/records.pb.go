@@ -3841,9 +3841,11 @@ func (x *TenantRecord) GetFencingToken() uint64 {
 
 // What a replica has freed, and a forced rebuild of the quorum has listed again.
 type UndoneDeletions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeIds     []uint32               `protobuf:"varint,1,rep,packed,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
-	SnapshotIds   []uint64               `protobuf:"varint,2,rep,packed,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	VolumeIds   []uint32               `protobuf:"varint,1,rep,packed,name=volume_ids,json=volumeIds,proto3" json:"volume_ids,omitempty"`
+	SnapshotIds []uint64               `protobuf:"varint,2,rep,packed,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`
+	// The replica is empty, because the node has removed the whole group.
+	IsWholeGroup  bool `protobuf:"varint,3,opt,name=is_whole_group,json=isWholeGroup,proto3" json:"is_whole_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3890,6 +3892,13 @@ func (x *UndoneDeletions) GetSnapshotIds() []uint64 {
 		return x.SnapshotIds
 	}
 	return nil
+}
+
+func (x *UndoneDeletions) GetIsWholeGroup() bool {
+	if x != nil {
+		return x.IsWholeGroup
+	}
+	return false
 }
 
 var File_records_proto protoreflect.FileDescriptor
@@ -4264,11 +4273,12 @@ const file_records_proto_rawDesc = "" +
 	"quotaBytes\x12\x19\n" +
 	"\bmax_iops\x18\x02 \x01(\x04R\amaxIops\x12.\n" +
 	"\x13max_bandwidth_bytes\x18\x03 \x01(\x04R\x11maxBandwidthBytes\x12#\n" +
-	"\rfencing_token\x18\x04 \x01(\x06R\ffencingToken\"S\n" +
+	"\rfencing_token\x18\x04 \x01(\x06R\ffencingToken\"y\n" +
 	"\x0fUndoneDeletions\x12\x1d\n" +
 	"\n" +
 	"volume_ids\x18\x01 \x03(\rR\tvolumeIds\x12!\n" +
-	"\fsnapshot_ids\x18\x02 \x03(\x04R\vsnapshotIds*[\n" +
+	"\fsnapshot_ids\x18\x02 \x03(\x04R\vsnapshotIds\x12$\n" +
+	"\x0eis_whole_group\x18\x03 \x01(\bR\fisWholeGroup*[\n" +
 	"\vRegionState\x12\x17\n" +
 	"\x13REGION_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13REGION_STATE_FAILED\x10\x01\x12\x1a\n" +
