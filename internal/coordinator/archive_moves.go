@@ -13,7 +13,7 @@ import (
 )
 
 // Two nodes keep the lost writes of a report: at first the old owner, and a member of the group that
-// copies them from it. A holder that is drained or loses its store is replaced in the same way.
+// copies them from it. A holder that is drained, loses its store or stays away is replaced in the same way.
 
 // listArchiveNodes returns the holders of the report's lost writes whose stores exist.
 func (c *Coordinator) listArchiveNodes(report *wire.FailoverReport) (holders []*node) {
@@ -28,9 +28,15 @@ func (c *Coordinator) listArchiveNodes(report *wire.FailoverReport) (holders []*
 	return holders
 }
 
-// listStayingArchiveNodes is listArchiveNodes without the draining nodes.
+// listStayingArchiveNodes is listArchiveNodes without the leaving nodes.
 func (c *Coordinator) listStayingArchiveNodes(report *wire.FailoverReport) []*node {
-	return slices.DeleteFunc(c.listArchiveNodes(report), func(n *node) bool { return n.record.IsDraining })
+	return slices.DeleteFunc(c.listArchiveNodes(report), c.isArchiveNodeLeaving)
+}
+
+// isArchiveNodeLeaving reports whether n is draining, or has been down for rebuild_delay.
+func (c *Coordinator) isArchiveNodeLeaving(n *node) bool {
+	now := c.getTime()
+	return n.record.IsDraining || !n.isUp(now) && c.getDowntime(n, now) >= c.options.Cluster.Timeouts.RebuildDelay
 }
 
 // findArchiveSource returns a reachable holder of the report's lost writes, or nil.
@@ -80,10 +86,10 @@ func (c *Coordinator) chooseArchiveDestination(g *group, now time.Duration) (des
 	return destination
 }
 
-// addArchiveHolder records a new copy in place of an absent or lost one, and otherwise of a draining one.
+// addArchiveHolder records a new copy in place of an absent or lost one, and otherwise of a leaving one.
 func (c *Coordinator) addArchiveHolder(report *wire.FailoverReport, holder *wire.Member) {
 	first, second := c.findStore(report.FindArchiveHolder()), c.findStore(report.ArchiveBackup)
-	if !c.hasFormatVersion(3) || first == nil || second != nil && first.record.IsDraining {
+	if !c.hasFormatVersion(3) || first == nil || second != nil && c.isArchiveNodeLeaving(first) {
 		report.ArchiveHolder = holder
 	} else {
 		report.ArchiveBackup, report.IsBackupPending = holder, false
@@ -137,7 +143,8 @@ func (c *Coordinator) moveArchives(task *eventloop.Task, destination *node, cand
 // For a node that is gone, it omits the lists that a reachable node keeps too.
 func (c *Coordinator) countLostWriteLists(n *node) (heldCount, unitemizedCount uint32) {
 	isUnitemized := func(report *wire.FailoverReport) bool {
-		return isItemizable(report) && report.OldOwner.Node == n.record.Name
+		return isItemizable(report) && report.OldOwner.Node == n.record.Name ||
+			c.needsMirrorArchive(report) && c.findStore(report.OldMirror) == n
 	}
 	isOtherSource := func(other *node) bool { return other != n && other.isReachable(c.getTime()) }
 	isHeld := func(report *wire.FailoverReport) bool {

@@ -14,10 +14,14 @@ import (
 // An old owner that returns lists the writes that it lost. A restored disk would list too few,
 // so the list is compared with what the remote followers, the mirror and the clients have seen.
 
+// maxArchiveCallCount bounds the concurrent calls for single reports in one batch.
+const maxArchiveCallCount = 32
+
 // planItemization returns whether the report needs completeReports now, and whether its region waits for it.
 func (c *Coordinator) planItemization(g *group, report *wire.FailoverReport, now time.Duration) (isDue, isPending bool) {
 	if !isItemizable(report) {
-		return c.findItemizationNote(g, report) != report.ItemizationNote || c.canCountVolumeLosses(report, now), false
+		hasNewNote := c.findItemizationNote(g, report) != report.ItemizationNote
+		return hasNewNote || c.canCountVolumeLosses(report, now) || c.isMirrorArchiveDue(report, now), false
 	}
 	oldOwner, oldMirror := c.findStore(report.OldOwner), c.findStore(report.OldMirror)
 	if oldOwner == nil {
@@ -93,14 +97,19 @@ func (c *Coordinator) completeReports(task *eventloop.Task, n *node, groups []*g
 			}
 		}
 	}
-	for index, next := range records {
-		for _, report := range next.Reports {
+	task.RunParallel(len(records), maxArchiveCallCount, func(task *eventloop.Task, index int) {
+		for _, report := range records[index].Reports {
 			if c.canCountVolumeLosses(report, c.getTime()) {
 				c.countVolumeLosses(task, groups[index], report)
 			}
 			report.ItemizationNote = c.findItemizationNote(groups[index], report)
+			if c.canAdoptMirrorArchive(report, c.getTime()) {
+				c.adoptMirrorArchive(task, groups[index], report)
+			} else if c.canReleaseMirrorArchive(report) {
+				report.RetainsMirrorArchive = false
+			}
 		}
-	}
+	})
 	c.commitReports(task, groups, records)
 }
 

@@ -378,6 +378,7 @@ func (c *Coordinator) commitEpochs(task *eventloop.Task, recoveries []*recovery)
 		r.report.FetchedUnixNanoseconds = c.getUnixNanoseconds()
 		next := r.createNextRecord(owner, placement)
 		c.noteReferenceCopy(r, next)
+		c.keepMirrorWrites(r, next)
 		if !r.isPreview {
 			r.report.IncidentId = c.assignIncident(r.group, r.report)
 			transaction := c.addEvents(createGroupPut(next), c.encodeEpochEvents(r, next)...)

@@ -190,6 +190,7 @@ func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
 		g.inbound = inboundStream{}
 		g.changeCount++
 		g.endProof = endProof{isProven: e.IsReady()}
+		g.retainMirrorTail(record)
 		g.cutToHistory(store.Epoch(previous.GetEpoch()), record)
 	}
 	g.applyUndoneDeletions(record)
@@ -207,7 +208,7 @@ func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
 }
 
 // cutToHistory removes every write that an epoch after adoptedEpoch did not inherit. Forks can
-// decrease, so each one counts. The old owner of a failover saves what it cuts for the report.
+// decrease, so each one counts. The old owner of a failover and its mirror save what they cut for the report.
 func (g *group) cutToHistory(adoptedEpoch store.Epoch, record *wire.GroupRecord) {
 	if store.Epoch(record.History[0].Epoch) > adoptedEpoch+1 {
 		g.cutAfter(0, 0) // The forks in between are no longer known.
@@ -220,6 +221,8 @@ func (g *group) cutToHistory(adoptedEpoch store.Epoch, record *wire.GroupRecord)
 		if report := record.FindReport(entry.Epoch); report.GetIsLossPossible() && report.OldOwner.Node == g.engine.options.NodeName {
 			archive = store.Epoch(entry.Epoch)
 			g.recordOwnerCut(report)
+		} else if g.engine.holdsMirrorArchive(report) {
+			archive = store.Epoch(entry.Epoch)
 		}
 		g.cutAfter(store.Sequence(entry.Fork), archive)
 	}
@@ -266,8 +269,12 @@ func (g *group) applyCatalog(previous *wire.GroupRecord) {
 		}
 	}
 	for _, report := range previous.GetReports() {
-		if record.FindReport(report.NewEpoch) == nil {
+		current := record.FindReport(report.NewEpoch)
+		if current == nil {
 			g.deleteArchive(report)
+		}
+		if e.holdsMirrorArchive(report) && !e.holdsMirrorArchive(current) {
+			e.store.DeleteArchive(g.id, store.Epoch(report.NewEpoch))
 		}
 	}
 	g.applySnapshots()

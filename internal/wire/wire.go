@@ -107,7 +107,11 @@ func (r *GroupRecord) ListNodes() []string {
 		if !report.IsLossPossible {
 			continue
 		}
-		for _, holder := range report.ListArchiveHolders() {
+		holders := report.ListArchiveHolders()
+		if report.RetainsMirrorArchive {
+			holders = append(holders, report.OldMirror)
+		}
+		for _, holder := range holders {
 			if !slices.Contains(nodes, holder.Node) {
 				nodes = append(nodes, holder.Node)
 			}

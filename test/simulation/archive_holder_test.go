@@ -82,8 +82,93 @@ func TestLossOfArchiveHolderKeepsTheCountAndNamesTheNode(t *testing.T) {
 	})
 }
 
+// listLostWritesThroughMirror loses two writes in failRegion, and then the old owner's disk.
+func (c *scenario) listLostWritesThroughMirror(failRegion func()) {
+	mirror := c.findFollower(wire.Role_ROLE_MIRROR)
+	c.blockRemoteLog()
+	c.writeBlocks(2, 3)
+	c.task.SleepFor(100 * time.Millisecond) // A mirror with a copy commits its tail.
+	failRegion()
+	c.requireLostWriteCount(1, 2)
+	c.restoreBackup(c.owner, vfs.NewMemory())
+	c.repairCluster()
+	c.waitUntilTrue("the mirror's list has a second copy", func() bool { return c.group.record.FindReport(2).ArchiveBackup != nil })
+	c.requireOpenReportWithNote()
+	c.requireListedSequences(3, 4)
+	c.restoreBackup(mirror, vfs.NewMemory())
+	c.waitUntilRepaired()
+	c.requireListedSequences(3, 4)
+}
+
 func TestLostWritesAreListedWithoutOldOwnersDisk(t *testing.T) {
 	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.waitForMirrorCopy()
+		c.listLostWritesThroughMirror(c.failHomeRegion)
+	})
+}
+
+func TestLostWritesAreListedFromMemoryOfCutOffMirror(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.commitLocalCopies(1)
+		c.waitUntilMirrorCompleteIs(false)
+		c.listLostWritesThroughMirror(func() {
+			c.isolateRegion(east, untilEnd)
+			c.waitUntilEpoch(2)
+		})
+	})
+}
+
+func TestLostWritesAreListedIfOldOwnersDiskIsLostBeforeTheCopy(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.waitForMirrorCopy()
+		c.listLostWritesThroughMirror(func() {
+			c.failHomeRegion()
+			c.endAllFaults()
+			c.blockArchiveCopies()
+			c.waitUntilRegionState(east, wire.RegionState_REGION_STATE_ACTIVE)
+		})
+	})
+}
+
+func TestMirrorFreesItsLostWritesOnceTheReportIsComplete(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		mirror := c.waitForMirrorCopy()
+		c.blockRemoteLog()
+		c.writeBlocks(2, 3)
+		c.task.SleepFor(100 * time.Millisecond)
+		c.failHomeRegion()
+		c.endAllFaults()
+		for _, expectedCount := range []int{1, 0} {
+			c.waitUntilTrue("the mirror has the expected archives", func() bool {
+				return mirror.instance != nil && len(mirror.instance.getReplica(c.group).Archives) == expectedCount
+			})
+		}
+		c.requireListedSequences(3, 4)
+	})
+}
+
+func TestDeadNodesCopyOfLostWritesIsReplaced(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.cluster.Timeouts.RebuildDelay = 90 * time.Second
+		c.loseTwoWrites()
+		c.endAllFaults()
+		c.waitUntilTrue("the report is complete", func() bool { return c.getFailover("first").State == "complete" })
+		c.waitUntilRepaired()
+		backup := c.findNode(c.group.record.FindReport(2).ArchiveBackup.Node)
+		c.owner.killProcess()
+		c.beginOutage(c.owner, untilEnd)
+		c.task.SleepFor(c.cluster.Timeouts.RebuildDelay + 30*time.Second)
+		c.restoreBackup(backup, vfs.NewMemory())
+		c.task.SleepFor(10 * time.Second)
+		c.requireListedSequences(3, 4)
+	})
+}
+
+// The mirror has the writes only in its memory when the region loses power.
+func TestLostWritesAreListedWithoutAnyCopy(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.commitLocalCopies(1)
+		c.task.SleepFor(5 * time.Second)
 		c.loseTwoWrites()
 		c.restoreBackup(c.owner, vfs.NewMemory())
 		c.repairCluster()
@@ -93,6 +178,6 @@ func TestLostWritesAreListedWithoutOldOwnersDisk(t *testing.T) {
 		if count := len(response.LostWrites); count != 2 {
 			err = fmt.Errorf("the report lists %d writes, expected 2", count)
 		}
-		knownissue.ExpectFailure(t, "Lost writes are not listed if the old owner's disk is lost first", err)
+		knownissue.ExpectFailure(t, "Lost writes are not listed if every copy of them is destroyed", err)
 	})
 }

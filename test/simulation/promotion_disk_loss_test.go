@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/vfs"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // loseDiskAfterRecovery kills the owner while only its mirror has an unanswered write. The next owner
@@ -38,7 +37,6 @@ func TestDiskLossAfterMirrorPromotionNeedsNoForce(t *testing.T) {
 func TestDiskLossAfterFailoverThroughMirrorNeedsNoForce(t *testing.T) {
 	runScenario(t, 2, time.Minute, func(c *scenario) {
 		c.loseDiskAfterRecovery(1)
-		c.task.SleepFor(recoveryTimeout)
-		knownissue.ExpectFailure(t, "A disk loss just after a failover needs --force", c.checkProtected(c.task))
+		c.waitUntilRepaired()
 	})
 }

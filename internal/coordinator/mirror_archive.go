@@ -1,0 +1,77 @@
+package coordinator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// The old owner's mirror also saves the writes that a failover cuts, until two nodes have the old
+// owner's list. If that list is lost first, the report takes the mirror's. A mirror confirms writes
+// from its memory, so its list may lack some, and the report keeps a note.
+
+// isOwnerListLost reports whether the old owner's list was lost before a second node had it.
+func (c *Coordinator) isOwnerListLost(report *wire.FailoverReport) bool {
+	return report.ItemizationNote != "" && len(c.listArchiveNodes(report)) == 0
+}
+
+// canReleaseMirrorArchive reports whether the mirror's list is lost, or will never be used.
+func (c *Coordinator) canReleaseMirrorArchive(report *wire.FailoverReport) bool {
+	hasOwnerList := report.IsComplete && !report.IsBackupPending && !c.isOwnerListLost(report)
+	return hasOwnerList || c.findStore(report.OldMirror) == nil
+}
+
+// needsMirrorArchive reports whether the mirror's list is the only one, and the report has not taken it yet.
+func (c *Coordinator) needsMirrorArchive(report *wire.FailoverReport) bool {
+	return report.RetainsMirrorArchive && c.isOwnerListLost(report)
+}
+
+func (c *Coordinator) canAdoptMirrorArchive(report *wire.FailoverReport, now time.Duration) bool {
+	return c.needsMirrorArchive(report) && c.findStore(report.OldMirror).isReachable(now)
+}
+
+// isMirrorArchiveDue reports whether completeReports would adopt or release the mirror's list.
+func (c *Coordinator) isMirrorArchiveDue(report *wire.FailoverReport, now time.Duration) bool {
+	return c.canAdoptMirrorArchive(report, now) || report.RetainsMirrorArchive && c.canReleaseMirrorArchive(report)
+}
+
+// adoptMirrorArchive makes the old mirror the holder of the report's lost writes, if it has any.
+// A failed call changes nothing.
+func (c *Coordinator) adoptMirrorArchive(task *eventloop.Task, g *group, report *wire.FailoverReport) {
+	request := &wire.ArchiveRequest{Queries: []*wire.ArchiveQuery{{GroupId: g.record.Id, NewEpoch: report.NewEpoch}}}
+	mirror := c.findStore(report.OldMirror)
+	response, err := c.callNode(task, mirror, &wire.NodeRequest{Kind: &wire.NodeRequest_Archive{Archive: request}}, pollTimeout)
+	if err != nil || len(response.Archives) != 1 || !response.Archives[0].IsReady {
+		return
+	}
+	report.RetainsMirrorArchive = false
+	archive := response.Archives[0]
+	if archive.WriteCount == 0 {
+		return
+	}
+	report.ArchiveHolder, report.ArchiveBackup, report.IsBackupPending = report.OldMirror, nil, true
+	report.LostWriteCount, report.LostBytes, report.VolumeLosses = archive.WriteCount, archive.ByteCount, archive.VolumeLosses
+	report.LastKnownSequence = max(report.LastKnownSequence, archive.Range.GetEnd())
+	report.ItemizationNote = fmt.Sprintf("node %s cannot list its lost writes, and its mirror %s had the sequences %d to %d: "+
+		"only the clients know any other write after sequence %d",
+		report.OldOwner.Node, report.OldMirror.Node, archive.Range.GetStart()+1, archive.Range.GetEnd(), report.Fork)
+}
+
+// keepMirrorWrites makes the mirror of the old epoch keep the writes that only it may have besides
+// one other node. next begins the new epoch.
+func (c *Coordinator) keepMirrorWrites(r *recovery, next *wire.GroupRecord) {
+	mirror := r.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+	if mirror == nil || !c.hasFormatVersion(3) {
+		return
+	}
+	r.report.RetainsMirrorArchive = r.report.IsLossPossible
+	// The floor of an epoch in another region includes the fetched writes, which the old owner's disk may lack.
+	isOnlySource := r.choice.intactOwner == nil && findReplica(r.replicas, mirror.Member) != nil
+	if isOnlySource && next.Owner.Region != mirror.Member.Region && next.FindFollower(mirror.Member.Node) == nil {
+		next.Followers = append(next.Followers, &wire.Follower{
+			Member: mirror.Member, Role: mirror.Role, Number: mirror.Number, State: wire.FollowerState_FOLLOWER_STATE_RETIRED,
+		})
+	}
+}
