@@ -31,4 +31,8 @@
 
 **Tests.** `TestOwnerThatIsHeardAndCannotServeIsReplaced`, `TestRegionThatIsHeardAndCannotServeFailsOver` and `TestVolumeDoesNotReturnToNodeWithoutPathToItsFollowers`. Each case fails without the fix, except a single owner's hung idle disk, which its slow verdict revealed. `TestCrashLoopEndsWithinPromotionTime` is expected to fail.
 
-**What an independent test of the fix found.** Read load alone counted as a hung disk: at a queue depth of 4,096 on 300 IOPS, the probe waited over 2 s behind the reads, and a healthy region failed over twice in 45 s. A probe now counts as stalled only if no read has completed for 2 s either. While reads that need no disk keep completing, a hung disk is found only by its next commit. `TestDiskThatCompletesReadsIsNotHung` failed before.
+**What an independent test of the fix found.** Read load alone counted as a hung disk: at a queue depth of 4,096 on 300 IOPS, the probe waited over 2 s behind the reads, and a healthy region failed over twice in 45 s. The first correction exempted only the probe. A second test of the core then got the same failover with one unrelated volume being written, since a node commits its peers' positions. Now no read starts while a commit or a probe has waited for 1 s, and the disk is hung only if no read has completed for 1 s either. That also keeps reads from hiding a disk whose writes hang. `TestDiskThatCompletesReadsIsNotHung/commits` and `TestCompletingReadsDoNotHideHungProbe` failed before.
+
+That test also restarted an owner behind a firewall that dropped its outbound connections. Its grants still counted as contact, so it got no lease and was never replaced. A grant now says whether the grantor lacks a lease that it needs, and such a grant is no contact for the coordinator. The case "restart without outbound sessions" failed before, for a node and for a region.
+
+**End to end.** `test/e2e/partial_network_faults_test.go` has six faults in network namespaces. All six fail with the binary of a044907.

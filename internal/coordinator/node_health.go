@@ -47,7 +47,7 @@ func (n *node) getHealth(now time.Duration) health.Cause {
 		return health.CrashLoop
 	case n.status.GetAreFilesMissing():
 		return health.FilesMissing
-	case n.status.GetIsDiskStalled(), n.status.GetIsProbeStalled():
+	case n.status.GetIsDiskStalled(), n.status.GetIsProbeStalled(): // Only a node of format version 2 sets the second.
 		return health.DiskHung
 	}
 	return health.Cause(n.record.SlowCause)

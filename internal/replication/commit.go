@@ -37,10 +37,18 @@ func (e *Engine) callWhenDurable(callback func()) {
 
 func (e *Engine) awaitDurable(task *eventloop.Task) { task.AwaitCallback(e.callWhenDurable) }
 
-// isDiskStalled includes the probe, since a node that is idle or only reads has no commit.
+// getDiskWriteAge returns the age of the running commit or probe. A node that is idle or only reads has no commit.
+func (e *Engine) getDiskWriteAge(now time.Duration) time.Duration {
+	if e.commit.isRunning {
+		return max(now-e.commit.startTime, e.getProbeAge(now))
+	}
+	return e.getProbeAge(now)
+}
+
+// isDiskStalled is false while a write may only be waiting behind reads. Those end, since none starts after readPauseTimeout.
 func (e *Engine) isDiskStalled(now time.Duration) bool {
-	return e.health.filesError != nil || e.isProbeStalled(now) ||
-		e.commit.isRunning && now-e.commit.startTime > diskStallTimeout
+	return e.health.filesError != nil ||
+		e.getDiskWriteAge(now) > diskStallTimeout && now-e.health.lastReadTime > diskStallTimeout-readPauseTimeout
 }
 
 // resetForStart empties what waits, since the commit that starts at time now has taken it.
@@ -91,6 +99,7 @@ func (e *Engine) startCommit(now time.Duration) {
 		for _, callback := range callbacks {
 			callback()
 		}
+		e.startQueuedReads()
 		e.scheduleWork()
 	})
 }

@@ -77,6 +77,7 @@ type Engine struct {
 	lastTickTime                     time.Duration
 	tickCount                        uint64
 	connectedTime, lastRemoteContact time.Duration
+	remoteLeaseExpiry                time.Duration
 
 	groups         map[store.GroupID]*group
 	groupsByVolume map[string]*group

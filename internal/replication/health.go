@@ -131,11 +131,6 @@ func (e *Engine) getProbeAge(now time.Duration) time.Duration {
 	return now - e.health.probeStartTime
 }
 
-// isProbeStalled is false while reads complete, since the probe may only be waiting behind them.
-func (e *Engine) isProbeStalled(now time.Duration) bool {
-	return min(e.getProbeAge(now), now-e.health.lastReadTime) > diskStallTimeout
-}
-
 // startProbe measures the disk with the same operation on every node, whether it is busy or idle.
 // A slow disk is probed continuously, since it has lost its load and only load reveals a rate limit.
 func (e *Engine) startProbe(now time.Duration) {
@@ -144,6 +139,7 @@ func (e *Engine) startProbe(now time.Duration) {
 	e.runDiskWork(e.options.Machine.ProbeDisk, func() {
 		elapsed, window := e.getTime()-now, &h.window
 		h.isProbing = false
+		e.startQueuedReads()
 		window.probeCount++
 		window.totalProbeTime += elapsed
 		window.minProbeTime = min(elapsed, cmp.Or(window.minProbeTime, elapsed))
@@ -168,6 +164,7 @@ func (e *Engine) runDiskWork(work, done func()) {
 			done()
 		default:
 			e.health.filesError = err
+			e.startQueuedReads()
 			e.logger.Error("the store's files are missing; the node acknowledges and confirms nothing "+
 				"until it is restarted", "error", err)
 			for _, p := range e.peerList {

@@ -48,12 +48,17 @@ func (p *peer) getReportedSilence(now time.Duration) time.Duration {
 	if needsLease && h.hasRecentAttempt(now) {
 		return now - h.leasedTime
 	}
-	return now - p.lastContactTime
+	return now - p.reportedContactTime
 }
 
 // isAwaitingLease reports whether this node requests the peer's lease and lacks it.
 func (p *peer) isAwaitingLease(now time.Duration) bool {
 	return p.heartbeatStartTime != 0 && now >= p.leaseExpiry
+}
+
+// isLackingLease extends isAwaitingLease to a remote peer that this node does not ask, while no remote peer grants a lease.
+func (p *peer) isLackingLease(now time.Duration) bool {
+	return p.isAwaitingLease(now) || p.isRemote() && now >= p.engine.remoteLeaseExpiry
 }
 
 // takePadding returns the padding of the next lease request, or nil. On a path that drops full-size

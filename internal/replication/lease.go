@@ -44,6 +44,8 @@ type grantState struct {
 	bounds         [2]receivedBound
 	mirrorActivity mirrorActivity
 	heartbeats     heartbeatState
+	// reportedContactTime is lastContactTime without the grants that have lacks_lease.
+	reportedContactTime time.Duration
 }
 
 func (p *peer) raiseIncarnation(incarnation uint64) {
@@ -125,6 +127,7 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 		return
 	}
 	p.noteContact(now)
+	p.reportedContactTime = now
 	p.heartbeats.noteAttempt(!request.LacksLease, now)
 	p.keepConfirmationBound(l.incarnation, request.ConfirmationBound)
 	if e.isDiskStalled(now) {
@@ -133,7 +136,7 @@ func (p *peer) grantLease(l *link, request *wire.LeaseRequest) {
 	p.forgetSeals(request.AppliedSealNumber)
 	grant := &wire.LeaseGrant{
 		SendNanoseconds: request.SendNanoseconds, StoreId: e.identity.StoreId, SealNumber: e.sealNumber,
-		Space: e.describeSpace(), GrantNanoseconds: int64(now),
+		Space: e.describeSpace(), GrantNanoseconds: int64(now), LacksLease: p.isLackingLease(now),
 	}
 	for _, pending := range p.seals {
 		grant.Seals = append(grant.Seals, &wire.GroupSeal{
@@ -160,7 +163,11 @@ func (p *peer) applyGrant(grant *wire.LeaseGrant) {
 	p.applySpace(grant.Space, now)
 	p.leaseExpiry, p.leaseProgressTime = min(sendTime, now)+LeaseDuration, now
 	p.noteContact(now)
+	if !grant.LacksLease {
+		p.reportedContactTime = now
+	}
 	if p.isRemote() {
+		e.remoteLeaseExpiry = max(e.remoteLeaseExpiry, p.leaseExpiry)
 		p.receipt = grantReceipt{grant.GrantNanoseconds, now, e.scheduler.GetWallTime().UnixNano()}
 	}
 

@@ -249,6 +249,7 @@ func (e *Engine) acceptSession(session Session, hello *wire.Hello) {
 	// A node whose disk hangs still reopens its other sessions.
 	if l.lane == LaneLease {
 		p.noteContact(l.acceptTime)
+		p.reportedContactTime = l.acceptTime
 		p.heartbeats.noteAttempt(false, l.acceptTime)
 	}
 }

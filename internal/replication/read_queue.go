@@ -14,6 +14,8 @@ const (
 	minBlockingReadBytes = 64 << 10
 	// maintenanceStepBytes is about what one step of scrubbing or garbage collection reads.
 	maintenanceStepBytes = 1 << 20
+	// No read starts while a commit or a probe has run for readPauseTimeout.
+	readPauseTimeout = diskStallTimeout / 2
 )
 
 // readQueue shares the disk's reads. The NBD server's limits on requests in flight bound it.
@@ -56,6 +58,10 @@ func (e *Engine) finishQueuedRead(costBytes int) {
 
 func (e *Engine) startQueuedReads() {
 	q := &e.reads
+	// A write to missing files never finishes.
+	if e.health.filesError == nil && e.getDiskWriteAge(e.getTime()) > readPauseTimeout {
+		return
+	}
 	for q.runningBytes < maxReadBytes && q.waiting.GetItemCount() > 0 {
 		flow := q.waiting.GetNextFlow()
 		next := flow.PopItem(int64(flow.PeekItem().costBytes))

@@ -28,7 +28,7 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 	}
 	status.MirrorCopyBytes = min(e.mirrors.copyBytes, status.LiveBytes)
 	status.LiveBytes -= status.MirrorCopyBytes
-	status.HealthSample, status.IsProbeStalled = e.health.sample, e.isProbeStalled(now)
+	status.HealthSample = e.health.sample
 	status.IndexMemoryLimitBytes = e.store.GetIndexMemoryLimit()
 	status.FastestGrower = e.describeFastestGrower()
 	status.HasEvictedMirrorCopy = e.hasEvictedMirrorCopy(now)

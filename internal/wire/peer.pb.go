@@ -683,8 +683,10 @@ type LeaseGrant struct {
 	Space           *FollowerSpace         `protobuf:"bytes,5,opt,name=space,proto3" json:"space,omitempty"`
 	// On the grantor's monotonic clock.
 	GrantNanoseconds int64 `protobuf:"varint,6,opt,name=grant_nanoseconds,json=grantNanoseconds,proto3" json:"grant_nanoseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The grantor lacks a lease that it needs, so this grant does not show that it can serve.
+	LacksLease    bool `protobuf:"varint,7,opt,name=lacks_lease,json=lacksLease,proto3" json:"lacks_lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseGrant) Reset() {
@@ -757,6 +759,13 @@ func (x *LeaseGrant) GetGrantNanoseconds() int64 {
 		return x.GrantNanoseconds
 	}
 	return 0
+}
+
+func (x *LeaseGrant) GetLacksLease() bool {
+	if x != nil {
+		return x.LacksLease
+	}
+	return false
 }
 
 // The fork of an epoch, at one follower.
@@ -2364,7 +2373,7 @@ const file_peer_proto_rawDesc = "" +
 	"\tGroupSeal\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x126\n" +
-	"\acatalog\x18\x03 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\x84\x02\n" +
+	"\acatalog\x18\x03 \x01(\v2\x1c.epochvol.wire.ExportCatalogR\acatalog\"\xa5\x02\n" +
 	"\n" +
 	"LeaseGrant\x12)\n" +
 	"\x10send_nanoseconds\x18\x01 \x01(\x03R\x0fsendNanoseconds\x12\x19\n" +
@@ -2373,7 +2382,9 @@ const file_peer_proto_rawDesc = "" +
 	"\vseal_number\x18\x04 \x01(\x04R\n" +
 	"sealNumber\x122\n" +
 	"\x05space\x18\x05 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\x12+\n" +
-	"\x11grant_nanoseconds\x18\x06 \x01(\x03R\x10grantNanoseconds\"e\n" +
+	"\x11grant_nanoseconds\x18\x06 \x01(\x03R\x10grantNanoseconds\x12\x1f\n" +
+	"\vlacks_lease\x18\a \x01(\bR\n" +
+	"lacksLease\"e\n" +
 	"\tGroupFork\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +

@@ -32,6 +32,10 @@ var heardNodeFaults = map[string]func(c *scenario, n *node, isSelected func(*nod
 	},
 	"hung idle disk": func(c *scenario, n *node, _ func(*node) bool) { c.incrementFor(&n.instance.diskStallCount, untilEnd) },
 	"crash loop":     func(c *scenario, n *node, _ func(*node) bool) { c.crashRepeatedly(n, 300*time.Millisecond) },
+	"restart without outbound sessions": func(c *scenario, n *node, isSelected func(*node) bool) {
+		c.blockSessions(func(from *endpoint) bool { return from.isOpener && isSelected(from.node) })
+		c.restartNode(n)
+	},
 	"large packets are dropped": func(c *scenario, n *node, isSelected func(*node) bool) {
 		c.blockSessions(func(from *endpoint) bool {
 			return isSelected(from.node) != isSelected(from.remote.node) && len(from.inFlight[0].data) > 1400
