@@ -58,6 +58,7 @@ func (c *Coordinator) openIncident(cause recoveryCause, regionName, nodeName str
 // change, and for an operator's promotion of a volume whose owner works.
 func (c *Coordinator) assignIncident(g *group, report *wire.FailoverReport) uint64 {
 	cause, owner := recoveryCause(report.Reason), report.OldOwner
+	c.copyChangedReports()
 	switch {
 	case cause.isPlanned() || c.isUpgrading():
 	case c.regions[owner.Region].isFailed():
@@ -78,13 +79,18 @@ func (c *Coordinator) getEpochStart(g *group) int64 {
 	return c.getUnixNanoseconds() - int64(c.getTime()-g.epochTime)
 }
 
-// updateIncidents brings the incidents in memory up to date.
-func (c *Coordinator) updateIncidents(now time.Duration) {
-	// The reports come first, since they may name an incident that the previous coordinator did not store.
+// copyChangedReports precedes the choice of an incident's ID, since a report may name an incident
+// that the previous coordinator did not store, or that a rebuilt quorum lacks.
+func (c *Coordinator) copyChangedReports() {
 	for _, id := range slices.Sorted(maps.Keys(c.reportChanges)) {
 		c.copyReports(c.reportChanges[id])
 	}
 	clear(c.reportChanges)
+}
+
+// updateIncidents brings the incidents in memory up to date.
+func (c *Coordinator) updateIncidents(now time.Duration) {
+	c.copyChangedReports()
 	for _, r := range c.regionList {
 		// A new coordinator knows the last contact only once the other regions have answered.
 		if r.isFailed() && c.isRegionUnreachable(r, now) {
