@@ -14,8 +14,10 @@ const repeatedDeletionRequestID = 1
 // It has not been served since, and that replica may be the new owner or its source.
 func (r *recovery) repeatUndoneDeletions(next *wire.GroupRecord) {
 	for _, replica := range r.replicas {
+		// An empty replica is no source, so a fork above 0 comes from intact ones.
+		isGroupLost := replica.UndoneDeletions.GetIsWholeGroup() && r.choice.fork == 0
 		for _, volume := range next.Volumes {
-			if slices.Contains(replica.UndoneDeletions.GetVolumeIds(), volume.Id) {
+			if isGroupLost || slices.Contains(replica.UndoneDeletions.GetVolumeIds(), volume.Id) {
 				volume.DeletionRequestId = cmp.Or(volume.DeletionRequestId, repeatedDeletionRequestID)
 			}
 		}

@@ -134,11 +134,6 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment, formatVersion uint
 		return errors.New("the quorum has not registered this process")
 	}
 	wasReady := e.IsReady()
-	if len(assignment.ExistingGroupIds) > 0 {
-		if err := e.removeTombstones(assignment.ExistingGroupIds); err != nil {
-			return err
-		}
-	}
 	if isNewQuorum {
 		e.resetRevisions(assignment)
 	}
@@ -152,6 +147,12 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment, formatVersion uint
 		e.groups[store.GroupID(record.Id)].relistGroup(record)
 		if g := e.adoptRecord(record); g != nil && g.getEpoch() > store.Epoch(record.Epoch) && g.metadata.Record.Revision <= assignment.Revision {
 			e.logger.Error("the quorum has a lower epoch than this node; its record is ignored", "group", g.id, "quorum_epoch", record.Epoch, "stored_epoch", g.getEpoch())
+		}
+	}
+	// This follows adoptRecord, which reads the tombstones.
+	if len(assignment.ExistingGroupIds) > 0 {
+		if err := e.removeTombstones(assignment.ExistingGroupIds); err != nil {
+			return err
 		}
 	}
 	if assignment.AreDeletionsApplied {

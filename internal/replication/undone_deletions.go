@@ -12,10 +12,16 @@ import (
 
 // applyUndoneDeletions precedes the adoption of next.
 func (g *group) applyUndoneDeletions(next *wire.GroupRecord) {
+	if g.metadata.Record == nil {
+		if next.MinNextEpoch != 0 && g.engine.hasTombstone(next.Id) {
+			g.metadata.UndoneDeletions = &wire.UndoneDeletions{IsWholeGroup: true}
+		}
+		return
+	}
 	undone := g.findUndoneDeletions(next)
-	if undone != nil && next.Epoch > g.metadata.Record.GetEpoch() {
+	if undone != nil && next.Epoch > g.metadata.Record.Epoch {
 		// Only a controller of format version 2 makes such a replica the owner. Its other volumes must survive.
-		if next.Owner.Node != g.engine.options.NodeName {
+		if !undone.IsWholeGroup && next.Owner.Node != g.engine.options.NodeName {
 			g.cutAfter(0, 0)
 		}
 		undone = nil
@@ -26,8 +32,8 @@ func (g *group) applyUndoneDeletions(next *wire.GroupRecord) {
 // findUndoneDeletions returns what the replica has freed and next would serve, or nil.
 func (g *group) findUndoneDeletions(next *wire.GroupRecord) *wire.UndoneDeletions {
 	previous, known := g.metadata.Record, g.metadata.UndoneDeletions
-	if previous == nil {
-		return nil
+	if known.GetIsWholeGroup() {
+		return known
 	}
 	var volumeIDs []uint32
 	for _, volume := range next.Volumes {
@@ -46,4 +52,9 @@ func (g *group) findUndoneDeletions(next *wire.GroupRecord) *wire.UndoneDeletion
 		return nil
 	}
 	return &wire.UndoneDeletions{VolumeIds: volumeIDs, SnapshotIds: snapshotIDs}
+}
+
+func (e *Engine) hasTombstone(groupID uint64) bool {
+	groupIDs, _ := e.listTombstones() // The assignment of the rebuilt quorum reports the error.
+	return slices.Contains(groupIDs, groupID)
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -26,6 +27,22 @@ func TestNewStoreRemembersDeletionThatStandbyMissed(t *testing.T) {
 	})
 }
 
+// forceRebuildFrom starts the other nodes only after the rebuild.
+func (c *scenario) forceRebuildFrom(answering *node) {
+	c.task.SleepFor(2 * time.Second)
+	others := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == answering })
+	for _, n := range others {
+		n.killProcess()
+	}
+	c.loseQuorum()
+	c.beginOutage(answering, 0)
+	c.task.SleepFor(2 * time.Second)
+	requireCommand(c, (*coordinator.Coordinator).RebuildQuorum, &epochvolv1.RebuildQuorumRequest{Force: true})
+	for _, n := range others {
+		c.beginOutage(n, 0)
+	}
+}
+
 // Only the standby, which has missed both deletions, answers the rebuild. The owner has freed the data.
 func TestRecoveryRepeatsDeletionsThatForcedRebuildUndid(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
@@ -38,19 +55,26 @@ func TestRecoveryRepeatsDeletionsThatForcedRebuildUndid(t *testing.T) {
 		c.standby.killProcess()
 		c.deleteVolume("log")
 		requireCommand(c, (*coordinator.Coordinator).DeleteSnapshot, &epochvolv1.DeleteSnapshotRequest{Target: "orders", Name: "monday"})
-		c.task.SleepFor(2 * time.Second)
-		c.owner.killProcess()
-		c.witness.killProcess()
-		c.loseQuorum()
-		c.beginOutage(c.standby, 0)
-		c.task.SleepFor(2 * time.Second)
-		requireCommand(c, (*coordinator.Coordinator).RebuildQuorum, &epochvolv1.RebuildQuorumRequest{Force: true})
+		c.forceRebuildFrom(c.standby)
 		countEntries := func(record *wire.GroupRecord) int { return len(record.Volumes) + len(record.Snapshots) }
 		if countEntries(c.group.record) != 3 {
 			c.reportFailure("the rebuilt record is {%v}, expected two volumes and a snapshot", c.group.record)
 		}
-		c.beginOutage(c.owner, 0)
-		c.beginOutage(c.witness, 0)
 		c.waitUntilTrue("only volume data remains", func() bool { return countEntries(c.group.record) == 1 })
+	})
+}
+
+// The witness holds no data, so the empty replicas of the owner and the standby look like those of an unwritten volume.
+func TestRestoredGroupWithoutDataIsDeletedAgain(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.selectNewGroup("orders", "data") // It has no write, whose loss the model would not permit.
+		c.witness.killProcess()
+		c.deleteVolume("data")
+		c.forceRebuildFrom(c.witness)
+		isListed := func() bool { return c.quorum.values[quorum.GetGroupKey(uint64(c.group.id))].Revision != 0 }
+		if !isListed() {
+			c.reportFailure("the forced rebuild has not restored %s", c.group.name)
+		}
+		c.waitUntilTrue("the group is deleted again", func() bool { return !isListed() })
 	})
 }
