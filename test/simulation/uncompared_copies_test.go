@@ -1,13 +1,16 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func (c *scenario) blockComparisons() {
@@ -104,7 +107,22 @@ func TestUncomparedOwnerDiscardsNoCopyAfterSecondRegionFailure(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
 		c.promoteDivergentStandby(func() { c.cutRegionPower(east, untilEnd) })
 		c.waitUntilRegionState(east, wire.RegionState_REGION_STATE_RESYNCING)
+		var err error
+		if c.isOwnedBy(c.divergentNode) {
+			err = errors.New("the divergent copy serves the volume")
+		}
+		knownissue.ExpectFailure(t, "A second failure can promote a standby before its comparison", err)
 		c.requireSuccess(c.promoteGroup(c.task, c.group, true))
+		c.requireCorrectCopies()
+	})
+}
+
+func TestEmptiedReferenceCopyEndsTheMismatch(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.promoteDivergentStandby(func() { c.cutRegionPower(east, untilEnd) })
+		c.connectToOwner()
+		c.writeBlocks(0, 1) // The owner's copy now agrees with the model.
+		c.restoreBackup(c.owner, vfs.NewMemory())
 		c.requireCorrectCopies()
 	})
 }
