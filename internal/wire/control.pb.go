@@ -3408,7 +3408,9 @@ type ArchiveCopy struct {
 	Record   *GroupRecord           `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	NewEpoch uint64                 `protobuf:"varint,2,opt,name=new_epoch,json=newEpoch,proto3" json:"new_epoch,omitempty"`
 	// Empty: the report's archive holder.
-	SourceNode    string `protobuf:"bytes,3,opt,name=source_node,json=sourceNode,proto3" json:"source_node,omitempty"`
+	SourceNode string `protobuf:"bytes,3,opt,name=source_node,json=sourceNode,proto3" json:"source_node,omitempty"`
+	// The nodes that are asked for each block that is corrupt in the copy. All must answer.
+	RepairNodes   []string `protobuf:"bytes,4,rep,name=repair_nodes,json=repairNodes,proto3" json:"repair_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3462,6 +3464,13 @@ func (x *ArchiveCopy) GetSourceNode() string {
 		return x.SourceNode
 	}
 	return ""
+}
+
+func (x *ArchiveCopy) GetRepairNodes() []string {
+	if x != nil {
+		return x.RepairNodes
+	}
+	return nil
 }
 
 type DrillRequest struct {
@@ -4134,12 +4143,13 @@ const file_control_proto_rawDesc = "" +
 	"\towner_cut\x18\n" +
 	" \x01(\v2\x17.epochvol.wire.OwnerCutR\bownerCut\"I\n" +
 	"\x13CopyArchivesRequest\x122\n" +
-	"\x06copies\x18\x01 \x03(\v2\x1a.epochvol.wire.ArchiveCopyR\x06copies\"\x7f\n" +
+	"\x06copies\x18\x01 \x03(\v2\x1a.epochvol.wire.ArchiveCopyR\x06copies\"\xa2\x01\n" +
 	"\vArchiveCopy\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12\x1b\n" +
 	"\tnew_epoch\x18\x02 \x01(\x04R\bnewEpoch\x12\x1f\n" +
 	"\vsource_node\x18\x03 \x01(\tR\n" +
-	"sourceNode\"\x96\x01\n" +
+	"sourceNode\x12!\n" +
+	"\frepair_nodes\x18\x04 \x03(\tR\vrepairNodes\"\x96\x01\n" +
 	"\fDrillRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x19\n" +
 	"\bdrill_id\x18\x02 \x01(\x06R\adrillId\x121\n" +
