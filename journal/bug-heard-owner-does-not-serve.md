@@ -25,11 +25,11 @@
 
 **Cost.** About 0.5 KB/s for each lease session. A region that gets no lease from either other region for `region_timeout` now fails over, with a reported loss.
 
-**What remains.** The takeover from a crash loop waits for the fourth start, so it exceeds 6 s.
+The takeover from a crash loop still waited for the fourth start. [A later fix](bug-late-takeovers.md) shortens it.
 
 **The fleet model.** Its mirrors send heartbeats only to partners, so the drain's test adds the others. With them in every test, `TestLostNodeIsRebuiltByManyNodes` gives one node 0.22 of the mirrors' rebuild, above its limit of 0.20, before and after this fix. That test keeps its original model.
 
-**Tests.** `TestOwnerThatIsHeardAndCannotServeIsReplaced`, `TestRegionThatIsHeardAndCannotServeFailsOver` and `TestVolumeDoesNotReturnToNodeWithoutPathToItsFollowers`. Each case fails without the fix, except a single owner's hung idle disk, which its slow verdict revealed. `TestCrashLoopEndsWithinPromotionTime` is expected to fail.
+**Tests.** `TestOwnerThatIsHeardAndCannotServeIsReplaced`, `TestRegionThatIsHeardAndCannotServeFailsOver` and `TestVolumeDoesNotReturnToNodeWithoutPathToItsFollowers`. Each case fails without the fix, except a single owner's hung idle disk, which its slow verdict revealed.
 
 **What an independent test of the fix found.** Read load alone counted as a hung disk: at a queue depth of 4,096 on 300 IOPS, the probe waited over 2 s behind the reads, and a healthy region failed over twice in 45 s. The first correction exempted only the probe. A second test of the core then got the same failover with one unrelated volume being written, since a node commits its peers' positions. Now no read starts while a commit or a probe has waited for 1 s, and the disk is hung only if no read has completed for 1 s either. That also keeps reads from hiding a disk whose writes hang. `TestDiskThatCompletesReadsIsNotHung/commits` and `TestCompletingReadsDoNotHideHungProbe` failed before.
 

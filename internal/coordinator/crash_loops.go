@@ -16,13 +16,20 @@ type crashHistory struct {
 	processCount int
 	// startTime is the last reply of the process before them.
 	startTime time.Duration
+	// beganWithCrash means that the process before them was seen, and ended unplanned too.
+	beganWithCrash bool
 }
 
 func (n *node) isProcessNew() bool { return n.replyTime-n.processTime < connectTimeout }
 
 // isInCrashLoop accepts a nil node.
 func (n *node) isInCrashLoop() bool {
-	return n != nil && n.crashes.processCount >= minCrashLoopProcessCount && n.isProcessNew()
+	return n.hasCrashedRepeatedly() && n.crashes.processCount >= minCrashLoopProcessCount
+}
+
+// hasCrashedRepeatedly reports whether the present process follows two crashes in quick succession. It accepts a nil node.
+func (n *node) hasCrashedRepeatedly() bool {
+	return n != nil && n.isProcessNew() && (n.crashes.processCount > 1 || n.crashes.processCount == 1 && n.crashes.beganWithCrash)
 }
 
 // noteNewProcess runs while n.status is still that of the previous process.
@@ -31,7 +38,7 @@ func (c *Coordinator) noteNewProcess(n *node, now time.Duration) {
 	if n.status != nil && n.isProcessNew() && !n.isStopping() && isPrompt {
 		n.crashes.processCount++
 	} else {
-		n.crashes = crashHistory{startTime: n.replyTime}
+		n.crashes = crashHistory{startTime: n.replyTime, beganWithCrash: n.status != nil && !n.isStopping()}
 	}
 	if n.status == nil {
 		n.crashes.startTime = now

@@ -102,17 +102,14 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
 			continue
 		}
-		isInCrashLoop := c.findStore(g.record.Owner).isInCrashLoop()
-		if cause == causeNone || cause == causeRestart && isInCrashLoop {
-			if mirror := c.findPromotionTarget(g, now); mirror != nil {
-				promotions.addItem(mirror, g)
-				continue
-			}
+		if mirror := c.findPromotionTarget(g, cause, now); mirror != nil {
+			promotions.addItem(mirror, g)
+			continue
 		}
 		if cause != causeNone {
 			isAwaitingFollower := cause == causeRestart && c.hasStartingFollower(g, now)
 			// Each process of a crash loop would begin the wait for the local replica again.
-			isOwnerAbandoned := cause != causeRestart && isInCrashLoop
+			isOwnerAbandoned := cause != causeRestart && c.findStore(g.record.Owner).isInCrashLoop()
 			if isOwnerAbandoned || !isAwaitingFollower && !c.isAwaitingLocalReplica(g.record, now) {
 				recoveries = append(recoveries, c.newRecovery(g, cause))
 			}

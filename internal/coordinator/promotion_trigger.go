@@ -96,11 +96,19 @@ func (c *Coordinator) canObtainLease(record *wire.GroupRecord, n *node, now time
 	})
 }
 
-// findPromotionTarget returns the local copy's node if every remote follower can be sealed, hears that
-// node and does not hear the owner. Otherwise it returns nil, as it does when the region is lost.
-func (c *Coordinator) findPromotionTarget(g *group, now time.Duration) *node {
+// needsPromotion reports whether g has a silent owner, or would begin its next epoch on a node that keeps crashing.
+func (c *Coordinator) needsPromotion(g *group, cause recoveryCause, now time.Duration) bool {
 	owner := c.findStore(g.record.Owner)
-	if owner == nil || now < g.promotionRetryTime || !c.hasOwnerFailed(g, owner.promotions.getSilenceTimeout(now), now) {
+	if cause == causeRestart {
+		return owner.hasCrashedRepeatedly()
+	}
+	return cause == causeNone && owner != nil && c.hasOwnerFailed(g, owner.promotions.getSilenceTimeout(now), now)
+}
+
+// findPromotionTarget returns the local copy's node if g needs a promotion, and every remote follower can
+// be sealed and hears that node. Otherwise it returns nil, as it does when the region is lost.
+func (c *Coordinator) findPromotionTarget(g *group, cause recoveryCause, now time.Duration) *node {
+	if now < g.promotionRetryTime || !c.needsPromotion(g, cause, now) {
 		return nil
 	}
 	copies := c.listLocalCopies(g.record, now)
@@ -109,7 +117,8 @@ func (c *Coordinator) findPromotionTarget(g *group, now time.Duration) *node {
 	}
 	mirror := c.findStore(copies[0].Member)
 	for _, follower := range g.record.Followers {
-		if isRemote(follower) && c.findStore(follower.Member).getPeerSilence(mirror.record.Name) >= contactTimeout {
+		n := c.findStore(follower.Member)
+		if isRemote(follower) && (!n.isReachable(now) || n.getPeerSilence(mirror.record.Name) >= contactTimeout) {
 			return nil
 		}
 	}

@@ -46,7 +46,7 @@ func TestSilenceBeforeTheEpochPromotesNoMirror(t *testing.T) {
 		c.nodes[member.Node] = n
 	}
 	for _, epochAge := range []time.Duration{ownerSilenceTimeout - 1, ownerSilenceTimeout} {
-		target := c.findPromotionTarget(&group{record: record, epochTime: now - epochAge}, now)
+		target := c.findPromotionTarget(&group{record: record, epochTime: now - epochAge}, causeNone, now)
 		if isPromoted := target != nil; isPromoted != (epochAge == ownerSilenceTimeout) {
 			t.Errorf("isPromoted=%t with epochAge=%s", isPromoted, epochAge)
 		}

@@ -241,7 +241,7 @@ func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {
 	for _, r := range recoveries {
 		r.replicas, r.hasSentSeals = nil, true
 		for _, name := range r.record.ListNodes() {
-			if n := c.nodes[name]; n.isReachable(now) && r.needsSeal(name) {
+			if n := c.nodes[name]; n.isReachable(now) && (r.needsSeal(name) || r.isRestartedOwner(n)) {
 				batches.addItem(n, r)
 			}
 		}
@@ -260,6 +260,12 @@ func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {
 			}
 		}
 	})
+}
+
+// isRestartedOwner reports whether n runs a later process than the epoch's. That one cannot be fenced
+// in memory, so only its seal saves the wait for the leases.
+func (r *recovery) isRestartedOwner(n *node) bool {
+	return n.record.StoreId == r.record.Owner.StoreId && n.record.Incarnation != r.record.OwnerIncarnation
 }
 
 // needsSeal reports whether the recovery waits for the seal of the node, if that is reachable.

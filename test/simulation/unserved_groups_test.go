@@ -115,10 +115,6 @@ func TestCrashLoopEndsWithinPromotionTime(t *testing.T) {
 		c.callFaultPercent = 0
 		mirror := c.waitUntilMirrorComplete()
 		c.crashRepeatedly(c.owner, 2*time.Second)
-		var err error
-		if c.task.SleepFor(maxPromotionTime); !c.isOwnedBy(mirror) {
-			err = errors.New("the volume is still on the node that crashes")
-		}
-		knownissue.ExpectFailure(t, "A takeover from a node in a crash loop takes over 6 s", err)
+		c.requireWritableOn(mirror, maxPromotionTime)
 	})
 }

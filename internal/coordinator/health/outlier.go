@@ -33,7 +33,7 @@ func ListCauses() []Cause {
 const (
 	// A slow disk's commits take commitTimeFactor times as long as its peers', and at least
 	// minCommitExcess longer. Its probes take probeTimeFactor times as long.
-	commitTimeFactor = 4
+	commitTimeFactor = 3
 	minCommitExcess  = time.Millisecond
 	probeTimeFactor  = 2
 	// A disk that has lost its load stays slow while its probes take commitTimeFactor times as long

@@ -95,28 +95,21 @@ func measureDetectionTimes(
 	return sampleCounts
 }
 
-// While the peers' own commits are several times as long as a node's, a tenth of that node's disk
-// speed does not make it an outlier. The replay is deterministic, so the limits are its results.
 func TestFaultsOfSaturatedMachinesAreDetected(t *testing.T) {
 	const targetSampleCount = 13 // The handovers need the remainder of the 15 s.
 	for name, test := range map[string]struct {
-		injectFault                  func(*Sample)
-		expected                     Cause
-		maxLateCount, maxSampleCount int
+		injectFault    func(*Sample)
+		expected       Cause
+		maxSampleCount int
 	}{
-		"disk times 10": {scaleDiskTime(10), DiskSlow, 81, 33},
-		"disk times 20": {scaleDiskTime(20), DiskSlow, 0, 11},
-		"network delay": {addDelay(50*millisecond, 50*millisecond), NetworkSlow, 0, 5},
-		"CPU share":     {setRunShare(0.1), CPUStarved, 0, 5},
+		"disk times 10": {scaleDiskTime(10), DiskSlow, targetSampleCount},
+		"disk times 20": {scaleDiskTime(20), DiskSlow, 11},
+		"network delay": {addDelay(50*millisecond, 50*millisecond), NetworkSlow, 5},
+		"CPU share":     {setRunShare(0.1), CPUStarved, 5},
 	} {
 		counts := measureDetectionTimes(t, test.injectFault, test.expected, targetSampleCount)
 		if actual := slices.Max(counts); actual > test.maxSampleCount {
 			t.Errorf("%s: a trial took %d samples, expected at most %d", name, actual, test.maxSampleCount)
-		}
-		lateCounts := slices.DeleteFunc(counts, func(count int) bool { return count <= targetSampleCount })
-		if len(lateCounts) > test.maxLateCount {
-			t.Errorf("%s: %d trials took over %d samples, expected at most %d",
-				name, len(lateCounts), targetSampleCount, test.maxLateCount)
 		}
 	}
 }

@@ -6,7 +6,7 @@ const (
 	// A node is slow once it has been an outlier for detectionTime. A normal sample cancels
 	// normalSampleWeight times its duration.
 	detectionTime      = 5 * time.Second
-	normalSampleWeight = 2
+	normalSampleWeight = 1
 	// maxSampleDuration keeps one long pause from counting as a lasting fault.
 	maxSampleDuration = detectionTime / 2
 
