@@ -25,7 +25,7 @@ const databaseLockTimeout = 10 * time.Second
 // databaseSummary describes a stopped member's database, which may lag behind its log.
 type databaseSummary struct {
 	appliedIndex uint64
-	voterCount   int
+	voterNames   []string
 }
 
 // checkDatabase returns an error unless etcd can start from the database and a log that begins
@@ -110,7 +110,7 @@ func (s *databaseSummary) decodeEntry(bucketName, key, value []byte) error {
 			return fmt.Errorf("decode member %q: %w", key, err)
 		}
 		if !member.IsLearner {
-			s.voterCount++
+			s.voterNames = append(s.voterNames, member.Name)
 		}
 	}
 	return nil

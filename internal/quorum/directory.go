@@ -109,7 +109,7 @@ func (d dataDirectory) readLogPosition() (*wire.LogPosition, error) {
 	if err != nil {
 		return nil, err
 	}
-	position.VoterCount = uint32(database.voterCount)
+	position.VoterCount, position.VoterNames = uint32(len(database.voterNames)), database.voterNames
 	if len(entries) > 0 {
 		position.LastTerm, position.LastIndex = entries[len(entries)-1].GetTerm(), entries[len(entries)-1].GetIndex()
 	}

@@ -235,7 +235,8 @@ type LogPosition struct {
 	LastTerm      uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex     uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The voters in the member's database, or 0 if unknown.
-	VoterCount    uint32 `protobuf:"varint,5,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
+	VoterCount    uint32   `protobuf:"varint,5,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
+	VoterNames    []string `protobuf:"bytes,6,rep,name=voter_names,json=voterNames,proto3" json:"voter_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +304,13 @@ func (x *LogPosition) GetVoterCount() uint32 {
 		return x.VoterCount
 	}
 	return 0
+}
+
+func (x *LogPosition) GetVoterNames() []string {
+	if x != nil {
+		return x.VoterNames
+	}
+	return nil
 }
 
 type RaftState struct {
@@ -917,7 +925,7 @@ const file_quorum_proto_rawDesc = "" +
 	"is_cut_off\x18\x14 \x01(\bR\bisCutOff\x1aB\n" +
 	"\x14ObservedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd0\x01\n" +
 	"\vLogPosition\x12&\n" +
 	"\x0fraft_cluster_id\x18\x01 \x01(\x06R\rraftClusterId\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12\x1b\n" +
@@ -925,7 +933,9 @@ const file_quorum_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x1f\n" +
 	"\vvoter_count\x18\x05 \x01(\rR\n" +
-	"voterCount\"\xa4\x02\n" +
+	"voterCount\x12\x1f\n" +
+	"\vvoter_names\x18\x06 \x03(\tR\n" +
+	"voterNames\"\xa4\x02\n" +
 	"\tRaftState\x12&\n" +
 	"\x0fraft_cluster_id\x18\x01 \x01(\x06R\rraftClusterId\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12\x1b\n" +
