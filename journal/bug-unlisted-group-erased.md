@@ -10,8 +10,8 @@
 
 The rule applies from cluster format 3, because an earlier controller writes no tombstone. The version rises only once every node has applied a complete assignment.
 
-**Cost.** A node that restarts frees a deleted group one poll later. The quorum keeps 32,768 tombstones, and more while a node is away. An unlisted group takes space until a rebuild, or until the node is emptied. Commands still say that its volumes do not exist.
+**Cost.** A node that restarts frees a deleted group one poll later. The quorum keeps 32,768 tombstones, and more while a node is away. An unlisted group takes space until a rebuild, or until the node is emptied.
 
 **Tests.** `TestGroupWithoutRecordIsKeptAndNotServed` failed without the fix. `TestRebuiltQuorumDeliversTombstoneToAbsentNode` and `TestOldestTombstonesAreEvictedOnceEveryNodeHasAppliedThem` cover the tombstones.
 
-**Open.** `TestVolumeOfAnUnlistedGroupIsNotReportedAsAbsent` is expected to fail: a listing answers `not_found` for a volume that the warning names.
+**Lookups.** Commands at first answered `not_found` for an unlisted volume, which a host takes for a deletion. Nodes now report the names and the tenant of each unlisted group, and a lookup returns `unavailable`, except to another tenant. A new leader does the same for every unknown name until the nodes have reported, which costs up to 3 s. `TestVolumeOfAnUnlistedGroupIsNotReportedAsAbsent` failed without that.
