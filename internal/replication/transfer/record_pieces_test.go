@@ -28,7 +28,7 @@ func TestLargeRecordContinuesInTheNextSession(t *testing.T) {
 	standby.runTask(func(task *eventloop.Task) {
 		for sessionCount := 1; sessionCount <= testPieceCount; sessionCount++ {
 			standby.failingRequestNumber = standby.requestCount + 2 // Each session carries one reply.
-			if text := standby.recoverThrough(task, 1); text == "" && sessionCount == 1 {
+			if text := standby.recoverFirstRecord(task); text == "" && sessionCount == 1 {
 				t.Error("the first reply has the whole record, expected a piece")
 			}
 		}
@@ -44,7 +44,7 @@ func TestPiecesOfAnAbandonedReadExpire(t *testing.T) {
 	standby, _ := startPairWithLargeRecord(t)
 	standby.failingRequestNumber = 2
 	standby.runTask(func(task *eventloop.Task) {
-		standby.recoverThrough(task, 1)
+		standby.recoverFirstRecord(task)
 		for _, expected := range []int{1, 0} {
 			if standby.source.RunTick(standby.loop.now); len(standby.manager.partialRecords) != expected {
 				t.Errorf("partialCount=%d at %s, expected %d", len(standby.manager.partialRecords), standby.loop.now, expected)

@@ -77,12 +77,12 @@ func createRecordFetch(fork uint64) *wire.GroupFetch {
 	return &wire.GroupFetch{GroupId: testGroupID, Epoch: 1, Fork: fork, Sources: []*wire.FetchSource{source}}
 }
 
-// recoverThrough seals the replica, and returns the error of its fetch.
-func (n *testNode) recoverThrough(task *eventloop.Task, fork uint64) string {
+// recoverFirstRecord seals the replica, and returns the error of its fetch.
+func (n *testNode) recoverFirstRecord(task *eventloop.Task) string {
 	n.state.IsSealed = true
 	n.state.ChangeCount++
 	for {
-		request := &wire.FetchRequest{Groups: []*wire.GroupFetch{createRecordFetch(fork)}}
+		request := &wire.FetchRequest{Groups: []*wire.GroupFetch{createRecordFetch(1)}}
 		if result := n.manager.FetchGroups(task, request).Results[0]; !result.IsPending {
 			return result.Error
 		}
@@ -92,7 +92,7 @@ func (n *testNode) recoverThrough(task *eventloop.Task, fork uint64) string {
 func TestRecordThatTakesLongerThanTheTimeoutIsFetchedAndMeasured(t *testing.T) {
 	_, standby := startNodePair(t, 1)
 	standby.runTaskOnSlowLink(func(task *eventloop.Task) {
-		if text := standby.recoverThrough(task, 1); text != "" {
+		if text := standby.recoverFirstRecord(task); text != "" {
 			t.Error(text)
 		}
 	})
@@ -107,7 +107,7 @@ func TestReplyThatStopsArrivingTimesOut(t *testing.T) {
 	_, standby := startNodePair(t, 1)
 	standby.runTaskOnSlowLink(func(task *eventloop.Task) {
 		standby.loop.PostAfter(stallTime, func() { standby.link.isStalled = true })
-		text := standby.recoverThrough(task, 1)
+		text := standby.recoverFirstRecord(task)
 		if silence := standby.loop.now - stallTime; text == "" || (silence-SourceTimeout).Abs() > time.Second {
 			t.Errorf("the fetch returned %q after a silence of %s, expected an error after %s", text, silence, SourceTimeout)
 		}
@@ -119,7 +119,7 @@ func TestRecoveryKeepsTheRecordThatTheRelayIsReceiving(t *testing.T) {
 	standby.runTaskOnSlowLink(func(task *eventloop.Task) {
 		standby.group.StartRelay(standby.source, createRecordFetch(2), func() bool { return true })
 		task.SleepFor(10 * time.Second)
-		if text := standby.recoverThrough(task, 1); text != "" || standby.requestCount != 1 {
+		if text := standby.recoverFirstRecord(task); text != "" || standby.requestCount != 1 {
 			t.Errorf("error=%q requestCount=%d, expected only the request of the relay", text, standby.requestCount)
 		}
 	})
