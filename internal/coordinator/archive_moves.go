@@ -123,6 +123,7 @@ func (c *Coordinator) moveArchives(task *eventloop.Task, destination *node, cand
 			groups = append(groups, g)
 			request.Copies = append(request.Copies, &wire.ArchiveCopy{
 				Record: g.record, NewEpoch: report.NewEpoch, SourceNode: c.findArchiveSource(report, c.getTime()).record.Name,
+				RepairNodes: c.listArchiveRepairNodes(report, destination),
 			})
 		}
 	}
@@ -137,6 +138,18 @@ func (c *Coordinator) moveArchives(task *eventloop.Task, destination *node, cand
 		}
 	}
 	c.commitReports(task, groups, records)
+}
+
+// listArchiveRepairNodes returns the nodes that may have a block which is corrupt at a copy's source.
+// Every holder must answer for such a block, since the copy can replace it.
+func (c *Coordinator) listArchiveRepairNodes(report *wire.FailoverReport, destination *node) (names []string) {
+	for _, n := range c.listArchiveNodes(report) {
+		names = append(names, n.record.Name)
+	}
+	if mirror := c.findStore(report.OldMirror); report.RetainsMirrorArchive && mirror != destination && mirror.isUp(c.getTime()) {
+		names = append(names, mirror.record.Name)
+	}
+	return names
 }
 
 // countLostWriteLists returns the numbers of groups whose lost writes n keeps, and has yet to itemize.

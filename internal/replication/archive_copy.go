@@ -62,7 +62,7 @@ func (e *Engine) copyArchive(task *eventloop.Task, request *wire.ArchiveCopy) er
 	case g == nil || g.metadata.Record.FindReport(newEpoch) == nil:
 		return transfer.ErrReplicaChanged
 	case g.metadata.ArchiveCopies[newEpoch]:
-		return nil
+		return g.repairArchive(task, newEpoch, request.RepairNodes)
 	case g.isCopyingArchive:
 		return fmt.Errorf("node %s is still copying", e.options.NodeName)
 	}
@@ -84,7 +84,10 @@ func (e *Engine) copyArchive(task *eventloop.Task, request *wire.ArchiveCopy) er
 		}
 		return err
 	}
-	return e.getPeer(source).source.RunBackgroundFetch(task, runFetch)
+	if err := e.getPeer(source).source.RunBackgroundFetch(task, runFetch); err != nil {
+		return err
+	}
+	return g.repairArchive(task, newEpoch, request.RepairNodes)
 }
 
 func (g *group) saveArchiveCopyState(newEpoch uint64, isFinished bool) {

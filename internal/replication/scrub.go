@@ -92,6 +92,9 @@ func (e *Engine) runScrubStep(task *eventloop.Task) time.Duration {
 		return time.Minute
 	}
 	for _, corruption := range result.Corruptions {
+		if e.repairScrubbedArchive(task, corruption) {
+			continue
+		}
 		if g := e.groups[corruption.Group]; g != nil {
 			_ = g.transfer.RepairBlock(task, corruption) // It has logged the failure, and the next pass tries again.
 		}

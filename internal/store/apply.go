@@ -202,8 +202,14 @@ func (s *Store) applyRepair(r *replica, repair *entry) error {
 	repaired := repair.blocks[0]
 	identity := log.BlockIdentity{Group: r.group, Volume: repair.volume, Block: repair.getLayout().start, Sequence: repair.sequence}
 	s.addBlockLiveBytes(repaired, -BlockSizeBytes)
-	if index, isInTail := searchEntries(r.tail, identity.Sequence); isInTail {
-		r.tail[index].record.Store(nil) // The cached data can be a placeholder.
+	dropCachedData := func(entries []*entry) { // It can be a placeholder.
+		if index, exists := searchEntries(entries, identity.Sequence); exists {
+			entries[index].record.Store(nil)
+		}
+	}
+	dropCachedData(r.tail)
+	for _, archive := range r.archives {
+		dropCachedData(archive.entries)
 	}
 	var moves []referenceMove
 	err := s.findReferences([]log.StoredBlock{{BlockIdentity: identity}}, func(_ int, found heldReference) {

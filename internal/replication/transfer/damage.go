@@ -50,8 +50,13 @@ func (g *Group) listOtherNodes() []string {
 // NotePlaceholders precedes the mutation that stores record.
 func (g *Group) NotePlaceholders(record *store.Record) {
 	if record.HasPlaceholder() {
-		g.noteDamage(listPlaceholders(record.AppendVersions(nil)), nil)
+		g.noteDamage(ListRecordPlaceholders(record), nil)
 	}
+}
+
+// ListRecordPlaceholders returns the corrupt blocks of record, without their group.
+func ListRecordPlaceholders(record *store.Record) []*store.CorruptionError {
+	return listPlaceholders(record.AppendVersions(nil))
 }
 
 func listPlaceholders(versions []store.Version) (blocks []*store.CorruptionError) {

@@ -1,0 +1,68 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator"
+)
+
+// completeReportOfVictim loses the writes of writeVictim, and returns the data of the first.
+func (c *scenario) completeReportOfVictim() []byte {
+	c.blockRemoteLog()
+	data := c.writeVictim()
+	c.failHomeRegion()
+	c.repairCluster()
+	c.waitUntilTrue("the report is complete", func() bool { return c.getFailover("first").State == "complete" })
+	return data
+}
+
+func (c *scenario) listArchiveHolders() (holders []*node) {
+	for _, holder := range c.group.record.FindReport(2).ListArchiveHolders() {
+		holders = append(holders, c.findNode(holder.Node))
+	}
+	return holders
+}
+
+func (c *scenario) requireIntactLostWrites() {
+	response, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).ListLostWrites,
+		&epochvolv1.ListLostWritesRequest{Name: "first", NewEpoch: 2, IncludeData: true})
+	c.requireSuccess(err)
+	if lost := response.LostWrites; len(lost) != 2 || lost[0].Kind != "write" {
+		c.reportFailure("the first of %d lost writes has no data", len(lost))
+	}
+}
+
+func TestDrainKeepsTheIntactCopyOfALostWrite(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		data := c.completeReportOfVictim()
+		holders := c.listArchiveHolders()
+		c.scrubRate = 1 // The scrub must not repair the block first.
+		c.restartWithCorruptData(holders[0], data)
+		c.task.SleepFor(time.Second)
+		c.drainNode(holders[1])
+		c.waitUntilTrue("the copy is replaced", func() bool { return !slices.Contains(c.listArchiveHolders(), holders[1]) })
+		c.requireIntactLostWrites()
+	})
+}
+
+func TestScrubRepairsEachCopyOfALostWrite(t *testing.T) {
+	for firstIndex := range 2 {
+		t.Run(fmt.Sprint("holder", firstIndex), func(t *testing.T) {
+			runScenario(t, 1, 3*time.Second, func(c *scenario) {
+				data := c.completeReportOfVictim()
+				holders := c.listArchiveHolders()
+				c.scrubRate = 1 << 20
+				c.restartWithCorruptData(holders[firstIndex], data)
+				c.task.SleepFor(150 * time.Second) // More than two scrub periods.
+				c.restartWithCorruptData(holders[1-firstIndex], data)
+				c.task.SleepFor(time.Second)
+				c.waitUntilRepaired()
+				c.requireIntactLostWrites()
+			})
+		})
+	}
+}
