@@ -152,11 +152,12 @@ func (c *Coordinator) fetchDumps(task *eventloop.Task) ([]nodeDump, error) {
 	var refusal error
 	task.RunParallel(len(nodes), maxParallelDumpCount, func(task *eventloop.Task, index int) {
 		response, err := c.callNode(task, nodes[index], &wire.NodeRequest{Kind: &wire.NodeRequest_Dump{Dump: &wire.DumpRequest{}}}, dumpTimeout)
-		if response.GetError() != "" {
+		switch {
+		case response.GetError() != "":
 			refusal = err
-		} else if err != nil {
+		case err != nil:
 			c.logger.Warn("a node did not return its records", "error", err)
-		} else if response.Dump.GetNode() != nil && response.Status != nil {
+		case response.Dump.GetNode() != nil && response.Status != nil:
 			dumps[index] = nodeDump{response.Dump, response.Status}
 		}
 	})
