@@ -24,7 +24,7 @@ type route int
 
 const (
 	routeDirect route = iota
-	// routeRelay passes through a controller of a region that is neither the caller's nor the node's.
+	// routeRelay passes through a controller of another region. One of the node's region is the last choice.
 	routeRelay
 	routeCount
 )
@@ -69,9 +69,11 @@ func newRouter(cluster *config.Cluster, ownRegion string, transport nodeTranspor
 	r := &router{transport: transport, isReachable: isReachable, logger: logger, regions: map[string]*regionRoutes{}}
 	for _, region := range cluster.Regions {
 		routes := &regionRoutes{}
-		for _, controller := range cluster.Controllers {
-			if controller.Region != ownRegion && controller.Region != region {
-				routes.relayNames = append(routes.relayNames, controller.Name)
+		for _, isInNodeRegion := range []bool{false, true} {
+			for _, controller := range cluster.Controllers {
+				if controller.Region != ownRegion && (controller.Region == region) == isInNodeRegion {
+					routes.relayNames = append(routes.relayNames, controller.Name)
+				}
 			}
 		}
 		r.regions[region] = routes

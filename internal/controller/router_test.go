@@ -125,6 +125,21 @@ func TestRouterKeepsTheDirectRouteForSlowAndFailedNodes(t *testing.T) {
 	})
 }
 
+func TestRouterRelaysThroughTheNodesRegionIfTheThirdIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &config.Cluster{Regions: []string{"north"}, Controllers: []config.Controller{
+			{Name: "west-controller", Region: "west"}, {Name: "north-controller", Region: "north"},
+		}}
+		isReachable := func(name string) bool { return name != "west-controller" }
+		router := newRouter(cluster, "east", &fakeTransport{}, isReachable, slog.New(slog.DiscardHandler))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := router.callNode(ctx, &wire.RelayRequest{Region: "north", ControlAddress: "cut"}); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
 func TestRouterRelaysToItsOwnRegion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &config.Cluster{Regions: []string{"east"}, Controllers: []config.Controller{

@@ -156,7 +156,8 @@ func (c *Coordinator) planRemoval(g *group, status *wire.GroupStatus, follower *
 		return
 	}
 	isRemoved := n == nil ||
-		follower.Role == wire.Role_ROLE_STANDBY && c.isStandbyBlockingPromotion(edit.record, status, n, now)
+		follower.Role == wire.Role_ROLE_STANDBY && c.isStandbyBlockingPromotion(edit.record, status, n, now) ||
+		follower.Role == wire.Role_ROLE_WITNESS && c.isWitnessCutOff(g, status, n, p)
 	if n != nil && follower.Role == wire.Role_ROLE_WITNESS && (isLeaving(edit.record, n) || !n.isUp(now)) {
 		isUnneeded := status.IsStandbyCurrent && (status.IsStandbyComplete || !status.IsWitnessNeeded)
 		needsReplacement := isLeaving(edit.record, n) || c.isTimedOut(n, now)
@@ -166,6 +167,18 @@ func (c *Coordinator) planRemoval(g *group, status *wire.GroupStatus, follower *
 	if isRemoved {
 		edit.beginRemoval(follower)
 	}
+}
+
+// isWitnessCutOff reports whether the owner's only possible lease is that of witness, which does not hear it, while a replacement does.
+func (c *Coordinator) isWitnessCutOff(g *group, status *wire.GroupStatus, witness *node, p *placementBatch) bool {
+	ownerName := g.record.Owner.Node
+	if status.IsServing || status.IsSealed || p.now-g.epochTime < witnessTimeout ||
+		c.findStore(g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()).isUp(p.now) ||
+		!witness.isUp(p.now) || witness.getPeerSilence(ownerName) < witnessTimeout {
+		return false
+	}
+	replacement := p.findNode(c.nodes[ownerName], witness.region, wire.Role_ROLE_WITNESS, g.record)
+	return replacement.isUp(p.now) && replacement.getPeerSilence(ownerName) < contactTimeout
 }
 
 // raiseFloorForNewStandby lets a new standby tell from the record that its replica is empty or old,

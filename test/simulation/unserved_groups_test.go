@@ -88,6 +88,19 @@ func TestVolumeDoesNotReturnToNodeWithoutPathToItsFollowers(t *testing.T) {
 	})
 }
 
+func TestNewOwnerThatIsCutOffFromItsWitnessGetsAnother(t *testing.T) {
+	runScenario(t, 3, 10*time.Second, func(c *scenario) {
+		c.blockTraffic(untilEnd, func(from, to host) bool {
+			return from == c.standby.host && to == c.witness.host || from == c.witness.host && to == c.standby.host
+		})
+		c.markRegionImpaired(north, untilEnd)
+		c.cutRegionPower(east, untilEnd)
+		c.requireOwnerRegionAfter(30*time.Second, north)
+		c.connectToOwner()
+		c.writeBlocks(2)
+	})
+}
+
 func TestVolumeWithUnreachableWitnessIsDegraded(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		c.callFaultPercent = 0
