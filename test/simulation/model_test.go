@@ -240,6 +240,13 @@ func (i *instance) observeAppends() {
 	}
 }
 
+// listChangedBlocks accepts a record without its data, and returns versions with arbitrary data.
+func listChangedBlocks(record store.Record) []store.Version {
+	blockCount := record.CountDataBlocks()
+	record.Data, record.Checksums = make([]byte, blockCount*store.BlockSizeBytes), make([]uint32, blockCount)
+	return record.AppendVersions(nil)
+}
+
 func (i *instance) appendEntry(e *epochModel, record *store.Record) {
 	s, entry := i.simulation, &logEntry{epoch: e.number, volumes: map[uint32]*volumeState{}}
 	if len(e.log) > 0 {
@@ -259,7 +266,7 @@ func (i *instance) appendEntry(e *epochModel, record *store.Record) {
 		entry.operation.sequence = uint64(record.Sequence)
 		s.checkNotExcluded(entry.operation)
 		state := *e.getVolumeState(uint32(record.Volume), uint64(len(e.log)))
-		versions := record.AppendVersions(nil)
+		versions := listChangedBlocks(*record)
 		for sector := record.Offset / sectorBytes; sector < (record.Offset+record.Length)/sectorBytes; sector++ {
 			// A zeroing creates no version of a block that it leaves unchanged. If it should, the replicas differ from the model.
 			block := sector * sectorBytes / store.BlockSizeBytes
