@@ -83,6 +83,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		}
 		if running != nil {
 			err = errors.Join(err, running.markStopped(i.machine.CheckFiles))
+			p.directory.reserveMarkerSpace()
 		}
 	}()
 	if i.machine, err = p.newMachine(); err != nil {
@@ -108,6 +109,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		return fmt.Errorf("load %s: %w", p.directory.getStorePath(), err)
 	}
 	i.exports = exports.Directory{Engine: i.engine, Loop: i.loop, NodeName: p.Name}
+	p.directory.releaseMarkerSpace()
 	if running, err = marker.markRunning(); err != nil {
 		return err
 	}

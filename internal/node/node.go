@@ -15,6 +15,7 @@ import (
 	"github.com/epochvol/epochvol/internal/slowdown"
 	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/transport"
+	"github.com/epochvol/epochvol/internal/vfs"
 )
 
 // Options configures RunNode.
@@ -68,6 +69,13 @@ func RunNode(ctx context.Context, options Options) error {
 		if errors.Is(err, replication.ErrIncarnationEnded) {
 			p.Logger.Warn("reopening the store", "cause", err)
 			continue
+		}
+		if vfs.IsOutOfSpace(err) || errors.Is(err, store.ErrNoSpace) {
+			// Other files took the space of records that were admitted, and not yet acknowledged.
+			p.Logger.Error("the filesystem is full; reopening the store", "cause", err)
+			if clock.SleepFor(ctx, rereadDelay) {
+				continue
+			}
 		}
 		cause, isReadError := errors.AsType[*store.ReadError](err)
 		if !isReadError {

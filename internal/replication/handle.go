@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/blockio"
 	"github.com/epochvol/epochvol/internal/store"
@@ -35,6 +36,7 @@ type Handle struct {
 	clientTenant  string
 	connection    Connection
 	disconnect    func()
+	openTime      time.Duration
 	limiter       *volumeLimiter
 	tenantMetrics tenantMetricsCache
 	// index is the position in group.handles.
@@ -62,7 +64,7 @@ func (e *Engine) OpenHandle(target Target, connection Connection, disconnect fun
 	g := e.groups[store.GroupID(target.GroupID)]
 	h := &Handle{
 		group: g, volume: store.VolumeID(target.Volume.Id), clientTenant: target.ClientTenant,
-		snapshotID: target.SnapshotID, connection: connection, disconnect: disconnect,
+		snapshotID: target.SnapshotID, connection: connection, disconnect: disconnect, openTime: e.getTime(),
 	}
 	h.isSynchronous = g.getCatalog().FindVolume(target.Volume.Id).GetIsSynchronous()
 	h.bindSource(target.DrillID)

@@ -62,6 +62,8 @@ type owner struct {
 	edgeBlocks    map[blockAddress]*edgeBlock
 	// heldReplies are flushes and reads that wait for a lease or for a confirmation.
 	heldReplies []heldReply
+	// spaceTimeoutCheckTime is when endUnstorableRequests last looked for expired requests.
+	spaceTimeoutCheckTime time.Duration
 
 	isAcknowledgeScheduled, isAwaitingCommit, isAwaitingMemory bool
 	lastThrottleTime                                           time.Duration
@@ -432,6 +434,7 @@ func (o *owner) runTick(now time.Duration) {
 	}
 	o.updateStreams(now)
 	o.trimLog(now)
+	o.endUnstorableRequests(now)
 	o.resumeRequests()
 	o.log.releaseMemory()
 	o.waitingWrites.releaseMemory()

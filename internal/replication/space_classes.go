@@ -22,7 +22,8 @@ type classSpace struct {
 	optionalCopies
 	withdrawal reserveWithdrawal
 	// drillPins is immutable, and is nil unless the node is short of space.
-	drillPins []*wire.DrillPin
+	drillPins         []*wire.DrillPin
+	isFilesystemShort bool
 }
 
 func (e *Engine) updateSpaceState() {
@@ -30,6 +31,16 @@ func (e *Engine) updateSpaceState() {
 	e.startEviction()
 	e.logFastestGrower()
 	e.updateDrillPins()
+	e.logFilesystemShortage()
+}
+
+func (e *Engine) logFilesystemShortage() {
+	usage := e.store.GetUsage()
+	isShort := usage.IsLimitedByFilesystem && isShortOfSpace(usage.LiveBytes, usage.UsableBytes)
+	if isShort && !e.classSpace.isFilesystemShort {
+		e.logger.Warn("the filesystem is nearly full, and lowers the store's capacity", "capacity_bytes", usage.CapacityBytes)
+	}
+	e.classSpace.isFilesystemShort = isShort
 }
 
 // measureClasses divides the live bytes among the classes.
@@ -132,7 +143,7 @@ func (g *group) canStoreRecord(record *store.Record) bool {
 	case dataBytes == 0:
 		return !record.HasZeroedBlocks() || e.store.IsWithinHardLimit()
 	case record.Sequence <= g.inbound.overdueThrough:
-		return e.store.CanFit(dataBytes)
+		return e.store.CanFit(dataBytes) || e.store.CanFitInSpareFiles(dataBytes)
 	case g.isStandby() && record.Sequence > g.inbound.requiredThrough:
 		return dataBytes <= e.getUnclaimedBytes(capacity.ClassStandby)
 	}

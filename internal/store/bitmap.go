@@ -48,10 +48,10 @@ func (s *Store) isRebuildingBitmaps() bool { return len(s.applied.rebuild.trees)
 // that part grows only as collection frees space, so it never stalls writers.
 func (s *Store) addRestartReserve(deficitBytes int64) int64 {
 	rebuild := &s.applied.rebuild
-	deficitBytes += s.limits.restartBytes
+	deficitBytes += s.getLimits().restartBytes
 	if !s.isRebuildingBitmaps() {
 		rebuild.creditBytes -= max(rebuild.deficitBytes-deficitBytes, 0) / reserveShareDivisor
-		rebuild.creditBytes = max(min(rebuild.creditBytes, deficitBytes-s.limits.maxDeficitBytes/2), 0)
+		rebuild.creditBytes = max(min(rebuild.creditBytes, deficitBytes-s.getLimits().maxDeficitBytes/2), 0)
 	}
 	rebuild.deficitBytes = deficitBytes
 	return deficitBytes - rebuild.creditBytes

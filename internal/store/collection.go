@@ -20,8 +20,7 @@ const (
 	// minStepBytes is how much one step copies, in several requests, unless its requests are larger.
 	minStepBytes = 1 << 20
 	// idleStepBytes is how much an idle store copies for each poll.
-	idleStepBytes     = 4 << 20
-	minSpareFileCount = 2
+	idleStepBytes = 4 << 20
 )
 
 // collectionState is guarded by Store.collectionMutex.
@@ -80,25 +79,6 @@ func (s *Store) startCollectionStep() (hasMoreWork bool, err error) {
 		return false, s.failStore(fmt.Errorf("collect garbage: %w", err))
 	}
 	return hasMoreWork, nil
-}
-
-// adjustSpareFiles prepares the log's next file, or removes one that will not be needed soon.
-func (s *Store) adjustSpareFiles() (hasMoreWork bool, err error) {
-	maxSpareCount := int64(minSpareFileCount)
-	if !s.space.isIdle.Load() {
-		maxSpareCount += int64(2 * s.options.CheckpointIntervalBytes / s.options.SegmentBytes)
-	}
-	fileCount := s.pool.GetFileCount()
-	switch spareCount := s.pool.GetSpareCount(); {
-	case spareCount > maxSpareCount || spareCount > 0 && fileCount > s.limits.segmentCount:
-		return true, s.pool.RemoveSpareFile()
-	case spareCount < minSpareFileCount && s.space.isLogSegmentHalfFull.Load():
-		// Zero-filling halves the latency of small commits, and would halve the throughput of large ones.
-		err = s.pool.CreateSpareFile(s.space.hasSmallCommits.Load())
-		// A commit that finds no spare file creates one itself, while every writer waits.
-		return err == nil && s.pool.GetFileCount() > fileCount, err
-	}
-	return false, nil
 }
 
 func (s *Store) collectGarbage() (hasMoreWork bool, err error) {

@@ -183,7 +183,7 @@ func (s *Store) cacheCommittedEntries(mutations []mutation) {
 // takes a caller that ignores SpaceThrottled, it runs maintenance itself.
 func (s *Store) allocateLogSegment() (*segment.Segment, error) {
 	for {
-		allocated, err := s.pool.AllocateSegment(false, s.space.reservedCount.Load())
+		allocated, err := s.allocateUnreservedSegment()
 		if !errors.Is(err, ErrNoSpace) {
 			return allocated, err
 		}
@@ -197,7 +197,7 @@ func (s *Store) allocateLogSegment() (*segment.Segment, error) {
 			return nil, err
 		}
 		if !hasIndexWork && !hasCollectionWork && checkpointCount == s.counters.checkpointCount.Load() {
-			return s.pool.AllocateSegment(false, s.space.checkpointSegmentCount.Load()-s.limits.overdraftCount*logOverdraftPercent/100)
+			return s.allocateOverdraftSegment()
 		}
 	}
 }

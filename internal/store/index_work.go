@@ -26,7 +26,7 @@ func (s *Store) getPendingBytes() uint64 {
 // needsPendingBytes reports whether the store is so full that it must find the overwritten blocks.
 func (s *Store) needsPendingBytes() bool {
 	pendingBytes := s.getPendingBytes()
-	isNearlyFull := s.applied.liveBytes+s.index.GetDirtyBytes()+pendingBytes > s.limits.usableBytes
+	isNearlyFull := s.applied.liveBytes+s.index.GetDirtyBytes()+pendingBytes > s.getLimits().usableBytes
 	return pendingBytes > 0 && (isNearlyFull || s.isCollectionStalled())
 }
 

@@ -6,7 +6,7 @@ package store
 
 // inheritDeficit follows recovery.
 func (s *Store) inheritDeficit() {
-	s.space.inheritedDeficit.Store(max(s.getFreeDeficit()-s.limits.maxDeficitBytes, 0))
+	s.space.inheritedDeficit.Store(max(s.getFreeDeficit()-s.getLimits().maxDeficitBytes, 0))
 }
 
 // setFreeDeficit needs maintenanceMutex.

@@ -36,10 +36,8 @@ type Options struct {
 	Directory  string
 	// CapacityBytes limits the size of all files together. It must hold 32 segments, so at least 2 MiB.
 	// Only a store that could otherwise free nothing exceeds it, by spaceLimits.overdraftCount.
+	// A lower capacity applies for as long as the filesystem cannot hold this one.
 	CapacityBytes uint64
-	// AvailableBytes, unless it is 0, lowers CapacityBytes for as long as the disk is short of space.
-	// SegmentBytes, which is permanent, is still derived from the full capacity.
-	AvailableBytes uint64
 	// SegmentBytes is the size of each file: a multiple of 4 KiB from 64 KiB to 1 GiB.
 	// An existing store keeps the value that it was created with.
 	SegmentBytes uint64
@@ -69,7 +67,6 @@ type Options struct {
 func (o Options) applyDefaults() Options {
 	segmentBytes := max(min(o.CapacityBytes/256, 16<<20), o.CapacityBytes/largeStoreSegmentCount, minSegmentBytes)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, min(uint64(1)<<(bits.Len64(segmentBytes)-1), maxSegmentBytes))
-	o.CapacityBytes = min(o.CapacityBytes, cmp.Or(o.AvailableBytes, o.CapacityBytes))
 	o.MaxTailCacheBytes = cmp.Or(o.MaxTailCacheBytes, DefaultMaxTailCacheBytes)
 	o.IndexMemoryBytes = cmp.Or(o.IndexMemoryBytes, min(o.CapacityBytes/32, maxDerivedIndexMemoryBytes))
 	o.TailCacheBytes = cmp.Or(o.TailCacheBytes, min(o.CapacityBytes/64, o.MaxTailCacheBytes))

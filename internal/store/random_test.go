@@ -210,7 +210,11 @@ func TestFailureOfAnyOperation(t *testing.T) {
 		for err == nil && remainingCount >= 0 {
 			err = h.runStep()
 		}
-		if kind != vfs.OperationRead {
+		if isCreationRefused := vfs.IsOutOfSpace(injected) && kind != vfs.OperationWrite && kind != vfs.OperationSync; isCreationRefused && err == nil {
+			for range 20 { // The store continues without the file.
+				requireNoError(t, h.runStep())
+			}
+		} else if kind != vfs.OperationRead {
 			_, commitErr := h.store.CommitMutations()
 			_, readErr := h.store.ReadBlocks(1, 1, 0, 1, 1)
 			if !errors.Is(err, injected) || !errors.Is(commitErr, ErrFailed) || !errors.Is(readErr, ErrFailed) {

@@ -49,7 +49,9 @@ func (s *Store) recoverState() error {
 			return err
 		}
 	}
-	s.pool.CollectSpareFiles()
+	if err := s.pool.CollectSpareFiles(); err != nil {
+		return err
+	}
 	if err := s.replayLog(recovered); err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"math"
 	"sync/atomic"
 
 	"github.com/epochvol/epochvol/internal/capacity"
@@ -32,13 +34,12 @@ const (
 // only what it frees. Checkpoints release what it has emptied. If they are late, callers are
 // throttled too, and last the log stops at the segments reserved for maintenance.
 type spaceLimits struct {
-	segmentCount int64
+	capacityBytes uint64
+	segmentCount  int64
 	// overdraftCount segments beyond segmentCount are the last resort. Freeing space takes segments
 	// first: for the commit of a deletion, for merges, for copies and for a checkpoint.
 	overdraftCount int64
 	usableBytes    uint64
-	// hardLimitBytes is the limit of IsWithinHardLimit. OpenStore sets it.
-	hardLimitBytes uint64
 	// frameAreaBytes is the part of a segment before its summary.
 	frameAreaBytes uint64
 	// indexReserveBytes is the least space that is kept for the next checkpoint.
@@ -61,6 +62,7 @@ type spaceLimits struct {
 func computeSpaceLimits(options Options) spaceLimits {
 	capacityBytes, segmentBytes := options.CapacityBytes, options.SegmentBytes
 	limits := spaceLimits{
+		capacityBytes:     capacityBytes,
 		segmentCount:      int64((capacityBytes - superblockFileBytes - logMarkBytes) / segmentBytes),
 		frameAreaBytes:    log.ComputeFrameAreaBytes(segmentBytes),
 		indexReserveBytes: min(capacityBytes/64, 256<<20),
@@ -78,8 +80,9 @@ func computeSpaceLimits(options Options) spaceLimits {
 	// Three segments are open for writing, and two more keep a full store clear of the throttle.
 	reservedCount := int64(codec.DivideRoundingUp(limits.indexReserveBytes, segmentBytes)) + 1 + relocationSegmentCount
 	overshootCount := int64(codec.DivideRoundingUp(min(capacityBytes/32, maxOvershootBytes), segmentBytes)) + 1
-	dataSegmentCount := limits.segmentCount - reservedCount - overshootCount - 5
+	dataSegmentCount := max(limits.segmentCount-reservedCount-overshootCount-5, 0)
 	limits.usableBytes = min(capacity.Usable.GetBytes(capacityBytes), uint64(dataSegmentCount)*(segmentBytes-limits.minGainBytes))
+	limits.usableBytes = max(limits.usableBytes, BlockSizeBytes)
 	return limits
 }
 
@@ -88,6 +91,8 @@ type spaceGauges struct {
 	unappliedBytes                        atomic.Int64
 	liveBytes, indexBytes                 atomic.Uint64
 	reservedCount, checkpointSegmentCount atomic.Int64
+	// hardLimitBytes is the limit of IsWithinHardLimit.
+	hardLimitBytes atomic.Uint64
 	// surchargeBytes adds getSurchargeBytes of the unapplied mutations.
 	surchargeBytes atomic.Int64
 	// pendingBytes of liveBytes may be overwritten blocks that the index has not found yet.
@@ -122,7 +127,7 @@ func (s *Store) IsThrottled() bool {
 
 func (s *Store) isBacklogAtLimit() bool {
 	backlogBytes := s.space.unappliedBytes.Load() + s.space.surchargeBytes.Load()
-	return backlogBytes > min(int64(s.limits.backlogBytes), s.space.unreservedBytes.Load())
+	return backlogBytes > min(int64(s.getLimits().backlogBytes), s.space.unreservedBytes.Load())
 }
 
 // GetSpaceState tells the caller whether to add data. It only loads atomic variables.
@@ -139,7 +144,7 @@ func (s *Store) GetSpaceState() SpaceState {
 func (s *Store) HasFreeSpace() bool { return s.getCapacityState() == SpaceAvailable }
 
 func (s *Store) isDeficitAtLimit() bool {
-	limitBytes := s.limits.maxDeficitBytes + s.space.inheritedDeficit.Load()
+	limitBytes := s.getLimits().maxDeficitBytes + s.space.inheritedDeficit.Load()
 	return s.getFreeDeficit() > limitBytes && !s.space.isExhausted.Load()
 }
 
@@ -147,9 +152,9 @@ func (s *Store) getCapacityState() SpaceState {
 	unappliedBytes, liveBytes := uint64(s.space.unappliedBytes.Load()), s.space.liveBytes.Load()
 	isShortOfSegments := s.isShortOfSegments()
 	switch {
-	case liveBytes >= s.limits.usableBytes+s.space.pendingBytes.Load() || isShortOfSegments && s.space.isExhausted.Load():
+	case liveBytes >= s.getLimits().usableBytes+s.space.pendingBytes.Load() || isShortOfSegments && s.space.isExhausted.Load():
 		return SpaceFull
-	case isShortOfSegments || liveBytes+unappliedBytes > s.limits.usableBytes || s.isBacklogAtLimit():
+	case isShortOfSegments || liveBytes+unappliedBytes > s.getLimits().usableBytes || s.isBacklogAtLimit():
 		return SpaceThrottled
 	}
 	return SpaceAvailable
@@ -169,7 +174,7 @@ func (s *Store) getFreeDeficit() int64 {
 // Without bitmaps it would read a leaf for each block, so it then waits until the reserves are used up.
 func (s *Store) getCollectionDeficit() int64 {
 	if s.space.isRebuilding.Load() {
-		return s.getFreeDeficit() - s.limits.burstBytes
+		return s.getFreeDeficit() - s.getLimits().burstBytes
 	}
 	return max(s.getFreeDeficit(), s.space.garbageDeficit.Load())
 }
@@ -177,7 +182,7 @@ func (s *Store) getCollectionDeficit() int64 {
 // getMaintenanceRequestBytes returns how much work collection and checkpoints may put in the disk's queue.
 // A busy disk serves its users in proportion to what they have queued, so this grows with the deficit.
 func (s *Store) getMaintenanceRequestBytes() int {
-	doublingCount := max(s.getFreeDeficit(), 0) * (maxRequestDoublingCount + 2) / s.limits.maxDeficitBytes
+	doublingCount := max(s.getFreeDeficit(), 0) * (maxRequestDoublingCount + 2) / s.getLimits().maxDeficitBytes
 	return segment.BackgroundRequestBytes << min(max(doublingCount-1, 0), maxRequestDoublingCount)
 }
 
@@ -195,22 +200,24 @@ func (s *Store) CanFit(dataBytes uint64) bool {
 // IsWithinHardLimit reports whether the store takes what SpaceFull does not stop: zeroed runs, which
 // may grow its index instead of freeing data, and the records of a recovery. The limit exceeds both
 // that of CanFit and the fill at the start by 1/64 of the capacity.
-func (s *Store) IsWithinHardLimit() bool { return s.GetClaimedBytes() <= s.limits.hardLimitBytes }
+func (s *Store) IsWithinHardLimit() bool { return s.GetClaimedBytes() <= s.space.hardLimitBytes.Load() }
 
-// setHardLimit follows recovery.
+// setHardLimit follows recovery, and each change of the capacity.
 func (s *Store) setHardLimit() {
-	s.limits.hardLimitBytes = max(s.getMaxClaimedBytes(), s.GetClaimedBytes()) + s.options.CapacityBytes/64
+	marginBytes := s.getLimits().capacityBytes / 64
+	filledBytes := min(s.GetClaimedBytes()+marginBytes, cmp.Or(s.space.hardLimitBytes.Load(), math.MaxUint64))
+	s.space.hardLimitBytes.Store(max(s.getMaxClaimedBytes()+marginBytes, filledBytes))
 }
 
 func (s *Store) getMaxClaimedBytes() uint64 {
-	return s.limits.usableBytes + min(s.options.CapacityBytes/32, maxOvershootBytes)
+	return s.getLimits().usableBytes + min(s.getLimits().capacityBytes/32, maxOvershootBytes)
 }
 
 // GetUsage returns the gauges and counters. LiveBytes omits the mutations that are not yet applied.
 func (s *Store) GetUsage() Usage {
 	return Usage{
-		CapacityBytes:    s.options.CapacityBytes,
-		UsableBytes:      s.limits.usableBytes,
+		CapacityBytes:    s.getLimits().capacityBytes,
+		UsableBytes:      s.getLimits().usableBytes,
 		LiveBytes:        s.space.liveBytes.Load(),
 		UnappliedBytes:   uint64(max(s.space.unappliedBytes.Load(), 0)),
 		DiskBytes:        uint64(s.pool.GetFileCount())*s.options.SegmentBytes + superblockFileBytes + logMarkBytes,
@@ -221,6 +228,8 @@ func (s *Store) GetUsage() Usage {
 		CheckpointBytes:  s.counters.checkpointBytes.Load(),
 		CommitCount:      s.counters.commitCount.Load(),
 		CheckpointCount:  s.counters.checkpointCount.Load(),
+
+		IsLimitedByFilesystem: s.isLimitedByFilesystem(),
 	}
 }
 
@@ -243,7 +252,7 @@ func (s *Store) publishDeficits() {
 			openBytes += int64(open.LengthBytes)
 		}
 	}
-	unreservedBytes := (s.limits.segmentCount-s.countReservedSegments())*segmentBytes - sealedBytes - openBytes
+	unreservedBytes := (s.getLimits().segmentCount-s.countReservedSegments())*segmentBytes - sealedBytes - openBytes
 	s.space.unreservedBytes.Store(max(unreservedBytes-2*segmentBytes, segmentBytes))
 
 	reclaimedBytes := applied.emptyCount * segmentBytes
@@ -252,8 +261,8 @@ func (s *Store) publishDeficits() {
 	}
 	// A checkpoint should release a whole batch when the free segments are low. The unwritten parts
 	// of the open segments and the finished part of the victim, which it cannot, are two on average.
-	targetCount := s.getLowFreeCount() + s.limits.releaseBatchCount + 2
-	deficitBytes := (targetCount-s.limits.segmentCount)*segmentBytes + s.limits.burstBytes + sealedBytes + openBytes - reclaimedBytes
+	targetCount := s.getLowFreeCount() + s.getLimits().releaseBatchCount + 2
+	deficitBytes := (targetCount-s.getLimits().segmentCount)*segmentBytes + s.getLimits().burstBytes + sealedBytes + openBytes - reclaimedBytes
 	s.space.setFreeDeficit(s.addRestartReserve(deficitBytes))
 	s.space.isRebuilding.Store(s.isRebuildingBitmaps())
 
@@ -273,12 +282,12 @@ func (s *Store) countCheckpointSegments(minPageBytes uint64) int64 {
 // getOverdraftFreeCount returns the free count down to which maintenance starts work if nothing
 // else can free a segment.
 func (s *Store) getOverdraftFreeCount() int64 {
-	return s.countCheckpointSegments(0) - s.limits.overdraftCount*maintenanceOverdraftPercent/100
+	return s.countCheckpointSegments(0) - s.getLimits().overdraftCount*maintenanceOverdraftPercent/100
 }
 
 // countReservedSegments returns how many segments the log must leave free.
 func (s *Store) countReservedSegments() int64 {
-	return s.countCheckpointSegments(s.limits.indexReserveBytes) + relocationSegmentCount
+	return s.countCheckpointSegments(s.getLimits().indexReserveBytes) + relocationSegmentCount
 }
 
 // getLowFreeCount returns the number of free segments at which callers are about to be throttled.
@@ -294,7 +303,7 @@ func (s *Store) isCheckpointDue(isCollectionBlocked bool) bool {
 	switch {
 	case max(applied.uncheckpointedBytes, s.index.GetDirtyBytes()) >= intervalBytes,
 		applied.surchargeBytes >= maxBacklogBytes,
-		isFreeCountLow && applied.payloadBytes >= max(s.options.SegmentBytes, s.limits.indexReserveBytes):
+		isFreeCountLow && applied.payloadBytes >= max(s.options.SegmentBytes, s.getLimits().indexReserveBytes):
 		return true
 	case applied.emptyCount == 0:
 		return false
@@ -307,7 +316,7 @@ func (s *Store) isCheckpointDue(isCollectionBlocked bool) bool {
 	case !isFreeCountLow:
 		return s.space.isIdle.Load()
 	}
-	isBatchComplete := applied.emptyCount >= s.limits.releaseBatchCount
+	isBatchComplete := applied.emptyCount >= s.getLimits().releaseBatchCount
 	return isBatchComplete || isCollectionBlocked || freeCount <= s.countReservedSegments()
 }
 

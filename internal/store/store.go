@@ -44,6 +44,8 @@ type Store struct {
 	index          *index.Index
 	pool           segment.Pool
 
+	filesystemSpace filesystemSpace
+
 	durablePosition, appliedPosition atomic.Uint64
 
 	scrubMutex sync.Mutex
@@ -96,13 +98,17 @@ func OpenStore(options Options) (*Store, error) {
 	s.index = index.NewIndex(index.Options{
 		Storage: indexStorage{s}, Mutex: &s.indexMutex, LeafVersionCount: s.options.LeafVersionCount,
 	})
+	s.filesystemSpace.limits.Store(&s.limits)
 	s.setBitmapBytes(0)
 	err := s.options.validateSizes()
 	if err == nil {
 		s.directoryLock, err = options.Filesystem.LockDirectory(options.Directory)
 	}
 	if err == nil {
-		if err = s.recoverState(); err != nil {
+		if err = s.recoverState(); err == nil {
+			err = s.updateLimits()
+		}
+		if err != nil {
 			err = errors.Join(err, s.closeFiles())
 		}
 	}

@@ -39,6 +39,8 @@ const (
 type Usage struct {
 	// CapacityBytes limits DiskBytes, and UsableBytes limits LiveBytes.
 	CapacityBytes, UsableBytes uint64
+	// IsLimitedByFilesystem means that CapacityBytes is below Options.CapacityBytes.
+	IsLimitedByFilesystem bool
 	// LiveBytes is the retained blocks plus IndexBytes. DiskBytes is the size of all files.
 	LiveBytes, DiskBytes uint64
 	// UnappliedBytes is the size of the mutations that LiveBytes does not reflect yet.

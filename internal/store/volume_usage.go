@@ -43,5 +43,5 @@ func (s *Store) FindOldestSequence(group GroupID, volume VolumeID, block, blockC
 	return oldest, err
 }
 
-// GetUsableBytes returns Usage.UsableBytes, which is constant.
-func (s *Store) GetUsableBytes() uint64 { return s.limits.usableBytes }
+// GetUsableBytes returns Usage.UsableBytes.
+func (s *Store) GetUsableBytes() uint64 { return s.getLimits().usableBytes }

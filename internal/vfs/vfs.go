@@ -30,6 +30,8 @@ type Filesystem interface {
 	OpenFile(path string) (File, error)
 	// CheckExistence returns an error that wraps fs.ErrNotExist if path does not exist.
 	CheckExistence(path string) error
+	// GetAvailableBytes returns the free space of the filesystem that holds directory.
+	GetAvailableBytes(directory string) (uint64, error)
 	// RemoveFile removes path.
 	RemoveFile(path string) error
 	// StartReads performs the requests, possibly in parallel, sets the Err of each and then calls done, on

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -44,5 +45,26 @@ func TestTrimFreesAWitnessWithSeveralRanges(t *testing.T) {
 			err = fmt.Errorf("the witness keeps %d of %d bytes after a trim of every volume", liveBytes, initialBytes)
 		}
 		knownissue.ExpectFailure(t, "A trim does not free the older ranges of a witness", err)
+	})
+}
+
+func TestResentWriteEndsWhileNoFollowerCanStoreIt(t *testing.T) {
+	runScenarioInMode(t, "sync", 1, 10*time.Minute, func(c *scenario) {
+		session := c.connectSession()
+		c.connection = session.connection
+		c.fillFollowersAfterAdmission(107)
+		for range 3 {
+			c.task.SleepFor(40 * time.Second)
+			c.reconnectSession(session)
+			c.requireSuccess(c.awaitConnection(c.task, session.connection))
+		}
+		var err error
+		if len(session.unanswered) > 0 {
+			err = errors.New("the write has no reply after three attempts")
+		}
+		knownissue.ExpectFailure(t, "A resent write waits while no follower can store it", err)
+		c.endAllFaults()
+		c.task.SleepFor(lossWindow)
+		c.resendWrites(session)
 	})
 }

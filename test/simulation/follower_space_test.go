@@ -5,6 +5,7 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/store"
@@ -46,17 +47,22 @@ func TestOverwritesThatFillAFollowerAreRefusedFirst(t *testing.T) {
 	}
 }
 
-// The filler represents the writes that other owners have admitted for the same free space.
+// fillFollowersAfterAdmission represents the writes that other owners have admitted for the same free space.
+func (c *scenario) fillFollowersAfterAdmission(percent capacity.Percent) *operation {
+	c.faults.allowsFullDisk = true
+	c.blockRemoteLog()
+	write := c.submitRequest(c.connection, nbd.Request{
+		Command: nbd.CommandWrite, Offset: 2 * store.BlockSizeBytes, Length: store.BlockSizeBytes, IsFUA: true,
+	})
+	c.fillNodeExactly(c.standby, percent)
+	c.fillNodeExactly(c.witness, percent)
+	c.blockSessions(nil)
+	return write
+}
+
 func TestAdmittedWriteEndsWhenBothFollowersFillUp(t *testing.T) {
 	runScenarioInMode(t, "sync", 1, 10*time.Minute, func(c *scenario) {
-		c.faults.allowsFullDisk = true
-		c.blockRemoteLog()
-		write := c.submitRequest(c.connection, nbd.Request{
-			Command: nbd.CommandWrite, Offset: 2 * store.BlockSizeBytes, Length: store.BlockSizeBytes, IsFUA: true,
-		})
-		c.fillNodeExactly(c.standby, 100)
-		c.fillNodeExactly(c.witness, 100)
-		c.blockSessions(nil)
+		write := c.fillFollowersAfterAdmission(100)
 		c.task.SleepFor(2 * lossWindow)
 		if !write.isAcknowledged {
 			c.reportFailure("%s has no acknowledgement after %s", write, 2*lossWindow)
@@ -94,5 +100,17 @@ func TestFollowerAboveItsHardLimitTakesOnlyTrimsThatFreeSpace(t *testing.T) {
 		c.requireSuccess(c.awaitOperation(c.task, trim))
 		c.applyToVolumes(c.group, nbd.CommandTrim, volumes)
 		c.waitUntilTrue("the standby has freed the trimmed data", c.standby.instance.store.HasFreeSpace)
+	})
+}
+
+func TestWriteThatNoFollowerCanStoreEndsItsConnection(t *testing.T) {
+	runScenarioInMode(t, "sync", 1, 10*time.Minute, func(c *scenario) {
+		write := c.fillFollowersAfterAdmission(107)
+		c.task.SleepFor(time.Minute)
+		if write.isCompleted || c.connection.isUsable() {
+			c.reportFailure("%s has isCompleted=%t, expected a closed connection and no reply", write, write.isCompleted)
+		}
+		c.endAllFaults()
+		c.task.SleepFor(lossWindow)
 	})
 }

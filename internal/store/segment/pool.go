@@ -124,9 +124,36 @@ func (p *Pool) ListUnclaimedFiles() []*File {
 	return files
 }
 
-func (p *Pool) CollectSpareFiles() {
-	p.spareFiles = p.ListUnclaimedFiles()
-	p.spareCount.Store(int64(len(p.spareFiles)))
+// GetFileLimit returns the number of segments that the capacity permits.
+func (p *Pool) GetFileLimit() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.maxFileCount
+}
+
+// SetFileLimit requires that maxFileCount does not exceed every earlier limit.
+func (p *Pool) SetFileLimit(maxFileCount int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.freeCount.Add(maxFileCount - p.maxFileCount)
+	p.maxFileCount = maxFileCount
+	p.filesChanged.Broadcast()
+}
+
+// CollectSpareFiles removes each file whose allocation was interrupted, if it cannot complete that.
+func (p *Pool) CollectSpareFiles() error {
+	for _, file := range p.ListUnclaimedFiles() {
+		err := p.allocateFile(file, false)
+		if vfs.IsOutOfSpace(err) {
+			err = p.removeFile(file)
+		} else {
+			p.pushSpareFile(file)
+		}
+		if err != nil {
+			return fmt.Errorf("allocate spare segment %d: %w", file.Number, err)
+		}
+	}
+	return nil
 }
 
 // FindSegment returns the allocated segment that contains address.
@@ -151,6 +178,12 @@ func (p *Pool) IterateSegments(yield func(*Segment) bool) {
 // AllocateSegment returns ErrNoSpace unless more than reservedCount segments are free. The free
 // count is negative during an overdraft.
 func (p *Pool) AllocateSegment(holdsPages bool, reservedCount int64) (*Segment, error) {
+	return p.AllocateBesideSpareFiles(holdsPages, reservedCount, 0)
+}
+
+// AllocateBesideSpareFiles is AllocateSegment, but creates a file instead of taking one of the last
+// keptCount spare ones, if the capacity permits that.
+func (p *Pool) AllocateBesideSpareFiles(holdsPages bool, reservedCount, keptCount int64) (*Segment, error) {
 	p.mutex.Lock()
 	if p.freeCount.Load() <= reservedCount {
 		p.mutex.Unlock()
@@ -160,14 +193,17 @@ func (p *Pool) AllocateSegment(holdsPages bool, reservedCount int64) (*Segment, 
 	for len(p.spareFiles) == 0 && p.fileCount.Load() >= p.maxFileCount-min(p.freeCount.Load(), 0) {
 		p.filesChanged.Wait() // The last permitted file is being created or removed.
 	}
-	file := p.popSpareFile()
-	isNew := file == nil
+	isNew := len(p.spareFiles) == 0 || p.spareCount.Load() <= keptCount && p.fileCount.Load() < p.maxFileCount
+	var file *File
 	if isNew {
 		file = p.reserveFile()
+	} else {
+		file = p.popSpareFile()
 	}
 	p.mutex.Unlock()
 	if isNew {
 		if err := p.createFile(file, false); err != nil {
+			p.freeCount.Add(1)
 			return nil, err
 		}
 	}
@@ -207,13 +243,21 @@ func (p *Pool) forgetFile(file *File) {
 	p.filesChanged.Broadcast()
 }
 
-func (p *Pool) createFile(reserved *File, writesZeros bool) error {
+func (p *Pool) allocateFile(reserved *File, writesZeros bool) error {
 	file, err := p.filesystem.OpenFile(reserved.GetPath())
-	if err == nil {
-		err = errors.Join(file.AllocateSpace(int64(p.segmentBytes), writesZeros), file.Close())
+	if err != nil {
+		return err
 	}
+	return errors.Join(file.AllocateSpace(int64(p.segmentBytes), writesZeros), file.Close())
+}
+
+func (p *Pool) createFile(reserved *File, writesZeros bool) error {
+	err := p.allocateFile(reserved, writesZeros)
 	if err == nil {
 		err = p.filesystem.SyncDirectory(p.directory)
+	}
+	if vfs.IsOutOfSpace(err) {
+		_ = p.filesystem.RemoveFile(reserved.GetPath()) // It may not exist, and CollectSpareFiles handles one that stays.
 	}
 	if err != nil {
 		err = fmt.Errorf("create segment %d: %w", reserved.Number, err)
@@ -222,10 +266,10 @@ func (p *Pool) createFile(reserved *File, writesZeros bool) error {
 	return err
 }
 
-// CreateSpareFile adds one spare file if the capacity permits.
-func (p *Pool) CreateSpareFile(writesZeros bool) error {
+// CreateSpareFile adds one spare file, unless there are maxFileCount files.
+func (p *Pool) CreateSpareFile(maxFileCount int64, writesZeros bool) error {
 	p.mutex.Lock()
-	if p.fileCount.Load() >= p.maxFileCount {
+	if p.fileCount.Load() >= maxFileCount {
 		p.mutex.Unlock()
 		return nil
 	}
@@ -249,6 +293,10 @@ func (p *Pool) RemoveSpareFile() error {
 	if file == nil {
 		return nil
 	}
+	return p.removeFile(file)
+}
+
+func (p *Pool) removeFile(file *File) error {
 	defer p.forgetFile(file)
 	return errors.Join(file.closeFile(), p.filesystem.RemoveFile(file.GetPath()))
 }
