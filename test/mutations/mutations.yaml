@@ -830,9 +830,9 @@
   package: ./internal/node
   test: TestReplacementStoreOffersOnlyTheFreeSpace
   edits:
-    - file: internal/node/saved_stores.go
-      old: "p.savedStoreCount == 0"
-      new: "p.savedStoreCount >= 0"
+    - file: internal/store/filesystem_space.go
+      old: "if maxSegmentCount < limits.segmentCount {"
+      new: "if false {"
 - name: quorum-record-unverified
   rule: A record that fails its checksum is not read
   package: ./internal/quorum
