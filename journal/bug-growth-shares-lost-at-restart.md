@@ -12,18 +12,4 @@
 
 **Test.** `TestRestartedNodeKnowsWhoFilledIt` fails without the fix.
 
-## Limits of full nodes that remain
-No fix of these was attempted. Each has a test that is expected to fail.
-
-| Limit | Test |
-|---|---|
-| Overwrites fail while both the standby and the witness are at their limits | `TestOverwriteSucceedsWhileBothFollowersAreAtTheirLimit` |
-| An exposed group's standby needs room for both versions of the blocks that it missed | `TestExposedGroupRegainsProtectionOnANearlyFullStandby` |
-| A full standby gives up the state before its hole | `TestFullStandbyKeepsAStateForAForcedPromotion` |
-| A burst above a mirror's disk rate leaves a hole in its copy | `TestMirrorKeepsItsCopyThroughABurstAboveItsDiskRate` |
-| A filesystem that fills before `capacity` ends the node | `TestStoreServesReadsOnAFullFilesystem` |
-| A trim does not free the older ranges of a witness | `TestTrimFreesAWitnessWithSeveralRanges` |
-| One tenant's overwrites fill a witness, or a standby with a drill, for all tenants | `TestOverwritesThatFillAFollowerAreRefusedFirst` |
-| An admitted write waits if both followers then fill up | `TestAdmittedWriteEndsWhenBothFollowersFillUp` |
-
-With a full standby, the other tenant also gets `ENOSPC` if new data fills the witness instead of overwrites. That cause was not traced.
+[Four limits of full nodes](bug-full-node-limits.md) remain.

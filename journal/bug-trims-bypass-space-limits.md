@@ -49,4 +49,13 @@
 The previous release was also driven to its exit three times, with 237 to 250 MiB live in 256 MiB. This code opened those stores, returned all 174 MiB
 of another tenant's volume, and accepted the deletion of the trimmed volume and then a write.
 
-**Still open.** An independent test of the fix found that an unaligned trim which covers a whole block with data stores both edge blocks, even if it leaves them unchanged. On a full node, under a snapshot, it gets `ENOSPC`. Omitting such an edge needs further record kinds, and was not attempted. `TestZeroingThatLeavesItsEdgesUnchangedNeedsNoSpace` is expected to fail.
+## Unchanged edges
+An independent test of the fix found that an unaligned trim which covers a whole block with data stored both edge blocks, even if it left them unchanged.
+On a full node, under a snapshot, it got `ENOSPC`. Each edge is now stored, zeroed or unchanged, which takes five more record kinds.
+`TestZeroingThatLeavesItsEdgesUnchangedNeedsNoSpace` fails without that, and `TestZeroingWithEachCombinationOfEdges` covers the nine combinations.
+
+## A follower above its hard limit
+A review of the fix found that such a follower refused every trim, also one that would free its space. The trim then got no reply.
+Whether a trim frees space depends on the follower's own ranges and pins. It now looks up each trim that its limits would refuse, while that batch waits,
+and takes one that does not grow it (`replication/zeroing_follower.go`). The cost is that lookup, on full followers only.
+`TestFollowerAboveItsHardLimitTakesOnlyTrimsThatFreeSpace` fails without the fix, and also checks that a witness without the data refuses the trim.

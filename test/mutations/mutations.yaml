@@ -1785,7 +1785,7 @@
       new: "false"
 - name: exposed-standby-unpins
   rule: The only remote state of a group stays pinned
-  test: TestFullStandbyKeepsTheOnlyRemoteState
+  test: TestExposedGroupRegainsProtectionOnANearlyFullStandby
   edits:
     - file: internal/replication/transfer/unpinning.go
       old: "case protection == wire.Protection_PROTECTION_EXPOSED && g.getCompleteEnd() > 0:"
