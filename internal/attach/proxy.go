@@ -125,6 +125,9 @@ func (o *Opener) openSnapshot(ctx context.Context, proxy *Proxy, options client.
 	relay := &nbd.Relay{ExportName: name, FindExport: source.findExport, WaitUntilMoved: source.waitUntilMoved}
 	// A later proxy at the same address refuses this name if it serves another snapshot.
 	relay.QualifiedName = wire.QualifySnapshotName(name, source.id)
+	if snapshot.GetIsNameReused() {
+		relay.ExportName, relay.IsQualifiedNameRequired = relay.QualifiedName, true
+	}
 	o.createServer(proxy, relay.QualifiedName, nbd.ServerOptions{Relay: relay})
 	return nil
 }

@@ -21,6 +21,8 @@ import (
 type Relay struct {
 	// These and the empty name select the export. No other name reaches the other server.
 	ExportName, QualifiedName string
+	// IsQualifiedNameRequired means that only QualifiedName selects the export.
+	IsQualifiedNameRequired bool
 	// FindExport is called for each connection, and again if that server refuses the export.
 	FindExport func(ctx context.Context) (uri string, tlsConfig *tls.Config, err error)
 	// WaitUntilMoved returns true once uri is outdated, or false once ctx ends.
@@ -211,6 +213,9 @@ func (h *relayHandshake) forwardNamedOption(ctx context.Context, data []byte, re
 	switch name, remainder, isValid := cutString(data); {
 	case !isValid:
 		h.refuseOption(replyErrorInvalid, "option %d with length=%d is malformed", h.option, len(data))
+	case h.server.relay.IsQualifiedNameRequired && name != h.server.relay.QualifiedName:
+		h.reportBackendError(fmt.Errorf("%w: %q was requested, and this proxy serves only %q, because the snapshot was created again",
+			ErrUnknownExport, name, h.server.relay.QualifiedName))
 	case name != "" && name != h.server.relay.ExportName && name != h.server.relay.QualifiedName:
 		h.reportBackendError(fmt.Errorf("%w: %q was requested, and this proxy serves only %q",
 			ErrUnknownExport, name, h.server.relay.ExportName))

@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/epochvol/epochvol/client"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 func TestOpenDeviceEndsAfterExclusiveAttachmentThatItMissed(t *testing.T) {
@@ -60,6 +62,11 @@ func TestPrintedURIDoesNotReachLaterSnapshotOfSameName(t *testing.T) {
 	c.dialExport(host.addAttachment("db+nightly"))
 	expectRefusal(t, snapshot.GetUri(), "created again")
 	expectRefusal(t, proxyURI, "serves only")
+	qualifiedName := wire.QualifySnapshotName("db+nightly", snapshot.GetId())
+	expectRefusal(t, strings.Replace(snapshot.GetUri(), qualifiedName, "db+nightly", 1), "created again")
+	for _, name := range []string{"db+nightly", ""} {
+		expectRefusal(t, strings.Replace(proxyURI, qualifiedName, name, 1), "created again")
+	}
 }
 
 // Only the owner's notices raise the lower bound for the new write's sequence above the evicted receipts.

@@ -215,7 +215,7 @@ func (s *simulation) openVolume(n *node, g *groupModel, volume *wire.VolumeRecor
 }
 
 func (s *simulation) openSnapshot(n *node, g *groupModel, volume *wire.VolumeRecord, snapshot *wire.SnapshotRecord) *connection {
-	return s.openExport(n, g, volume, volume.GetSnapshotExportName(snapshot.Name), func(c *connection) {
+	return s.openExport(n, g, volume, volume.GetShortestExportName(snapshot), func(c *connection) {
 		index := slices.IndexFunc(c.epoch.log, func(entry *logEntry) bool { return entry.snapshotID == snapshot.Id })
 		if index < 0 {
 			s.reportFailure("node %s serves snapshot %d, which has no marker in %s", n.name, snapshot.Id, c.epoch)

@@ -1,16 +1,14 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
-// Both connections use the export name first+hourly, which has no snapshot ID.
+// The reader uses the export name first+hourly, which has no snapshot ID.
 func TestReconnectionByNameDoesNotReachALaterSnapshot(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		openNewSnapshot := func(requestID uint64) *connection {
@@ -25,13 +23,10 @@ func TestReconnectionByNameDoesNotReachALaterSnapshot(t *testing.T) {
 		c.waitUntilTrue("the reader is disconnected", original.isEnded)
 		c.connectToOwner()
 		c.writeBlocks(0)
-		reopened := openNewSnapshot(101)
-		var err error
-		if reopened.name == original.name && c.awaitConnection(c.task, reopened) == nil {
-			c.requireAnswer(reopened)
-			err = fmt.Errorf("export %s has sequence %d after the reconnection, expected %d or a refusal",
-				reopened.name, reopened.pinnedSequence, original.pinnedSequence)
+		c.requireAnswer(openNewSnapshot(101))
+		reopened := c.openExport(c.owner, c.group, c.group.record.Volumes[0], original.name, func(*connection) {})
+		if c.awaitConnection(c.task, reopened) == nil {
+			c.reportFailure("the reconnection to %s was accepted, expected a refusal", original.name)
 		}
-		knownissue.ExpectFailure(t, "A snapshot URI without an ID reaches a later snapshot of that name", err)
 	})
 }

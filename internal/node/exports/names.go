@@ -19,7 +19,7 @@ func listNames(group *replication.GroupView) (names []string) {
 		for _, snapshot := range group.Record.Snapshots {
 			isReady := snapshot.Sequence != 0 && snapshot.SizeBytesByVolume[volume.Id] != 0
 			if isReady && group.Catalog.HasExport(volume.Id, snapshot.Id) {
-				names = append(names, volume.GetSnapshotExportName(snapshot.Name))
+				names = append(names, volume.GetShortestExportName(snapshot))
 			}
 		}
 	}
@@ -43,8 +43,8 @@ func resolveName(name string, group *replication.GroupView) (replication.Target,
 	}
 	snapshotName, _, isQualified := strings.Cut(suffix, "@")
 	snapshot := record.FindSnapshot(snapshotName)
-	if isQualified && snapshot != nil && suffix != wire.QualifySnapshotName(snapshotName, snapshot.RequestId) {
-		return target, fmt.Errorf("%w: snapshot %s of volume %s was deleted and created again",
+	if snapshot != nil && (isQualified || snapshot.IsNameReused) && suffix != wire.QualifySnapshotName(snapshotName, snapshot.RequestId) {
+		return target, fmt.Errorf("%w: snapshot %s of volume %s was deleted and created again; `epochvol snapshot uri` prints its URI",
 			nbd.ErrUnknownExport, snapshotName, volume.Name)
 	}
 	if snapshot.GetSizeBytesByVolume()[volume.Id] == 0 || !slices.Contains(group.SnapshotIDs, snapshot.Id) {
