@@ -134,7 +134,7 @@ func (m *socketMemory) endPause() {
 	if m.socket == nil {
 		return
 	}
-	if delay, _ := network.GetRetransmissionDelay(m.socket); delay > 0 {
+	if delay, _ := network.GetRetransmissionDelay(m.socket); delay > max(time.Until(m.inputDueTime), 0) {
 		m.inputDueTime = time.Now().Add(delay)
 	}
 }
@@ -168,8 +168,11 @@ func (m *socketMemory) restoreUnsentLimit() {
 }
 
 func (m *socketMemory) restoreReceiveBuffer() {
+	if m.tunedBytes == 0 || m.isPaused {
+		return
+	}
 	// A connection that awaits a retransmission has had no opportunity to be paused again.
-	if m.tunedBytes == 0 || m.isPaused || time.Now().Before(m.inputDueTime) {
+	if time.Now().Before(m.inputDueTime) && !network.HasRecentTraffic(m.socket, scanInterval) {
 		return
 	}
 	m.unpausedScanCount++

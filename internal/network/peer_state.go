@@ -66,7 +66,8 @@ func GetRetransmissionDelay(connection net.Conn) (time.Duration, error) {
 func estimateResumeDelay(silence time.Duration) time.Duration {
 	silence = min(silence, maxPeerRetransmissionTimeout)
 	delay := silence + silence/4 // The kernel's timers expire up to an eighth late.
-	// After its first segments, a Linux peer can wait again, for longer than the whole silence before them.
+	// BBR can take the retransmission for a rate of one segment in the whole silence. Its lowest pacing gain
+	// of 3/4 then delays the next segment by 4/3 of that silence.
 	return delay + min(2*(silence+delay), maxPeerRetransmissionTimeout)
 }
 
