@@ -87,6 +87,8 @@ type Device struct {
 	// uri, ownerName and epoch are the newest that the cluster has reported.
 	uri, ownerName string
 	epoch          uint64
+	// maxIOPS and maxBandwidthBytes are those of the last listing.
+	maxIOPS, maxBandwidthBytes uint64
 	// sizeBytes is the size that the newest connection serves.
 	sizeBytes uint64
 	// connection is nil between connections.
@@ -194,21 +196,23 @@ func (d *Device) waitForRetryTimeout(ctx context.Context) {
 
 func newDevice(c *Client, volume *epochvolv1.Volume) *Device {
 	return &Device{
-		client:        c,
-		name:          volume.GetName(),
-		volumeID:      volume.GetId(),
-		generation:    volume.GetGeneration(),
-		sessionID:     GenerateID(),
-		openedVersion: volume.GetAttachmentVersion(),
-		connected:     make(chan struct{}),
-		done:          make(chan struct{}),
-		settled:       make(chan struct{}),
-		window:        writeWindow{knownSequence: volume.GetConfirmedSequence()},
-		uri:           volume.GetUri(),
-		ownerName:     volume.GetNode(),
-		epoch:         volume.GetEpoch(),
-		cancelAttempt: func() {},
-		outageTime:    time.Now(),
+		client:            c,
+		name:              volume.GetName(),
+		volumeID:          volume.GetId(),
+		generation:        volume.GetGeneration(),
+		sessionID:         GenerateID(),
+		openedVersion:     volume.GetAttachmentVersion(),
+		connected:         make(chan struct{}),
+		done:              make(chan struct{}),
+		settled:           make(chan struct{}),
+		window:            writeWindow{knownSequence: volume.GetConfirmedSequence()},
+		uri:               volume.GetUri(),
+		ownerName:         volume.GetNode(),
+		epoch:             volume.GetEpoch(),
+		maxIOPS:           volume.GetMaxIops(),
+		maxBandwidthBytes: volume.GetMaxBandwidthBytes(),
+		cancelAttempt:     func() {},
+		outageTime:        time.Now(),
 	}
 }
 
@@ -223,6 +227,13 @@ func (d *Device) GetOwnerName() string {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.ownerName
+}
+
+// GetLimits returns the limits that the cluster has last reported for the volume. 0 means no limit.
+func (d *Device) GetLimits() (maxIOPS, maxBandwidthBytes uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.maxIOPS, d.maxBandwidthBytes
 }
 
 // GetSize returns the size in bytes. It follows a resize within about 1 s; see RefreshSize.

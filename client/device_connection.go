@@ -243,6 +243,9 @@ func (d *Device) applyVolume(volume *epochvolv1.Volume) {
 		} else if volume.GetMaxIops() == 0 && volume.GetMaxBandwidthBytes() == 0 {
 			d.lastUnlimitedTime = time.Now()
 		}
+		if volume.GetIsServing() {
+			d.maxIOPS, d.maxBandwidthBytes = volume.GetMaxIops(), volume.GetMaxBandwidthBytes()
+		}
 		hasMoved := volume.GetEpoch() != d.epoch || volume.GetUri() != d.uri
 		// A server fixes a connection's size in the handshake.
 		hasGrown := d.connection != nil && volume.GetIsServing() && volume.GetSizeBytes() > d.sizeBytes

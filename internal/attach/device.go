@@ -57,10 +57,16 @@ type export struct {
 }
 
 // GetInfo gives the volumes of one owner one share of the host's memory, since they stall together.
+// A request also holds its memory while a limit delays it, so each pair of limits has its own share.
 func (e *export) GetInfo() nbd.ExportInfo {
-	return nbd.ExportInfo{
+	info := nbd.ExportInfo{
 		SizeBytes: e.sizeBytes, PermitsRecycling: true, Tenant: e.device.GetOwnerName(), Volume: e.device.GetName(),
 	}
+	if maxIOPS, maxBandwidthBytes := e.device.GetLimits(); maxIOPS > 0 || maxBandwidthBytes > 0 {
+		info.Tenant = fmt.Sprintf("%s/%d/%d", info.Tenant, maxIOPS, maxBandwidthBytes)
+		info.IsSlow = maxBandwidthBytes > 0 && maxBandwidthBytes < nbd.MaxPayloadBytes
+	}
+	return info
 }
 
 func (e *export) SubmitRequest(request *nbd.Request) {

@@ -1,6 +1,7 @@
 package attach
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"runtime/debug"
@@ -14,7 +15,16 @@ import (
 )
 
 func TestStalledVolumesShareOneBudgetAndLeaveSomeToOthers(t *testing.T) {
-	const maxRequestBytes, stalledCount, writeCount, writeBytes = 128 << 20, 12, 24, 1 << 20
+	checkWritesBesideWaitingVolumes(t, 12, "east-1", 0)
+}
+
+func TestLimitedVolumesLeaveMemoryToUnlimitedVolumeOfTheirNode(t *testing.T) {
+	checkWritesBesideWaitingVolumes(t, 128, "north-1", 64<<10)
+}
+
+// checkWritesBesideWaitingVolumes writes to a volume of north-1 while stalledCount others get no reply.
+func checkWritesBesideWaitingVolumes(t *testing.T, stalledCount int, stalledNode string, stalledBandwidthBytes uint64) {
+	const maxRequestBytes, writeCount, writeBytes = 128 << 20, 24, 1 << 20
 	controller, owners := nbdtest.StartController(t), nbdtest.NewBackend()
 	server := nbdtest.StartServer(t, nbd.ServerOptions{Backend: owners})
 	clusterClient, err := client.NewClient(controller.Cluster)
@@ -26,10 +36,12 @@ func TestStalledVolumesShareOneBudgetAndLeaveSomeToOthers(t *testing.T) {
 	nbdtest.RequireSuccess(t, err)
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
-	attachVolume := func(name, node string, volume *nbdtest.Volume) (*Proxy, *nbd.Client) {
+	attachVolume := func(name, node string, maxBandwidthBytes uint64, volume *nbdtest.Volume) (*Proxy, *nbd.Client) {
 		volume.SetInfo(nbd.ExportInfo{SizeBytes: writeBytes, Tenant: node, Volume: name})
 		owners.AddVolume(name, volume)
-		controller.EditVolume(name, func(volume *epochvolv1.Volume) { volume.Uri, volume.Node = server.GetURI(name), node })
+		controller.EditVolume(name, func(volume *epochvolv1.Volume) {
+			volume.Uri, volume.Node, volume.MaxBandwidthBytes = server.GetURI(name), node, maxBandwidthBytes
+		})
 		proxy, err := opener.OpenProxy(t.Context(), Target{Name: name, Address: "127.0.0.1:0"}, client.AttachOptions{})
 		nbdtest.RequireSuccess(t, err)
 		serving.Go(func() { _ = proxy.ServeClients(t.Context()) })
@@ -43,17 +55,19 @@ func TestStalledVolumesShareOneBudgetAndLeaveSomeToOthers(t *testing.T) {
 	for index := range stalledCount {
 		volume := nbdtest.NewVolume(writeBytes)
 		volume.HoldRequests()
-		_, guest := attachVolume(fmt.Sprint("stalled-", index), "east-1", volume)
+		_, guest := attachVolume(fmt.Sprint("stalled-", index), stalledNode, stalledBandwidthBytes, volume)
 		for range writeCount {
 			guest.SubmitRequest(&nbd.Request{Command: nbd.CommandWrite, Length: writeBytes, Data: data, OnComplete: func(*nbd.Request) {}})
 		}
 	}
-	proxy, guest := attachVolume("healthy", "north-1", nbdtest.NewVolume(writeBytes))
+	proxy, guest := attachVolume("healthy", "north-1", 0, nbdtest.NewVolume(writeBytes))
 	nbdtest.WaitUntil(t, "the stalled writes were charged to the host", func() bool {
 		return proxy.server.GetPooledBytes() >= maxRequestBytes/4
 	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
 	for range writeCount {
-		nbdtest.RequireSuccess(t, guest.WriteData(t.Context(), data, 0))
+		nbdtest.RequireSuccess(t, guest.WriteData(ctx, data, 0))
 	}
 	if actual := proxy.server.GetPooledBytes(); actual > maxRequestBytes {
 		t.Errorf("the proxies hold %d bytes, expected at most %d", actual, maxRequestBytes)

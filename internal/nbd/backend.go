@@ -70,6 +70,8 @@ type ExportInfo struct {
 	// PermitsRecycling is the export's promise to the server that it does not use a Request after
 	// completing it, nor its Data without a reference to its Buffer. Clients do not receive it.
 	PermitsRecycling bool
+	// IsSlow means that a limit can delay one request for over a second. Clients do not receive it.
+	IsSlow bool
 	// Tenant and Volume name the accounts that the server charges. Clients do not receive them.
 	// Only Tenant may change while the export is open.
 	Tenant, Volume string

@@ -149,7 +149,7 @@ func (s *Server) CloseConnections() {
 func (s *Server) GetPooledBytes() int64 {
 	s.budget.mutex.Lock()
 	defer s.budget.mutex.Unlock()
-	return s.budget.used[resourceRequestBytes] + s.budget.usedOverdraftBytes
+	return s.budget.used[resourceRequestBytes] + s.budget.usedOverdraftBytes + s.budget.usedReserveBytes
 }
 
 // ServeConnections accepts connections until ctx ends, and then returns nil. Before it returns, it closes

@@ -5,6 +5,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/replication/flow/fairqueue"
 )
@@ -38,7 +39,8 @@ type serverBudget struct {
 	limits   *Limits
 	capacity amounts
 	// isOfHost marks a SharedBudget. Its tenants are nodes, whose stalled requests no reset can reclaim.
-	isOfHost bool
+	isOfHost   bool
+	hasReserve bool
 
 	mutex   sync.Mutex
 	used    amounts
@@ -47,6 +49,9 @@ type serverBudget struct {
 	// waiters are the connections that hold no request and cannot start one.
 	waiters            fairqueue.Queue[*requestWaiter]
 	usedOverdraftBytes int64
+	usedReserveBytes   int64
+	// overdraftProgressTime is when the overdraft was last released in part, or unused.
+	overdraftProgressTime time.Time
 }
 
 type tenantAccount struct {
@@ -79,6 +84,8 @@ type connectionBudget struct {
 	used     amounts
 	requests budgetUsage
 	released chan struct{}
+	// probeExport is connection.probeExport.
+	probeExport func(onReply func())
 }
 
 // SharedBudget is the memory of several servers, which count as one in the shares of tenants and volumes.
@@ -90,6 +97,7 @@ func NewSharedBudget(maxRequestBytes, maxSocketBytes int64) *SharedBudget {
 	limits := Limits{MaxConnectionCount: math.MaxInt32, MaxRequestBytes: maxRequestBytes, MaxSocketBytes: maxSocketBytes}
 	budget := newServerBudget(new(limits.applyDefaults()))
 	budget.isOfHost = true
+	budget.createReserve()
 	return &SharedBudget{budget}
 }
 

@@ -111,6 +111,7 @@ func (c *connection) serveClient(ctx context.Context) {
 		return
 	}
 	c.updateTenant()
+	c.budget.probeExport = c.probeExport
 	c.socketMemory = newSocketMemory(c)
 	c.order = c.server.acquireWriteOrder(c.info.Volume)
 	defer c.server.releaseWriteOrder(c.info.Volume)

@@ -2,6 +2,7 @@ package nbd
 
 import (
 	"context"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/socketio"
 )
@@ -22,26 +23,28 @@ const (
 
 // budgetUsage is what one or more requests hold, from their header until their reply is sent.
 type budgetUsage struct {
-	requestCount                int
-	sharedBytes, overdraftBytes int64
+	requestCount                              int
+	sharedBytes, overdraftBytes, reserveBytes int64
 }
 
 func (u *budgetUsage) addUsage(other budgetUsage) {
 	u.requestCount += other.requestCount
 	u.sharedBytes += other.sharedBytes
 	u.overdraftBytes += other.overdraftBytes
+	u.reserveBytes += other.reserveBytes
 }
 
-func (u *budgetUsage) getBytes() int64 { return u.sharedBytes + u.overdraftBytes }
+func (u *budgetUsage) getBytes() int64 { return u.sharedBytes + u.overdraftBytes + u.reserveBytes }
 
 // requestWaiter is guarded by the server's mutex.
 type requestWaiter struct {
 	budget    *connectionBudget
 	costBytes int64
 	// usage is set before granted is closed.
-	usage      budgetUsage
-	granted    chan struct{}
-	isCanceled bool
+	usage                budgetUsage
+	granted              chan struct{}
+	isCanceled           bool
+	isEligibleForReserve bool
 }
 
 // acquireRequest returns no usage if the request has to wait. One goroutine acquires, and any may release.
@@ -73,7 +76,11 @@ func (b *connectionBudget) awaitTurn(ctx context.Context, costBytes int64) (budg
 	s.mutex.Lock()
 	b.volume.waiters.PushItem(waiter)
 	s.admitWaiters(nil)
+	needsReserve := s.hasReserve && waiter.usage.requestCount == 0 && s.isLargeRequest(waiter)
 	s.mutex.Unlock()
+	if needsReserve && ctx.Err() == nil {
+		s.requestReserve(ctx, waiter)
+	}
 	select {
 	case <-waiter.granted:
 	case <-ctx.Done():
@@ -90,7 +97,7 @@ func (b *connectionBudget) awaitTurn(ctx context.Context, costBytes int64) (budg
 
 func (b *connectionBudget) releaseUsage(usage budgetUsage) {
 	b.server.mutex.Lock()
-	b.chargeUsage(budgetUsage{-usage.requestCount, -usage.sharedBytes, -usage.overdraftBytes})
+	b.chargeUsage(budgetUsage{-usage.requestCount, -usage.sharedBytes, -usage.overdraftBytes, -usage.reserveBytes})
 	b.server.admitWaiters(b.getTenant())
 	b.server.mutex.Unlock()
 	notifyChannel(b.released)
@@ -128,7 +135,11 @@ func (b *connectionBudget) acquireShared(costBytes int64) budgetUsage {
 func (b *connectionBudget) chargeUsage(usage budgetUsage) budgetUsage {
 	b.requests.addUsage(usage)
 	b.addAmount(resourceRequestBytes, usage.sharedBytes)
+	if usage.overdraftBytes < 0 || usage.overdraftBytes > 0 && b.server.usedOverdraftBytes == 0 {
+		b.server.overdraftProgressTime = time.Now()
+	}
 	b.server.usedOverdraftBytes += usage.overdraftBytes
+	b.server.usedReserveBytes += usage.reserveBytes
 	return usage
 }
 
@@ -148,6 +159,9 @@ func (s *serverBudget) admitWaiters(releasingTenant *tenantAccount) {
 		if w.usage.requestCount == 0 && isEligible && isFirstInTurn && fitsOverdraft {
 			w.usage = w.budget.chargeUsage(budgetUsage{requestCount: 1, overdraftBytes: w.costBytes})
 		}
+		if w.usage.requestCount == 0 && w.isEligibleForReserve && s.usedReserveBytes == 0 {
+			w.usage = w.budget.chargeUsage(budgetUsage{requestCount: 1, reserveBytes: w.costBytes})
+		}
 		if w.usage.requestCount > 0 {
 			close(flow.PopItem(w.costBytes).granted)
 		} else {
@@ -163,5 +177,9 @@ func (s *serverBudget) admitWaiters(releasingTenant *tenantAccount) {
 func (s *serverBudget) isEligibleForOverdraft(w *requestWaiter, releasingTenant *tenantAccount) bool {
 	tenant := w.budget.getTenant()
 	mayBeStalled := s.isOfHost && tenant != releasingTenant && tenant.used[resourceRequestBytes] > 0
-	return !mayBeStalled || w.costBytes > s.capacity[resourceRequestBytes]/smallRequestDivisor
+	return !mayBeStalled || s.isLargeRequest(w)
+}
+
+func (s *serverBudget) isLargeRequest(w *requestWaiter) bool {
+	return w.costBytes > s.capacity[resourceRequestBytes]/smallRequestDivisor
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"testing"
-
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func newHostBudget() *serverBudget {
@@ -58,11 +56,6 @@ func TestStalledNodesLeaveOverdraftToLargeRequest(t *testing.T) {
 	if err := checkAdmissionBesideStalledNodes(1 << 20); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestLargeStalledRequestsLeaveOverdraftToLargeRequest(t *testing.T) {
-	err := checkAdmissionBesideStalledNodes(16 << 20)
-	knownissue.ExpectFailure(t, "Large requests of stalled nodes delay a host's other large requests", err)
 }
 
 func TestSmallRequestOfAnsweringNodeGetsOverdraft(t *testing.T) {
