@@ -213,7 +213,7 @@ func (h *relayHandshake) forwardNamedOption(ctx context.Context, data []byte, re
 	switch name, remainder, isValid := cutString(data); {
 	case !isValid:
 		h.refuseOption(replyErrorInvalid, "option %d with length=%d is malformed", h.option, len(data))
-	case h.server.relay.IsQualifiedNameRequired && name != h.server.relay.QualifiedName:
+	case name != h.server.relay.QualifiedName && h.server.relay.IsQualifiedNameRequired:
 		h.reportBackendError(fmt.Errorf("%w: %q was requested, and this proxy serves only %q, because the snapshot was created again",
 			ErrUnknownExport, name, h.server.relay.QualifiedName))
 	case name != "" && name != h.server.relay.ExportName && name != h.server.relay.QualifiedName:
