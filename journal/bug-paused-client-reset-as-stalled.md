@@ -19,6 +19,23 @@ Otherwise it would grow during the wait, and the next pause would drop input aga
 connections, and 11,464 writes are answered in its 40 s.
 
 **Missed variant**, found by an independent test of this fix. Under TLS, 1 to 5 of 300 `nbdcopy` processes were still reset in each of 3 runs. After its
-retransmission, the client's TCP waited again for 8.7 s with an open window. BBR's pacing is the suspected cause, which was not confirmed.
+retransmission, the client's TCP waited again for 8.7 s with an open window.
 The delay now also covers twice the silence before the retransmission, so a client that really stops keeps its memory for up to 270 s longer.
 3 of 3 runs then had no reset. `TestResumeDelayCoversTheWaitAfterARetransmission` checks the estimate against the recorded times.
+
+**The cause of that wait is BBR's pacing.** After ten rounds with little to send, its estimate of the bandwidth has expired, and the retransmission becomes the
+only sample: one segment in the whole silence. Its lowest pacing gain, 3/4, gives a wait of 4/3 of the silence, which the allowance covers.
+Plain loopback sockets show it after 40 exchanges of one byte, with 30 sockets for each cell:
+
+| Silence | Second wait with BBR | With Reno |
+|---|---|---|
+| 3.2 s | 3.4 s | None |
+| 6.6 s | 8.5 s for 27, 6.6 s for 1, none for the others | None |
+| 13.3 s | 16.7 to 17.0 s | None |
+
+Without those exchanges no socket waited. Without the longer allowance, the `nbdcopy` script had resets in 3 of 4 runs with BBR, and in 0 of 3 with Reno.
+
+**Two more faults** showed in a test that emulates the wait. A short second pause replaced the allowance with its own, so the client was still reset.
+The later end now applies. And the receive buffer stayed at 16 KiB for the whole allowance, which held a resumed client at 0.1 MB/s. It now grows after 1 s of traffic.
+`TestClientThatIsPacedAfterRetransmissionIsNotStalled` fails without either change, and without the longer allowance. The `nbdcopy` script then passed 3 of 3 runs,
+and the original script closed 0 of 400 connections.

@@ -12,7 +12,10 @@ After a fence it is discarded. A read needs no second check: its data was curren
 **Cost.** One clock reading for each batch of replies. A client that has left its replies unread until 3 s after a handover loses them, and resends the writes.
 
 **What remains.** A process can be paused between that check and the system call. No check closes that gap, and a client cannot tell it from a reply that the network delayed.
-A write therefore counts as acknowledged at its last lease check, which precedes `acknowledged_until_time`. If the write is lost, the report covers it.
+Take two histories that are equal until the owner enters that system call. In one the reply leaves at once, and in the other the machine is paused for a time T.
+The owner executes no instruction in between, so it cannot act differently. The survivors see a silent owner in both, so they write the same report,
+and T can exceed any bound in it. A deadline in the owner's kernel would only move the gap behind that check. A report can thus bound only when an
+acknowledged write was sent, and the documents now say that. If the write is lost, the report lists it.
 An owner whose clock is stopped sees the same events as one for which no time has passed, so it must also answer. Only a round trip to another region for each reply would prevent that.
 
 **Tests.** `TestAcknowledgementIsSentOnlyUnderItsLease` and `TestLeaseOfAReplyIsRenewedOnlyUntilTheFence` fail without the fix. `TestNoAcknowledgementFollowsAPauseAfterTheLastLeaseCheck` is expected to fail.

@@ -6,10 +6,23 @@
 
 **Cause.** The export name had only the snapshot's name.
 
-**Fix.** Every printed URI, a proxy's too, has the snapshot's ID: `db+nightly@HEXID`. Nodes and proxies refuse another ID. The plain name still selects the present snapshot. Refusing it would break each script that builds its own URI, so such a script remains exposed if its reader reconnects.
+**Fix.** Every printed URI, a proxy's too, has the snapshot's ID: `db+nightly@HEXID`. Nodes and proxies refuse another ID.
 
 **Cost.** Snapshot URIs change their form once the cluster has format version 3.
 
 **Test.** `TestPrintedURIDoesNotReachLaterSnapshotOfSameName` fails without the fix. In one run of the script, the copy exited 1 with nothing of the second snapshot.
 
-**Open.** `TestReconnectionByNameDoesNotReachALaterSnapshot` uses the plain name, and is expected to fail.
+## The plain name
+
+A reconnecting reader and a new one send the same handshake, so a name must never select two snapshots. Refusing every plain name would break the documented
+backup commands of a044907. Answering a connected reader with errors after the deletion would miss one that is disconnected at that time.
+
+**Fix.** As with a volume's generation, the plain name selects only the first snapshot of that name. The group's record keeps the checksums of its 128 most
+recent names, and marks a snapshot that reuses one. Nodes and proxies then require the ID.
+
+**Cost.** A script that reuses a name and builds its own URI is refused, and must use the printed one. The record grows by up to 512 bytes.
+
+**Bounds.** A name is forgotten once at least 96 other names have followed its deletion, so a reader would have to stay disconnected through all of those.
+A proxy's empty name still selects whichever snapshot with a new name is served at that address.
+
+**Test.** `TestReconnectionByNameDoesNotReachALaterSnapshot` read the later snapshot without the fix.

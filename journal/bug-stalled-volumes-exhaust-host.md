@@ -28,5 +28,12 @@ pass on real processes, in one run each.
 A small request (up to 15 MiB without a memory cap) now gets the overdraft only when its node holds nothing or has just answered.
 `TestStalledNodesLeaveOverdraftToLargeRequest` failed without the fix.
 
-**Open.** Larger requests of stalled nodes can still hold the overdraft (`TestLargeStalledRequestsLeaveOverdraftToLargeRequest`, an expected failure).
-Excluding them too would make a large request wait for a stalled volume of its own node. An overdraft for each node would leave the memory without a bound.
+**Larger requests of stalled nodes still held the overdraft.** No rule for its admission can prevent that, since a node can stall just after it.
+An overdraft for each node would leave the memory without a bound. The host now sets another 32 MiB aside (`internal/nbd/server_request_reserve.go`).
+Once the overdraft has had no release for 1 s, a waiting large request reads one byte of its volume, and gets that reserve if the read is answered.
+That covers any number of nodes that stall together, but not a second failure while its request holds the reserve. The shared memory is 32 MiB smaller.
+`TestLargeRequestProceedsBesideLargeStalledRequests` times out without the reserve.
+
+**Limited volumes blocked an unlimited one of their node for 29 s**, found by a later independent test of the clients. The host holds a request's memory
+while the node throttles it, so 48 limited volumes filled their node's share. Each pair of limits now has its own account, and a volume below 32 MiB/s
+does not get the reserve. The script's slowest read of 8 MiB then took 0.08 s. `TestLimitedVolumesLeaveMemoryToUnlimitedVolumeOfTheirNode` timed out without the fix.
