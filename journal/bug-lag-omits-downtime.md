@@ -16,3 +16,5 @@
 **Cost.** A group's record grows by up to 40 bytes. The crash of a busy owner that no mirror replaces within 5 s now usually counts a breach. A write counts as undelivered if only an unreachable follower has it, or if a controller of an earlier release runs the recovery. If both remote followers have restarted too, the downtime comes from the node's wall clock.
 
 **Tests.** `test/simulation/lag_after_crash_test.go`. All fail without the fix, except `TestRestartedOwnerCountsNoBreachForADeliveredWrite`, which guards against a false count.
+
+On real processes, an owner was down for 8 s with an undelivered write. The count was 0 before the fix and 1 after it, and stayed 0 with a delivered write. Each was one run.

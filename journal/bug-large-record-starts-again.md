@@ -2,7 +2,7 @@
 
 **Found by** reading, after [the fix of the transfers' timeouts](bug-transfer-times-out-as-a-whole.md).
 
-**How it showed.** In a package test, a record of 8 MiB was unconfirmed after five sessions that carried 2 MiB each. It was not seen on real processes.
+**How it showed.** In a package test, a record of 8 MiB was unconfirmed after five sessions that carried 2 MiB each. On real processes, a write of 32 MiB at 2 MB/s was unanswered after six partitions that came 9 s apart. With the fix it ended after the first. Each was one run.
 
 **Cause.** A follower freed the part of a record when its log session ended. A fetch's reply had the whole record in one message.
 
