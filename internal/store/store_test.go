@@ -61,7 +61,7 @@ func TestSmallCommitSyncsOneFrameAndThenTheLogMark(t *testing.T) {
 	commitStore(t, s)
 	isSyncedWrite := func(index, length int) bool {
 		write := operations[index]
-		return write.Kind == vfs.OperationWrite && int(write.Length) == length && operations[index+1].Kind == vfs.OperationSync
+		return write.Kind == vfs.OperationWrite && write.Length == length && operations[index+1].Kind == vfs.OperationSync
 	}
 	if len(operations) != 4 || !isSyncedWrite(0, 8192) || !isSyncedWrite(2, 4096) {
 		t.Fatalf("operations are %+v, expected writes of 8192 and 4096 bytes, each with a sync", operations)
