@@ -140,9 +140,8 @@ func newSnapshotDeleteCommand(app *application) *cobra.Command {
 		if err := app.requestConfirmation(ctx, *isPreconfirmed, "Permanently delete "+summary+"?"); err != nil {
 			return err
 		}
-		// The snapshot existed, so not_found means that an earlier attempt of this call has deleted it.
 		request := &epochvolv1.DeleteSnapshotRequest{Target: target, Name: name, Id: snapshots[0].GetId()}
-		if _, err := admin.DeleteSnapshot(ctx, request); err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+		if _, err := admin.DeleteSnapshot(ctx, request); err != nil {
 			return fmt.Errorf("delete %s: %w", summary, err)
 		}
 		app.printLine("Deleted %s", summary)

@@ -71,9 +71,36 @@ func discardDeletedGroups(dumps []nodeDump) {
 	}
 }
 
+// unlistOutdatedRecords treats a record as unlisted if a later quorum has given one of its names to another
+// group. That quorum may have lacked the record, so the clash does not show that the volume was deleted.
+func unlistOutdatedRecords(dumps []nodeDump) {
+	type nameHolder struct{ groupID, quorumGeneration uint64 }
+	holders := map[string]nameHolder{}
+	for _, dump := range dumps {
+		for _, replica := range dump.Replicas {
+			for _, name := range replica.Record.ListTargetNames() {
+				if dump.Node.QuorumGeneration > holders[name].quorumGeneration {
+					holders[name] = nameHolder{replica.Record.Id, dump.Node.QuorumGeneration}
+				}
+			}
+		}
+	}
+	for _, dump := range dumps {
+		for _, replica := range dump.Replicas {
+			isTaken := func(name string) bool {
+				return holders[name].quorumGeneration > dump.Node.QuorumGeneration && holders[name].groupID != replica.Record.Id
+			}
+			if slices.ContainsFunc(replica.Record.ListTargetNames(), isTaken) {
+				replica.UnlistedRecord, replica.Record = replica.Record, nil
+			}
+		}
+	}
+}
+
 // relistGroups gives each unlisted replica of dumps its record again, unless another group has one of
 // its names: the rebuild would delete one of the two volumes, or take the name from one of the groups.
 func relistGroups(dumps []nodeDump) (warnings []string) {
+	unlistOutdatedRecords(dumps)
 	groupIDsByName := map[string]uint64{}
 	reserveNames := func(record *wire.GroupRecord) {
 		for _, name := range record.ListTargetNames() {

@@ -38,3 +38,18 @@ func TestRebuildKeepsTheStoreThatOnlyAReportNames(t *testing.T) {
 		t.Errorf("the old owner has the store ID %d, expected 7", plan.nodes["absent"].StoreId)
 	}
 }
+
+func TestGroupThatMissedARebuildStaysWholeIfItsNameIsTaken(t *testing.T) {
+	omitted := createTestRecord(1, 1, 1, "data", 1)
+	omitted.Volumes = append(omitted.Volumes, &wire.VolumeRecord{Id: 2, Name: "wal"})
+	dumps := []nodeDump{
+		newTestDump(nil, &wire.ReplicaMetadata{Record: omitted}),
+		newTestDump(nil, &wire.ReplicaMetadata{Record: createTestRecord(2, 1, 1, "data", 1)}),
+	}
+	dumps[1].Node.QuorumGeneration = 1
+	dumps[0].status, dumps[1].status = &wire.NodeStatus{}, &wire.NodeStatus{}
+	warnings := relistGroups(dumps)
+	if groups := selectNewestRecords(dumps); len(warnings) != 1 || len(groups) != 1 || groups[0].record.Id != 2 {
+		t.Errorf("the rebuild has %d groups and the warnings %v, expected only group 2 and one warning", len(groups), warnings)
+	}
+}

@@ -254,7 +254,7 @@ func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {
 		}
 		for index, result := range c.callSeal(task, n, request, getSealTimeout(request)) {
 			if result.IsSuperseded || len(result.Ranges) == 0 {
-				items[index].err = errConflict
+				items[index].err = c.createSupersededError(n, items[index])
 			} else {
 				items[index].replicas = append(items[index].replicas, &sealedReplica{member: member, SealResult: result})
 			}
@@ -266,6 +266,15 @@ func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {
 // in memory, so only its seal saves the wait for the leases.
 func (r *recovery) isRestartedOwner(n *node) bool {
 	return n.record.StoreId == r.record.Owner.StoreId && n.record.Incarnation != r.record.OwnerIncarnation
+}
+
+// createSupersededError names the remedy if n has received the present, rebuilt record and has a later epoch.
+func (c *Coordinator) createSupersededError(n *node, r *recovery) error {
+	if r.record.MinNextEpoch == 0 || r.group.record.Revision != r.record.Revision || !c.hasApplied(n, r.record.Revision) {
+		return errConflict
+	}
+	return fmt.Errorf("node %s has an epoch that the rebuild of the quorum did not read: rebuild it again with that node running (%w)",
+		n.record.Name, errConflict)
 }
 
 // needsSeal reports whether the recovery waits for the seal of the node, if that is reachable.

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"unsafe"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3"
@@ -28,6 +29,12 @@ func installAppendFilter(server *etcdserver.EtcdServer) *appendFilter {
 	filter := &appendFilter{Transport: (*transport).(*rafthttp.Transport), raftNode: *getField[raft.Node](server, "r", "Node")}
 	*transport = filter
 	return filter
+}
+
+// isMemberConnected reports whether the member with id has a working stream, or has recently answered this leader.
+func isMemberConnected(server *runningServer, id uint64) bool {
+	transport := *getField[rafthttp.Transporter](server.EtcdServer, "r", "transport")
+	return !transport.ActiveSince(types.ID(id)).IsZero() || server.raftNode.Status().Progress[id].RecentActive
 }
 
 // replaceDialers applies dialPeersByName to each transport, and makes a member replace a stream that

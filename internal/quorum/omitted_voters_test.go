@@ -34,3 +34,15 @@ func TestConfigurationThatRenamesTwoVoters(t *testing.T) {
 	c.startMembers(false, 0)
 	c.checkKeys(0, "a")
 }
+
+func TestStoppedUnconfiguredVoterIsRemovedWhileAnotherMemberIsDown(t *testing.T) {
+	t.Parallel()
+	c, _ := startGrowingCluster(t, 1)
+	c.stopMembers(0, 1, 2)
+	absentLearner := c.config.Controllers[3]
+	*c.editController(2) = absentLearner
+	c.config.Controllers = c.config.Controllers[:3]
+	c.startMembers(false, 0, 1)
+	c.putKey(0, "b")
+	c.waitUntil("three members remain", func() bool { return c.countMembers(0) == 3 })
+}

@@ -59,13 +59,16 @@ func (m *Member) transferToListedVoter(server *runningServer) {
 // It would count towards the size of a majority, and never vote.
 func (m *Member) removeUnconfiguredMembers(ctx context.Context, server *runningServer) {
 	states, members := append(m.getPeerStates(), m.GetState()), listMembers(server.EtcdServer)
-	for _, name := range m.listControllerNames() {
+	isAnyMemberSilent := slices.ContainsFunc(m.listControllerNames(), func(name string) bool {
 		hasAnswered := slices.ContainsFunc(states, func(state *wire.MemberState) bool { return state.Name == name })
-		if !hasAnswered && FindMember(members, name) != nil {
-			return // This member may have a newer configuration, and have admitted the others as the leader.
-		}
-	}
+		return !hasAnswered && FindMember(members, name) != nil
+	})
 	for _, member := range members {
+		// A silent member may have a newer configuration, and have admitted the others as the leader.
+		// A stopped voter does not wait for it, since it only enlarges the majority.
+		if isAnyMemberSilent && (member.IsLearner || isMemberConnected(server, member.Id)) {
+			continue
+		}
 		mayListMember := func(state *wire.MemberState) bool { return mayListController(state, member.Name) }
 		if slices.ContainsFunc(states, mayListMember) || m.checkRemoval(server, member) != nil {
 			continue

@@ -213,6 +213,10 @@ func (g *group) cutToHistory(adoptedEpoch store.Epoch, record *wire.GroupRecord)
 	if store.Epoch(record.History[0].Epoch) > adoptedEpoch+1 {
 		g.cutAfter(0, 0) // The forks in between are no longer known.
 	}
+	isAdopted := func(entry *wire.EpochEntry) bool { return store.Epoch(entry.Epoch) == adoptedEpoch }
+	if store.Epoch(record.History[0].Epoch) < adoptedEpoch && !slices.ContainsFunc(record.History, isAdopted) {
+		g.cutAfter(0, 0) // A forced rebuild has forgotten adoptedEpoch, whose sequences now belong to other writes.
+	}
 	for _, entry := range record.History {
 		if store.Epoch(entry.Epoch) <= adoptedEpoch {
 			continue
