@@ -1,6 +1,6 @@
 # A renamed controller stayed a voter while another controller was down
 
-**Found by** an independent test of the operator's tools. a044907 has it too.
+**Found by** an independent test of the operator's tools. a044907 never removes such a voter.
 
 **Symptom.** Nine controllers kept ten voters, and the loss of one region then left no majority.
 

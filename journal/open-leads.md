@@ -4,7 +4,6 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 
 | Area | Lead | Suspected place |
 |---|---|---|
-| Rebuild | After `--force` heard one node, a group stayed `blocked` once the others returned, and a promotion failed with a conflict | The others had a later epoch, and answer the seal with `IsSuperseded` |
 | Rebuild | A deleted volume can be listed again if its standby missed the deletion, and its witness was then removed without a replacement | Existing nodes get only their own groups' tombstones |
 | Placement | With mirrors' heartbeats in the fleet model, one node's share of a rebuild is 0.22, against the test's limit of 0.20 | `TestLostNodeIsRebuiltByManyNodes` |
 
