@@ -79,3 +79,15 @@ A write of the proxy that needs over 1 s to reach the owner is sent again for ea
 
 **Tests.** `TestClosedClientOfSharedAttachmentDoesNotOverwriteSuccessor`, `TestSharedAttachmentCancelsWritesOfClientThatClosesUnderBackpressure` and
 `TestClosedRemoteClientIsEndedUnderBackpressure` fail without the fix.
+
+## The probe deadlocked a client that sends a batch
+
+**Found by** an independent test of the core. A client sent a read of 8 MiB and 16 writes before it read any reply, after another connection had written.
+
+**Cause.** The unread reply closed the client's window, so it acknowledged no new output. The server did not read the connection until it had, so the client never finished sending.
+
+**Fix** (`internal/nbd/server_order_queue.go`). The server keeps reading within the connection's limits, and queues the requests behind the waiting write. Every TCP connection
+now gets a probe, which replaces the separate wait for other replies. In the first version, a client with stalled writes used up its seven probes and was disconnected.
+A write now starts no probe until the last probed one has a reply.
+
+**Tests.** `TestClientSendsWholeBatchWhileItsProbeIsUnacknowledged` timed out without the fix. `TestUnansweredWritesDoNotExhaustTheProbes` failed with the first version.

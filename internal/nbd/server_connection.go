@@ -28,7 +28,7 @@ type connection struct {
 	// stream is socket, or the TLS connection over it.
 	stream net.Conn
 	// acceptNumber counts the server's connections from 1. The peer is known to have been open when
-	// connection confirmedNumber had been accepted. confirmedNumber belongs to the receiver.
+	// connection confirmedNumber had been accepted. confirmedNumber belongs to the goroutine that submits.
 	acceptNumber, confirmedNumber uint64
 	// minConfirmedNumber is the confirmedNumber that the next modification needs. writeOrder.mutex guards it.
 	minConfirmedNumber uint64
@@ -50,9 +50,10 @@ type connection struct {
 	features   negotiatedFeatures
 	budget     *connectionBudget
 
-	order                   *writeOrder
-	socketMemory            *socketMemory
-	receiveStall, sendStall stallTimer
+	order                               *writeOrder
+	socketMemory                        *socketMemory
+	receiveStall, sendStall, probeStall stallTimer
+	orderQueue                          orderQueue
 	// unsentNoticeSequence is 0 if no notice is due.
 	unsentNoticeSequence atomic.Uint64
 
@@ -134,6 +135,7 @@ func (c *connection) serveClient(ctx context.Context) {
 		c.abortConnection()
 	}
 	c.stopConnection()
+	c.orderQueue.submitter.Wait()
 	c.export.Close()
 	close(c.exportClosed)
 	sender.Wait()
@@ -218,6 +220,9 @@ func (r *serverRequest) enqueueReply(*Request) {
 		c.mutex.Unlock()
 		c.budget.releaseUsage(r.usage)
 		return
+	}
+	if r.header.command.IsModification() {
+		c.orderQueue.awaitsProbedReply.Store(false)
 	}
 	c.completed = append(c.completed, r)
 	isFirst := len(c.completed) == 1

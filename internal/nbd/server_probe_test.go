@@ -45,3 +45,51 @@ func TestProbeOfUnreachableClientDelaysNoLaterConnection(t *testing.T) {
 	first.expectSimpleReply(0)
 	f.expectContent(t, "one")
 }
+
+// The unread reply closes the client's window, so the client acknowledges no probe until it has sent its batch.
+func TestClientSendsWholeBatchWhileItsProbeIsUnacknowledged(t *testing.T) {
+	const requestBytes, readCount, writeCount = 1 << 20, 8, 16
+	f := startFixture(t, nbd.ServerOptions{})
+	first := f.dialRawExport(t, "disk")
+	nbdtest.RequireSuccess(t, f.dialExport(t, "disk", nbd.DialOptions{}).WriteData(t.Context(), []byte("two"), 0))
+	held := f.volume.HoldRequests()
+	for range readCount {
+		first.sendFields(encodeRequest(0, 0, 0, requestBytes))
+		f.volume.ExecuteRequest(nbdtest.ReceiveValue(t, held))
+	}
+	f.volume.SetInterceptor(f.volume.ExecuteRequest)
+	time.Sleep(500 * time.Millisecond) // The window closes. The test passes with any delay.
+	for range writeCount {
+		first.sendFields(encodeRequest(0, 1, 0, requestBytes), make([]byte, requestBytes))
+	}
+	for range readCount {
+		first.expectSimpleReply(0)
+		first.receiveBytes(requestBytes)
+	}
+	for range writeCount {
+		first.expectSimpleReply(0)
+	}
+}
+
+func TestUnansweredWritesDoNotExhaustTheProbes(t *testing.T) {
+	const writeCount, firstOffset = 10, 4096
+	f, isReleased := startFixture(t, nbd.ServerOptions{}), make(chan struct{})
+	f.volume.SetInterceptor(func(request *nbd.Request) {
+		go func() {
+			if request.Offset == firstOffset {
+				<-isReleased
+			}
+			f.volume.ExecuteRequest(request)
+		}()
+	})
+	first := f.dialRawExport(t, "disk")
+	for range writeCount {
+		nbdtest.RequireSuccess(t, f.dialExport(t, "disk", nbd.DialOptions{}).WriteData(t.Context(), []byte("two"), 0))
+		first.sendFields(encodeRequest(0, 1, firstOffset, 3), "one")
+		time.Sleep(100 * time.Millisecond) // A probe would be acknowledged. The test passes with any delay.
+	}
+	close(isReleased)
+	for range writeCount {
+		first.expectSimpleReply(0)
+	}
+}

@@ -2,7 +2,6 @@ package nbd
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 	"unsafe"
@@ -171,23 +170,15 @@ func (d *requestDecoder) advancePayload(byteCount int) error {
 	switch {
 	case request.Err != nil:
 		request.CompleteRequest(request.Err)
+	case c.orderQueue.requestCount.Load() > 0:
+		c.enqueueInOrder(request)
 	case !request.Command.IsModification():
 		c.submitRequest(request)
 	case !c.order.submitInOrder(c, request):
 		if c.features.forwarding != 0 {
 			return errDisconnectRequested // The proxy resends request, unless its client has closed.
 		}
-		return d.pauseInput(d.awaitWriteOrder)
-	}
-	d.partial = nil
-	return nil
-}
-
-func (d *requestDecoder) awaitWriteOrder() error {
-	c, request := d.connection, d.partial
-	c.beginWait(&request.wait, stageWriteOrder, request.header, nil)
-	if err := c.awaitSubmission(request); err != nil {
-		return fmt.Errorf("discard %s of %q, which a later connection has modified: %w", request.Command, c.exportName, err)
+		c.enqueueInOrder(request)
 	}
 	d.partial = nil
 	return nil

@@ -38,7 +38,7 @@ func (s *Server) closeStalledConnections(connections []*connection) {
 	closedCount := 0
 	for _, c := range connections {
 		isReceiveStalled := c.socketMemory.getInputDelay() == 0 && c.receiveStall.advanceTimer()
-		isSendStalled := c.sendStall.advanceTimer()
+		isSendStalled := c.sendStall.advanceTimer() || c.probeStall.advanceTimer()
 		canReclaim := reclaimedBytes < maxReclaimedBytes && closedCount < maxReclaimedConnectionCount
 		if !canReclaim || !isReceiveStalled && !isSendStalled {
 			continue

@@ -16,7 +16,7 @@ import (
 // modification until its peer is confirmed to have been open after the later one was accepted.
 //
 // The evidence is TCP's acknowledgement of new output, which a closed socket answers with a reset.
-// The output is another request's reply, or else a probe: the start of the modification's own reply.
+// The output is a probe: the start of the next reply to a modification.
 
 const (
 	// Each probe sends one byte of the reply's magic number, which has four.
@@ -97,54 +97,30 @@ func (o *writeOrder) endProbe(c *connection) {
 	delete(o.probes, c)
 }
 
-// awaitSubmission submits a modification that submitInOrder has refused, unless it returns an error.
+// awaitSubmission submits the first request of c.orderQueue, unless it returns an error.
 func (c *connection) awaitSubmission(request *serverRequest) error {
-	for !c.order.submitInOrder(c, request) {
-		if c.order.isConfirmed(c) {
-			if !clock.SleepFor(c.stopContext, maxPeerPollInterval) {
-				return context.Cause(c.stopContext)
-			}
-			continue
-		}
-		number := c.server.acceptCount.Load()
-		isConfirmed, err := c.confirmPeerByReplies()
-		if err != nil {
-			return err
-		}
-		if !isConfirmed {
-			return c.submitAfterProbe(request)
-		}
-		c.confirmedNumber = number
-	}
-	return nil
-}
-
-// confirmPeerByReplies reports whether the peer was open after the start of the call.
-// It returns false once no other request of the connection can get a reply.
-func (c *connection) confirmPeerByReplies() (isConfirmed bool, _ error) {
-	if c.socket.LocalAddr().Network() == "unix" {
-		return true, network.CheckPeerOpen(c.socket)
-	}
-	writtenBytes, err := network.CountWrittenBytes(c.socket)
-	if err != nil {
-		return false, err
-	}
-	canReply := func() bool { return c.budget.countRequests() > 1 && c.probeCount.Load() == 0 }
-	return c.awaitAcknowledgement(c.stopContext, writtenBytes, canReply)
-}
-
-// submitAfterProbe returns after the reply, since no other reply may follow the probe.
-func (c *connection) submitAfterProbe(request *serverRequest) error {
-	for probeIndex := 0; ; probeIndex++ {
-		isSubmitted, err := c.probeAndSubmit(request, probeIndex)
-		if err != nil {
-			return err
-		}
-		if isSubmitted {
-			c.budget.waitUntilIdle(c.stopContext)
+	for probeIndex := 0; c.stopContext.Err() == nil; {
+		switch {
+		case !request.Command.IsModification():
+			c.submitRequest(request)
 			return nil
+		case c.order.submitInOrder(c, request):
+			return nil
+		case c.order.isConfirmed(c), probeIndex == 0 && c.orderQueue.awaitsProbedReply.Load():
+			clock.SleepFor(c.stopContext, maxPeerPollInterval)
+		case c.socket.LocalAddr().Network() == "unix":
+			c.confirmedNumber = c.server.acceptCount.Load()
+			if err := network.CheckPeerOpen(c.socket); err != nil {
+				return err
+			}
+		default:
+			if isSubmitted, err := c.probeAndSubmit(request, probeIndex); err != nil || isSubmitted {
+				return err
+			}
+			probeIndex++
 		}
 	}
+	return context.Cause(c.stopContext)
 }
 
 // probeAndSubmit returns false if a connection that was accepted during the probe has modified the
@@ -155,12 +131,13 @@ func (c *connection) probeAndSubmit(request *serverRequest, probeIndex int) (isS
 		number = c.order.beginProbe(c)
 		defer c.order.endProbe(c)
 	}
-	c.receiveStall.restartTimer()
-	defer c.receiveStall.stopTimer()
+	c.probeStall.restartTimer()
+	defer c.probeStall.stopTimer()
 	if _, err := c.probePeer(); err != nil {
 		return false, err
 	}
 	c.confirmedNumber = number
+	c.orderQueue.awaitsProbedReply.Store(true)
 	return c.order.submitInOrder(c, request), nil
 }
 
