@@ -19,6 +19,8 @@ func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) b
 		return false
 	case sequence > o.confirmed && isLargeRecord(&o.getEntry(sequence).record):
 		return false
+	case sequence > o.confirmed && (o.standby.overtakesStarvedWrite(sequence) || o.witness.overtakesStarvedWrite(sequence)):
+		return false
 	case o.isStandbyBypassed() && o.witness.hasBudgetFor(sequence, now):
 		return true
 	case sequence <= o.confirmed && o.standby != nil && o.standby.peer.sender.isSilent(now):
@@ -59,15 +61,36 @@ func (s *stream) hasBudgetFor(sequence store.Sequence, now time.Duration) bool {
 	}, now)
 }
 
-// hasLinkRoom reports whether a link that receives the log takes another write of dataBytes.
-func (o *owner) hasLinkRoom(dataBytes int) bool {
+// overtakesStarvedWrite reports whether sequence, once acknowledged, would be sent before a write that
+// starves on this stream's link. Only a light group may do that. It accepts a nil stream.
+func (s *stream) overtakesStarvedWrite(sequence store.Sequence) bool {
+	if s == nil || !s.isActive || sequence <= s.position || !s.peer.sender.hasStarvedWrite {
+		return false
+	}
+	return !s.peer.sender.flow.IsLight(s.owner.countBytesBetween(s.owner.confirmed, s.owner.appended))
+}
+
+// findAdmittingStream returns the active stream whose link takes the most unconfirmed log, or nil.
+// The group's log counts only on that link. Otherwise the groups that one link admits could keep
+// the other above its limit, and starve the groups that use only the other.
+func (o *owner) findAdmittingStream() (best *stream) {
 	for _, s := range [...]*stream{o.standby, o.witness} {
-		if s != nil && s.isActive &&
-			s.peer.sender.flow.CanAssignSequence(uint64(dataBytes+entryOverheadBytes), s.share.UnconfirmedBytes) {
-			return true
+		if s == nil || !s.isActive {
+			continue
+		}
+		if best == nil || s.canConfirm() &&
+			(!best.canConfirm() || s.peer.sender.flow.GetUnconfirmedLimitBytes() > best.peer.sender.flow.GetUnconfirmedLimitBytes()) {
+			best = s
 		}
 	}
-	return false
+	return best
+}
+
+// hasLinkRoom reports whether the admitting link takes another write of dataBytes.
+func (o *owner) hasLinkRoom(dataBytes int) bool {
+	s := o.findAdmittingStream()
+	return s != nil &&
+		s.peer.sender.flow.CanAssignSequence(uint64(dataBytes+entryOverheadBytes), o.countBytesBetween(o.confirmed, o.appended))
 }
 
 // resumeWaitingWrites reconsiders the writes for which hasLinkRoom was false, in their fair order.
@@ -117,7 +140,9 @@ func (s *stream) updateShare() {
 	}
 	var share flow.Share
 	if o := s.owner; !o.isFenced && s.isActive && s.canConfirm() {
-		share.UnconfirmedBytes = o.countBytesBetween(o.confirmed, o.appended)
+		if s == o.findAdmittingStream() {
+			share.UnconfirmedBytes = o.countBytesBetween(o.confirmed, o.appended)
+		}
 		share.ExposedBytes = o.exposedBytes
 		share.UnsentBytes = min(s.countUnsentBytes(o.acknowledged), o.exposedBytes)
 	}

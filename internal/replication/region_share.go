@@ -24,7 +24,7 @@ func (r *regionShare) getCost(tenant string, sentBytes int) int64 {
 // isHeavy reports whether the stream carries a bulk load, and not only a few large writes.
 // On a slow link, most of such a load waits for its sequences.
 func (s *stream) isHeavy() bool {
-	isAwaitingLink := s.owner.waitingWrites.count > 0 && !s.peer.sender.flow.CanAssignSequence(0, s.share.UnconfirmedBytes)
+	isAwaitingLink := s.owner.waitingWrites.count > 0 && !s.owner.hasLinkRoom(0)
 	return isAwaitingLink || s.countUnsentBytes(s.owner.durable) > heavyStreamBytes
 }
 

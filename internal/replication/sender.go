@@ -13,6 +13,9 @@ import (
 // sender multiplexes the streams of all groups to one peer. They get fair shares, so a light group
 // never waits behind a heavy one's backlog, and the window keeps the wire's own queue short.
 type sender struct {
+	// hasStarvedWrite means that an unacknowledged write has waited flow.StallTimeout to be sent.
+	hasStarvedWrite bool
+
 	peer *peer
 	link *link
 
@@ -92,11 +95,23 @@ func (s *sender) runTick(now time.Duration) {
 	s.flow.RecordIdleTime(s.getPath(), now)
 	s.peer.engine.resumeWaitingWrites()
 	s.collectOverdueStreams(now)
+	s.hasStarvedWrite = s.getUnacknowledgedAge(now) >= flow.StallTimeout
 	s.skipConfirmedLog(now)
 	s.isYielding = s.link != nil && s.regionBacklog.ShouldYield(s.overdueAge)
 	if s.ready.GetItemCount() > 0 {
 		s.scheduleSend()
 	}
+}
+
+// getUnacknowledgedAge returns the age of the oldest unacknowledged record that is next in its stream, or 0.
+func (s *sender) getUnacknowledgedAge(now time.Duration) (age time.Duration) {
+	for turn := range s.ready.IterateReadyFlows {
+		next := turn.PeekItem()
+		if o := next.owner; !o.isFenced && next.position >= max(o.acknowledged, o.logStart) && next.position < o.durable {
+			age = max(age, now-o.getEntry(next.position+1).times.appendTime)
+		}
+	}
+	return age
 }
 
 // collectOverdueStreams finds the streams for which turns are too slow. One stream can hold most

@@ -72,11 +72,16 @@ func (l *Link) CanAcknowledge(write Write, now time.Duration) bool {
 	return hasRoom(&l.account) && (isGuaranteed || hasRoom(&l.region.account))
 }
 
+// GetUnconfirmedLimitBytes returns the limit of CanAssignSequence.
+func (l *Link) GetUnconfirmedLimitBytes() uint64 {
+	return max(uint64(l.bytesPerSecond*unconfirmedLogTime.Seconds()), MinBudgetBytes)
+}
+
 // CanAssignSequence reports whether a write of writeBytes may join the link's unconfirmed log, which
 // a new owner must deliver before it serves. groupBytes is the unconfirmed log of the write's group.
 // A write of any size fits below the limit. Above it, light groups get equal shares of a quarter of it.
 func (l *Link) CanAssignSequence(writeBytes, groupBytes uint64) bool {
-	limitBytes := max(uint64(l.bytesPerSecond*unconfirmedLogTime.Seconds()), MinBudgetBytes)
+	limitBytes := l.GetUnconfirmedLimitBytes()
 	countedBytes := l.load.UnconfirmedBytes
 	var longerBytes uint64
 	for _, byteCount := range l.classBytes[GetSizeClass(groupBytes+writeBytes)+1:] {
@@ -86,7 +91,12 @@ func (l *Link) CanAssignSequence(writeBytes, groupBytes uint64) bool {
 	if longerBytes > limitBytes+maxShortLogBytes {
 		countedBytes = countedBytes - longerBytes + limitBytes/2
 	}
-	return countedBytes < limitBytes || groupBytes+writeBytes <= limitBytes/4/(l.groupCount+1)
+	return countedBytes < limitBytes || l.IsLight(groupBytes+writeBytes)
+}
+
+// IsLight reports whether an unconfirmed log of groupBytes is within an equal share of a quarter of the limit.
+func (l *Link) IsLight(groupBytes uint64) bool {
+	return groupBytes <= l.GetUnconfirmedLimitBytes()/4/(l.groupCount+1)
 }
 
 // GetAverageBudgetBytes returns what the link has recently delivered in BudgetTime.

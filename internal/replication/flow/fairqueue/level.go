@@ -27,8 +27,14 @@ func (l *level[V]) newMember(value V, idleCredit int64) member[V] {
 	return member[V]{value: value, startTag: l.virtualTime - idleCredit}
 }
 
-// setReady adds or removes m. A member that returns is at most idleCredit ahead of the others.
-func (l *level[V]) setReady(m *member[V], isReady bool, idleCredit int64) {
+// limitCredit puts m at most idleCredit ahead of the others. It applies when m gets work or service,
+// and not while m waits: suspended members would all get the same tag, and the costliest would starve.
+func (l *level[V]) limitCredit(m *member[V], idleCredit int64) {
+	m.startTag = l.virtualTime + max(m.startTag-l.virtualTime, -idleCredit)
+}
+
+// setReady adds or removes m.
+func (l *level[V]) setReady(m *member[V], isReady bool) {
 	if m.isReady == isReady {
 		return
 	}
@@ -37,16 +43,16 @@ func (l *level[V]) setReady(m *member[V], isReady bool, idleCredit int64) {
 		heap.Remove(&l.ready, m.heapIndex)
 		return
 	}
-	m.startTag = l.virtualTime + max(m.startTag-l.virtualTime, -idleCredit)
 	l.assignTurn(m)
 	heap.Push(&l.ready, m)
 }
 
-func (l *level[V]) chargeCost(m *member[V], cost int64) {
+func (l *level[V]) chargeCost(m *member[V], cost, idleCredit int64) {
 	// A member that is served out of turn does not advance the time of the others.
 	if len(l.ready) > 0 {
 		l.virtualTime += max(l.ready[0].startTag-l.virtualTime, 0)
 	}
+	l.limitCredit(m, idleCredit)
 	m.startTag += cost
 	if m.isReady {
 		l.assignTurn(m)

@@ -41,6 +41,7 @@ type tenant[T any] struct {
 	member      member[*tenant[T]]
 	level       level[*Flow[T]]
 	flowCount   int
+	itemCount   int
 	isSuspended bool
 }
 
@@ -109,13 +110,13 @@ func (q *Queue[T]) updateReadiness(t *tenant[T]) {
 	if len(t.level.ready) > 0 {
 		q.level.setNextCost(&t.member, t.level.ready[0].nextCost)
 	}
-	q.level.setReady(&t.member, len(t.level.ready) > 0 && !t.isSuspended, q.IdleCredit)
+	q.level.setReady(&t.member, len(t.level.ready) > 0 && !t.isSuspended)
 }
 
 func (f *Flow[T]) updateReadiness() { f.setReady(f.GetItemCount() > 0 && !f.isSuspended) }
 
 func (f *Flow[T]) setReady(isReady bool) {
-	f.tenant.level.setReady(&f.member, isReady, f.queue.IdleCredit)
+	f.tenant.level.setReady(&f.member, isReady)
 	f.queue.updateReadiness(f.tenant)
 }
 
@@ -129,7 +130,14 @@ func (f *Flow[T]) PushItem(item T) {
 		clear(f.items[itemCount:])
 		f.items, f.headIndex = f.items[:itemCount], 0
 	}
+	if f.GetItemCount() == 0 {
+		f.tenant.level.limitCredit(&f.member, f.queue.IdleCredit)
+	}
+	if f.tenant.itemCount == 0 {
+		f.queue.level.limitCredit(&f.tenant.member, f.queue.IdleCredit)
+	}
 	f.items = append(f.items, item)
+	f.tenant.itemCount++
 	f.queue.itemCount++
 	f.updateReadiness()
 }
@@ -156,14 +164,15 @@ func (f *Flow[T]) PopItem(cost int64) T {
 // ChargeCost accounts for service that removes no item, such as a part of the oldest one.
 func (f *Flow[T]) ChargeCost(cost int64) {
 	f.setReady(true)
-	f.tenant.level.chargeCost(&f.member, f.queue.getFlowCost(cost))
-	f.queue.level.chargeCost(&f.tenant.member, cost)
+	f.tenant.level.chargeCost(&f.member, f.queue.getFlowCost(cost), f.queue.IdleCredit)
+	f.queue.level.chargeCost(&f.tenant.member, cost, f.queue.IdleCredit)
 	f.updateReadiness()
 }
 
 func (f *Flow[T]) removeItems(count int) {
 	clear(f.items[f.headIndex:][:count])
 	f.headIndex += count
+	f.tenant.itemCount -= count
 	f.queue.itemCount -= count
 	if f.GetItemCount() > 0 {
 		return
@@ -220,12 +229,14 @@ func (f *Flow[T]) joinTenant(name string) {
 		q.tenants[name] = t
 	}
 	t.flowCount++
+	t.itemCount += f.GetItemCount()
 	f.tenant, f.member = t, t.level.newMember(f, q.IdleCredit)
 }
 
 func (f *Flow[T]) leaveTenant() {
 	f.setReady(false)
 	f.tenant.flowCount--
+	f.tenant.itemCount -= f.GetItemCount()
 	if f.tenant.flowCount == 0 {
 		delete(f.queue.tenants, f.tenant.name)
 	}
