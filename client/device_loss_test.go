@@ -18,6 +18,7 @@ import (
 type lossService struct {
 	adminService
 	callCount, writeCount atomic.Int64
+	isRefusing            atomic.Bool
 }
 
 func startLossFixture(t *testing.T) (deviceFixture, *lossService) {
@@ -34,7 +35,7 @@ func startLossFixture(t *testing.T) (deviceFixture, *lossService) {
 func (s *lossService) AddLostWrites(
 	_ context.Context, request *epochvolv1.AddLostWritesRequest,
 ) (*epochvolv1.AddLostWritesResponse, error) {
-	if proto.Size(request) > network.MaxTenantBodyBytes {
+	if s.isRefusing.Load() || proto.Size(request) > network.MaxTenantBodyBytes {
 		return nil, connect.NewWireError(connect.CodeResourceExhausted, nil)
 	}
 	s.callCount.Add(1)
@@ -55,6 +56,21 @@ func TestFencedDeviceListsWritesThatALaterFailoverLoses(t *testing.T) {
 	nbdtest.RequireSuccess(t, f.device.WaitUntilLossReported(t.Context()))
 	if lostWrites, isComplete := f.device.GetLostWrites(); len(lostWrites) != 2 || !isComplete || service.writeCount.Load() != 2 {
 		t.Errorf("lostWrites=%v isComplete=%t uploadedCount=%d, expected 2 writes", lostWrites, isComplete, service.writeCount.Load())
+	}
+}
+
+func TestFailedUploadIsRepeatedByTheNextWait(t *testing.T) {
+	f, service := startLossFixture(t)
+	f.writeSectors(t, 0, 3)
+	service.isRefusing.Store(true)
+	f.announceFork(2, 1)
+	nbdtest.ReceiveValue(t, f.device.GetDoneChannel())
+	if f.device.WaitUntilLossReported(t.Context()) == nil {
+		t.Fatal("the refused upload has no error")
+	}
+	service.isRefusing.Store(false)
+	if err := f.device.WaitUntilLossReported(t.Context()); err != nil || service.writeCount.Load() != 2 {
+		t.Errorf("%d writes were uploaded (err=%v), expected 2", service.writeCount.Load(), err)
 	}
 }
 

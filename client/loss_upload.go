@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -25,9 +26,12 @@ const (
 
 // lossUpload adds one device's lost writes to the failover reports. err is set before done is closed.
 type lossUpload struct {
-	done   chan struct{}
-	cancel context.CancelFunc
-	err    error
+	done           chan struct{}
+	cancel         context.CancelFunc
+	err            error
+	failedRequests []*epochvolv1.AddLostWritesRequest
+	// isErrorReturned is guarded by Device.mutex.
+	isErrorReturned bool
 }
 
 // AddLostWrites queues a client's list for a failover report. A Device calls it by itself.
@@ -38,6 +42,7 @@ func (c *Client) AddLostWrites(ctx context.Context, request *epochvolv1.AddLostW
 // WaitUntilLossReported waits until the device's lost writes are in the failover's report, or returns why they
 // are not. If an error other than a failover has ended the device, it first waits, for DefaultOwnerTimeout
 // at most, until each acknowledged write is confirmed or lost. If ctx ends, the upload is abandoned.
+// After an error of the upload, the next call repeats it.
 func (d *Device) WaitUntilLossReported(ctx context.Context) error {
 	if failure := d.GetError(); failure != nil && !errors.Is(failure, ErrDeviceClosed) {
 		select {
@@ -51,6 +56,9 @@ func (d *Device) WaitUntilLossReported(ctx context.Context) error {
 		}
 	}
 	d.mutex.Lock()
+	if previous := d.journal.upload; previous != nil && previous.isErrorReturned {
+		d.startLossUpload(previous.failedRequests)
+	}
 	upload := d.journal.upload
 	d.mutex.Unlock()
 	if upload == nil {
@@ -58,6 +66,9 @@ func (d *Device) WaitUntilLossReported(ctx context.Context) error {
 	}
 	defer context.AfterFunc(ctx, upload.cancel)()
 	<-upload.done
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	upload.isErrorReturned = upload.err != nil
 	return upload.err
 }
 
@@ -71,7 +82,11 @@ func (d *Device) reportLostWrites(volume *epochvolv1.Volume) {
 	if hasWritten && !d.hasEveryFork(volume) {
 		d.journal.hasUnlistedLoss = true
 	}
-	requests := d.createLossRequests(volume.GetForks())
+	d.startLossUpload(d.createLossRequests(volume.GetForks()))
+}
+
+// startLossUpload requires d.mutex.
+func (d *Device) startLossUpload(requests []*epochvolv1.AddLostWritesRequest) {
 	ctx, cancel := context.WithCancel(context.Background())
 	upload := &lossUpload{done: make(chan struct{}), cancel: cancel}
 	d.journal.upload = upload
@@ -81,6 +96,7 @@ func (d *Device) reportLostWrites(volume *epochvolv1.Volume) {
 			if err := d.client.uploadLostWrites(ctx, request); err != nil {
 				err = fmt.Errorf("add lost writes to the report: volume=%s newEpoch=%d: %w", d.name, request.NewEpoch, err)
 				upload.err = errors.Join(upload.err, err)
+				upload.failedRequests = append(upload.failedRequests, request)
 			}
 		}
 		cancel()
@@ -154,7 +170,7 @@ func (c *Client) uploadLossPage(ctx context.Context, request *epochvolv1.AddLost
 		}
 		clock.SleepFor(ctx, delay+rand.N(delay))
 	}
-	return fmt.Errorf("the quorum did not store the list within %s", lossUploadTimeout)
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the quorum did not store the list within %s", lossUploadTimeout))
 }
 
 func (c *Client) waitForLossUploads() {

@@ -119,7 +119,14 @@ func (e *entry) saveAttachmentID(id uint64) {
 
 // logLostWrites requires that device has ended.
 func (e *entry) logLostWrites(device *client.Device) {
-	e.logError("reporting the lost writes failed", device.WaitUntilLossReported(context.Background()))
+	for {
+		err := device.WaitUntilLossReported(context.Background())
+		e.logError("reporting the lost writes failed", err)
+		if connect.CodeOf(err) != connect.CodeUnavailable {
+			break
+		}
+		time.Sleep(resumeRetryDelay)
+	}
 	if lostWrites, isComplete := device.GetLostWrites(); len(lostWrites) > 0 || !isComplete {
 		e.host.opener.logger.Warn("acknowledged writes may be lost", "attachment", e.Name,
 			"lost_write_count", len(lostWrites), "is_complete", isComplete)
