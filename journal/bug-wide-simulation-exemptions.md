@@ -12,4 +12,10 @@
 
 The rules are in `test/simulation/exemptions_test.go`. 4,000 fresh seeds passed with them, so they exposed no defect.
 
-**Not narrowed.** A node that has lost a disk stays exempt from `checkShipped` and `checkResynchronized`, and any lost disk relaxes `observeFloor`.
+**Second pass.**
+
+- A node that had lost one disk stayed exempt for the rest of the seed. Now only the lost store is, and only a group's own lost disk relaxes `observeFloor`. A bound by the confirmed sequence failed 2 of 900 seeds: the coordinator raises the floor to the fork on purpose when it drops the last follower.
+- A report may omit its flush claim only if a follower's seal really said that its end was unproven. A node may end its incarnation only if the quorum requires that. Complete replicas are read through `ReadBlocks`.
+- Seed 92035985 failed because the check was wrong: a promoted mirror's floor came from its horizon, which an earlier epoch had confirmed. `getMaxNextFloor` now includes that.
+
+**Not changed.** `TestScrubFinishesAcrossRestarts` fails with small leaves. By reading, each of its processes lives 8 s and so saves one step, and small leaves need more than its 20 steps. Two scenarios still pass without the rule that they name, which unit tests cover. The single failures of `TestWitnessCoversAndThenReplacesAFullStandby` and `TestSmallFetchIsPromotedBeforeLargeOnesEnd` on earlier code are unexplained.

@@ -9,9 +9,6 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 
 Reviews found these tests less strict than at a044907:
 
-- `checkFlushClaims` exempts more than the product's rule, and `checkLostWrites` accepts `corrupt` if only the backup is damaged.
-- The simulation reads complete replicas through `InspectBlocks`, which cannot show a false `ErrNotRetained`.
 - Some cases of `TestMixIsRarelyThrottledOnAHealthyLink` and `TestFewLightWritesAreThrottled` allow more throttling, which is the cost of the smaller budget.
-- `TestHalfOpenStreamsAreReplaced` covers one follower.
 
 Counting the simulation's lost disks for each group at first failed 8 of 24,000 seeds. Each had a group that was created on a store which was already lost, and that then lost a second one. The count now includes such a store.

@@ -160,7 +160,9 @@ func (c *Coordinator) planRemoval(g *group, status *wire.GroupStatus, follower *
 		follower.Role == wire.Role_ROLE_WITNESS && c.isWitnessCutOff(g, status, n, p)
 	if n != nil && follower.Role == wire.Role_ROLE_WITNESS && (isLeaving(edit.record, n) || !n.isUp(now)) {
 		isUnneeded := status.IsStandbyCurrent && (status.IsStandbyComplete || !status.IsWitnessNeeded)
-		needsReplacement := isLeaving(edit.record, n) || c.isTimedOut(n, now)
+		// A witness that other nodes still hear blocks a failover too, if it cannot be sealed.
+		isUnanswering := now-max(n.replyTime, c.observationStart) >= c.options.Cluster.Timeouts.NodeTimeout
+		needsReplacement := isLeaving(edit.record, n) || c.isTimedOut(n, now) || isUnanswering
 		isRemoved = isUnneeded && (n.region.isFailed() || c.getDowntime(n, now) >= witnessTimeout) ||
 			needsReplacement && p.findNode(c.nodes[g.record.Owner.Node], n.region, follower.Role, edit.record) != nil
 	}

@@ -82,10 +82,21 @@ func (c *Coordinator) getOwnerSilence(record *wire.GroupRecord, now time.Duratio
 func (c *Coordinator) hasOwnerFailed(g *group, timeout, now time.Duration) bool {
 	// The silence of a node from before it became the owner is no failure. A crash loop begins epochs all the time.
 	mayServe := c.getStatus(g, now).GetIsServing() || now-g.epochTime < ownerSilenceTimeout
-	if mayServe && !c.findStore(g.record.Owner).isInCrashLoop() {
+	owner := c.findStore(g.record.Owner)
+	if mayServe && !owner.isInCrashLoop() {
 		return false
 	}
-	return c.getOwnerSilence(g.record, now) >= timeout
+	silence := c.getOwnerSilence(g.record, now)
+	if silence > 0 && owner.lacksEpoch(g, now) {
+		silence = max(silence, now-g.epochTime)
+	}
+	return silence >= timeout
+}
+
+// lacksEpoch reports whether n, which may be nil, stopped answering before it had applied the epoch of g.
+// Its heartbeats then continue, and it cannot serve g.
+func (n *node) lacksEpoch(g *group, now time.Duration) bool {
+	return n != nil && n.status != nil && !n.hasReplied(now) && n.status.Revision < g.epochRevision
 }
 
 // canObtainLease reports whether a remote follower of record hears n, which may be nil.

@@ -43,6 +43,17 @@ func TestHalfOpenStreamsAreReplaced(t *testing.T) {
 	c.putKey(c.findLeader(), "later")
 }
 
+// The leader may resign first, so any member may commit the later entry.
+func TestHalfOpenStreamsToBothFollowersAreReplaced(t *testing.T) {
+	c := startTestCluster(t)
+	c.checkError(c.putBacklog(c.findLeader(), "earlier").Err)
+	for index := range c.members {
+		c.checkKeys(index, "earlier")
+	}
+	c.link.generation.Add(1)
+	c.waitUntil("a later entry commits", func() bool { return c.putBacklog(c.findLeader(), "later").Err == nil })
+}
+
 func TestWriteToAPeerThatReadsNothingFails(t *testing.T) {
 	c := testCluster{T: t}
 	listener := stallTimeoutListener{c.openListener("127.0.0.1:0")}
