@@ -38,13 +38,6 @@ func TestCorruptDatabaseIsNotReadAndIsReplaced(t *testing.T) {
 			c.checkError(err)
 			c.checkError(os.WriteFile(path, bytes.ReplaceAll(database, []byte(replacement[0]), []byte(replacement[1])), 0o600))
 			c.startMembers(false, 0)
-			c.waitUntilReady(0)
-			// Only a leader reads the records.
-			c.waitUntil("the corrupt member is the leader", func() bool {
-				transferLeadership(c.members[c.findLeader()].server.Load(), []uint64{oldID})
-				return c.findLeader() == 0
-			})
-
 			events := c.readSnapshot(0).Events
 			if len(events) != 2 || events[0].Key != older.Key || events[1].Key != change.Key || !bytes.Equal(events[1].Value, change.Value) {
 				t.Errorf("the snapshot has %+v, expected %+v and %+v", events, older, change)
@@ -53,6 +46,21 @@ func TestCorruptDatabaseIsNotReadAndIsReplaced(t *testing.T) {
 				t.Errorf("member %x was not replaced", oldID)
 			}
 		})
+	}
+}
+
+func TestLeaderThatReadsCorruptRecordIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	c.putKey(0, "a")
+	leaderIndex := c.findLeader()
+	leader, oldID := c.members[leaderIndex], c.getMemberID(leaderIndex)
+	if _, err := leader.decodeEntry(leader.server.Load(), &mvccpb.KeyValue{Key: []byte(schemaPrefix + "a")}, false, 0); err == nil {
+		t.Fatal("an entry without a checksum is accepted, expected an error")
+	}
+	c.checkKeys(leaderIndex, "a")
+	if c.getMemberID(leaderIndex) == oldID {
+		t.Errorf("member %x was not replaced", oldID)
 	}
 }
 
