@@ -35,7 +35,7 @@ const (
 	KindZeroTail
 	// KindZeroEdges is the same for both, so it has no Data.
 	KindZeroEdges
-	// The five kinds through MaxRecordKind have an EdgeUnchanged. GetZeroingKind selects them.
+	// MaxRecordKind is the highest valid kind. The last five have an EdgeUnchanged, and come from GetZeroingKind.
 	MaxRecordKind = KindZeroEdges + 5
 )
 
