@@ -1757,7 +1757,7 @@
       new: "case false:"
 - name: only-follower-refuses
   rule: A standby stores an admitted write that no witness can take
-  test: TestOnlyFollowerStoresAdmittedWritesBeyondItsLimit
+  test: TestAdmittedWriteEndsWhenBothFollowersFillUp
   edits:
     - file: internal/replication/receiver.go
       old: "store.Sequence(start.RequiredThrough)"
@@ -2690,7 +2690,7 @@
       new: "StallTimeout"
 - name: standby-leaves-write-to-full-witness
   rule: A standby at its limit stores an acknowledged write that the witness refuses
-  test: TestStandbyStoresTheWriteThatAFullWitnessRefuses
+  test: TestAdmittedWriteEndsWhenBothFollowersFillUp
   edits:
     - file: internal/replication/space_reserve.go
       old: "case s != o.standby ||"

@@ -52,7 +52,7 @@ func TestResentWriteEndsWhileNoFollowerCanStoreIt(t *testing.T) {
 	runScenarioInMode(t, "sync", 1, 10*time.Minute, func(c *scenario) {
 		session := c.connectSession()
 		c.connection = session.connection
-		c.fillFollowersAfterAdmission(107)
+		c.fillFollowersAfterAdmission(107, 107)
 		for range 3 {
 			c.task.SleepFor(40 * time.Second)
 			c.reconnectSession(session)

@@ -48,26 +48,31 @@ func TestOverwritesThatFillAFollowerAreRefusedFirst(t *testing.T) {
 }
 
 // fillFollowersAfterAdmission represents the writes that other owners have admitted for the same free space.
-func (c *scenario) fillFollowersAfterAdmission(percent capacity.Percent) *operation {
+func (c *scenario) fillFollowersAfterAdmission(standbyPercent, witnessPercent capacity.Percent) *operation {
 	c.faults.allowsFullDisk = true
 	c.blockRemoteLog()
 	write := c.submitRequest(c.connection, nbd.Request{
 		Command: nbd.CommandWrite, Offset: 2 * store.BlockSizeBytes, Length: store.BlockSizeBytes, IsFUA: true,
 	})
-	c.fillNodeExactly(c.standby, percent)
-	c.fillNodeExactly(c.witness, percent)
+	c.fillNodeExactly(c.standby, standbyPercent)
+	c.fillNodeExactly(c.witness, witnessPercent)
 	c.blockSessions(nil)
 	return write
 }
 
 func TestAdmittedWriteEndsWhenBothFollowersFillUp(t *testing.T) {
-	runScenarioInMode(t, "sync", 1, 10*time.Minute, func(c *scenario) {
-		write := c.fillFollowersAfterAdmission(100)
-		c.task.SleepFor(2 * lossWindow)
-		if !write.isAcknowledged {
-			c.reportFailure("%s has no acknowledgement after %s", write, 2*lossWindow)
-		}
-	})
+	t.Parallel()
+	for name, percents := range map[string][2]capacity.Percent{"in a margin": {100, 100}, "in the standby's reserve": {97, 107}} {
+		t.Run(name, func(t *testing.T) {
+			runScenarioInMode(t, "sync", 1, 10*time.Minute, func(c *scenario) {
+				write := c.fillFollowersAfterAdmission(percents[0], percents[1])
+				c.task.SleepFor(2 * lossWindow)
+				if !write.isAcknowledged {
+					c.reportFailure("%s has no acknowledgement after %s", write, 2*lossWindow)
+				}
+			})
+		})
+	}
 }
 
 // exceedHardLimit represents a recovery's fetch, or a filesystem that other files have filled.
@@ -105,7 +110,7 @@ func TestFollowerAboveItsHardLimitTakesOnlyTrimsThatFreeSpace(t *testing.T) {
 
 func TestWriteThatNoFollowerCanStoreEndsItsConnection(t *testing.T) {
 	runScenarioInMode(t, "sync", 1, 10*time.Minute, func(c *scenario) {
-		write := c.fillFollowersAfterAdmission(107)
+		write := c.fillFollowersAfterAdmission(107, 107)
 		c.task.SleepFor(time.Minute)
 		if write.isCompleted || c.connection.isUsable() {
 			c.reportFailure("%s has isCompleted=%t, expected a closed connection and no reply", write, write.isCompleted)
