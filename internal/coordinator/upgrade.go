@@ -71,5 +71,11 @@ func (c *Coordinator) listUpgradeWarnings(now time.Duration) []string {
 	if c.isUpgrading() {
 		warning += ". Until then no mirror gets a full copy, and no drain moves an owner"
 	}
-	return []string{warning}
+	warnings := []string{warning}
+	for _, n := range c.nodeList {
+		if text := describeOutdatedStandby(n); text != "" {
+			warnings = append(warnings, text)
+		}
+	}
+	return warnings
 }
