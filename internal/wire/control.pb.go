@@ -1692,8 +1692,10 @@ type GroupStatus struct {
 	// The last sequence that the owner has assigned.
 	Appended uint64 `protobuf:"varint,90,opt,name=appended,proto3" json:"appended,omitempty"`
 	// The ranges that the remote followers are known to hold do not rebuild the group through `confirmed`.
-	IsRemoteCopyUnproven bool              `protobuf:"varint,91,opt,name=is_remote_copy_unproven,json=isRemoteCopyUnproven,proto3" json:"is_remote_copy_unproven,omitempty"`
-	Backfill             *BackfillProgress `protobuf:"bytes,17,opt,name=backfill,proto3" json:"backfill,omitempty"`
+	IsRemoteCopyUnproven bool `protobuf:"varint,91,opt,name=is_remote_copy_unproven,json=isRemoteCopyUnproven,proto3" json:"is_remote_copy_unproven,omitempty"`
+	// The confirmed sequence through which an unresponsive standby holds the group. Otherwise 0.
+	AbsentStandbyEnd uint64            `protobuf:"varint,92,opt,name=absent_standby_end,json=absentStandbyEnd,proto3" json:"absent_standby_end,omitempty"`
+	Backfill         *BackfillProgress `protobuf:"bytes,17,opt,name=backfill,proto3" json:"backfill,omitempty"`
 	// The follower number of the standby that the status describes.
 	StandbyNumber uint64 `protobuf:"varint,18,opt,name=standby_number,json=standbyNumber,proto3" json:"standby_number,omitempty"`
 	// The same of the witness, as is true of a former standby.
@@ -1882,6 +1884,13 @@ func (x *GroupStatus) GetIsRemoteCopyUnproven() bool {
 		return x.IsRemoteCopyUnproven
 	}
 	return false
+}
+
+func (x *GroupStatus) GetAbsentStandbyEnd() uint64 {
+	if x != nil {
+		return x.AbsentStandbyEnd
+	}
+	return 0
 }
 
 func (x *GroupStatus) GetBackfill() *BackfillProgress {
@@ -3974,7 +3983,7 @@ const file_control_proto_rawDesc = "" +
 	"\x13silence_nanoseconds\x18\x02 \x01(\x03R\x12silenceNanoseconds\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x03 \x01(\x03R\x14roundTripNanoseconds\x12\x19\n" +
 	"\bstore_id\x18\x04 \x01(\x06R\astoreId\x12%\n" +
-	"\x0estore_position\x18\x05 \x01(\x04R\rstorePosition\"\x8f\f\n" +
+	"\x0estore_position\x18\x05 \x01(\x04R\rstorePosition\"\xbd\f\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3997,7 +4006,8 @@ const file_control_proto_rawDesc = "" +
 	"\x16is_mirror_unresponsive\x18\x0f \x01(\bR\x14isMirrorUnresponsive\x12K\n" +
 	"\x13confirmed_snapshots\x18\x10 \x03(\v2\x1a.epochvol.wire.SnapshotPinR\x12confirmedSnapshots\x12\x1a\n" +
 	"\bappended\x18Z \x01(\x04R\bappended\x125\n" +
-	"\x17is_remote_copy_unproven\x18[ \x01(\bR\x14isRemoteCopyUnproven\x12;\n" +
+	"\x17is_remote_copy_unproven\x18[ \x01(\bR\x14isRemoteCopyUnproven\x12,\n" +
+	"\x12absent_standby_end\x18\\ \x01(\x04R\x10absentStandbyEnd\x12;\n" +
 	"\bbackfill\x18\x11 \x01(\v2\x1f.epochvol.wire.BackfillProgressR\bbackfill\x12%\n" +
 	"\x0estandby_number\x18\x12 \x01(\x04R\rstandbyNumber\x12.\n" +
 	"\x13is_witness_complete\x18\x13 \x01(\bR\x11isWitnessComplete\x12,\n" +

@@ -778,7 +778,9 @@ type Follower struct {
 	// has the space of a new standby, and is not evicted.
 	IsSuccessor bool `protobuf:"varint,7,opt,name=is_successor,json=isSuccessor,proto3" json:"is_successor,omitempty"`
 	// Set while a standby takes only the live log: the absent former standby, which holds the older blocks.
-	AwaitedNode   string `protobuf:"bytes,12,opt,name=awaited_node,json=awaitedNode,proto3" json:"awaited_node,omitempty"`
+	AwaitedNode string `protobuf:"bytes,12,opt,name=awaited_node,json=awaitedNode,proto3" json:"awaited_node,omitempty"`
+	// For a suspended standby: the sequence through which it holds the group. Exists from format version 3.
+	RetainedEnd   uint64 `protobuf:"varint,13,opt,name=retained_end,json=retainedEnd,proto3" json:"retained_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,6 +869,13 @@ func (x *Follower) GetAwaitedNode() string {
 		return x.AwaitedNode
 	}
 	return ""
+}
+
+func (x *Follower) GetRetainedEnd() uint64 {
+	if x != nil {
+		return x.RetainedEnd
+	}
+	return 0
 }
 
 type VolumeRecord struct {
@@ -3961,7 +3970,7 @@ const file_records_proto_rawDesc = "" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x19\n" +
-	"\bstore_id\x18\x03 \x01(\x06R\astoreId\"\xb8\x02\n" +
+	"\bstore_id\x18\x03 \x01(\x06R\astoreId\"\xdb\x02\n" +
 	"\bFollower\x12-\n" +
 	"\x06member\x18\x01 \x01(\v2\x15.epochvol.wire.MemberR\x06member\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.epochvol.wire.RoleR\x04role\x122\n" +
@@ -3971,7 +3980,8 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"holds_copy\x18\x06 \x01(\bR\tholdsCopy\x12!\n" +
 	"\fis_successor\x18\a \x01(\bR\visSuccessor\x12!\n" +
-	"\fawaited_node\x18\f \x01(\tR\vawaitedNode\"\xbe\x04\n" +
+	"\fawaited_node\x18\f \x01(\tR\vawaitedNode\x12!\n" +
+	"\fretained_end\x18\r \x01(\x04R\vretainedEnd\"\xbe\x04\n" +
 	"\fVolumeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

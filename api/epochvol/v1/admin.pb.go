@@ -3169,8 +3169,11 @@ type GetStatusResponse struct {
 	MaxLagSeconds  float64 `protobuf:"fixed64,8,opt,name=max_lag_seconds,json=maxLagSeconds,proto3" json:"max_lag_seconds,omitempty"`
 	LagBreachCount uint64  `protobuf:"varint,9,opt,name=lag_breach_count,json=lagBreachCount,proto3" json:"lag_breach_count,omitempty"`
 	// Summed over all volumes; absent if none is being backfilled.
-	Backfill          *Backfill `protobuf:"bytes,10,opt,name=backfill,proto3" json:"backfill,omitempty"`
-	OpenFailoverCount uint32    `protobuf:"varint,11,opt,name=open_failover_count,json=openFailoverCount,proto3" json:"open_failover_count,omitempty"`
+	Backfill *Backfill `protobuf:"bytes,10,opt,name=backfill,proto3" json:"backfill,omitempty"`
+	// The results of ListFailovers whose state is "open".
+	OpenFailoverCount uint32 `protobuf:"varint,11,opt,name=open_failover_count,json=openFailoverCount,proto3" json:"open_failover_count,omitempty"`
+	// Those of them that have an itemization_note, and so never become complete.
+	PermanentlyOpenFailoverCount uint32 `protobuf:"varint,24,opt,name=permanently_open_failover_count,json=permanentlyOpenFailoverCount,proto3" json:"permanently_open_failover_count,omitempty"`
 	// The first 100 of the volumes that are away from their home region.
 	AwayVolumes []string `protobuf:"bytes,12,rep,name=away_volumes,json=awayVolumes,proto3" json:"away_volumes,omitempty"`
 	Warnings    []string `protobuf:"bytes,13,rep,name=warnings,proto3" json:"warnings,omitempty"`
@@ -3292,6 +3295,13 @@ func (x *GetStatusResponse) GetBackfill() *Backfill {
 func (x *GetStatusResponse) GetOpenFailoverCount() uint32 {
 	if x != nil {
 		return x.OpenFailoverCount
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetPermanentlyOpenFailoverCount() uint32 {
+	if x != nil {
+		return x.PermanentlyOpenFailoverCount
 	}
 	return 0
 }
@@ -5613,7 +5623,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x05is_up\x18\x03 \x01(\bR\x04isUp\x121\n" +
 	"\x12round_trip_seconds\x18\x04 \x01(\x01H\x00R\x10roundTripSeconds\x88\x01\x01B\x15\n" +
 	"\x13_round_trip_seconds\"\x12\n" +
-	"\x10GetStatusRequest\"\xa6\b\n" +
+	"\x10GetStatusRequest\"\xed\b\n" +
 	"\x11GetStatusResponse\x12+\n" +
 	"\x11active_controller\x18\x01 \x01(\tR\x10activeController\x12-\n" +
 	"\aregions\x18\x02 \x03(\v2\x13.epochvol.v1.RegionR\aregions\x12'\n" +
@@ -5626,7 +5636,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x10lag_breach_count\x18\t \x01(\x04R\x0elagBreachCount\x121\n" +
 	"\bbackfill\x18\n" +
 	" \x01(\v2\x15.epochvol.v1.BackfillR\bbackfill\x12.\n" +
-	"\x13open_failover_count\x18\v \x01(\rR\x11openFailoverCount\x12!\n" +
+	"\x13open_failover_count\x18\v \x01(\rR\x11openFailoverCount\x12E\n" +
+	"\x1fpermanently_open_failover_count\x18\x18 \x01(\rR\x1cpermanentlyOpenFailoverCount\x12!\n" +
 	"\faway_volumes\x18\f \x03(\tR\vawayVolumes\x12\x1a\n" +
 	"\bwarnings\x18\r \x03(\tR\bwarnings\x126\n" +
 	"\x17incomplete_mirror_count\x18\x0e \x01(\rR\x15incompleteMirrorCount\x124\n" +
