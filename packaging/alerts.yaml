@@ -101,6 +101,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A failover may have lost writes that are not yet itemized; see `epochvol failover list`."
+      - alert: EpochvolFailoverReportStaysOpen
+        # No command closes such a report, so the alert ends after a day.
+        expr: >-
+          max(epochvol_permanently_open_failovers and on (instance) epochvol_controller_active == 1) >
+          min_over_time(max(epochvol_permanently_open_failovers and on (instance) epochvol_controller_active == 1)[1d:1m])
+        labels: {severity: warning}
+        annotations:
+          summary: "A failover may have lost writes that no node can list; see `epochvol failover list`."
       - alert: EpochvolVolumesDisplaced
         expr: max(epochvol_displaced_volumes and on (instance) epochvol_controller_active == 1) > 0
         labels: {severity: warning}

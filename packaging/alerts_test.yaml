@@ -42,7 +42,7 @@ tests:
       - {series: 'epochvol_store_live_bytes{instance="east-1"}', values: 96x70}
       - {series: 'epochvol_store_usable_bytes{instance="east-1"}', values: 100x70}
     promql_expr_test:
-      # Every rule except EpochvolNoActiveController and those for certificates.
+      # Every rule except those of the tests below.
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 65m
         exp_samples: [{labels: "{}", value: 19}]
@@ -69,3 +69,15 @@ tests:
         exp_samples:
           - {labels: '{alertname="EpochvolCertificateExpiring"}', value: 1}
           - {labels: '{alertname="EpochvolAuthorityExpiring"}', value: 1}
+
+  - name: a report that stays open raises an alert for a day
+    interval: 1m
+    input_series:
+      - {series: 'epochvol_controller_active{instance="east"}', values: 1x1500}
+      - {series: 'epochvol_permanently_open_failovers{instance="east"}', values: 1x10 2x1490}
+    promql_expr_test:
+      - {expr: 'ALERTS', eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="EpochvolFailoverReportStaysOpen"}', value: 1}]
+      - {expr: 'ALERTS', eval_time: 1460m, exp_samples: []}

@@ -112,6 +112,10 @@ func summarizeClusterStatus(status *epochvolv1.GetStatusResponse) [][2]string {
 	} else if unknownCount > 0 {
 		maxLag += " (unknown for " + formatQuantity(unknownCount, "volume") + ")"
 	}
+	openFailovers := formatInteger(status.GetOpenFailoverCount())
+	if permanentCount := status.GetPermanentlyOpenFailoverCount(); permanentCount > 0 {
+		openFailovers += " (" + formatInteger(permanentCount) + " permanently)"
+	}
 	awayCount := 0
 	for _, region := range status.GetRegions() {
 		awayCount += int(region.GetAwayVolumeCount())
@@ -123,7 +127,7 @@ func summarizeClusterStatus(status *epochvolv1.GetStatusResponse) [][2]string {
 		{"Lag breaches", formatInteger(status.GetLagBreachCount())},
 		{"Throttled volumes", formatInteger(status.GetThrottledVolumeCount())},
 		{"Incomplete mirrors", formatInteger(status.GetIncompleteMirrorCount())},
-		{"Open failovers", formatInteger(status.GetOpenFailoverCount())},
+		{"Open failovers", openFailovers},
 		{"Away from home", summarizeNames(status.GetAwayVolumes(), awayCount)},
 		{"Backfill", formatBackfill(status.GetBackfill())},
 	}

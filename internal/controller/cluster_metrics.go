@@ -45,7 +45,9 @@ func (c clusterCollector) Collect(output chan<- prometheus.Metric) {
 			addGauge("epochvol_region_state", "1 for the region's present state.", convertBoolean(state == actualState), prometheus.Labels{"region": region, "state": state})
 		}
 	}
-	addGauge("epochvol_open_failovers", "Failover reports whose lost writes are not yet itemized.", float64(values.OpenFailoverCount), nil)
+	addGauge("epochvol_open_failovers", "Open failover reports that can still become complete.", float64(values.OpenFailoverCount), nil)
+	addGauge("epochvol_permanently_open_failovers", "Failover reports that stay open, since their list lacks lost writes.",
+		float64(values.PermanentlyOpenFailoverCount), nil)
 	addGauge("epochvol_incomplete_mirrors", "Volumes that lack their second copy in the home region.",
 		float64(values.IncompleteMirrorCount), nil)
 	addGauge("epochvol_displaced_volumes", "Volumes outside their region after a node failure.",

@@ -28,7 +28,7 @@ func (c *Coordinator) MoveVolumes(task *eventloop.Task, request *epochvolv1.Move
 		for _, g := range groups {
 			if g.record.MoveRequestId != tag {
 				next := proto.CloneOf(g.record)
-				if next.TargetRegion, err = c.chooseTargetRegion(g.record, target); err != nil {
+				if next.TargetRegion, err = c.chooseTargetRegion(g.record, target, request.EvacuateRegion != ""); err != nil {
 					return nil, err
 				}
 				if next.MoveRequestId = tag; next.VacatedNode == next.Owner.Node {
@@ -116,12 +116,15 @@ func (c *Coordinator) checkTenantFailback(request *epochvolv1.MoveVolumesRequest
 	return nil
 }
 
-func (c *Coordinator) chooseTargetRegion(record *wire.GroupRecord, target string) (string, error) {
+func (c *Coordinator) chooseTargetRegion(record *wire.GroupRecord, target string, isEvacuation bool) (string, error) {
 	if target == record.Owner.Region {
 		return "", nil
 	}
 	if target == "" {
 		standby := c.findListedStandby(record)
+		if standby == nil && isEvacuation {
+			return c.chooseEvacuationRegion(record)
+		}
 		if standby == nil {
 			return "", createError(connect.CodeUnavailable, "volume %s has no standby at present", record.Volumes[0].Name)
 		}
@@ -129,6 +132,18 @@ func (c *Coordinator) chooseTargetRegion(record *wire.GroupRecord, target string
 	}
 	_, err := c.findActiveRegion(target)
 	return target, err
+}
+
+// chooseEvacuationRegion returns the region that is to get the standby which record lacks.
+// The move waits for that standby, so that the other groups of the evacuation can proceed.
+func (c *Coordinator) chooseEvacuationRegion(record *wire.GroupRecord) (string, error) {
+	witnessRegion := record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetRegion()
+	for _, r := range c.regionList {
+		if r.isActive() && r.name != record.Owner.Region && r.name != witnessRegion {
+			return r.name, nil
+		}
+	}
+	return "", createError(connect.CodeFailedPrecondition, "volume %s has no standby, and no active region for one", record.Volumes[0].Name)
 }
 
 // PromoteVolume implements AdminService.

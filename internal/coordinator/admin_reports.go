@@ -18,6 +18,22 @@ func (c *Coordinator) isReportComplete(g *group, report *wire.FailoverReport) bo
 	return report.IsComplete && !report.IsBackupPending && c.findItemizationNote(g, report) == ""
 }
 
+// countOpenFailovers adds each of the group's failovers that ListFailovers describes as open.
+func (c *Coordinator) countOpenFailovers(response *epochvolv1.GetStatusResponse, g *group) {
+	for _, report := range g.record.Reports {
+		isComplete, hasNote := c.isReportComplete(g, report), c.findItemizationNote(g, report) != ""
+		for _, volume := range g.record.Volumes {
+			if volume.Id > report.LastVolumeId || isComplete && findVolumeLoss(report, volume.Id) != nil {
+				continue
+			}
+			response.OpenFailoverCount++
+			if hasNote {
+				response.PermanentlyOpenFailoverCount++
+			}
+		}
+	}
+}
+
 func (c *Coordinator) describeFailover(g *group, volume *wire.VolumeRecord, report *wire.FailoverReport) *epochvolv1.Failover {
 	failover := &epochvolv1.Failover{
 		Volume: volume.Name, OldEpoch: report.OldEpoch, NewEpoch: report.NewEpoch, State: "open",

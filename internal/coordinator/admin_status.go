@@ -27,7 +27,11 @@ var protectionNames = map[wire.Protection]string{
 // or a failover could not seal one.
 func (c *Coordinator) getProtection(g *group, status *wire.GroupStatus) wire.Protection {
 	standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
-	if status != nil && !status.IsSealed && c.findStore(c.findListedStandby(g.record)) == nil {
+	hasStandbyStore := func(follower *wire.Follower) bool {
+		isRelevant := follower == standby || standby == nil && follower.Role == wire.Role_ROLE_STANDBY
+		return isRelevant && follower.Member.Region != g.record.Owner.Region && c.findStore(follower.Member) != nil
+	}
+	if status != nil && !status.IsSealed && !slices.ContainsFunc(g.record.Followers, hasStandbyStore) {
 		return wire.Protection_PROTECTION_EXPOSED
 	}
 	if standby != nil && status.GetStandbyNumber() != standby.Number {
@@ -121,9 +125,7 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 		if record.FindCountedFollower(wire.Role_ROLE_MIRROR) == nil {
 			unmirroredCount += volumeCount
 		}
-		if slices.ContainsFunc(record.Reports, isItemizable) {
-			response.OpenFailoverCount += volumeCount
-		}
+		c.countOpenFailovers(response, g)
 		if g.blockedReason != "" {
 			firstBlocked = g
 			blockedGroupCount++

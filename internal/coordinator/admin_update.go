@@ -112,7 +112,7 @@ func (c *Coordinator) updateGroupSettings(request *epochvolv1.UpdateVolumeReques
 	if request.HomeRegion == "" {
 		return nil
 	}
-	if next.TargetRegion, err = c.chooseTargetRegion(next, request.HomeRegion); err != nil {
+	if next.TargetRegion, err = c.chooseTargetRegion(next, request.HomeRegion, false); err != nil {
 		return err
 	}
 	// The home changes on arrival, so that the group keeps its mirror's copy until then.

@@ -52,6 +52,11 @@ func (r *recovery) createNextRecord(owner *node, p *placementBatch) *wire.GroupR
 	for _, volume := range next.Volumes {
 		volume.LastAsyncSequence = min(volume.LastAsyncSequence, choice.fork)
 	}
+	for _, follower := range next.Followers {
+		if follower.RetainedEnd > choice.fork {
+			follower.RetainedEnd = 0 // A cut below its horizon discards the copy.
+		}
+	}
 
 	if !choice.isLossless {
 		for _, volume := range next.Volumes {

@@ -23,6 +23,14 @@ func (c *Coordinator) isStandbyBlockingPromotion(
 	return witness.isUp(now) && time.Duration(status.LagNanoseconds) < maxMoveLag
 }
 
+// recordRetainedEnd tells later owners, which cannot hear a suspended standby, what it holds.
+// An optional copy does not count, since its node may evict it.
+func (c *Coordinator) recordRetainedEnd(follower *wire.Follower, status *wire.GroupStatus) {
+	if follower.Number == status.StandbyNumber && follower.ReplacedNode == "" && c.hasFormatVersion(3) {
+		follower.RetainedEnd = status.AbsentStandbyEnd
+	}
+}
+
 // findSuspendedStandby returns the node of the last standby of a record that counts none, unless
 // that node has timed out or cannot take the role again. Otherwise it returns nil.
 func (c *Coordinator) findSuspendedStandby(record *wire.GroupRecord, now time.Duration) *node {

@@ -168,6 +168,7 @@ func (c *Coordinator) planRemoval(g *group, status *wire.GroupStatus, follower *
 	}
 	if isRemoved {
 		edit.beginRemoval(follower)
+		c.recordRetainedEnd(edit.editFollower(follower), status)
 	}
 }
 

@@ -15,6 +15,8 @@ type Metrics struct {
 	OpenFailoverCount, BlockedGroupCount, ThrottledVolumeCount int
 	MaxLag                                                     time.Duration
 	IncompleteMirrorCount, DisplacedVolumeCount                int
+	// PermanentlyOpenFailoverCount is not part of OpenFailoverCount, whose alert would otherwise never end.
+	PermanentlyOpenFailoverCount int
 	// MaxRecoveryTime is the longest estimate of the groups that have one.
 	MaxRecoveryTime time.Duration
 	// RecoveryCount is the number of epochs that this coordinator has committed.
@@ -31,9 +33,11 @@ func (c *Coordinator) GetMetrics() Metrics {
 	status := summary.response
 	metrics := Metrics{
 		VolumeCounts: map[string]int{}, NodeCounts: map[string]int{"up": 0, "down": 0, "draining": 0, "unknown": 0}, RegionStates: map[string]string{},
-		OpenFailoverCount: int(status.OpenFailoverCount), BlockedGroupCount: summary.blockedGroupCount, ThrottledVolumeCount: int(status.ThrottledVolumeCount),
+		BlockedGroupCount: summary.blockedGroupCount, ThrottledVolumeCount: int(status.ThrottledVolumeCount),
 		MaxLag: time.Duration(status.MaxLagSeconds * float64(time.Second)), RecoveryCount: c.recoveryCount,
 	}
+	metrics.PermanentlyOpenFailoverCount = int(status.PermanentlyOpenFailoverCount)
+	metrics.OpenFailoverCount = int(status.OpenFailoverCount) - metrics.PermanentlyOpenFailoverCount
 	metrics.MoveCounts = maps.Clone(c.moves.counts)
 	metrics.DisplacedVolumeCount = int(status.DisplacedVolumeCount)
 	metrics.IncompleteMirrorCount = int(status.IncompleteMirrorCount)

@@ -95,8 +95,13 @@ func selectNewestRecords(dumps []nodeDump) []*rebuiltGroup {
 			}
 		}
 	}
-	// The floors were only in the lost quorum, but each owner that still serves knows its own.
 	for _, dump := range dumps {
+		for _, replica := range dump.Replicas {
+			if replica.Record != nil {
+				raiseCounters(groups[replica.Record.Id].record, replica.Record)
+			}
+		}
+		// The floors were only in the lost quorum, but each owner that still serves knows its own.
 		for _, status := range dump.status.Groups {
 			if g := groups[status.Id]; g != nil && g.record.Epoch == status.Epoch {
 				g.record.Floor = max(g.record.Floor, status.Confirmed)
@@ -104,6 +109,15 @@ func selectNewestRecords(dumps []nodeDump) []*rebuiltGroup {
 		}
 	}
 	return slices.SortedFunc(maps.Values(groups), func(a, b *rebuiltGroup) int { return cmp.Compare(a.record.Id, b.record.Id) })
+}
+
+// raiseCounters makes selected follow other, which may have continued an earlier epoch after a forced
+// rebuild. A node ignores a record whose version is below its own.
+func raiseCounters(selected, other *wire.GroupRecord) {
+	selected.Version = max(selected.Version, other.Version)
+	selected.MinNextEpoch = max(selected.MinNextEpoch, other.MinNextEpoch)
+	selected.LastSnapshotId = max(selected.LastSnapshotId, other.LastSnapshotId)
+	selected.LastVolumeId = max(selected.LastVolumeId, other.LastVolumeId)
 }
 
 // resolveNameClashes removes each volume whose name was deleted and created again while one of its nodes was away.
@@ -158,13 +172,30 @@ func (p *rebuildPlan) inferIdentities(dumps []nodeDump) {
 		}
 	}
 	// A node without a role may still hold a report's lost writes. A role's store is the later one.
-	for _, g := range p.groups {
-		for _, report := range slices.Backward(g.record.Reports) {
-			for _, holder := range report.ListArchiveHolders() {
-				noteIdentity(holder.GetNode(), holder.GetStoreId(), 0)
-			}
+	for _, report := range p.listReportsByRecency() {
+		for _, holder := range report.ListArchiveHolders() {
+			noteIdentity(holder.GetNode(), holder.GetStoreId(), 0)
 		}
 	}
+}
+
+// listReportsByRecency returns the reports of all groups, newest first. Those that await their
+// old owner precede the others, since the replacement of its store would have given them a note.
+func (p *rebuildPlan) listReportsByRecency() []*wire.FailoverReport {
+	var reports []*wire.FailoverReport
+	for _, g := range p.groups {
+		reports = append(reports, g.record.Reports...)
+	}
+	slices.SortStableFunc(reports, func(a, b *wire.FailoverReport) int {
+		switch {
+		case isItemizable(a) == isItemizable(b):
+			return cmp.Compare(b.DetectedUnixNanoseconds, a.DetectedUnixNanoseconds)
+		case isItemizable(a):
+			return -1
+		}
+		return 1
+	})
+	return reports
 }
 
 // applyStatuses replaces what was inferred with what each node says of itself, unless its store is empty or older.

@@ -145,7 +145,7 @@ func TestRebuildKeepsTheNewestRecordsAndIdentities(t *testing.T) {
 	}, func(f *rebuildFixture, task *eventloop.Task) {
 		f.expectRebuild(task, &epochvolv1.RebuildQuorumRequest{}, "")
 		for name, expected := range map[string]*wire.GroupRecord{
-			"db": {Id: 1, Epoch: 3, Version: 1008, MinNextEpoch: 1003}, "reused": {Id: 2, Epoch: 1, Version: 1001, MinNextEpoch: 1001},
+			"db": {Id: 1, Epoch: 3, Version: 1009, MinNextEpoch: 1003}, "reused": {Id: 2, Epoch: 1, Version: 1001, MinNextEpoch: 1001},
 			"resized": {Id: 3, Epoch: 1, Version: 1006, MinNextEpoch: 1001},
 		} {
 			r := f.findByName(quorum.TableVolumeNames, name).record

@@ -113,8 +113,7 @@ func (h *Handle) closeEarlierConnections() error {
 				blockio.ErrExportRefused, other.connection.ConnectionNumber, number)
 		}
 		if other.connection.ConnectionNumber < number {
-			other.Close()
-			other.disconnect()
+			other.closeConnection()
 		}
 	}
 	return nil
@@ -124,8 +123,7 @@ func (h *Handle) closeEarlierConnections() error {
 func (g *group) closeInvalidHandles() {
 	for _, h := range slices.Clone(g.handles) {
 		if g.engine.isStopped || h.isRevoked() || !h.isSourceHeld() {
-			h.Close()
-			h.disconnect()
+			h.closeConnection()
 		}
 	}
 }
@@ -152,4 +150,10 @@ func (h *Handle) Close() {
 	if h.hasSubmittedWrite {
 		h.owner.cancelWrites(h)
 	}
+}
+
+// closeConnection is how the engine closes a handle. The client would otherwise wait for the dropped requests.
+func (h *Handle) closeConnection() {
+	h.Close()
+	h.disconnect()
 }

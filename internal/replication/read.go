@@ -35,7 +35,7 @@ func (g *group) queueBlockingRead(dataBytes int, read func() error, done func(er
 func (g *group) closeHandlesIfStoreFailed(readError error) {
 	if errors.Is(readError, store.ErrFailed) || errors.Is(readError, store.ErrInconsistent) {
 		for _, h := range slices.Clone(g.handles) {
-			h.Close()
+			h.closeConnection()
 		}
 	}
 }
@@ -68,8 +68,7 @@ func (h *Handle) ServeRead(request *blockio.Request) {
 func (h *Handle) finishRead(request *blockio.Request, err error) {
 	isSourceLost := errors.Is(err, store.ErrNotRetained) || h.owner == nil && !h.isSourceHeld()
 	if isSourceLost && !h.isClosed {
-		h.Close()
-		h.disconnect()
+		h.closeConnection()
 	}
 	switch {
 	case h.isClosed: // The replica may have been cut or deleted during the read.

@@ -61,8 +61,7 @@ func (h *Handle) findReceipt(origin receipt.Origin) (first receipt.Receipt, isIn
 func (o *owner) submitWrite(w *write) {
 	first, isInLog, err := w.handle.findReceipt(w.record.Origin)
 	if err != nil { // The client gets the error in its next handshake.
-		w.handle.Close()
-		w.handle.disconnect()
+		w.handle.closeConnection()
 		w.request.CompleteRequest(blockio.ErrDisconnected)
 		return
 	}

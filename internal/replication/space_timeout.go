@@ -39,8 +39,7 @@ func (o *owner) endUnstorableRequests(now time.Duration) {
 func (g *group) disconnectVolume(volume store.VolumeID, openTime time.Duration) {
 	for _, h := range slices.Clone(g.handles) {
 		if h.volume == volume && h.owner != nil && h.openTime <= openTime {
-			h.Close()
-			h.disconnect()
+			h.closeConnection()
 		}
 	}
 }

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/buildinfo"
@@ -86,6 +87,9 @@ func (g *group) getStatus(now time.Duration) *wire.GroupStatus {
 		status.OptionalCopy = s.backfill.GetOptionalCopy()
 		status.IsStandbyOutOfSpace = s.isOutOfSpace()
 	}
+	if s := o.standby; s != nil && !s.isResponsive(now) {
+		status.AbsentStandbyEnd = uint64(min(s.getCompleteEnd(), o.confirmed))
+	}
 	if s := o.learner; s != nil {
 		status.LearnerNumber, status.IsLearnerReady = s.follower.Number, s.hasCopy() && s.isCurrent(now)
 	}
@@ -150,6 +154,11 @@ func (o *owner) listRemoteRanges(now time.Duration) (reachable, all []*wire.Sequ
 			all = append(all, s.listRanges()...)
 		}
 	}
+	for _, follower := range o.group.metadata.Record.Followers {
+		if follower.RetainedEnd > 0 && o.group.engine.getPeer(follower.Member.Node).record.GetStoreId() == follower.Member.StoreId {
+			all = append(all, &wire.SequenceRange{End: follower.RetainedEnd})
+		}
+	}
 	if o.standby != nil {
 		// The former followers keep the optional part, whether or not this epoch has heard from them.
 		all = append(all, &wire.SequenceRange{End: o.standby.backfill.GetOptionalCopy().GetEnd()})
@@ -161,7 +170,10 @@ func (o *owner) listRemoteRanges(now time.Duration) (reachable, all []*wire.Sequ
 func (o *owner) isRemoteCopyProven(now time.Duration) bool {
 	_, ranges := o.listRemoteRanges(now)
 	record := o.group.metadata.Record
-	for _, report := range record.Reports {
+	for _, report := range slices.Backward(record.Reports) {
+		if len(report.VoidGuarantees) > 0 {
+			break // A forced fork can be below the horizon of each earlier owner, which then discards its copy.
+		}
 		// An old owner that has not returned from its failover still has the log through the fork.
 		member := record.FindFollower(report.OldOwner.Node).GetMember()
 		isAbsent := !report.IsComplete && report.ItemizationNote == ""

@@ -242,7 +242,7 @@ func (s *faultSchedule) waitUntilHealed() {
 				return fmt.Errorf("node is {%v}", node)
 			}
 		}
-		if status.GetOpenFailoverCount() != 0 {
+		if status.GetOpenFailoverCount() != status.GetPermanentlyOpenFailoverCount() {
 			return fmt.Errorf("%d failover reports are open", status.GetOpenFailoverCount())
 		}
 		return c.checkVolumes(func(v *volume) bool {

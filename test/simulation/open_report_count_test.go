@@ -1,14 +1,12 @@
 package simulation
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/vfs"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func TestStatusCountsReportThatStaysOpen(t *testing.T) {
@@ -19,9 +17,9 @@ func TestStatusCountsReportThatStaysOpen(t *testing.T) {
 		c.requireOpenReportWithNote()
 		status, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).GetStatus, &epochvolv1.GetStatusRequest{})
 		c.requireSuccess(err)
-		if status.OpenFailoverCount == 0 {
-			err = errors.New("open_failover_count is 0, expected 1")
+		if status.OpenFailoverCount != 1 || status.PermanentlyOpenFailoverCount != 1 {
+			c.reportFailure("%d reports are open, %d of them permanently, expected 1 and 1",
+				status.OpenFailoverCount, status.PermanentlyOpenFailoverCount)
 		}
-		knownissue.ExpectFailure(t, "`status` does not count a report that stays open", err)
 	})
 }

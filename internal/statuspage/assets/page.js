@@ -163,7 +163,7 @@ function renderSummary(status) {
     createCountTile("Throttled", status?.throttledVolumeCount, "warning", "volumes"),
     createCountTile("Lag breaches", status?.lagBreachCount, "bad",
       status?.lagBreaches ? `latest at ${formatClock(status.lagBreaches[0].time)}` : "above 5 s"),
-    createCountTile("Open reports", status?.openFailoverCount, "warning", "loss not yet itemized"));
+    createCountTile("Open reports", status?.openFailoverCount, "warning", "loss not fully itemized"));
 }
 
 function renderTopology({ regions = [], links = [], nodes = [] }) {
