@@ -103,13 +103,7 @@ func (j *writeJournal) collectLostWrites(forks []*epochvolv1.Fork) {
 	j.hasUnlistedLoss = j.newestDiscarded.isLost(forks)
 	for _, record := range j.records {
 		if record.isLost(forks) {
-			j.lostWrites = append(j.lostWrites, LostWrite{
-				Sequence: record.sequence,
-				Epoch:    record.epoch,
-				Offset:   record.offset,
-				Length:   record.length,
-				Time:     time.Unix(0, record.unixNanoseconds).UTC(),
-			})
+			j.lostWrites = append(j.lostWrites, record.describeWrite())
 		}
 	}
 	slices.SortFunc(j.lostWrites, func(a, b LostWrite) int { return cmp.Compare(a.Sequence, b.Sequence) })

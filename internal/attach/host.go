@@ -40,6 +40,8 @@ type Host struct {
 	// changeCount counts the calls of saveState. The state file covers savedChangeCount, which saveMutex guards.
 	changeCount      atomic.Uint64
 	savedChangeCount uint64
+	// endedDevices has each *client.Device that followEndedDevice follows.
+	endedDevices sync.Map
 
 	mutex   sync.Mutex
 	entries map[string]*entry
@@ -67,6 +69,9 @@ func RunHost(ctx context.Context, opener *Opener, directory string, reportReady 
 		opener: opener, directory: directory,
 		entries: map[string]*entry{}, reservedNames: map[string]struct{}{},
 	}
+	if err := h.restoreJournals(); err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	h.mutex.Lock()
 	for _, saved := range records {
 		h.startEntry(saved, nil)
@@ -80,7 +85,7 @@ func RunHost(ctx context.Context, opener *Opener, directory string, reportReady 
 	for _, e := range h.entries {
 		<-e.done
 	}
-	return err
+	return errors.Join(err, h.saveJournals())
 }
 
 // reserveName excludes other changes of name until the caller calls releaseName.

@@ -19,9 +19,10 @@ import (
 const (
 	controlSocketName = "control.sock"
 	stateFileName     = "attachments.json"
+	journalFileName   = "unconfirmed-writes.json"
 )
 
-// Version 1 lacks record.AttachmentID.
+// Version 1 lacks record.AttachmentID, and the file of unconfirmed writes.
 const stateVersion = 2
 
 type stateFile struct {
@@ -74,16 +75,9 @@ func lockDirectory(path string) (*os.File, error) {
 
 func loadRecords(directory string) ([]record, error) {
 	path := filepath.Join(directory, stateFileName)
-	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
 	var state stateFile
-	if err == nil {
-		err = json.Unmarshal(content, &state)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("load %s: %w", path, err)
+	if isFound, err := loadJSON(path, &state); !isFound {
+		return nil, err
 	}
 	if state.Version < 1 || state.Version > stateVersion {
 		return nil, fmt.Errorf("load %s: version is %d, expected 1 to %d", path, state.Version, stateVersion)
@@ -102,4 +96,19 @@ func saveRecords(directory string, records []record) error {
 		return err
 	}
 	return atomicfile.WriteFile(filepath.Join(directory, stateFileName), content, 0o600)
+}
+
+// loadJSON returns false without an error if path does not exist.
+func loadJSON(path string, value any) (isFound bool, err error) {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(content, value)
+	}
+	if err != nil {
+		return false, fmt.Errorf("load %s: %w", path, err)
+	}
+	return true, nil
 }

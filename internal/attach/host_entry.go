@@ -100,8 +100,8 @@ func (e *entry) serveProxy(ctx context.Context) error {
 	}
 	e.host.opener.logger.Info("serving", "attachment", e.Name, "uri", e.proxy.URI)
 	err := e.proxy.ServeClients(ctx)
-	if err != nil && e.proxy.Device != nil {
-		go e.logLostWrites(e.proxy.Device)
+	if e.proxy.Device != nil {
+		e.host.followEndedDevice(e.proxy.Device)
 	}
 	return err
 }
@@ -115,22 +115,6 @@ func (e *entry) saveAttachmentID(id uint64) {
 	e.AttachmentID = id
 	e.host.mutex.Unlock()
 	e.logError("saving the state failed", e.host.saveState())
-}
-
-// logLostWrites requires that device has ended.
-func (e *entry) logLostWrites(device *client.Device) {
-	for {
-		err := device.WaitUntilLossReported(context.Background())
-		e.logError("reporting the lost writes failed", err)
-		if connect.CodeOf(err) != connect.CodeUnavailable {
-			break
-		}
-		time.Sleep(resumeRetryDelay)
-	}
-	if lostWrites, isComplete := device.GetLostWrites(); len(lostWrites) > 0 || !isComplete {
-		e.host.opener.logger.Warn("acknowledged writes may be lost", "attachment", e.Name,
-			"lost_write_count", len(lostWrites), "is_complete", isComplete)
-	}
 }
 
 // recordFailure ends the entry permanently.
