@@ -11,3 +11,5 @@
 **Test.** `TestEvacuationAcceptsSuspendedStandby`.
 
 Each regression test failed without its fix.
+
+**Missed variant**, which a later independent test read in the code. A group without any standby, as during the drain of an absent node, still ended the whole request. Its move now waits for a standby in the region without its witness. `TestEvacuationAcceptsGroupWithoutStandby` failed without that. An evacuation into a region that is not `active` stays refused, with an error that names it: work on the evacuated region would then leave only one.

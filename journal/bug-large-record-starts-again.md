@@ -13,3 +13,4 @@
 **Cost.** A node keeps up to four records of each kind for a minute, which is at most 256 MiB. A fifth one still starts again, until one of the four has ended. A source reads the whole record for each piece, and each piece takes a round trip.
 
 **Tests.** `TestLogContinuesALargeRecordInTheNextSession` and `TestLargeRecordContinuesInTheNextSession` fail without the fix.
+`TestLogContinuesALargeRecordBesideOtherInterruptedOnes` is an expected failure for the fifth record. Any bound on memory leaves such a case, and keeping the parts on disk was not tried.

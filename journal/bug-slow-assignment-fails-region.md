@@ -13,3 +13,4 @@
 **Cost.** A region that is lost during that call fails over after the call's timeout, which is 2 s plus 2 ms for each record. The region still fails over if the call breaks and its repetition ends after `region_timeout`.
 
 **Tests.** `TestRegionDoesNotFailWhileItsOnlyNodeReceivesItsRecords` fails without the fix. `TestRegionFailsInTimeIfItsNodeNeverHasAllItsRecords` checks the bound.
+`TestRegionDoesNotFailWhileABrokenAssignmentIsRepeated` is an expected failure. No fix of that case was tried: a broken call looks like the loss of the region, so waiting for its repetition would delay a real failover.

@@ -16,3 +16,4 @@ A wrong cut would lose an acknowledged write, so the fork stays whole in each of
 **Cost.** The client resends the write, and the part that had crossed the link crosses it again. An owner's restart and a move to the standby still wait for the write.
 
 **Tests.** `TestMirrorTakesOverWithoutAnUnconfirmedLargeWrite` fails without the fix. With it, the takeover behind 32 MiB at 1 MB/s took 4.3 s in one run. `TestPromotionOmitsOnlyLargeRecordsThatAreProvenUnconfirmed` covers the followers' cases. They replace the expected failure of the flow model, which had no recovery.
+`TestRestartedOwnerServesWithoutAnUnconfirmedLargeWrite` is an expected failure. The same cut was not tried for an owner's restart.

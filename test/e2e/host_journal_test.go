@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"errors"
 	"fmt"
 	"syscall"
 	"testing"
@@ -14,19 +15,29 @@ func TestHostListsWritesThatWereUnconfirmedAtItsRestart(t *testing.T) {
 	c.waitUntilProtected()
 	host := c.startHost()
 	guest := c.dialExport(host.addAttachment("db"))
-	writeText(t, guest, "kept")
-	c.waitForVolume("db", "a confirmed write", func(v *volume) bool { return v.GetConfirmedSequence() == 1 })
+	writeText(t, guest, "first")
+	acknowledgedCounts := make(chan uint64, 1)
+	go func() {
+		count := uint64(1)
+		for guest.WriteData(t.Context(), make([]byte, blockBytes), 0) == nil {
+			count++
+		}
+		acknowledgedCounts <- count
+	}()
+	c.waitForVolume("db", "confirmed writes", func(v *volume) bool { return v.GetConfirmedSequence() > 1 })
 	c.runLocal("partition", "east")
-	writeText(t, guest, "lost")
 	c.runLocal("kill", "east")
 	host.stopProcess(syscall.SIGTERM)
 	host.startProcess()
-	admin := c.openClient()
-	waitUntil(t, "the report has the lost write", func() error {
+	admin, acknowledgedCount := c.openClient(), <-acknowledgedCounts
+	waitUntil(t, "the report has the lost writes", func() error {
 		response, err := admin.ListFailovers(t.Context(), &epochvolv1.ListFailoversRequest{})
-		if failovers := response.GetFailovers(); err == nil && (len(failovers) != 1 || failovers[0].GetMinLostWriteCount() != 1) {
-			return fmt.Errorf("the failovers are %v", failovers)
+		for _, failover := range response.GetFailovers() {
+			if failover.GetLastSurvivingSequence()+failover.GetMinLostWriteCount() >= acknowledgedCount {
+				t.Logf("%d of %d writes are lost", failover.GetMinLostWriteCount(), acknowledgedCount)
+				return nil
+			}
 		}
-		return err
+		return errors.Join(err, fmt.Errorf("%d writes were acknowledged, and the failovers are {%v}", acknowledgedCount, response))
 	})
 }
