@@ -10,3 +10,8 @@
 **Not changed.** The volume is `protected` before the loss, which is now true.
 
 **Tests.** `TestNewOwnerThatIsCutOffFromItsWitnessGetsAnother` and `TestRouterRelaysThroughTheNodesRegionIfTheThirdIsLost`. Both failed before.
+
+**What an independent test of the fixes found.**
+
+- Only the placement's first choice was tried as the new witness, so a cut from two of five nodes still blocked the volume. Each node is now tried, while an unnamed one hears the owner.
+- A mirror that could not open connections to the witness took over after 30 s instead of 5 s, once its grants [no longer counted](bug-heard-owner-does-not-serve.md). A promotion required every remote follower to hear the mirror, and now requires one. `TestMirrorThatReachesOneRemoteFollowerIsPromoted` failed before.

@@ -25,3 +25,5 @@
 **Cost.** On an overloaded link, heavy groups are acknowledged early less often.
 
 **Test.** `TestNoVolumeStarvesOnAnOverloadedLink` had a write of 33 s before, and has at most 11.6 s. Its first limit was a guess of 11.4 s, and is now 17 s.
+
+**What an independent test of the fix found.** The admitting link was the one with the larger limit, even that of a dead standby. A volume whose witness was down too filled it, and stopped a volume with a healthy witness for 30 s. A follower that receives the log now comes first. `TestFullLinkToDeadStandbyStopsNoVolumeWithAWitness` failed before.

@@ -180,8 +180,11 @@ func (c *Coordinator) isWitnessCutOff(g *group, status *wire.GroupStatus, witnes
 		!witness.isUp(p.now) || witness.getPeerSilence(ownerName) < witnessTimeout {
 		return false
 	}
-	replacement := p.findNode(c.nodes[ownerName], witness.region, wire.Role_ROLE_WITNESS, g.record)
-	return replacement.isUp(p.now) && replacement.getPeerSilence(ownerName) < contactTimeout
+	// The placement may first choose other nodes that are cut off. The record keeps naming those, so each is tried once.
+	hearsOwner := func(n *node) bool {
+		return g.record.FindFollower(n.record.Name) == nil && n.isUp(p.now) && n.getPeerSilence(ownerName) < contactTimeout
+	}
+	return slices.ContainsFunc(witness.region.nodes, hearsOwner) && p.findNode(c.nodes[ownerName], witness.region, wire.Role_ROLE_WITNESS, g.record) != nil
 }
 
 // raiseFloorForNewStandby lets a new standby tell from the record that its replica is empty or old,

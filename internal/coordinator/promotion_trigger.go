@@ -116,8 +116,8 @@ func (c *Coordinator) needsPromotion(g *group, cause recoveryCause, now time.Dur
 	return cause == causeNone && owner != nil && c.hasOwnerFailed(g, owner.promotions.getSilenceTimeout(now), now)
 }
 
-// findPromotionTarget returns the local copy's node if g needs a promotion, and every remote follower can
-// be sealed and hears that node. Otherwise it returns nil, as it does when the region is lost.
+// findPromotionTarget returns the local copy's node if g needs a promotion, every remote follower can
+// be sealed, and one hears that node. Otherwise it returns nil, as it does when the region is lost.
 func (c *Coordinator) findPromotionTarget(g *group, cause recoveryCause, now time.Duration) *node {
 	if now < g.promotionRetryTime || !c.needsPromotion(g, cause, now) {
 		return nil
@@ -127,11 +127,11 @@ func (c *Coordinator) findPromotionTarget(g *group, cause recoveryCause, now tim
 		return nil
 	}
 	mirror := c.findStore(copies[0].Member)
-	for _, follower := range g.record.Followers {
-		n := c.findStore(follower.Member)
-		if isRemote(follower) && (!n.isReachable(now) || n.getPeerSilence(mirror.record.Name) >= contactTimeout) {
-			return nil
-		}
+	isUnsealable := func(follower *wire.Follower) bool {
+		return isRemote(follower) && !c.findStore(follower.Member).isReachable(now)
+	}
+	if slices.ContainsFunc(g.record.Followers, isUnsealable) || !c.canObtainLease(g.record, mirror, now) {
+		return nil
 	}
 	return mirror
 }

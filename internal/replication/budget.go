@@ -17,7 +17,7 @@ func (o *owner) isWithinLossWindow(sequence store.Sequence, now time.Duration) b
 		return false
 	case sequence > o.confirmed && !o.canEachFollowerStoreLog(now):
 		return false
-	case sequence > o.confirmed && isLargeRecord(&o.getEntry(sequence).record):
+	case sequence > o.confirmed && (o.engine.isShuttingDown || isLargeRecord(&o.getEntry(sequence).record)):
 		return false
 	case sequence > o.confirmed && (o.standby.overtakesStarvedWrite(sequence) || o.witness.overtakesStarvedWrite(sequence)):
 		return false
@@ -70,26 +70,26 @@ func (s *stream) overtakesStarvedWrite(sequence store.Sequence) bool {
 	return !s.peer.sender.flow.IsLight(s.owner.countBytesBetween(s.owner.confirmed, s.owner.appended))
 }
 
-// findAdmittingStream returns the active stream whose link takes the most unconfirmed log, or nil.
+// findAdmittingStream returns the receiving stream whose link takes the most unconfirmed log, or nil.
 // The group's log counts only on that link. Otherwise the groups that one link admits could keep
 // the other above its limit, and starve the groups that use only the other.
-func (o *owner) findAdmittingStream() (best *stream) {
-	for _, s := range [...]*stream{o.standby, o.witness} {
-		if s == nil || !s.isActive {
-			continue
-		}
-		if best == nil || s.canConfirm() &&
-			(!best.canConfirm() || s.peer.sender.flow.GetUnconfirmedLimitBytes() > best.peer.sender.flow.GetUnconfirmedLimitBytes()) {
-			best = s
-		}
+func (o *owner) findAdmittingStream() *stream {
+	standby, witness, now := o.standby, o.witness, o.engine.lastTickTime
+	switch {
+	case witness == nil || !witness.isActive:
+		return standby
+	case standby == nil || !standby.isReceiving(now) && witness.isReceiving(now):
+		return witness
+	case witness.isReceiving(now) && witness.peer.sender.flow.GetUnconfirmedLimitBytes() > standby.peer.sender.flow.GetUnconfirmedLimitBytes():
+		return witness
 	}
-	return best
+	return standby
 }
 
 // hasLinkRoom reports whether the admitting link takes another write of dataBytes.
 func (o *owner) hasLinkRoom(dataBytes int) bool {
 	s := o.findAdmittingStream()
-	return s != nil &&
+	return s != nil && s.isActive &&
 		s.peer.sender.flow.CanAssignSequence(uint64(dataBytes+entryOverheadBytes), o.countBytesBetween(o.confirmed, o.appended))
 }
 

@@ -312,6 +312,11 @@ func (e *Engine) ShutDownEngine(done func()) {
 		task.WaitUntil(&e.stateChanged, shutdownTimeout, func() bool {
 			return !slices.ContainsFunc(e.owners, func(o *owner) bool { return !o.isFenced && o.confirmed < o.appended })
 		})
+		for _, o := range e.owners {
+			if !o.isFenced && o.confirmed < o.appended {
+				o.saveReplyMark(e.getTime())
+			}
+		}
 		e.awaitDurable(task)
 	})
 }

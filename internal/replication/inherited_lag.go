@@ -136,7 +136,7 @@ func (o *owner) getInheritedLag(now time.Duration) time.Duration {
 
 func (o *owner) isNextReplyHeld() bool {
 	next := o.acknowledged + 1
-	return next > o.confirmed && next <= o.appended && o.getEntry(next).needsConfirmation
+	return next > o.confirmed && next <= o.appended && (o.getEntry(next).needsConfirmation || isLargeRecord(&o.getEntry(next).record))
 }
 
 func (o *owner) getReplyMark(now time.Duration) replyMark {
@@ -145,7 +145,9 @@ func (o *owner) getReplyMark(now time.Duration) replyMark {
 	if o.confirmed >= o.fork || isBeyondMark {
 		mark = replyMark{sequence: o.acknowledged, replyTime: now - lag}
 	}
-	if o.isNextReplyHeld() {
+	if o.engine.isShuttingDown && o.confirmed >= o.fork {
+		mark.unansweredEnd = o.appended
+	} else if o.isNextReplyHeld() {
 		mark.unansweredEnd = o.acknowledged + 1
 	}
 	mark.epoch = o.epoch

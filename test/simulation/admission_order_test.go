@@ -2,12 +2,16 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // A volume that has the link to west to itself is served far more often than the others.
@@ -58,6 +62,44 @@ func checkOverloadedLinkLatency(t *testing.T, lastStandbyRegion int) {
 		c.waitUntilTrue("the writers end", func() bool { return runningCount == 0 })
 		if t.Logf("longestLatency=%s", longestLatency); longestLatency > maxLatency {
 			c.reportFailure("a write took %s, expected at most %s", longestLatency, maxLatency)
+		}
+	})
+}
+
+// The volumes whose witness is down too fill the link to the standby.
+func TestFullLinkToDeadStandbyStopsNoVolumeWithAWitness(t *testing.T) {
+	const volumeCount, pendingWriteCount = 24, 8
+	runScenario(t, 2, 2*time.Minute, func(c *scenario) {
+		for _, n := range c.listNodesOfRegion(north) {
+			if n != c.standby {
+				_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).DrainNode, &epochvolv1.DrainNodeRequest{Name: n.name})
+				c.requireSuccess(err) // All volumes get the same standby.
+			}
+		}
+		var blocked, healthy []*connection
+		for index := range volumeCount {
+			c.group = c.createGroup(&epochvolv1.CreateVolumesRequest{
+				Names: []string{fmt.Sprint("volume", index)}, Region: regionNames[east], StandbyRegion: regionNames[north],
+			})
+			if c.isOwnedBy(c.owner) {
+				if c.connectToOwner(); c.findFollower(wire.Role_ROLE_WITNESS) == c.witness {
+					blocked = append(blocked, c.connection)
+				} else {
+					healthy = append(healthy, c.connection)
+				}
+			}
+		}
+		c.blockSessions(func(from *endpoint) bool {
+			return from.lane == replication.LaneLog && (from.remote.node == c.witness || from.remote.node.region == north)
+		})
+		request := nbd.Request{Command: nbd.CommandWrite, Length: maxVolumeBytes}
+		for _, connection := range slices.Repeat(blocked, pendingWriteCount) {
+			c.submitRequest(connection, request)
+		}
+		c.task.SleepFor(3 * time.Second)
+		write := c.submitRequest(healthy[0], request)
+		if c.task.SleepFor(3 * time.Second); !write.isAcknowledged {
+			c.reportFailure("the volume with a healthy witness has not acknowledged its write")
 		}
 	})
 }

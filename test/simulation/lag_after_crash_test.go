@@ -112,3 +112,23 @@ func TestStandbyCountsABreachThatItsFetchHasEnded(t *testing.T) {
 		c.requireBreachCount(c.standby, 1)
 	})
 }
+
+func TestShutdownCountsNoBreachForAnUnansweredWrite(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.blockSessions(c.isOwnerSession)
+		c.task.SleepFor(2 * time.Second) // The lease still holds, and no follower is reachable.
+		write := c.submitWrite(c.connection, 2)
+		c.waitUntilTrue("the write has a sequence", func() bool { return write.sequence != 0 })
+		hasShutDown := false
+		c.owner.instance.PostCallback(func() { c.owner.instance.engine.ShutDownEngine(func() { hasShutDown = true }) })
+		c.waitUntilTrue("the owner has shut down", func() bool { return hasShutDown })
+		if write.isAcknowledged {
+			c.reportFailure("the scenario needs an unanswered write")
+		}
+		c.owner.killProcess()
+		c.blockSessions(nil)
+		c.beginOutage(c.owner, 2*lossWindow)
+		c.task.SleepFor(4 * lossWindow)
+		c.requireBreachCount(c.owner, 0)
+	})
+}

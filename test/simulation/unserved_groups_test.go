@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"errors"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -88,16 +90,39 @@ func TestVolumeDoesNotReturnToNodeWithoutPathToItsFollowers(t *testing.T) {
 	})
 }
 
+// The standby reaches one node of the witness's region, which need not be the placement's first choice.
 func TestNewOwnerThatIsCutOffFromItsWitnessGetsAnother(t *testing.T) {
-	runScenario(t, 3, 10*time.Second, func(c *scenario) {
-		c.blockTraffic(untilEnd, func(from, to host) bool {
-			return from == c.standby.host && to == c.witness.host || from == c.witness.host && to == c.standby.host
+	t.Parallel()
+	for reachableIndex := range 2 {
+		t.Run(strconv.Itoa(reachableIndex), func(t *testing.T) {
+			runScenario(t, 3, 10*time.Second, func(c *scenario) {
+				others := slices.DeleteFunc(slices.Clone(c.listNodesOfRegion(west)), func(n *node) bool { return n == c.witness })
+				isCut := func(a, b host) bool {
+					return a == c.standby.host && b.region == west && b != others[reachableIndex].host
+				}
+				c.blockSessions(func(from *endpoint) bool {
+					return isCut(from.node.host, from.remote.node.host) || isCut(from.remote.node.host, from.node.host)
+				})
+				c.markRegionImpaired(north, untilEnd)
+				c.cutRegionPower(east, untilEnd)
+				c.requireOwnerRegionAfter(30*time.Second, north)
+				c.connectToOwner()
+				c.writeBlocks(2)
+			})
 		})
-		c.markRegionImpaired(north, untilEnd)
-		c.cutRegionPower(east, untilEnd)
-		c.requireOwnerRegionAfter(30*time.Second, north)
-		c.connectToOwner()
-		c.writeBlocks(2)
+	}
+}
+
+func TestMirrorThatReachesOneRemoteFollowerIsPromoted(t *testing.T) {
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		c.callFaultPercent = 0
+		mirror := c.waitUntilMirrorComplete()
+		c.blockSessions(func(from *endpoint) bool {
+			return from.isOpener && from.node == mirror && from.remote.node == c.witness
+		})
+		c.task.SleepFor(30 * time.Second)
+		c.stopNode(c.owner)
+		c.requireWritableOn(mirror, maxPromotionTime)
 	})
 }
 

@@ -1,0 +1,11 @@
+# A clean restart counted a breach for a write that was never answered
+
+**Found by** an independent test of the fixes for transfers. a044907 does not have it.
+
+**How it showed.** SIGTERM with an unanswered write of 16 MiB on a slow link gave a lag of 20 s and one breach.
+
+**Cause.** The next process takes each write that no reply mark covers as answered. The exact last mark went only to the mirror, and the marks did not know that a large write is never answered early.
+
+**Fix.** A node that shuts down answers only confirmed writes, and stores the mark. Marks also cover a held large write.
+
+**Test.** `TestShutdownCountsNoBreachForAnUnansweredWrite` failed before. It covers the shutdown, and no test covers a crash with a large write.
