@@ -10,6 +10,6 @@
 
 **What went wrong.** The drain's scenario still failed at first: the store reports no corruption for a placeholder that it still has in memory. The records are now searched for placeholders, and a repair also drops an archive's cached data.
 
-**Cost.** A copy is read once more. A drain that meets a corrupt block waits for an absent holder.
+**Cost.** A copy is read once more. A drain that meets a corrupt block waits for an absent holder, [until `rebuild_delay`](bug-corrupt-block-keeps-dead-holder.md).
 
 **Tests.** `TestDrainKeepsTheIntactCopyOfALostWrite` and `TestScrubRepairsEachCopyOfALostWrite` failed before the fix.

@@ -8,4 +8,4 @@
 
 **Decision.** The wait stays, as a cost of that fix. Accepting a comparison without the snapshots was rejected on paper: the region would get volumes before it is verified, which is the bug that the fix removed. `status` now names the nodes to upgrade, and the changelog has that step.
 
-**Test.** `TestWarningNamesStandbyThatCannotCompareSnapshots` covers only the warning.
+**Test.** `TestWarningNamesStandbyThatCannotCompareSnapshots` covers the warning. `TestSnapshotIsComparedWithOutdatedStandby` is expected to fail: its standby ignores the field that d70e919 lacks, and refuses with the same error.

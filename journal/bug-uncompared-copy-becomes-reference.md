@@ -15,7 +15,7 @@
 | The reference is the owner again | Every other copy is compared with it. After a node's failure, the volume returns by itself. |
 | A recovery completes a standby that its region waits for | The record lists that standby as uncompared before the region becomes `active`. |
 
-**What remains.** A second failure still promotes an uncompared standby: its only reference is unreachable, and the two-minute recovery forbids waiting for it. After a second region failure, both copies have been in a failed region, and two digests do not show which is right. Both are kept, `status` warns, and the old region stays `resyncing` until the operator chooses. A former owner that stays away beyond `rebuild_delay` is replaced like any standby, without a comparison.
+**What remains.** A second failure still promotes an uncompared standby: its only reference is unreachable, and the two-minute recovery forbids waiting for it. After a second region failure, both copies have been in a failed region, and two digests do not show which is right. Both are kept, `status` warns, and the old region stays `resyncing` until the operator chooses. A former owner that returns late needed [another fix](bug-late-reference-copy-discarded.md).
 
 **Cost.** Between a failback and the mirror's comparison, a takeover waits for `node_timeout` and leaves the region.
 

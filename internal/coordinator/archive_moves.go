@@ -35,8 +35,12 @@ func (c *Coordinator) listStayingArchiveNodes(report *wire.FailoverReport) []*no
 
 // isArchiveNodeLeaving reports whether n is draining, or has been down for rebuild_delay.
 func (c *Coordinator) isArchiveNodeLeaving(n *node) bool {
+	return n.record.IsDraining || c.isDownForRebuildDelay(n)
+}
+
+func (c *Coordinator) isDownForRebuildDelay(n *node) bool {
 	now := c.getTime()
-	return n.record.IsDraining || !n.isUp(now) && c.getDowntime(n, now) >= c.options.Cluster.Timeouts.RebuildDelay
+	return !n.isUp(now) && c.getDowntime(n, now) >= c.options.Cluster.Timeouts.RebuildDelay
 }
 
 // findArchiveSource returns a reachable holder of the report's lost writes, or nil.
@@ -141,10 +145,13 @@ func (c *Coordinator) moveArchives(task *eventloop.Task, destination *node, cand
 }
 
 // listArchiveRepairNodes returns the nodes that may have a block which is corrupt at a copy's source.
-// Every holder must answer for such a block, since the copy can replace it.
+// Every holder must answer for such a block, since the copy can replace it. One that has been down
+// for rebuild_delay counts as lost: waiting for it would leave every other write with one copy.
 func (c *Coordinator) listArchiveRepairNodes(report *wire.FailoverReport, destination *node) (names []string) {
 	for _, n := range c.listArchiveNodes(report) {
-		names = append(names, n.record.Name)
+		if !c.isDownForRebuildDelay(n) {
+			names = append(names, n.record.Name)
+		}
 	}
 	if mirror := c.findStore(report.OldMirror); report.RetainsMirrorArchive && mirror != destination && mirror.isUp(c.getTime()) {
 		names = append(names, mirror.record.Name)
@@ -157,7 +164,7 @@ func (c *Coordinator) listArchiveRepairNodes(report *wire.FailoverReport, destin
 func (c *Coordinator) countLostWriteLists(n *node) (heldCount, unitemizedCount uint32) {
 	isUnitemized := func(report *wire.FailoverReport) bool {
 		return isItemizable(report) && report.OldOwner.Node == n.record.Name ||
-			c.needsMirrorArchive(report) && c.findStore(report.OldMirror) == n
+			c.hasOnlyAvailableArchive(n, report)
 	}
 	isOtherSource := func(other *node) bool { return other != n && other.isReachable(c.getTime()) }
 	isHeld := func(report *wire.FailoverReport) bool {
@@ -188,6 +195,9 @@ func (c *Coordinator) describeArchiveMoves(n *node) (listCount uint32, blockedRe
 	for _, g := range n.groups {
 		if g.archiveMoveError != nil && heldCount > 0 {
 			blockedReason = max(blockedReason, "a copy of lost writes has failed: "+g.archiveMoveError.Error())
+		}
+		for _, report := range g.record.Reports {
+			blockedReason = max(blockedReason, c.describeMirrorArchiveWait(n, report))
 		}
 	}
 	return heldCount + unitemizedCount, blockedReason

@@ -86,7 +86,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 			}
 		case follower.State == wire.FollowerState_FOLLOWER_STATE_RETIRED:
 			isReplaced := status.IsStandbyComplete && status.Protection == wire.Protection_PROTECTION_PROTECTED
-			if n == nil || isReplaced && !hasOptionalCopy(g.record, status) {
+			if n == nil || isReplaced && !hasOptionalCopy(g.record, status) && !isAwaitedReference(g.record, n) {
 				edit.dropFollower(follower.Member.Node)
 			}
 		case follower.State == wire.FollowerState_FOLLOWER_STATE_LEARNER:
@@ -114,6 +114,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 	c.planMirrorMove(&edit, status, p)
 	p.addMissingFollowers(&edit, owner, replaced)
 	c.planStandbyReuse(g, status, &edit, p)
+	c.planReferenceReturn(&edit, p)
 	c.planMirrorReturn(&edit, owner, p)
 	c.planMirrorCopies(&edit, status, p.now)
 	c.planTarget(&edit, owner)

@@ -28,6 +28,21 @@ func (c *Coordinator) needsMirrorArchive(report *wire.FailoverReport) bool {
 	return report.RetainsMirrorArchive && c.isOwnerListLost(report)
 }
 
+// hasOnlyAvailableArchive reports whether n keeps the mirror's list, and no reachable node has the old owner's.
+func (c *Coordinator) hasOnlyAvailableArchive(n *node, report *wire.FailoverReport) bool {
+	return report.RetainsMirrorArchive && c.findStore(report.OldMirror) == n && c.findArchiveSource(report, c.getTime()) == nil
+}
+
+// describeMirrorArchiveWait returns why a drain of n waits for the report's old owner, or "".
+func (c *Coordinator) describeMirrorArchiveWait(n *node, report *wire.FailoverReport) string {
+	oldOwner := c.findStore(report.OldOwner)
+	if !c.hasOnlyAvailableArchive(n, report) || oldOwner == nil || !c.isGone(oldOwner) {
+		return ""
+	}
+	return fmt.Sprintf("it may have the last copy of the writes that node %s lost in a failover. "+
+		"Start that node, or drain and remove it first", report.OldOwner.Node)
+}
+
 func (c *Coordinator) canAdoptMirrorArchive(report *wire.FailoverReport, now time.Duration) bool {
 	return c.needsMirrorArchive(report) && c.findStore(report.OldMirror).isReachable(now)
 }

@@ -44,8 +44,9 @@ func (c *Coordinator) planOptionalCopy(g *group, status *wire.GroupStatus, edit 
 	n := c.findStore(former.GetMember())
 	isNeeded := n == nil || isLeaving(edit.record, n) || edit.record.TargetRegion == standby.Member.Region
 	isAway := c.isAway(edit.record, former, p)
+	isFormerUseful := isFormerStandbyAhead(status) || isReferenceCopy(edit.record, former)
 	switch {
-	case !isNeeded && (status.OptionalCopy.GetIsEvicted() || !isAway && isFormerStandbyAhead(status)):
+	case !isNeeded && (status.OptionalCopy.GetIsEvicted() || !isAway && isFormerUseful):
 		edit.restoreStandby(standby, former)
 		g.standbyFailTime = 0
 	case isNeeded || !isAway:

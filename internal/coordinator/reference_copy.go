@@ -45,8 +45,10 @@ func (c *Coordinator) usesUncomparedCopy(r *recovery) bool {
 
 // noteReferenceCopy updates the reference in next, which begins the epoch of the candidate of r.
 func (c *Coordinator) noteReferenceCopy(r *recovery, next *wire.GroupRecord) {
+	// The former mirror, which has replaced an absent reference as the standby, has the reference's blocks.
+	entersReferenceRegion := next.Owner.Region == next.ReferenceCopy.GetRegion() && next.Owner.Region != r.record.Owner.Region
 	switch {
-	case proto.Equal(next.ReferenceCopy, next.Owner):
+	case proto.Equal(next.ReferenceCopy, next.Owner), entersReferenceRegion:
 		// Any follower may have been filled from the uncompared owner.
 		next.ReferenceCopy, next.UnverifiedNodes = nil, nil
 		for _, follower := range next.Followers {
@@ -70,13 +72,35 @@ func isReferenceCopy(record *wire.GroupRecord, follower *wire.Follower) bool {
 	return follower != nil && follower.Member.Node == record.ReferenceCopy.GetNode()
 }
 
+// isAwaitedReference reports whether n has the reference, and can become the standby again.
+func isAwaitedReference(record *wire.GroupRecord, n *node) bool {
+	return n.record.Name == record.ReferenceCopy.GetNode() && !isLeaving(record, n) &&
+		n.region.name != record.Owner.Region && isStandbyRegion(record, n.region.name)
+}
+
+// planReferenceReturn makes a retired reference a learner, since only a counted follower is compared.
+func (c *Coordinator) planReferenceReturn(edit *recordEdit, p *placementBatch) {
+	const role = wire.Role_ROLE_STANDBY
+	if edit.record.ReferenceCopy == nil || edit.record.FindLearner(role) != nil {
+		return
+	}
+	n := c.findRetiredCopy(edit.record, func(n *node) bool {
+		return isAwaitedReference(edit.record, n) && canReuseCopy(edit.record, n, p)
+	})
+	if n != nil {
+		edit.addLearner(n, role)
+	}
+}
+
 // dropLostReferenceCopy removes a reference that no longer exists, since nothing can match it.
 func (c *Coordinator) dropLostReferenceCopy(edit *recordEdit) {
 	if edit.record.ReferenceCopy == nil {
 		return
 	}
 	follower := findReferenceCopy(edit.record)
-	hasCopy := follower != nil && follower.Role != wire.Role_ROLE_WITNESS && storesReplica(follower)
+	// A former standby keeps its copy as a witness, until planOptionalCopy has decided.
+	isReplaced := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetReplacedNode() == edit.record.ReferenceCopy.Node
+	hasCopy := follower != nil && (follower.Role != wire.Role_ROLE_WITNESS || isReplaced) && storesReplica(follower)
 	if !hasCopy || c.findStore(edit.record.ReferenceCopy) == nil {
 		edit.editRecord().ReferenceCopy = nil
 	}

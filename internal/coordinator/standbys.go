@@ -21,7 +21,7 @@ func (c *Coordinator) planReplacement(g *group, status *wire.GroupStatus, edit *
 	n, destination := c.findStore(standby.GetMember()), c.findStore(learner.GetMember())
 	isGone := func(n *node) bool { return n == nil || c.isTimedOut(n, p.now) }
 	needsReplacement := n == nil || c.needsStandbyRebuild(edit.record, n, p.now) || isLeaving(edit.record, n) ||
-		learner != nil && (!status.IsStandbyComplete || isGone(n))
+		learner != nil && (!status.IsStandbyComplete || isGone(n) || isReferenceCopy(edit.record, learner))
 	switch {
 	case learner == nil && n != nil && needsReplacement:
 		owner := c.nodes[g.record.Owner.Node]

@@ -91,7 +91,7 @@ func replaceOwnerPosition(positions []*wire.OwnerPosition, latest *wire.OwnerPos
 
 // endProof says whether a follower can rule out that a restore of its disk has cost confirmed records
 // of the epoch. It can if the epoch began while this process ran, or once the owner has told this
-// process what is confirmed, since no fork below that is accepted without force.
+// process what is confirmed, since no fork below that is accepted without force. A reset of the replica ends the proof.
 type endProof struct {
 	isProven       bool
 	ownerConfirmed uint64

@@ -151,6 +151,7 @@ func (r *receiver) applyCommand(command *wire.StreamCommand) {
 		}
 	case command.IsReset:
 		g.discardData()
+		g.endProof.isProven = false // The next StreamStart covers the records that this replica has confirmed.
 		g.stopStream()
 	case command.PinSequence != nil && g.inbound.isFlowing:
 		g.transfer.PinForDigest(store.Sequence(*command.PinSequence))

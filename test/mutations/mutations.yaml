@@ -2190,7 +2190,7 @@
       new: "return 0"
 - name: acknowledgement-without-reserve
   rule: An unconfirmed write is acknowledged only if each follower can store it
-  test: TestWriteWaitsForConfirmationWhileAFollowerHasNoReserve
+  test: TestReplyFollowsConfirmationWhileAFollowerHasNoReserve
   edits:
     - file: internal/replication/space_reserve.go
       old: "!s.peer.isWithinReserveShare()"

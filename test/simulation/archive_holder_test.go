@@ -181,3 +181,31 @@ func TestLostWritesAreListedWithoutAnyCopy(t *testing.T) {
 		knownissue.ExpectFailure(t, "Lost writes are not listed if every copy of them is destroyed", err)
 	})
 }
+
+func TestDrainOfOldMirrorWaitsWhileOldOwnerIsDown(t *testing.T) {
+	runScenario(t, 3, 3*time.Second, func(c *scenario) {
+		mirror := c.waitForMirrorCopy()
+		c.blockRemoteLog()
+		c.writeBlocks(2, 3)
+		c.task.SleepFor(100 * time.Millisecond) // A mirror with a copy commits its tail.
+		c.failHomeRegion()
+		c.endAllFaults()
+		c.owner.cutPower()
+		c.beginOutage(c.owner, untilEnd)
+		c.drainNode(mirror)
+		c.drainNode(c.owner)
+		c.task.SleepFor(3 * c.timeouts.NodeTimeout)
+		if status := c.fetchNodeStatus(mirror); status.LostWriteListCount != 1 || !strings.Contains(status.BlockedReason, c.owner.name) {
+			c.reportFailure("the mirror's status is {%v}, expected a list that waits for %s", status, c.owner.name)
+		}
+		_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).RemoveNode, &epochvolv1.RemoveNodeRequest{Name: mirror.name})
+		c.requireCode(err, connect.CodeUnavailable)
+		c.requireSuccess(c.removeOldOwner(true))
+		c.drainAndRemoveNode(mirror)
+		c.requireListedSequences(3, 4)
+		for _, n := range []*node{c.owner, mirror} {
+			c.restoreBackup(n, vfs.NewMemory())
+			c.addRemovedNode(c.task, n)
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/internal/vfs"
 )
 
 // completeReportOfVictim loses the writes of writeVictim, and returns the data of the first.
@@ -65,4 +66,20 @@ func TestScrubRepairsEachCopyOfALostWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDeadHolderIsReplacedDespiteACorruptLostWrite(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.cluster.Timeouts.RebuildDelay = 90 * time.Second
+		data := c.completeReportOfVictim()
+		holders := c.listArchiveHolders()
+		holders[0].killProcess()
+		c.beginOutage(holders[0], untilEnd)
+		c.restartWithCorruptData(holders[1], data)
+		c.task.SleepFor(c.cluster.Timeouts.RebuildDelay + 30*time.Second)
+		c.restoreBackup(holders[1], vfs.NewMemory())
+		c.task.SleepFor(10 * time.Second)
+		c.requireListedSequences(3, 4)
+		c.listArchiveHolders()[0].hasFlippedBit = true // The copy has its source's damage.
+	})
 }

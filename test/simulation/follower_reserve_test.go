@@ -38,6 +38,18 @@ func TestWriteWaitsForConfirmationWhileAFollowerHasNoReserve(t *testing.T) {
 	})
 }
 
+// The margin of a full store also keeps the loss window for one block, so this checks the reply itself.
+func TestReplyFollowsConfirmationWhileAFollowerHasNoReserve(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.fillStandbyAndStopItsStream(100)
+		c.cutRegionPower(west, 2*lossWindow)
+		c.writeBlocks(1)
+		if e := c.group.getCurrentEpoch(); e.confirmed < e.acknowledged {
+			c.reportFailure("acknowledged=%d exceeds confirmed=%d", e.acknowledged, e.confirmed)
+		}
+	})
+}
+
 // The owner still retains more confirmed log than the standby's store can hold.
 func TestConfirmedLogDoesNotUseTheReserveOfAStandby(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {

@@ -29,7 +29,7 @@ func (s *simulation) runReplicaChecks(task *eventloop.Task) {
 // its tail, the state at its horizon and at each pin, and for each range every block that was last written in it.
 func (i *instance) checkReplica(g *groupModel) {
 	replica := i.getReplica(g)
-	if replica.Record == nil || i.hasDiskError || i.node == i.simulation.divergentNode {
+	if replica.Record == nil || i.hasDiskError || i.mayBeDivergent() {
 		return
 	}
 	e := i.simulation.findEpoch(g, replica.Record.Epoch)
@@ -94,7 +94,7 @@ func (i *instance) observeProgress(e *epochModel, confirmation *wire.Confirmatio
 // checkRetention requires that a follower drops what it has confirmed only after another has confirmed all of it.
 func (i *instance) checkRetention(e *epochModel, number, end uint64) {
 	confirmedEnd := e.followers[number].end
-	if end >= confirmedEnd || i.node == i.simulation.divergentNode {
+	if end >= confirmedEnd || i.mayBeDivergent() {
 		return
 	}
 	for other, progress := range e.followers {
@@ -219,4 +219,8 @@ func (i *instance) sampleSealDurability(e *epochModel) {
 	if replica, isValid := i.readDurableReplica(e); isValid && replica.SealedEpoch < e.number {
 		i.simulation.reportFailure("node %s has answered the seal of %s, and a power loss would remove that seal", i.name, e)
 	}
+}
+
+func (i *instance) mayBeDivergent() bool {
+	return i.node == i.simulation.divergentNode || slices.Contains(i.simulation.divergentCopyNodes, i.node)
 }

@@ -70,6 +70,8 @@ type simulation struct {
 	faults  faultState
 	// divergentNode, unless it is nil, has a replica that the scenario has made incorrect.
 	divergentNode *node
+	// divergentCopyNodes may be filled from divergentNode.
+	divergentCopyNodes []*node
 }
 
 type event struct {

@@ -71,8 +71,8 @@ func TestShutdownWaitsForComparisonOfReturnedMirror(t *testing.T) {
 	})
 }
 
-// promoteDivergentStandby calls failOwner while the returned standby is complete and not compared.
-func (c *scenario) promoteDivergentStandby(failOwner func()) {
+// failOverToDivergentStandby calls failOwner while the returned standby is complete and not compared.
+func (c *scenario) failOverToDivergentStandby(failOwner func()) {
 	c.eraseData(c.standby)
 	c.blockComparisons()
 	c.isolateRegion(north, 8*time.Second)
@@ -82,7 +82,16 @@ func (c *scenario) promoteDivergentStandby(failOwner func()) {
 	c.waitUntilEpoch(2)
 	c.electLeader(0)
 	c.network.isCallLost = nil
+}
+
+// promoteDivergentStandby is failOverToDivergentStandby, after which the former owner returns.
+func (c *scenario) promoteDivergentStandby(failOwner func()) {
+	c.failOverToDivergentStandby(failOwner)
 	c.endAllFaults()
+	c.requireReferenceCopyKept()
+}
+
+func (c *scenario) requireReferenceCopyKept() {
 	c.waitUntilWarning("the copies of volume first differ")
 	c.task.SleepFor(5 * time.Second)
 	digest, err := c.owner.instance.store.ComputeDigestAfter(c.group.id, 0, 2, store.Cursor{Volume: 1}, true)
@@ -150,5 +159,54 @@ func TestElectionDuringComparisonOfDivergentStandby(t *testing.T) {
 		c.network.isCallLost = nil
 		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_ACTIVE)
 		c.requireIdenticalCopies()
+	})
+}
+
+// failOverWithoutFormerOwner promotes the divergent standby. East returns once canReturn is true,
+// but the former owner stays down until another node is a complete standby.
+func (c *scenario) failOverWithoutFormerOwner(canReturn func() bool) {
+	c.failOverToDivergentStandby(func() { c.cutRegionPower(east, untilEnd) })
+	c.waitUntilTrue("east can return", canReturn)
+	c.endAllFaults()
+	c.owner.cutPower()
+	c.beginOutage(c.owner, untilEnd)
+	c.task.SleepFor(3 * c.timeouts.NodeTimeout)
+	if c.findFollower(wire.Role_ROLE_STANDBY) == c.owner {
+		c.reportFailure("the scenario needs another standby than the former owner")
+	}
+}
+
+func TestLateFormerOwnerKeepsTheReferenceCopy(t *testing.T) {
+	t.Parallel()
+	for _, replacement := range []string{"former mirror", "empty node", "third region"} {
+		t.Run(replacement, func(t *testing.T) {
+			runScenario(t, 2, 3*time.Second, func(c *scenario) {
+				if c.waitUntilMirrorComplete(); replacement != "former mirror" {
+					c.cluster.Timeouts.RebuildDelay = 40 * time.Second
+					c.commitLocalCopies(1)
+					c.divergentCopyNodes = slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == c.owner })
+				}
+				c.failOverWithoutFormerOwner(func() bool {
+					standby := c.group.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+					return replacement != "third region" || standby.GetMember().GetRegion() == regionNames[west]
+				})
+				c.endAllFaults()
+				c.task.SleepFor(20 * time.Second)
+				c.requireReferenceCopyKept()
+				c.requireSuccess(c.promoteGroup(c.task, c.group, true))
+				c.requireCorrectCopies()
+			})
+		})
+	}
+}
+
+func TestPromotedFormerMirrorRepairsUncomparedOwner(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.waitUntilMirrorComplete()
+		c.failOverWithoutFormerOwner(func() bool { return true })
+		c.waitUntilWarning("the copies of volume first differ")
+		c.requireSuccess(c.promoteGroup(c.task, c.group, true))
+		c.endAllFaults()
+		c.requireCorrectCopies()
 	})
 }

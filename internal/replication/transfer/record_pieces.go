@@ -52,7 +52,9 @@ func cutToPiece(request *wire.SourceRequest, result *Result) {
 		return
 	}
 	record, start := *result.DecodedRecords[0], int(*request.RecordOffset)
-	end := min(start+min(max(int(request.MaxBytes), minPieceBytes), MaxSourceBytes), len(record.Data))
+	// A piece has whole blocks, since the next source may have a placeholder where this one has data.
+	blockCount := min(max(int(request.MaxBytes), minPieceBytes), MaxSourceBytes) / store.BlockSizeBytes
+	end := min(start+blockCount*store.BlockSizeBytes, len(record.Data))
 	// The record of a volume that was deleted meanwhile has no data.
 	if start >= end || end-start == len(record.Data) {
 		return

@@ -69,3 +69,26 @@ func TestRecordsBeyondTheLimitOfPartialOnesAreReadWhole(t *testing.T) {
 		})
 	})
 }
+
+// One source has a placeholder for the block in which the requested size ends.
+func TestPiecesOfTwoSourcesDoNotShareABlock(t *testing.T) {
+	const maxBytes = minPieceBytes + 100
+	record := &store.Record{Data: sha3.SumSHAKE128(nil, 2*minPieceBytes)}
+	record.Checksums = store.ComputeBlockChecksums(record.Data)
+	damaged := &store.Record{Data: bytes.Clone(record.Data), Checksums: record.Checksums}
+	clear(damaged.Data[minPieceBytes:][:store.BlockSizeBytes])
+
+	var partial partialRecord
+	var result *Result
+	for _, source := range []*store.Record{record, damaged} {
+		result = &Result{SourceReply: &wire.SourceReply{}, DecodedRecords: []*store.Record{source}}
+		cutToPiece(&wire.SourceRequest{MaxBytes: maxBytes, RecordOffset: new(uint32(partial.countBytes()))}, result)
+		partial.pieces = append(partial.pieces, result.RecordPiece)
+	}
+	if err := partial.joinPieces(result); err != nil {
+		t.Fatal(err)
+	}
+	if joined := result.DecodedRecords[0].Data; !bytes.Equal(joined, record.Data) && !bytes.Equal(joined, damaged.Data) {
+		t.Error("a block of the joined record has bytes of both sources")
+	}
+}

@@ -1,0 +1,13 @@
+# One corrupt block kept a dead holder of lost writes
+
+**Found by** an independent test of [the repair of lost writes](bug-corrupt-lost-write-not-repaired.md).
+
+**How it showed.** One holder was dead, and the other had one corrupt block. No new copy was recorded, so the loss of that disk destroyed the whole list.
+
+**Cause.** A copy with a corrupt block failed until every holder had answered, including the dead one that it was to replace.
+
+**Fix.** A holder that has been down for `rebuild_delay` is not asked (`listArchiveRepairNodes`).
+
+**Cost.** If that holder returns after its replacement, its intact block is not used. The write stays listed as `corrupt`.
+
+**Test.** `TestDeadHolderIsReplacedDespiteACorruptLostWrite` fails without the fix.
