@@ -18,3 +18,32 @@ func TestReplicaOfEpochThatRebuildForgotIsDiscarded(t *testing.T) {
 		}
 	}
 }
+
+func TestWritesOfForgottenEpochAreArchivedForTheReport(t *testing.T) {
+	local, other := &wire.Member{Node: "mirror"}, &wire.Member{Node: "other"}
+	for name, report := range map[string]*wire.FailoverReport{
+		"old_owner":  {OldOwner: local},
+		"old_mirror": {OldOwner: other, OldMirror: local, RetainsMirrorArchive: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := startTestMirror(t)
+			m.changeRecord(func(record *wire.GroupRecord) {
+				record.Epoch, record.History = 2, []*wire.EpochEntry{{Epoch: 1}, {Epoch: 2}}
+				record.Followers[0].HoldsCopy = report.OldOwner == local // Otherwise the writes are only in memory.
+			})
+			m.startStream(0, 0)
+			m.receiveWrites(4, 1)
+			if report.OldOwner == local {
+				m.storeMirrorTail()
+			}
+			report.OldEpoch, report.NewEpoch, report.IsLossPossible = 1, 1001, true
+			m.changeRecord(func(record *wire.GroupRecord) {
+				record.Epoch, record.History = 1001, []*wire.EpochEntry{{Epoch: 1}, {Epoch: 1001, Fork: 1}}
+				record.Reports = []*wire.FailoverReport{report}
+			})
+			if writeCount := m.describeArchive(1001).WriteCount; writeCount != 3 || m.end != 0 {
+				t.Errorf("the archive has %d writes and the replica ends at sequence %d, expected 3 and 0", writeCount, m.end)
+			}
+		})
+	}
+}

@@ -194,6 +194,7 @@ func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
 		g.cutToHistory(store.Epoch(previous.GetEpoch()), record)
 	}
 	g.applyUndoneDeletions(record)
+	g.updateUsedIDs(record)
 	g.setRecord(record)
 	g.applyCatalog(previous)
 	g.applyRole()
@@ -213,10 +214,6 @@ func (g *group) cutToHistory(adoptedEpoch store.Epoch, record *wire.GroupRecord)
 	if store.Epoch(record.History[0].Epoch) > adoptedEpoch+1 {
 		g.cutAfter(0, 0) // The forks in between are no longer known.
 	}
-	isAdopted := func(entry *wire.EpochEntry) bool { return store.Epoch(entry.Epoch) == adoptedEpoch }
-	if store.Epoch(record.History[0].Epoch) < adoptedEpoch && !slices.ContainsFunc(record.History, isAdopted) {
-		g.cutAfter(0, 0) // A forced rebuild has forgotten adoptedEpoch, whose sequences now belong to other writes.
-	}
 	for _, entry := range record.History {
 		if store.Epoch(entry.Epoch) <= adoptedEpoch {
 			continue
@@ -229,6 +226,11 @@ func (g *group) cutToHistory(adoptedEpoch store.Epoch, record *wire.GroupRecord)
 			archive = store.Epoch(entry.Epoch)
 		}
 		g.cutAfter(store.Sequence(entry.Fork), archive)
+	}
+	// This cut archives nothing, so it must follow those that do.
+	isAdopted := func(entry *wire.EpochEntry) bool { return store.Epoch(entry.Epoch) == adoptedEpoch }
+	if store.Epoch(record.History[0].Epoch) < adoptedEpoch && !slices.ContainsFunc(record.History, isAdopted) {
+		g.cutAfter(0, 0) // A forced rebuild has forgotten adoptedEpoch, whose sequences now belong to other writes.
 	}
 }
 

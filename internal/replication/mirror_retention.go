@@ -20,7 +20,8 @@ func (g *group) retainMirrorTail(record *wire.GroupRecord) {
 	}
 	isSource := record.FindFollower(g.engine.options.NodeName).GetState() == wire.FollowerState_FOLLOWER_STATE_RETIRED
 	hasLostWrites := slices.ContainsFunc(record.Reports, func(report *wire.FailoverReport) bool {
-		return report.OldEpoch == uint64(g.getEpoch()) && g.engine.holdsMirrorArchive(report)
+		epoch := uint64(g.getEpoch()) // It exceeds report.OldEpoch if a forced rebuild has forgotten it.
+		return report.OldEpoch <= epoch && epoch < report.NewEpoch && g.engine.holdsMirrorArchive(report)
 	})
 	if isSource || hasLostWrites {
 		g.storeMirrorTail()

@@ -19,7 +19,9 @@ func (g *group) applyUndoneDeletions(next *wire.GroupRecord) {
 		return
 	}
 	undone := g.findUndoneDeletions(next)
-	if undone != nil && next.Epoch > g.metadata.Record.Epoch {
+	// A rebuilt record awaits a recovery, which may have no other source, and deletes the snapshots again.
+	canAwaitRecovery := next.MinNextEpoch != 0 && len(undone.GetVolumeIds()) == 0 && !undone.GetIsWholeGroup()
+	if undone != nil && next.Epoch > g.metadata.Record.Epoch && !canAwaitRecovery {
 		// Only a controller of format version 2 makes such a replica the owner. Its other volumes must survive.
 		if !undone.IsWholeGroup && next.Owner.Node != g.engine.options.NodeName {
 			g.cutAfter(0, 0)
@@ -35,16 +37,18 @@ func (g *group) findUndoneDeletions(next *wire.GroupRecord) *wire.UndoneDeletion
 	if known.GetIsWholeGroup() {
 		return known
 	}
+	used := g.getUsedIDs()
 	var volumeIDs []uint32
 	for _, volume := range next.Volumes {
-		isDeleted := volume.Id <= previous.LastVolumeId && previous.FindVolumeByID(volume.Id) == nil
+		isDeleted := volume.Id <= min(used.LastVolumeId, previous.LastVolumeId) && previous.FindVolumeByID(volume.Id) == nil
 		if !volume.IsDeleting() && (isDeleted || slices.Contains(known.GetVolumeIds(), volume.Id)) {
 			volumeIDs = append(volumeIDs, volume.Id)
 		}
 	}
 	var snapshotIDs []uint64
 	for _, snapshot := range next.Snapshots {
-		if !snapshot.IsDeleting && (g.isSnapshotDeleted(snapshot.Id) || slices.Contains(known.GetSnapshotIds(), snapshot.Id)) {
+		isDeleted := snapshot.Id <= used.LastSnapshotId && g.isSnapshotDeleted(snapshot.Id)
+		if !snapshot.IsDeleting && (isDeleted || slices.Contains(known.GetSnapshotIds(), snapshot.Id)) {
 			snapshotIDs = append(snapshotIDs, snapshot.Id)
 		}
 	}

@@ -22,6 +22,23 @@ func (s *Store) CountStoredBytes(group GroupID) (sizeBytes uint64, volumeBytes m
 	return sizeBytes, volumeBytes, err
 }
 
+// FindMaxVolumeID returns the highest volume in the replica's tail or index, or 0. It reads no index page.
+func (s *Store) FindMaxVolumeID(group GroupID) (volume VolumeID) {
+	s.mutex.Lock()
+	if r := s.replicas[group]; r != nil { // The tail is first, since its records move to the index.
+		for _, e := range r.tail {
+			volume = max(volume, e.volume)
+		}
+	}
+	s.mutex.Unlock()
+	s.indexMutex.RLock()
+	defer s.indexMutex.RUnlock()
+	if r := s.applied.replicas[group]; r != nil && len(r.trees) > 0 {
+		volume = max(volume, r.trees[len(r.trees)-1].Volume)
+	}
+	return volume
+}
+
 // FindOldestSequence returns the lowest sequence that has written one of the blocks as of the
 // sequence at, or 0 if one of them has no data. at is as in ReadBlocks.
 func (s *Store) FindOldestSequence(group GroupID, volume VolumeID, block, blockCount uint64, at Sequence) (Sequence, error) {

@@ -3037,8 +3037,10 @@ type ReplicaMetadata struct {
 	DamagedExtents []*DamagedExtent `protobuf:"bytes,90,rep,name=damaged_extents,json=damagedExtents,proto3" json:"damaged_extents,omitempty"`
 	// Absent if there are none.
 	UndoneDeletions *UndoneDeletions `protobuf:"bytes,160,opt,name=undone_deletions,json=undoneDeletions,proto3" json:"undone_deletions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Present from a rebuild of the quorum until the next epoch.
+	UsedIds       *UsedIds `protobuf:"bytes,161,opt,name=used_ids,json=usedIds,proto3" json:"used_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaMetadata) Reset() {
@@ -3183,6 +3185,74 @@ func (x *ReplicaMetadata) GetUndoneDeletions() *UndoneDeletions {
 	return nil
 }
 
+func (x *ReplicaMetadata) GetUsedIds() *UsedIds {
+	if x != nil {
+		return x.UsedIds
+	}
+	return nil
+}
+
+// No volume or snapshot with a higher ID has a record at or below the sequence `end`.
+type UsedIds struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	LastVolumeId   uint32                 `protobuf:"varint,1,opt,name=last_volume_id,json=lastVolumeId,proto3" json:"last_volume_id,omitempty"`
+	LastSnapshotId uint64                 `protobuf:"varint,2,opt,name=last_snapshot_id,json=lastSnapshotId,proto3" json:"last_snapshot_id,omitempty"`
+	End            uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *UsedIds) Reset() {
+	*x = UsedIds{}
+	mi := &file_records_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsedIds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsedIds) ProtoMessage() {}
+
+func (x *UsedIds) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsedIds.ProtoReflect.Descriptor instead.
+func (*UsedIds) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *UsedIds) GetLastVolumeId() uint32 {
+	if x != nil {
+		return x.LastVolumeId
+	}
+	return 0
+}
+
+func (x *UsedIds) GetLastSnapshotId() uint64 {
+	if x != nil {
+		return x.LastSnapshotId
+	}
+	return 0
+}
+
+func (x *UsedIds) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 // The versions from the first to the last volume and block whose sequence is in (after, through].
 type DamagedExtent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3198,7 +3268,7 @@ type DamagedExtent struct {
 
 func (x *DamagedExtent) Reset() {
 	*x = DamagedExtent{}
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3280,7 @@ func (x *DamagedExtent) String() string {
 func (*DamagedExtent) ProtoMessage() {}
 
 func (x *DamagedExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[30]
+	mi := &file_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3293,7 @@ func (x *DamagedExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamagedExtent.ProtoReflect.Descriptor instead.
 func (*DamagedExtent) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{30}
+	return file_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DamagedExtent) GetFirstVolume() uint32 {
@@ -3278,7 +3348,7 @@ type LagBreach struct {
 
 func (x *LagBreach) Reset() {
 	*x = LagBreach{}
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3290,7 +3360,7 @@ func (x *LagBreach) String() string {
 func (*LagBreach) ProtoMessage() {}
 
 func (x *LagBreach) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[31]
+	mi := &file_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3303,7 +3373,7 @@ func (x *LagBreach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagBreach.ProtoReflect.Descriptor instead.
 func (*LagBreach) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{31}
+	return file_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LagBreach) GetUnixNanoseconds() int64 {
@@ -3336,7 +3406,7 @@ type ReplyMark struct {
 
 func (x *ReplyMark) Reset() {
 	*x = ReplyMark{}
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3418,7 @@ func (x *ReplyMark) String() string {
 func (*ReplyMark) ProtoMessage() {}
 
 func (x *ReplyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[32]
+	mi := &file_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3431,7 @@ func (x *ReplyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyMark.ProtoReflect.Descriptor instead.
 func (*ReplyMark) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{32}
+	return file_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReplyMark) GetEpoch() uint64 {
@@ -3409,7 +3479,7 @@ type NodeDirectory struct {
 
 func (x *NodeDirectory) Reset() {
 	*x = NodeDirectory{}
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3491,7 @@ func (x *NodeDirectory) String() string {
 func (*NodeDirectory) ProtoMessage() {}
 
 func (x *NodeDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[33]
+	mi := &file_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3504,7 @@ func (x *NodeDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDirectory.ProtoReflect.Descriptor instead.
 func (*NodeDirectory) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{33}
+	return file_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeDirectory) GetNodeNames() []string {
@@ -3454,7 +3524,7 @@ type DeletionRecord struct {
 
 func (x *DeletionRecord) Reset() {
 	*x = DeletionRecord{}
-	mi := &file_records_proto_msgTypes[34]
+	mi := &file_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3466,7 +3536,7 @@ func (x *DeletionRecord) String() string {
 func (*DeletionRecord) ProtoMessage() {}
 
 func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[34]
+	mi := &file_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3479,7 +3549,7 @@ func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionRecord.ProtoReflect.Descriptor instead.
 func (*DeletionRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{34}
+	return file_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DeletionRecord) GetGroupIds() []uint64 {
@@ -3520,7 +3590,7 @@ type NodeMetadata struct {
 
 func (x *NodeMetadata) Reset() {
 	*x = NodeMetadata{}
-	mi := &file_records_proto_msgTypes[35]
+	mi := &file_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3602,7 @@ func (x *NodeMetadata) String() string {
 func (*NodeMetadata) ProtoMessage() {}
 
 func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[35]
+	mi := &file_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3615,7 @@ func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMetadata.ProtoReflect.Descriptor instead.
 func (*NodeMetadata) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{35}
+	return file_records_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeMetadata) GetFormatVersion() uint32 {
@@ -3666,7 +3736,7 @@ type ExportCatalog struct {
 
 func (x *ExportCatalog) Reset() {
 	*x = ExportCatalog{}
-	mi := &file_records_proto_msgTypes[36]
+	mi := &file_records_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3748,7 @@ func (x *ExportCatalog) String() string {
 func (*ExportCatalog) ProtoMessage() {}
 
 func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[36]
+	mi := &file_records_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3761,7 @@ func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCatalog.ProtoReflect.Descriptor instead.
 func (*ExportCatalog) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{36}
+	return file_records_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExportCatalog) GetVersion() uint64 {
@@ -3734,7 +3804,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_records_proto_msgTypes[37]
+	mi := &file_records_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3746,7 +3816,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[37]
+	mi := &file_records_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3759,7 +3829,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{37}
+	return file_records_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RequestRecord) GetErrorCode() uint32 {
@@ -3792,7 +3862,7 @@ type TenantRecord struct {
 
 func (x *TenantRecord) Reset() {
 	*x = TenantRecord{}
-	mi := &file_records_proto_msgTypes[38]
+	mi := &file_records_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3804,7 +3874,7 @@ func (x *TenantRecord) String() string {
 func (*TenantRecord) ProtoMessage() {}
 
 func (x *TenantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[38]
+	mi := &file_records_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3817,7 +3887,7 @@ func (x *TenantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantRecord.ProtoReflect.Descriptor instead.
 func (*TenantRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{38}
+	return file_records_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TenantRecord) GetQuotaBytes() uint64 {
@@ -3861,7 +3931,7 @@ type UndoneDeletions struct {
 
 func (x *UndoneDeletions) Reset() {
 	*x = UndoneDeletions{}
-	mi := &file_records_proto_msgTypes[39]
+	mi := &file_records_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3873,7 +3943,7 @@ func (x *UndoneDeletions) String() string {
 func (*UndoneDeletions) ProtoMessage() {}
 
 func (x *UndoneDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[39]
+	mi := &file_records_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3886,7 +3956,7 @@ func (x *UndoneDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoneDeletions.ProtoReflect.Descriptor instead.
 func (*UndoneDeletions) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{39}
+	return file_records_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *UndoneDeletions) GetVolumeIds() []uint32 {
@@ -4196,7 +4266,7 @@ const file_records_proto_rawDesc = "" +
 	"\fOptionalCopy\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x12\x1d\n" +
 	"\n" +
-	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\xa4\t\n" +
+	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\xd8\t\n" +
 	"\x0fReplicaMetadata\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12!\n" +
 	"\fsealed_epoch\x18\x02 \x01(\x04R\vsealedEpoch\x12?\n" +
@@ -4217,7 +4287,8 @@ const file_records_proto_rawDesc = "" +
 	"\x13growth_stored_bytes\x18G \x01(\x04R\x11growthStoredBytes\x12C\n" +
 	"\x0funlisted_record\x18# \x01(\v2\x1a.epochvol.wire.GroupRecordR\x0eunlistedRecord\x12E\n" +
 	"\x0fdamaged_extents\x18Z \x03(\v2\x1c.epochvol.wire.DamagedExtentR\x0edamagedExtents\x12J\n" +
-	"\x10undone_deletions\x18\xa0\x01 \x01(\v2\x1e.epochvol.wire.UndoneDeletionsR\x0fundoneDeletions\x1a>\n" +
+	"\x10undone_deletions\x18\xa0\x01 \x01(\v2\x1e.epochvol.wire.UndoneDeletionsR\x0fundoneDeletions\x122\n" +
+	"\bused_ids\x18\xa1\x01 \x01(\v2\x16.epochvol.wire.UsedIdsR\ausedIds\x1a>\n" +
 	"\x10CutHorizonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aU\n" +
@@ -4226,7 +4297,11 @@ const file_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x17.epochvol.wire.OwnerCutR\x05value:\x028\x01\x1a@\n" +
 	"\x12ArchiveCopiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\f\x10\r\"\xc3\x01\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\f\x10\r\"k\n" +
+	"\aUsedIds\x12$\n" +
+	"\x0elast_volume_id\x18\x01 \x01(\rR\flastVolumeId\x12(\n" +
+	"\x10last_snapshot_id\x18\x02 \x01(\x04R\x0elastSnapshotId\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\"\xc3\x01\n" +
 	"\rDamagedExtent\x12!\n" +
 	"\ffirst_volume\x18\x01 \x01(\rR\vfirstVolume\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\x04R\n" +
@@ -4316,7 +4391,7 @@ func file_records_proto_rawDescGZIP() []byte {
 }
 
 var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_records_proto_goTypes = []any{
 	(RegionState)(0),         // 0: epochvol.wire.RegionState
 	(Role)(0),                // 1: epochvol.wire.Role
@@ -4351,20 +4426,21 @@ var file_records_proto_goTypes = []any{
 	(*Hole)(nil),             // 30: epochvol.wire.Hole
 	(*OptionalCopy)(nil),     // 31: epochvol.wire.OptionalCopy
 	(*ReplicaMetadata)(nil),  // 32: epochvol.wire.ReplicaMetadata
-	(*DamagedExtent)(nil),    // 33: epochvol.wire.DamagedExtent
-	(*LagBreach)(nil),        // 34: epochvol.wire.LagBreach
-	(*ReplyMark)(nil),        // 35: epochvol.wire.ReplyMark
-	(*NodeDirectory)(nil),    // 36: epochvol.wire.NodeDirectory
-	(*DeletionRecord)(nil),   // 37: epochvol.wire.DeletionRecord
-	(*NodeMetadata)(nil),     // 38: epochvol.wire.NodeMetadata
-	(*ExportCatalog)(nil),    // 39: epochvol.wire.ExportCatalog
-	(*RequestRecord)(nil),    // 40: epochvol.wire.RequestRecord
-	(*TenantRecord)(nil),     // 41: epochvol.wire.TenantRecord
-	(*UndoneDeletions)(nil),  // 42: epochvol.wire.UndoneDeletions
-	nil,                      // 43: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
-	nil,                      // 44: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	nil,                      // 45: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	nil,                      // 46: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	(*UsedIds)(nil),          // 33: epochvol.wire.UsedIds
+	(*DamagedExtent)(nil),    // 34: epochvol.wire.DamagedExtent
+	(*LagBreach)(nil),        // 35: epochvol.wire.LagBreach
+	(*ReplyMark)(nil),        // 36: epochvol.wire.ReplyMark
+	(*NodeDirectory)(nil),    // 37: epochvol.wire.NodeDirectory
+	(*DeletionRecord)(nil),   // 38: epochvol.wire.DeletionRecord
+	(*NodeMetadata)(nil),     // 39: epochvol.wire.NodeMetadata
+	(*ExportCatalog)(nil),    // 40: epochvol.wire.ExportCatalog
+	(*RequestRecord)(nil),    // 41: epochvol.wire.RequestRecord
+	(*TenantRecord)(nil),     // 42: epochvol.wire.TenantRecord
+	(*UndoneDeletions)(nil),  // 43: epochvol.wire.UndoneDeletions
+	nil,                      // 44: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	nil,                      // 45: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	nil,                      // 46: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	nil,                      // 47: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: epochvol.wire.ClusterRecord.terms:type_name -> epochvol.wire.CoordinatorTerm
@@ -4374,7 +4450,7 @@ var file_records_proto_depIdxs = []int32{
 	1,  // 4: epochvol.wire.Follower.role:type_name -> epochvol.wire.Role
 	2,  // 5: epochvol.wire.Follower.state:type_name -> epochvol.wire.FollowerState
 	12, // 6: epochvol.wire.VolumeRecord.attachments:type_name -> epochvol.wire.AttachmentRecord
-	43, // 7: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	44, // 7: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
 	9,  // 8: epochvol.wire.FailoverReport.old_owner:type_name -> epochvol.wire.Member
 	9,  // 9: epochvol.wire.FailoverReport.new_owner:type_name -> epochvol.wire.Member
 	17, // 10: epochvol.wire.FailoverReport.volume_losses:type_name -> epochvol.wire.VolumeLoss
@@ -4395,28 +4471,29 @@ var file_records_proto_depIdxs = []int32{
 	9,  // 25: epochvol.wire.GroupRecord.reference_copy:type_name -> epochvol.wire.Member
 	13, // 26: epochvol.wire.GroupRecord.inherited_log:type_name -> epochvol.wire.InheritedLog
 	16, // 27: epochvol.wire.UnprovenRestart.report:type_name -> epochvol.wire.FailoverReport
-	39, // 28: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	40, // 28: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
 	24, // 29: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
 	29, // 30: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
 	28, // 31: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
 	30, // 32: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
-	44, // 33: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	45, // 34: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	46, // 35: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
-	35, // 36: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
+	45, // 33: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	46, // 34: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	47, // 35: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	36, // 36: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
 	31, // 37: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
 	24, // 38: epochvol.wire.ReplicaMetadata.unlisted_record:type_name -> epochvol.wire.GroupRecord
-	33, // 39: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
-	42, // 40: epochvol.wire.ReplicaMetadata.undone_deletions:type_name -> epochvol.wire.UndoneDeletions
-	23, // 41: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	34, // 42: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
-	11, // 43: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
-	18, // 44: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	34, // 39: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
+	43, // 40: epochvol.wire.ReplicaMetadata.undone_deletions:type_name -> epochvol.wire.UndoneDeletions
+	33, // 41: epochvol.wire.ReplicaMetadata.used_ids:type_name -> epochvol.wire.UsedIds
+	23, // 42: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	35, // 43: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
+	11, // 44: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
+	18, // 45: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -4432,7 +4509,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
