@@ -24,10 +24,10 @@
 
 - After each start and each installed snapshot, a member compares a digest of its records with its peers'. It neither feeds a coordinator nor admits a learner until one matches. Two mismatches mark it as corrupt, and the leader replaces it. The peer chooses the revision, since a member that lacks only its last revision matches at its own.
 - Admission walks the pages and refuses any that overlap.
-- No list of what makes etcd panic can be complete. A member therefore counts the starts that end before its comparison, and after two it asks the leader to replace it.
+- No list of what makes etcd panic can be complete. A member therefore counts the starts that crash before its comparison, and after two it asks the leader to replace it.
 
 **Rejected.** etcd's initial hash check needs equal compaction revisions, and does not say which member is damaged. bbolt's page walk panics in another goroutine. A digest that each transaction updates would make independent transactions conflict, and an a044907 leader would not update it.
 
-**Cost.** Each start makes the member and its peers read all records. If the only two running members differ, neither becomes active until the third returns. A controller that is killed twice during its start is replaced needlessly. Beside a majority of a044907 there is no digest, so the comparison follows the next controller's upgrade. A lagging voter that installs a damaged leader's snapshot before a third member has answered would confirm it.
+**Cost.** Each start makes the member and its peers read all records. If the only two running members differ, neither becomes active until the third returns. Beside a majority of a044907 there is no digest, so the comparison follows the next controller's upgrade. A lagging voter that installs a damaged leader's snapshot before a third member has answered would confirm it.
 
 **Tests.** `TestMemberWithMissingDatabaseEntriesIsReplaced`, `TestThirdMemberDecidesWhichDatabaseIsDamaged`, `TestDatabaseWithOverlappingPagesIsRefused` and `TestControllerWhoseStartsPanicIsReplaced` fail without the fix.

@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/internal/wire/wireconnect"
 )
 
 func TestControllerWhoseStartsPanicIsReplaced(t *testing.T) {
@@ -34,5 +37,24 @@ func TestControllerWhoseStartsPanicIsReplaced(t *testing.T) {
 	c.waitForActiveController("the third start", 0, 1, 2)
 	if c.getMemberID(follower) == oldID {
 		t.Errorf("member %x was not replaced", oldID)
+	}
+}
+
+func TestControllerWhoseStartsAreKilledKeepsItsLog(t *testing.T) {
+	const killedStartCount = 3
+	c := startTestCluster(t, false)
+	follower := (c.waitForActiveController("no change", 0, 1, 2) + 1) % 3
+	expectedID := c.getMemberID(follower)
+	client := wireconnect.NewQuorumServiceClient(c.httpClients[follower], c.getURL(follower))
+	for range killedStartCount + 1 {
+		_ = c.stopController(follower, syscall.SIGKILL) // The error is the signal.
+		c.startController(follower, false)
+		c.waitUntil("the start of the member", func() bool {
+			state, err := client.GetMemberState(t.Context(), &wire.GetMemberStateRequest{})
+			return err == nil && state.Raft != nil
+		})
+	}
+	if actualID := c.getMemberID(follower); actualID != expectedID {
+		t.Errorf("the member has the ID %x, expected %x", actualID, expectedID)
 	}
 }

@@ -75,12 +75,7 @@ func scanDatabase(path string) (summary databaseSummary, err error) {
 		if err := pages.checkTree(uint64(transaction.Cursor().Bucket().Root())); err != nil {
 			return err
 		}
-		return transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
-			if err := pages.checkTree(uint64(bucket.Root())); err != nil {
-				return err
-			}
-			return summary.scanBucket(name, bucket)
-		})
+		return transaction.ForEach(summary.scanBucket)
 	})
 	return summary, err
 }

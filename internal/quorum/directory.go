@@ -21,7 +21,7 @@ import (
 
 // dataDirectory is a controller's data directory:
 //
-//	member/           etcd's write-ahead log and database, and the count of unfinished starts
+//	member/           etcd's write-ahead log and database, and the crashes of unfinished starts
 //	member.replaced/  the previous member/, kept when the member was last replaced
 //	observations      crc32(4, little-endian, IEEE) followed by a wire.ObservationFile
 type dataDirectory struct {

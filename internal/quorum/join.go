@@ -88,7 +88,7 @@ func (m *Member) adoptBootstrap(bootstrap *wire.Bootstrap) startPlan {
 
 func (m *Member) requestAdmission(ctx context.Context, view joinView, leader *wire.MemberState) ([]*wire.RaftMember, error) {
 	request := &wire.AdmitMemberRequest{Name: m.options.Name, ListedMemberId: FindMember(leader.Raft.Members, m.options.Name).GetId()}
-	if log := view.local.Log; log != nil && !view.isOutdated(log) && m.directory.countUnfinishedStarts() < maxUnfinishedStartCount {
+	if log := view.local.Log; log != nil && !view.isOutdated(log) && m.directory.countCrashedStarts() < maxCrashedStartCount {
 		request.Log = log
 	}
 	ctx, cancel := context.WithTimeout(ctx, membershipTimeout+peerPollTimeout)

@@ -3,7 +3,9 @@ package quorum
 import (
 	"context"
 	"log/slog"
+	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"go.uber.org/zap"
@@ -18,8 +20,27 @@ var ignoredMessages = []string{
 }
 
 // newEtcdLogger passes etcd's warnings and errors to logger, each message at most once a minute.
-func newEtcdLogger(logger *slog.Logger) *zap.Logger {
-	return zap.New(zapcore.NewSamplerWithOptions(slogCore{LevelEnabler: zapcore.WarnLevel, logger: logger}, time.Minute, 1, 0))
+func newEtcdLogger(logger *slog.Logger, directory dataDirectory) *zap.Logger {
+	panicHook := zap.WithPanicHook(crashHook(func(message string) { panic(message) }))
+	fatalHook := zap.WithFatalHook(crashHook(func(message string) {
+		directory.recordStartFailure(message)
+		os.Exit(1)
+	}))
+	core := zapcore.NewSamplerWithOptions(slogCore{LevelEnabler: zapcore.WarnLevel, logger: logger}, time.Minute, 1, 0)
+	return zap.New(core, panicHook, fatalHook)
+}
+
+// crashHook receives the message with which etcd ends the process. Unlike zap's own, that includes the error.
+type crashHook func(message string)
+
+func (h crashHook) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
+	parts := []string{entry.Message}
+	for _, field := range fields {
+		if err, isError := field.Interface.(error); isError {
+			parts = append(parts, err.Error())
+		}
+	}
+	h(strings.Join(parts, ": "))
 }
 
 // slogCore is a zapcore.Core that writes to a slog.Logger.

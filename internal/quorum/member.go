@@ -141,8 +141,8 @@ func (m *Member) joinAndServe(ctx context.Context, peerTransport *peerTransport)
 	if err != nil {
 		return err
 	}
-	if err := m.directory.addUnfinishedStart(); err != nil {
-		return fmt.Errorf("count the start of the quorum member: %w", err)
+	if err := m.directory.openCrashLog(); err != nil {
+		return fmt.Errorf("open the crash log of the quorum member: %w", err)
 	}
 	server, err := m.startServer(plan, peerTransport)
 	if err != nil {
@@ -152,6 +152,7 @@ func (m *Member) joinAndServe(ctx context.Context, peerTransport *peerTransport)
 			clock.SleepFor(ctx, time.Second)
 			return nil
 		}
+		m.directory.recordStartFailure(err.Error())
 		return fmt.Errorf("start quorum member: name=%s directory=%s: %w", m.options.Name, m.directory.path, err)
 	}
 	m.server.Store(server)

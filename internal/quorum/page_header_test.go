@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 )
 
@@ -17,17 +18,22 @@ const (
 	storedKeyCount = 100
 
 	// A bbolt page starts with id(8) flags(2) count(2) overflow(4).
+	pageFlagsOffset    = 8
 	pageCountOffset    = 10
 	pageOverflowOffset = 12
 )
 
-// damageKeyPages stores keys, stops member 0, and calls damagePage on each page of its database that has key.
-func (c *testCluster) damageKeyPages(key string, damagePage func(page []byte)) {
+// storeKeysAndStop stops member 0, and returns the path of its database.
+func (c *testCluster) storeKeysAndStop() string {
 	for index := range storedKeyCount {
 		c.putKey(0, fmt.Sprintf("key-%02d", index))
 	}
 	c.stopMembers(0)
-	path := datadir.ToBackendFileName(c.config.Controllers[0].DataDirectory)
+	return datadir.ToBackendFileName(c.config.Controllers[0].DataDirectory)
+}
+
+// damageKeyPages calls damagePage on each page of the database at path that has key.
+func (c *testCluster) damageKeyPages(path, key string, damagePage func(page []byte)) {
 	content, err := os.ReadFile(path)
 	c.checkError(err)
 	for page := range slices.Chunk(content, os.Getpagesize()) {
@@ -36,6 +42,22 @@ func (c *testCluster) damageKeyPages(key string, damagePage func(page []byte)) {
 		}
 	}
 	c.checkError(os.WriteFile(path, content, 0o600))
+}
+
+// removeEntry removes key from the database at path. The pages stay valid, as after a lost write of the disk.
+func (c *testCluster) removeEntry(path, key string) {
+	database, err := bbolt.Open(path, 0o600, nil)
+	c.checkError(err)
+	defer database.Close()
+	c.checkError(database.Update(func(transaction *bbolt.Tx) error {
+		cursor := transaction.Bucket([]byte("key")).Cursor()
+		for _, value := cursor.First(); value != nil; _, value = cursor.Next() {
+			if bytes.Contains(value, []byte(key)) {
+				return cursor.Delete()
+			}
+		}
+		return fmt.Errorf("no entry has the key %s", key)
+	}))
 }
 
 func hideLastElement(page []byte) {
@@ -51,7 +73,7 @@ func TestMemberWithMissingDatabaseEntriesIsReplaced(t *testing.T) {
 			t.Parallel()
 			c := startTestCluster(t)
 			intactIDs := [2]uint64{c.getMemberID(1), c.getMemberID(2)}
-			c.damageKeyPages(key, hideLastElement)
+			c.removeEntry(c.storeKeysAndStop(), key)
 			c.startMembers(false, 0)
 			c.checkKeyCount(0)
 			if actualIDs := [2]uint64{c.getMemberID(1), c.getMemberID(2)}; actualIDs != intactIDs {
@@ -72,7 +94,7 @@ func TestThirdMemberDecidesWhichDatabaseIsDamaged(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t)
 	intactID := c.getMemberID(1)
-	c.damageKeyPages("key-50", hideLastElement)
+	c.removeEntry(c.storeKeysAndStop(), "key-50")
 	c.stopMembers(1, 2)
 	c.startMembers(false, 0, 1)
 	c.findLeader()
@@ -91,8 +113,44 @@ func TestDatabaseWithOverlappingPagesIsRefused(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t)
 	directory := c.members[0].directory
-	c.damageKeyPages("key-50", func(page []byte) { binary.NativeEndian.PutUint32(page[pageOverflowOffset:], 64) })
+	c.damageKeyPages(c.storeKeysAndStop(), "key-50", func(page []byte) { binary.NativeEndian.PutUint32(page[pageOverflowOffset:], 64) })
 	if _, err := directory.checkDatabase(0); !errors.Is(err, errCorruptDatabase) {
 		t.Errorf("checkDatabase returns %v, expected %v", err, errCorruptDatabase)
+	}
+}
+
+func TestDatabaseWithWrongElementCountIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	directory := c.members[0].directory
+	path := c.storeKeysAndStop()
+	intact, err := os.ReadFile(path)
+	c.checkError(err)
+	_, err = directory.checkDatabase(0)
+	c.checkError(err)
+	for name, damageDatabase := range map[string]func(){
+		"leaf": func() { c.damageKeyPages(path, "key-50", hideLastElement) },
+		"empty_leaf": func() {
+			c.damageKeyPages(path, "key-50", func(page []byte) { clear(page[pageCountOffset:pageOverflowOffset]) })
+		},
+		"branch": func() {
+			c.damageKeyPages(path, "", func(page []byte) {
+				if binary.NativeEndian.Uint16(page[pageFlagsOffset:]) == branchPageFlag {
+					hideLastElement(page)
+				}
+			})
+		},
+		"inline_bucket": func() {
+			const prefix = "members\x00" // The root page ID of an inline bucket is 0.
+			c.damageKeyPages(path, prefix, func(page []byte) {
+				hideLastElement(page[bytes.Index(page, []byte(prefix))+len("members")+bucketHeaderBytes:])
+			})
+		},
+	} {
+		c.checkError(os.WriteFile(path, intact, 0o600))
+		damageDatabase()
+		if _, err := directory.checkDatabase(0); !errors.Is(err, errCorruptDatabase) {
+			t.Errorf("%s: checkDatabase returns %v, expected %v", name, err, errCorruptDatabase)
+		}
 	}
 }

@@ -68,7 +68,7 @@ func (m *Member) startServer(plan startPlan, peerTransport *peerTransport) (*run
 	if plan.learnerID != 0 {
 		clientTLS = peerTransport.learnerTLS
 	}
-	logger := newEtcdLogger(m.options.Logger.With("component", "etcd"))
+	logger := newEtcdLogger(m.options.Logger.With("component", "etcd"), m.directory)
 	server, err := etcdserver.NewServer(serverconfig.ServerConfig{
 		Name:                m.options.Name,
 		DataDir:             m.directory.path,
