@@ -14,7 +14,7 @@ import (
 
 // attachmentBatchers merge the calls of the volumes that are attached or released together.
 type attachmentBatchers struct {
-	lookups batcher[string, []*epochvolv1.Volume]
+	lookups batcher[string, *epochvolv1.ListVolumesResponse]
 	changes batcher[*epochvolv1.AttachmentChange, []*epochvolv1.AttachmentResult]
 }
 
@@ -72,10 +72,11 @@ func (c *Client) sendAttachmentChanges(
 
 // getVolumeInBatch is GetVolume, with requests that concurrent calls share.
 func (c *Client) getVolumeInBatch(ctx context.Context, name string) (*epochvolv1.Volume, error) {
-	volumes, _, err := c.attachmentBatchers.lookups.submitItem(ctx, name, c.ListExistingVolumes)
+	listing, _, err := c.attachmentBatchers.lookups.submitItem(ctx, name, c.listKnownVolumes)
 	if err != nil {
 		return nil, err
 	}
+	volumes := listing.GetVolumes()
 	index := slices.IndexFunc(volumes, func(volume *epochvolv1.Volume) bool { return volume.GetName() == name })
 	if index < 0 {
 		return c.GetVolume(ctx, name) // The cluster words the error.

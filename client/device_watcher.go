@@ -161,7 +161,7 @@ func (w *volumeWatcher) refreshDevices(ctx context.Context, devices []*Device) {
 	}
 	listContext, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	volumes, err := w.client.ListExistingVolumes(listContext, slices.Collect(maps.Keys(volumesByName)))
+	listing, err := w.client.listKnownVolumes(listContext, slices.Collect(maps.Keys(volumesByName)))
 	if err != nil && !w.isListingFailing && ctx.Err() == nil {
 		slog.Warn("listing the open volumes failed, and is repeated", "volume_count", len(volumesByName), "error", err)
 	}
@@ -170,12 +170,17 @@ func (w *volumeWatcher) refreshDevices(ctx context.Context, devices []*Device) {
 		w.markOutdated(devices...) // Each continues with its last known owner.
 		return
 	}
-	for _, volume := range volumes {
+	for _, volume := range listing.GetVolumes() {
 		volumesByName[volume.GetName()] = volume
 	}
+	for _, name := range listing.GetUnavailableNames() {
+		delete(volumesByName, name) // A nil value would mean a deletion.
+	}
 	for _, device := range devices {
-		volume := volumesByName[device.name]
-		device.applyVolume(volume)
+		volume, isKnown := volumesByName[device.name]
+		if isKnown {
+			device.applyVolume(volume)
+		}
 		// No event says that the owner has begun to serve a new size.
 		if !volume.GetIsServing() {
 			w.markOutdated(device)

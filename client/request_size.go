@@ -37,11 +37,13 @@ func (c *Client) listVolumesInPages(
 ) (*epochvolv1.ListVolumesResponse, error) {
 	response := &epochvolv1.ListVolumesResponse{}
 	for _, names := range splitNames(request.GetNames()) {
-		page, err := callHedged(ctx, c, adminService.ListVolumes, &epochvolv1.ListVolumesRequest{Names: names})
+		pageRequest := &epochvolv1.ListVolumesRequest{Names: names, OmitsUnknownNames: request.GetOmitsUnknownNames()}
+		page, err := callHedged(ctx, c, adminService.ListVolumes, pageRequest)
 		if err != nil {
 			return nil, err
 		}
 		response.Volumes = append(response.Volumes, page.GetVolumes()...)
+		response.UnavailableNames = append(response.UnavailableNames, page.GetUnavailableNames()...)
 	}
 	return response, nil
 }

@@ -111,21 +111,43 @@ func (c *Client) listNamedVolumes(ctx context.Context, names []string) ([]*epoch
 	return response.GetVolumes(), err
 }
 
-// ListExistingVolumes returns those of the named volumes that exist. It lists the whole cluster only if one does not.
+// ListExistingVolumes returns those of the named volumes that exist. The error is
+// connect.CodeUnavailable if the cluster cannot tell that for one of them.
 func (c *Client) ListExistingVolumes(ctx context.Context, names []string) ([]*epochvolv1.Volume, error) {
-	volumes, err := c.listNamedVolumes(ctx, names)
-	if connect.CodeOf(err) != connect.CodeNotFound {
-		return volumes, err
-	}
-	response, err := c.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{})
+	listing, err := c.listKnownVolumes(ctx, names)
 	if err != nil {
 		return nil, err
 	}
+	for _, name := range listing.GetUnavailableNames() {
+		// This call is repeated until the cluster can tell.
+		if volume, err := c.GetVolume(ctx, name); err == nil {
+			listing.Volumes = append(listing.Volumes, volume)
+		} else if connect.CodeOf(err) != connect.CodeNotFound {
+			return nil, err
+		}
+	}
+	return listing.GetVolumes(), nil
+}
+
+// listKnownVolumes lists names, of which none fails the others.
+func (c *Client) listKnownVolumes(ctx context.Context, names []string) (*epochvolv1.ListVolumesResponse, error) {
+	if len(names) == 0 {
+		return &epochvolv1.ListVolumesResponse{}, nil
+	}
+	response, err := c.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: names, OmitsUnknownNames: true})
+	if connect.CodeOf(err) != connect.CodeNotFound {
+		return response, err
+	}
+	// A controller of an earlier release ignores OmitsUnknownNames.
+	if response, err = c.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{}); err != nil {
+		return nil, err
+	}
 	sortedNames := slices.Sorted(slices.Values(names))
-	return slices.DeleteFunc(response.GetVolumes(), func(volume *epochvolv1.Volume) bool {
+	response.Volumes = slices.DeleteFunc(response.GetVolumes(), func(volume *epochvolv1.Volume) bool {
 		_, isNamed := slices.BinarySearch(sortedNames, volume.GetName())
 		return !isNamed
-	}), nil
+	})
+	return response, nil
 }
 
 // WaitUntilSnapshotReady waits until a remote follower holds the snapshot name of the volume or

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
+
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -41,9 +43,29 @@ func (c *Coordinator) selectVolumes(names []string, tenant string) ([]selectedVo
 	return volumes, nil
 }
 
+// selectListedVolumes is selectVolumes with the option request.OmitsUnknownNames.
+func (c *Coordinator) selectListedVolumes(request *epochvolv1.ListVolumesRequest) (volumes []selectedVolume, unavailableNames []string, err error) {
+	tenant := c.getCallerTenant(request)
+	if !request.OmitsUnknownNames || len(request.Names) == 0 {
+		volumes, err = c.selectVolumes(request.Names, tenant)
+		return volumes, nil, err
+	}
+	if err := cmp.Or(c.checkReady(), c.checkVolumesKnown()); err != nil {
+		return nil, nil, err
+	}
+	for _, name := range request.Names {
+		if g, volume, err := c.findVolumeUnchecked(name, tenant); err == nil {
+			volumes = append(volumes, selectedVolume{g, volume})
+		} else if connect.CodeOf(err) != connect.CodeNotFound {
+			unavailableNames = append(unavailableNames, name)
+		}
+	}
+	return volumes, unavailableNames, nil
+}
+
 // ListVolumes implements AdminService.
 func (c *Coordinator) ListVolumes(task *eventloop.Task, request *epochvolv1.ListVolumesRequest) (*epochvolv1.ListVolumesResponse, error) {
-	volumes, err := c.selectVolumes(request.Names, c.getCallerTenant(request))
+	volumes, _, err := c.selectListedVolumes(request)
 	if err != nil {
 		return nil, err
 	}
@@ -52,10 +74,11 @@ func (c *Coordinator) ListVolumes(task *eventloop.Task, request *epochvolv1.List
 		owners[index] = c.nodes[selected.group.record.Owner.Node]
 	}
 	c.refreshStatuses(task, owners)
-	if volumes, err = c.selectVolumes(request.Names, c.getCallerTenant(request)); err != nil {
+	volumes, unavailableNames, err := c.selectListedVolumes(request)
+	if err != nil {
 		return nil, err
 	}
-	response, now := &epochvolv1.ListVolumesResponse{}, c.getTime()
+	response, now := &epochvolv1.ListVolumesResponse{UnavailableNames: unavailableNames}, c.getTime()
 	for _, selected := range volumes {
 		response.Volumes = append(response.Volumes, c.describeVolume(selected.group, selected.volume, now))
 	}

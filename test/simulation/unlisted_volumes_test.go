@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -13,12 +14,16 @@ import (
 )
 
 func (c *scenario) listVolumeAs(caller, name string) error {
+	_, err := c.listVolumesAs(caller, &epochvolv1.ListVolumesRequest{Names: []string{name}})
+	return err
+}
+
+func (c *scenario) listVolumesAs(caller string, request *epochvolv1.ListVolumesRequest) (*epochvolv1.ListVolumesResponse, error) {
 	listVolumes := func(active *coordinator.Coordinator, task *eventloop.Task, request *epochvolv1.ListVolumesRequest) (*epochvolv1.ListVolumesResponse, error) {
 		defer active.SetCaller(request, caller)()
 		return active.ListVolumes(task, request)
 	}
-	_, err := callAdmin(c.simulation, c.task, listVolumes, &epochvolv1.ListVolumesRequest{Names: []string{name}})
-	return err
+	return callAdmin(c.simulation, c.task, listVolumes, request)
 }
 
 func TestVolumeOfAnUnlistedGroupIsNotReportedAsAbsent(t *testing.T) {
@@ -38,6 +43,13 @@ func TestVolumeOfAnUnlistedGroupIsNotReportedAsAbsent(t *testing.T) {
 		c.requireCode(c.listVolumeAs("tenant:alpha", "first"), connect.CodeUnavailable)
 		c.requireCode(c.listVolumeAs("tenant:beta", "first"), connect.CodeNotFound)
 		c.requireCode(c.listVolumeAs("", "absent"), connect.CodeNotFound)
+		for caller, expected := range map[string][]string{"": {"first"}, "tenant:alpha": {"first"}, "tenant:beta": nil} {
+			listing, err := c.listVolumesAs(caller, &epochvolv1.ListVolumesRequest{Names: []string{"absent", "first"}, OmitsUnknownNames: true})
+			c.requireSuccess(err)
+			if !slices.Equal(listing.UnavailableNames, expected) {
+				t.Errorf("caller %q gets unavailable_names %v, expected %v", caller, listing.UnavailableNames, expected)
+			}
+		}
 		_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).ListSnapshots, &epochvolv1.ListSnapshotsRequest{Target: "volume:first"})
 		c.requireCode(err, connect.CodeUnavailable)
 		c.quorum.values[key] = record

@@ -1071,9 +1071,11 @@ func (x *CreateVolumesResponse) GetWarnings() []string {
 type ListVolumesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty: every volume. An unknown name is the error `not_found`.
-	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// Omits each unknown name instead, so that it does not fail the others.
+	OmitsUnknownNames bool `protobuf:"varint,2,opt,name=omits_unknown_names,json=omitsUnknownNames,proto3" json:"omits_unknown_names,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListVolumesRequest) Reset() {
@@ -1113,11 +1115,20 @@ func (x *ListVolumesRequest) GetNames() []string {
 	return nil
 }
 
+func (x *ListVolumesRequest) GetOmitsUnknownNames() bool {
+	if x != nil {
+		return x.OmitsUnknownNames
+	}
+	return false
+}
+
 type ListVolumesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volumes       []*Volume              `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Volumes []*Volume              `protobuf:"bytes,1,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	// The omitted names whose volumes may still exist, because a node may hold a record that the quorum lacks.
+	UnavailableNames []string `protobuf:"bytes,2,rep,name=unavailable_names,json=unavailableNames,proto3" json:"unavailable_names,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListVolumesResponse) Reset() {
@@ -1153,6 +1164,13 @@ func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
 func (x *ListVolumesResponse) GetVolumes() []*Volume {
 	if x != nil {
 		return x.Volumes
+	}
+	return nil
+}
+
+func (x *ListVolumesResponse) GetUnavailableNames() []string {
+	if x != nil {
+		return x.UnavailableNames
 	}
 	return nil
 }
@@ -5435,11 +5453,13 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\t_max_iopsB\x16\n" +
 	"\x14_max_bandwidth_bytes\"3\n" +
 	"\x15CreateVolumesResponse\x12\x1a\n" +
-	"\bwarnings\x18\x01 \x03(\tR\bwarnings\"*\n" +
+	"\bwarnings\x18\x01 \x03(\tR\bwarnings\"Z\n" +
 	"\x12ListVolumesRequest\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"D\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12.\n" +
+	"\x13omits_unknown_names\x18\x02 \x01(\bR\x11omitsUnknownNames\"q\n" +
 	"\x13ListVolumesResponse\x12-\n" +
-	"\avolumes\x18\x01 \x03(\v2\x13.epochvol.v1.VolumeR\avolumes\"\xd7\x01\n" +
+	"\avolumes\x18\x01 \x03(\v2\x13.epochvol.v1.VolumeR\avolumes\x12+\n" +
+	"\x11unavailable_names\x18\x02 \x03(\tR\x10unavailableNames\"\xd7\x01\n" +
 	"\x14DeleteVolumesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +

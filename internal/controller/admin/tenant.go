@@ -67,7 +67,13 @@ func newNotFoundError(ctx context.Context, names ...string) error {
 
 // listOwnVolumes returns the named volumes, or all of the tenant's if names is empty.
 func (s tenantService) listOwnVolumes(ctx context.Context, names ...string) ([]*epochvolv1.Volume, error) {
-	response, err := s.full.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: names})
+	response, err := s.requestOwnVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: names})
+	return response.GetVolumes(), err
+}
+
+func (s tenantService) requestOwnVolumes(ctx context.Context, request *epochvolv1.ListVolumesRequest) (*epochvolv1.ListVolumesResponse, error) {
+	names := request.Names
+	response, err := s.full.ListVolumes(ctx, request)
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		return nil, newNotFoundError(ctx, names...)
 	} else if err != nil {
@@ -75,11 +81,11 @@ func (s tenantService) listOwnVolumes(ctx context.Context, names ...string) ([]*
 	}
 	tenant := ctx.Value(tenantContextKey{}).(string)
 	listedCount := len(response.Volumes)
-	volumes := slices.DeleteFunc(response.Volumes, func(volume *epochvolv1.Volume) bool { return volume.Tenant != tenant })
-	if len(names) > 0 && len(volumes) != listedCount {
+	response.Volumes = slices.DeleteFunc(response.Volumes, func(volume *epochvolv1.Volume) bool { return volume.Tenant != tenant })
+	if len(names) > 0 && len(response.Volumes) != listedCount {
 		return nil, newNotFoundError(ctx, names...)
 	}
-	return volumes, nil
+	return response, nil
 }
 
 // listOwnItems keeps the items of the volume `name`, or of every volume if name is empty, that the tenant
@@ -116,8 +122,7 @@ func (s tenantService) ListVolumes(ctx context.Context, request *epochvolv1.List
 	if err := checkNameCount(request.Names); err != nil {
 		return nil, err
 	}
-	volumes, err := s.listOwnVolumes(ctx, request.Names...)
-	return &epochvolv1.ListVolumesResponse{Volumes: volumes}, err
+	return s.requestOwnVolumes(ctx, request)
 }
 
 func (s tenantService) ListFailovers(ctx context.Context, request *epochvolv1.ListFailoversRequest) (*epochvolv1.ListFailoversResponse, error) {

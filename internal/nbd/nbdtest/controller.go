@@ -30,14 +30,15 @@ type Controller struct {
 	// Cluster names three loopback endpoints of the mock as its controllers.
 	Cluster *config.Cluster
 
-	mutex           sync.Mutex
-	volumes         map[string]*epochvolv1.Volume
-	isDown          bool
-	callCount       int
-	refusesListings bool
-	refusesEvents   bool
-	events          *eventlog.Log
-	revision        int64
+	mutex            sync.Mutex
+	volumes          map[string]*epochvolv1.Volume
+	unavailableNames []string
+	isDown           bool
+	callCount        int
+	refusesListings  bool
+	refusesEvents    bool
+	events           *eventlog.Log
+	revision         int64
 }
 
 // StartController serves the mock, with a tenant's request limit, until the test ends.
@@ -111,6 +112,13 @@ func (c *Controller) RemoveVolume(name string) {
 	c.addEvent(&epochvolv1.Event{Volume: name})
 }
 
+// UnlistVolume makes name unavailable, as if only nodes had its record.
+func (c *Controller) UnlistVolume(name string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unavailableNames = append(c.unavailableNames, name)
+}
+
 // ExpireCursors changes the description of name without an event, and evicts the events after every cursor.
 func (c *Controller) ExpireCursors(name string, update func(*epochvolv1.Volume)) {
 	c.mutex.Lock()
@@ -175,6 +183,14 @@ func (c *Controller) ListVolumes(_ context.Context, request *epochvolv1.ListVolu
 	}
 	response := &epochvolv1.ListVolumesResponse{}
 	for _, name := range names {
+		if slices.Contains(c.unavailableNames, name) {
+			if !request.OmitsUnknownNames {
+				return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("the quorum lacks the record of %q", name))
+			}
+			response.UnavailableNames = append(response.UnavailableNames, name)
+			continue
+		}
+		// Like an earlier release, the mock omits no other name.
 		if c.volumes[name] == nil {
 			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("volume %q does not exist", name))
 		}
