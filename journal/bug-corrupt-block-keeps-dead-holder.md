@@ -6,8 +6,8 @@
 
 **Cause.** A copy with a corrupt block failed until every holder had answered, including the dead one that it was to replace.
 
-**Fix.** A holder that has been down for `rebuild_delay` is not asked (`listArchiveRepairNodes`).
+**Fix.** A holder that has been down for `rebuild_delay` is not asked (`listArchiveRepairNodes`). The same limit now applies to the old mirror, which was skipped as soon as it was down, and then released its intact block.
 
 **Cost.** If that holder returns after its replacement, its intact block is not used. The write stays listed as `corrupt`.
 
-**Test.** `TestDeadHolderIsReplacedDespiteACorruptLostWrite` fails without the fix.
+**Tests.** `TestDeadHolderIsReplacedDespiteACorruptLostWrite` and `TestLateMirrorRepairsOldOwnersLostWrite` fail without the fix.

@@ -153,7 +153,8 @@ func (c *Coordinator) listArchiveRepairNodes(report *wire.FailoverReport, destin
 			names = append(names, n.record.Name)
 		}
 	}
-	if mirror := c.findStore(report.OldMirror); report.RetainsMirrorArchive && mirror != destination && mirror.isUp(c.getTime()) {
+	mirror := c.findStore(report.OldMirror)
+	if report.RetainsMirrorArchive && mirror != nil && mirror != destination && !c.isDownForRebuildDelay(mirror) {
 		names = append(names, mirror.record.Name)
 	}
 	return names

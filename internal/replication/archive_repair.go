@@ -57,6 +57,7 @@ func (g *group) repairLostBlocks(task *eventloop.Task, newEpoch uint64, corrupti
 	slices.Sort(sequences)
 	for _, sequence := range slices.Compact(sequences) {
 		remaining := slices.DeleteFunc(slices.Clone(corruptions), func(c *store.CorruptionError) bool { return c.Sequence != sequence })
+		corruptCount := len(remaining)
 		var errs error
 		for index := 0; index < len(nodes) && len(remaining) > 0; index++ {
 			result, err := g.transfer.CallSource(task, nodes[index], &wire.SourceRequest{
@@ -67,11 +68,11 @@ func (g *group) repairLostBlocks(task *eventloop.Task, newEpoch uint64, corrupti
 				remaining = g.engine.repairFromRecord(remaining, result.DecodedRecords[0])
 			}
 		}
+		g.engine.transfers.CountCorruptBlocks(corruptCount, len(remaining))
 		if len(remaining) > 0 && errs != nil {
 			return fmt.Errorf("repair the lost write with sequence %d: %w", sequence, errs)
 		}
 		if len(remaining) > 0 {
-			g.engine.metrics.UnrepairedBlockCount += uint64(len(remaining))
 			g.engine.logger.Error("no node could repair a lost write", "group", g.id, "new_epoch", newEpoch, "sequence", sequence)
 		}
 	}
@@ -88,7 +89,7 @@ func (e *Engine) repairFromRecord(corruptions []*store.CorruptionError, record *
 		e.store.RepairBlock(c.Group, store.Version{
 			Volume: c.Volume, Block: c.Block, BlockCount: 1, Sequence: c.Sequence, Data: data, Checksums: []uint32{c.Checksum},
 		})
-		e.metrics.RepairedBlockCount++
+		e.logger.Warn("repaired a corrupt block of a lost write", "corruption", c.Error())
 		return true
 	})
 }
@@ -112,7 +113,6 @@ func (e *Engine) repairScrubbedArchive(task *eventloop.Task, corruption *store.C
 				nodes = append(nodes, holder.Node)
 			}
 		}
-		e.metrics.CorruptBlockCount++
 		if err := g.repairLostBlocks(task, newEpoch, []*store.CorruptionError{corruption}, nodes); err != nil {
 			e.logger.Error("a lost write stays corrupt until the next scrub", "group", g.id, "error", err)
 		}

@@ -83,3 +83,44 @@ func TestDeadHolderIsReplacedDespiteACorruptLostWrite(t *testing.T) {
 		c.listArchiveHolders()[0].hasFlippedBit = true // The copy has its source's damage.
 	})
 }
+
+func TestScrubCountsACorruptLostWrite(t *testing.T) {
+	t.Parallel()
+	for name, corruptHolderCount := range map[string]int{"repaired": 1, "unrepaired": 2} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 1, 3*time.Second, func(c *scenario) {
+				data := c.completeReportOfVictim()
+				holders := c.listArchiveHolders()
+				c.scrubRate = 1 << 20
+				for _, holder := range holders[:corruptHolderCount] {
+					c.restartWithCorruptData(holder, data)
+				}
+				c.task.SleepFor(150 * time.Second) // More than two scrub periods.
+				m, isRepairable := holders[0].instance.engine.GetMetrics().Metrics, corruptHolderCount == 1
+				if m.CorruptBlockCount == 0 || (m.RepairedBlockCount > 0) != isRepairable || (m.UnrepairedBlockCount == 0) != isRepairable {
+					c.reportFailure("the counters are %+v, expected a corrupt block that is %s", m, name)
+				}
+			})
+		})
+	}
+}
+
+func TestLateMirrorRepairsOldOwnersLostWrite(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		mirror := c.waitForMirrorCopy()
+		c.blockRemoteLog()
+		data := c.writeVictim()
+		c.task.SleepFor(100 * time.Millisecond) // A mirror with a copy commits its tail.
+		c.failHomeRegion()
+		c.restartWithCorruptData(c.owner, data)
+		c.endAllFaults()
+		mirror.cutPower()
+		c.beginOutage(mirror, untilEnd)
+		c.task.SleepFor(3 * c.timeouts.NodeTimeout)
+		c.repairCluster()
+		c.waitUntilTrue("the report is complete", func() bool { return c.getFailover("first").State == "complete" })
+		c.restoreBackup(c.owner, vfs.NewMemory())
+		c.waitUntilRepaired()
+		c.requireIntactLostWrites()
+	})
+}

@@ -85,6 +85,8 @@ type epochModel struct {
 	unprovenStores []uint64
 	// sealedRemoteEnd is the highest end with which a store of another region has answered a seal.
 	sealedRemoteEnd uint64
+	// sealedHorizon is the highest horizon with which any store has answered a seal.
+	sealedHorizon uint64
 }
 
 type followerProgress struct {

@@ -51,6 +51,7 @@ func (i *instance) observeSealedEnd(e *epochModel, result *wire.SealResult) {
 		end := result.Ranges[len(result.Ranges)-1].End
 		e.sealedRemoteEnd = max(e.sealedRemoteEnd, end)
 	}
+	e.sealedHorizon = max(e.sealedHorizon, result.Horizon)
 	if result.IsEndUnproven {
 		e.unprovenStores = append(e.unprovenStores, i.getIdentity().StoreId)
 	}
@@ -63,7 +64,7 @@ func (e *epochModel) getMaxNextFloor() uint64 {
 	if e.next.record.Owner.Node == e.record.Owner.Node {
 		return e.getRemoteEnd()
 	}
-	return max(e.getMaxHorizon(), e.sealedRemoteEnd)
+	return max(e.getRemoteEnd(), min(e.sealedHorizon, e.getMaxHorizon()), e.sealedRemoteEnd)
 }
 
 // checkRecoveryWithinRegion checks the record that ends old, whose last record was previous.
