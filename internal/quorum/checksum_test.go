@@ -9,7 +9,9 @@ import (
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 )
 
 func TestCorruptDatabaseIsNotReadAndIsReplaced(t *testing.T) {
@@ -49,15 +51,31 @@ func TestCorruptDatabaseIsNotReadAndIsReplaced(t *testing.T) {
 	}
 }
 
+// replaceStoredText damages the database of a running member.
+func (c *testCluster) replaceStoredText(database backend.Backend, intact, damaged string) {
+	database.ForceCommit()
+	defer database.ForceCommit()
+	transaction := database.BatchTx()
+	transaction.LockOutsideApply()
+	defer transaction.Unlock()
+	values := map[string][]byte{}
+	c.checkError(transaction.UnsafeForEach(schema.Key, func(key, value []byte) error {
+		values[string(key)] = bytes.ReplaceAll(value, []byte(intact), []byte(damaged))
+		return nil
+	}))
+	for key, value := range values {
+		transaction.UnsafePut(schema.Key, []byte(key), value)
+	}
+}
+
 func TestLeaderThatReadsCorruptRecordIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t)
 	c.putKey(0, "a")
 	leaderIndex := c.findLeader()
 	leader, oldID := c.members[leaderIndex], c.getMemberID(leaderIndex)
-	if _, err := leader.decodeEntry(leader.server.Load(), &mvccpb.KeyValue{Key: []byte(schemaPrefix + "a")}, false, 0); err == nil {
-		t.Fatal("an entry without a checksum is accepted, expected an error")
-	}
+	c.checkKeys(leaderIndex, "a")
+	c.replaceStoredText(leader.server.Load().Backend(), schemaPrefix+"a", schemaPrefix+"c")
 	c.checkKeys(leaderIndex, "a")
 	if c.getMemberID(leaderIndex) == oldID {
 		t.Errorf("member %x was not replaced", oldID)
