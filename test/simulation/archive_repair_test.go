@@ -9,6 +9,7 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/vfs"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // completeReportOfVictim loses the writes of writeVictim, and returns the data of the first.
@@ -28,13 +29,16 @@ func (c *scenario) listArchiveHolders() (holders []*node) {
 	return holders
 }
 
-func (c *scenario) requireIntactLostWrites() {
+func (c *scenario) requireIntactLostWrites() { c.requireSuccess(c.checkLostWritesIntact()) }
+
+func (c *scenario) checkLostWritesIntact() error {
 	response, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).ListLostWrites,
 		&epochvolv1.ListLostWritesRequest{Name: "first", NewEpoch: 2, IncludeData: true})
 	c.requireSuccess(err)
 	if lost := response.LostWrites; len(lost) != 2 || lost[0].Kind != "write" {
-		c.reportFailure("the first of %d lost writes has no data", len(lost))
+		return fmt.Errorf("the first of %d lost writes has no data", len(lost))
 	}
+	return nil
 }
 
 func TestDrainKeepsTheIntactCopyOfALostWrite(t *testing.T) {
@@ -81,6 +85,8 @@ func TestDeadHolderIsReplacedDespiteACorruptLostWrite(t *testing.T) {
 		c.task.SleepFor(10 * time.Second)
 		c.requireListedSequences(3, 4)
 		c.listArchiveHolders()[0].hasFlippedBit = true // The copy has its source's damage.
+		c.repairCluster()
+		knownissue.ExpectFailure(t, "A replaced holder's intact lost write is not used", c.checkLostWritesIntact())
 	})
 }
 

@@ -182,9 +182,7 @@ func TestLateFormerOwnerKeepsTheReferenceCopy(t *testing.T) {
 		t.Run(replacement, func(t *testing.T) {
 			runScenario(t, 2, 3*time.Second, func(c *scenario) {
 				if c.waitUntilMirrorComplete(); replacement != "former mirror" {
-					c.cluster.Timeouts.RebuildDelay = 40 * time.Second
-					c.commitLocalCopies(1)
-					c.divergentCopyNodes = slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == c.owner })
+					c.prepareRebuildFromDivergentOwner()
 				}
 				c.failOverWithoutFormerOwner(func() bool {
 					standby := c.group.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
@@ -209,4 +207,28 @@ func TestPromotedFormerMirrorRepairsUncomparedOwner(t *testing.T) {
 		c.endAllFaults()
 		c.requireCorrectCopies()
 	})
+}
+
+func TestFailbackKeepsTheReferenceCopyOfAnAbsentNode(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.prepareRebuildFromDivergentOwner()
+		c.failOverWithoutFormerOwner(func() bool { return true })
+		c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[east]}))
+		c.waitUntilEpoch(3)
+		var err error
+		if c.group.record.ReferenceCopy == nil {
+			err = errors.New("the former owner's copy is given up without a comparison")
+		}
+		knownissue.ExpectFailure(t, "A move gives up the uncompared copy of an absent former owner", err)
+		c.repairCluster()
+		c.connectToOwner()
+		c.writeBlocks(0, 1) // Every copy now agrees with the model.
+	})
+}
+
+// prepareRebuildFromDivergentOwner makes a new copy the only replacement of the absent former owner.
+func (c *scenario) prepareRebuildFromDivergentOwner() {
+	c.cluster.Timeouts.RebuildDelay = 40 * time.Second
+	c.commitLocalCopies(1)
+	c.divergentCopyNodes = slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == c.owner })
 }
