@@ -36,3 +36,5 @@ The takeover from a crash loop still waited for the fourth start. [A later fix](
 That test also restarted an owner behind a firewall that dropped its outbound connections. Its grants still counted as contact, so it got no lease and was never replaced. A grant now says whether the grantor lacks a lease that it needs, and such a grant is no contact for the coordinator. The case "restart without outbound sessions" failed before, for a node and for a region.
 
 **End to end.** `test/e2e/partial_network_faults_test.go` has six faults in network namespaces. All six fail with the binary of a044907.
+
+**Large reads.** A third test got the false failover with eight reads of 32 MiB on 300 IOPS, since only a whole read counted as progress. a044907 fails at 4 MiB. A read now enters the disk's queue 1 MiB at a time, and each part counts. The cost to the speed of large reads was not measured. `TestLargeReadEntersTheDiskQueueInParts` failed before.

@@ -40,8 +40,10 @@ type healthState struct {
 	filesError     error
 	isProbing      bool
 	probeStartTime time.Duration
-	lastReadTime   time.Duration
-	window         healthWindow
+	// lastReadTime is when a read last ended, or the store's count last differed from readPartCount.
+	lastReadTime  time.Duration
+	readPartCount uint64
+	window        healthWindow
 	// sample is nil until the first window has ended.
 	sample *wire.HealthSample
 }
@@ -71,6 +73,9 @@ func (e *Engine) readHealthCounters(now time.Duration) healthCounters {
 
 // measureHealth runs at each tick.
 func (e *Engine) measureHealth(now time.Duration) {
+	if partCount := e.store.GetReadPartCount(); partCount != e.health.readPartCount {
+		e.health.readPartCount, e.health.lastReadTime = partCount, now
+	}
 	window := &e.health.window
 	if window.roundTrips == nil || now-window.start.time >= healthSampleDuration {
 		counters := e.readHealthCounters(now)

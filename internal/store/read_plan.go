@@ -111,7 +111,7 @@ func sortReads(reads []blockRead) {
 func (s *Store) executePlan(plan *readPlan) error {
 	sortReads(plan.reads)
 	if plan.queueBytes == 0 {
-		return s.performReads(plan, plan.reads)
+		return s.performReadsInParts(plan)
 	}
 	for reads := plan.reads; len(reads) > 0; {
 		count := 1
@@ -125,6 +125,23 @@ func (s *Store) executePlan(plan *readPlan) error {
 	}
 	return nil
 }
+
+// readPartBlockCount bounds what one client's read adds to the disk's queue at a time.
+const readPartBlockCount = 256
+
+func (s *Store) performReadsInParts(plan *readPlan) error {
+	reads := plan.reads
+	for ; len(reads) > readPartBlockCount; reads = reads[readPartBlockCount:] {
+		if err := s.performReads(plan, reads[:readPartBlockCount]); err != nil {
+			return err
+		}
+		s.counters.readPartCount.Add(1)
+	}
+	return s.performReads(plan, reads)
+}
+
+// GetReadPartCount returns a counter that rises while large reads make progress. It omits the last part of each.
+func (s *Store) GetReadPartCount() uint64 { return s.counters.readPartCount.Load() }
 
 // assignSparseBuffer sets the bufferIndex of reads, which are sorted by location, so that no request
 // needs a copy. It returns the size of the buffer in blocks.

@@ -87,6 +87,7 @@ type Store struct {
 
 type counters struct {
 	writtenBytes, logBytes, relocatedBytes, checkpointBytes, commitCount, checkpointCount atomic.Uint64
+	readPartCount                                                                         atomic.Uint64
 }
 
 // OpenStore opens the store in options.Directory, or creates it. It returns an error that wraps
