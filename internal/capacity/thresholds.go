@@ -30,7 +30,7 @@ const (
 	// CopyStartLimit is the fill that a copy may be planned to reach if no node is within its
 	// placement limit.
 	CopyStartLimit Percent = 88
-	// OptionalCopyLimit is the fill at which a node evicts optional copies, and the mirrors' copies
+	// OptionalCopyLimit is the fill at which a node evicts drills, optional copies, and the mirrors' copies
 	// that it has kept for a promotion.
 	OptionalCopyLimit Percent = 89
 	// CriticalAlert is the threshold of the alert EpochvolStoreAlmostFull. It is below every

@@ -17,8 +17,10 @@ import (
 
 type optionalCopies struct {
 	// optionalGroups is in the order in which the copies began. A tick removes the obsolete entries.
-	optionalGroups                      []*group
-	hasEvictableCopy, isEvictionRunning bool
+	optionalGroups []*group
+	// drillGroups includes each group that has a drill.
+	drillGroups                                            []*group
+	hasEvictableCopy, hasEvictableDrill, isEvictionRunning bool
 }
 
 // reconcileOptionalCopy follows the record. The optional part is the first hole of an empty standby.
@@ -60,12 +62,15 @@ func (e *Engine) findEvictableCopy() *group {
 // isEvicting reports whether space is about to be freed, so that a write should wait and not fail.
 func (e *Engine) isEvicting() bool {
 	s := &e.classSpace
-	return s.isEvictionRunning || s.hasEvictableCopy && e.getFreeBytes(capacity.ClassOptionalCopy) == 0
+	hasEvictableData := s.hasEvictableCopy || s.hasEvictableDrill
+	return s.isEvictionRunning || hasEvictableData && e.getFreeBytes(capacity.ClassOptionalCopy) == 0
 }
 
-// startEviction drops one optional copy after another, until the store is below their limit.
+// startEviction closes drills and then drops optional copies, one after another, until the store is below their limit.
 func (e *Engine) startEviction() {
 	s := &e.classSpace
+	_, drill := e.findEvictableDrill()
+	s.hasEvictableDrill = drill != nil
 	s.hasEvictableCopy = e.findEvictableCopy() != nil
 	if s.isEvictionRunning || !e.isEvicting() {
 		return
@@ -74,16 +79,21 @@ func (e *Engine) startEviction() {
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
 		defer func() { s.isEvictionRunning = false }()
 		for e.getFreeBytes(capacity.ClassOptionalCopy) == 0 {
-			g := e.findEvictableCopy()
-			if g == nil || e.checkStoreError(g.evictCopy(task)) != nil {
+			g, drill := e.findEvictableDrill()
+			if drill != nil {
+				g.evictDrill(drill)
+			} else if g = e.findEvictableCopy(); g != nil {
+				g.evictCopy()
+			}
+			if g == nil || e.checkStoreError(g.freeEvictedVersions(task)) != nil {
 				return
 			}
 		}
 	})
 }
 
-// evictCopy returns once the live bytes no longer include the optional part of the replica.
-func (g *group) evictCopy(task *eventloop.Task) (err error) {
+// evictCopy drops the optional part of the replica.
+func (g *group) evictCopy() {
 	e, end := g.engine, g.metadata.OptionalCopy.End
 	e.logger.Warn("writes need the space of a rebuilt standby, which becomes a witness again",
 		"group", g.id, "dropped_through", end)
@@ -96,8 +106,12 @@ func (g *group) evictCopy(task *eventloop.Task) (err error) {
 	g.reconcileHoles()
 	g.closeInvalidHandles()
 	g.scheduleConfirmation()
+}
+
+// freeEvictedVersions returns once the live bytes no longer include what the replica has released.
+func (g *group) freeEvictedVersions(task *eventloop.Task) (err error) {
 	for isDone := false; !isDone && err == nil; {
-		task.RunBlocking(func() { isDone, err = e.store.FreeDroppedVersions(g.id) })
+		task.RunBlocking(func() { isDone, err = g.engine.store.FreeDroppedVersions(g.id) })
 	}
 	return err
 }

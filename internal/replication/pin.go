@@ -165,7 +165,8 @@ func (e *Engine) updateDrill(request *wire.DrillRequest) (*wire.DrillResult, err
 	case pin != nil:
 		pin.Expiry = expiry
 	case request.IsRenewal:
-		return nil, fmt.Errorf("drill %x has closed on node %s", request.DrillId, e.options.NodeName)
+		return nil, fmt.Errorf("drill %x has closed on node %s: it has expired, or the node has run short of space, "+
+			"restarted or dropped its copy", request.DrillId, e.options.NodeName)
 	case !g.canOpenDrill():
 		return nil, fmt.Errorf("the replica on node %s is not complete yet", e.options.NodeName)
 	default:
@@ -177,6 +178,7 @@ func (e *Engine) updateDrill(request *wire.DrillRequest) (*wire.DrillResult, err
 		if err := g.addTemporaryPin(pin); err != nil {
 			return nil, err
 		}
+		g.trackDrills()
 	}
 	return &wire.DrillResult{Sequence: uint64(pin.Sequence), UnixNanoseconds: pin.unixNanoseconds}, nil
 }

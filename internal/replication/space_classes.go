@@ -20,9 +20,7 @@ type classSpace struct {
 	// isBackfillPaused means that updateBackfillSpace last returned 0 for the class.
 	isBackfillPaused [capacity.ClassCount]bool
 	optionalCopies
-	withdrawal reserveWithdrawal
-	// drillPins is immutable, and is nil unless the node is short of space.
-	drillPins         []*wire.DrillPin
+	withdrawal        reserveWithdrawal
 	isFilesystemShort bool
 }
 
@@ -30,7 +28,6 @@ func (e *Engine) updateSpaceState() {
 	e.measureClasses()
 	e.startEviction()
 	e.logFastestGrower()
-	e.updateDrillPins()
 	e.logFilesystemShortage()
 }
 
@@ -124,7 +121,7 @@ func (e *Engine) describeSpace() *wire.FollowerSpace {
 		space.UsableBytes, space.LiveBytes = usage.UsableBytes, usage.LiveBytes
 		space.HasSeveralTenants = len(e.getRoleIndex().tenants) > 1
 		if isShortOfSpace(usage.LiveBytes, usage.UsableBytes) {
-			space.GrowthShares, space.DrillPins = e.growth.shares, e.classSpace.drillPins
+			space.GrowthShares = e.growth.shares
 		}
 	}
 	return space

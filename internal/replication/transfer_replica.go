@@ -34,7 +34,7 @@ func (r transferReplica) GetMaxPieceBytes() int                   { return r.get
 func (r transferReplica) IsRelayEnding(now time.Duration) bool    { return r.isRelayEnding(now) }
 func (r transferReplica) IsOwnerSuspected(now time.Duration) bool { return r.isOwnerSuspected(now) }
 func (r transferReplica) ListPins() []store.Sequence              { return r.listPins() }
-func (r transferReplica) HasDrill() bool                          { return r.getLastDrillPin() > 0 }
+func (r transferReplica) HasDrill() bool                          { return r.hasDrill() }
 
 func (r transferReplica) GetState() transfer.ReplicaState {
 	hasOwnerSession := r.inbound.receiver != nil && !r.inbound.receiver.link.isClosed

@@ -891,9 +891,7 @@ type FollowerSpace struct {
 	LiveBytes         uint64 `protobuf:"varint,7,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	HasSeveralTenants bool   `protobuf:"varint,8,opt,name=has_several_tenants,json=hasSeveralTenants,proto3" json:"has_several_tenants,omitempty"`
 	// Present while the store is short of space.
-	GrowthShares []*GrowthShare `protobuf:"bytes,9,rep,name=growth_shares,json=growthShares,proto3" json:"growth_shares,omitempty"`
-	// The newest state that a drill retains of each group, while growth_shares is set.
-	DrillPins     []*DrillPin `protobuf:"bytes,40,rep,name=drill_pins,json=drillPins,proto3" json:"drill_pins,omitempty"`
+	GrowthShares  []*GrowthShare `protobuf:"bytes,9,rep,name=growth_shares,json=growthShares,proto3" json:"growth_shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,65 +989,6 @@ func (x *FollowerSpace) GetGrowthShares() []*GrowthShare {
 	return nil
 }
 
-func (x *FollowerSpace) GetDrillPins() []*DrillPin {
-	if x != nil {
-		return x.DrillPins
-	}
-	return nil
-}
-
-type DrillPin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DrillPin) Reset() {
-	*x = DrillPin{}
-	mi := &file_peer_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DrillPin) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DrillPin) ProtoMessage() {}
-
-func (x *DrillPin) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DrillPin.ProtoReflect.Descriptor instead.
-func (*DrillPin) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *DrillPin) GetGroupId() uint64 {
-	if x != nil {
-		return x.GroupId
-	}
-	return 0
-}
-
-func (x *DrillPin) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
 // The part of a store's recent growth that either a tenant or a group has caused.
 type GrowthShare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1062,7 +1001,7 @@ type GrowthShare struct {
 
 func (x *GrowthShare) Reset() {
 	*x = GrowthShare{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1013,7 @@ func (x *GrowthShare) String() string {
 func (*GrowthShare) ProtoMessage() {}
 
 func (x *GrowthShare) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1026,7 @@ func (x *GrowthShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowthShare.ProtoReflect.Descriptor instead.
 func (*GrowthShare) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GrowthShare) GetTenant() string {
@@ -1134,7 +1073,7 @@ type StreamStart struct {
 
 func (x *StreamStart) Reset() {
 	*x = StreamStart{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1085,7 @@ func (x *StreamStart) String() string {
 func (*StreamStart) ProtoMessage() {}
 
 func (x *StreamStart) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1098,7 @@ func (x *StreamStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStart.ProtoReflect.Descriptor instead.
 func (*StreamStart) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StreamStart) GetRecord() *GroupRecord {
@@ -1240,7 +1179,7 @@ type StreamCommand struct {
 
 func (x *StreamCommand) Reset() {
 	*x = StreamCommand{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1191,7 @@ func (x *StreamCommand) String() string {
 func (*StreamCommand) ProtoMessage() {}
 
 func (x *StreamCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1204,7 @@ func (x *StreamCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCommand.ProtoReflect.Descriptor instead.
 func (*StreamCommand) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamCommand) GetGroupId() uint64 {
@@ -1338,7 +1277,7 @@ type RecordPrefix struct {
 
 func (x *RecordPrefix) Reset() {
 	*x = RecordPrefix{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1289,7 @@ func (x *RecordPrefix) String() string {
 func (*RecordPrefix) ProtoMessage() {}
 
 func (x *RecordPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1302,7 @@ func (x *RecordPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPrefix.ProtoReflect.Descriptor instead.
 func (*RecordPrefix) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecordPrefix) GetGroupId() uint64 {
@@ -1419,7 +1358,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1370,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1383,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogBatch) GetCommands() []*StreamCommand {
@@ -1499,7 +1438,7 @@ type LogReply struct {
 
 func (x *LogReply) Reset() {
 	*x = LogReply{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1450,7 @@ func (x *LogReply) String() string {
 func (*LogReply) ProtoMessage() {}
 
 func (x *LogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1463,7 @@ func (x *LogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReply.ProtoReflect.Descriptor instead.
 func (*LogReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogReply) GetConfirmations() []uint64 {
@@ -1596,7 +1535,7 @@ type SourceRequest struct {
 
 func (x *SourceRequest) Reset() {
 	*x = SourceRequest{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1547,7 @@ func (x *SourceRequest) String() string {
 func (*SourceRequest) ProtoMessage() {}
 
 func (x *SourceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1560,7 @@ func (x *SourceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceRequest.ProtoReflect.Descriptor instead.
 func (*SourceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SourceRequest) GetRequestNumber() uint64 {
@@ -1736,7 +1675,7 @@ type BlockVersion struct {
 
 func (x *BlockVersion) Reset() {
 	*x = BlockVersion{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1687,7 @@ func (x *BlockVersion) String() string {
 func (*BlockVersion) ProtoMessage() {}
 
 func (x *BlockVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1700,7 @@ func (x *BlockVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockVersion.ProtoReflect.Descriptor instead.
 func (*BlockVersion) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BlockVersion) GetVolumeId() uint32 {
@@ -1830,7 +1769,7 @@ type SourceReply struct {
 
 func (x *SourceReply) Reset() {
 	*x = SourceReply{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1781,7 @@ func (x *SourceReply) String() string {
 func (*SourceReply) ProtoMessage() {}
 
 func (x *SourceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1794,7 @@ func (x *SourceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReply.ProtoReflect.Descriptor instead.
 func (*SourceReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SourceReply) GetRequestNumber() uint64 {
@@ -1982,7 +1921,7 @@ type RelayReport struct {
 
 func (x *RelayReport) Reset() {
 	*x = RelayReport{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +1933,7 @@ func (x *RelayReport) String() string {
 func (*RelayReport) ProtoMessage() {}
 
 func (x *RelayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +1946,7 @@ func (x *RelayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
 func (*RelayReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RelayReport) GetGroups() []*RelayProgress {
@@ -2043,7 +1982,7 @@ type RelayProgress struct {
 
 func (x *RelayProgress) Reset() {
 	*x = RelayProgress{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +1994,7 @@ func (x *RelayProgress) String() string {
 func (*RelayProgress) ProtoMessage() {}
 
 func (x *RelayProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2007,7 @@ func (x *RelayProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayProgress.ProtoReflect.Descriptor instead.
 func (*RelayProgress) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RelayProgress) GetGroupId() uint64 {
@@ -2128,7 +2067,7 @@ type RelayStatus struct {
 
 func (x *RelayStatus) Reset() {
 	*x = RelayStatus{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2079,7 @@ func (x *RelayStatus) String() string {
 func (*RelayStatus) ProtoMessage() {}
 
 func (x *RelayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2092,7 @@ func (x *RelayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayStatus.ProtoReflect.Descriptor instead.
 func (*RelayStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RelayStatus) GetGroups() []*RelayedGroup {
@@ -2200,7 +2139,7 @@ type RelayedGroup struct {
 
 func (x *RelayedGroup) Reset() {
 	*x = RelayedGroup{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2151,7 @@ func (x *RelayedGroup) String() string {
 func (*RelayedGroup) ProtoMessage() {}
 
 func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2164,7 @@ func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedGroup.ProtoReflect.Descriptor instead.
 func (*RelayedGroup) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RelayedGroup) GetGroupId() uint64 {
@@ -2281,7 +2220,7 @@ type FinalReplyMark struct {
 
 func (x *FinalReplyMark) Reset() {
 	*x = FinalReplyMark{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2232,7 @@ func (x *FinalReplyMark) String() string {
 func (*FinalReplyMark) ProtoMessage() {}
 
 func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2245,7 @@ func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalReplyMark.ProtoReflect.Descriptor instead.
 func (*FinalReplyMark) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FinalReplyMark) GetGroupId() uint64 {
@@ -2390,7 +2329,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0ffollower_number\x18\x03 \x01(\x04R\x0efollowerNumber\":\n" +
 	"\bForkList\x12.\n" +
-	"\x05forks\x18\x01 \x03(\v2\x18.epochvol.wire.GroupForkR\x05forks\"\xb8\x03\n" +
+	"\x05forks\x18\x01 \x03(\v2\x18.epochvol.wire.GroupForkR\x05forks\"\x80\x03\n" +
 	"\rFollowerSpace\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x01 \x01(\x04R\tfreeBytes\x12'\n" +
@@ -2403,12 +2342,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"live_bytes\x18\a \x01(\x04R\tliveBytes\x12.\n" +
 	"\x13has_several_tenants\x18\b \x01(\bR\x11hasSeveralTenants\x12?\n" +
-	"\rgrowth_shares\x18\t \x03(\v2\x1a.epochvol.wire.GrowthShareR\fgrowthShares\x126\n" +
-	"\n" +
-	"drill_pins\x18( \x03(\v2\x17.epochvol.wire.DrillPinR\tdrillPins\"A\n" +
-	"\bDrillPin\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"V\n" +
+	"\rgrowth_shares\x18\t \x03(\v2\x1a.epochvol.wire.GrowthShareR\fgrowthShares\"V\n" +
 	"\vGrowthShare\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x14\n" +
@@ -2552,7 +2486,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_peer_proto_goTypes = []any{
 	(SourceOperation)(0),      // 0: epochvol.wire.SourceOperation
 	(*PeerMessage)(nil),       // 1: epochvol.wire.PeerMessage
@@ -2564,71 +2498,69 @@ var file_peer_proto_goTypes = []any{
 	(*GroupFork)(nil),         // 7: epochvol.wire.GroupFork
 	(*ForkList)(nil),          // 8: epochvol.wire.ForkList
 	(*FollowerSpace)(nil),     // 9: epochvol.wire.FollowerSpace
-	(*DrillPin)(nil),          // 10: epochvol.wire.DrillPin
-	(*GrowthShare)(nil),       // 11: epochvol.wire.GrowthShare
-	(*StreamStart)(nil),       // 12: epochvol.wire.StreamStart
-	(*StreamCommand)(nil),     // 13: epochvol.wire.StreamCommand
-	(*RecordPrefix)(nil),      // 14: epochvol.wire.RecordPrefix
-	(*LogBatch)(nil),          // 15: epochvol.wire.LogBatch
-	(*LogReply)(nil),          // 16: epochvol.wire.LogReply
-	(*SourceRequest)(nil),     // 17: epochvol.wire.SourceRequest
-	(*BlockVersion)(nil),      // 18: epochvol.wire.BlockVersion
-	(*SourceReply)(nil),       // 19: epochvol.wire.SourceReply
-	(*RelayReport)(nil),       // 20: epochvol.wire.RelayReport
-	(*RelayProgress)(nil),     // 21: epochvol.wire.RelayProgress
-	(*RelayStatus)(nil),       // 22: epochvol.wire.RelayStatus
-	(*RelayedGroup)(nil),      // 23: epochvol.wire.RelayedGroup
-	(*FinalReplyMark)(nil),    // 24: epochvol.wire.FinalReplyMark
-	(*FetchRequest)(nil),      // 25: epochvol.wire.FetchRequest
-	(*ExportCatalog)(nil),     // 26: epochvol.wire.ExportCatalog
-	(*GroupRecord)(nil),       // 27: epochvol.wire.GroupRecord
-	(*BackfillProgress)(nil),  // 28: epochvol.wire.BackfillProgress
-	(*SnapshotPin)(nil),       // 29: epochvol.wire.SnapshotPin
-	(Protection)(0),           // 30: epochvol.wire.Protection
-	(*ReplyMark)(nil),         // 31: epochvol.wire.ReplyMark
+	(*GrowthShare)(nil),       // 10: epochvol.wire.GrowthShare
+	(*StreamStart)(nil),       // 11: epochvol.wire.StreamStart
+	(*StreamCommand)(nil),     // 12: epochvol.wire.StreamCommand
+	(*RecordPrefix)(nil),      // 13: epochvol.wire.RecordPrefix
+	(*LogBatch)(nil),          // 14: epochvol.wire.LogBatch
+	(*LogReply)(nil),          // 15: epochvol.wire.LogReply
+	(*SourceRequest)(nil),     // 16: epochvol.wire.SourceRequest
+	(*BlockVersion)(nil),      // 17: epochvol.wire.BlockVersion
+	(*SourceReply)(nil),       // 18: epochvol.wire.SourceReply
+	(*RelayReport)(nil),       // 19: epochvol.wire.RelayReport
+	(*RelayProgress)(nil),     // 20: epochvol.wire.RelayProgress
+	(*RelayStatus)(nil),       // 21: epochvol.wire.RelayStatus
+	(*RelayedGroup)(nil),      // 22: epochvol.wire.RelayedGroup
+	(*FinalReplyMark)(nil),    // 23: epochvol.wire.FinalReplyMark
+	(*FetchRequest)(nil),      // 24: epochvol.wire.FetchRequest
+	(*ExportCatalog)(nil),     // 25: epochvol.wire.ExportCatalog
+	(*GroupRecord)(nil),       // 26: epochvol.wire.GroupRecord
+	(*BackfillProgress)(nil),  // 27: epochvol.wire.BackfillProgress
+	(*SnapshotPin)(nil),       // 28: epochvol.wire.SnapshotPin
+	(Protection)(0),           // 29: epochvol.wire.Protection
+	(*ReplyMark)(nil),         // 30: epochvol.wire.ReplyMark
 }
 var file_peer_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
 	3,  // 1: epochvol.wire.PeerMessage.lease_request:type_name -> epochvol.wire.LeaseRequest
 	6,  // 2: epochvol.wire.PeerMessage.lease_grant:type_name -> epochvol.wire.LeaseGrant
-	15, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
-	16, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
-	17, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
-	19, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
-	25, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
+	14, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
+	15, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
+	16, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
+	18, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
+	24, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
 	8,  // 8: epochvol.wire.PeerMessage.fork_request:type_name -> epochvol.wire.ForkList
 	8,  // 9: epochvol.wire.PeerMessage.fork_reply:type_name -> epochvol.wire.ForkList
-	20, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
-	22, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
-	24, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
+	19, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
+	21, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
+	23, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
 	4,  // 13: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
-	26, // 14: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	25, // 14: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
 	5,  // 15: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
 	9,  // 16: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
 	7,  // 17: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
-	11, // 18: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
-	10, // 19: epochvol.wire.FollowerSpace.drill_pins:type_name -> epochvol.wire.DrillPin
-	27, // 20: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
-	12, // 21: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
-	27, // 22: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
-	14, // 23: epochvol.wire.StreamCommand.skipped_prefix:type_name -> epochvol.wire.RecordPrefix
-	13, // 24: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
-	28, // 25: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
-	14, // 26: epochvol.wire.LogReply.held_prefixes:type_name -> epochvol.wire.RecordPrefix
-	9,  // 27: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
-	0,  // 28: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
-	18, // 29: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
-	15, // 30: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
-	29, // 31: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	30, // 32: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
-	21, // 33: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
-	23, // 34: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
-	31, // 35: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	10, // 18: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
+	26, // 19: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
+	11, // 20: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
+	26, // 21: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
+	13, // 22: epochvol.wire.StreamCommand.skipped_prefix:type_name -> epochvol.wire.RecordPrefix
+	12, // 23: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
+	27, // 24: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
+	13, // 25: epochvol.wire.LogReply.held_prefixes:type_name -> epochvol.wire.RecordPrefix
+	9,  // 26: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
+	0,  // 27: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
+	17, // 28: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
+	14, // 29: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
+	28, // 30: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	29, // 31: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
+	20, // 32: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
+	22, // 33: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
+	30, // 34: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2653,16 +2585,16 @@ func file_peer_proto_init() {
 		(*PeerMessage_RelayStatus)(nil),
 		(*PeerMessage_FinalReplyMark)(nil),
 	}
+	file_peer_proto_msgTypes[10].OneofWrappers = []any{}
 	file_peer_proto_msgTypes[11].OneofWrappers = []any{}
-	file_peer_proto_msgTypes[12].OneofWrappers = []any{}
-	file_peer_proto_msgTypes[16].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,15 +4,12 @@ import (
 	"testing"
 	"time"
 
-	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/capacity"
-	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/store"
 )
 
-// The overwrites add no data on the owner. They do on a witness, which lacks the old versions, and on
-// a standby whose drill pins them.
+// The overwrites add no data on the owner. They do on a witness, which lacks the old versions.
 func TestOverwritesThatFillAFollowerAreRefusedFirst(t *testing.T) {
 	t.Parallel()
 	for name, prepareFollowers := range map[string]func(*scenario, *groupModel){
@@ -24,13 +21,6 @@ func TestOverwritesThatFillAFollowerAreRefusedFirst(t *testing.T) {
 		"new data on a witness": func(c *scenario, _ *groupModel) {
 			c.fillNodeExactly(c.standby, 97)
 			c.fillNodeExactly(c.witness, 70)
-		},
-		"drill": func(c *scenario, filler *groupModel) {
-			c.applyToVolumes(filler, nbd.CommandWrite, filler.record.Volumes)
-			requireCommand(c, (*coordinator.Coordinator).UpdateDrill,
-				&epochvolv1.UpdateDrillRequest{Target: "large", DrillId: scenarioDrillID, LifetimeSeconds: 120})
-			c.fillNodeExactly(c.standby, 70)
-			c.fillNodeExactly(c.witness, 97)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
