@@ -14,3 +14,5 @@ from 88%. A follower without free bytes counts as full.
 **Cost.** The fastest writer's overwrites can get `ENOSPC` up to 1% of a witness, or 3% of a standby, earlier.
 
 **Test.** The three cases of `TestOverwritesThatFillAFollowerAreRefusedFirst` fail without the fix.
+
+The part for drills was [wrong, and has been replaced](bug-drill-refuses-overwrites.md).

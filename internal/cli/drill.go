@@ -27,7 +27,7 @@ func newDrillCommand(app *application) *cobra.Command {
 		Use: "drill TARGET", Short: "Rehearse recovery on a read-only copy at the standby",
 		Long: "Opens a consistent read-only copy of a volume or consistency group at its standby, and reports the loss that a\n" +
 			"failover would have had at that moment. Replication continues and the owner is not affected.\n" +
-			"The copy stays open until this command is interrupted or --duration has elapsed.",
+			"The copy stays open until this command is interrupted, --duration has elapsed, or its node needs the space.",
 		Args: requireTargetAndNames("target", 1, 1), ValidArgsFunction: app.completeVolumeNames,
 	}
 	duration := command.Flags().Duration("duration", 0, "close the copy after this long (default: when interrupted)")
