@@ -26,3 +26,16 @@ recent names, and marks a snapshot that reuses one. Nodes and proxies then requi
 A proxy's empty name still selects whichever snapshot with a new name is served at that address.
 
 **Test.** `TestReconnectionByNameDoesNotReachALaterSnapshot` read the later snapshot without the fix.
+
+## A volume that is created again
+
+**Found by** a later independent test of the clients. One open image of `db+golden` read two snapshots after `db` was deleted and created again.
+
+**Cause.** The checksums of the names were deleted with the group's record.
+
+**Fix.** The record of the deleted volume's name keeps them, and the next volume of that name inherits them as its group's oldest. That record grows by up to 512 bytes.
+A rebuild of the quorum between deletion and creation forgets them, and so does a group that already has 128 names.
+
+**Test.** `TestPlainNameDoesNotReachSnapshotOfRecreatedVolume` fails without the fix. The script's reader now gets `EIO`.
+
+The backup recipe built a plain URI, which is refused once a name is reused. It now takes the printed one, and `TestIncrementalBackupOfZerosAndResize` runs it with a reused name.

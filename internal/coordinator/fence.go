@@ -273,7 +273,10 @@ func (c *Coordinator) planFenceCommit(f *fence) (transaction quorum.Transaction)
 	isFenced := func(volume *wire.VolumeRecord) bool { return f.record.FindVolumeByID(volume.Id).IsDeleting() }
 	for _, volume := range next.Volumes {
 		if key := quorum.TableVolumeNames.GetKey(volume.Name); isFenced(volume) {
-			tombstone := &wire.NameRecord{LastGeneration: volume.Generation, RequestId: volume.DeletionRequestId}
+			next.RecordSnapshotNames() // An earlier release may have created the snapshots.
+			tombstone := &wire.NameRecord{
+				LastGeneration: volume.Generation, RequestId: volume.DeletionRequestId, SnapshotNameChecksums: next.SnapshotNameChecksums,
+			}
 			transaction = joinTransactions(transaction, createPut(key, c.names[key].revision, tombstone))
 			event := c.encodeVolumeEvent(next, volume, &epochvolv1.Event{Type: epochvolv1.EventDeletion})
 			transaction = c.addEvents(transaction, event)

@@ -640,9 +640,11 @@ type NameRecord struct {
 	// The request that created or deleted the volume.
 	RequestId uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// For the name of a removed node: its store's ID and position, which apply again if the node is added.
-	RemovedStore  *FloorRecord `protobuf:"bytes,4,opt,name=removed_store,json=removedStore,proto3" json:"removed_store,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemovedStore *FloorRecord `protobuf:"bytes,4,opt,name=removed_store,json=removedStore,proto3" json:"removed_store,omitempty"`
+	// For a deleted volume: its group's snapshot_name_checksums, which the next volume of that name inherits.
+	SnapshotNameChecksums []uint32 `protobuf:"fixed32,5,rep,packed,name=snapshot_name_checksums,json=snapshotNameChecksums,proto3" json:"snapshot_name_checksums,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NameRecord) Reset() {
@@ -699,6 +701,13 @@ func (x *NameRecord) GetRequestId() uint64 {
 func (x *NameRecord) GetRemovedStore() *FloorRecord {
 	if x != nil {
 		return x.RemovedStore
+	}
+	return nil
+}
+
+func (x *NameRecord) GetSnapshotNameChecksums() []uint32 {
+	if x != nil {
+		return x.SnapshotNameChecksums
 	}
 	return nil
 }
@@ -4029,14 +4038,15 @@ const file_records_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x03 \x03(\x06R\bgroupIds\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x16\n" +
 	"\x06floors\x18\x05 \x03(\x04R\x06floors\x12,\n" +
-	"\x12removed_process_id\x18\x06 \x01(\x06R\x10removedProcessId\"\xb0\x01\n" +
+	"\x12removed_process_id\x18\x06 \x01(\x06R\x10removedProcessId\"\xe8\x01\n" +
 	"\n" +
 	"NameRecord\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12'\n" +
 	"\x0flast_generation\x18\x02 \x01(\x04R\x0elastGeneration\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x06R\trequestId\x12?\n" +
-	"\rremoved_store\x18\x04 \x01(\v2\x1a.epochvol.wire.FloorRecordR\fremovedStore\"O\n" +
+	"\rremoved_store\x18\x04 \x01(\v2\x1a.epochvol.wire.FloorRecordR\fremovedStore\x126\n" +
+	"\x17snapshot_name_checksums\x18\x05 \x03(\aR\x15snapshotNameChecksums\"O\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x19\n" +

@@ -25,6 +25,13 @@ func (r *GroupRecord) RecordSnapshotNames() {
 	r.SnapshotNameChecksums = checksums[max(len(checksums)-maxSnapshotNameCount, 0):]
 }
 
+// InheritSnapshotNames adds the checksums of a deleted volume as the oldest ones.
+func (r *GroupRecord) InheritSnapshotNames(inherited []uint32) {
+	isKnown := func(checksum uint32) bool { return slices.Contains(r.SnapshotNameChecksums, checksum) }
+	checksums := append(slices.DeleteFunc(slices.Clone(inherited), isKnown), r.SnapshotNameChecksums...)
+	r.SnapshotNameChecksums = checksums[max(len(checksums)-maxSnapshotNameCount, 0):]
+}
+
 // HasUsedSnapshotName reports whether name is among those that RecordSnapshotNames has kept.
 func (r *GroupRecord) HasUsedSnapshotName(name string) bool {
 	return slices.Contains(r.SnapshotNameChecksums, crc32.ChecksumIEEE([]byte(name)))

@@ -69,6 +69,24 @@ func TestPrintedURIDoesNotReachLaterSnapshotOfSameName(t *testing.T) {
 	}
 }
 
+func TestPlainNameDoesNotReachSnapshotOfRecreatedVolume(t *testing.T) {
+	c := startCluster(t, "--nodes-per-region", "1")
+	createSnapshot := func(name string) (plainURI string) {
+		c.runCommand("snapshot", "create", "db", name)
+		snapshot, _, err := c.openClient().LocateSnapshot(t.Context(), "db", name)
+		requireSuccess(t, err)
+		c.dialExport(snapshot.GetUri())
+		return strings.Replace(snapshot.GetUri(), wire.QualifySnapshotName(name, snapshot.GetId()), name, 1)
+	}
+	c.createVolume("db", "1GiB", "east")
+	c.dialExport(createSnapshot("golden"))
+	c.runCommand("snapshot", "delete", "db", "golden", "--yes")
+	c.runCommand("volume", "delete", "db", "--yes")
+	c.createVolume("db", "1GiB", "east")
+	expectRefusal(t, createSnapshot("golden"), "created again")
+	c.dialExport(createSnapshot("unused"))
+}
+
 // Only the owner's notices raise the lower bound for the new write's sequence above the evicted receipts.
 func TestIdleDeviceResendsNewWriteAfterItsReceiptsWereEvicted(t *testing.T) {
 	const sessionCount = 1100
