@@ -37,3 +37,8 @@ That covers any number of nodes that stall together, but not a second failure wh
 **Limited volumes blocked an unlimited one of their node for 29 s**, found by a later independent test of the clients. The host holds a request's memory
 while the node throttles it, so 48 limited volumes filled their node's share. Each pair of limits now has its own account, and a volume below 32 MiB/s
 does not get the reserve. The script's slowest read of 8 MiB then took 0.08 s. `TestLimitedVolumesLeaveMemoryToUnlimitedVolumeOfTheirNode` timed out without the fix.
+
+**Stalled volumes with distinct limits then blocked another region's volume for 10 s**, found by the next independent test of the clients. 200 volumes had 200 accounts, and an
+idle account's first request leaves no margin. A node's limited volumes now have at most four accounts, by their rate. Since many nodes can still have many accounts,
+a request of any size can get the reserve. The cost is that volumes of one class share their memory. The script's slowest read took 0.07 s.
+`TestStalledVolumesWithDistinctLimitsLeaveMemoryToOtherNodes` and `TestSmallRequestProceedsBesideManyStalledShares` time out without the fix.

@@ -1,9 +1,12 @@
 package attach
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"math/bits"
 	"sync"
 	"time"
 
@@ -57,16 +60,24 @@ type export struct {
 }
 
 // GetInfo gives the volumes of one owner one share of the host's memory, since they stall together.
-// A request also holds its memory while a limit delays it, so each pair of limits has its own share.
+// A request also holds its memory while a limit delays it, so volumes with similar limits have their own share.
 func (e *export) GetInfo() nbd.ExportInfo {
 	info := nbd.ExportInfo{
 		SizeBytes: e.sizeBytes, PermitsRecycling: true, Tenant: e.device.GetOwnerName(), Volume: e.device.GetName(),
 	}
 	if maxIOPS, maxBandwidthBytes := e.device.GetLimits(); maxIOPS > 0 || maxBandwidthBytes > 0 {
-		info.Tenant = fmt.Sprintf("%s/%d/%d", info.Tenant, maxIOPS, maxBandwidthBytes)
+		info.Tenant = fmt.Sprintf("%s/%d", info.Tenant, classifyLimits(maxIOPS, maxBandwidthBytes))
 		info.IsSlow = maxBandwidthBytes > 0 && maxBandwidthBytes < nbd.MaxPayloadBytes
 	}
 	return info
+}
+
+// classifyLimits returns 0 to 3 for limits that permit under 8, 128, 2,048 or more requests of 1 MiB
+// per second. Many shares of one stalled node would together take all of the host's memory.
+func classifyLimits(maxIOPS, maxBandwidthBytes uint64) int {
+	const bitsPerClass, maxClass = 4, 3
+	requestRate := min(cmp.Or(maxIOPS, math.MaxUint64), cmp.Or(maxBandwidthBytes, math.MaxUint64)>>20)
+	return min(bits.Len64(requestRate)/bitsPerClass, maxClass)
 }
 
 func (e *export) SubmitRequest(request *nbd.Request) {

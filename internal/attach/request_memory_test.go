@@ -16,15 +16,19 @@ import (
 )
 
 func TestStalledVolumesShareOneBudgetAndLeaveSomeToOthers(t *testing.T) {
-	checkWritesBesideWaitingVolumes(t, 12, "east-1", 0)
+	checkWritesBesideWaitingVolumes(t, 12, "east-1", 0, 0)
 }
 
 func TestLimitedVolumesLeaveMemoryToUnlimitedVolumeOfTheirNode(t *testing.T) {
-	checkWritesBesideWaitingVolumes(t, 128, "north-1", 64<<10)
+	checkWritesBesideWaitingVolumes(t, 128, "north-1", 64<<10, 0)
+}
+
+func TestStalledVolumesWithDistinctLimitsLeaveMemoryToOtherNodes(t *testing.T) {
+	checkWritesBesideWaitingVolumes(t, 128, "east-1", 1<<30, 1<<20)
 }
 
 // checkWritesBesideWaitingVolumes writes to a volume of north-1 while stalledCount others get no reply.
-func checkWritesBesideWaitingVolumes(t *testing.T, stalledCount int, stalledNode string, stalledBandwidthBytes uint64) {
+func checkWritesBesideWaitingVolumes(t *testing.T, stalledCount int, stalledNode string, stalledBandwidthBytes, bandwidthStepBytes uint64) {
 	const maxRequestBytes, writeCount, writeBytes = 128 << 20, 24, 1 << 20
 	controller, owners := nbdtest.StartController(t), nbdtest.NewBackend()
 	server := nbdtest.StartServer(t, nbd.ServerOptions{Backend: owners})
@@ -56,7 +60,7 @@ func checkWritesBesideWaitingVolumes(t *testing.T, stalledCount int, stalledNode
 	for index := range stalledCount {
 		volume := nbdtest.NewVolume(writeBytes)
 		volume.HoldRequests()
-		_, guest := attachVolume(fmt.Sprint("stalled-", index), stalledNode, stalledBandwidthBytes, volume)
+		_, guest := attachVolume(fmt.Sprint("stalled-", index), stalledNode, stalledBandwidthBytes+uint64(index)*bandwidthStepBytes, volume)
 		for range writeCount {
 			guest.SubmitRequest(&nbd.Request{Command: nbd.CommandWrite, Length: writeBytes, Data: data, OnComplete: func(*nbd.Request) {}})
 		}

@@ -76,7 +76,7 @@ func (b *connectionBudget) awaitTurn(ctx context.Context, costBytes int64) (budg
 	s.mutex.Lock()
 	b.volume.waiters.PushItem(waiter)
 	s.admitWaiters(nil)
-	needsReserve := s.hasReserve && waiter.usage.requestCount == 0 && s.isLargeRequest(waiter)
+	needsReserve := s.hasReserve && waiter.usage.requestCount == 0
 	s.mutex.Unlock()
 	if needsReserve && ctx.Err() == nil {
 		s.requestReserve(ctx, waiter)

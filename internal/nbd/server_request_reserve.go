@@ -6,7 +6,7 @@ import (
 )
 
 // A request that holds a host's overdraft when its node stalls keeps it until the failover. The reserve
-// then admits one large request at a time, of a volume that has answered since.
+// then admits one request at a time, of a volume that has answered since.
 
 // overdraftStallTimeout is the time without a release after which the overdraft counts as stalled.
 const overdraftStallTimeout = time.Second
