@@ -95,8 +95,8 @@ type Device struct {
 	connection *nbd.Client
 	// connectionNumber is that of the present connection or handshake.
 	connectionNumber uint64
-	// drainingConnectionNumber is the last connection whose drainTimeout has started.
-	drainingConnectionNumber uint64
+	// reservedCount and canceledCount are the numbers of pending requests with isReserved and isCanceled.
+	reservedCount, canceledCount int
 	// cancelClosedClients is nil without EnableForwarding.
 	cancelClosedClients func(context.Context)
 	// cancelAttempt ends the present connection, handshake or retry delay.
@@ -128,6 +128,8 @@ type deviceRequest struct {
 	// minConnectionNumber is 0 unless the request is from SubmitFirstWrite.
 	minConnectionNumber uint64
 	isCanceled          bool
+	// isReserved means that the request was pending when a forwarding connection began, and is not canceled.
+	isReserved bool
 }
 
 // OpenDevice connects to the volume name. If a failover or a move is under way, it waits for the new
@@ -344,6 +346,16 @@ func checkDeviceRange(command Command, offset, length, sizeBytes uint64) error {
 	return fmt.Errorf("%w: offset=%d length=%d extends past sizeBytes=%d", cause, offset, length, sizeBytes)
 }
 
+// removeRequest requires d.mutex.
+func (d *Device) removeRequest(request *deviceRequest) {
+	d.window.removeRequest(request)
+	d.pending.Remove(request.element)
+	d.unreserveRequest(request)
+	if request.isCanceled {
+		d.canceledCount--
+	}
+}
+
 // handleReply is the OnComplete of every attempt. A request that it leaves pending is resent.
 func (r *deviceRequest) handleReply(attempt *Request) {
 	// nbd.Client.Submit reports this error synchronously, while the submitter holds d.mutex.
@@ -358,8 +370,7 @@ func (r *deviceRequest) handleReply(attempt *Request) {
 		d.mutex.Unlock()
 		return
 	}
-	d.window.removeRequest(r)
-	d.pending.Remove(r.element)
+	d.removeRequest(r)
 	d.sendRequests()
 	d.lastReplyTime = now
 	if attempt.Err == nil && attempt.Command.IsModification() {

@@ -41,12 +41,9 @@ func (d *Device) followOwner() {
 		d.mutex.Lock()
 		d.cancelAttempt, d.connectionNumber = cancel, connectionNumber
 		uri, ownerName, failure := d.uri, d.ownerName, d.failure
-		canceled := d.removeCanceledRequests()
 		forwarding, cancelClosedClients := d.getForwardingFlags(), d.cancelClosedClients
 		d.mutex.Unlock()
-		for _, request := range canceled {
-			request.CompleteRequest(context.Canceled)
-		}
+		d.completeCanceledRequests()
 		if failure != nil {
 			cancel()
 			d.finishDevice(failure)
@@ -57,9 +54,10 @@ func (d *Device) followOwner() {
 		connection, err := d.dialOwner(ctx, uri, ownerName, connectionNumber, forwarding)
 		if err == nil {
 			if cancelClosedClients != nil {
-				cancelClosedClients(ctx) // A cancellation ends ctx, so the connection gets no request.
+				cancelClosedClients(ctx)
+				d.completeCanceledRequests()
 			}
-			d.useConnection(ctx, connection)
+			d.useConnection(ctx, connection, forwarding)
 			// An owner that accepts connections only to end them is not redialed without a delay.
 			time.Sleep(minReconnectDelay - time.Since(startTime))
 		} else {
@@ -117,7 +115,7 @@ func (d *Device) dialOwner(
 
 // useConnection sends the pending requests and then the new ones, until the connection or ctx ends.
 // When it returns, the connection references no request.
-func (d *Device) useConnection(ctx context.Context, connection *nbd.Client) {
+func (d *Device) useConnection(ctx context.Context, connection *nbd.Client, forwarding nbd.ForwardingFlags) {
 	d.mutex.Lock()
 	if ctx.Err() == nil {
 		if !isClosed(d.connected) {
@@ -125,6 +123,9 @@ func (d *Device) useConnection(ctx context.Context, connection *nbd.Client) {
 		}
 		d.connection, d.sizeBytes, d.lastReplyTime = connection, connection.GetInfo().SizeBytes, time.Now()
 		d.window.firstUnsent = d.pending.Front()
+		if forwarding != 0 {
+			d.reserveRequests(forwarding)
+		}
 		d.sendRequests()
 	}
 	d.mutex.Unlock()

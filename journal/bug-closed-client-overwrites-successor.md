@@ -75,7 +75,7 @@ Probing local clients too would have exposed them to that limit.
 | To the node | 600 | 1,500 | 2 ms | 5 ms |
 | To the node, once a second | 12,000 | 5,900 | 3 ms | 11 ms |
 
-A write of the proxy that needs over 1 s to reach the owner is sent again for each new writer that overtakes it. Exclusive attachments are unchanged.
+A write of the proxy that needed over 1 s to reach the owner was sent again for each new writer, until a [later fix](bug-new-writers-starve-shared-attachment.md). Exclusive attachments are unchanged.
 
 **Tests.** `TestClosedClientOfSharedAttachmentDoesNotOverwriteSuccessor`, `TestSharedAttachmentCancelsWritesOfClientThatClosesUnderBackpressure` and
 `TestClosedRemoteClientIsEndedUnderBackpressure` fail without the fix.

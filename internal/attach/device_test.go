@@ -12,7 +12,7 @@ import (
 )
 
 // startSharedProxy attaches the volume db.
-func startSharedProxy(t *testing.T, controller *nbdtest.Controller) *Proxy {
+func startSharedProxy(t *testing.T, controller *nbdtest.Controller, hasRemoteClients bool) *Proxy {
 	clusterClient, err := client.NewClient(controller.Cluster)
 	nbdtest.RequireSuccess(t, err)
 	t.Cleanup(clusterClient.Close)
@@ -20,6 +20,11 @@ func startSharedProxy(t *testing.T, controller *nbdtest.Controller) *Proxy {
 	nbdtest.RequireSuccess(t, err)
 	proxy, err := opener.OpenProxy(t.Context(), Target{Name: "db", Address: "127.0.0.1:0"}, client.AttachOptions{IsShared: true})
 	nbdtest.RequireSuccess(t, err)
+	if hasRemoteClients {
+		nbdtest.RequireSuccess(t, proxy.listener.Close())
+		proxy.listener = nbdtest.OpenRemoteListener(t)
+		proxy.URI = nbd.URI{Address: proxy.listener.Addr().String(), ExportName: "db"}.String()
+	}
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = proxy.ServeClients(t.Context()) })
 	t.Cleanup(serving.Wait)
@@ -69,7 +74,7 @@ func checkClosedClientsWrites(t *testing.T, writeCount int) {
 		return received
 	}
 	received := startOwner(1)
-	proxy := startSharedProxy(t, controller)
+	proxy := startSharedProxy(t, controller, false)
 	closed, live := dialConcurrentWriters(t, proxy.URI)
 	startWrites := func(guest *nbd.Client, offset uint64, count int) {
 		submitZeroes(guest, offset, count)
@@ -113,9 +118,9 @@ func TestClosedClientOfSharedAttachmentDoesNotOverwriteSuccessor(t *testing.T) {
 			uri := nbdtest.StartServer(t, nbd.ServerOptions{Backend: owner, Limits: nbd.Limits{MaxConnectionRequestCount: 1}}).GetURI("db")
 			controller.EditVolume("db", func(volume *epochvolv1.Volume) { volume.Uri = uri })
 			if route != "direct" {
-				uri = startSharedProxy(t, controller).URI
+				uri = startSharedProxy(t, controller, false).URI
 			}
-			proxy := startSharedProxy(t, controller)
+			proxy := startSharedProxy(t, controller, false)
 			closed, live := dialConcurrentWriters(t, proxy.URI)
 			live.SubmitRequest(&nbd.Request{Command: nbd.CommandFlush, OnComplete: func(*nbd.Request) {}})
 			flush := nbdtest.ReceiveValue(t, flushes)

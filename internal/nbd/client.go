@@ -38,6 +38,7 @@ type Client struct {
 	hasBlockStatus  bool
 	hasBitmap       bool
 	hasWriteNumbers bool
+	hasForwarding   bool
 
 	reader, writer *socketio.Handler
 	closed         chan struct{}
@@ -50,6 +51,8 @@ type Client struct {
 	slots           []requestSlot
 	freeSlotIndexes []uint32
 	serialNumber    uint64
+	// lastReservedNumber is 0 without ReserveWrites.
+	lastReservedNumber uint64
 	// closeError wraps ErrDisconnected. Once it is set, no request is accepted.
 	closeError error
 }
@@ -69,6 +72,7 @@ func startClient(socket net.Conn, handshake *clientHandshake) *Client {
 		hasBlockStatus:  handshake.hasBlockStatus,
 		hasBitmap:       handshake.options.BitmapName != "",
 		hasWriteNumbers: handshake.hasWriteNumbers,
+		hasForwarding:   handshake.hasForwarding,
 		closed:          make(chan struct{}),
 		unsent:          new(outputBatch),
 		sending:         new(outputBatch),
@@ -148,6 +152,9 @@ func (c *Client) enqueueRequest(request *Request) error {
 	}
 	slotIndex := c.freeSlotIndexes[len(c.freeSlotIndexes)-1]
 	c.freeSlotIndexes = c.freeSlotIndexes[:len(c.freeSlotIndexes)-1]
+	if request.WriteNumber != 0 && request.WriteNumber < c.lastReservedNumber {
+		header.flags |= flagKeepReservation
+	}
 	c.serialNumber++
 	header.cookie = c.serialNumber<<slotIndexBits | uint64(slotIndex)
 	c.slots[slotIndex] = requestSlot{request: request, cookie: header.cookie}

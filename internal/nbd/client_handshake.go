@@ -133,6 +133,7 @@ type clientHandshake struct {
 	hasSequences    bool
 	hasBlockStatus  bool
 	hasWriteNumbers bool
+	hasForwarding   bool
 }
 
 // beginOptions exchanges the greeting, and starts TLS if the URI requires it.

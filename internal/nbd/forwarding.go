@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/epochvol/epochvol/internal/network"
 )
@@ -17,9 +16,6 @@ const (
 	optionForwarding        = 0x45505646 // "EPVF"
 	forwardingOptionBytes   = 8          // version(4) flags(4)
 	forwardingOptionVersion = 1
-
-	// firstWriteTimeout bounds the wait of new writers for the first write of a proxy's connection.
-	firstWriteTimeout = time.Second
 )
 
 // ForwardingFlags describes the connection of a proxy. It is 0 for any other connection.
@@ -37,7 +33,8 @@ const (
 // negotiateForwarding accepts the refusal of a node that has not been upgraded yet.
 func (h *clientHandshake) negotiateForwarding() error {
 	data := byteOrder.AppendUint32(nil, forwardingOptionVersion)
-	_, _, err := h.exchangeOption(optionForwarding, byteOrder.AppendUint32(data, uint32(h.options.Forwarding)))
+	_, refusal, err := h.exchangeOption(optionForwarding, byteOrder.AppendUint32(data, uint32(h.options.Forwarding)))
+	h.hasForwarding = refusal == nil
 	return err
 }
 
@@ -50,14 +47,6 @@ func (h *serverHandshake) handleForwarding(data []byte) {
 // isNewWriter is false for a proxy that only reconnects. Two of them would otherwise end each other forever.
 func (c *connection) isNewWriter() bool {
 	return c.features.forwarding == 0 || c.features.forwarding&ForwardingHasNewWriter != 0
-}
-
-// reserveFirstWrite delays new writers until c has submitted a write, so that they cannot starve it.
-func (o *writeOrder) reserveFirstWrite(c *connection) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.probes[c] = c.confirmedNumber
-	time.AfterFunc(firstWriteTimeout, func() { o.endProbe(c) })
 }
 
 // EndClosedConnections ends each connection whose client has closed its socket, and waits until
@@ -83,6 +72,8 @@ func (c *connection) checkClientOpen() error {
 	if isLocal, err := network.CheckLocalPeerOpen(c.socket); isLocal {
 		return err
 	}
+	c.probeMutex.Lock()
+	defer c.probeMutex.Unlock()
 	c.order.setMinConfirmedNumber(c, c.server.acceptCount.Add(1))
 	isConfirmed, err := c.probePeer()
 	if isConfirmed {

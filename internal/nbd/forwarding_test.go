@@ -2,28 +2,13 @@ package nbd_test
 
 import (
 	"log/slog"
-	"net"
 	"sync"
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
-
-// remoteListener reports a peer address for which this machine has no socket.
-type remoteListener struct{ net.Listener }
-
-type remoteSocket struct{ *net.TCPConn }
-
-func (l remoteListener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return remoteSocket{socket.(*net.TCPConn)}, nil
-}
-
-func (remoteSocket) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2), Port: 1} }
 
 type remoteFixture struct {
 	server        *nbd.Server
@@ -38,10 +23,9 @@ func startRemoteClient(t *testing.T, commands ...nbd.Command) (remoteFixture, *n
 	server := nbd.NewServer(nbd.ServerOptions{
 		Backend: backend, Logger: slog.New(slog.DiscardHandler), Limits: nbd.Limits{MaxConnectionRequestCount: 2},
 	})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	nbdtest.RequireSuccess(t, err)
+	listener := nbdtest.OpenRemoteListener(t)
 	var serving sync.WaitGroup
-	serving.Go(func() { _ = server.ServeConnections(t.Context(), remoteListener{listener}) })
+	serving.Go(func() { _ = server.ServeConnections(t.Context(), listener) })
 	t.Cleanup(serving.Wait)
 	client, err := nbd.DialExport(t.Context(), nbd.URI{Address: listener.Addr().String(), ExportName: "disk"}.String(), nbd.DialOptions{})
 	nbdtest.RequireSuccess(t, err)
@@ -80,4 +64,26 @@ func TestOpenRemoteClientGetsItsRepliesUnlessProbesAreExhausted(t *testing.T) {
 		_ = f.client.Close()
 		nbdtest.WaitUntil(t, "the connection released its requests", func() bool { return f.server.GetConnectionCount() == 0 })
 	}
+}
+
+func TestReservationOfIdleProxyExpires(t *testing.T) {
+	f := startFixture(t, nbd.ServerOptions{})
+	f.backend.AddVolume("shared", nbdtest.NewVolume(1<<20))
+	f.dialExport(t, "shared", nbd.DialOptions{Forwarding: nbd.ForwardingEnabled | nbd.ForwardingHasWrites})
+	replies := make(chan error, 1)
+	f.dialExport(t, "shared", nbd.DialOptions{}).SubmitRequest(&nbd.Request{
+		Command: nbd.CommandTrim, Length: 512, OnComplete: func(request *nbd.Request) { replies <- request.Err },
+	})
+	nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, replies))
+}
+
+func TestRemoteClientSurvivesEightReconnectionsOfItsProxy(t *testing.T) {
+	f, _ := startRemoteClient(t, nbd.CommandTrim)
+	trim := nbdtest.ReceiveValue(t, f.held)
+	for range 8 {
+		f.server.EndClosedConnections(t.Context())
+	}
+	trim.CompleteRequest(nil)
+	knownissue.ExpectFailure(t, "Eight broken connections in one write disconnect a shared attachment's remote client",
+		nbdtest.ReceiveValue(t, f.replies).Err)
 }

@@ -108,6 +108,8 @@ const (
 	flagNoHole     uint16 = 1 << 1
 	flagRequestOne uint16 = 1 << 3
 	flagFastZero   uint16 = 1 << 4
+	// flagKeepReservation needs the private forwarding option.
+	flagKeepReservation uint16 = 1 << 15
 )
 
 const (

@@ -34,6 +34,8 @@ type connection struct {
 	minConfirmedNumber uint64
 	// probeCount is the bytes that were sent of the next reply to one of unansweredWriteCount modifications.
 	probeCount, unansweredWriteCount atomic.Int32
+	// probeMutex keeps checkClientOpen from invalidating the probes of a queued write, which would need more.
+	probeMutex sync.Mutex
 	// handshakeElement is guarded by Server.mutex.
 	handshakeElement *list.Element
 	// stopContext ends when stopConnection is called.
@@ -54,6 +56,7 @@ type connection struct {
 	socketMemory                        *socketMemory
 	receiveStall, sendStall, probeStall stallTimer
 	orderQueue                          orderQueue
+	reservation                         writeReservation
 	// unsentNoticeSequence is 0 if no notice is due.
 	unsentNoticeSequence atomic.Uint64
 
@@ -106,6 +109,7 @@ func (c *connection) serveClient(ctx context.Context) {
 	if err := c.runHandshake(ctx, c.negotiateExport); err != nil {
 		if c.export != nil {
 			c.export.Close()
+			c.server.releaseWriteOrder(c.info.Volume)
 		}
 		c.logFailure("NBD handshake failed", err)
 		c.closeOrderly()
@@ -114,12 +118,7 @@ func (c *connection) serveClient(ctx context.Context) {
 	c.updateTenant()
 	c.budget.probeExport = c.probeExport
 	c.socketMemory = newSocketMemory(c)
-	c.order = c.server.acquireWriteOrder(c.info.Volume)
 	defer c.server.releaseWriteOrder(c.info.Volume)
-	if c.features.forwarding&ForwardingHasWrites != 0 {
-		c.order.reserveFirstWrite(c)
-		defer c.order.endProbe(c)
-	}
 	defer c.server.watchConnection(c)()
 	c.startNotices()
 	var sender sync.WaitGroup

@@ -256,8 +256,9 @@ func (h *serverHandshake) openExport(ctx context.Context, name string) (ExportIn
 		return ExportInfo{}, err
 	}
 	h.export, h.exportName, h.info = export, name, export.GetInfo()
-	if h.features.forwarding != 0 { // The proxy checks its clients after it has received the reply.
-		h.confirmedNumber = h.server.acceptCount.Load()
+	h.order = h.server.acquireWriteOrder(h.info.Volume)
+	if h.features.forwarding != 0 {
+		h.order.beginForwarding(h.connection)
 	}
 	if name != h.statusExportName {
 		h.features.contexts = metaContexts{}

@@ -39,6 +39,9 @@ func (d *requestDecoder) readInput(read func([]byte) (int, error), buffer []byte
 		buffer = d.getMissingPayload()
 	}
 	byteCount, readError := read(buffer)
+	if byteCount > 0 && d.connection.features.forwarding != 0 {
+		d.connection.reservation.hasRecentInput.Store(true)
+	}
 	if isDirect {
 		err = d.advancePayload(byteCount)
 	} else {
@@ -130,6 +133,8 @@ func (d *requestDecoder) pauseInput(wait func() error) error {
 	return socketio.BlockingWork(func() error {
 		d.connection.socketMemory.beginPause(cap(d.undecoded))
 		defer d.connection.socketMemory.endPause()
+		d.connection.reservation.isInputPaused.Store(true)
+		defer d.connection.reservation.isInputPaused.Store(false)
 		return wait()
 	})
 }
@@ -176,7 +181,7 @@ func (d *requestDecoder) advancePayload(byteCount int) error {
 		c.submitRequest(request)
 	case !c.order.submitInOrder(c, request):
 		if c.features.forwarding != 0 {
-			return errDisconnectRequested // The proxy resends request, unless its client has closed.
+			return d.pauseInput(d.awaitForwardedWrite)
 		}
 		c.enqueueInOrder(request)
 	}
@@ -225,6 +230,9 @@ func getExportBytes(header requestHeader, features negotiatedFeatures) int {
 func validateRequest(header requestHeader, info ExportInfo, features negotiatedFeatures) error {
 	// The protocol requires a server that advertises FUA to accept it on every command.
 	allowedFlags := flagFUA
+	if features.forwarding != 0 {
+		allowedFlags |= flagKeepReservation
+	}
 	switch header.command {
 	case CommandRead, CommandWrite:
 		if header.length > MaxPayloadBytes {

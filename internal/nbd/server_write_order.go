@@ -34,7 +34,7 @@ type writeOrder struct {
 	// lastWriterNumber is the highest of a connection that has submitted a modification.
 	lastWriterNumber uint64
 	// probes has the confirmedNumber that each last probe in progress will establish. A higher
-	// lastWriterNumber would invalidate the probe, which cannot be repeated. reserveFirstWrite adds entries too.
+	// lastWriterNumber would invalidate the probe, which cannot be repeated. beginForwarding adds entries too.
 	probes map[*connection]uint64
 }
 
@@ -72,7 +72,9 @@ func (o *writeOrder) submitInOrder(c *connection, request *serverRequest) bool {
 		}
 		o.lastWriterNumber = c.acceptNumber
 	}
-	delete(o.probes, c)
+	if request.header.flags&flagKeepReservation == 0 {
+		delete(o.probes, c)
+	}
 	c.submitRequest(request)
 	return true
 }
@@ -114,6 +116,10 @@ func (c *connection) awaitSubmission(request *serverRequest) error {
 				return err
 			}
 		default:
+			if probeIndex == 0 {
+				c.probeMutex.Lock()
+				defer c.probeMutex.Unlock()
+			}
 			if isSubmitted, err := c.probeAndSubmit(request, probeIndex); err != nil || isSubmitted {
 				return err
 			}
@@ -127,7 +133,7 @@ func (c *connection) awaitSubmission(request *serverRequest) error {
 // volume. Only the last probe delays such connections, so an unreachable peer's first one delays none.
 func (c *connection) probeAndSubmit(request *serverRequest, probeIndex int) (isSubmitted bool, _ error) {
 	number := c.server.acceptCount.Load()
-	if probeIndex >= lastProbeIndex {
+	if max(probeIndex, int(c.probeCount.Load())) >= lastProbeIndex {
 		number = c.order.beginProbe(c)
 		defer c.order.endProbe(c)
 	}

@@ -1,0 +1,27 @@
+package nbdtest
+
+import (
+	"net"
+	"testing"
+)
+
+// OpenRemoteListener returns a listener that reports a peer address for which this machine has no socket.
+func OpenRemoteListener(t testing.TB) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	RequireSuccess(t, err)
+	return remoteListener{listener}
+}
+
+type remoteListener struct{ net.Listener }
+
+type remoteSocket struct{ *net.TCPConn }
+
+func (l remoteListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return remoteSocket{socket.(*net.TCPConn)}, nil
+}
+
+func (remoteSocket) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2), Port: 1} }

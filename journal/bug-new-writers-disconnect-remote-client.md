@@ -1,0 +1,19 @@
+# New writers disconnected a shared attachment's remote client
+
+**Found by** an independent test of the clients. The [order through shared attachments](bug-closed-client-overwrites-successor.md) had caused it.
+
+**How it showed.** A client in another network namespace got `EIO` while its write waited behind a limit and other clients started or were killed.
+
+**Cause.** Each reconnection of the proxy uses one of the seven bytes that can check a remote client during one write. Every new or killed writer caused one.
+A proxy that met another's reservation reconnected every 25 ms. A check also invalidated the probe of a queued write, which then needed another byte.
+
+**Fix.** A connection [completes the requests that were pending when it began](bug-new-writers-starve-shared-attachment.md), so other clients cause at most two checks of a write.
+The proxy keeps a connection whose check found a closed client. The owner holds a proxy's write during another's reservation. A check waits for the probes
+of a queued write, which stop at four bytes.
+
+**Test.** The four remote cases of `TestSlowWritesOfSharedAttachmentCompleteBesideNewWriters` are disconnected without the fix. The script passes.
+With killed clients and random pauses, 0 of 2,448 successors failed or were overwritten. The tester had seen 14 of 1,758 fail.
+
+**Open.** Faults that break eight established connections during one write still disconnect the client. The eighth byte of a reply depends on its result, and NBD has no
+other output that a server may send unasked. Resending without the check would let a closed client overwrite its successor.
+`TestRemoteClientSurvivesEightReconnectionsOfItsProxy` is marked as expected to fail.
