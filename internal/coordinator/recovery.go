@@ -341,9 +341,9 @@ func (c *Coordinator) chooseCandidate(r *recovery) error {
 			return nil
 		}
 	}
-	// The remote replica that has least to fetch, which is the standby unless it is still being built. A full node cannot fetch.
+	// The remote replica that has least to fetch, which is the standby unless it is still being built.
 	getRank := func(replica *sealedReplica) uint64 {
-		if n := c.findStore(replica.member); n != nil && n.status.GetIsFull() && replica.getCompleteEnd() < choice.fork {
+		if !c.hasSpaceToFetch(r, replica) {
 			return 0
 		}
 		return 1 + replica.getCompleteEnd()

@@ -198,6 +198,9 @@ func (e *Engine) adoptRecord(record *wire.GroupRecord) *group {
 	g.setRecord(record)
 	g.applyCatalog(previous)
 	g.applyRole()
+	if record.Epoch > previous.GetEpoch() {
+		g.dropAbandonedFetch()
+	}
 	g.synchronizeFormerOwner(previous)
 	g.synchronizeAtEpochStart(previous)
 	g.activateMirror()

@@ -5,7 +5,9 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -198,19 +200,37 @@ func TestFailureOfAnyOperation(t *testing.T) {
 			injected = syscall.ENOMEM
 		}
 		remainingCount := h.random.IntN([]int{300, 300, 20, 20, 20, 100}[seed%6])
+		var isCreatingSegment, isCreationRefused bool
+		openedPaths := map[string]bool{}
+		names, err := h.filesystem.ListDirectory(testDirectory)
+		requireNoError(t, err)
+		for _, name := range names {
+			openedPaths[filepath.Join(testDirectory, name)] = true
+		}
 		h.filesystem.SetFaultInjector(func(o vfs.Operation) error {
+			// A creation is the first open of a segment, its allocation, and the sync of its directory.
+			switch o.Kind {
+			case vfs.OperationOpen:
+				isCreatingSegment = !openedPaths[o.Path] && strings.HasPrefix(filepath.Base(o.Path), "segment-")
+				openedPaths[o.Path] = true
+			case vfs.OperationRemove:
+				isCreatingSegment, openedPaths[o.Path] = false, false
+			case vfs.OperationAllocate, vfs.OperationSyncDirectory:
+			default:
+				isCreatingSegment = false
+			}
 			if o.Kind == kind {
 				if remainingCount--; remainingCount == -1 {
+					isCreationRefused = isCreatingSegment && vfs.IsOutOfSpace(injected)
 					return injected
 				}
 			}
 			return nil
 		})
-		var err error
 		for err == nil && remainingCount >= 0 {
 			err = h.runStep()
 		}
-		if isCreationRefused := vfs.IsOutOfSpace(injected) && kind != vfs.OperationWrite && kind != vfs.OperationSync; isCreationRefused && err == nil {
+		if isCreationRefused && err == nil {
 			for range 20 { // The store continues without the file.
 				requireNoError(t, h.runStep())
 			}

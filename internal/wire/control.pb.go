@@ -2338,10 +2338,12 @@ type SealResult struct {
 	// A restore of the disk may then have removed confirmed records unnoticed.
 	IsEndUnproven bool `protobuf:"varint,91,opt,name=is_end_unproven,json=isEndUnproven,proto3" json:"is_end_unproven,omitempty"`
 	// The records of a mirror's tail that the owner answers only once they are confirmed, in ascending order.
-	LargeRecordSequences []uint64         `protobuf:"varint,170,rep,packed,name=large_record_sequences,json=largeRecordSequences,proto3" json:"large_record_sequences,omitempty"`
-	UndoneDeletions      *UndoneDeletions `protobuf:"bytes,160,opt,name=undone_deletions,json=undoneDeletions,proto3" json:"undone_deletions,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	LargeRecordSequences []uint64 `protobuf:"varint,170,rep,packed,name=large_record_sequences,json=largeRecordSequences,proto3" json:"large_record_sequences,omitempty"`
+	// The last measurement of the replica's data, or 0. It is recent on a nearly full node.
+	DataBytes       uint64           `protobuf:"varint,171,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	UndoneDeletions *UndoneDeletions `protobuf:"bytes,160,opt,name=undone_deletions,json=undoneDeletions,proto3" json:"undone_deletions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SealResult) Reset() {
@@ -2470,6 +2472,13 @@ func (x *SealResult) GetLargeRecordSequences() []uint64 {
 		return x.LargeRecordSequences
 	}
 	return nil
+}
+
+func (x *SealResult) GetDataBytes() uint64 {
+	if x != nil {
+		return x.DataBytes
+	}
+	return 0
 }
 
 func (x *SealResult) GetUndoneDeletions() *UndoneDeletions {
@@ -4052,7 +4061,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"is_preview\x18\x02 \x01(\bR\tisPreview\x12\x19\n" +
 	"\bis_fence\x18\x03 \x01(\bR\aisFence\x12,\n" +
-	"\x12stores_mirror_tail\x18\x04 \x01(\bR\x10storesMirrorTail\"\xf0\x05\n" +
+	"\x12stores_mirror_tail\x18\x04 \x01(\bR\x10storesMirrorTail\"\x90\x06\n" +
 	"\n" +
 	"SealResult\x12#\n" +
 	"\ris_superseded\x18\x01 \x01(\bR\fisSuperseded\x124\n" +
@@ -4069,7 +4078,9 @@ const file_control_proto_rawDesc = "" +
 	"\x15is_mirror_tail_stored\x18\v \x01(\bR\x12isMirrorTailStored\x12'\n" +
 	"\x0fowner_confirmed\x18Z \x01(\x04R\x0eownerConfirmed\x12&\n" +
 	"\x0fis_end_unproven\x18[ \x01(\bR\risEndUnproven\x125\n" +
-	"\x16large_record_sequences\x18\xaa\x01 \x03(\x04R\x14largeRecordSequences\x12J\n" +
+	"\x16large_record_sequences\x18\xaa\x01 \x03(\x04R\x14largeRecordSequences\x12\x1e\n" +
+	"\n" +
+	"data_bytes\x18\xab\x01 \x01(\x04R\tdataBytes\x12J\n" +
 	"\x10undone_deletions\x18\xa0\x01 \x01(\v2\x1e.epochvol.wire.UndoneDeletionsR\x0fundoneDeletions\"\xfa\x02\n" +
 	"\tSealTimes\x12\x1d\n" +
 	"\n" +

@@ -234,6 +234,36 @@ func TestFailoverCombinesUnpinnedRangesWithTheWitness(t *testing.T) {
 	})
 }
 
+// stallUnpinnedStandby lets other data take the space that the standby's catch-up counted on.
+func (c *scenario) stallUnpinnedStandby() {
+	c.unpinStandby()
+	c.blockBackfills()
+	c.fillNodeExactly(c.standby, 97)
+	c.blockSessions(nil)
+	c.task.SleepFor(2 * lossWindow)
+	if !c.standby.instance.store.HasUnpinnedRanges(c.group.id) {
+		c.reportFailure("the scenario needs a full standby whose ranges stay unpinned")
+	}
+}
+
+func TestFailoverReadsTheUnpinnedRangesOfAFullStandby(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.stallUnpinnedStandby()
+		c.cutRegionPower(east, untilEnd)
+		c.waitUntilEpoch(2)
+		c.requireLostWriteCount(1, 0)
+	})
+}
+
+func TestForcedPromotionDoesNotServeAStalledCatchUp(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.stallUnpinnedStandby()
+		if fork := c.forcePromotionOfStandby(); fork != 0 {
+			c.reportFailure("the fork is %d, expected 0", fork)
+		}
+	})
+}
+
 // The standby's first range lacks trimmed versions, so its end is no state of the group.
 func TestForcedPromotionDoesNotServeAnUnpinnedRange(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
