@@ -241,3 +241,10 @@ The reviewer wrote none of it. A large write may now wait for one commit of smal
 | `TestWriteAboveCommitLimitIsNotStarved` | Weaker by the one commit that the product now takes. A second small write competes for the second commit, so the test fails if the deferral repeats |
 
 The fixture now calls the product's `resetForStart`. Neither test measures what the additional commits cost the large writes.
+
+## Tests of full nodes
+
+An independent review found that two tests had lost coverage.
+
+- `TestFailureOfAnyOperation` let the store continue after `ENOSPC` from any open, allocation or sync of a directory. It now accepts that only during the creation of a segment.
+- `unpinStandby` no longer left a standby that stays full and unpinned. `TestFailoverReadsTheUnpinnedRangesOfAFullStandby` and `TestForcedPromotionDoesNotServeAStalledCatchUp` have one again.
