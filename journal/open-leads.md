@@ -22,3 +22,10 @@ Reviews found these tests less strict than at a044907:
 Counting the simulation's lost disks for each group at first failed 8 of 24,000 seeds. Each had a group that was created on a store which was already lost, and that then lost a second one. The count now includes such a store.
 
 Seed 8711249, one of 1,200, still fails in a similar way. A witness was added on a store that was already lost, and the owner then lost its disk. The group waits for a forced promotion, as it must after two lost stores, and the simulation does not expect that.
+
+## From an independent test of full nodes
+None of these has been reproduced.
+
+- Seen once: with both followers' filesystems filled during a burst, a trim that would free the standby waited at least 10 s behind writes that no follower could store.
+- By reading: three warnings use the capacity of a node's registration, which is stale after a start on a full filesystem.
+- By reading: `endUnstorableRequests` ignores `waitingWrites`.
