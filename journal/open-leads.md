@@ -19,10 +19,6 @@ Reviews found these tests less strict than at a044907:
 
 - Some cases of `TestMixIsRarelyThrottledOnAHealthyLink` and `TestFewLightWritesAreThrottled` allow more throttling, which is the cost of the smaller budget.
 
-Counting the simulation's lost disks for each group at first failed 8 of 24,000 seeds. Each had a group that was created on a store which was already lost, and that then lost a second one. The count now includes such a store.
-
-Seed 8711249, one of 1,200, still fails in a similar way. A witness was added on a store that was already lost, and the owner then lost its disk. The group waits for a forced promotion, as it must after two lost stores, and the simulation does not expect that.
-
 ## From an independent test of full nodes
 None of these has been reproduced.
 

@@ -82,6 +82,7 @@ func (s *simulation) observeGroup(t *term, id uint64, event quorum.Event) {
 	}
 	s.writeTrace("quorum: %s by %s: %s", g.name, t.name, lazyText(func() string { return describeRecord(record) }))
 	previous := g.record
+	g.diskLossCount += s.countLostStores(record, previous.ListNodes())
 	if g.record = record; record.Epoch != previous.Epoch {
 		s.checkNewEpoch(g, previous)
 		s.checkReportBounds(t, s.findEpoch(g, previous.Epoch), previous.Followers)
@@ -108,7 +109,7 @@ func (s *simulation) observeGroup(t *term, id uint64, event quorum.Event) {
 func (s *simulation) addGroup(record *wire.GroupRecord) *groupModel {
 	g := &groupModel{name: fmt.Sprintf("group%d", len(s.groups)+1), record: record, snapshotMinimums: map[uint64]*operation{}}
 	g.id, g.epochs = store.GroupID(record.Id), []*epochModel{{group: g, number: 1, record: record}}
-	g.modes, g.diskLossCount = map[uint32]modeModel{}, s.countLostStores(record)
+	g.modes, g.diskLossCount = map[uint32]modeModel{}, s.countLostStores(record, nil)
 	s.groups = append(s.groups, g)
 	return g
 }

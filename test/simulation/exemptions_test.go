@@ -84,14 +84,14 @@ func (s *simulation) countDiskLoss(n *node) {
 	}
 }
 
-// countLostStores counts the members of a new group whose stores were lost before the quorum learned of it.
-func (s *simulation) countLostStores(record *wire.GroupRecord) (lostCount int) {
+// countLostStores counts the new members of record whose stores were lost before the quorum learned of it.
+func (s *simulation) countLostStores(record *wire.GroupRecord, previousNodes []string) (lostCount int) {
 	members := []*wire.Member{record.Owner}
 	for _, follower := range record.Followers {
 		members = append(members, follower.Member)
 	}
 	for _, member := range members {
-		if s.isStoreLost(member) {
+		if s.isStoreLost(member) && !slices.Contains(previousNodes, member.Node) {
 			lostCount++
 		}
 	}
