@@ -11,7 +11,6 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 | Lost writes | A mirror that is itself the destination of a copy is not asked for a corrupt block | `listArchiveRepairNodes` |
 | Lost writes | The mirror's list can lower a count that the old owner had given | `adoptMirrorArchive` |
 | Lost writes | One run seemed to leave a copy on a node that the report does not name | An interrupted copy |
-| Health | Reads of 4 KiB at depth 64 on 1,000 IOPS give a disk that equals its peer's a slow verdict, and cause a lossless takeover. a044907 does that too | `isDiskSlow` allows for bytes, not for operations |
 | Flow | During a link cut, some volumes wrote a third of what they did before the fix of starvation (one run each) | `findAdmittingStream` |
 | Placement | With mirrors' heartbeats in the fleet model, one node's share of a rebuild is 0.22, against the test's limit of 0.20 | `TestLostNodeIsRebuiltByManyNodes` |
 
