@@ -17,6 +17,10 @@ attempts. A witness drops the versions before its first range when it enters a n
 **Tests.** `TestFailoverUsesTheStandbysReserveIfTheWitnessIsTooSmall` and `TestWitnessFreesAnAbandonedFetch` fail without the fix. With real processes and no drill, a standby missed 95 MiB of
 overwrites and got more capacity during the failover. Without the fix the witness stayed at 218 MiB and both volumes refused writes. With it the witness fell to 185 MiB and both took them.
 
+**What an independent test of the fix found.** The estimate took the larger of the owner's and the standby's size. A full standby that had missed a large trim was therefore tried first, filled up, and
+kept what it had fetched, so an unrelated volume got `ENOSPC`. The owner's size now decides: `TestFailoverUsesAWitnessThatHoldsTheTrimmedGroup` failed before. A newly elected controller has only the standby's size, so
+that case, which this fix introduced, stays open. Without that size the original bug would return for every missed overwrite, which is the more common trigger.
+
 ## Open: neither follower has space
 
 Until it got that capacity, the failover of that run waited, and both nodes were full. The standby had room for the result, but a fetch keeps both versions of each block until it ends.

@@ -1,6 +1,10 @@
 package coordinator
 
-import "github.com/epochvol/epochvol/internal/wire"
+import (
+	"cmp"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
 
 // hasSpaceToFetch reports whether replica should be tried as the candidate of r. A fetch may exceed the limit of
 // a full node, which is worthwhile for a standby whose witness would fill up before it had a whole copy.
@@ -11,8 +15,8 @@ func (c *Coordinator) hasSpaceToFetch(r *recovery, replica *sealedReplica) bool 
 	}
 	witness := c.findStore(r.record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember())
 	hasReserve := n.status.LiveBytes+n.status.MirrorCopyBytes < n.status.CapacityBytes
-	// A controller that was elected after the owner's failure has no measurement of the group.
-	copyBytes := max(uint64(c.getGroupLoad(r.group).DataBytes), replica.DataBytes)
+	// A controller that was elected after the owner's failure has no measurement of the group. The standby may have missed trims.
+	copyBytes := cmp.Or(uint64(c.getGroupLoad(r.group).DataBytes), replica.DataBytes)
 	return hasReserve && witness != nil && witness != n && !c.canHoldWholeCopy(witness, copyBytes)
 }
 
