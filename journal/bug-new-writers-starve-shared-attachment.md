@@ -17,3 +17,5 @@ The reservation ends earlier only if the proxy is idle for 1 to 2 s while it wai
 
 **Test.** All eight cases of `TestSlowWritesOfSharedAttachmentCompleteBesideNewWriters` fail without the fix. `TestReservationOfIdleProxyExpires` covers the paused proxy.
 In one run of each of the script's four variants, the write completed within 6 s.
+
+**What an independent test of the fix found.** Four writes of 32 MiB through a proxy and ten direct ones deadlocked. The direct writers held the volume's memory while they waited for the reservation, and the proxy waited for that memory. A wait for memory no longer extends a reservation. `TestReservationOfProxyThatWaitsForMemoryExpires` failed before.

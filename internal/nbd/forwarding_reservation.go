@@ -47,7 +47,7 @@ func (o *writeOrder) hasReservation(c *connection) bool {
 	return isReserved
 }
 
-// expireReservation does not count the time for which the proxy waits for the server.
+// expireReservation does not count the time for which the proxy waits for the server, unless it waits for memory.
 func (c *connection) expireReservation() {
 	defer c.order.endProbe(c)
 	for clock.SleepFor(c.stopContext, reservationIdleTimeout) && c.order.hasReservation(c) {

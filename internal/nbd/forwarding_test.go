@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
@@ -75,6 +76,24 @@ func TestReservationOfIdleProxyExpires(t *testing.T) {
 		Command: nbd.CommandTrim, Length: 512, OnComplete: func(request *nbd.Request) { replies <- request.Err },
 	})
 	nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, replies))
+}
+
+// The new writers hold the volume's memory while they wait for the proxy's reservation.
+func TestReservationOfProxyThatWaitsForMemoryExpires(t *testing.T) {
+	const writerCount = 3
+	f := startFixture(t, nbd.ServerOptions{Limits: nbd.Limits{MaxRequestBytes: 4 * nbd.MaxPayloadBytes}})
+	f.backend.AddVolume("shared", nbdtest.NewVolume(nbd.MaxPayloadBytes))
+	proxy := f.dialExport(t, "shared", nbd.DialOptions{Forwarding: nbd.ForwardingEnabled | nbd.ForwardingHasWrites})
+	data, replies := make([]byte, nbd.MaxPayloadBytes), make(chan error, writerCount)
+	for range writerCount {
+		writer := f.dialExport(t, "shared", nbd.DialOptions{})
+		go func() { replies <- writer.WriteData(t.Context(), data, 0) }()
+	}
+	time.Sleep(300 * time.Millisecond)
+	go func() { _ = proxy.WriteData(t.Context(), data, 0) }() // The server may end the proxy's connection.
+	for range writerCount {
+		nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, replies))
+	}
 }
 
 func TestRemoteClientSurvivesEightReconnectionsOfItsProxy(t *testing.T) {

@@ -119,6 +119,7 @@ func (d *requestDecoder) startRequest() error {
 		}
 		var wait requestWait
 		c.beginWait(&wait, stageRequestLimits, header, nil)
+		c.reservation.isInputPaused.Store(false) // The writers that wait for the reservation may hold the memory.
 		usage, err := c.budget.awaitRequest(c.stopContext, costBytes)
 		c.endWait(&wait)
 		if err != nil {
