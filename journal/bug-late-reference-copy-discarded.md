@@ -13,6 +13,6 @@
 
 **Cost.** While the former owner is down, no comparison repairs a differing copy, and `status` warns instead. A drain of that node ends this state. A finished replacement is discarded when the node returns.
 
-**Not done.** The reference is still given up without a comparison if its node is drained, or if the volume changes its region while the node is down. Only a standby or a mirror can be compared, and no fix was tried. `TestFailbackKeepsTheReferenceCopyOfAnAbsentNode` is expected to fail.
+**Not done.** The reference is still given up without a comparison if its node is drained. A change of the volume's region needed [another fix](bug-move-discards-reference-copy.md).
 
 **Tests.** `TestLateFormerOwnerKeepsTheReferenceCopy` and `TestPromotedFormerMirrorRepairsUncomparedOwner` fail without the fix.

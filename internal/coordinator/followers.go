@@ -86,7 +86,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 			}
 		case follower.State == wire.FollowerState_FOLLOWER_STATE_RETIRED:
 			isReplaced := status.IsStandbyComplete && status.Protection == wire.Protection_PROTECTION_PROTECTED
-			if n == nil || isReplaced && !hasOptionalCopy(g.record, status) && !isAwaitedReference(g.record, n) {
+			if n == nil || isReplaced && !hasOptionalCopy(g.record, status) && !isRetainedReference(g.record, n) {
 				edit.dropFollower(follower.Member.Node)
 			}
 		case follower.State == wire.FollowerState_FOLLOWER_STATE_LEARNER:

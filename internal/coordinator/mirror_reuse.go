@@ -41,6 +41,9 @@ func (c *Coordinator) planMirrorReturn(edit *recordEdit, owner *node, p *placeme
 		return
 	}
 	n := c.findRetiredCopy(edit.record, func(n *node) bool {
+		if isRetainedReference(edit.record, n) {
+			return false // planMirrorCopies may discard a mirror's copy.
+		}
 		return !isLeaving(edit.record, n) && n.region == owner.region && p.isEligible(n, owner, role, nil)
 	})
 	if n == nil {

@@ -135,6 +135,10 @@ func (c *Coordinator) isReadyToMove(g *group, now time.Duration) bool {
 		}
 		return false
 	}
+	if reason := c.describeReferenceWait(g.record, standby); reason != "" {
+		g.blockedReason = reason
+		return false
+	}
 	return status.IsServing && status.IsStandbyComplete && status.IsStandbyCurrent && time.Duration(status.LagNanoseconds) < maxMoveLag
 }
 

@@ -47,8 +47,10 @@ func (c *Coordinator) usesUncomparedCopy(r *recovery) bool {
 func (c *Coordinator) noteReferenceCopy(r *recovery, next *wire.GroupRecord) {
 	// The former mirror, which has replaced an absent reference as the standby, has the reference's blocks.
 	entersReferenceRegion := next.Owner.Region == next.ReferenceCopy.GetRegion() && next.Owner.Region != r.record.Owner.Region
+	// A standby that has matched the uncompared owner does not. The reference can still be compared after the group's return.
+	keepsReference := next.ReturnRegion != "" && !c.usesUncomparedCopy(r)
 	switch {
-	case proto.Equal(next.ReferenceCopy, next.Owner), entersReferenceRegion:
+	case proto.Equal(next.ReferenceCopy, next.Owner), entersReferenceRegion && !keepsReference:
 		// Any follower may have been filled from the uncompared owner.
 		next.ReferenceCopy, next.UnverifiedNodes = nil, nil
 		for _, follower := range next.Followers {
@@ -76,6 +78,23 @@ func isReferenceCopy(record *wire.GroupRecord, follower *wire.Follower) bool {
 func isAwaitedReference(record *wire.GroupRecord, n *node) bool {
 	return n.record.Name == record.ReferenceCopy.GetNode() && !isLeaving(record, n) &&
 		n.region.name != record.Owner.Region && isStandbyRegion(record, n.region.name)
+}
+
+// isRetainedReference is isAwaitedReference, also while the group has yet to return from the region of n.
+func isRetainedReference(record *wire.GroupRecord, n *node) bool {
+	isDisplaced := record.ReturnRegion != "" && n.region.name == record.Owner.Region
+	return isAwaitedReference(record, n) || isDisplaced && n.record.Name == record.ReferenceCopy.GetNode() && !isLeaving(record, n)
+}
+
+// describeReferenceWait returns why a move to standby waits until the reference has replaced it, or "".
+// The move would give up the reference, although standby may have been filled from the uncompared owner.
+func (c *Coordinator) describeReferenceWait(record *wire.GroupRecord, standby *node) string {
+	n := c.findStore(record.ReferenceCopy)
+	if n == nil || n == standby || !isAwaitedReference(record, n) {
+		return ""
+	}
+	return fmt.Sprintf("the move waits for node %s, which may have the only correct copy. "+
+		"Start that node if it is down, or drain it to give up its copy", n.record.Name)
 }
 
 // planReferenceReturn makes a retired reference a learner, since only a counted follower is compared.

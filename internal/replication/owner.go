@@ -50,6 +50,8 @@ type owner struct {
 	mirrorLearner *stream
 	// formerStreams are the closed streams of the remote followers that the record still names. Those keep their ranges, as sources for recovery.
 	formerStreams []*stream
+	// appliedRecord is the record that the streams follow.
+	appliedRecord *wire.GroupRecord
 	// readBytes is what clients have read in this epoch.
 	readBytes uint64
 	// While isMirrorLeaving is true, only confirmed writes are acknowledged, so that the record can drop the mirror without risk.
@@ -188,7 +190,10 @@ func (o *owner) applyRecord() {
 		}
 		index := slices.IndexFunc(previous, func(s *stream) bool { return s.follower.Number == follower.Number })
 		if index < 0 {
-			return newStream(o, follower)
+			s := newStream(o, follower)
+			previousMember := o.appliedRecord.FindFollower(follower.Member.Node).GetMember()
+			s.isNewStore = o.appliedRecord != nil && previousMember.GetStoreId() != follower.Member.StoreId
+			return s
 		}
 		s := previous[index]
 		if s.follower.State != follower.State && !s.isMirror() {
@@ -201,6 +206,7 @@ func (o *owner) applyRecord() {
 	o.standby, o.witness = findOrCreateStream(record.FindCountedFollower(wire.Role_ROLE_STANDBY)), findOrCreateStream(record.FindCountedFollower(wire.Role_ROLE_WITNESS))
 	o.mirror, o.learner = findOrCreateStream(record.FindCountedFollower(wire.Role_ROLE_MIRROR)), findOrCreateStream(record.FindLearner(wire.Role_ROLE_STANDBY))
 	o.mirrorLearner = findOrCreateStream(record.FindLearner(wire.Role_ROLE_MIRROR))
+	o.appliedRecord = record
 	for _, s := range previous {
 		s.closeStream()
 	}

@@ -181,10 +181,15 @@ func (c *scenario) moveToWitness() {
 	c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{c.group.record.Volumes[0].Name}, TargetRegion: regionNames[west]}))
 }
 
-func (c *scenario) requireProtection(expected string) {
+func (c *scenario) fetchProtection() string {
 	response, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).ListVolumes, &epochvolv1.ListVolumesRequest{})
-	if c.requireSuccess(err); response.Volumes[0].Protection != expected {
-		c.reportFailure("the volume is %s, expected %s", response.Volumes[0].Protection, expected)
+	c.requireSuccess(err)
+	return response.Volumes[0].Protection
+}
+
+func (c *scenario) requireProtection(expected string) {
+	if actual := c.fetchProtection(); actual != expected {
+		c.reportFailure("the volume is %s, expected %s", actual, expected)
 	}
 }
 

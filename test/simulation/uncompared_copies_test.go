@@ -211,15 +211,65 @@ func TestPromotedFormerMirrorRepairsUncomparedOwner(t *testing.T) {
 
 func TestFailbackKeepsTheReferenceCopyOfAnAbsentNode(t *testing.T) {
 	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.requestFailbackWithoutFormerOwner()
+		c.endAllFaults()
+		c.task.SleepFor(20 * time.Second)
+		c.requireReferenceCopyKept()
+		c.requireSuccess(c.promoteGroup(c.task, c.group, true))
+		c.requireCorrectCopies()
+	})
+}
+
+func TestDrainOfAbsentReferenceNodeUnblocksFailback(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.requestFailbackWithoutFormerOwner()
+		c.connectToOwner()
+		c.writeBlocks(0, 1) // The owner's copy now agrees with the model.
+		c.drainNode(c.owner)
+		c.waitUntilEpoch(3)
+	})
+}
+
+func (c *scenario) requestFailbackWithoutFormerOwner() {
+	c.prepareRebuildFromDivergentOwner()
+	c.failOverWithoutFormerOwner(func() bool { return true })
+	c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[east]}))
+	c.requireEpochAfter(20*time.Second, 2)
+	c.waitUntilBlockedReason("the move waits for node " + c.owner.name)
+}
+
+func TestStandbyTakeoverKeepsTheReferenceCopyOfAnAbsentNode(t *testing.T) {
+	t.Parallel()
+	for name, startEpoch := range map[string]uint64{"start before the return": 3, "start after the return": 4} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 2, 3*time.Second, func(c *scenario) {
+				c.prepareRebuildFromDivergentOwner()
+				c.failOverWithoutFormerOwner(func() bool { return true })
+				c.standby.killProcess()
+				c.beginOutage(c.standby, 3*c.timeouts.NodeTimeout)
+				c.waitUntilEpoch(startEpoch)
+				c.endAllFaults()
+				c.waitUntilEpoch(4)
+				c.task.SleepFor(20 * time.Second)
+				c.requireReferenceCopyKept()
+				c.requireSuccess(c.promoteGroup(c.task, c.group, true))
+				c.requireCorrectCopies()
+			})
+		})
+	}
+}
+
+func TestRegionFailoverKeepsTheReferenceCopyOfAnAbsentNode(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
 		c.prepareRebuildFromDivergentOwner()
 		c.failOverWithoutFormerOwner(func() bool { return true })
-		c.requireSuccess(c.moveVolumes(c.task, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[east]}))
+		c.cutRegionPower(north, untilEnd)
 		c.waitUntilEpoch(3)
 		var err error
 		if c.group.record.ReferenceCopy == nil {
 			err = errors.New("the former owner's copy is given up without a comparison")
 		}
-		knownissue.ExpectFailure(t, "A move gives up the uncompared copy of an absent former owner", err)
+		knownissue.ExpectFailure(t, "A change of region can give up the uncompared copy of an absent former owner", err)
 		c.repairCluster()
 		c.connectToOwner()
 		c.writeBlocks(0, 1) // Every copy now agrees with the model.
