@@ -12,11 +12,18 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 | Lost writes | The mirror's list can lower a count that the old owner had given | `adoptMirrorArchive` |
 | Lost writes | One run seemed to leave a copy on a node that the report does not name | An interrupted copy |
 | Flow | During a link cut, some volumes wrote a third of what they did before the fix of starvation (one run each) | `findAdmittingStream` |
+| Drills | A full node ranks its drills by records, so one that retains 4 KiB can close before the one that fills it (6 of 6 runs) | The order should use bytes |
 | Placement | With mirrors' heartbeats in the fleet model, one node's share of a rebuild is 0.22, against the test's limit of 0.20 | `TestLostNodeIsRebuiltByManyNodes` |
 
 Reviews found these tests less strict than at a044907:
 
 - Some cases of `TestMixIsRarelyThrottledOnAHealthyLink` and `TestFewLightWritesAreThrottled` allow more throttling, which is the cost of the smaller budget.
+
+They also found these gaps:
+
+- The tests of failovers on full nodes pass if a witness drops its confirmed range with an abandoned fetch, or without `hasReserve`.
+- The simulation counts a lost store twice if it leaves a group and joins it again.
+- The tests in network namespaces wait two minutes, so they would miss a slow takeover.
 
 ## From an independent test of full nodes
 None of these has been reproduced.

@@ -110,6 +110,28 @@ func (b *blockingBackend) OpenExport(ctx context.Context, name string, info nbd.
 	return b.Backend.OpenExport(ctx, name, info, disconnect)
 }
 
+func TestNewWriterDoesNotWaitForTheWholeQueueOfASharedAttachment(t *testing.T) {
+	const slowWriteCount = 20
+	controller, owner := nbdtest.StartController(t), nbdtest.NewBackend()
+	owner.AddVolume("db", nbdtest.NewVolume(1<<20))
+	uri := nbdtest.StartServer(t, nbd.ServerOptions{Backend: throttledBackend{owner}}).GetURI("db")
+	controller.EditVolume("db", func(volume *epochvolv1.Volume) { volume.Uri = uri })
+	guest, replies := dialWriter(t, startSharedProxy(t, controller, false).URI), make(chan error, slowWriteCount)
+	for range slowWriteCount {
+		guest.SubmitRequest(&nbd.Request{
+			Command: nbd.CommandWriteZeroes, Length: 4096, OnComplete: func(request *nbd.Request) { replies <- request.Err },
+		})
+	}
+	nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, replies))
+	// The first new writer makes the proxy reconnect, and reserve its whole queue.
+	var err error
+	for index := 0; index < 3 && err == nil; index++ {
+		err = writeOnce(t.Context(), uri, 5*time.Second)
+		nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, replies))
+	}
+	knownissue.ExpectFailure(t, "A new writer waits for the queued writes of a shared attachment", err)
+}
+
 func TestSharedAttachmentFinishesWriteBeforeDisconnection(t *testing.T) {
 	controller, owner := nbdtest.StartController(t), nbdtest.NewBackend()
 	volume, blocking := owner.AddVolume("db", nbdtest.NewVolume(1<<20)), &blockingBackend{Backend: owner}

@@ -13,6 +13,7 @@ import (
 	"github.com/epochvol/epochvol/client"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func TestStalledVolumesShareOneBudgetAndLeaveSomeToOthers(t *testing.T) {
@@ -29,6 +30,18 @@ func TestStalledVolumesWithDistinctLimitsLeaveMemoryToOtherNodes(t *testing.T) {
 
 // checkWritesBesideWaitingVolumes writes to a volume of north-1 while stalledCount others get no reply.
 func checkWritesBesideWaitingVolumes(t *testing.T, stalledCount int, stalledNode string, stalledBandwidthBytes, bandwidthStepBytes uint64) {
+	nbdtest.RequireSuccess(t, writeBesideWaitingVolumes(t, stalledCount, stalledNode, stalledBandwidthBytes, bandwidthStepBytes, 0, time.Minute))
+}
+
+func TestLimitedVolumesLeaveMemoryToFasterLimitedVolume(t *testing.T) {
+	knownissue.ExpectFailure(t, "Limited volumes can delay a faster limited volume of their host",
+		writeBesideWaitingVolumes(t, 128, "north-1", 64<<10, 0, 7<<20, 5*time.Second))
+}
+
+// writeBesideWaitingVolumes returns an error unless the volume with maxBandwidthBytes completes its writes within timeout.
+func writeBesideWaitingVolumes(
+	t *testing.T, stalledCount int, stalledNode string, stalledBandwidthBytes, bandwidthStepBytes, maxBandwidthBytes uint64, timeout time.Duration,
+) error {
 	const maxRequestBytes, writeCount, writeBytes = 128 << 20, 24, 1 << 20
 	controller, owners := nbdtest.StartController(t), nbdtest.NewBackend()
 	server := nbdtest.StartServer(t, nbd.ServerOptions{Backend: owners})
@@ -65,16 +78,19 @@ func checkWritesBesideWaitingVolumes(t *testing.T, stalledCount int, stalledNode
 			guest.SubmitRequest(&nbd.Request{Command: nbd.CommandWrite, Length: writeBytes, Data: data, OnComplete: func(*nbd.Request) {}})
 		}
 	}
-	proxy, guest := attachVolume("healthy", "north-1", 0, nbdtest.NewVolume(writeBytes))
+	proxy, guest := attachVolume("healthy", "north-1", maxBandwidthBytes, nbdtest.NewVolume(writeBytes))
 	nbdtest.WaitUntil(t, "the stalled writes were charged to the host", func() bool {
 		return proxy.server.GetPooledBytes() >= maxRequestBytes/4
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	for range writeCount {
-		nbdtest.RequireSuccess(t, guest.WriteData(ctx, data, 0))
+		if err := guest.WriteData(ctx, data, 0); err != nil {
+			return err
+		}
 	}
 	if actual := proxy.server.GetPooledBytes(); actual > maxRequestBytes {
 		t.Errorf("the proxies hold %d bytes, expected at most %d", actual, maxRequestBytes)
 	}
+	return nil
 }

@@ -29,7 +29,7 @@ func (s *simulation) runReplicaChecks(task *eventloop.Task) {
 // its tail, the state at its horizon and at each pin, and for each range every block that was last written in it.
 func (i *instance) checkReplica(g *groupModel) {
 	replica := i.getReplica(g)
-	if replica.Record == nil || i.hasDiskError || i.mayBeDivergent() {
+	if replica.Record == nil || i.hasDiskError || i.node == i.simulation.divergentNode {
 		return
 	}
 	e := i.simulation.findEpoch(g, replica.Record.Epoch)
@@ -38,6 +38,9 @@ func (i *instance) checkReplica(g *groupModel) {
 	}
 	if follower := replica.Record.FindFollower(i.name); follower != nil && !i.simulation.isStoreLost(follower.Member) {
 		i.checkRetention(e, follower.Number, getReplicaEnd(replica.ReplicaState))
+	}
+	if i.mayBeDivergent() {
+		return
 	}
 	err := i.compareTail(e, replica)
 	if replica.OptionalCopy.GetIsEvicted() {
