@@ -31,3 +31,5 @@
 **Cost.** Each start makes the member and its peers read all records. If the only two running members differ, neither becomes active until the third returns. Beside a majority of a044907 there is no digest, so the comparison follows the next controller's upgrade. A lagging voter that installs a damaged leader's snapshot before a third member has answered [can confirm it](bug-damaged-leader-confirmed-by-its-copy.md).
 
 **Tests.** `TestMemberWithMissingDatabaseEntriesIsReplaced`, `TestThirdMemberDecidesWhichDatabaseIsDamaged`, `TestDatabaseWithOverlappingPagesIsRefused` and `TestControllerWhoseStartsPanicIsReplaced` fail without the fix.
+
+`TestReplacementThatWouldStopTheQuorumIsRefused` then failed once under load, because it asked a leader whose comparison had not ended. The tests' clusters now wait for it at their start.

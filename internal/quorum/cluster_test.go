@@ -61,6 +61,13 @@ func startTestCluster(t *testing.T) *testCluster {
 	c := newTestCluster(t)
 	c.startMembers(true, 0, 1, 2)
 	c.waitUntilReady(0, 1, 2)
+	// Until then a member answers "unavailable" instead of the result that a test expects.
+	for _, member := range c.members {
+		c.waitUntil("a peer has confirmed the member's records", func() bool {
+			server := member.server.Load()
+			return server != nil && server.isVerified()
+		})
+	}
 	return c
 }
 
