@@ -28,7 +28,7 @@
 
 **Rejected.** etcd's initial hash check needs equal compaction revisions, and does not say which member is damaged. bbolt's page walk panics in another goroutine. A digest that each transaction updates would make independent transactions conflict, and an a044907 leader would not update it.
 
-**Cost.** Each start makes the member and its peers read all records. If the only two running members differ, neither becomes active until the third returns. Beside a majority of a044907 there is no digest, so the comparison follows the next controller's upgrade. A lagging voter that installs a damaged leader's snapshot before a third member has answered [can confirm it](bug-damaged-leader-confirmed-by-its-copy.md).
+**Cost.** Each start makes the member and its peers read all records. If the only two running members differ, neither becomes active until the third returns. Beside a majority of a044907 there is no digest, so the comparison follows the next controller's upgrade. A lagging voter that installs a damaged leader's snapshot before a third member has answered [could confirm it](bug-damaged-leader-confirmed-by-its-copy.md).
 
 **Tests.** `TestMemberWithMissingDatabaseEntriesIsReplaced`, `TestThirdMemberDecidesWhichDatabaseIsDamaged`, `TestDatabaseWithOverlappingPagesIsRefused` and `TestControllerWhoseStartsPanicIsReplaced` fail without the fix.
 

@@ -1,11 +1,6 @@
 package quorum
 
-import (
-	"fmt"
-	"testing"
-
-	"github.com/epochvol/epochvol/test/knownissue"
-)
+import "testing"
 
 // startClusterWithLaggingVoter stops every member. Member 2 needs a snapshot, and path is the database of member 0.
 func startClusterWithLaggingVoter(t *testing.T) (c *testCluster, path string) {
@@ -24,12 +19,10 @@ func TestLeaderWithValidButOutdatedPage(t *testing.T) {
 	c, path := startClusterWithLaggingVoter(t)
 	c.removeEntry(path, "key-50")
 	c.startMembers(false, 0, 2)
-	var err error
-	keyCount := len(c.readSnapshot(0).Events)
-	if keyCount == storedKeyCount-1 {
-		err = fmt.Errorf("the leader returns %d keys, expected %d or no answer", keyCount, storedKeyCount)
-	}
-	knownissue.ExpectFailure(t, "A lagging controller can confirm a leader whose disk has lost a write", err)
+	c.checkStaysStopped(0)
+	c.startMembers(false, 1)
+	c.checkKeyCount(2)
+	c.checkKeyCount(0)
 }
 
 func TestLaggingVoterDoesNotCopyDatabaseWithWrongElementCount(t *testing.T) {

@@ -13,11 +13,9 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
-	"google.golang.org/protobuf/proto"
 )
 
 const databaseLockTimeout = 10 * time.Second
@@ -26,6 +24,8 @@ const databaseLockTimeout = 10 * time.Second
 type databaseSummary struct {
 	appliedIndex uint64
 	voterNames   []string
+	digest       revisionDigest
+	storedDigest []byte
 }
 
 // checkDatabase returns an error unless etcd can start from the database and a log that begins
@@ -75,7 +75,10 @@ func scanDatabase(path string) (summary databaseSummary, err error) {
 		if err := pages.checkTree(uint64(transaction.Cursor().Bucket().Root())); err != nil {
 			return err
 		}
-		return transaction.ForEach(summary.scanBucket)
+		if err := transaction.ForEach(summary.scanBucket); err != nil {
+			return err
+		}
+		return summary.digest.checkAgainstStored(decodeStoredDigest(summary.storedDigest, summary.appliedIndex))
 	})
 	return summary, err
 }
@@ -96,7 +99,9 @@ func (s *databaseSummary) scanBucket(name []byte, bucket *bbolt.Bucket) error {
 func (s *databaseSummary) decodeEntry(bucketName, key, value []byte) error {
 	switch {
 	case bytes.Equal(bucketName, schema.Key.Name()):
-		return proto.Unmarshal(value, &mvccpb.KeyValue{})
+		return s.digest.addEntry(key, value)
+	case bytes.Equal(bucketName, schema.Meta.Name()) && bytes.Equal(key, storedDigestKey):
+		s.storedDigest = bytes.Clone(value)
 	case bytes.Equal(bucketName, schema.Meta.Name()) && bytes.Equal(key, schema.MetaConsistentIndexKeyName):
 		s.appliedIndex = binary.BigEndian.Uint64(value)
 	case bytes.Equal(bucketName, schema.Members.Name()):

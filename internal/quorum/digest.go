@@ -16,7 +16,7 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// No checksum shows that a damaged page hides a record, or its latest revision. A member therefore compares its records
+// An earlier release stores no digest, and a damaged applied index voids it. A member therefore also compares its records
 // with those of its peers whenever etcd has indexed a database: at a start, and after a snapshot from the leader.
 // If a record disappears later, etcd ends the process on reading it.
 
@@ -40,11 +40,10 @@ const (
 var errUnverifiedDatabase = errors.New("no other controller has confirmed the records of this member")
 
 func computeDigest(snapshot Update) uint64 {
-	table := crc64.MakeTable(crc64.ECMA)
 	var digest uint64
 	for _, event := range snapshot.Events {
-		digest = crc64.Update(digest, table, binary.LittleEndian.AppendUint64([]byte(event.Key), uint64(event.Revision)))
-		digest = crc64.Update(digest, table, event.Value)
+		digest = crc64.Update(digest, digestTable, binary.LittleEndian.AppendUint64([]byte(event.Key), uint64(event.Revision)))
+		digest = crc64.Update(digest, digestTable, event.Value)
 	}
 	return digest
 }

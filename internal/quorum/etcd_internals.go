@@ -8,10 +8,12 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
+	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/raft/v3"
 )
 
-// etcd has no interface for Raft's status, its outgoing messages or its dialer, so this file alone uses unexported fields.
+// etcd has no interface for Raft's status, its outgoing messages, its dialer or its commits, so this file alone uses unexported fields.
 // With a version of etcd that changes one's name or type it panics, in every test that starts a member.
 
 // getField returns the address of the field of *structure that the nested names select.
@@ -29,6 +31,15 @@ func installAppendFilter(server *etcdserver.EtcdServer) *appendFilter {
 	filter := &appendFilter{Transport: (*transport).(*rafthttp.Transport), raftNode: *getField[raft.Node](server, "r", "Node")}
 	*transport = filter
 	return filter
+}
+
+// installDigestWriter requires that server has not started. The hooks also serve each later database.
+func installDigestWriter(server *etcdserver.EtcdServer, reportCorruption func(error)) {
+	transaction := server.Backend().BatchTx()
+	transaction.LockOutsideApply()
+	defer transaction.Unlock()
+	indexer := getField[cindex.ConsistentIndexer](*getField[*storage.BackendHooks](server, "beHooks"), "indexer")
+	*indexer = &digestWriter{ConsistentIndexer: *indexer, reportCorruption: reportCorruption}
 }
 
 // isMemberConnected reports whether the member with id has a working stream, or has recently answered this leader.

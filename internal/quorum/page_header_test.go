@@ -46,10 +46,7 @@ func (c *testCluster) damageKeyPages(path, key string, damagePage func(page []by
 
 // removeEntry removes key from the database at path. The pages stay valid, as after a lost write of the disk.
 func (c *testCluster) removeEntry(path, key string) {
-	database, err := bbolt.Open(path, 0o600, nil)
-	c.checkError(err)
-	defer database.Close()
-	c.checkError(database.Update(func(transaction *bbolt.Tx) error {
+	c.updateDatabase(path, func(transaction *bbolt.Tx) error {
 		cursor := transaction.Bucket([]byte("key")).Cursor()
 		for _, value := cursor.First(); value != nil; _, value = cursor.Next() {
 			if bytes.Contains(value, []byte(key)) {
@@ -57,7 +54,20 @@ func (c *testCluster) removeEntry(path, key string) {
 			}
 		}
 		return fmt.Errorf("no entry has the key %s", key)
-	}))
+	})
+}
+
+// removeEntryAndDigest leaves a database like a damaged one of an earlier release, which only a comparison detects.
+func (c *testCluster) removeEntryAndDigest(path, key string) {
+	c.removeEntry(path, key)
+	c.updateDatabase(path, func(transaction *bbolt.Tx) error { return transaction.Bucket([]byte("meta")).Delete(storedDigestKey) })
+}
+
+func (c *testCluster) updateDatabase(path string, update func(*bbolt.Tx) error) {
+	database, err := bbolt.Open(path, 0o600, nil)
+	c.checkError(err)
+	defer database.Close()
+	c.checkError(database.Update(update))
 }
 
 func hideLastElement(page []byte) {
@@ -73,7 +83,7 @@ func TestMemberWithMissingDatabaseEntriesIsReplaced(t *testing.T) {
 			t.Parallel()
 			c := startTestCluster(t)
 			intactIDs := [2]uint64{c.getMemberID(1), c.getMemberID(2)}
-			c.removeEntry(c.storeKeysAndStop(), key)
+			c.removeEntryAndDigest(c.storeKeysAndStop(), key)
 			c.startMembers(false, 0)
 			c.checkKeyCount(0)
 			if actualIDs := [2]uint64{c.getMemberID(1), c.getMemberID(2)}; actualIDs != intactIDs {
@@ -94,7 +104,7 @@ func TestThirdMemberDecidesWhichDatabaseIsDamaged(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t)
 	intactID := c.getMemberID(1)
-	c.removeEntry(c.storeKeysAndStop(), "key-50")
+	c.removeEntryAndDigest(c.storeKeysAndStop(), "key-50")
 	c.stopMembers(1, 2)
 	c.startMembers(false, 0, 1)
 	c.findLeader()

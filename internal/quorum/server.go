@@ -47,7 +47,7 @@ type runningServer struct {
 	peerHandler http.Handler
 	// raftNode has Raft's own status. Its Applied advances only after the log is durable, while etcd's AppliedIndex can run ahead of the log.
 	raftNode raft.Node
-	// isCorrupt means that a record in the database has failed its checksum, or that the records differ from the peers'.
+	// isCorrupt means that a record in the database has failed its checksum, or that the records differ from the stored digest or the peers'.
 	isCorrupt atomic.Bool
 	// verifiedBackend is the database that verifyDatabases has accepted, or nil.
 	verifiedBackend atomic.Pointer[backend.Backend]
@@ -121,11 +121,14 @@ func (m *Member) startServer(plan startPlan, peerTransport *peerTransport) (*run
 	}
 	filter := installAppendFilter(server)
 	m.replaceDialers(server, filter.Transport)
+	running := &runningServer{EtcdServer: server, raftNode: filter.raftNode}
+	installDigestWriter(server, func(err error) {
+		m.logger.Error("the database is damaged; this member asks to be replaced", "error", err)
+		running.isCorrupt.Store(true)
+	})
 	server.Start()
-	return &runningServer{
-		EtcdServer: server, client: v3client.New(server), raftNode: filter.raftNode,
-		peerHandler: filter.trackStreams(etcdhttp.NewPeerHandler(logger, server)),
-	}, nil
+	running.client, running.peerHandler = v3client.New(server), filter.trackStreams(etcdhttp.NewPeerHandler(logger, server))
+	return running, nil
 }
 
 func (s *runningServer) isLeader() bool {
