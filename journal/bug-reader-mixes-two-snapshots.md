@@ -22,9 +22,6 @@ recent names, and marks a snapshot that reuses one. Nodes and proxies then requi
 
 **Cost.** A script that reuses a name and builds its own URI is refused, and must use the printed one. The record grows by up to 512 bytes.
 
-**Bounds.** A name is forgotten once at least 96 other names have followed its deletion, so a reader would have to stay disconnected through all of those.
-A proxy's empty name still selects whichever snapshot with a new name is served at that address.
-
 **Test.** `TestReconnectionByNameDoesNotReachALaterSnapshot` read the later snapshot without the fix.
 
 ## A volume that is created again
@@ -39,3 +36,15 @@ A rebuild of the quorum between deletion and creation forgets them, and so does 
 **Test.** `TestPlainNameDoesNotReachSnapshotOfRecreatedVolume` fails without the fix. The script's reader now gets `EIO`.
 
 The backup recipe built a plain URI, which is refused once a name is reused. It now takes the printed one, and `TestIncrementalBackupOfZerosAndResize` runs it with a reused name.
+
+## What remains
+
+A name is forgotten once at least 96 other names have followed its deletion. A reader that stays open through all of those, and then reconnects with the
+plain name, reads the later snapshot. A proxy's empty name likewise selects whichever snapshot with a new name is served at that address.
+
+**Why it stays.** The server cannot tell that reader from a new one, since both send the same handshake. So it would have to refuse each name that it cannot prove
+to be new. A record of bounded size cannot prove that for every name: more sets of used names exist than it has states. Refusing when in doubt would end
+the documented backup commands of a044907 at a volume's 129th daily snapshot. An unbounded list would grow by 35 KB a year with hourly snapshots, in a record
+that every change of the group rewrites. The empty name means the address's present export by definition. Neither variant was built.
+
+**Tests.** `TestSnapshotNameIsRememberedThrough127OtherNames` passes, and the one with 128 is expected to fail.

@@ -22,8 +22,6 @@ Reviews found these tests less strict than at a044907:
 They also found these gaps:
 
 - The tests of failovers on full nodes pass if a witness drops its confirmed range with an abandoned fetch, or without `hasReserve`.
-- The simulation counts a lost store twice if it leaves a group and joins it again.
-- The tests in network namespaces wait two minutes, so they would miss a slow takeover.
 
 ## From an independent test of full nodes
 None of these has been reproduced.

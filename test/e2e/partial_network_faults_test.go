@@ -21,10 +21,17 @@ func (c *namespaceCluster) startWrittenVolume(region, standbyRegion string) (*vo
 
 // waitForTakeover waits until a node other than the owner in previous serves the volume.
 func (c *namespaceCluster) waitForTakeover(previous *volume) *volume {
+	// maxDuration is the default node_timeout, after which even the standby would take over.
+	const maxDuration = 30 * time.Second
 	c.t.Helper()
-	return c.waitForVolume(previous.GetName(), "a new owner", func(v *volume) bool {
+	startTime := time.Now()
+	current := c.waitForVolume(previous.GetName(), "a new owner", func(v *volume) bool {
 		return v.GetIsServing() && v.GetNode() != previous.GetNode()
 	})
+	if duration := time.Since(startTime); duration > maxDuration || current.GetNode() != previous.GetMirrorNode() {
+		c.t.Errorf("%s took over after %v, expected the mirror %s within %v", current.GetNode(), duration, previous.GetMirrorNode(), maxDuration)
+	}
+	return current
 }
 
 func TestRegionWithBlockedPeerPortFailsOver(t *testing.T) {

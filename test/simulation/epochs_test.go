@@ -61,7 +61,7 @@ func (s *simulation) observeChange(t *term, event quorum.Event) {
 
 func (s *simulation) observeFloor(e *epochModel, floor uint64) {
 	// A lost store of the group may have confirmed an earlier epoch up to the fork.
-	if floor > max(e.confirmed, e.record.Floor) && (floor > e.getFork() || e.group.diskLossCount == 0) {
+	if floor > max(e.confirmed, e.record.Floor) && (floor > e.getFork() || len(e.group.lostStoreIDs) == 0) {
 		s.reportFailure("the floor of %s is %d, and only sequence %d was confirmed", e, floor, e.confirmed)
 	}
 	e.promised, e.floor = max(e.promised, floor), max(e.floor, floor)
@@ -82,7 +82,7 @@ func (s *simulation) observeGroup(t *term, id uint64, event quorum.Event) {
 	}
 	s.writeTrace("quorum: %s by %s: %s", g.name, t.name, lazyText(func() string { return describeRecord(record) }))
 	previous := g.record
-	g.diskLossCount += s.countLostStores(record, previous.ListNodes())
+	s.recordLostStores(g, record, previous.ListNodes())
 	if g.record = record; record.Epoch != previous.Epoch {
 		s.checkNewEpoch(g, previous)
 		s.checkReportBounds(t, s.findEpoch(g, previous.Epoch), previous.Followers)
@@ -109,7 +109,8 @@ func (s *simulation) observeGroup(t *term, id uint64, event quorum.Event) {
 func (s *simulation) addGroup(record *wire.GroupRecord) *groupModel {
 	g := &groupModel{name: fmt.Sprintf("group%d", len(s.groups)+1), record: record, snapshotMinimums: map[uint64]*operation{}}
 	g.id, g.epochs = store.GroupID(record.Id), []*epochModel{{group: g, number: 1, record: record}}
-	g.modes, g.diskLossCount = map[uint32]modeModel{}, s.countLostStores(record, nil)
+	g.modes, g.lostStoreIDs = map[uint32]modeModel{}, map[uint64]bool{}
+	s.recordLostStores(g, record, nil)
 	s.groups = append(s.groups, g)
 	return g
 }

@@ -79,28 +79,27 @@ func (s *simulation) countDiskLoss(n *node) {
 	s.faults.diskLossCount++
 	for _, g := range s.groups {
 		if slices.Contains(g.record.ListNodes(), n.name) {
-			g.diskLossCount++
+			g.lostStoreIDs[s.quorum.nodes[n.name].GetStoreId()] = true
 		}
 	}
 }
 
-// countLostStores counts the new members of record whose stores were lost before the quorum learned of it.
-func (s *simulation) countLostStores(record *wire.GroupRecord, previousNodes []string) (lostCount int) {
+// recordLostStores records the new members of record whose stores were lost before the quorum learned of it.
+func (s *simulation) recordLostStores(g *groupModel, record *wire.GroupRecord, previousNodes []string) {
 	members := []*wire.Member{record.Owner}
 	for _, follower := range record.Followers {
 		members = append(members, follower.Member)
 	}
 	for _, member := range members {
 		if s.isStoreLost(member) && !slices.Contains(previousNodes, member.Node) {
-			lostCount++
+			g.lostStoreIDs[member.StoreId] = true
 		}
 	}
-	return lostCount
 }
 
 // countDataLosses returns the number of lost disks and voided epochs of g.
 func (g *groupModel) countDataLosses() int {
-	lossCount := g.diskLossCount
+	lossCount := len(g.lostStoreIDs)
 	for _, e := range g.epochs {
 		if e.isVoid() {
 			lossCount++

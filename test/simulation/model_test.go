@@ -49,7 +49,7 @@ type groupModel struct {
 	modes            map[uint32]modeModel
 	// permittedTenants are those of the records since the last one that was fenced.
 	permittedTenants []string
-	diskLossCount    int
+	lostStoreIDs     map[uint64]bool
 }
 
 type epochModel struct {
