@@ -3,9 +3,11 @@ package attach
 import (
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/epochvol/epochvol/client"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
@@ -30,5 +32,17 @@ func TestStateFileOfALaterVersionIsRefused(t *testing.T) {
 	nbdtest.RequireSuccess(t, os.WriteFile(filepath.Join(directory, stateFileName), []byte(`{"version": 99}`), 0o600))
 	if _, err := loadRecords(directory); err == nil || !strings.Contains(err.Error(), "version is 99") {
 		t.Errorf("the error is %v, expected one that names version 99", err)
+	}
+}
+
+func TestJournalFileLoadsWhole(t *testing.T) {
+	write := client.LostWrite{Sequence: 1<<53 + 1, Epoch: 3, Offset: 1 << 40, Length: 512, Time: time.Unix(1e9, 1).UTC()}
+	discarded := client.LostWrite{Sequence: 7, Epoch: 2, Offset: 4096, Length: 1, Time: time.Unix(1e9, 0).UTC()}
+	expected := []client.SavedJournal{{
+		Volume: "db", VolumeID: "1.2", Generation: 2, Epoch: 3, ClientID: 1<<63 + 1, Writes: []client.LostWrite{write}, NewestDiscarded: discarded,
+	}}
+	var actual []client.SavedJournal
+	if _, err := loadJSON(filepath.Join("testdata/format-2", journalFileName), &actual); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("journals=%+v err=%v, expected %+v", actual, err, expected)
 	}
 }
