@@ -109,6 +109,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 	c.planOptionalCopy(g, status, &edit, p)
 	c.planStandbyReturn(&edit, p.now)
 	c.planRoles(g, status, &edit, p)
+	c.planInterimEnd(status, &edit, p)
 	c.planReplacement(g, status, &edit, p)
 	c.planInterimStandby(g, status, &edit, p)
 	c.planMirrorMove(&edit, status, p)

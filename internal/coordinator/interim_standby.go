@@ -1,23 +1,22 @@
 package coordinator
 
-import "github.com/epochvol/epochvol/internal/wire"
+import (
+	"slices"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
 
 // What the witness receives while the standby's node is absent must cross a link between regions before
-// a failover. After node_timeout, another node of the standby's region therefore takes the log. That
-// interim standby copies no older block until rebuild_delay, and planStandbyReuse replaces it with the returning node.
+// a failover. After node_timeout, another node of the standby's region therefore receives the log too.
+// That interim standby is a learner that copies no older block. No confirmation or lease depends on it,
+// so no recovery waits for it. If the absent node does not return, it becomes an ordinary learner.
 
 // maxAwaitedBacklogBytes is what the slowest supported link carries in a minute.
 const maxAwaitedBacklogBytes = 30e6
 
-// planInterimStandby names a successor for an absent standby, and lets it start its copy once the wait has ended.
+// planInterimStandby replaces an absent standby with a retired copy of its region, or else names an interim standby.
 func (c *Coordinator) planInterimStandby(g *group, status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
 	const role = wire.Role_ROLE_STANDBY
-	for _, follower := range edit.record.Followers {
-		if follower.AwaitedNode != "" && !c.isAwaitingFormerStandby(edit.record, follower, p) {
-			edit.editFollower(follower).AwaitedNode = ""
-		}
-	}
-	c.planUnsuppliedInterimStandby(status, edit, p)
 	absent := c.findStore(c.findListedStandby(edit.record))
 	if absent == nil || !c.isTimedOut(absent, p.now) || c.needsStandbyRebuild(edit.record, absent, p.now) {
 		return
@@ -25,45 +24,51 @@ func (c *Coordinator) planInterimStandby(g *group, status *wire.GroupStatus, edi
 	if !status.IsServing || edit.record.FindLearner(role) != nil {
 		return
 	}
-	standby, awaitedNode := edit.record.FindCountedFollower(role), ""
+	owner := c.nodes[g.record.Owner.Node]
 	// The former mirror of a region that has returned needs only the changes, so it waits for nobody.
 	successor := c.findRetiredCopy(edit.record, func(n *node) bool {
 		return n.region == absent.region && canReuseCopy(edit.record, n, p)
 	})
-	if successor == nil && c.hasFormatVersion(3) && c.expectsLargeBacklog(g, absent) {
-		request := p.createRequest(c.nodes[g.record.Owner.Node], absent.region, role, edit.record)
-		successor, awaitedNode = c.nodes[p.FindCopyNode(request)], absent.record.Name
-	}
-	if successor == nil {
+	if successor != nil {
+		if standby := edit.record.FindCountedFollower(role); standby != nil {
+			edit.beginRemoval(standby)
+		}
+		p.countChoice(owner, successor, role, edit.record)
+		edit.addFollower(successor, role)
 		return
 	}
-	p.countChoice(c.nodes[g.record.Owner.Node], successor, role, edit.record)
-	edit.addFollower(successor, role)
-	if standby.GetAwaitedNode() == "" { // After a second absence, the copy starts at once.
-		edit.record.FindFollower(successor.record.Name).AwaitedNode = awaitedNode
+	if !c.hasFormatVersion(3) || !c.expectsLargeBacklog(g, absent) {
+		return
 	}
-	if standby != nil {
-		edit.beginRemoval(standby)
+	if n := c.nodes[p.FindCopyNode(p.createRequest(owner, absent.region, role, edit.record))]; n != nil && canReuseCopy(edit.record, n, p) {
+		p.countChoice(owner, n, role, edit.record)
+		edit.addLearner(n, role)
+		edit.record.FindLearner(role).AwaitedNode = absent.record.Name
 	}
 }
 
-// planUnsuppliedInterimStandby gives the returned node its role at once if the owner's log does not reach the
-// interim standby. A learner needs the owner's link too, and the relay supplies only a counted standby that has the older blocks.
-func (c *Coordinator) planUnsuppliedInterimStandby(status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
-	interim := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
-	if interim.GetAwaitedNode() == "" || status.IsStandbyCurrent || status.IsStandbyComplete {
+// planInterimEnd lets the interim standby start its copy if the awaited node needs a replacement.
+// It drops an interim standby that is unusable, or whose awaited node has caught up or lost its role.
+func (c *Coordinator) planInterimEnd(status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
+	index := slices.IndexFunc(edit.record.Followers, func(follower *wire.Follower) bool { return follower.AwaitedNode != "" })
+	if index < 0 {
 		return
 	}
-	former := edit.record.FindFollower(interim.AwaitedNode)
-	n := c.findStore(former.Member)
-	if former.State == wire.FollowerState_FOLLOWER_STATE_REMOVING || !canReuseCopy(edit.record, n, p) {
-		return
+	record, interim := edit.record, edit.record.Followers[index]
+	n, awaited := c.findStore(interim.Member), c.findStore(record.FindFollower(interim.AwaitedNode).GetMember())
+	standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+	needsCopy := awaited == nil || isLeaving(record, awaited) || c.needsStandbyRebuild(record, awaited, p.now)
+	switch {
+	case interim.State != wire.FollowerState_FOLLOWER_STATE_LEARNER:
+		edit.editFollower(interim).AwaitedNode = ""
+	case n == nil || c.isTimedOut(n, p.now) || isLeaving(record, n) || n.status.GetIsFirstCopyPaused(),
+		needsCopy && !p.isAvailable(n),
+		standby != nil && standby.Member.Node != interim.AwaitedNode,
+		status.IsStandbyComplete && status.IsStandbyCurrent && awaited.isUp(p.now):
+		edit.dropFollower(interim.Member.Node)
+	case needsCopy:
+		edit.editFollower(interim).AwaitedNode = ""
 	}
-	edit.addFollower(n, wire.Role_ROLE_STANDBY)
-	edit.beginRemoval(interim)
-	// It has only a part of the log, which it relays like any retired witness.
-	source := edit.editFollower(interim)
-	source.Role, source.AwaitedNode = wire.Role_ROLE_WITNESS, ""
 }
 
 // expectsLargeBacklog reports whether the groups of absent, at the write rate of g, would exceed
@@ -71,19 +76,4 @@ func (c *Coordinator) planUnsuppliedInterimStandby(status *wire.GroupStatus, edi
 func (c *Coordinator) expectsLargeBacklog(g *group, absent *node) bool {
 	bytesPerSecond := float64(c.getGroupLoad(g).WriteBytesPerSecond) * float64(len(absent.groups))
 	return bytesPerSecond*c.options.Cluster.Timeouts.RebuildDelay.Seconds() > maxAwaitedBacklogBytes
-}
-
-// isAwaitingFormerStandby reports whether interim is still the standby, and its awaited node may still replace it.
-func (c *Coordinator) isAwaitingFormerStandby(record *wire.GroupRecord, interim *wire.Follower, p *placementBatch) bool {
-	former := record.FindFollower(interim.AwaitedNode)
-	n := c.findStore(former.GetMember())
-	switch {
-	case interim.Number != record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetNumber():
-		return false
-	case n == nil || isLeaving(record, n) || c.needsStandbyRebuild(record, n, p.now):
-		return false
-	}
-	// A node that has returned slow or full does not become a learner.
-	isUnusable := n.isUp(p.now) && p.now-n.processTime >= c.options.Cluster.Timeouts.NodeTimeout && !canReuseCopy(record, n, p)
-	return !isUnusable
 }

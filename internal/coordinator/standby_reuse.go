@@ -21,8 +21,13 @@ func (c *Coordinator) needsStandbyRebuild(record *wire.GroupRecord, n *node, now
 
 func (c *Coordinator) canWitnessTakeTail(record *wire.GroupRecord, now time.Duration) bool {
 	witness := c.findStore(record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember())
+	// The silence since the owner's last reply may be the owner's own failure.
+	var ownerSilence time.Duration
+	if owner := c.nodes[record.Owner.Node]; owner != nil {
+		ownerSilence = now - owner.replyTime
+	}
 	return witness.isUp(now) && !witness.status.IsFirstCopyPaused &&
-		witness.getPeerSilence(record.Owner.Node) < witnessTimeout
+		witness.getPeerSilence(record.Owner.Node)-ownerSilence < witnessTimeout
 }
 
 // canRebuildStandbyInRegion reports whether the standby's node is down, and another node of
@@ -34,7 +39,7 @@ func (c *Coordinator) canRebuildStandbyInRegion(record *wire.GroupRecord, p *pla
 		n := c.findStore(follower.Member)
 		isStandby := follower == counted || counted == nil && follower.Role == role
 		return isStandby && n != nil && !n.isUp(p.now) &&
-			p.FindCopyNode(p.createRequest(owner, n.region, role, record)) != ""
+			(record.FindLearner(role) != nil || p.FindCopyNode(p.createRequest(owner, n.region, role, record)) != "")
 	})
 }
 
@@ -73,8 +78,7 @@ func (c *Coordinator) planStandbyReuse(g *group, status *wire.GroupStatus, edit 
 	case standby == nil:
 	case standby.Number != status.StandbyNumber:
 		g.standbyFailTime = 0 // That time describes its predecessor.
-	case status.IsStandbyCurrent && (status.MissingBytes > 0 || standby.AwaitedNode != "" && !status.IsStandbyComplete) &&
-		status.LearnerNumber == 0 &&
+	case status.IsStandbyCurrent && status.MissingBytes > 0 && status.LearnerNumber == 0 &&
 		edit.record.FindLearner(role) == nil:
 		n := c.findRetiredCopy(edit.record, func(n *node) bool {
 			return n.region.name == standby.Member.Region && canReuseCopy(edit.record, n, p)

@@ -18,6 +18,9 @@ const spaceAdvice = "Add a node or free space"
 // planReplacement moves a standby that is gone, or that the group is leaving, to another node of its region.
 func (c *Coordinator) planReplacement(g *group, status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
 	standby, learner := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY), edit.record.FindLearner(wire.Role_ROLE_STANDBY)
+	if learner.GetAwaitedNode() != "" {
+		return // planInterimEnd decides on it.
+	}
 	n, destination := c.findStore(standby.GetMember()), c.findStore(learner.GetMember())
 	isGone := func(n *node) bool { return n == nil || c.isTimedOut(n, p.now) }
 	needsReplacement := n == nil || c.needsStandbyRebuild(edit.record, n, p.now) || isLeaving(edit.record, n) ||

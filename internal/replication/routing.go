@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/replication/flow"
@@ -86,9 +85,17 @@ func (o *owner) hasFormerStandby() bool {
 	return o.witness.isComplete() && o.witness.isActive && o.witness.end > 0 && !o.standby.isComplete()
 }
 
+// findCopyingLearner returns the learner, or nil if there is none or it is an interim standby.
+func (o *owner) findCopyingLearner() *stream {
+	if o.learner == nil || o.learner.follower.AwaitedNode != "" {
+		return nil
+	}
+	return o.learner
+}
+
 // findSecondCopy returns the learner or the former standby if it receives the log, and otherwise nil.
 func (o *owner) findSecondCopy(now time.Duration) *stream {
-	s := o.learner
+	s := o.findCopyingLearner()
 	if s == nil && o.hasFormerStandby() {
 		s = o.witness
 	}
@@ -108,12 +115,6 @@ func (o *owner) takeSecondCopyBytes(sequence store.Sequence, now time.Duration) 
 // areHolesCovered reports whether the witness holds what the standby lacks. The live log then needs only the
 // standby, which halves the traffic during a backfill. Each further interruption adds a range, so their number is bounded.
 func (o *owner) areHolesCovered() bool {
-	witnessRanges := o.witness.listRanges()
-	ranges := append(o.standby.listRanges(), witnessRanges...)
-	firstIndex := slices.IndexFunc(witnessRanges, func(held *wire.SequenceRange) bool { return held.Start < held.End })
-	if o.standby.follower.AwaitedNode != "" && firstIndex >= 0 {
-		// The witness took over from the awaited node.
-		ranges = append(ranges, &wire.SequenceRange{End: witnessRanges[firstIndex].Start})
-	}
+	ranges := append(o.standby.listRanges(), o.witness.listRanges()...)
 	return len(o.witness.rangeBounds) <= 2*maxIdleWitnessRangeCount && wire.GetChainEnd(ranges) >= uint64(o.standby.end)
 }

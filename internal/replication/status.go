@@ -90,10 +90,10 @@ func (g *group) getStatus(now time.Duration) *wire.GroupStatus {
 	if s := o.standby; s != nil && !s.isResponsive(now) {
 		status.AbsentStandbyEnd = uint64(min(s.getCompleteEnd(), o.confirmed))
 	}
-	if s := o.learner; s != nil {
+	if s := o.findCopyingLearner(); s != nil {
 		status.LearnerNumber, status.IsLearnerReady = s.follower.Number, s.hasCopy() && s.isCurrent(now)
 	}
-	if s := cmp.Or(o.learner, o.standby); s != nil {
+	if s := cmp.Or(o.findCopyingLearner(), o.standby); s != nil {
 		if status.Backfill = s.backfill; s.getCompleteEnd() == 0 && !s.isComplete() {
 			status.MissingBytes = o.load.dataBytes - min(o.load.dataBytes, s.backfill.GetTransferredBytes())
 		}
@@ -148,7 +148,7 @@ func (o *owner) listRemoteRanges(now time.Duration) (reachable, all []*wire.Sequ
 			reachable = append(reachable, ranges...)
 		}
 	}
-	all = append(all, o.learner.listRanges()...) // It may be a former standby.
+	all = append(all, o.findCopyingLearner().listRanges()...) // It may be a former standby.
 	for _, s := range o.formerStreams {
 		if s.peer.record.GetStoreId() == s.follower.Member.StoreId {
 			all = append(all, s.listRanges()...)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/wire"
 	"github.com/epochvol/epochvol/test/knownissue"
 )
@@ -32,7 +33,56 @@ func (c *backlogScenario) fillVolumesWithoutStandby() (powerOn func()) {
 }
 
 func hasInterimStandby(g *groupModel) bool {
-	return g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetAwaitedNode() != ""
+	return slices.ContainsFunc(g.record.Followers, func(follower *wire.Follower) bool { return follower.AwaitedNode != "" })
+}
+
+func (c *backlogScenario) findInterimNode() *node {
+	if !slices.ContainsFunc(c.groups, hasInterimStandby) {
+		c.reportFailure("no group has an interim standby")
+	}
+	return c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.region == north && n != c.standby })]
+}
+
+func TestFailoverDoesNotNeedADeadInterimStandby(t *testing.T) {
+	t.Parallel()
+	for name, catchUpTime := range map[string]time.Duration{"as the standby starts": 0, "during its catch-up": 8 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			runBacklogScenarioOnNodes(t, 2, func(c *backlogScenario) {
+				powerOn := c.fillVolumesWithoutStandby()
+				groups := slices.DeleteFunc(slices.Clone(c.groups), func(g *groupModel) bool { return !hasInterimStandby(g) })
+				backfillRate := c.backfillRate
+				c.backfillRate, c.network.relayBytesPerSecond = store.BlockSizeBytes, 0
+				defer (&reuseScenario{scenario: c.scenario}).powerOffNode(c.findInterimNode())()
+				powerOn()
+				c.task.SleepFor(catchUpTime)
+				c.requireRecoveryWithin(3*backlogRegionTimeout, groups...)
+				c.backfillRate = backfillRate
+				c.restartNode(c.standby)
+			})
+		})
+	}
+}
+
+// The restart leaves a hole in the interim standby, and the later writes overwrite the blocks before it.
+func TestFailoverCombinesTheWitnessWithSeveralRangesOfTheInterimStandby(t *testing.T) {
+	runBacklogScenarioOnNodes(t, 2, func(c *backlogScenario) {
+		powerOn := c.fillVolumesWithoutStandby()
+		powerOnInterim := (&reuseScenario{scenario: c.scenario}).powerOffNode(c.findInterimNode())
+		for range 10 {
+			for _, writing := range c.connections {
+				c.submitWrite(writing, 2)
+			}
+			c.task.SleepFor(time.Second)
+		}
+		powerOnInterim()
+		c.task.SleepFor(5 * time.Second)
+		for _, c.connection = range c.connections {
+			c.writeBlocks(1, 3)
+		}
+		c.task.SleepFor(time.Second)
+		powerOn()
+		c.requireRecoveryWithin(promisedRecoveryTime, c.groups...)
+	})
 }
 
 func TestRecoveryIsBoundedAfterAnOutageOfTheStandbysNode(t *testing.T) {

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -145,6 +146,12 @@ func (g *Group) GetReceivedHoleBytes() uint64 {
 func (g *Group) fetchThroughFork(task *eventloop.Task, fetch *wire.GroupFetch, queue *FetchQueue) error {
 	g.fetch.isRunning = true
 	defer func() { g.fetch.isRunning = false }()
+	if interim := g.findInterimSource(fetch); interim != nil {
+		// After any other error, the witness still has the same writes.
+		if err := g.fetchInterimRanges(task, fetch, interim, queue); errors.Is(err, ErrReplicaChanged) {
+			return err
+		}
+	}
 	for g.getCompleteEnd() < store.Sequence(fetch.Fork) {
 		err := g.fetchNextRange(task, fetch, queue)
 		g.replica.ReconcileHoles()
@@ -167,9 +174,20 @@ func (g *Group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, que
 	if err != nil {
 		return err
 	}
+	return g.fetchSpan(task, fetch, source, store.Range{Start: start, End: end}, queue)
+}
+
+// fetchSpan adds span, or its first part, from source.
+func (g *Group) fetchSpan(task *eventloop.Task, fetch *wire.GroupFetch, source *wire.FetchSource, span store.Range, queue *FetchQueue) error {
+	start, end := span.Start, span.End
 	if indexedEnd := min(end, store.Sequence(source.Horizon)); start < indexedEnd {
 		// The source has these only as versions. They are all confirmed, so no fork lies among them.
-		return g.fetchVersions(task, source, store.Range{Start: start, End: indexedEnd}, queue)
+		span.End = indexedEnd
+		if hole := g.findHoleBelowInterimRange(fetch, source, span); hole != nil {
+			g.adoptSourceHorizon(hole, store.Sequence(source.Horizon))
+			return g.fillHole(task, source, hole, source.Horizon, queue)
+		}
+		return g.fetchVersions(task, source, span, queue)
 	}
 	for _, held := range g.getRanges() {
 		if held.Start > start {
