@@ -8,6 +8,8 @@
 
 **Fix.** If the interim standby is not current, the returned node becomes the counted standby at once. The interim one retires as a witness, and relays its part of the log like any retired witness. Nothing changed on the nodes.
 
+That rule has since been removed: the interim standby is now [a learner](bug-dead-interim-standby-blocks-failover.md), so the returned node is counted at once in every case.
+
 **Rejected.** Exchanging the two in every case would need no learner. But it would stop the writers if the owner reaches only the interim standby.
 
 **Cost.** None was found. While the standby's node is still away and the link is cut, only the witness has the new writes, as at a044907.

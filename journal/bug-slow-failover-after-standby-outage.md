@@ -7,10 +7,10 @@
 **Cause.** For up to `rebuild_delay`, only the witness received the log, and all of it had to cross a link between regions before a promotion. The candidate was chosen by sequences, not by bytes.
 
 **Fix, in part.**
-- After `node_timeout`, another node of the standby's region becomes an interim standby, and the witness stops receiving the log (`coordinator/interim_standby.go`). It copies no older block until `rebuild_delay`, so a reboot still costs only the changes. A failover fetches most of the outage's writes within the region. Groups whose load would leave under 30 MB for the node keep waiting as before.
+- After `node_timeout`, another node of the standby's region becomes an interim standby, and receives the log beside the witness (`coordinator/interim_standby.go`). It copies no older block until `rebuild_delay`, so a reboot still costs only the changes. A failover fetches most of the outage's writes within the region. Groups whose load would leave under 30 MB for the node keep waiting as before.
 - If another node of that region has a retired copy, such as the former mirror, it becomes the standby after `node_timeout`.
 
-**Cost.** Until the standby has caught up, a failover needs the interim standby's node too. An old owner that returns after its former mirror has replaced it needs a full copy within the region.
+**Cost.** The log crosses two links during the outage. An old owner that returns after its former mirror has replaced it needs a full copy within the region.
 
 **What remains.** The fetch is still unbounded if the standby's whole region was away, if that region has no other node with room, if the standby is slow instead of down, or if the writes before `node_timeout` far exceed the link. The volume is `degraded` meanwhile.
 
@@ -22,4 +22,4 @@ With the standby's region away, its survivors hold the old blocks and the witnes
 
 **A second attempt, not committed.** The copy in the witness's region started as soon as the standby was not current and the estimated fetch exceeded 60 s, instead of after `rebuild_delay`. The case above then took 11 s in one run, since its volume has only 4 KiB of older data. But `TestRecoveryIsBoundedAfterAnOutageOfTheStandbysRegion` still failed, and `TestStandbyThatReturnsBehindALargeBacklogCatchesUpFromTheWitness` failed too. Without a measured rate, 30 MB for a pair of nodes reach that estimate. Each reboot of a busy standby would thus start full copies of all its volumes between regions, and those help only if they end before the outage does.
 
-**A regression** of the interim standby has [its own entry](bug-interim-standby-blocks-relay.md).
+**Two regressions** of the interim standby have their own entries: [the relay](bug-interim-standby-blocks-relay.md) and [a blocked failover](bug-dead-interim-standby-blocks-failover.md).
