@@ -13,7 +13,6 @@ const (
 
 // createNextRecord returns the record of the epoch that owner begins at the chosen fork, and completes r.report.
 func (r *recovery) createNextRecord(owner *node, p *placementBatch) *wire.GroupRecord {
-	r.omitUnansweredWrites()
 	edit := recordEdit{record: r.record}
 	next, choice := edit.editRecord(), &r.choice
 	next.Epoch, next.MinNextEpoch = max(next.Epoch+1, next.MinNextEpoch), 0
@@ -70,7 +69,7 @@ func (r *recovery) createNextRecord(owner *node, p *placementBatch) *wire.GroupR
 	cutFormerTenantSequence(next, report)
 	report.OldOwnerIncarnation = r.record.OwnerIncarnation
 	report.OldMirror = r.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember()
-	if choice.fork > r.record.GetFork() { // An inherited write may have the time of another owner's clock.
+	if choice.fork > r.record.GetFork() && !choice.hasOmittedWrites { // An inherited write may have the time of another owner's clock.
 		report.ForkUnixNanoseconds = choice.forkUnixNanoseconds
 	}
 	if choice.isOwnerRestored && !choice.isLossless {

@@ -29,6 +29,8 @@ type forkChoice struct {
 	// lastKnownSequence is the highest sequence that is known to have been confirmed.
 	lastKnownSequence   uint64
 	forkUnixNanoseconds int64
+	// With hasOmittedWrites, forkUnixNanoseconds is the time of a write after the fork.
+	hasOmittedWrites bool
 	// intactOwner is the old owner if its store holds every acknowledged write, and otherwise nil.
 	intactOwner *sealedReplica
 	isLossless  bool

@@ -83,6 +83,9 @@ func (c *Coordinator) recoverGroups(task *eventloop.Task, recoveries []*recovery
 		r.err = c.checkReachability(r)
 	}
 	c.sealReplicas(task, recoveries)
+	for _, r := range listPending(recoveries) {
+		r.omitUnansweredWrites()
+	}
 	// A fetch can take seconds, so it delays only its own group. The groups without one are under nil.
 	var batches nodeBatches[*recovery]
 	for _, r := range recoveries {

@@ -1,19 +1,20 @@
 package coordinator
 
-// omitUnansweredWrites ends the fork of a mirror's promotion before its first large record that no remote
-// follower has confirmed. The new owner would have to deliver that record before it serves. The old owner
+// omitUnansweredWrites ends the fork of a lossless recovery before its first large record that no remote
+// follower has confirmed. That record would have to cross the link before the new owner serves. The old owner
 // has neither answered nor let anyone read it or a later write, so their clients resend them.
 func (r *recovery) omitUnansweredWrites() {
-	if !r.isMirrorPromotion() || !r.choice.isLossless {
-		return
-	}
+	// A rebuilt record may lack the floor of a removed follower's confirmations.
+	isRebuilt := r.record.MinNextEpoch != 0
 	floor := r.getPromotionFloor()
-	if !r.provesNoConfirmationAfter(floor) {
+	if !r.choice.isLossless || isRebuilt || !r.provesNoConfirmationAfter(floor) {
 		return
 	}
-	for _, sequence := range r.candidate.LargeRecordSequences {
-		if floor < sequence && sequence <= r.choice.fork {
-			r.choice.fork, r.choice.forkUnixNanoseconds = sequence-1, 0
+	for _, replica := range r.replicas {
+		for _, sequence := range replica.LargeRecordSequences {
+			if floor < sequence && sequence <= r.choice.fork {
+				r.choice.fork, r.choice.hasOmittedWrites = sequence-1, true
+			}
 		}
 	}
 }

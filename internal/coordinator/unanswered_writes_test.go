@@ -18,6 +18,8 @@ func TestPromotionOmitsOnlyLargeRecordsThatAreProvenUnconfirmed(t *testing.T) {
 		"witness is unsealed":  {func(r *recovery) { r.replicas = r.replicas[:witness] }, 9},
 		"standby is restored":  {func(r *recovery) { r.replicas[standby].isRestored = true }, 9},
 		"end is unproven":      {func(r *recovery) { r.replicas[standby].IsEndUnproven = true }, 9},
+		"record is rebuilt":    {func(r *recovery) { r.record.MinNextEpoch = 1001 }, 9},
+		"standby is candidate": {func(r *recovery) { r.candidate = r.replicas[standby] }, 5},
 		"standby is emptied":   {func(r *recovery) { r.replicas[standby].Ranges[0].End = 0 }, 9},
 	} {
 		r := &recovery{record: &wire.GroupRecord{Owner: &wire.Member{Node: "owner"}}, floor: 2}

@@ -122,7 +122,7 @@ func (o *owner) getInheritedLag(now time.Duration) time.Duration {
 		return 0
 	case entry.record.Sequence <= mark.sequence:
 		return now - mark.replyTime
-	case entry.record.Sequence <= mark.unansweredEnd:
+	case entry.record.Sequence <= mark.unansweredEnd, o.group.isOwnedLargeRecord(&entry.record):
 		return 0
 	}
 	for _, a := range o.group.arrivals {

@@ -6,6 +6,7 @@ import (
 	"github.com/epochvol/epochvol/internal/blockio"
 	"github.com/epochvol/epochvol/internal/replication/flow"
 	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // A follower allocates a whole record at its first fragment, and the fair order interleaves the
@@ -42,6 +43,26 @@ func (g *group) listLargeTailRecords() (sequences []uint64) {
 		}
 	}
 	return sequences
+}
+
+// listOwnedLargeRecords is listLargeTailRecords for the node that has owned the epoch, in any process.
+func (g *group) listOwnedLargeRecords() []uint64 {
+	saved := g.metadata.LargeRecords
+	if store.Epoch(saved.GetEpoch()) != g.getEpoch() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(saved.GetSequences()), func(sequence uint64) bool { return store.Sequence(sequence) <= g.horizon })
+}
+
+// isOwnedLargeRecord is false for a record of an earlier release, which answers large records early.
+func (g *group) isOwnedLargeRecord(record *store.Record) bool {
+	return isLargeRecord(record) && record.Epoch == store.Epoch(g.metadata.LargeRecords.GetEpoch())
+}
+
+// saveLargeRecord follows the owner's append of sequence, so that no crash leaves the entry without its record.
+func (g *group) saveLargeRecord(sequence store.Sequence) {
+	g.metadata.LargeRecords = &wire.LargeRecords{Epoch: uint64(g.getEpoch()), Sequences: append(g.listOwnedLargeRecords(), uint64(sequence))}
+	g.saveMetadata()
 }
 
 // getLargeRecordBytes returns the size of the stream's next record if that is large, and otherwise 0.

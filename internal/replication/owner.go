@@ -294,6 +294,9 @@ func (o *owner) appendRecord(entry logEntry) {
 	e, record := o.engine, &entry.record
 	record.Sequence, record.Epoch, record.UnixNanoseconds = o.appended+1, o.epoch, e.scheduler.GetWallTime().UnixNano()
 	o.group.appendRecord(record)
+	if isLargeRecord(record) {
+		o.group.saveLargeRecord(record.Sequence)
+	}
 	o.appendEntry(entry)
 	e.commit.pendingBytes += len(record.Data) + entryOverheadBytes
 	if !o.isAwaitingCommit {

@@ -76,6 +76,7 @@ func (g *group) describeReplica(now time.Duration) *wire.SealResult {
 		HasUnpinnedRanges:         g.engine.store.HasUnpinnedRanges(g.id),
 		LeaseRemainingNanoseconds: int64(max(0, g.leaseExpiry-now)), Times: g.describeSealTimes(now),
 		OwnerConfirmed: g.endProof.ownerConfirmed, IsEndUnproven: !g.endProof.isProven, DataBytes: g.size.dataBytes,
+		LargeRecordSequences: g.listOwnedLargeRecords(),
 	}
 	if g.isSealed() {
 		result.FetchedRecordCount = uint64(g.end - min(g.end, max(store.Sequence(g.metadata.SealedEnd), g.horizon)))

@@ -2337,7 +2337,7 @@ type SealResult struct {
 	// The epoch began before this process did, and the owner has sent it no StreamStart.confirmed.
 	// A restore of the disk may then have removed confirmed records unnoticed.
 	IsEndUnproven bool `protobuf:"varint,91,opt,name=is_end_unproven,json=isEndUnproven,proto3" json:"is_end_unproven,omitempty"`
-	// The records of a mirror's tail that the owner answers only once they are confirmed, in ascending order.
+	// From the owner and the mirror: the records that are answered only once they are confirmed, in ascending order.
 	LargeRecordSequences []uint64 `protobuf:"varint,170,rep,packed,name=large_record_sequences,json=largeRecordSequences,proto3" json:"large_record_sequences,omitempty"`
 	// The last measurement of the replica's data, or 0. It is recent on a nearly full node.
 	DataBytes       uint64           `protobuf:"varint,171,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`

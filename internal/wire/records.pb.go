@@ -3047,7 +3047,9 @@ type ReplicaMetadata struct {
 	// Absent if there are none.
 	UndoneDeletions *UndoneDeletions `protobuf:"bytes,160,opt,name=undone_deletions,json=undoneDeletions,proto3" json:"undone_deletions,omitempty"`
 	// Present from a rebuild of the quorum until the next epoch.
-	UsedIds       *UsedIds `protobuf:"bytes,161,opt,name=used_ids,json=usedIds,proto3" json:"used_ids,omitempty"`
+	UsedIds *UsedIds `protobuf:"bytes,161,opt,name=used_ids,json=usedIds,proto3" json:"used_ids,omitempty"`
+	// Saved by an owner after each large record.
+	LargeRecords  *LargeRecords `protobuf:"bytes,230,opt,name=large_records,json=largeRecords,proto3" json:"large_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3197,6 +3199,13 @@ func (x *ReplicaMetadata) GetUndoneDeletions() *UndoneDeletions {
 func (x *ReplicaMetadata) GetUsedIds() *UsedIds {
 	if x != nil {
 		return x.UsedIds
+	}
+	return nil
+}
+
+func (x *ReplicaMetadata) GetLargeRecords() *LargeRecords {
+	if x != nil {
+		return x.LargeRecords
 	}
 	return nil
 }
@@ -3478,6 +3487,59 @@ func (x *ReplyMark) GetSaveUnixNanoseconds() int64 {
 	return 0
 }
 
+// The records of one epoch that its owner answers only once they are confirmed. Confirmed ones may be omitted.
+type LargeRecords struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequences     []uint64               `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LargeRecords) Reset() {
+	*x = LargeRecords{}
+	mi := &file_records_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LargeRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LargeRecords) ProtoMessage() {}
+
+func (x *LargeRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LargeRecords.ProtoReflect.Descriptor instead.
+func (*LargeRecords) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *LargeRecords) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *LargeRecords) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
 // The registered nodes of the last list that a node has applied.
 type NodeDirectory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3488,7 +3550,7 @@ type NodeDirectory struct {
 
 func (x *NodeDirectory) Reset() {
 	*x = NodeDirectory{}
-	mi := &file_records_proto_msgTypes[34]
+	mi := &file_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3562,7 @@ func (x *NodeDirectory) String() string {
 func (*NodeDirectory) ProtoMessage() {}
 
 func (x *NodeDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[34]
+	mi := &file_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3575,7 @@ func (x *NodeDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDirectory.ProtoReflect.Descriptor instead.
 func (*NodeDirectory) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{34}
+	return file_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NodeDirectory) GetNodeNames() []string {
@@ -3533,7 +3595,7 @@ type DeletionRecord struct {
 
 func (x *DeletionRecord) Reset() {
 	*x = DeletionRecord{}
-	mi := &file_records_proto_msgTypes[35]
+	mi := &file_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3545,7 +3607,7 @@ func (x *DeletionRecord) String() string {
 func (*DeletionRecord) ProtoMessage() {}
 
 func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[35]
+	mi := &file_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3558,7 +3620,7 @@ func (x *DeletionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionRecord.ProtoReflect.Descriptor instead.
 func (*DeletionRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{35}
+	return file_records_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DeletionRecord) GetGroupIds() []uint64 {
@@ -3599,7 +3661,7 @@ type NodeMetadata struct {
 
 func (x *NodeMetadata) Reset() {
 	*x = NodeMetadata{}
-	mi := &file_records_proto_msgTypes[36]
+	mi := &file_records_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3611,7 +3673,7 @@ func (x *NodeMetadata) String() string {
 func (*NodeMetadata) ProtoMessage() {}
 
 func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[36]
+	mi := &file_records_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3624,7 +3686,7 @@ func (x *NodeMetadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMetadata.ProtoReflect.Descriptor instead.
 func (*NodeMetadata) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{36}
+	return file_records_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NodeMetadata) GetFormatVersion() uint32 {
@@ -3745,7 +3807,7 @@ type ExportCatalog struct {
 
 func (x *ExportCatalog) Reset() {
 	*x = ExportCatalog{}
-	mi := &file_records_proto_msgTypes[37]
+	mi := &file_records_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +3819,7 @@ func (x *ExportCatalog) String() string {
 func (*ExportCatalog) ProtoMessage() {}
 
 func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[37]
+	mi := &file_records_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +3832,7 @@ func (x *ExportCatalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCatalog.ProtoReflect.Descriptor instead.
 func (*ExportCatalog) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{37}
+	return file_records_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExportCatalog) GetVersion() uint64 {
@@ -3813,7 +3875,7 @@ type RequestRecord struct {
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_records_proto_msgTypes[38]
+	mi := &file_records_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3825,7 +3887,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[38]
+	mi := &file_records_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3838,7 +3900,7 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{38}
+	return file_records_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RequestRecord) GetErrorCode() uint32 {
@@ -3871,7 +3933,7 @@ type TenantRecord struct {
 
 func (x *TenantRecord) Reset() {
 	*x = TenantRecord{}
-	mi := &file_records_proto_msgTypes[39]
+	mi := &file_records_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3883,7 +3945,7 @@ func (x *TenantRecord) String() string {
 func (*TenantRecord) ProtoMessage() {}
 
 func (x *TenantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[39]
+	mi := &file_records_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3896,7 +3958,7 @@ func (x *TenantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantRecord.ProtoReflect.Descriptor instead.
 func (*TenantRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{39}
+	return file_records_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TenantRecord) GetQuotaBytes() uint64 {
@@ -3940,7 +4002,7 @@ type UndoneDeletions struct {
 
 func (x *UndoneDeletions) Reset() {
 	*x = UndoneDeletions{}
-	mi := &file_records_proto_msgTypes[40]
+	mi := &file_records_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3952,7 +4014,7 @@ func (x *UndoneDeletions) String() string {
 func (*UndoneDeletions) ProtoMessage() {}
 
 func (x *UndoneDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[40]
+	mi := &file_records_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3965,7 +4027,7 @@ func (x *UndoneDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoneDeletions.ProtoReflect.Descriptor instead.
 func (*UndoneDeletions) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{40}
+	return file_records_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *UndoneDeletions) GetVolumeIds() []uint32 {
@@ -4276,7 +4338,8 @@ const file_records_proto_rawDesc = "" +
 	"\fOptionalCopy\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x12\x1d\n" +
 	"\n" +
-	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\xd8\t\n" +
+	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\x9b\n" +
+	"\n" +
 	"\x0fReplicaMetadata\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12!\n" +
 	"\fsealed_epoch\x18\x02 \x01(\x04R\vsealedEpoch\x12?\n" +
@@ -4298,7 +4361,8 @@ const file_records_proto_rawDesc = "" +
 	"\x0funlisted_record\x18# \x01(\v2\x1a.epochvol.wire.GroupRecordR\x0eunlistedRecord\x12E\n" +
 	"\x0fdamaged_extents\x18Z \x03(\v2\x1c.epochvol.wire.DamagedExtentR\x0edamagedExtents\x12J\n" +
 	"\x10undone_deletions\x18\xa0\x01 \x01(\v2\x1e.epochvol.wire.UndoneDeletionsR\x0fundoneDeletions\x122\n" +
-	"\bused_ids\x18\xa1\x01 \x01(\v2\x16.epochvol.wire.UsedIdsR\ausedIds\x1a>\n" +
+	"\bused_ids\x18\xa1\x01 \x01(\v2\x16.epochvol.wire.UsedIdsR\ausedIds\x12A\n" +
+	"\rlarge_records\x18\xe6\x01 \x01(\v2\x1b.epochvol.wire.LargeRecordsR\flargeRecords\x1a>\n" +
 	"\x10CutHorizonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aU\n" +
@@ -4330,7 +4394,10 @@ const file_records_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
 	"\x0fage_nanoseconds\x18\x03 \x01(\x03R\x0eageNanoseconds\x12%\n" +
 	"\x0eunanswered_end\x18\x04 \x01(\x04R\runansweredEnd\x122\n" +
-	"\x15save_unix_nanoseconds\x18\x05 \x01(\x03R\x13saveUnixNanoseconds\".\n" +
+	"\x15save_unix_nanoseconds\x18\x05 \x01(\x03R\x13saveUnixNanoseconds\"B\n" +
+	"\fLargeRecords\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
+	"\tsequences\x18\x02 \x03(\x04R\tsequences\".\n" +
 	"\rNodeDirectory\x12\x1d\n" +
 	"\n" +
 	"node_names\x18\x01 \x03(\tR\tnodeNames\"-\n" +
@@ -4401,7 +4468,7 @@ func file_records_proto_rawDescGZIP() []byte {
 }
 
 var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_records_proto_goTypes = []any{
 	(RegionState)(0),         // 0: epochvol.wire.RegionState
 	(Role)(0),                // 1: epochvol.wire.Role
@@ -4440,17 +4507,18 @@ var file_records_proto_goTypes = []any{
 	(*DamagedExtent)(nil),    // 34: epochvol.wire.DamagedExtent
 	(*LagBreach)(nil),        // 35: epochvol.wire.LagBreach
 	(*ReplyMark)(nil),        // 36: epochvol.wire.ReplyMark
-	(*NodeDirectory)(nil),    // 37: epochvol.wire.NodeDirectory
-	(*DeletionRecord)(nil),   // 38: epochvol.wire.DeletionRecord
-	(*NodeMetadata)(nil),     // 39: epochvol.wire.NodeMetadata
-	(*ExportCatalog)(nil),    // 40: epochvol.wire.ExportCatalog
-	(*RequestRecord)(nil),    // 41: epochvol.wire.RequestRecord
-	(*TenantRecord)(nil),     // 42: epochvol.wire.TenantRecord
-	(*UndoneDeletions)(nil),  // 43: epochvol.wire.UndoneDeletions
-	nil,                      // 44: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
-	nil,                      // 45: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	nil,                      // 46: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	nil,                      // 47: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	(*LargeRecords)(nil),     // 37: epochvol.wire.LargeRecords
+	(*NodeDirectory)(nil),    // 38: epochvol.wire.NodeDirectory
+	(*DeletionRecord)(nil),   // 39: epochvol.wire.DeletionRecord
+	(*NodeMetadata)(nil),     // 40: epochvol.wire.NodeMetadata
+	(*ExportCatalog)(nil),    // 41: epochvol.wire.ExportCatalog
+	(*RequestRecord)(nil),    // 42: epochvol.wire.RequestRecord
+	(*TenantRecord)(nil),     // 43: epochvol.wire.TenantRecord
+	(*UndoneDeletions)(nil),  // 44: epochvol.wire.UndoneDeletions
+	nil,                      // 45: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	nil,                      // 46: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	nil,                      // 47: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	nil,                      // 48: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: epochvol.wire.ClusterRecord.terms:type_name -> epochvol.wire.CoordinatorTerm
@@ -4460,7 +4528,7 @@ var file_records_proto_depIdxs = []int32{
 	1,  // 4: epochvol.wire.Follower.role:type_name -> epochvol.wire.Role
 	2,  // 5: epochvol.wire.Follower.state:type_name -> epochvol.wire.FollowerState
 	12, // 6: epochvol.wire.VolumeRecord.attachments:type_name -> epochvol.wire.AttachmentRecord
-	44, // 7: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
+	45, // 7: epochvol.wire.SnapshotRecord.size_bytes_by_volume:type_name -> epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
 	9,  // 8: epochvol.wire.FailoverReport.old_owner:type_name -> epochvol.wire.Member
 	9,  // 9: epochvol.wire.FailoverReport.new_owner:type_name -> epochvol.wire.Member
 	17, // 10: epochvol.wire.FailoverReport.volume_losses:type_name -> epochvol.wire.VolumeLoss
@@ -4481,29 +4549,30 @@ var file_records_proto_depIdxs = []int32{
 	9,  // 25: epochvol.wire.GroupRecord.reference_copy:type_name -> epochvol.wire.Member
 	13, // 26: epochvol.wire.GroupRecord.inherited_log:type_name -> epochvol.wire.InheritedLog
 	16, // 27: epochvol.wire.UnprovenRestart.report:type_name -> epochvol.wire.FailoverReport
-	40, // 28: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	41, // 28: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
 	24, // 29: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
 	29, // 30: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
 	28, // 31: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
 	30, // 32: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
-	45, // 33: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	46, // 34: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	47, // 35: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	46, // 33: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	47, // 34: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	48, // 35: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
 	36, // 36: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
 	31, // 37: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
 	24, // 38: epochvol.wire.ReplicaMetadata.unlisted_record:type_name -> epochvol.wire.GroupRecord
 	34, // 39: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
-	43, // 40: epochvol.wire.ReplicaMetadata.undone_deletions:type_name -> epochvol.wire.UndoneDeletions
+	44, // 40: epochvol.wire.ReplicaMetadata.undone_deletions:type_name -> epochvol.wire.UndoneDeletions
 	33, // 41: epochvol.wire.ReplicaMetadata.used_ids:type_name -> epochvol.wire.UsedIds
-	23, // 42: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	35, // 43: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
-	11, // 44: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
-	18, // 45: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	37, // 42: epochvol.wire.ReplicaMetadata.large_records:type_name -> epochvol.wire.LargeRecords
+	23, // 43: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	35, // 44: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
+	11, // 45: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
+	18, // 46: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -4519,7 +4588,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,28 +1,61 @@
 package e2e_test
 
 import (
-	"errors"
 	"testing"
+	"time"
 
-	"github.com/epochvol/epochvol/test/knownissue"
+	"github.com/epochvol/epochvol/internal/replication"
 )
 
-func TestRestartedOwnerServesWithoutAnUnconfirmedLargeWrite(t *testing.T) {
+func checkNextEpochOmitsLargeWrite(t *testing.T, changeOwner func(c *testCluster, ownerName string)) {
 	c := startCluster(t, "--nodes-per-region", "1", "--region-timeout", "1m")
 	c.createVolume("db", "1GiB", "east", "--standby", "west")
 	c.createVolume("other", "1GiB", "east", "--standby", "west")
 	ownerName := c.getVolume("db").GetNode()
 	checkWrite := c.startSlowLargeWrite()
 	c.startRandomWrite("other", blockBytes)() // Its commit follows that of the large write.
-	c.runLocal("kill", ownerName)
-	c.runLocal("start", ownerName)
+	for _, region := range []string{"east", "north"} {
+		c.runLocal("link", "west", region, "--bandwidth", "1MB")
+	}
+	changeOwner(c, ownerName)
 	c.setEastBandwidth("3MB")
 	after := c.waitForVolume("db", "a new epoch", func(v *volume) bool { return v.GetEpoch() > 1 && v.GetIsServing() })
-	var err error
-	if after.GetConfirmedSequence() > 1 {
-		err = errors.New("the volume served only after the large write had reached another region")
+	if after.GetConfirmedSequence() != 1 || after.GetGeneration() != 1 {
+		t.Errorf("the volume is {%v}, expected that it serves generation 1 before the write's confirmation", after)
 	}
-	knownissue.ExpectFailure(t, "A restart or a switchover waits for a large write", err)
 	c.setEastBandwidth("100MB")
+	checkWrite() // The device resends it.
+	c.verifyVolumes()
+}
+
+func TestRestartedOwnerServesWithoutAnUnconfirmedLargeWrite(t *testing.T) {
+	checkNextEpochOmitsLargeWrite(t, func(c *testCluster, ownerName string) {
+		c.runLocal("kill", ownerName)
+		c.runLocal("start", ownerName)
+	})
+}
+
+func TestSwitchoverOmitsAnUnconfirmedLargeWrite(t *testing.T) {
+	checkNextEpochOmitsLargeWrite(t, func(c *testCluster, _ string) { c.runCommand("volume", "switchover", "db") })
+}
+
+// The absent witness may have confirmed the write, so the next epoch inherits and delivers it.
+func TestCrashCountsNoBreachForAnInheritedLargeWrite(t *testing.T) {
+	c := startCluster(t, "--nodes-per-region", "1", "--region-timeout", "5m")
+	c.createVolume("db", "1GiB", "east", "--standby", "west")
+	c.createVolume("other", "1GiB", "east", "--standby", "west")
+	before := c.getVolume("db")
+	checkWrite := c.startSlowLargeWrite()
+	c.startRandomWrite("other", blockBytes)() // Its commit follows that of the large write.
+	c.runLocal("kill", before.GetNode())
+	c.runLocal("kill", before.GetWitnessNode())
+	time.Sleep(replication.LossWindow + time.Second)
+	c.setEastBandwidth("100MB")
+	c.runLocal("start", before.GetNode())
 	checkWrite()
+	for _, series := range []string{"epochvol_written_blocks_total", "epochvol_lag_breaches_total"} {
+		if value := c.readMetric(before.GetNode(), series); value != 0 {
+			t.Errorf("%s=%g after the restart, expected 0", series, value)
+		}
+	}
 }
