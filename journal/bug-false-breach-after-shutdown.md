@@ -9,4 +9,4 @@
 **Fix.** A node that shuts down answers only confirmed writes, and stores the mark. Marks also cover a held large write.
 
 **Test.** `TestShutdownCountsNoBreachForAnUnansweredWrite` failed before. `TestCrashCountsNoBreachForAnInheritedLargeWrite` covers a crash.
-A crash can precede the first mark, so the new owner now recognizes a large write of its own node by its size.
+A crash can precede the first mark, so the new owner now recognizes a large write of its own node by its size (`TestInheritedLargeRecordHasNoLagWithoutAReplyMark`).

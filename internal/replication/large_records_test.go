@@ -68,3 +68,15 @@ func TestFollowerBoundsTheLargeRecordsOfAllOwners(t *testing.T) {
 		t.Error("expected that the end of the first session frees its record's memory for the third")
 	}
 }
+
+func TestInheritedLargeRecordHasNoLagWithoutAReplyMark(t *testing.T) {
+	o := startInterruptedTransfer(t).stream.owner
+	o.fork, o.acknowledged = 1, 1 // As loadLog leaves them.
+	if lag := o.getLag(2 * LossWindow); lag != 0 {
+		t.Errorf("lag=%s, expected 0", lag)
+	}
+	o.group.metadata.LargeRecords = nil // The previous release has answered the write.
+	if lag := o.getLag(2 * LossWindow); lag <= LossWindow {
+		t.Errorf("lag=%s, expected more than %s", lag, LossWindow)
+	}
+}

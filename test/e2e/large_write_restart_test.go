@@ -14,9 +14,7 @@ func checkNextEpochOmitsLargeWrite(t *testing.T, changeOwner func(c *testCluster
 	ownerName := c.getVolume("db").GetNode()
 	checkWrite := c.startSlowLargeWrite()
 	c.startRandomWrite("other", blockBytes)() // Its commit follows that of the large write.
-	for _, region := range []string{"east", "north"} {
-		c.runLocal("link", "west", region, "--bandwidth", "1MB")
-	}
+	c.runLocal("link", "west", "north", "--bandwidth", "1MB")
 	changeOwner(c, ownerName)
 	c.setEastBandwidth("3MB")
 	after := c.waitForVolume("db", "a new epoch", func(v *volume) bool { return v.GetEpoch() > 1 && v.GetIsServing() })
@@ -24,6 +22,7 @@ func checkNextEpochOmitsLargeWrite(t *testing.T, changeOwner func(c *testCluster
 		t.Errorf("the volume is {%v}, expected that it serves generation 1 before the write's confirmation", after)
 	}
 	c.setEastBandwidth("100MB")
+	c.runLocal("link", "west", "north", "--bandwidth", "100MB")
 	checkWrite() // The device resends it.
 	c.verifyVolumes()
 }
@@ -47,6 +46,7 @@ func TestCrashCountsNoBreachForAnInheritedLargeWrite(t *testing.T) {
 	before := c.getVolume("db")
 	checkWrite := c.startSlowLargeWrite()
 	c.startRandomWrite("other", blockBytes)() // Its commit follows that of the large write.
+	c.waitForVolume("other", "a confirmed write", func(v *volume) bool { return v.GetConfirmedSequence() == 1 })
 	c.runLocal("kill", before.GetNode())
 	c.runLocal("kill", before.GetWitnessNode())
 	time.Sleep(replication.LossWindow + time.Second)
