@@ -40,7 +40,7 @@ func (c *Coordinator) findSuspendedStandby(record *wire.GroupRecord, now time.Du
 	witnessRegion := record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetRegion()
 	for _, follower := range slices.Backward(record.Followers) {
 		switch n := c.findStore(follower.Member); {
-		case n == nil || follower.Role != wire.Role_ROLE_STANDBY:
+		case n == nil || follower.Role != wire.Role_ROLE_STANDBY || follower.AwaitedNode != "":
 		case n.region.name == witnessRegion || n.region.name == record.Owner.Region:
 		case !c.needsStandbyRebuild(record, n, now):
 			return n

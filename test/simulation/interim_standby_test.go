@@ -63,6 +63,21 @@ func TestFailoverDoesNotNeedADeadInterimStandby(t *testing.T) {
 	}
 }
 
+func TestSuspendedStandbyIsAwaitedBesideAnInterimStandbyAndAThirdNode(t *testing.T) {
+	runBacklogScenarioOnNodes(t, 3, func(c *backlogScenario) {
+		powerOn := c.fillVolumesWithoutStandby()
+		c.findInterimNode()
+		groups := slices.DeleteFunc(slices.Clone(c.groups), func(g *groupModel) bool { return !hasInterimStandby(g) })
+		powerOn()
+		c.waitUntilRepaired()
+		for _, c.group = range groups {
+			if standby := c.findFollower(wire.Role_ROLE_STANDBY); standby != c.standby {
+				c.reportFailure("the standby is %s, expected %s", standby.name, c.standby.name)
+			}
+		}
+	})
+}
+
 // The restart leaves a hole in the interim standby, and the later writes overwrite the blocks before it.
 func TestFailoverCombinesTheWitnessWithSeveralRangesOfTheInterimStandby(t *testing.T) {
 	runBacklogScenarioOnNodes(t, 2, func(c *backlogScenario) {
