@@ -12,38 +12,65 @@ import (
 // The next session begins the record again. The follower then reports its prefix, and the owner skips it.
 // The follower verifies the checksums of the whole record as usual.
 
-const (
-	maxInterruptedRecordCount = 4
-	interruptedRecordLifetime = time.Minute
-)
+const interruptedRecordLifetime = time.Minute
 
 type interruptedRecord struct {
 	group  *group
 	epoch  store.Epoch
 	record *store.Record
+	// region is that of the sender.
+	region string
 	expiry time.Duration
 }
 
-// keepInterruptedRecord saves inbound.partial, unless the node keeps too many. Those complete first.
+// keepInterruptedRecord saves inbound.partial. Its memory stays reserved (reserveAssemblyMemory).
 func (g *group) keepInterruptedRecord() {
 	e, record := g.engine, g.inbound.partial
-	if len(e.interruptedRecords) < maxInterruptedRecordCount {
-		record.Data = record.Data[:max(len(record.Data), g.inbound.prefixBytes)]
-		e.interruptedRecords = append(e.interruptedRecords, interruptedRecord{g, g.getEpoch(), record, e.getTime() + interruptedRecordLifetime})
-	}
+	record.Data = record.Data[:max(len(record.Data), g.inbound.prefixBytes)]
+	e.interruptedRecords = append(e.interruptedRecords, interruptedRecord{
+		group: g, epoch: g.getEpoch(), record: record,
+		region: g.inbound.receiver.link.peer.record.GetRegion(), expiry: e.getTime() + interruptedRecordLifetime,
+	})
 }
 
+// dropExpiredRecords also drops the records that no session can continue.
 func (e *Engine) dropExpiredRecords(now time.Duration) {
-	e.interruptedRecords = slices.DeleteFunc(e.interruptedRecords, func(kept interruptedRecord) bool { return now >= kept.expiry })
+	e.interruptedRecords = slices.DeleteFunc(e.interruptedRecords, func(kept interruptedRecord) bool {
+		g, sequence := kept.group, kept.record.Sequence
+		isPassed := sequence <= g.end || g.mirror != nil && sequence <= g.mirror.getEnd()
+		return now >= kept.expiry || isPassed || !g.canFollow(uint64(kept.epoch), g.membership.GetNumber())
+	})
+}
+
+// dropInterruptedRecords drops those through confirmed, which the owner need not send again.
+func (g *group) dropInterruptedRecords(confirmed store.Sequence) {
+	e := g.engine
+	e.interruptedRecords = slices.DeleteFunc(e.interruptedRecords, func(kept interruptedRecord) bool {
+		return kept.group == g && kept.record.Sequence <= confirmed
+	})
+}
+
+func (e *Engine) countInterruptedBytes(region string) (byteCount int) {
+	for _, kept := range e.interruptedRecords {
+		if kept.region == region {
+			byteCount += getWholeBytes(kept.record)
+		}
+	}
+	return byteCount
+}
+
+// findInterruptedRecord returns an index of Engine.interruptedRecords, or -1.
+func (g *group) findInterruptedRecord(sequence store.Sequence) int {
+	return slices.IndexFunc(g.engine.interruptedRecords, func(kept interruptedRecord) bool {
+		return kept.group == g && kept.epoch == g.getEpoch() && kept.record.Sequence == sequence
+	})
 }
 
 // resumeInterruptedRecord gives inbound.partial, which has no data yet, the buffer of an earlier session.
 func (g *group) resumeInterruptedRecord() {
 	e, record := g.engine, g.inbound.partial
 	g.inbound.prefixBytes = 0
-	index := slices.IndexFunc(e.interruptedRecords, func(kept interruptedRecord) bool {
-		return kept.group == g && kept.epoch == g.getEpoch() && kept.record.Sequence == record.Sequence
-	})
+	index := g.findInterruptedRecord(record.Sequence)
 	if index < 0 {
 		return
 	}

@@ -41,9 +41,13 @@ type interruptedTransfer struct {
 }
 
 func startInterruptedTransfer(t *testing.T) interruptedTransfer {
-	ownerNode, standbyNode := startSharedNode(t), startSharedNode(t)
+	return addInterruptedTransfer(t, startSharedNode(t))
+}
+
+func addInterruptedTransfer(t *testing.T, standbyNode sharedNode) interruptedTransfer {
+	ownerNode, groupCount := startSharedNode(t), len(standbyNode.groups)
 	standbyNode.options.NodeName, standbyNode.identity.NodeName = "standby", "standby"
-	o := ownerNode.addOwners("bulk", 1)[0]
+	o := ownerNode.addOwners("bulk", groupCount+1)[groupCount]
 	buffer, h := pool.CopyToBuffer(sha3.SumSHAKE128(nil, interruptedRecordBytes)), &Handle{group: o.group, owner: o, volume: 1}
 	h.SubmitWrite(h.PrepareWrite(&blockio.Request{Length: interruptedRecordBytes, Data: buffer.Data, Buffer: buffer}, store.KindWrite))
 	ownerNode.admitWrites(0)

@@ -77,12 +77,17 @@ func (s *stream) getLargeRecordBytes() int {
 	return 0
 }
 
+// hasBegunNextRecord includes earlier sessions, so that a new one continues their records before it begins others.
+func (s *stream) hasBegunNextRecord() bool {
+	return s.fragmentBytes > 0 || s.partialBytes > 0 && s.partialSequence == s.position+1
+}
+
 func (s *stream) mustAwaitLargeRecords() bool {
 	classBytes, totalBytes := &s.peer.sender.partialBytes, 0
 	for _, byteCount := range classBytes {
 		totalBytes += byteCount
 	}
-	if totalBytes < maxSessionPartialBytes || s.fragmentBytes > 0 {
+	if totalBytes < maxSessionPartialBytes || s.hasBegunNextRecord() {
 		return false
 	}
 	recordBytes := s.getLargeRecordBytes()
@@ -92,26 +97,28 @@ func (s *stream) mustAwaitLargeRecords() bool {
 // updatePartialBytes runs after a turn, so a stream that ends a record leaves the next start to the others.
 func (s *stream) updatePartialBytes() {
 	partialBytes := 0
-	if s.fragmentBytes > 0 {
+	if s.hasBegunNextRecord() {
 		partialBytes = s.getLargeRecordBytes()
 	}
 	classBytes := &s.peer.sender.partialBytes
 	classBytes[flow.GetSizeClass(uint64(s.partialBytes))] -= s.partialBytes
 	classBytes[flow.GetSizeClass(uint64(partialBytes))] += partialBytes
-	s.partialBytes = partialBytes
+	s.partialBytes, s.partialSequence = partialBytes, s.position+1
 }
 
 // reserveAssemblyMemory reports whether the group may begin to receive a large record.
 // The mirrors have a limit of their own, so that slow links between regions stop none of them.
-func (g *group) reserveAssemblyMemory() bool {
-	e, r, assemblyBytes := g.engine, g.inbound.receiver, 0
+// An interrupted record keeps its reservation, but only against its own region, whose link may stay cut.
+func (g *group) reserveAssemblyMemory(sequence store.Sequence) bool {
+	e, r := g.engine, g.inbound.receiver
+	assemblyBytes := e.countInterruptedBytes(r.link.peer.record.GetRegion())
 	g.inbound.partial = nil
 	for _, p := range e.peerList {
 		if l := p.accepted[LaneLog]; l != nil && p.isRemote() == r.link.peer.isRemote() {
 			assemblyBytes += l.receiver.updateAssemblyBytes()
 		}
 	}
-	if uint64(assemblyBytes) >= e.options.MaxRetainedBytes/2 {
+	if uint64(assemblyBytes) >= e.options.MaxRetainedBytes/2 && g.findInterruptedRecord(sequence) < 0 {
 		return false
 	}
 	r.assemblingGroups = append(r.assemblingGroups, g)

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/replication/flow"
@@ -53,9 +54,10 @@ func TestFollowerBoundsTheLargeRecordsOfAllOwners(t *testing.T) {
 	n.options.MaxRetainedBytes = 4 * recordBytes
 	startRecord := func(ownerName string) *group {
 		p := n.getPeer(ownerName)
+		p.record = cmp.Or(p.record, &wire.NodeRecord{Region: "west"})
 		l := &link{session: closableSession{}, peer: p, lane: LaneLog}
 		l.receiver, p.accepted[LaneLog] = &receiver{engine: n.Engine, link: l}, l
-		g := &group{engine: n.Engine, inbound: inboundStream{receiver: l.receiver, isFlowing: true}}
+		g := &group{engine: n.Engine, metadata: &wire.ReplicaMetadata{}, inbound: inboundStream{receiver: l.receiver, isFlowing: true}}
 		g.receiveData(&store.Record{Sequence: 1, Checksums: make([]uint32, recordBytes/store.BlockSizeBytes)})
 		return g
 	}
@@ -64,8 +66,18 @@ func TestFollowerBoundsTheLargeRecordsOfAllOwners(t *testing.T) {
 		t.Fatal("expected that the second record is assembled, and that the third stops its stream")
 	}
 	n.closeLink(first.inbound.receiver.link)
-	if first.inbound.partial != nil || startRecord("third").inbound.partial == nil {
-		t.Error("expected that the end of the first session frees its record's memory for the third")
+	if first.inbound.partial != nil || startRecord("third").inbound.partial != nil {
+		t.Error("expected that the interrupted record keeps its memory")
+	}
+	n.getPeer("distant").record = &wire.NodeRecord{Region: "north"}
+	distant := startRecord("distant")
+	if distant.inbound.partial == nil {
+		t.Error("expected that the interrupted record stops no stream of another region")
+	}
+	n.closeLink(distant.inbound.receiver.link)
+	n.dropExpiredRecords(0) // The node no longer follows these groups.
+	if startRecord("third").inbound.partial == nil {
+		t.Error("expected that the end of the first group's epoch frees its record's memory for the third")
 	}
 }
 

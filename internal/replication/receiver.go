@@ -191,6 +191,7 @@ func (r *receiver) startStream(start *wire.StreamStart) {
 	position := store.Sequence(start.Position)
 	switch {
 	case start.IsProbe:
+		g.dropInterruptedRecords(store.Sequence(start.GetConfirmed()))
 	case g.mirror != nil:
 		g.startMirror(start)
 	default:
@@ -225,7 +226,7 @@ func (g *group) receiveData(piece *store.Record) {
 		g.inbound.partial = nil
 		g.receiveRecord(piece)
 		return
-	case piece.Sequence != 0 && isLargeRecord(piece) && !g.reserveAssemblyMemory():
+	case piece.Sequence != 0 && isLargeRecord(piece) && !g.reserveAssemblyMemory(piece.Sequence):
 		g.stopStream()
 		return
 	case piece.Sequence != 0:

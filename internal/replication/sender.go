@@ -164,10 +164,14 @@ func (s *sender) appendReadyEntries(b *batch, limitBytes int, now time.Duration)
 		if next.mustAwaitLargeRecords() {
 			quantumBytes = 0
 		}
+		partialBytes := next.partialBytes
 		if hasMore := next.takeTurn(b, quantumBytes); !hasMore {
 			turn.PopItem(0)
 		} else if quantumBytes == 0 {
 			turn.SuspendFlow()
+		}
+		if next.partialBytes < partialBytes {
+			s.ready.ResumeAll() // The streams that awaited this record precede the stream's next one.
 		}
 	}
 }

@@ -34,8 +34,9 @@ type stream struct {
 	sentHorizon   store.Sequence
 	// skipTime is when skipConfirmedLog last advanced position.
 	skipTime time.Duration
-	// partialBytes is the stream's part of sender.partialBytes.
-	partialBytes int
+	// partialBytes is the stream's part of sender.partialBytes, for the record partialSequence.
+	partialBytes    int
+	partialSequence store.Sequence
 	// A record is in flight while the session has confirmed less than lastRecordBytes.
 	lastRecordBytes uint64
 	// sendFlow holds the stream while it may have something to send.

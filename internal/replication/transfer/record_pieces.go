@@ -17,8 +17,10 @@ import (
 
 const (
 	minPieceBytes = 2<<20 + store.BlockSizeBytes
-	// A node keeps the pieces of maxPartialRecordCount records. It reads any further one whole.
+	// A node continues maxPartialRecordCount records of one source at a time, in the order in which they began.
 	maxPartialRecordCount = 4
+	// The records that wait for their turn or for another attempt keep maxIdlePieceBytes together.
+	maxIdlePieceBytes = 128 << 20
 	// The pieces of a failed read are freed after pieceLifetime.
 	pieceLifetime = 3 * SourceTimeout
 )
@@ -34,6 +36,9 @@ type recordKey struct {
 type partialRecord struct {
 	key    recordKey
 	pieces [][]byte
+	source *Source
+	// isIdle means that no request depends on pieces.
+	isIdle bool
 	// expiry is 0 while a task reads the record.
 	expiry time.Duration
 }
@@ -74,30 +79,83 @@ func (g *Group) awaitWholeReply(task *eventloop.Task, node string, request *wire
 	} else if request.Operation != wire.SourceOperation_SOURCE_OPERATION_RECORDS {
 		return g.awaitReply(task, node, request)
 	}
-	m := g.manager
+	m, source := g.manager, g.manager.node.GetSource(node)
 	partial := m.resumePartialRecord(key)
 	defer func() { m.releasePartialRecord(partial) }()
 	for {
-		pieceRequest := proto.CloneOf(request)
-		pieceRequest.RecordOffset = new(uint32(partial.countBytes()))
-		result, err := g.awaitReply(task, node, pieceRequest)
+		result, err := g.awaitNextPiece(task, node, request, partial)
 		switch {
 		case err != nil && partial != nil:
 			partial.expiry = m.getTime() + pieceLifetime
+			m.markIdle(partial)
 			return nil, err
 		case err != nil || len(result.RecordPiece) == 0:
 			return result, err
 		case g.getEpoch() != key.epoch:
 			return nil, ErrReplicaChanged
-		case partial == nil && len(m.partialRecords) == maxPartialRecordCount:
-			return g.awaitReply(task, node, request)
 		case partial == nil:
-			partial = &partialRecord{key: key}
+			partial = &partialRecord{key: key, source: source}
 			m.partialRecords = append(m.partialRecords, partial)
 		}
 		partial.pieces = append(partial.pieces, result.RecordPiece)
 		if len(result.DecodedRecords) > 0 {
 			return result, partial.joinPieces(result)
+		}
+	}
+}
+
+// awaitNextPiece sends request in the turn of partial, which is nil before the first piece.
+func (g *Group) awaitNextPiece(task *eventloop.Task, node string, request *wire.SourceRequest, partial *partialRecord) (*Result, error) {
+	m := g.manager
+	request = proto.CloneOf(request)
+	if partial != nil {
+		partial.source = m.node.GetSource(node)
+		if !m.awaitTurn(task, partial) {
+			return nil, &sessionEndedError{node: node}
+		}
+		// The records that have their turn fill the window of those that wait.
+		windowBytes := min(float64(partial.source.GetBytesPerSecond())*fetchWindowTime.Seconds(), maxFetchBytes)
+		request.MaxBytes = max(request.MaxBytes, uint32(windowBytes/maxPartialRecordCount))
+	}
+	request.RecordOffset = new(uint32(partial.countBytes()))
+	return g.awaitReply(task, node, request)
+}
+
+// awaitTurn returns false if the source's session ends first, as it would end a request.
+func (m *Manager) awaitTurn(task *eventloop.Task, partial *partialRecord) bool {
+	endedSessionCount := partial.source.endedSessionCount
+	hasSessionEnded := func() bool { return partial.source.endedSessionCount != endedSessionCount }
+	canProceed := func() bool { return hasSessionEnded() || m.hasTurn(partial) }
+	for !canProceed() {
+		m.markIdle(partial)
+		task.WaitUntil(m.options.StateChanged, SourceTimeout, canProceed)
+	}
+	partial.isIdle = false
+	return !hasSessionEnded()
+}
+
+func (m *Manager) hasTurn(partial *partialRecord) bool {
+	precedingCount, isEarlier := 0, true
+	for _, other := range m.partialRecords {
+		if other == partial {
+			isEarlier = false
+		} else if other.source == partial.source && other.expiry == 0 && (isEarlier || !other.isIdle) {
+			precedingCount++
+		}
+	}
+	return precedingCount < maxPartialRecordCount
+}
+
+// markIdle frees the pieces of the latest idle records beyond maxIdlePieceBytes, so the earliest always progress.
+func (m *Manager) markIdle(partial *partialRecord) {
+	partial.isIdle = true
+	idleBytes := 0
+	for _, other := range m.partialRecords {
+		if !other.isIdle {
+			continue
+		}
+		if idleBytes += other.countBytes(); idleBytes > maxIdlePieceBytes {
+			other.pieces = nil
 		}
 	}
 }
@@ -126,7 +184,11 @@ func (m *Manager) resumePartialRecord(key recordKey) *partialRecord {
 
 // releasePartialRecord frees partial, which may be nil, unless it waits for another attempt.
 func (m *Manager) releasePartialRecord(partial *partialRecord) {
+	if partial == nil {
+		return
+	}
 	m.partialRecords = slices.DeleteFunc(m.partialRecords, func(p *partialRecord) bool { return p == partial && p.expiry == 0 })
+	m.options.StateChanged.NotifyWaiters()
 }
 
 func (m *Manager) dropExpiredPieces(now time.Duration) {

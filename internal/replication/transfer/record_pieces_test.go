@@ -3,6 +3,7 @@ package transfer
 import (
 	"bytes"
 	"crypto/sha3"
+	"slices"
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
@@ -24,7 +25,18 @@ func startPairWithLargeRecord(t *testing.T) (standby *testNode, data []byte) {
 }
 
 func TestLargeRecordContinuesInTheNextSession(t *testing.T) {
+	for _, otherCount := range []int{0, 2 * maxPartialRecordCount} {
+		checkLargeRecordContinues(t, otherCount)
+	}
+}
+
+// checkLargeRecordContinues reads a record beside otherCount interrupted ones.
+func checkLargeRecordContinues(t *testing.T, otherCount int) {
 	standby, data := startPairWithLargeRecord(t)
+	for range otherCount {
+		other := &partialRecord{source: standby.source, pieces: [][]byte{data}, isIdle: true, expiry: pieceLifetime}
+		standby.manager.partialRecords = append(standby.manager.partialRecords, other)
+	}
 	standby.runTask(func(task *eventloop.Task) {
 		for sessionCount := 1; sessionCount <= testPieceCount; sessionCount++ {
 			standby.failingRequestNumber = standby.requestCount + 2 // Each session carries one reply.
@@ -35,7 +47,7 @@ func TestLargeRecordContinuesInTheNextSession(t *testing.T) {
 	})
 	standby.expectCopy(1)
 	stored, err := standby.store.ReadBlocks(testGroupID, testVolumeID, 1, uint64(len(data)/store.BlockSizeBytes), 1)
-	if isEqual, partialCount := bytes.Equal(stored, data), len(standby.manager.partialRecords); !isEqual || partialCount > 0 {
+	if isEqual, partialCount := bytes.Equal(stored, data), len(standby.manager.partialRecords); !isEqual || partialCount > otherCount {
 		t.Errorf("error=%v isEqual=%t partialCount=%d, expected the record and no pieces", err, isEqual, partialCount)
 	}
 }
@@ -54,7 +66,7 @@ func TestPiecesOfAnAbandonedReadExpire(t *testing.T) {
 	})
 }
 
-func TestRecordsBeyondTheLimitOfPartialOnesAreReadWhole(t *testing.T) {
+func TestRecordsBeyondTheLimitOfPartialOnesWaitForTheirTurn(t *testing.T) {
 	const callCount = 2 * maxPartialRecordCount
 	standby, data := startPairWithLargeRecord(t)
 	standby.runTaskOnSlowLink(func(task *eventloop.Task) {
@@ -63,7 +75,8 @@ func TestRecordsBeyondTheLimitOfPartialOnesAreReadWhole(t *testing.T) {
 			if result, err := standby.group.CallSource(task, "owner", request); err != nil || !bytes.Equal(result.DecodedRecords[0].Data, data) {
 				t.Errorf("error=%v, expected the whole record", err)
 			}
-			if count := len(standby.manager.partialRecords); count > maxPartialRecordCount {
+			hasOnePiece := func(partial *partialRecord) bool { return len(partial.pieces) == 1 }
+			if count := len(slices.DeleteFunc(slices.Clone(standby.manager.partialRecords), hasOnePiece)); count > maxPartialRecordCount {
 				t.Errorf("partialCount=%d, expected at most %d", count, maxPartialRecordCount)
 			}
 		})

@@ -24,7 +24,8 @@ type Source struct {
 	// isRereading means that a request of the peer, which has waited for the send queue, is reading.
 	isRereading bool
 	// partialBytes is what rate has already counted of the replies that are still arriving.
-	partialBytes int
+	partialBytes      int
+	endedSessionCount uint64
 
 	rate rateMeter
 	// A recovery does not wait for relays or for copies of archives.
@@ -116,6 +117,7 @@ func (c *Source) GetBytesPerSecond() uint64 { return c.rate.getBytesPerSecond() 
 func (c *Source) FailCalls() {
 	calls := c.calls
 	c.calls, c.partialBytes = nil, 0
+	c.endedSessionCount++
 	for _, call := range calls {
 		call.wake()
 	}
