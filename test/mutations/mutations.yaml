@@ -1158,7 +1158,7 @@
   test: TestFollowerBoundsTheLargeRecordsOfAllOwners
   edits:
     - file: internal/replication/receiver.go
-      old: "!g.reserveAssemblyMemory()"
+      old: "!g.reserveAssemblyMemory(piece.Sequence)"
       new: "false"
 - name: queued-reply-without-lease
   rule: An acknowledgement enters the socket only under a lease
