@@ -6,10 +6,10 @@
 
 **Cause.** A new name is a new, empty member, so the file lists one of the three voters. Only a majority of the old voters can admit a member, or show that a restarting one was not restored from an old disk. The new file has no address for them.
 
-**Still open.** If both old controllers are stopped, no fix is possible: the majority is gone. If they still run, the remaining voter would have to start without their answers, and could then vote with an outdated log.
+**Failed attempt.** The remaining voter was allowed to start without their answers. It became the leader, but could not call the old voters for a comparison, so it neither became active nor admitted a member.
 
-**Failed attempt.** The remaining voter was allowed to start in that case. In the test below it joined and became the leader, since only its name is in every file. Its records were still unverified after 20 s: it cannot call the old voters for a comparison. Such a leader neither becomes active nor admits the new controllers, whereas without the change the two old ones keep the leadership. The change was undone. A fix must store and call the addresses of the previous configuration, which was not built.
+**Fix.** The file `observations` stores the controllers' addresses. If the configuration lists no majority of the voters, a member also calls the omitted ones, until the membership drops them (`quorum/omitted_voters.go`). An omitted voter counts as healthy only for the removal of a stopped member: otherwise the leader would shrink the quorum to itself and a voter that the operator is about to stop.
 
-**Change.** The voter's reason now names the omitted voters and the remedy. With the old file it rejoins, and has its records.
+**What no fix covers.** If both old controllers are stopped before a new one votes, the majority is gone. A controller that has never run this release with the old file has no stored address. Its reason for waiting names the omitted voters in both cases.
 
-**Test.** `TestConfigurationThatRenamesTwoVoters` checks both, and expects the wait as a known issue.
+**Tests.** `TestConfigurationThatRenamesTwoVoters` failed before the fix, and `TestAddressesOfOmittedVotersSurviveSecondRestart` covers a restart. The same edit also passed on a local cluster.

@@ -26,6 +26,7 @@ import (
 	"github.com/epochvol/epochvol/internal/security"
 	"github.com/epochvol/epochvol/internal/statuspage"
 	"github.com/epochvol/epochvol/internal/vfs"
+	"github.com/epochvol/epochvol/internal/wire"
 	"github.com/epochvol/epochvol/internal/wire/wireconnect"
 )
 
@@ -97,16 +98,19 @@ func RunController(ctx context.Context, options Options) error {
 	registry := processmetrics.NewRegistry(c.network.GetCredentials())
 	memberOptions := quorum.Options{
 		Cluster: c.Cluster, Name: c.Name, Bootstrap: c.Bootstrap, Logger: c.Logger, Listener: quorumListener,
-		Peers: map[string]wireconnect.QuorumServiceClient{}, Registerer: registry,
+		Registerer: registry,
+		// A failed call discards its client's idle connections, so the two services share none.
+		NewPeerClient: func(peer *wire.ControllerAddress) wireconnect.QuorumServiceClient {
+			httpClient := c.network.NewHTTPClient(security.GetControllerIdentity(peer.Name), peer.Region)
+			return wireconnect.NewQuorumServiceClient(httpClient, c.network.GetURL(peer.ApiAddress), newClientOptions())
+		},
 	}
 	if files, usesTLS := c.network.GetQuorumTLSFiles(); usesTLS {
 		memberOptions.PeerTLS = &quorum.PeerTLS{Credentials: c.network.GetCredentials(), Files: files}
 	}
 	for _, peer := range c.Cluster.Controllers {
 		if peer.Name != c.Name {
-			// A failed call discards its client's idle connections, so the two services share none.
 			url, identity := c.network.GetURL(peer.APIAddress), security.GetControllerIdentity(peer.Name)
-			memberOptions.Peers[peer.Name] = wireconnect.NewQuorumServiceClient(c.network.NewHTTPClient(identity, peer.Region), url, newClientOptions())
 			c.adminClients[peer.Name] = epochvolv1connect.NewAdminServiceClient(c.network.NewHTTPClient(identity, peer.Region), url,
 				connect.WithReadMaxBytes(maxMessageBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(admin.MarkForwarded)))
 		}

@@ -72,7 +72,7 @@ func (m *Member) decodeEntry(server *runningServer, entry *mvccpb.KeyValue, isDe
 // requestReplacement takes one step towards replacing a corrupt member. It votes until then, since its log is intact.
 func (m *Member) requestReplacement(ctx context.Context, server *runningServer) {
 	transferLeadership(server, m.getHealthyVoters(server))
-	leader := m.options.Peers[m.GetLeaderName()]
+	leader := m.peers[m.GetLeaderName()]
 	if leader == nil {
 		return
 	}

@@ -1,10 +1,10 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/internal/wire"
 	"github.com/epochvol/epochvol/internal/wire/wireconnect"
 )
 
@@ -51,10 +52,14 @@ func newTestCluster(t *testing.T) *testCluster {
 		c.config.Controllers = append(c.config.Controllers, config.Controller{
 			Name: name, Region: name, APIAddress: addresses[0], QuorumAddress: addresses[1], DataDirectory: filepath.Join(directory, name),
 		})
-		c.operator[name] = wireconnect.NewQuorumServiceClient(&http.Client{Transport: &http.Transport{}}, "http://"+addresses[0])
+		c.operator[name] = newTestClient(addresses[0])
 	}
 	t.Cleanup(func() { c.stopMembers(0, 1, 2) })
 	return c
+}
+
+func newTestClient(address string) wireconnect.QuorumServiceClient {
+	return wireconnect.NewQuorumServiceClient(&http.Client{Transport: &http.Transport{}}, "http://"+address)
 }
 
 func startTestCluster(t *testing.T) *testCluster {
@@ -87,10 +92,11 @@ func (c *testCluster) openListener(address string) net.Listener {
 func (c *testCluster) startMembers(bootstrap bool, indexes ...int) {
 	for _, index := range indexes {
 		controller := c.config.Controllers[index]
-		peers := maps.Clone(c.operator)
-		delete(peers, controller.Name)
 		member, err := NewMember(Options{
-			Cluster: c.config, Name: controller.Name, Bootstrap: bootstrap, Peers: peers,
+			Cluster: c.config, Name: controller.Name, Bootstrap: bootstrap,
+			NewPeerClient: func(peer *wire.ControllerAddress) wireconnect.QuorumServiceClient {
+				return cmp.Or(c.operator[peer.Name], newTestClient(peer.ApiAddress))
+			},
 			Listener: linkListener{c.openListener(controller.QuorumAddress), &c.link},
 			Logger:   slog.New(slog.NewTextHandler(c.Output(), nil)).With("name", controller.Name), Registerer: prometheus.NewRegistry(),
 		})

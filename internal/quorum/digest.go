@@ -131,7 +131,7 @@ func (m *Member) compareWithPeer(ctx context.Context, server *runningServer, nam
 			}
 		}
 	}()
-	expected, err := m.options.Peers[name].GetRecordDigest(ctx, &wire.GetRecordDigestRequest{})
+	expected, err := m.peers[name].GetRecordDigest(ctx, &wire.GetRecordDigestRequest{})
 	if code := connect.CodeOf(err); code == connect.CodeUnimplemented || code == connect.CodeDataLoss {
 		return comparisonUnsupported
 	}

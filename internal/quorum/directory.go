@@ -33,18 +33,18 @@ func (d dataDirectory) getObservationPath() string { return filepath.Join(d.path
 func (d dataDirectory) hasLog() bool { return wal.Exist(datadir.ToWALDir(d.path)) }
 
 // loadObservations creates the directory if necessary, and refuses one of another controller.
-func (d dataDirectory) loadObservations() (map[uint64]uint64, error) {
+func (d dataDirectory) loadObservations() (*wire.ObservationFile, error) {
 	if err := os.MkdirAll(d.path, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	path := d.getObservationPath()
+	file := &wire.ObservationFile{ObservedIndexes: map[uint64]uint64{}}
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return map[uint64]uint64{}, d.writeObservations(nil)
+		return file, d.writeObservations(nil, nil)
 	} else if err != nil {
 		return nil, err
 	}
-	file := &wire.ObservationFile{ObservedIndexes: map[uint64]uint64{}}
 	if len(content) < crc32.Size || binary.LittleEndian.Uint32(content) != crc32.ChecksumIEEE(content[crc32.Size:]) {
 		return nil, fmt.Errorf("read %s: checksum mismatch; once `epochvol quorum status` shows that the other controllers "+
 			"have a leader, move the directory away, and this controller rejoins them", path)
@@ -59,12 +59,12 @@ func (d dataDirectory) loadObservations() (map[uint64]uint64, error) {
 		return nil, fmt.Errorf("directory %s belongs to controller %s of cluster %s, expected controller %s of cluster %s",
 			d.path, file.Name, file.ClusterId, d.name, d.clusterID)
 	}
-	return file.ObservedIndexes, nil
+	return file, nil
 }
 
-func (d dataDirectory) writeObservations(observedIndexes map[uint64]uint64) error {
+func (d dataDirectory) writeObservations(observedIndexes map[uint64]uint64, controllers []*wire.ControllerAddress) error {
 	payload, err := proto.Marshal(&wire.ObservationFile{
-		FormatVersion: memberFormatVersion, ClusterId: d.clusterID, Name: d.name, ObservedIndexes: observedIndexes,
+		FormatVersion: memberFormatVersion, ClusterId: d.clusterID, Name: d.name, ObservedIndexes: observedIndexes, Controllers: controllers,
 	})
 	if err != nil {
 		return fmt.Errorf("encode observations: %w", err)

@@ -93,7 +93,7 @@ func (m *Member) requestAdmission(ctx context.Context, view joinView, leader *wi
 	}
 	ctx, cancel := context.WithTimeout(ctx, membershipTimeout+peerPollTimeout)
 	defer cancel()
-	response, err := m.options.Peers[leader.Name].AdmitMember(ctx, request)
+	response, err := m.peers[leader.Name].AdmitMember(ctx, request)
 	return response.GetMembers(), err
 }
 

@@ -46,8 +46,8 @@ type Options struct {
 	Listener net.Listener
 	// PeerTLS configures the connections that etcd opens. Nil selects plaintext.
 	PeerTLS *PeerTLS
-	// Peers holds a client of each other controller, by name.
-	Peers map[string]wireconnect.QuorumServiceClient
+	// NewPeerClient returns a client of another controller.
+	NewPeerClient func(*wire.ControllerAddress) wireconnect.QuorumServiceClient
 	// Registerer receives the member's metrics.
 	Registerer prometheus.Registerer
 }
@@ -59,6 +59,10 @@ type Member struct {
 	controller config.Controller
 	directory  dataDirectory
 	metrics    *metrics
+	// peers holds the clients of selectPeers, by name.
+	peers map[string]wireconnect.QuorumServiceClient
+	// addresses is wire.ObservationFile.Controllers.
+	addresses []*wire.ControllerAddress
 
 	// server is nil until the member has joined.
 	server atomic.Pointer[runningServer]
@@ -94,12 +98,16 @@ func NewMember(options Options) (*Member, error) {
 		directory:     dataDirectory{path: controller.DataDirectory, clusterID: options.Cluster.ClusterID, name: options.Name},
 		requestSlots:  make(chan struct{}, maxRequestsInFlight),
 		waitingReason: "starting",
+		peers:         map[string]wireconnect.QuorumServiceClient{},
 		peerStates:    map[string]*wire.MemberState{},
 		laggingPeers:  map[string]bool{},
 	}
-	if m.observedIndexes, err = m.directory.loadObservations(); err != nil {
+	observations, err := m.directory.loadObservations()
+	if err != nil {
 		return nil, err
 	}
+	m.observedIndexes = observations.ObservedIndexes
+	m.selectPeers(observations.Controllers)
 	// A directory that has observed a quorum is not empty, even if its log is gone.
 	if options.Bootstrap && !m.directory.hasLog() && len(m.observedIndexes) == 0 {
 		m.bootstrapProcessID = rand.Uint64() | 1
@@ -117,7 +125,7 @@ func (m *Member) RunMember(ctx context.Context) error {
 	}
 	defer peerTransport.closeTransport()
 	group, ctx := errgroup.WithContext(ctx)
-	for name, peer := range m.options.Peers {
+	for name, peer := range m.peers {
 		group.Go(func() error {
 			m.pollPeer(ctx, name, peer)
 			return nil

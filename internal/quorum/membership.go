@@ -144,16 +144,19 @@ func (m *Member) checkRemoval(server *runningServer, removed *wire.RaftMember) e
 	}
 	healthyIDs, progress := m.getHealthyVoters(server), server.raftNode.Status().Progress
 	configuredNames, members := m.listControllerNames(), listMembers(server.EtcdServer)
+	// The operator is about to stop an unconfigured voter, so it justifies only the removal of a stopped member.
+	isRunning := m.IsPeerReachable(removed.Name) || isMemberConnected(server, removed.Id)
 	var remainingCount, healthyCount, activeUnconfiguredCount int
 	for _, member := range members {
 		if member.IsLearner || member.Id == removed.Id {
 			continue
 		}
 		remainingCount++
-		if slices.Contains(healthyIDs, member.Id) {
+		isConfigured := slices.Contains(configuredNames, member.Name)
+		if slices.Contains(healthyIDs, member.Id) && (isConfigured || !isRunning) {
 			healthyCount++
-		} else if !slices.Contains(configuredNames, member.Name) && progress[member.Id].RecentActive {
-			activeUnconfiguredCount++ // No poll covers it.
+		} else if !isConfigured && progress[member.Id].RecentActive {
+			activeUnconfiguredCount++
 		}
 	}
 	joinedCount := countJoinedControllers(len(configuredNames), len(members))

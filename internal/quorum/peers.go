@@ -19,10 +19,10 @@ const (
 	observationSaveInterval = 500 * time.Millisecond
 )
 
-// pollPeer keeps peerStates[name] and observedIndexes current until ctx is done.
+// pollPeer keeps peerStates[name] and observedIndexes current until ctx is done or the peer is removed.
 func (m *Member) pollPeer(ctx context.Context, name string, peer wireconnect.QuorumServiceClient) {
 	wasFailing, expectedIndex := false, uint64(0)
-	for {
+	for !m.isPeerRemoved(name) {
 		state, err := m.fetchPeerState(ctx, name, peer)
 		if err != nil && !wasFailing && ctx.Err() == nil {
 			m.logger.Info("controller does not answer", "peer", name, "error", err)
@@ -49,6 +49,9 @@ func (m *Member) pollPeer(ctx context.Context, name string, peer wireconnect.Quo
 			return
 		}
 	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.peerStates, name)
 }
 
 func (m *Member) fetchPeerState(ctx context.Context, name string, peer wireconnect.QuorumServiceClient) (*wire.MemberState, error) {
@@ -97,8 +100,8 @@ func (m *Member) getAnnouncedURL(name string) string {
 func (m *Member) ListOutdatedPeers() []string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.options.Peers)), func(name string) bool {
-		return m.peerStates[name].GetMaxRecordFormatVersion() >= wire.FormatVersion
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.peers)), func(name string) bool {
+		return m.peerStates[name].GetMaxRecordFormatVersion() >= wire.FormatVersion || m.isPeerRemoved(name)
 	})
 }
 
@@ -119,7 +122,7 @@ func (m *Member) saveObservations(ctx context.Context) error {
 		if maps.Equal(observedIndexes, savedIndexes) {
 			continue
 		}
-		if err := m.directory.writeObservations(observedIndexes); err != nil {
+		if err := m.directory.writeObservations(observedIndexes, m.addresses); err != nil {
 			return fmt.Errorf("save observations: %w", err)
 		}
 		savedIndexes = observedIndexes

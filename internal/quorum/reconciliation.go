@@ -69,7 +69,9 @@ func (m *Member) removeUnconfiguredMembers(ctx context.Context, server *runningS
 		if isAnyMemberSilent && (member.IsLearner || isMemberConnected(server, member.Id)) {
 			continue
 		}
-		mayListMember := func(state *wire.MemberState) bool { return mayListController(state, member.Name) }
+		mayListMember := func(state *wire.MemberState) bool {
+			return m.isConfigured(state.Name) && mayListController(state, member.Name)
+		}
 		if slices.ContainsFunc(states, mayListMember) || m.checkRemoval(server, member) != nil {
 			continue
 		}

@@ -836,8 +836,10 @@ type ObservationFile struct {
 	ClusterId       string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Name            string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	ObservedIndexes map[uint64]uint64      `protobuf:"bytes,4,rep,name=observed_indexes,json=observedIndexes,proto3" json:"observed_indexes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The configured controllers at the last start, and the voters that the configuration omitted.
+	Controllers   []*ControllerAddress `protobuf:"bytes,5,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ObservationFile) Reset() {
@@ -896,6 +898,73 @@ func (x *ObservationFile) GetObservedIndexes() map[uint64]uint64 {
 		return x.ObservedIndexes
 	}
 	return nil
+}
+
+func (x *ObservationFile) GetControllers() []*ControllerAddress {
+	if x != nil {
+		return x.Controllers
+	}
+	return nil
+}
+
+type ControllerAddress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	ApiAddress    string                 `protobuf:"bytes,3,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControllerAddress) Reset() {
+	*x = ControllerAddress{}
+	mi := &file_quorum_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControllerAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControllerAddress) ProtoMessage() {}
+
+func (x *ControllerAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_quorum_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControllerAddress.ProtoReflect.Descriptor instead.
+func (*ControllerAddress) Descriptor() ([]byte, []int) {
+	return file_quorum_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ControllerAddress) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ControllerAddress) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *ControllerAddress) GetApiAddress() string {
+	if x != nil {
+		return x.ApiAddress
+	}
+	return ""
 }
 
 var File_quorum_proto protoreflect.FileDescriptor
@@ -971,16 +1040,22 @@ const file_quorum_proto_rawDesc = "" +
 	"\fRecordDigest\x12&\n" +
 	"\x0fraft_cluster_id\x18\x01 \x01(\x06R\rraftClusterId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\x8f\x02\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xd3\x02\n" +
 	"\x0fObservationFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12^\n" +
-	"\x10observed_indexes\x18\x04 \x03(\v23.epochvol.wire.ObservationFile.ObservedIndexesEntryR\x0fobservedIndexes\x1aB\n" +
+	"\x10observed_indexes\x18\x04 \x03(\v23.epochvol.wire.ObservationFile.ObservedIndexesEntryR\x0fobservedIndexes\x12B\n" +
+	"\vcontrollers\x18\x05 \x03(\v2 .epochvol.wire.ControllerAddressR\vcontrollers\x1aB\n" +
 	"\x14ObservedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xec\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"`\n" +
+	"\x11ControllerAddress\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1f\n" +
+	"\vapi_address\x18\x03 \x01(\tR\n" +
+	"apiAddress2\xec\x02\n" +
 	"\rQuorumService\x12R\n" +
 	"\x0eGetMemberState\x12$.epochvol.wire.GetMemberStateRequest\x1a\x1a.epochvol.wire.MemberState\x12T\n" +
 	"\vAdmitMember\x12!.epochvol.wire.AdmitMemberRequest\x1a\".epochvol.wire.AdmitMemberResponse\x12Z\n" +
@@ -999,7 +1074,7 @@ func file_quorum_proto_rawDescGZIP() []byte {
 	return file_quorum_proto_rawDescData
 }
 
-var file_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_quorum_proto_goTypes = []any{
 	(*GetMemberStateRequest)(nil),  // 0: epochvol.wire.GetMemberStateRequest
 	(*MemberState)(nil),            // 1: epochvol.wire.MemberState
@@ -1014,31 +1089,33 @@ var file_quorum_proto_goTypes = []any{
 	(*GetRecordDigestRequest)(nil), // 10: epochvol.wire.GetRecordDigestRequest
 	(*RecordDigest)(nil),           // 11: epochvol.wire.RecordDigest
 	(*ObservationFile)(nil),        // 12: epochvol.wire.ObservationFile
-	nil,                            // 13: epochvol.wire.MemberState.ObservedIndexesEntry
-	nil,                            // 14: epochvol.wire.ObservationFile.ObservedIndexesEntry
+	(*ControllerAddress)(nil),      // 13: epochvol.wire.ControllerAddress
+	nil,                            // 14: epochvol.wire.MemberState.ObservedIndexesEntry
+	nil,                            // 15: epochvol.wire.ObservationFile.ObservedIndexesEntry
 }
 var file_quorum_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.MemberState.log:type_name -> epochvol.wire.LogPosition
 	3,  // 1: epochvol.wire.MemberState.raft:type_name -> epochvol.wire.RaftState
-	13, // 2: epochvol.wire.MemberState.observed_indexes:type_name -> epochvol.wire.MemberState.ObservedIndexesEntry
+	14, // 2: epochvol.wire.MemberState.observed_indexes:type_name -> epochvol.wire.MemberState.ObservedIndexesEntry
 	5,  // 3: epochvol.wire.MemberState.bootstrap:type_name -> epochvol.wire.Bootstrap
 	4,  // 4: epochvol.wire.RaftState.members:type_name -> epochvol.wire.RaftMember
 	2,  // 5: epochvol.wire.AdmitMemberRequest.log:type_name -> epochvol.wire.LogPosition
 	4,  // 6: epochvol.wire.AdmitMemberResponse.members:type_name -> epochvol.wire.RaftMember
-	14, // 7: epochvol.wire.ObservationFile.observed_indexes:type_name -> epochvol.wire.ObservationFile.ObservedIndexesEntry
-	0,  // 8: epochvol.wire.QuorumService.GetMemberState:input_type -> epochvol.wire.GetMemberStateRequest
-	6,  // 9: epochvol.wire.QuorumService.AdmitMember:input_type -> epochvol.wire.AdmitMemberRequest
-	8,  // 10: epochvol.wire.QuorumService.ReplaceMember:input_type -> epochvol.wire.ReplaceMemberRequest
-	10, // 11: epochvol.wire.QuorumService.GetRecordDigest:input_type -> epochvol.wire.GetRecordDigestRequest
-	1,  // 12: epochvol.wire.QuorumService.GetMemberState:output_type -> epochvol.wire.MemberState
-	7,  // 13: epochvol.wire.QuorumService.AdmitMember:output_type -> epochvol.wire.AdmitMemberResponse
-	9,  // 14: epochvol.wire.QuorumService.ReplaceMember:output_type -> epochvol.wire.ReplaceMemberResponse
-	11, // 15: epochvol.wire.QuorumService.GetRecordDigest:output_type -> epochvol.wire.RecordDigest
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	15, // 7: epochvol.wire.ObservationFile.observed_indexes:type_name -> epochvol.wire.ObservationFile.ObservedIndexesEntry
+	13, // 8: epochvol.wire.ObservationFile.controllers:type_name -> epochvol.wire.ControllerAddress
+	0,  // 9: epochvol.wire.QuorumService.GetMemberState:input_type -> epochvol.wire.GetMemberStateRequest
+	6,  // 10: epochvol.wire.QuorumService.AdmitMember:input_type -> epochvol.wire.AdmitMemberRequest
+	8,  // 11: epochvol.wire.QuorumService.ReplaceMember:input_type -> epochvol.wire.ReplaceMemberRequest
+	10, // 12: epochvol.wire.QuorumService.GetRecordDigest:input_type -> epochvol.wire.GetRecordDigestRequest
+	1,  // 13: epochvol.wire.QuorumService.GetMemberState:output_type -> epochvol.wire.MemberState
+	7,  // 14: epochvol.wire.QuorumService.AdmitMember:output_type -> epochvol.wire.AdmitMemberResponse
+	9,  // 15: epochvol.wire.QuorumService.ReplaceMember:output_type -> epochvol.wire.ReplaceMemberResponse
+	11, // 16: epochvol.wire.QuorumService.GetRecordDigest:output_type -> epochvol.wire.RecordDigest
+	13, // [13:17] is the sub-list for method output_type
+	9,  // [9:13] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_quorum_proto_init() }
@@ -1052,7 +1129,7 @@ func file_quorum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorum_proto_rawDesc), len(file_quorum_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
