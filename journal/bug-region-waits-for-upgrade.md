@@ -6,6 +6,8 @@
 
 **Cause.** A returned region is now [compared whole](bug-region-active-before-comparison.md), and d70e919 computes no digest of a snapshot.
 
-**Decision.** The wait stays, as a cost of that fix. Accepting a comparison without the snapshots was rejected on paper: the region would get volumes before it is verified, which is the bug that the fix removed. `status` now names the nodes to upgrade, and the changelog has that step.
+**Fix.** That release can scan the versions below its horizon, and pin a sequence above it. The owner now reads an older snapshot's versions from such a standby and computes the digest itself, and pins a newer one (`transfer/outdated_standby.go`). Accepting a comparison without the snapshots was rejected: the region would get volumes before it is verified.
 
-**Test.** `TestWarningNamesStandbyThatCannotCompareSnapshots` covers the warning. `TestSnapshotIsComparedWithOutdatedStandby` is expected to fail: its standby ignores the field that d70e919 lacks, and refuses with the same error.
+**Cost.** Each snapshot's data crosses the link once, after a wait of 5 s for the refusal that identifies the release. Upgrading the node is faster for large volumes, so `status` still names it.
+
+**Test.** `TestSnapshotIsComparedWithOutdatedStandby` failed before the fix, and also requires that a difference in one snapshot is found. On a local cluster, a returned node of d70e919 with six snapshots was `active` after 15 s, and the failback succeeded.

@@ -69,12 +69,7 @@ func (c *comparison) computeDigests(task *eventloop.Task) error {
 	replicaCount := 1 + len(c.followers)
 	task.RunParallel(replicaCount, replicaCount, c.computeReplicaDigests)
 	for _, follower := range c.followers {
-		g.manager.options.Scheduler.SpawnTask(func(task *eventloop.Task) {
-			// If this fails, the pin expires.
-			_, _ = g.CallSource(task, follower.GetNodeName(), &wire.SourceRequest{
-				Operation: wire.SourceOperation_SOURCE_OPERATION_UNPIN, Through: sequence,
-			})
-		})
+		c.releaseFollowerPin(follower, c.pin.Sequence)
 	}
 	if slices.ContainsFunc(c.followers, func(follower Follower) bool { return follower.IsClosed() }) ||
 		slices.ContainsFunc(c.states[0].volumes, g.replica.IsVolumeDeleted) {
@@ -82,6 +77,15 @@ func (c *comparison) computeDigests(task *eventloop.Task) error {
 	}
 	c.states = slices.DeleteFunc(c.states, c.canOmitState)
 	return cmp.Or(c.err, c.checkSnapshotsExist())
+}
+
+func (c *comparison) releaseFollowerPin(follower Follower, sequence store.Sequence) {
+	c.group.manager.options.Scheduler.SpawnTask(func(task *eventloop.Task) {
+		// If this fails, the pin expires.
+		_, _ = c.group.CallSource(task, follower.GetNodeName(), &wire.SourceRequest{
+			Operation: wire.SourceOperation_SOURCE_OPERATION_UNPIN, Through: uint64(sequence),
+		})
+	})
 }
 
 func (c *comparison) isSnapshotDeleted(state comparedState) bool {
@@ -107,23 +111,39 @@ func (c *comparison) checkSnapshotsExist() error {
 
 func (c *comparison) computeReplicaDigests(task *eventloop.Task, replicaIndex int) {
 	for _, state := range c.states {
-		for _, volume := range state.volumes {
-			step := store.Digest{Next: store.Cursor{Volume: volume}}
-			for !step.IsDone && c.err == nil {
-				var err error
-				step, err = c.runStep(task, replicaIndex, digestRequest{state.span, step.Next, c.readsData})
-				if c.canOmitState(state) {
-					break
-				}
-				if err != nil && state.snapshot != nil {
-					err = fmt.Errorf("snapshot %s: %w", state.snapshot.Name, err)
-				}
-				c.err = cmp.Or(c.err, err)
-				state.digests[replicaIndex].Sum += step.Sum
-				state.digests[replicaIndex].BlockCount += step.BlockCount
+		err := c.computeStateDigest(task, replicaIndex, state, c.runStep)
+		if c.isOutdatedRefusal(state, err) {
+			err = c.computeOutdatedDigests(task, replicaIndex)
+			c.err = cmp.Or(c.err, err)
+			return
+		}
+		c.err = cmp.Or(c.err, err)
+	}
+}
+
+// computeStateDigest sets one digest of state. It stops early once c.err is set.
+func (c *comparison) computeStateDigest(task *eventloop.Task, replicaIndex int, state comparedState,
+	runStep func(*eventloop.Task, int, digestRequest) (store.Digest, error),
+) error {
+	state.digests[replicaIndex] = store.Digest{}
+	for _, volume := range state.volumes {
+		step := store.Digest{Next: store.Cursor{Volume: volume}}
+		for !step.IsDone && c.err == nil {
+			var err error
+			step, err = runStep(task, replicaIndex, digestRequest{state.span, step.Next, c.readsData})
+			switch {
+			case c.canOmitState(state):
+				return nil
+			case err != nil && state.snapshot != nil:
+				return fmt.Errorf("snapshot %s: %w", state.snapshot.Name, err)
+			case err != nil:
+				return err
 			}
+			state.digests[replicaIndex].Sum += step.Sum
+			state.digests[replicaIndex].BlockCount += step.BlockCount
 		}
 	}
+	return nil
 }
 
 func (c *comparison) runStep(task *eventloop.Task, replicaIndex int, request digestRequest) (store.Digest, error) {
