@@ -8,6 +8,6 @@
 
 **Fix.** A holder that has been down for `rebuild_delay` is not asked (`listArchiveRepairNodes`). The same limit now applies to the old mirror, which was skipped as soon as it was down, and then released its intact block.
 
-**Cost.** If that holder returns after its replacement, its intact block is not used. The write stays listed as `corrupt`, which the first test marks as an expected failure. A fix needs a third holder in the report, and was not tried.
+**Cost.** If that holder returned after its replacement, [its intact block was not used](bug-intact-lost-write-not-used.md).
 
 **Tests.** `TestDeadHolderIsReplacedDespiteACorruptLostWrite` and `TestLateMirrorRepairsOldOwnersLostWrite` fail without the fix.

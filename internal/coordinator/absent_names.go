@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/security"
 )
 
@@ -14,6 +15,10 @@ import (
 func (c *Coordinator) checkNameAbsent(name, tenant string) error {
 	now := c.getTime()
 	isSnapshotRecent := now-c.snapshotTime < replyTimeout
+	var deletedGeneration uint64
+	if record := c.names[quorum.TableVolumeNames.GetKey(name)].record; record.GetGroupId() == 0 {
+		deletedGeneration = record.GetLastGeneration()
+	}
 	for _, n := range c.nodeList {
 		isReportPending := !n.wasPolled || n.isReachable(now) && !c.hasApplied(n, c.snapshotRevision)
 		if isSnapshotRecent && isReportPending && n.record.StoreId != 0 {
@@ -21,7 +26,8 @@ func (c *Coordinator) checkNameAbsent(name, tenant string) error {
 		}
 		for _, unlisted := range n.status.GetUnlistedGroups() {
 			isVisible := tenant == "" || tenant == unlisted.Tenant
-			if isVisible && slices.Contains(unlisted.TargetNames, name) && !c.isObsolete(n, unlisted) {
+			isNameReused := deletedGeneration > unlisted.MaxGeneration
+			if isVisible && !isNameReused && slices.Contains(unlisted.TargetNames, name) && !c.isObsolete(n, unlisted) {
 				return createError(connect.CodeUnavailable, "the quorum lacks the record of %q, whose data node %s keeps: "+
 					"rebuild the quorum to restore it", name, n.record.Name)
 			}

@@ -65,7 +65,7 @@ func (c *Coordinator) describeFailover(g *group, volume *wire.VolumeRecord, repo
 		failover.ReportingClientCount++
 		failover.LastKnownSequence = max(failover.LastKnownSequence, client.LastSequence)
 	}
-	if minCount := max(clientWriteCount, loss.GetWriteCount()); minCount > 0 {
+	if minCount := max(clientWriteCount, loss.GetWriteCount(), report.OwnerWriteCounts[volume.Id]); minCount > 0 {
 		failover.MinLostWriteCount = &minCount
 	}
 	return failover
@@ -154,7 +154,7 @@ func (c *Coordinator) ListLostWrites(task *eventloop.Task, request *epochvolv1.L
 	return response, nil
 }
 
-// readArchivePage asks the holders of the report's lost writes in turn, until one has no corrupt write in the page.
+// readArchivePage asks the holders of the report's lost writes in turn, until the page has no corrupt write.
 func (c *Coordinator) readArchivePage(task *eventloop.Task, g *group, report *wire.FailoverReport, request *epochvolv1.ListLostWritesRequest) (*wire.ArchivePage, error) {
 	var names []string
 	for _, holder := range report.ListArchiveHolders() {
@@ -174,8 +174,10 @@ func (c *Coordinator) readArchivePage(task *eventloop.Task, g *group, report *wi
 		}
 		var page *wire.ArchivePage
 		page, err = c.fetchArchivePage(task, n, g, report, request)
-		if err == nil && (best == nil || len(page.CorruptSequences) < len(best.CorruptSequences)) {
+		if best == nil {
 			best = page
+		} else if err == nil {
+			replaceCorruptWrites(best, page)
 		}
 	}
 	if best == nil {

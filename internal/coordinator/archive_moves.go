@@ -105,7 +105,7 @@ func (c *Coordinator) addArchiveHolder(report *wire.FailoverReport, holder *wire
 func (c *Coordinator) planArchiveMove(g *group, plan *inspectionPlan, isIdle bool, now time.Duration) bool {
 	n := c.chooseArchiveDestination(g, now)
 	if n == nil {
-		return false
+		return isIdle && c.planArchiveRepair(g, plan, now)
 	}
 	if report := c.findMovableReport(g.record, now); report.IsBackupPending && g.archiveMoveError == nil {
 		plan.pendingReplicaCounts[c.regions[report.OldOwner.Region]]++
@@ -127,7 +127,7 @@ func (c *Coordinator) moveArchives(task *eventloop.Task, destination *node, cand
 			groups = append(groups, g)
 			request.Copies = append(request.Copies, &wire.ArchiveCopy{
 				Record: g.record, NewEpoch: report.NewEpoch, SourceNode: c.findArchiveSource(report, c.getTime()).record.Name,
-				RepairNodes: c.listArchiveRepairNodes(report, destination),
+				RepairNodes: c.listArchiveRepairNodes(report),
 			})
 		}
 	}
@@ -138,24 +138,31 @@ func (c *Coordinator) moveArchives(task *eventloop.Task, destination *node, cand
 		records[index] = proto.CloneOf(copied.Record)
 		groups[index].archiveMoveError = getResultError(response, callErr, index)
 		if groups[index].archiveMoveError == nil {
-			c.addArchiveHolder(records[index].FindReport(copied.NewEpoch), holder)
+			report := records[index].FindReport(copied.NewEpoch)
+			c.keepAbsentHolders(report, copied.RepairNodes)
+			c.addArchiveHolder(report, holder)
 		}
 	}
 	c.commitReports(task, groups, records)
 }
 
+// listArchiveStores adds the old mirror to listArchiveNodes, while that keeps its own lost writes.
+func (c *Coordinator) listArchiveStores(report *wire.FailoverReport) []*node {
+	stores := c.listArchiveNodes(report)
+	if mirror := c.findStore(report.OldMirror); report.RetainsMirrorArchive && mirror != nil {
+		stores = append(stores, mirror)
+	}
+	return stores
+}
+
 // listArchiveRepairNodes returns the nodes that may have a block which is corrupt at a copy's source.
 // Every holder must answer for such a block, since the copy can replace it. One that has been down
-// for rebuild_delay counts as lost: waiting for it would leave every other write with one copy.
-func (c *Coordinator) listArchiveRepairNodes(report *wire.FailoverReport, destination *node) (names []string) {
-	for _, n := range c.listArchiveNodes(report) {
+// for rebuild_delay is asked when it returns: waiting for it would leave every other write with one copy.
+func (c *Coordinator) listArchiveRepairNodes(report *wire.FailoverReport) (names []string) {
+	for _, n := range c.listArchiveStores(report) {
 		if !c.isDownForRebuildDelay(n) {
 			names = append(names, n.record.Name)
 		}
-	}
-	mirror := c.findStore(report.OldMirror)
-	if report.RetainsMirrorArchive && mirror != nil && mirror != destination && !c.isDownForRebuildDelay(mirror) {
-		names = append(names, mirror.record.Name)
 	}
 	return names
 }
@@ -169,6 +176,9 @@ func (c *Coordinator) countLostWriteLists(n *node) (heldCount, unitemizedCount u
 	}
 	isOtherSource := func(other *node) bool { return other != n && other.isReachable(c.getTime()) }
 	isHeld := func(report *wire.FailoverReport) bool {
+		if c.findStore(c.findDueAbsentHolder(report, c.getTime())) == n {
+			return true
+		}
 		holders := c.listArchiveNodes(report)
 		return slices.Contains(holders, n) && (!c.isGone(n) || !slices.ContainsFunc(holders, isOtherSource))
 	}

@@ -26,7 +26,9 @@ type cache struct {
 	snapshotRevision  int64
 	snapshotTime      time.Duration
 	directoryRevision int64
-	decodeError       error
+	// nodeRemovalRevision is that of the last removal of a node.
+	nodeRemovalRevision int64
+	decodeError         error
 
 	cluster         *wire.ClusterRecord
 	clusterRevision int64
@@ -259,6 +261,9 @@ func (c *Coordinator) applyEvent(event quorum.Event) error {
 	case quorum.TableRequests:
 		return c.requests.applyEvent(event)
 	case quorum.TableVolumeNames, quorum.TableGroupNames, quorum.TableRemovedNodes:
+		if table == quorum.TableRemovedNodes {
+			c.nodeRemovalRevision = max(c.nodeRemovalRevision, event.Revision)
+		}
 		entry := nameEntry{record: &wire.NameRecord{}, revision: event.Revision}
 		if c.names[event.Key] = entry; event.IsDelete {
 			delete(c.names, event.Key)

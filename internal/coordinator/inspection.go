@@ -20,12 +20,12 @@ const (
 
 // inspectionPlan holds the groups to ask each node about, and counts what each region still waits for.
 type inspectionPlan struct {
-	verifications, itemizations, archiveMoves nodeBatches[*group]
-	pendingReplicaCounts                      map[*region]int
+	verifications, itemizations, archiveMoves, archiveRepairs nodeBatches[*group]
+	pendingReplicaCounts                                      map[*region]int
 }
 
 func (p *inspectionPlan) countBatches() int {
-	return len(p.verifications.nodes) + len(p.itemizations.nodes) + len(p.archiveMoves.nodes)
+	return len(p.verifications.nodes) + len(p.itemizations.nodes) + len(p.archiveMoves.nodes) + len(p.archiveRepairs.nodes)
 }
 
 func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.Duration) {
@@ -106,6 +106,7 @@ func (c *Coordinator) startInspections(plan *inspectionPlan) {
 	start(&plan.verifications, c.verifyStandbys)
 	start(&plan.itemizations, c.completeReports)
 	start(&plan.archiveMoves, c.moveArchives)
+	start(&plan.archiveRepairs, c.repairArchives)
 }
 
 // callVerify runs request on the owner, and gives up early if that process stops answering or has no verification running.

@@ -144,4 +144,9 @@ func applyArchive(report *wire.FailoverReport, archive *wire.ArchivePage) {
 		// Both rest on the survival of every confirmed write.
 		report.SurvivedBeforeUnixNanoseconds, report.FlushPreservingVolumeIds = 0, nil
 	}
+	if cut := archive.OwnerCut; cut != nil && cut.ForgottenFork != nil && *cut.ForgottenFork < min(cut.End, report.Fork) {
+		report.ItemizationNote = fmt.Sprintf("node %s continued after sequence %d in an epoch that a forced rebuild of the quorum has forgotten; "+
+			"its writes from there to the first one listed are lost too", report.OldOwner.Node, *cut.ForgottenFork)
+		report.SurvivedBeforeUnixNanoseconds, report.FlushPreservingVolumeIds = 0, nil
+	}
 }

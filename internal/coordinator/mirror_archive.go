@@ -66,6 +66,10 @@ func (c *Coordinator) adoptMirrorArchive(task *eventloop.Task, g *group, report 
 	if archive.WriteCount == 0 {
 		return
 	}
+	report.OwnerWriteCounts = map[uint32]uint64{}
+	for _, loss := range report.VolumeLosses {
+		report.OwnerWriteCounts[loss.VolumeId] = loss.WriteCount
+	}
 	report.ArchiveHolder, report.ArchiveBackup, report.IsBackupPending = report.OldMirror, nil, true
 	report.LostWriteCount, report.LostBytes, report.VolumeLosses = archive.WriteCount, archive.ByteCount, archive.VolumeLosses
 	report.LastKnownSequence = max(report.LastKnownSequence, archive.Range.GetEnd())

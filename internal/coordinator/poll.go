@@ -239,6 +239,10 @@ func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
 	if assignment.BaseRevision < c.directoryRevision {
 		assignment.Nodes = c.listNodeRecords()
 	}
+	if n.status.QuorumId == c.cluster.QuorumId && n.status.QuorumRevision < c.nodeRemovalRevision && !assignment.AreDeletionsApplied {
+		// The removed node may have had its region's only tombstone of a group.
+		assignment.InheritedTombstoneIds = slices.Sorted(maps.Keys(c.deletions.recordCounts))
+	}
 	return assignment
 }
 

@@ -173,7 +173,7 @@ func (p *rebuildPlan) inferIdentities(dumps []nodeDump) {
 	}
 	// A node without a role may still hold a report's lost writes. A role's store is the later one.
 	for _, report := range p.listReportsByRecency() {
-		for _, holder := range report.ListArchiveHolders() {
+		for _, holder := range report.ListArchiveSources() {
 			noteIdentity(holder.GetNode(), holder.GetStoreId(), 0)
 		}
 	}

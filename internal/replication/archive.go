@@ -17,8 +17,8 @@ const (
 )
 
 // recordOwnerCut notes the replica's state before it is cut to the fork of report. The caller saves the metadata.
-func (g *group) recordOwnerCut(report *wire.FailoverReport) {
-	cut := &wire.OwnerCut{End: uint64(g.end)}
+func (g *group) recordOwnerCut(report *wire.FailoverReport, forgottenFork *uint64) {
+	cut := &wire.OwnerCut{End: uint64(g.end), ForgottenFork: forgottenFork}
 	if e := g.engine; e.identity.Incarnation > report.OldOwnerIncarnation {
 		cut.StartPosition = new(e.found.Position)
 	}
@@ -26,6 +26,18 @@ func (g *group) recordOwnerCut(report *wire.FailoverReport) {
 		g.metadata.OwnerCuts = map[uint64]*wire.OwnerCut{}
 	}
 	g.metadata.OwnerCuts[report.NewEpoch] = cut
+}
+
+// findForgottenFork returns the lowest fork of the epochs that previous has and next lacks, or nil.
+func findForgottenFork(previous, next *wire.GroupRecord) (fork *uint64) {
+	for _, entry := range previous.GetHistory() {
+		isSameEpoch := func(other *wire.EpochEntry) bool { return other.Epoch == entry.Epoch }
+		isForgotten := entry.Epoch > next.History[0].Epoch && !slices.ContainsFunc(next.History, isSameEpoch)
+		if isForgotten && (fork == nil || entry.Fork < *fork) {
+			fork = new(entry.Fork)
+		}
+	}
+	return fork
 }
 
 // deleteArchive frees all that the node keeps for report. The caller saves the metadata.
@@ -69,7 +81,7 @@ func (g *group) describeArchive(newEpoch uint64) *wire.ArchivePage {
 	}
 	if cut := g.metadata.OwnerCuts[newEpoch]; cut != nil {
 		// After a crash between the cut and the saving of the metadata, cut.End is that of the cut replica.
-		page.OwnerCut = &wire.OwnerCut{End: max(cut.End, page.Range.GetEnd()), StartPosition: cut.StartPosition}
+		page.OwnerCut = &wire.OwnerCut{End: max(cut.End, page.Range.GetEnd()), StartPosition: cut.StartPosition, ForgottenFork: cut.ForgottenFork}
 	}
 	return page
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/replication/transfer"
@@ -43,6 +44,22 @@ func (g *group) deleteArchiveCopy(newEpoch uint64) {
 	}
 }
 
+// isArchiveCopyObsolete reports whether a report's holders have changed, and do not include this node.
+// Until such a change, the controller may still record this node's copy.
+func (e *Engine) isArchiveCopyObsolete(previous, current *wire.FailoverReport) bool {
+	sources := current.ListArchiveSources()
+	isLocal := func(member *wire.Member) bool { return member.GetNode() == e.options.NodeName }
+	isSameStore := func(a, b *wire.Member) bool { return a.GetStoreId() == b.GetStoreId() }
+	return current.ArchiveBackup != nil && !slices.ContainsFunc(sources, isLocal) &&
+		!slices.EqualFunc(previous.ListArchiveSources(), sources, isSameStore)
+}
+
+// canContinueArchiveCopy reports whether a copy that began at changeCount may continue.
+func (g *group) canContinueArchiveCopy(newEpoch, changeCount uint64) bool {
+	_, exists := g.metadata.ArchiveCopies[newEpoch]
+	return exists && g.changeCount == changeCount
+}
+
 func (e *Engine) copyArchives(task *eventloop.Task, request *wire.CopyArchivesRequest) *wire.NodeResponse {
 	results := make([]*wire.GroupResult, len(request.Copies))
 	task.RunParallel(len(results), transfer.MaxFetchTaskCount, func(task *eventloop.Task, index int) {
@@ -61,7 +78,8 @@ func (e *Engine) copyArchive(task *eventloop.Task, request *wire.ArchiveCopy) er
 	switch {
 	case g == nil || g.metadata.Record.FindReport(newEpoch) == nil:
 		return transfer.ErrReplicaChanged
-	case g.metadata.ArchiveCopies[newEpoch]:
+	// An unrecorded copy of the old owner's list can be shorter than the mirror's list, which the report has taken since.
+	case request.IsRepairOnly, g.metadata.ArchiveCopies[newEpoch] && g.checkArchiveCopy(e.options.NodeName, newEpoch) == nil:
 		return g.repairArchive(task, newEpoch, request.RepairNodes)
 	case g.isCopyingArchive:
 		return fmt.Errorf("node %s is still copying", e.options.NodeName)
@@ -75,7 +93,7 @@ func (e *Engine) copyArchive(task *eventloop.Task, request *wire.ArchiveCopy) er
 	source := cmp.Or(request.SourceNode, request.Record.FindReport(newEpoch).FindArchiveHolder().Node)
 	changeCount := g.changeCount
 	runFetch := func(task *eventloop.Task, queue *transfer.FetchQueue) error {
-		if g.changeCount != changeCount || g.metadata.Record.FindReport(newEpoch) == nil {
+		if !g.canContinueArchiveCopy(newEpoch, changeCount) {
 			return transfer.ErrReplicaChanged
 		}
 		err := g.fetchArchive(task, source, newEpoch, queue)
@@ -114,7 +132,7 @@ func (g *group) fetchArchive(task *eventloop.Task, source string, newEpoch uint6
 		}
 		e.awaitSpace(task)
 		switch {
-		case g.changeCount != changeCount || g.metadata.Record.FindReport(newEpoch) == nil:
+		case !g.canContinueArchiveCopy(newEpoch, changeCount):
 			return transfer.ErrReplicaChanged
 		case len(result.DecodedRecords) == 0:
 			e.store.CutReplica(copyID, start, store.Epoch(newEpoch))

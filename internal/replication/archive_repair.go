@@ -58,8 +58,12 @@ func (g *group) repairLostBlocks(task *eventloop.Task, newEpoch uint64, corrupti
 	for _, sequence := range slices.Compact(sequences) {
 		remaining := slices.DeleteFunc(slices.Clone(corruptions), func(c *store.CorruptionError) bool { return c.Sequence != sequence })
 		corruptCount := len(remaining)
+		remaining = g.repairFromOwnArchive(task, newEpoch, sequence, remaining)
 		var errs error
 		for index := 0; index < len(nodes) && len(remaining) > 0; index++ {
+			if nodes[index] == g.engine.options.NodeName {
+				continue
+			}
 			result, err := g.transfer.CallSource(task, nodes[index], &wire.SourceRequest{
 				Operation: wire.SourceOperation_SOURCE_OPERATION_ARCHIVE,
 				After:     uint64(sequence - 1), Through: newEpoch, MaxBytes: firstArchiveRequestBytes,
@@ -77,6 +81,19 @@ func (g *group) repairLostBlocks(task *eventloop.Task, newEpoch uint64, corrupti
 		}
 	}
 	return nil
+}
+
+// repairFromOwnArchive returns the corruptions of a copy that the writes which this node itself has cut do not repair.
+func (g *group) repairFromOwnArchive(
+	task *eventloop.Task, newEpoch uint64, sequence store.Sequence, corruptions []*store.CorruptionError,
+) []*store.CorruptionError {
+	var records []*store.Record
+	// repairFromRecord checks each block, and the scrub reports this archive's own errors.
+	task.RunBlocking(func() { records, _ = g.engine.store.ReadArchive(g.id, store.Epoch(newEpoch), sequence-1, 1) })
+	if len(records) == 0 {
+		return corruptions
+	}
+	return g.engine.repairFromRecord(corruptions, records[0])
 }
 
 // repairFromRecord returns the corruptions for which record has no block with the right checksum.
@@ -108,10 +125,8 @@ func (e *Engine) repairScrubbedArchive(task *eventloop.Task, corruption *store.C
 			continue
 		}
 		var nodes []string
-		for _, holder := range report.ListArchiveHolders() {
-			if holder.Node != e.options.NodeName {
-				nodes = append(nodes, holder.Node)
-			}
+		for _, source := range report.ListArchiveSources() {
+			nodes = append(nodes, source.Node)
 		}
 		if err := g.repairLostBlocks(task, newEpoch, []*store.CorruptionError{corruption}, nodes); err != nil {
 			e.logger.Error("a lost write stays corrupt until the next scrub", "group", g.id, "error", err)

@@ -160,6 +160,7 @@ func (e *Engine) applyAssignment(assignment *wire.Assignment, formatVersion uint
 	}
 	e.addTombstones(assignment.DeletedGroupIds)
 	e.dropOmittedGroups(assignment, isNamed)
+	e.inheritTombstones(assignment.InheritedTombstoneIds)
 	e.revision = assignment.Revision
 	e.identity.QuorumId, e.identity.QuorumGeneration, e.identity.QuorumRevision = assignment.QuorumId, assignment.QuorumGeneration, assignment.Revision
 	e.identity.QuorumTermId = assignment.TermId

@@ -47,3 +47,23 @@ func TestWritesOfForgottenEpochAreArchivedForTheReport(t *testing.T) {
 		})
 	}
 }
+
+func TestOldOwnerReportsForkOfForgottenEpoch(t *testing.T) {
+	for name, isForgotten := range map[string]bool{"forgotten": true, "known": false} {
+		m := startTestMirror(t)
+		m.storeFirstBlock()
+		history := []*wire.EpochEntry{{Epoch: 1}, {Epoch: 2, Fork: 1}}
+		m.changeRecord(func(record *wire.GroupRecord) { record.Epoch, record.History = 2, history })
+		if isForgotten {
+			history = history[:1:1]
+		}
+		history = append(history, &wire.EpochEntry{Epoch: 1001, Fork: 3})
+		m.changeRecord(func(record *wire.GroupRecord) {
+			record.Epoch, record.History = 1001, history
+			record.Reports = []*wire.FailoverReport{{NewEpoch: 1001, Fork: 3, IsLossPossible: true, OldOwner: &wire.Member{Node: "mirror"}}}
+		})
+		if cut := m.describeArchive(1001).OwnerCut; (cut.GetForgottenFork() == 1) != isForgotten {
+			t.Errorf("%s epoch with fork 1: the cut is {%v}", name, cut)
+		}
+	}
+}

@@ -224,7 +224,7 @@ func (g *group) cutToHistory(adoptedEpoch store.Epoch, record *wire.GroupRecord)
 		var archive store.Epoch
 		if report := record.FindReport(entry.Epoch); report.GetIsLossPossible() && report.OldOwner.Node == g.engine.options.NodeName {
 			archive = store.Epoch(entry.Epoch)
-			g.recordOwnerCut(report)
+			g.recordOwnerCut(report, findForgottenFork(g.metadata.Record, record))
 		} else if g.engine.holdsMirrorArchive(report) {
 			archive = store.Epoch(entry.Epoch)
 		}
@@ -281,6 +281,8 @@ func (g *group) applyCatalog(previous *wire.GroupRecord) {
 		current := record.FindReport(report.NewEpoch)
 		if current == nil {
 			g.deleteArchive(report)
+		} else if e.isArchiveCopyObsolete(report, current) {
+			g.deleteArchiveCopy(report.NewEpoch)
 		}
 		if e.holdsMirrorArchive(report) && !e.holdsMirrorArchive(current) {
 			e.store.DeleteArchive(g.id, store.Epoch(report.NewEpoch))

@@ -9,7 +9,8 @@ import (
 // holdsMirrorArchive reports whether this node is to keep the lost writes of report as its old mirror.
 func (e *Engine) holdsMirrorArchive(report *wire.FailoverReport) bool {
 	name := e.options.NodeName
-	return report.GetOldMirror().GetNode() == name && (report.RetainsMirrorArchive || report.FindArchiveHolder().Node == name)
+	return report.GetOldMirror().GetNode() == name &&
+		(report.RetainsMirrorArchive || report.FindArchiveHolder().Node == name || report.HasAbsentHolder(name))
 }
 
 // retainMirrorTail precedes the adoption of record's epoch. It moves the tail from memory to the store

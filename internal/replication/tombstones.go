@@ -51,6 +51,22 @@ func (e *Engine) addTombstones(groupIDs []uint64) {
 	e.saveIdentity()
 }
 
+// inheritTombstones adds those of groupIDs that the node lacks. They count as older than its own.
+func (e *Engine) inheritTombstones(groupIDs []uint64) {
+	if len(groupIDs) == 0 {
+		return
+	}
+	storedIDs, _ := e.listTombstones() // An unreadable page only causes duplicates.
+	slices.Sort(storedIDs)
+	missingIDs := slices.DeleteFunc(slices.Clone(groupIDs), func(id uint64) bool {
+		_, isStored := slices.BinarySearch(storedIDs, id)
+		return isStored
+	})
+	ownIDs := e.identity.DeletedGroupIds
+	e.identity.DeletedGroupIds = nil
+	e.addTombstones(append(missingIDs, ownIDs...))
+}
+
 // deleteTombstonePages begins with the last page, so that a crash leaves consecutive keys.
 func (e *Engine) deleteTombstonePages() {
 	for _, key := range slices.Backward(e.listTombstonePageKeys()) {

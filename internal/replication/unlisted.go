@@ -34,10 +34,14 @@ func (g *group) relistGroup(next *wire.GroupRecord) {
 func (g *group) isUnlisted() bool { return g != nil && g.metadata.UnlistedRecord != nil }
 
 func describeUnlistedGroup(record *wire.GroupRecord) *wire.UnlistedGroup {
-	return &wire.UnlistedGroup{
+	unlisted := &wire.UnlistedGroup{
 		Id: record.Id, Epoch: record.Epoch, Version: record.Version, FirstVolumeName: record.Volumes[0].Name,
 		TargetNames: record.ListTargetNames(), Tenant: record.Tenant,
 	}
+	for _, volume := range record.Volumes {
+		unlisted.MaxGeneration = max(unlisted.MaxGeneration, volume.Generation)
+	}
+	return unlisted
 }
 
 // removeObsoleteGroups ignores a group that has had another record since the node reported it.

@@ -593,8 +593,10 @@ type UnlistedGroup struct {
 	// Set by the controller: the quorum has the group's tombstone.
 	IsDeleted bool `protobuf:"varint,5,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	// The names of the group's volumes, and its own.
-	TargetNames   []string `protobuf:"bytes,6,rep,name=target_names,json=targetNames,proto3" json:"target_names,omitempty"`
-	Tenant        string   `protobuf:"bytes,7,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	TargetNames []string `protobuf:"bytes,6,rep,name=target_names,json=targetNames,proto3" json:"target_names,omitempty"`
+	Tenant      string   `protobuf:"bytes,7,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The highest generation of its volumes.
+	MaxGeneration uint64 `protobuf:"varint,8,opt,name=max_generation,json=maxGeneration,proto3" json:"max_generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +678,13 @@ func (x *UnlistedGroup) GetTenant() string {
 		return x.Tenant
 	}
 	return ""
+}
+
+func (x *UnlistedGroup) GetMaxGeneration() uint64 {
+	if x != nil {
+		return x.MaxGeneration
+	}
+	return 0
 }
 
 type Registration struct {
@@ -763,8 +772,10 @@ type Assignment struct {
 	AreDeletionsApplied bool `protobuf:"varint,32,opt,name=are_deletions_applied,json=areDeletionsApplied,proto3" json:"are_deletions_applied,omitempty"`
 	// For a node that joins a rebuilt quorum or gets a later format version: every group, in ascending order. Their tombstones are void.
 	ExistingGroupIds []uint64 `protobuf:"fixed64,33,rep,packed,name=existing_group_ids,json=existingGroupIds,proto3" json:"existing_group_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a node that learns of another's removal: every deleted group, unless are_deletions_applied.
+	InheritedTombstoneIds []uint64 `protobuf:"fixed64,240,rep,packed,name=inherited_tombstone_ids,json=inheritedTombstoneIds,proto3" json:"inherited_tombstone_ids,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -884,6 +895,13 @@ func (x *Assignment) GetAreDeletionsApplied() bool {
 func (x *Assignment) GetExistingGroupIds() []uint64 {
 	if x != nil {
 		return x.ExistingGroupIds
+	}
+	return nil
+}
+
+func (x *Assignment) GetInheritedTombstoneIds() []uint64 {
+	if x != nil {
+		return x.InheritedTombstoneIds
 	}
 	return nil
 }
@@ -3428,7 +3446,9 @@ type ArchiveCopy struct {
 	// Empty: the report's archive holder.
 	SourceNode string `protobuf:"bytes,3,opt,name=source_node,json=sourceNode,proto3" json:"source_node,omitempty"`
 	// The nodes that are asked for each block that is corrupt in the copy. All must answer.
-	RepairNodes   []string `protobuf:"bytes,4,rep,name=repair_nodes,json=repairNodes,proto3" json:"repair_nodes,omitempty"`
+	RepairNodes []string `protobuf:"bytes,4,rep,name=repair_nodes,json=repairNodes,proto3" json:"repair_nodes,omitempty"`
+	// The node is a holder already, and copies nothing.
+	IsRepairOnly  bool `protobuf:"varint,5,opt,name=is_repair_only,json=isRepairOnly,proto3" json:"is_repair_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3489,6 +3509,13 @@ func (x *ArchiveCopy) GetRepairNodes() []string {
 		return x.RepairNodes
 	}
 	return nil
+}
+
+func (x *ArchiveCopy) GetIsRepairOnly() bool {
+	if x != nil {
+		return x.IsRepairOnly
+	}
+	return false
 }
 
 type DrillRequest struct {
@@ -3881,7 +3908,7 @@ const file_control_proto_rawDesc = "" +
 	"\bmay_stop\x18\x06 \x01(\bR\amayStop\x12$\n" +
 	"\x0ebase_report_id\x18\b \x01(\x06R\fbaseReportId\x12'\n" +
 	"\x0fmin_incarnation\x18# \x01(\x04R\x0eminIncarnation\x12E\n" +
-	"\x0fobsolete_groups\x18$ \x03(\v2\x1c.epochvol.wire.UnlistedGroupR\x0eobsoleteGroupsJ\x04\b\a\x10\b\"\xd5\x01\n" +
+	"\x0fobsolete_groups\x18$ \x03(\v2\x1c.epochvol.wire.UnlistedGroupR\x0eobsoleteGroupsJ\x04\b\a\x10\b\"\xfc\x01\n" +
 	"\rUnlistedGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3890,12 +3917,13 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"is_deleted\x18\x05 \x01(\bR\tisDeleted\x12!\n" +
 	"\ftarget_names\x18\x06 \x03(\tR\vtargetNames\x12\x16\n" +
-	"\x06tenant\x18\a \x01(\tR\x06tenant\"j\n" +
+	"\x06tenant\x18\a \x01(\tR\x06tenant\x12%\n" +
+	"\x0emax_generation\x18\b \x01(\x04R\rmaxGeneration\"j\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xb1\x04\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xea\x04\n" +
 	"\n" +
 	"Assignment\x12\x1b\n" +
 	"\tquorum_id\x18\x01 \x01(\x06R\bquorumId\x12+\n" +
@@ -3910,7 +3938,8 @@ const file_control_proto_rawDesc = "" +
 	"\x15keeps_unlisted_groups\x18\x1e \x01(\bR\x13keepsUnlistedGroups\x12,\n" +
 	"\x12unlisted_group_ids\x18\x1f \x03(\x06R\x10unlistedGroupIds\x122\n" +
 	"\x15are_deletions_applied\x18  \x01(\bR\x13areDeletionsApplied\x12,\n" +
-	"\x12existing_group_ids\x18! \x03(\x06R\x10existingGroupIds\"\xbe\x0e\n" +
+	"\x12existing_group_ids\x18! \x03(\x06R\x10existingGroupIds\x127\n" +
+	"\x17inherited_tombstone_ids\x18\xf0\x01 \x03(\x06R\x15inheritedTombstoneIds\"\xbe\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -4164,13 +4193,14 @@ const file_control_proto_rawDesc = "" +
 	"\towner_cut\x18\n" +
 	" \x01(\v2\x17.epochvol.wire.OwnerCutR\bownerCut\"I\n" +
 	"\x13CopyArchivesRequest\x122\n" +
-	"\x06copies\x18\x01 \x03(\v2\x1a.epochvol.wire.ArchiveCopyR\x06copies\"\xa2\x01\n" +
+	"\x06copies\x18\x01 \x03(\v2\x1a.epochvol.wire.ArchiveCopyR\x06copies\"\xc8\x01\n" +
 	"\vArchiveCopy\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12\x1b\n" +
 	"\tnew_epoch\x18\x02 \x01(\x04R\bnewEpoch\x12\x1f\n" +
 	"\vsource_node\x18\x03 \x01(\tR\n" +
 	"sourceNode\x12!\n" +
-	"\frepair_nodes\x18\x04 \x03(\tR\vrepairNodes\"\x96\x01\n" +
+	"\frepair_nodes\x18\x04 \x03(\tR\vrepairNodes\x12$\n" +
+	"\x0eis_repair_only\x18\x05 \x01(\bR\fisRepairOnly\"\x96\x01\n" +
 	"\fDrillRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x19\n" +
 	"\bdrill_id\x18\x02 \x01(\x06R\adrillId\x121\n" +

@@ -1442,6 +1442,10 @@ type FailoverReport struct {
 	IsBackupPending bool `protobuf:"varint,76,opt,name=is_backup_pending,json=isBackupPending,proto3" json:"is_backup_pending,omitempty"`
 	// old_mirror keeps the lost writes that it has, in case the old owner cannot list them.
 	RetainsMirrorArchive bool `protobuf:"varint,171,opt,name=retains_mirror_archive,json=retainsMirrorArchive,proto3" json:"retains_mirror_archive,omitempty"`
+	// The stores that were down when the lost writes were copied. They keep theirs until the holders have asked them for corrupt blocks.
+	AbsentHolders []*Member `protobuf:"bytes,240,rep,name=absent_holders,json=absentHolders,proto3" json:"absent_holders,omitempty"`
+	// By volume ID, the counts of the old owner's list, once the report has taken the mirror's.
+	OwnerWriteCounts map[uint32]uint64 `protobuf:"bytes,241,rep,name=owner_write_counts,json=ownerWriteCounts,proto3" json:"owner_write_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// An intact store of the old owner reaches min_owner_end, and every position
 	// that old_mirror has stored for old_owner_incarnation.
 	MinOwnerEnd         uint64    `protobuf:"varint,26,opt,name=min_owner_end,json=minOwnerEnd,proto3" json:"min_owner_end,omitempty"`
@@ -1685,6 +1689,20 @@ func (x *FailoverReport) GetRetainsMirrorArchive() bool {
 	return false
 }
 
+func (x *FailoverReport) GetAbsentHolders() []*Member {
+	if x != nil {
+		return x.AbsentHolders
+	}
+	return nil
+}
+
+func (x *FailoverReport) GetOwnerWriteCounts() map[uint32]uint64 {
+	if x != nil {
+		return x.OwnerWriteCounts
+	}
+	return nil
+}
+
 func (x *FailoverReport) GetMinOwnerEnd() uint64 {
 	if x != nil {
 		return x.MinOwnerEnd
@@ -1808,6 +1826,8 @@ type OwnerCut struct {
 	End uint64 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`
 	// The position at which the process found the store. Absent if that process served the old epoch.
 	StartPosition *uint64 `protobuf:"varint,2,opt,name=start_position,json=startPosition,proto3,oneof" json:"start_position,omitempty"`
+	// The replica's writes after this sequence belong to an epoch that a forced rebuild has forgotten.
+	ForgottenFork *uint64 `protobuf:"varint,3,opt,name=forgotten_fork,json=forgottenFork,proto3,oneof" json:"forgotten_fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1852,6 +1872,13 @@ func (x *OwnerCut) GetEnd() uint64 {
 func (x *OwnerCut) GetStartPosition() uint64 {
 	if x != nil && x.StartPosition != nil {
 		return *x.StartPosition
+	}
+	return 0
+}
+
+func (x *OwnerCut) GetForgottenFork() uint64 {
+	if x != nil && x.ForgottenFork != nil {
+		return *x.ForgottenFork
 	}
 	return 0
 }
@@ -4181,7 +4208,7 @@ const file_records_proto_rawDesc = "" +
 	"\x0eis_name_reused\x18\t \x01(\bR\fisNameReused\x1aD\n" +
 	"\x16SizeBytesByVolumeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbc\x0e\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa4\x10\n" +
 	"\x0eFailoverReport\x12\x1b\n" +
 	"\tnew_epoch\x18\x01 \x01(\x04R\bnewEpoch\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x122\n" +
@@ -4213,7 +4240,9 @@ const file_records_proto_rawDesc = "" +
 	"\x0earchive_holder\x18\x19 \x01(\v2\x15.epochvol.wire.MemberR\rarchiveHolder\x12<\n" +
 	"\x0earchive_backup\x18K \x01(\v2\x15.epochvol.wire.MemberR\rarchiveBackup\x12*\n" +
 	"\x11is_backup_pending\x18L \x01(\bR\x0fisBackupPending\x125\n" +
-	"\x16retains_mirror_archive\x18\xab\x01 \x01(\bR\x14retainsMirrorArchive\x12\"\n" +
+	"\x16retains_mirror_archive\x18\xab\x01 \x01(\bR\x14retainsMirrorArchive\x12=\n" +
+	"\x0eabsent_holders\x18\xf0\x01 \x03(\v2\x15.epochvol.wire.MemberR\rabsentHolders\x12b\n" +
+	"\x12owner_write_counts\x18\xf1\x01 \x03(\v23.epochvol.wire.FailoverReport.OwnerWriteCountsEntryR\x10ownerWriteCounts\x12\"\n" +
 	"\rmin_owner_end\x18\x1a \x01(\x04R\vminOwnerEnd\x124\n" +
 	"\n" +
 	"old_mirror\x18\x1b \x01(\v2\x15.epochvol.wire.MemberR\toldMirror\x122\n" +
@@ -4223,7 +4252,10 @@ const file_records_proto_rawDesc = "" +
 	"incidentId\x127\n" +
 	"\x18has_former_tenant_writes\x18( \x01(\bR\x15hasFormerTenantWrites\x12A\n" +
 	"\x1dincident_end_unix_nanoseconds\x18= \x01(\x03R\x1aincidentEndUnixNanoseconds\x12:\n" +
-	"\x19writable_unix_nanoseconds\x18> \x01(\x03R\x17writableUnixNanosecondsB\x1f\n" +
+	"\x19writable_unix_nanoseconds\x18> \x01(\x03R\x17writableUnixNanoseconds\x1aC\n" +
+	"\x15OwnerWriteCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x1f\n" +
 	"\x1d_clock_correction_nanoseconds\"i\n" +
 	"\n" +
 	"VolumeLoss\x12\x1b\n" +
@@ -4231,11 +4263,13 @@ const file_records_proto_rawDesc = "" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
 	"writeCount\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"[\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\x9a\x01\n" +
 	"\bOwnerCut\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x12*\n" +
-	"\x0estart_position\x18\x02 \x01(\x04H\x00R\rstartPosition\x88\x01\x01B\x11\n" +
-	"\x0f_start_position\"\x91\x01\n" +
+	"\x0estart_position\x18\x02 \x01(\x04H\x00R\rstartPosition\x88\x01\x01\x12*\n" +
+	"\x0eforgotten_fork\x18\x03 \x01(\x04H\x01R\rforgottenFork\x88\x01\x01B\x11\n" +
+	"\x0f_start_positionB\x11\n" +
+	"\x0f_forgotten_fork\"\x91\x01\n" +
 	"\x10FailureDetection\x12:\n" +
 	"\x19detected_unix_nanoseconds\x18\x01 \x01(\x03R\x17detectedUnixNanoseconds\x12A\n" +
 	"\x1dlast_contact_unix_nanoseconds\x18\x02 \x01(\x03R\x1alastContactUnixNanoseconds\"G\n" +
@@ -4468,7 +4502,7 @@ func file_records_proto_rawDescGZIP() []byte {
 }
 
 var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_records_proto_goTypes = []any{
 	(RegionState)(0),         // 0: epochvol.wire.RegionState
 	(Role)(0),                // 1: epochvol.wire.Role
@@ -4516,9 +4550,10 @@ var file_records_proto_goTypes = []any{
 	(*TenantRecord)(nil),     // 43: epochvol.wire.TenantRecord
 	(*UndoneDeletions)(nil),  // 44: epochvol.wire.UndoneDeletions
 	nil,                      // 45: epochvol.wire.SnapshotRecord.SizeBytesByVolumeEntry
-	nil,                      // 46: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	nil,                      // 47: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	nil,                      // 48: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	nil,                      // 46: epochvol.wire.FailoverReport.OwnerWriteCountsEntry
+	nil,                      // 47: epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	nil,                      // 48: epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	nil,                      // 49: epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: epochvol.wire.ClusterRecord.terms:type_name -> epochvol.wire.CoordinatorTerm
@@ -4534,45 +4569,47 @@ var file_records_proto_depIdxs = []int32{
 	17, // 10: epochvol.wire.FailoverReport.volume_losses:type_name -> epochvol.wire.VolumeLoss
 	9,  // 11: epochvol.wire.FailoverReport.archive_holder:type_name -> epochvol.wire.Member
 	9,  // 12: epochvol.wire.FailoverReport.archive_backup:type_name -> epochvol.wire.Member
-	9,  // 13: epochvol.wire.FailoverReport.old_mirror:type_name -> epochvol.wire.Member
-	18, // 14: epochvol.wire.FailoverReport.owner_cut:type_name -> epochvol.wire.OwnerCut
-	21, // 15: epochvol.wire.ClientLossRecord.clients:type_name -> epochvol.wire.ClientLoss
-	9,  // 16: epochvol.wire.GroupRecord.owner:type_name -> epochvol.wire.Member
-	10, // 17: epochvol.wire.GroupRecord.followers:type_name -> epochvol.wire.Follower
-	14, // 18: epochvol.wire.GroupRecord.history:type_name -> epochvol.wire.EpochEntry
-	11, // 19: epochvol.wire.GroupRecord.volumes:type_name -> epochvol.wire.VolumeRecord
-	15, // 20: epochvol.wire.GroupRecord.snapshots:type_name -> epochvol.wire.SnapshotRecord
-	16, // 21: epochvol.wire.GroupRecord.reports:type_name -> epochvol.wire.FailoverReport
-	19, // 22: epochvol.wire.GroupRecord.detection:type_name -> epochvol.wire.FailureDetection
-	25, // 23: epochvol.wire.GroupRecord.verified_standby:type_name -> epochvol.wire.VerifiedStandby
-	26, // 24: epochvol.wire.GroupRecord.unproven_restarts:type_name -> epochvol.wire.UnprovenRestart
-	9,  // 25: epochvol.wire.GroupRecord.reference_copy:type_name -> epochvol.wire.Member
-	13, // 26: epochvol.wire.GroupRecord.inherited_log:type_name -> epochvol.wire.InheritedLog
-	16, // 27: epochvol.wire.UnprovenRestart.report:type_name -> epochvol.wire.FailoverReport
-	41, // 28: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
-	24, // 29: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
-	29, // 30: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
-	28, // 31: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
-	30, // 32: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
-	46, // 33: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	47, // 34: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	48, // 35: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
-	36, // 36: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
-	31, // 37: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	24, // 38: epochvol.wire.ReplicaMetadata.unlisted_record:type_name -> epochvol.wire.GroupRecord
-	34, // 39: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
-	44, // 40: epochvol.wire.ReplicaMetadata.undone_deletions:type_name -> epochvol.wire.UndoneDeletions
-	33, // 41: epochvol.wire.ReplicaMetadata.used_ids:type_name -> epochvol.wire.UsedIds
-	37, // 42: epochvol.wire.ReplicaMetadata.large_records:type_name -> epochvol.wire.LargeRecords
-	23, // 43: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	35, // 44: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
-	11, // 45: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
-	18, // 46: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	9,  // 13: epochvol.wire.FailoverReport.absent_holders:type_name -> epochvol.wire.Member
+	46, // 14: epochvol.wire.FailoverReport.owner_write_counts:type_name -> epochvol.wire.FailoverReport.OwnerWriteCountsEntry
+	9,  // 15: epochvol.wire.FailoverReport.old_mirror:type_name -> epochvol.wire.Member
+	18, // 16: epochvol.wire.FailoverReport.owner_cut:type_name -> epochvol.wire.OwnerCut
+	21, // 17: epochvol.wire.ClientLossRecord.clients:type_name -> epochvol.wire.ClientLoss
+	9,  // 18: epochvol.wire.GroupRecord.owner:type_name -> epochvol.wire.Member
+	10, // 19: epochvol.wire.GroupRecord.followers:type_name -> epochvol.wire.Follower
+	14, // 20: epochvol.wire.GroupRecord.history:type_name -> epochvol.wire.EpochEntry
+	11, // 21: epochvol.wire.GroupRecord.volumes:type_name -> epochvol.wire.VolumeRecord
+	15, // 22: epochvol.wire.GroupRecord.snapshots:type_name -> epochvol.wire.SnapshotRecord
+	16, // 23: epochvol.wire.GroupRecord.reports:type_name -> epochvol.wire.FailoverReport
+	19, // 24: epochvol.wire.GroupRecord.detection:type_name -> epochvol.wire.FailureDetection
+	25, // 25: epochvol.wire.GroupRecord.verified_standby:type_name -> epochvol.wire.VerifiedStandby
+	26, // 26: epochvol.wire.GroupRecord.unproven_restarts:type_name -> epochvol.wire.UnprovenRestart
+	9,  // 27: epochvol.wire.GroupRecord.reference_copy:type_name -> epochvol.wire.Member
+	13, // 28: epochvol.wire.GroupRecord.inherited_log:type_name -> epochvol.wire.InheritedLog
+	16, // 29: epochvol.wire.UnprovenRestart.report:type_name -> epochvol.wire.FailoverReport
+	41, // 30: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	24, // 31: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
+	29, // 32: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
+	28, // 33: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
+	30, // 34: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
+	47, // 35: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	48, // 36: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	49, // 37: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	36, // 38: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
+	31, // 39: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	24, // 40: epochvol.wire.ReplicaMetadata.unlisted_record:type_name -> epochvol.wire.GroupRecord
+	34, // 41: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
+	44, // 42: epochvol.wire.ReplicaMetadata.undone_deletions:type_name -> epochvol.wire.UndoneDeletions
+	33, // 43: epochvol.wire.ReplicaMetadata.used_ids:type_name -> epochvol.wire.UsedIds
+	37, // 44: epochvol.wire.ReplicaMetadata.large_records:type_name -> epochvol.wire.LargeRecords
+	23, // 45: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	35, // 46: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
+	11, // 47: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
+	18, // 48: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -4588,7 +4625,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,9 @@
 package wire
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // MaxClockRateRatio bounds the ratio of the rates of two clocks that are each within 10% of true.
 const MaxClockRateRatio = 1.25
@@ -14,4 +17,14 @@ func (r *FailoverReport) ListArchiveHolders() []*Member {
 		return []*Member{r.FindArchiveHolder()}
 	}
 	return []*Member{r.FindArchiveHolder(), r.ArchiveBackup}
+}
+
+// ListArchiveSources adds the absent holders to ListArchiveHolders.
+func (r *FailoverReport) ListArchiveSources() []*Member {
+	return append(r.ListArchiveHolders(), r.AbsentHolders...)
+}
+
+// HasAbsentHolder reports whether AbsentHolders names node.
+func (r *FailoverReport) HasAbsentHolder(node string) bool {
+	return slices.ContainsFunc(r.AbsentHolders, func(source *Member) bool { return source.Node == node })
 }

@@ -107,7 +107,7 @@ func (r *GroupRecord) ListNodes() []string {
 		if !report.IsLossPossible {
 			continue
 		}
-		holders := report.ListArchiveHolders()
+		holders := report.ListArchiveSources()
 		if report.RetainsMirrorArchive {
 			holders = append(holders, report.OldMirror)
 		}

@@ -9,7 +9,6 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/vfs"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // completeReportOfVictim loses the writes of writeVictim, and returns the data of the first.
@@ -86,7 +85,11 @@ func TestDeadHolderIsReplacedDespiteACorruptLostWrite(t *testing.T) {
 		c.requireListedSequences(3, 4)
 		c.listArchiveHolders()[0].hasFlippedBit = true // The copy has its source's damage.
 		c.repairCluster()
-		knownissue.ExpectFailure(t, "A replaced holder's intact lost write is not used", c.checkLostWritesIntact())
+		c.requireIntactLostWrites()
+		c.waitUntilTrue("the replaced holder is released", func() bool { return len(c.group.record.FindReport(2).AbsentHolders) == 0 })
+		c.restoreBackup(c.listArchiveHolders()[0], vfs.NewMemory())
+		c.waitUntilRepaired()
+		c.requireIntactLostWrites()
 	})
 }
 

@@ -1,0 +1,103 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A copy of lost writes does not wait for a node that has been down for rebuild_delay. That node may have the only
+// intact copy of a block, so the report keeps it as an absent holder until it has returned, or its store is gone.
+
+// keepAbsentHolders precedes addArchiveHolder. It adds the stores that a copy has not asked.
+func (c *Coordinator) keepAbsentHolders(report *wire.FailoverReport, askedNames []string) {
+	if !c.hasFormatVersion(3) {
+		return
+	}
+	for _, n := range c.listArchiveStores(report) {
+		if !slices.Contains(askedNames, n.record.Name) && !report.HasAbsentHolder(n.record.Name) {
+			report.AbsentHolders = append(report.AbsentHolders, n.getMember())
+		}
+	}
+}
+
+// listReachableArchiveNodes is listArchiveNodes without the nodes that do not answer.
+func (c *Coordinator) listReachableArchiveNodes(report *wire.FailoverReport, now time.Duration) []*node {
+	return slices.DeleteFunc(c.listArchiveNodes(report), func(n *node) bool { return !n.isReachable(now) })
+}
+
+// findDueAbsentHolder returns an absent holder that can be used now or no longer exists, or nil.
+func (c *Coordinator) findDueAbsentHolder(report *wire.FailoverReport, now time.Duration) *wire.Member {
+	for _, source := range report.AbsentHolders {
+		if n := c.findStore(source); n == nil || n.isUp(now) && c.findArchiveSource(report, now) != nil {
+			return source
+		}
+	}
+	return nil
+}
+
+// planArchiveRepair adds g to plan if one of its absent holders is due, and reports whether it did.
+func (c *Coordinator) planArchiveRepair(g *group, plan *inspectionPlan, now time.Duration) bool {
+	for _, report := range g.record.Reports {
+		source := c.findDueAbsentHolder(report, now)
+		if n := c.findStore(source); source != nil && len(plan.archiveRepairs.items[n]) < maxInspectionBatchSize {
+			plan.archiveRepairs.addItem(n, g)
+			return true
+		}
+	}
+	return false
+}
+
+// repairArchives releases one due absent holder of each report, once the holders have repaired their copies from it.
+func (c *Coordinator) repairArchives(task *eventloop.Task, _ *node, groups []*group) {
+	records := make([]*wire.GroupRecord, len(groups))
+	task.RunParallel(len(groups), maxArchiveCallCount, func(task *eventloop.Task, index int) {
+		g := groups[index]
+		records[index], g.archiveMoveError = proto.CloneOf(g.record), nil
+		for _, report := range records[index].Reports {
+			source := c.findDueAbsentHolder(report, c.getTime())
+			if err := c.repairHolders(task, g, report, c.findStore(source)); err != nil {
+				g.archiveMoveError = err
+				continue
+			}
+			report.AbsentHolders = slices.DeleteFunc(report.AbsentHolders, func(other *wire.Member) bool { return other == source })
+		}
+	})
+	c.commitReports(task, groups, records)
+}
+
+// repairHolders accepts a nil source.
+func (c *Coordinator) repairHolders(task *eventloop.Task, g *group, report *wire.FailoverReport, source *node) error {
+	if source == nil {
+		return nil
+	}
+	for _, holder := range c.listReachableArchiveNodes(report, c.getTime()) {
+		request := &wire.CopyArchivesRequest{Copies: []*wire.ArchiveCopy{{
+			Record: g.record, NewEpoch: report.NewEpoch, RepairNodes: []string{source.record.Name}, IsRepairOnly: true,
+		}}}
+		response, err := c.callNode(task, holder, &wire.NodeRequest{Kind: &wire.NodeRequest_CopyArchives{CopyArchives: request}}, fetchTimeout)
+		if err := getResultError(response, err, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replaceCorruptWrites takes each corrupt write of page from other, if it is intact there.
+func replaceCorruptWrites(page, other *wire.ArchivePage) {
+	findIndex := func(page *wire.ArchivePage, sequence uint64) int {
+		return slices.IndexFunc(page.Records, func(record *wire.LogRecord) bool { return record.Sequence == sequence })
+	}
+	page.CorruptSequences = slices.DeleteFunc(page.CorruptSequences, func(sequence uint64) bool {
+		index, otherIndex := findIndex(page, sequence), findIndex(other, sequence)
+		if index < 0 || otherIndex < 0 || slices.Contains(other.CorruptSequences, sequence) {
+			return false
+		}
+		page.Records[index], page.WriteChecksums[index] = other.Records[otherIndex], other.WriteChecksums[otherIndex]
+		return true
+	})
+}
