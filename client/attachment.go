@@ -34,6 +34,8 @@ var (
 type AttachOptions struct {
 	// IsShared admits other shared attachments, and clients without an attachment.
 	IsShared bool
+	// IsForwarding is for a proxy that submits the requests of other clients; see Device.AddForwardedClient.
+	IsForwarding bool
 	// IsTakeover fences every other attachment of the volume.
 	IsTakeover bool
 	// IsResuming continues the attachment ResumedID, which this host has suspended, or whose process
@@ -55,6 +57,8 @@ type attachment struct {
 	lock io.Closer
 	// release may be called more than once.
 	release func() error
+	// isForwarding is AttachOptions.IsForwarding, also if id is 0.
+	isForwarding bool
 }
 
 // AttachDevice is OpenDevice with an attachment, which lasts until Device.Close or a takeover. It
@@ -75,11 +79,12 @@ func (c *Client) AttachDevice(ctx context.Context, name string, options AttachOp
 		attached, err = c.addAttachment(ctx, name, options, deadline)
 	}
 	if errors.Is(err, errNotUpgraded) && options.IsShared && !options.IsTakeover {
-		return c.OpenDevice(ctx, name)
+		return c.openDevice(ctx, name, attachment{isForwarding: options.IsForwarding})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("attach volume %q: %w", name, err)
 	}
+	attached.isForwarding = options.IsForwarding
 	device, err := c.openDevice(ctx, name, attached)
 	if err != nil {
 		return nil, errors.Join(err, attached.undoAddition(options))

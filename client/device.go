@@ -93,12 +93,10 @@ type Device struct {
 	sizeBytes uint64
 	// connection is nil between connections.
 	connection *nbd.Client
-	// connectionNumber is that of the present connection or handshake.
-	connectionNumber uint64
-	// reservedCount and canceledCount are the numbers of pending requests with isReserved and isCanceled.
-	reservedCount, canceledCount int
-	// cancelClosedClients is nil without EnableForwarding.
-	cancelClosedClients func(context.Context)
+	// lastConnection is that of the last successful handshake.
+	lastConnection *nbd.Client
+	// ownClient is the client of the requests from SubmitRequest.
+	ownClient ForwardedClient
 	// cancelAttempt ends the present connection, handshake or retry delay.
 	cancelAttempt context.CancelFunc
 	// outageTime is when the last connection ended, or when the owner changed after that.
@@ -124,12 +122,9 @@ type deviceRequest struct {
 	element    *list.Element
 	submitTime time.Time
 	// minSequence is the lowest sequence that a write can have. It is 0 until the write is first sent.
-	minSequence uint64
-	// minConnectionNumber is 0 unless the request is from SubmitFirstWrite.
-	minConnectionNumber uint64
-	isCanceled          bool
-	// isReserved means that the request was pending when a forwarding connection began, and is not canceled.
-	isReserved bool
+	minSequence  uint64
+	client       *ForwardedClient
+	isFirstWrite bool
 }
 
 // OpenDevice connects to the volume name. If a failover or a move is under way, it waits for the new
@@ -197,7 +192,7 @@ func (d *Device) waitForRetryTimeout(ctx context.Context) {
 }
 
 func newDevice(c *Client, volume *epochvolv1.Volume) *Device {
-	return &Device{
+	device := &Device{
 		client:            c,
 		name:              volume.GetName(),
 		volumeID:          volume.GetId(),
@@ -213,9 +208,12 @@ func newDevice(c *Client, volume *epochvolv1.Volume) *Device {
 		epoch:             volume.GetEpoch(),
 		maxIOPS:           volume.GetMaxIops(),
 		maxBandwidthBytes: volume.GetMaxBandwidthBytes(),
+		ownClient:         ForwardedClient{confirmOpen: func(bool) (bool, error) { return true, nil }},
 		cancelAttempt:     func() {},
 		outageTime:        time.Now(),
 	}
+	device.ownClient.device = device
+	return device
 }
 
 // GetName returns the volume's name.
@@ -284,14 +282,10 @@ func (d *Device) failDevice(cause error) {
 
 // SubmitRequest starts request without blocking. The device uses request and its Data until it calls
 // OnComplete, exactly once and possibly inside SubmitRequest. OnComplete may call SubmitRequest, but must not block.
-func (d *Device) SubmitRequest(request *Request) {
-	if err := d.enqueueRequest(request, false); err != nil {
-		request.CompleteRequest(err)
-	}
-}
+func (d *Device) SubmitRequest(request *Request) { d.ownClient.SubmitRequest(request) }
 
-func (d *Device) enqueueRequest(request *Request, isFirstWrite bool) error {
-	pending := &deviceRequest{device: d, original: request, attempt: *request, submitTime: time.Now()}
+func (d *Device) enqueueRequest(request *Request, client *ForwardedClient) error {
+	pending := &deviceRequest{device: d, client: client, original: request, attempt: *request, submitTime: time.Now()}
 	pending.attempt.OnComplete = pending.handleReply
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -304,8 +298,8 @@ func (d *Device) enqueueRequest(request *Request, isFirstWrite bool) error {
 	if d.pending.Len() == MaxPendingRequestCount {
 		return ErrQueueFull
 	}
-	if isFirstWrite {
-		pending.minConnectionNumber = d.connectionNumber + 1
+	if request.Command.IsModification() && !client.hasWritten {
+		pending.isFirstWrite, client.hasWritten = true, true
 	}
 	pending.element = d.pending.PushBack(pending)
 	d.window.addRequest(pending)
@@ -350,10 +344,6 @@ func checkDeviceRange(command Command, offset, length, sizeBytes uint64) error {
 func (d *Device) removeRequest(request *deviceRequest) {
 	d.window.removeRequest(request)
 	d.pending.Remove(request.element)
-	d.unreserveRequest(request)
-	if request.isCanceled {
-		d.canceledCount--
-	}
 }
 
 // handleReply is the OnComplete of every attempt. A request that it leaves pending is resent.

@@ -39,9 +39,8 @@ func (d *Device) followOwner() {
 	for connectionNumber := uint64(1); ; connectionNumber++ {
 		ctx, cancel := context.WithCancel(context.Background())
 		d.mutex.Lock()
-		d.cancelAttempt, d.connectionNumber = cancel, connectionNumber
+		d.cancelAttempt = cancel
 		uri, ownerName, failure := d.uri, d.ownerName, d.failure
-		forwarding, cancelClosedClients := d.getForwardingFlags(), d.cancelClosedClients
 		d.mutex.Unlock()
 		d.completeCanceledRequests()
 		if failure != nil {
@@ -51,13 +50,10 @@ func (d *Device) followOwner() {
 		}
 
 		startTime := time.Now()
-		connection, err := d.dialOwner(ctx, uri, ownerName, connectionNumber, forwarding)
+		connection, err := d.dialOwner(ctx, uri, ownerName, connectionNumber)
 		if err == nil {
-			if cancelClosedClients != nil {
-				cancelClosedClients(ctx)
-				d.completeCanceledRequests()
-			}
-			d.useConnection(ctx, connection, forwarding)
+			d.prepareConnection(ctx, connection)
+			d.useConnection(ctx, connection)
 			// An owner that accepts connections only to end them is not redialed without a delay.
 			time.Sleep(minReconnectDelay - time.Since(startTime))
 		} else {
@@ -79,9 +75,7 @@ func (d *Device) followOwner() {
 	}
 }
 
-func (d *Device) dialOwner(
-	ctx context.Context, uri, ownerName string, connectionNumber uint64, forwarding nbd.ForwardingFlags,
-) (*nbd.Client, error) {
+func (d *Device) dialOwner(ctx context.Context, uri, ownerName string, connectionNumber uint64) (*nbd.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	connection, err := nbd.DialOwner(ctx, uri, ownerName, d.client.network.GetNBDClientTLSConfig, nbd.DialOptions{
@@ -91,7 +85,7 @@ func (d *Device) dialOwner(
 		ConnectionNumber:    connectionNumber,
 		UseWriteNumbers:     true,
 		MinResentSequence:   d.getMinResentSequence(),
-		Forwarding:          forwarding,
+		UseForwarding:       d.attachment.isForwarding,
 		UseNotices:          true,
 		UseBlockStatus:      true,
 		AdoptConnection:     d.client.wrapConnection,
@@ -113,9 +107,21 @@ func (d *Device) dialOwner(
 	return nil, fmt.Errorf("connect to %s: %w", uri, err)
 }
 
+// prepareConnection checks the clients whose writes are resent, which saves the owner's probe.
+func (d *Device) prepareConnection(ctx context.Context, connection *nbd.Client) {
+	d.mutex.Lock()
+	d.lastConnection = connection
+	clients := d.listWritingClients(1)
+	d.mutex.Unlock()
+	if d.attachment.isForwarding {
+		confirmClients(ctx, connection, clients, nil)
+		d.completeCanceledRequests()
+	}
+}
+
 // useConnection sends the pending requests and then the new ones, until the connection or ctx ends.
 // When it returns, the connection references no request.
-func (d *Device) useConnection(ctx context.Context, connection *nbd.Client, forwarding nbd.ForwardingFlags) {
+func (d *Device) useConnection(ctx context.Context, connection *nbd.Client) {
 	d.mutex.Lock()
 	if ctx.Err() == nil {
 		if !isClosed(d.connected) {
@@ -123,9 +129,6 @@ func (d *Device) useConnection(ctx context.Context, connection *nbd.Client, forw
 		}
 		d.connection, d.sizeBytes, d.lastReplyTime = connection, connection.GetInfo().SizeBytes, time.Now()
 		d.window.firstUnsent = d.pending.Front()
-		if forwarding != 0 {
-			d.reserveRequests(forwarding)
-		}
 		d.sendRequests()
 	}
 	d.mutex.Unlock()
@@ -136,6 +139,8 @@ func (d *Device) useConnection(ctx context.Context, connection *nbd.Client, forw
 		select {
 		case <-silenceCheck.C:
 			isUsable = !d.isSilent(silenceTimeout)
+		case writeNumber := <-connection.GetProbeChannel():
+			go d.answerProbe(ctx, connection, writeNumber)
 		case <-connection.GetClosedChannel():
 			isUsable = false
 		case <-ctx.Done():

@@ -2,94 +2,159 @@ package client
 
 import (
 	"context"
+	"iter"
 
 	"github.com/epochvol/epochvol/internal/nbd"
 )
 
-// An owner orders a closed client's writes before those of later connections. A proxy has one connection
-// for all its clients. It therefore gives each new writer a new connection, and checks its clients
-// whenever it has connected. See docs/nbd.md, "Writes of a closed client".
-//
-// Neither a new writer nor a cancellation ends a connection before it has completed the requests that were
-// pending when it began. So they restart a request at most once, and its client is checked at most twice.
+// The invariant: if a client has closed, none of its writes takes effect after a write of a client that
+// connected since. The owner enforces it, at the moment at which it executes a write. A proxy only tells
+// the owner when each write's client was last known to be open, and checks again if the owner asks.
+// See docs/nbd.md, "Writes of a closed client".
 
-// EnableForwarding is for a proxy that submits the requests of other clients. The device calls
-// cancelClosedClients after each later handshake, before it sends a request. That function must cancel
-// the writes of every client that has closed, with CancelRequests, unless its context ends.
-func (d *Device) EnableForwarding(cancelClosedClients func(context.Context)) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.cancelClosedClients = cancelClosedClients
+// ForwardedClient submits the requests of one client of a proxy. Its Device needs AttachOptions.IsForwarding.
+type ForwardedClient struct {
+	device      *Device
+	confirmOpen func(isRequired bool) (isConfirmed bool, _ error)
+
+	// Device.mutex guards these.
+	confirmedPosition      nbd.OrderPosition
+	hasWritten, isCanceled bool
 }
 
-// SubmitFirstWrite is SubmitRequest for the first write, trim or write-zeroes of a proxy's client.
-// No write of a client that has closed before this call takes effect after request.
-func (d *Device) SubmitFirstWrite(request *Request) {
-	if err := d.enqueueRequest(request, true); err != nil {
+// AddForwardedClient must be called before the client can send a request. confirmOpen returns true if the client
+// was open at some time during the call, and an error if it has closed. Unless isRequired is true, it may return neither.
+func (d *Device) AddForwardedClient(confirmOpen func(isRequired bool) (isConfirmed bool, _ error)) *ForwardedClient {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return &ForwardedClient{device: d, confirmOpen: confirmOpen, confirmedPosition: d.lastConnection.GetOrderPosition()}
+}
+
+// SubmitRequest is Device.SubmitRequest for a request of the client.
+func (c *ForwardedClient) SubmitRequest(request *Request) {
+	if err := c.device.enqueueRequest(request, c); err != nil {
 		request.CompleteRequest(err)
 	}
 }
 
-// getForwardingFlags describes the next connection. It requires d.mutex.
-func (d *Device) getForwardingFlags() nbd.ForwardingFlags {
-	if d.cancelClosedClients == nil {
-		return 0
+// CancelWrites lets the device fail the client's incomplete writes with ErrDeviceClosed, instead of
+// waiting for the owner. Such a write may or may not take effect. CancelWrites does not block.
+func (c *ForwardedClient) CancelWrites() {
+	d := c.device
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	c.isCanceled = true
+	// An owner of an earlier release asks for no confirmation, so only the end of the connection stops a write.
+	if d.connection != nil && !d.connection.HasForwarding() && d.listWritingClients(1)[c] {
+		d.cancelAttempt()
 	}
-	flags := nbd.ForwardingEnabled
-	for element := d.pending.Front(); element != nil; element = element.Next() {
-		switch request := element.Value.(*deviceRequest); {
-		case request.isCanceled:
-		case request.minConnectionNumber != 0:
-			return flags | nbd.ForwardingHasWrites | nbd.ForwardingHasNewWriter
-		case request.attempt.WriteNumber != 0:
-			flags |= nbd.ForwardingHasWrites
-		}
-	}
-	return flags
+	d.sendRequests()
 }
 
-// reserveRequests marks the pending requests that the new connection may send. It requires d.mutex.
-func (d *Device) reserveRequests(forwarding nbd.ForwardingFlags) {
-	var lastWriteNumber uint64
-	for element := d.pending.Front(); element != nil; element = element.Next() {
+// isOldestRequestCanceled is the condition for replacing the connection. An earlier replacement would
+// restart the transfers of other clients, which could then starve. It requires d.mutex.
+func (d *Device) isOldestRequestCanceled() bool {
+	oldest := d.pending.Front()
+	return oldest != nil && oldest.Value.(*deviceRequest).isCanceled()
+}
+
+func (r *deviceRequest) isCanceled() bool { return r.client.isCanceled && r.attempt.WriteNumber != 0 }
+
+// completeCanceledRequests requires that no connection references a request.
+func (d *Device) completeCanceledRequests() {
+	var canceled []*Request
+	d.mutex.Lock()
+	for element := d.pending.Front(); element != nil; {
 		request := element.Value.(*deviceRequest)
-		if request.minConnectionNumber > d.connectionNumber {
+		element = element.Next()
+		if request.isCanceled() {
+			d.removeRequest(request)
+			canceled = append(canceled, request.original)
+		}
+	}
+	d.mutex.Unlock()
+	for _, request := range canceled {
+		request.CompleteRequest(ErrDeviceClosed)
+	}
+}
+
+// listWritingClients returns the clients of the pending writes from firstWriteNumber on. It requires d.mutex.
+func (d *Device) listWritingClients(firstWriteNumber uint64) map[*ForwardedClient]bool {
+	clients := map[*ForwardedClient]bool{}
+	for request := range d.iterateWrites(firstWriteNumber) {
+		clients[request.client] = true
+	}
+	return clients
+}
+
+// iterateWrites yields the pending writes from firstWriteNumber on, which is at least 1. It requires d.mutex.
+func (d *Device) iterateWrites(firstWriteNumber uint64) iter.Seq[*deviceRequest] {
+	return func(yield func(*deviceRequest) bool) {
+		for element := d.pending.Front(); element != nil; element = element.Next() {
+			if request := element.Value.(*deviceRequest); request.attempt.WriteNumber >= firstWriteNumber && !yield(request) {
+				return
+			}
+		}
+	}
+}
+
+// confirmClients advances the open clients to connection's position, which it returns. It may omit any but
+// requiredClient, which may be nil, and returns early if ctx ends.
+func confirmClients(
+	ctx context.Context, connection *nbd.Client, clients map[*ForwardedClient]bool, requiredClient *ForwardedClient,
+) nbd.OrderPosition {
+	position, finished := connection.GetOrderPosition(), make(chan struct{}, len(clients))
+	for client := range clients {
+		go func() {
+			client.confirmPosition(position, client == requiredClient)
+			finished <- struct{}{}
+		}()
+	}
+	for range clients {
+		select {
+		case <-finished:
+		case <-ctx.Done():
+		}
+	}
+	return position
+}
+
+// confirmPosition keeps the writes of a closed client, which may have sent NBD_CMD_DISC, unless
+// the owner has reported a later writer or cannot report one.
+func (c *ForwardedClient) confirmPosition(position nbd.OrderPosition, isRequired bool) {
+	isConfirmed, err := c.confirmOpen(isRequired)
+	if err != nil && (isRequired || position.OrderID == 0) {
+		c.CancelWrites()
+	}
+	c.device.mutex.Lock()
+	defer c.device.mutex.Unlock()
+	if isConfirmed && !c.confirmedPosition.IsAtLeast(position) {
+		c.confirmedPosition = position
+	}
+}
+
+// answerProbe confirms the write with writeNumber and as many of the next as it can, or ends connection.
+func (d *Device) answerProbe(ctx context.Context, connection *nbd.Client, writeNumber uint64) {
+	var probedClient *ForwardedClient
+	d.mutex.Lock()
+	for request := range d.iterateWrites(writeNumber) {
+		probedClient = request.client
+		break
+	}
+	clients := d.listWritingClients(writeNumber)
+	d.mutex.Unlock()
+	position := confirmClients(ctx, connection, clients, probedClient)
+
+	var lastWriteNumber uint64
+	d.mutex.Lock()
+	for request := range d.iterateWrites(writeNumber) {
+		if !request.client.confirmedPosition.IsAtLeast(position) {
 			break
 		}
-		if !request.isReserved && !request.isCanceled {
-			request.isReserved = true
-			d.reservedCount++
-		}
-		lastWriteNumber = max(lastWriteNumber, request.attempt.WriteNumber)
+		lastWriteNumber = request.attempt.WriteNumber
 	}
-	d.connection.ReserveWrites(lastWriteNumber)
-	// If every write was canceled, only the end of the connection ends its reservation at the owner.
-	if lastWriteNumber == 0 && forwarding&nbd.ForwardingHasWrites != 0 {
-		d.cancelAttempt()
+	d.mutex.Unlock()
+	if lastWriteNumber == 0 || connection.ConfirmWrites(ctx, lastWriteNumber) != nil {
+		_ = connection.Close()
 	}
-}
-
-// unreserveRequest requires d.mutex.
-func (d *Device) unreserveRequest(request *deviceRequest) {
-	if request.isReserved {
-		request.isReserved = false
-		d.reservedCount--
-	}
-}
-
-// replaceOutdatedConnection returns true if the connection gets no more requests. It ends the connection
-// once the sent requests are answered, or after a cancellation the reserved ones. It requires d.mutex.
-func (d *Device) replaceOutdatedConnection() (isOutdated bool) {
-	if d.reservedCount == 0 && d.canceledCount > 0 {
-		d.cancelAttempt()
-		return true
-	}
-	next := d.window.firstUnsent
-	if next == nil || next.Value.(*deviceRequest).minConnectionNumber <= d.connectionNumber {
-		return false
-	}
-	if next == d.pending.Front() {
-		d.cancelAttempt()
-	}
-	return true
 }

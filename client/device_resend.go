@@ -3,6 +3,7 @@ package client
 import (
 	"container/list"
 
+	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/receipt"
 )
 
@@ -58,7 +59,7 @@ func (w *writeWindow) observeSequence(sequence uint64) {
 }
 
 // takeUnsent returns the next request to send, or nil if there is none or the window is full.
-func (w *writeWindow) takeUnsent() *Request {
+func (w *writeWindow) takeUnsent() *deviceRequest {
 	if w.firstUnsent == nil {
 		return nil
 	}
@@ -74,7 +75,7 @@ func (w *writeWindow) takeUnsent() *Request {
 		}
 	}
 	w.firstUnsent = w.firstUnsent.Next()
-	return &request.attempt
+	return request
 }
 
 // sendRequests gives the connection, in order, what the window permits. It requires d.mutex.
@@ -83,12 +84,13 @@ func (d *Device) sendRequests() {
 		return
 	}
 	d.window.observeSequence(d.connection.GetNoticeSequence())
-	for !d.replaceOutdatedConnection() {
-		attempt := d.window.takeUnsent()
-		if attempt == nil {
-			return
-		}
-		d.connection.SubmitRequest(attempt)
+	if d.isOldestRequestCanceled() {
+		d.cancelAttempt()
+		return
+	}
+	for request := d.window.takeUnsent(); request != nil; request = d.window.takeUnsent() {
+		origin := nbd.WriteOrigin{ConfirmedPosition: request.client.confirmedPosition, IsFirstWrite: request.isFirstWrite}
+		d.connection.ForwardRequest(&request.attempt, origin)
 	}
 }
 

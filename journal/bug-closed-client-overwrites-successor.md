@@ -91,3 +91,31 @@ now gets a probe, which replaces the separate wait for other replies. In the fir
 A write now starts no probe until the last probed one has a reply.
 
 **Tests.** `TestClientSendsWholeBatchWhileItsProbeIsUnacknowledged` timed out without the fix. `TestUnansweredWritesDoNotExhaustTheProbes` failed with the first version.
+
+## Confirmations replace the reconnections
+
+The order through shared attachments caused new bugs in three independent tests. They had one cause: the end of a connection was the only signal, so the proxy
+could not tell a later writer from a fault, and each signal restarted its transfers.
+
+**Invariant.** If a client has closed, none of its writes takes effect after a write of a client that connected since. An answered write is never lost.
+
+**Mechanism** (`internal/nbd/forwarding.go`, `client/device_forwarding.go`). The owner applies its rule for connections to each client of a proxy. A write's header
+has the owner's accept count at which its client was last open. If a later client has written, the owner holds the received write and asks the proxy, which answers
+on a second connection. The proxy reconnects only to drop a closed client's write that is next in its queue. The reservation of resent requests is gone.
+
+**Not built.** Ordering only overlapping writes would narrow the promise, and would still need all of this for those that overlap.
+
+**Cost.** After each new writer, a proxy's next write waits for a TCP and TLS handshake. Its request headers have 8 more bytes.
+
+**Result.** Three proxies of a volume with 3,000 IOPS served six steady writers for 25 s, while other clients closed with up to 1,500 queued writes, and the proxies were paused at random.
+0 of 277 successors were overwritten, and the slowest took 0.46 s. With TLS and three switchovers, 0 of 262 were, and the slowest took 0.64 s. No client got an error.
+
+**Test.** `TestRandomClientsOfSharedAttachmentsKeepOrderAndProgress` checks the invariant and progress. It failed for each of five faults that were put into the mechanism.
+
+## Owners of an earlier release (open)
+
+**Found by** an independent test of the clients. The proxy kept its connection until the reserved requests were answered, also at an owner that checks nothing.
+It now ends such a connection as soon as it notices a close. Test: `TestProxyDisconnectsAtOnceFromOwnerWithoutForwarding`.
+
+No proxy can close the rest of the gap, because that owner executes what it has received without asking. On nodes of a044907, 24 of 238 successors were overwritten in the run above,
+which includes direct clients. `TestClosedClientDoesNotOverwriteSuccessorAtOwnerWithoutForwarding` is expected to fail.

@@ -14,6 +14,9 @@ of a queued write, which stop at four bytes.
 **Test.** The four remote cases of `TestSlowWritesOfSharedAttachmentCompleteBesideNewWriters` are disconnected without the fix. The script passes.
 With killed clients and random pauses, 0 of 2,448 successors failed or were overwritten. The tester had seen 14 of 1,758 fail.
 
-**Open.** Faults that break eight established connections during one write still disconnect the client. The eighth byte of a reply depends on its result, and NBD has no
+**Eight broken connections** in one write still disconnected the client. [Confirmations](bug-closed-client-overwrites-successor.md#confirmations-replace-the-reconnections) have replaced this fix, and stay valid
+across the connections to one owner. `TestRemoteClientSurvivesEightReconnectionsOfItsProxy` shows it.
+
+**Open.** Each change of owner needs a new check, since the writers of a volume are not replicated. So does a new writer between two connections. The eighth byte of a reply depends on its result, and NBD has no
 other output that a server may send unasked. Resending without the check would let a closed client overwrite its successor.
-`TestRemoteClientSurvivesEightReconnectionsOfItsProxy` is marked as expected to fail.
+`TestRemoteClientSurvivesEightChangesOfOwner` is marked as expected to fail.

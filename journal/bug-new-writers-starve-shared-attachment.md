@@ -20,6 +20,6 @@ In one run of each of the script's four variants, the write completed within 6 s
 
 **What an independent test of the fix found.** Four writes of 32 MiB through a proxy and ten direct ones deadlocked. The direct writers held the volume's memory while they waited for the reservation, and the proxy waited for that memory. A wait for memory no longer extends a reservation. `TestReservationOfProxyThatWaitsForMemoryExpires` failed before.
 
-**Open.** That test also measured the cost: beside `nbdcopy` on a limited volume or a slow link, a second host's reads waited 12 to 91 s. No fix was tried. Reserving only the first write would bring back the disconnection of remote clients, and undoing the order would bring back the silent overwrite. `TestNewWriterDoesNotWaitForTheWholeQueueOfASharedAttachment` is expected to fail.
-
-Behind a node of a044907, a closed client's write can still overwrite a successor's, as in that release.
+**The cost was too high.** Beside `nbdcopy` on a limited volume or a slow link, that test saw a second host's reads wait 12 to 91 s.
+[Confirmations](bug-closed-client-overwrites-successor.md#confirmations-replace-the-reconnections) have since replaced this fix: a new writer restarts no transfer, so no queue is reserved.
+`TestNewWriterDoesNotWaitForTheWholeQueueOfASharedAttachment` failed before.

@@ -10,4 +10,8 @@
 
 **Not built.** The proxy could reconnect before it answers each client's handshake. Every reader would then interrupt the other clients, and a handshake would have to wait for the owner.
 
-**Open.** `TestSharedAttachmentFinishesWriteBeforeDisconnection` is marked as expected to fail.
+**Fix.** [Confirmations](bug-closed-client-overwrites-successor.md#confirmations-replace-the-reconnections) let the owner decide. A closed client's write is discarded only if a later client has written,
+and a failed reply after `DISC` cancels nothing. On real processes, all eight writes of 12 of 12 such clients took effect. Test: `TestSharedAttachmentFinishesWriteBeforeDisconnection`.
+
+**Open.** The next owner does not know whether a successor wrote at the previous one, so the writes are discarded there, as those of a direct client are. Keeping them would need the writers in the replicated log.
+`TestSharedAttachmentFinishesWriteBeforeDisconnectionAtNextOwner` is marked as expected to fail.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
-	"sync"
 	"time"
 
 	"github.com/epochvol/epochvol/client"
@@ -54,9 +53,9 @@ func (b backend) OpenExport(ctx context.Context, name string, _ nbd.ClientInfo, 
 type export struct {
 	backend
 	sizeBytes uint64
-	// pendingWrites has a key for each unanswered modification, if the attachment is shared.
-	pendingWrites     sync.Map
-	hasSubmittedWrite bool
+	// peer and forwarded are nil unless the attachment is shared.
+	peer      nbd.Peer
+	forwarded *client.ForwardedClient
 }
 
 // GetInfo gives the volumes of one owner one share of the host's memory, since they stall together.
@@ -80,21 +79,22 @@ func classifyLimits(maxIOPS, maxBandwidthBytes uint64) int {
 	return min(bits.Len64(requestRate)/bitsPerClass, maxClass)
 }
 
+// SetPeer implements nbd.PeerObserver. The device's order puts a client's writes before those of a
+// successor at this proxy, but a shared volume's successor may use any other connection.
+func (e *export) SetPeer(peer nbd.Peer) {
+	if e.isShared {
+		e.peer, e.forwarded = peer, e.device.AddForwardedClient(peer.ConfirmOpen)
+	}
+}
+
 func (e *export) SubmitRequest(request *nbd.Request) {
 	if request.Command == nbd.CommandRead {
 		// A read succeeds only once the owner has filled the whole buffer.
 		request.Buffer = pool.AllocateDirtyBuffer(int(request.Length))
 		request.Data = request.Buffer.Data
 	}
-	isTracked := e.isShared && request.Command.IsModification()
-	if isTracked {
-		e.pendingWrites.Store(request, nil)
-	}
 	sendReply := request.OnComplete
 	request.OnComplete = func(request *nbd.Request) {
-		if isTracked {
-			e.pendingWrites.Delete(request)
-		}
 		// An error reply would claim that the write has no effect, which is unknown.
 		if errors.Is(request.Err, client.ErrGenerationChanged) || errors.Is(request.Err, client.ErrDeviceClosed) ||
 			errors.Is(request.Err, client.ErrOutcomeUnknown) || errors.Is(request.Err, nbd.ErrExportRefused) {
@@ -102,19 +102,16 @@ func (e *export) SubmitRequest(request *nbd.Request) {
 		}
 		sendReply(request)
 	}
-	if isTracked && !e.hasSubmittedWrite {
-		e.hasSubmittedWrite = true
-		e.device.SubmitFirstWrite(request)
+	if e.forwarded != nil {
+		e.forwarded.SubmitRequest(request)
 	} else {
 		e.device.SubmitRequest(request)
 	}
 }
 
-// Close cancels the client's unanswered writes. The device's order puts them before those of a
-// successor at this proxy, but a shared volume's successor may use any other connection.
+// Close cancels the unanswered writes of a shared attachment's client, unless NBD_CMD_DISC follows them.
 func (e *export) Close() {
-	e.device.CancelRequests(func(request *nbd.Request) bool {
-		_, isPending := e.pendingWrites.Load(request)
-		return isPending
-	})
+	if e.forwarded != nil && !e.peer.HasRequestedDisconnection() {
+		e.forwarded.CancelWrites()
+	}
 }

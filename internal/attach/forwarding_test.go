@@ -98,18 +98,6 @@ func checkSlowWritesBesideNewWriters(t *testing.T, route string, isRemote bool) 
 	}
 }
 
-// blockingBackend answers no handshake while its mutex is locked.
-type blockingBackend struct {
-	nbd.Backend
-	mutex sync.Mutex
-}
-
-func (b *blockingBackend) OpenExport(ctx context.Context, name string, info nbd.ClientInfo, disconnect func()) (nbd.Export, error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.Backend.OpenExport(ctx, name, info, disconnect)
-}
-
 func TestNewWriterDoesNotWaitForTheWholeQueueOfASharedAttachment(t *testing.T) {
 	const slowWriteCount = 20
 	controller, owner := nbdtest.StartController(t), nbdtest.NewBackend()
@@ -123,21 +111,22 @@ func TestNewWriterDoesNotWaitForTheWholeQueueOfASharedAttachment(t *testing.T) {
 		})
 	}
 	nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, replies))
-	// The first new writer makes the proxy reconnect, and reserve its whole queue.
-	var err error
-	for index := 0; index < 3 && err == nil; index++ {
-		err = writeOnce(t.Context(), uri, 5*time.Second)
+	for range 3 {
+		nbdtest.RequireSuccess(t, writeOnce(t.Context(), uri, 5*time.Second))
 		nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, replies))
 	}
-	knownissue.ExpectFailure(t, "A new writer waits for the queued writes of a shared attachment", err)
 }
 
-func TestSharedAttachmentFinishesWriteBeforeDisconnection(t *testing.T) {
-	controller, owner := nbdtest.StartController(t), nbdtest.NewBackend()
-	volume, blocking := owner.AddVolume("db", nbdtest.NewVolume(1<<20)), &blockingBackend{Backend: owner}
-	uri := nbdtest.StartServer(t, nbd.ServerOptions{Backend: blocking}).GetURI("db")
-	controller.EditVolume("db", func(volume *epochvolv1.Volume) { volume.Uri = uri })
-	proxy := startSharedProxy(t, controller, false)
+// checkWritesBeforeDisconnection closes a client after its writes and NBD_CMD_DISC, and calls injectFault
+// before the owner reads them. It returns an error unless they take effect.
+func checkWritesBeforeDisconnection(t *testing.T, isRemote bool, injectFault func(*gatedOwner)) error {
+	const writeCount = 3
+	owner := startGatedOwner(t)
+	proxy := startSharedProxy(t, owner.controller, isRemote)
+	// An earlier writer is no successor. The second write's reply follows the notice of the first.
+	for _, uri := range []string{owner.getURI(), proxy.URI} {
+		nbdtest.RequireSuccess(t, writeOnce(t.Context(), uri, time.Minute))
+	}
 	var socket net.Conn
 	_, err := nbd.DialExport(t.Context(), proxy.URI, nbd.DialOptions{AdoptConnection: func(connection net.Conn) (net.Conn, error) {
 		socket = connection
@@ -146,16 +135,102 @@ func TestSharedAttachmentFinishesWriteBeforeDisconnection(t *testing.T) {
 	nbdtest.RequireSuccess(t, err)
 
 	// A header is magic(4) flags(2) command(2) cookie(8) offset(8) length(4).
-	write := "\x25\x60\x95\x13\x00\x00\x00\x01" + strings.Repeat("\x00", 19) + "\x04data"
+	zeroes := "\x25\x60\x95\x13\x00\x00\x00\x06" + strings.Repeat("\x00", 19) + "\x04"
 	disconnect := "\x25\x60\x95\x13\x00\x00\x00\x02" + strings.Repeat("\x00", 20)
-	blocking.mutex.Lock()
-	_, err = socket.Write([]byte(write + disconnect))
-	err = errors.Join(err, socket.Close())
-	blocking.mutex.Unlock()
-	nbdtest.RequireSuccess(t, err)
+	owner.closeGate()
+	_, err = socket.Write([]byte(strings.Repeat(zeroes, writeCount) + disconnect))
+	nbdtest.RequireSuccess(t, errors.Join(err, socket.Close()))
+	owner.waitUntilHeld()
+	injectFault(owner)
+	owner.openGate()
 	nbdtest.WaitUntil(t, "the proxy ended the connection", func() bool { return proxy.server.GetConnectionCount() == 0 })
-	if actual := string(volume.GetContent(0, 4)); actual != "data" {
-		err = fmt.Errorf("the volume has %q, expected %q", actual, "data")
+	if actual := owner.countZeroes(); actual != writeCount {
+		return fmt.Errorf("the owner executed %d of the client's writes, expected %d", actual, writeCount)
 	}
-	knownissue.ExpectFailure(t, "A shared attachment discards the unanswered writes before a DISC", err)
+	return nil
+}
+
+func TestSharedAttachmentFinishesWriteBeforeDisconnection(t *testing.T) {
+	for _, isRemote := range []bool{false, true} {
+		nbdtest.RequireSuccess(t, checkWritesBeforeDisconnection(t, isRemote, func(*gatedOwner) {}))
+		nbdtest.RequireSuccess(t, checkWritesBeforeDisconnection(t, isRemote, (*gatedOwner).disconnectProxies))
+	}
+}
+
+func TestSharedAttachmentFinishesWriteBeforeDisconnectionAtNextOwner(t *testing.T) {
+	knownissue.ExpectFailure(t, "A change of owner discards the unanswered writes before a shared attachment's DISC",
+		checkWritesBeforeDisconnection(t, false, (*gatedOwner).moveVolume))
+}
+
+// writeDuringFaults returns the result of a remote client's write, whose reply each of ten faults loses.
+func writeDuringFaults(t *testing.T, injectFault func(*gatedOwner)) error {
+	owner, results := startGatedOwner(t), make(chan error, 1)
+	guest := dialWriter(t, startSharedProxy(t, owner.controller, true).URI)
+	held := owner.volume.HoldRequests()
+	go func() { results <- guest.WriteData(t.Context(), []byte("data"), 0) }()
+	for range 10 {
+		select {
+		case request := <-held:
+			injectFault(owner)
+			request.CompleteRequest(nbd.ErrDisconnected)
+		case err := <-results:
+			return err
+		}
+	}
+	owner.volume.ExecuteRequest(nbdtest.ReceiveValue(t, held))
+	return nbdtest.ReceiveValue(t, results)
+}
+
+func TestRemoteClientSurvivesEightReconnectionsOfItsProxy(t *testing.T) {
+	nbdtest.RequireSuccess(t, writeDuringFaults(t, (*gatedOwner).disconnectProxies))
+}
+
+func TestRemoteClientSurvivesEightChangesOfOwner(t *testing.T) {
+	knownissue.ExpectFailure(t, "Eight changes of owner in one write disconnect a shared attachment's remote client",
+		writeDuringFaults(t, (*gatedOwner).moveVolume))
+}
+
+// Such an owner asks for no confirmation, so the proxy must not wait for the other client's resent write.
+func TestProxyDisconnectsAtOnceFromOwnerWithoutForwarding(t *testing.T) {
+	owner := startGatedOwner(t)
+	owner.refusesForwarding.Store(true)
+	closed, live := dialConcurrentWriters(t, startSharedProxy(t, owner.controller, false).URI)
+	held := owner.volume.HoldRequests()
+	for _, guest := range []*nbd.Client{live, closed} {
+		submitZeroes(guest, 0, 1)
+		nbdtest.ReceiveValue(t, held)
+	}
+	owner.disconnectProxies()
+	liveNumber := nbdtest.ReceiveValue(t, held).WriteNumber
+	nbdtest.ReceiveValue(t, held)
+	nbdtest.RequireSuccess(t, closed.Close())
+	if actual := nbdtest.ReceiveValue(t, held).WriteNumber; actual != liveNumber {
+		t.Errorf("the proxy resent write %d, expected %d", actual, liveNumber)
+	}
+	submitZeroes(live, 4096, 1)
+	if actual := nbdtest.ReceiveValue(t, held).Offset; actual != 4096 {
+		t.Errorf("the next write has offset=%d, expected the live client's 4096", actual)
+	}
+}
+
+func TestClosedClientDoesNotOverwriteSuccessorAtOwnerWithoutForwarding(t *testing.T) {
+	owner := startGatedOwner(t)
+	owner.refusesForwarding.Store(true)
+	proxy := startSharedProxy(t, owner.controller, false)
+	closed := dialWriter(t, proxy.URI)
+	owner.closeGate()
+	submitZeroes(closed, 0, 2*maxConnectionRequestCount)
+	nbdtest.WaitUntil(t, "the connection reached its limit", func() bool {
+		return proxy.server.GetPooledBytes() >= maxConnectionRequestCount<<10
+	})
+	nbdtest.RequireSuccess(t, closed.Close())
+	<-closed.GetClosedChannel()
+	nbdtest.RequireSuccess(t, writeOnce(t.Context(), owner.getURI(), time.Minute))
+	owner.openGate()
+	nbdtest.WaitUntil(t, "the proxy ended the connection", func() bool { return proxy.server.GetConnectionCount() == 0 })
+	var err error
+	if actual := owner.countZeroes(); actual > 0 {
+		err = fmt.Errorf("%d of the closed client's writes follow the successor's, expected 0", actual)
+	}
+	knownissue.ExpectFailure(t, "A closed client can overwrite its successor at a node of an earlier release", err)
 }

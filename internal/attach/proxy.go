@@ -97,6 +97,7 @@ func (o *Opener) OpenProxy(ctx context.Context, target Target, options client.At
 }
 
 func (o *Opener) openVolume(ctx context.Context, proxy *Proxy, options client.AttachOptions) error {
+	options.IsForwarding = options.IsShared
 	device, err := o.client.AttachDevice(ctx, proxy.target.Name, options)
 	if err != nil {
 		return err
@@ -104,9 +105,6 @@ func (o *Opener) openVolume(ctx context.Context, proxy *Proxy, options client.At
 	proxy.Device = device
 	proxy.listener = reactor.AdoptListener(proxy.listener)
 	o.createServer(proxy, getQualifiedName(device), nbd.ServerOptions{Backend: backend{device, options.IsShared}, SharedBudget: o.budget})
-	if options.IsShared {
-		device.EnableForwarding(proxy.server.EndClosedConnections)
-	}
 	return nil
 }
 

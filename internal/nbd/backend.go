@@ -72,6 +72,8 @@ type ExportInfo struct {
 	PermitsRecycling bool
 	// IsSlow means that a limit can delay one request for over a second. Clients do not receive it.
 	IsSlow bool
+	// Epoch changes whenever another server may have served the volume. Clients do not receive it.
+	Epoch uint64
 	// Tenant and Volume name the accounts that the server charges. Clients do not receive them.
 	// Only Tenant may change while the export is open.
 	Tenant, Volume string

@@ -38,7 +38,7 @@ type Client struct {
 	hasBlockStatus  bool
 	hasBitmap       bool
 	hasWriteNumbers bool
-	hasForwarding   bool
+	forwarding      clientForwarding
 
 	reader, writer *socketio.Handler
 	closed         chan struct{}
@@ -51,8 +51,6 @@ type Client struct {
 	slots           []requestSlot
 	freeSlotIndexes []uint32
 	serialNumber    uint64
-	// lastReservedNumber is 0 without ReserveWrites.
-	lastReservedNumber uint64
 	// closeError wraps ErrDisconnected. Once it is set, no request is accepted.
 	closeError error
 }
@@ -72,10 +70,13 @@ func startClient(socket net.Conn, handshake *clientHandshake) *Client {
 		hasBlockStatus:  handshake.hasBlockStatus,
 		hasBitmap:       handshake.options.BitmapName != "",
 		hasWriteNumbers: handshake.hasWriteNumbers,
-		hasForwarding:   handshake.hasForwarding,
 		closed:          make(chan struct{}),
 		unsent:          new(outputBatch),
 		sending:         new(outputBatch),
+	}
+	client.forwarding.forwardingInfo = handshake.forwarding
+	if client.HasForwarding() {
+		client.forwarding.options, client.forwarding.probes = handshake.options, make(chan uint64, 1)
 	}
 	client.reader, client.writer = socketio.GetHandlers(socket)
 	go client.runConnection()
@@ -121,13 +122,16 @@ func (c *Client) GetError() error {
 // suffices, and in a new buffer otherwise. OnComplete runs on the connection's receiving goroutine,
 // or inside SubmitRequest if the request is malformed or the connection has ended. When the connection
 // ends, pending requests complete in the order of submission with an error that wraps ErrDisconnected.
-func (c *Client) SubmitRequest(request *Request) {
-	if err := c.enqueueRequest(request); err != nil {
+func (c *Client) SubmitRequest(request *Request) { c.ForwardRequest(request, WriteOrigin{}) }
+
+// ForwardRequest is SubmitRequest for a proxy. It ignores origin without the forwarding option.
+func (c *Client) ForwardRequest(request *Request, origin WriteOrigin) {
+	if err := c.enqueueRequest(request, origin); err != nil {
 		request.CompleteRequest(err)
 	}
 }
 
-func (c *Client) enqueueRequest(request *Request) error {
+func (c *Client) enqueueRequest(request *Request, origin WriteOrigin) error {
 	if err := c.checkRequest(request); err != nil {
 		return err
 	}
@@ -152,16 +156,13 @@ func (c *Client) enqueueRequest(request *Request) error {
 	}
 	slotIndex := c.freeSlotIndexes[len(c.freeSlotIndexes)-1]
 	c.freeSlotIndexes = c.freeSlotIndexes[:len(c.freeSlotIndexes)-1]
-	if request.WriteNumber != 0 && request.WriteNumber < c.lastReservedNumber {
-		header.flags |= flagKeepReservation
-	}
 	c.serialNumber++
 	header.cookie = c.serialNumber<<slotIndexBits | uint64(slotIndex)
 	c.slots[slotIndex] = requestSlot{request: request, cookie: header.cookie}
 	if len(c.unsent.headers) == 0 {
 		c.writer.SendWakeup()
 	}
-	c.unsent.headers = appendRequestHeader(c.unsent.headers, header, c.hasWriteNumbers)
+	c.appendHeader(header, origin)
 	if request.Command == CommandWrite {
 		c.unsent.appendPayload(request.Data)
 	}
@@ -227,7 +228,7 @@ func (c *Client) Close() error {
 	c.mutex.Lock()
 	if c.closeError == nil && len(c.freeSlotIndexes) == len(c.slots) {
 		c.closeError = fmt.Errorf("%w: %w", ErrDisconnected, net.ErrClosed)
-		c.unsent.headers = appendRequestHeader(c.unsent.headers, requestHeader{command: commandDisconnect}, c.hasWriteNumbers)
+		c.appendHeader(requestHeader{command: commandDisconnect}, WriteOrigin{})
 		c.mutex.Unlock()
 		_ = c.socket.SetDeadline(time.Now().Add(disconnectTimeout))
 		c.writer.SendWakeup()

@@ -37,8 +37,8 @@ type DialOptions struct {
 	MinExcludingVersion uint64
 	// UseNotices negotiates the notice option, for Client.GetNoticeSequence.
 	UseNotices bool
-	// Forwarding negotiates the forwarding option, unless it is 0.
-	Forwarding ForwardingFlags
+	// UseForwarding negotiates the forwarding option, which needs SessionID and UseWriteNumbers.
+	UseForwarding bool
 	// UseBlockStatus negotiates structured replies and base:allocation, which CommandBlockStatus requires.
 	UseBlockStatus bool
 	// BitmapName, unless it is empty, replaces base:allocation with qemu:dirty-bitmap:BitmapName.
@@ -133,7 +133,7 @@ type clientHandshake struct {
 	hasSequences    bool
 	hasBlockStatus  bool
 	hasWriteNumbers bool
-	hasForwarding   bool
+	forwarding      forwardingInfo
 }
 
 // beginOptions exchanges the greeting, and starts TLS if the URI requires it.
@@ -179,13 +179,13 @@ func (h *clientHandshake) negotiateExport() error {
 			return err
 		}
 	}
-	if h.options.Forwarding != 0 {
-		if err := h.negotiateForwarding(); err != nil {
+	if h.options.UseWriteNumbers {
+		if err := h.negotiateWriteNumbers(); err != nil {
 			return err
 		}
 	}
-	if h.options.UseWriteNumbers {
-		if err := h.negotiateWriteNumbers(); err != nil {
+	if h.options.UseForwarding {
+		if err := h.negotiateForwarding(); err != nil {
 			return err
 		}
 	}
@@ -250,6 +250,7 @@ func (h *clientHandshake) selectExport() error {
 	if refusal != nil {
 		return refusal
 	}
+	h.forwarding = findForwardingInfo(replies)
 	for _, reply := range replies {
 		if len(reply) == 12 && byteOrder.Uint16(reply) == infoExport {
 			h.info = ExportInfo{SizeBytes: byteOrder.Uint64(reply[2:]), IsReadOnly: byteOrder.Uint16(reply[10:])&exportReadOnly != 0}

@@ -83,6 +83,10 @@ func (r *replyReader) decodeHeader() (err error) {
 		r.expectBytes(r.header[simpleReplyBytes:sequenceReplyBytes], (*replyReader).decodeNotice)
 		return nil
 	}
+	if magic == magicSequenceReply && r.cookie == orderNoticeCookie {
+		r.expectBytes(r.header[simpleReplyBytes:sequenceReplyBytes], (*replyReader).decodeOrderNotice)
+		return nil
+	}
 	if r.request, err = r.client.findRequest(r.cookie); err != nil {
 		return err
 	}

@@ -2,88 +2,149 @@ package nbd
 
 import (
 	"context"
-	"maps"
-	"slices"
-	"sync"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/network"
 )
 
 // The private forwarding option extends a writeOrder to the clients of a proxy, whose own open socket
-// says nothing about them. The proxy checks its clients after each handshake instead. So where the
-// server would confirm another peer, it ends the proxy's connection.
+// says nothing about them. Each client counts as a connection: its first write gets an acceptNumber, and
+// each write's header has its client's confirmedNumber. The probe of a write is an order notice. The proxy
+// answers it on another connection, because its own may be full of requests.
 const (
 	optionForwarding        = 0x45505646 // "EPVF"
-	forwardingOptionBytes   = 8          // version(4) flags(4)
-	forwardingOptionVersion = 1
+	forwardingOptionBytes   = 4          // version(4)
+	forwardingOptionVersion = 2
+
+	optionConfirmation        = 0x45505643 // "EPVC"
+	confirmationOptionBytes   = 20         // version(4) connectionKey(8) lastWriteNumber(8)
+	confirmationOptionVersion = 1
+
+	infoForwarding      = 0x4546 // "EF"
+	forwardingInfoBytes = 26     // type(2) connectionKey(8) orderID(8) acceptCount(8)
+
+	// An order notice has the layout of a write's reply, with the probed write's number, or 0, as its
+	// epoch, and Server.acceptCount as its sequence.
+	orderNoticeCookie = 1
+
+	// orderRetention keeps a proxy's confirmed numbers valid between its connections.
+	orderRetention = 10 * time.Minute
+	// proxyPollInterval is the period of the checks of a probed proxy's socket.
+	proxyPollInterval = 100 * time.Millisecond
 )
 
-// ForwardingFlags describes the connection of a proxy. It is 0 for any other connection.
-type ForwardingFlags uint32
+// forwardingState is the server's state of a proxy's connection.
+type forwardingState struct {
+	sessionID, connectionKey uint64
+	// connection.confirmedNumber applies up to the write with lastConfirmedWriteNumber.
+	lastConfirmedWriteNumber uint64
+	// confirmations has the lastWriteNumber of a confirmation option.
+	confirmations chan uint64
+	isNoticeDue   atomic.Bool
+	// probedWriteNumber is 0 unless the next notice is a probe.
+	probedWriteNumber atomic.Uint64
+}
 
-const (
-	// ForwardingEnabled means that the proxy sends only the writes of clients that were open after the handshake.
-	ForwardingEnabled ForwardingFlags = 1 << iota
-	// ForwardingHasWrites means that writes are waiting for the connection.
-	ForwardingHasWrites
-	// ForwardingHasNewWriter means that one of those writes is the first of its client.
-	ForwardingHasNewWriter
-)
-
-// negotiateForwarding accepts the refusal of a node that has not been upgraded yet.
-func (h *clientHandshake) negotiateForwarding() error {
-	data := byteOrder.AppendUint32(nil, forwardingOptionVersion)
-	_, refusal, err := h.exchangeOption(optionForwarding, byteOrder.AppendUint32(data, uint32(h.options.Forwarding)))
-	h.hasForwarding = refusal == nil
-	return err
+func generateKey() uint64 {
+	var encoded [8]byte
+	_, _ = rand.Read(encoded[:]) // It never fails.
+	return byteOrder.Uint64(encoded[:]) | 1
 }
 
 func (h *serverHandshake) handleForwarding(data []byte) {
-	if h.answerPrivateOption("forwarding", data, forwardingOptionVersion, forwardingOptionBytes) {
-		h.features.forwarding = ForwardingFlags(byteOrder.Uint32(data[4:]))
+	if h.client.SessionID == 0 || !h.features.hasWriteNumbers {
+		h.refuseOption(replyErrorUnsupported, "the forwarding option must follow the session and resend options")
+	} else if h.answerPrivateOption("forwarding", data, forwardingOptionVersion, forwardingOptionBytes) {
+		h.features.hasForwarding = true
 	}
 }
 
-// isNewWriter is false for a proxy that only reconnects. Two of them would otherwise end each other forever.
-func (c *connection) isNewWriter() bool {
-	return c.features.forwarding == 0 || c.features.forwarding&ForwardingHasNewWriter != 0
+// beginForwarding adds the forwarding information to the reply to GO.
+func (h *serverHandshake) beginForwarding() {
+	state := &h.forwarding
+	state.sessionID, state.connectionKey = h.client.SessionID, generateKey()
+	state.confirmations = make(chan uint64, 1)
+	h.server.confirmations.Store(state.connectionKey, state.confirmations)
+	h.order.mutex.Lock()
+	h.order.proxies[h.connection] = struct{}{}
+	h.order.mutex.Unlock()
+
+	info := byteOrder.AppendUint64(byteOrder.AppendUint16(nil, infoForwarding), state.connectionKey)
+	info = byteOrder.AppendUint64(byteOrder.AppendUint64(info, h.orderID), h.server.acceptCount.Load())
+	h.appendOptionReply(replyInfo, info)
 }
 
-// EndClosedConnections ends each connection whose client has closed its socket, and waits until
-// its export is closed or ctx ends.
-func (s *Server) EndClosedConnections(ctx context.Context) {
-	s.mutex.Lock()
-	connections := slices.Collect(maps.Keys(s.watched))
-	s.mutex.Unlock()
-	var checks sync.WaitGroup
-	for _, c := range connections {
-		checks.Go(func() {
-			if err := c.checkClientOpen(); err != nil {
-				c.abortConnection()
-				awaitSignal(ctx, c.exportClosed)
+// leaveWriteOrder is called once if c has an export.
+func (c *connection) leaveWriteOrder() {
+	server, volume := c.server, c.info.Volume
+	if !c.features.hasForwarding {
+		server.releaseWriteOrder(volume)
+		return
+	}
+	server.confirmations.Delete(c.forwarding.connectionKey)
+	c.order.mutex.Lock()
+	delete(c.order.proxies, c)
+	previous := c.order.retentionTimer
+	c.order.retentionTimer = time.AfterFunc(orderRetention, func() { server.releaseWriteOrder(volume) })
+	c.order.mutex.Unlock()
+	if previous != nil && previous.Stop() {
+		server.releaseWriteOrder(volume)
+	}
+}
+
+func (h *serverHandshake) handleConfirmation(data []byte) {
+	if !h.answerPrivateOption("confirmation", data, confirmationOptionVersion, confirmationOptionBytes) {
+		return
+	}
+	entry, _ := h.server.confirmations.Load(byteOrder.Uint64(data[4:]))
+	confirmations, _ := entry.(chan uint64) // It is nil if the connection has ended.
+	select {
+	case confirmations <- byteOrder.Uint64(data[12:]):
+	default:
+	}
+}
+
+func (c *connection) scheduleOrderNotice() {
+	if !c.forwarding.isNoticeDue.Swap(true) {
+		c.writer.SendWakeup()
+	}
+}
+
+// appendOrderNotice adds the notice that is due to s.requests.
+func (s *replySender) appendOrderNotice() {
+	c := s.connection
+	if !c.features.hasForwarding || !c.forwarding.isNoticeDue.Swap(false) {
+		return
+	}
+	notice := c.newServerRequest(requestHeader{command: CommandWrite, cookie: orderNoticeCookie}, budgetUsage{})
+	notice.Epoch = c.forwarding.probedWriteNumber.Swap(0)
+	notice.Sequence = c.server.acceptCount.Load()
+	s.requests = append(s.requests, notice)
+}
+
+// probeProxy returns once the proxy has confirmed that the client of request is open. A proxy can be
+// paused, unlike a peer's TCP, so the probe delays new writers only for a time that doubles with probeIndex.
+func (c *connection) probeProxy(request *serverRequest, probeIndex int) error {
+	c.forwarding.probedWriteNumber.Store(request.header.writeNumber)
+	c.scheduleOrderNotice()
+	reservationEnd, timeout := time.After(time.Second<<min(probeIndex, maxProbeCount)), c.server.limits.TransferTimeout
+	for startTime := time.Now(); time.Since(startTime) < timeout || network.HasRecentTraffic(c.socket, timeout); {
+		select {
+		case c.forwarding.lastConfirmedWriteNumber = <-c.forwarding.confirmations:
+			return nil
+		case <-c.stopContext.Done():
+			return context.Cause(c.stopContext)
+		case <-reservationEnd:
+			c.order.endProbe(c)
+		case <-time.After(proxyPollInterval):
+			if err := network.CheckPeerOpen(c.socket); err != nil {
+				return err
 			}
-		})
+		}
 	}
-	checks.Wait()
-}
-
-// checkClientOpen probes a client on another machine. If that has no unanswered write, its next write is probed.
-func (c *connection) checkClientOpen() error {
-	if isLocal, err := network.CheckLocalPeerOpen(c.socket); isLocal {
-		return err
-	}
-	c.probeMutex.Lock()
-	defer c.probeMutex.Unlock()
-	c.order.setMinConfirmedNumber(c, c.server.acceptCount.Add(1))
-	isConfirmed, err := c.probePeer()
-	if isConfirmed {
-		c.order.setMinConfirmedNumber(c, 0)
-	}
-	return err
-}
-
-func (o *writeOrder) setMinConfirmedNumber(c *connection, number uint64) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	c.minConfirmedNumber = number
+	return fmt.Errorf("the proxy has not confirmed that its client is open: %w", os.ErrDeadlineExceeded)
 }

@@ -1,6 +1,7 @@
 package nbd_test
 
 import (
+	"context"
 	"log/slog"
 	"sync"
 	"testing"
@@ -8,10 +9,28 @@ import (
 
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
+// observedBackend sends the peer of each connection.
+type observedBackend struct {
+	nbd.Backend
+	peers chan nbd.Peer
+}
+
+type observedExport struct {
+	nbd.Export
+	peers chan nbd.Peer
+}
+
+func (b observedBackend) OpenExport(ctx context.Context, name string, client nbd.ClientInfo, disconnect func()) (nbd.Export, error) {
+	export, err := b.Backend.OpenExport(ctx, name, client, disconnect)
+	return observedExport{export, b.peers}, err
+}
+
+func (e observedExport) SetPeer(peer nbd.Peer) { e.peers <- peer }
+
 type remoteFixture struct {
+	peer          nbd.Peer
 	server        *nbd.Server
 	client        *nbd.Client
 	held, replies <-chan *nbd.Request
@@ -21,8 +40,10 @@ type remoteFixture struct {
 func startRemoteClient(t *testing.T, commands ...nbd.Command) (remoteFixture, *nbdtest.Backend) {
 	backend, replies := nbdtest.NewBackend(), make(chan *nbd.Request, len(commands))
 	held := backend.AddVolume("disk", nbdtest.NewVolume(1<<20)).HoldRequests()
+	peers := make(chan nbd.Peer, 1)
 	server := nbd.NewServer(nbd.ServerOptions{
-		Backend: backend, Logger: slog.New(slog.DiscardHandler), Limits: nbd.Limits{MaxConnectionRequestCount: 2},
+		Backend: observedBackend{backend, peers},
+		Logger:  slog.New(slog.DiscardHandler), Limits: nbd.Limits{MaxConnectionRequestCount: 2},
 	})
 	listener := nbdtest.OpenRemoteListener(t)
 	var serving sync.WaitGroup
@@ -34,20 +55,22 @@ func startRemoteClient(t *testing.T, commands ...nbd.Command) (remoteFixture, *n
 	for _, command := range commands {
 		client.SubmitRequest(&nbd.Request{Command: command, Length: 512, OnComplete: func(request *nbd.Request) { replies <- request }})
 	}
-	return remoteFixture{server, client, held, replies}, backend
+	return remoteFixture{nbdtest.ReceiveValue(t, peers), server, client, held, replies}, backend
 }
 
 func TestClosedRemoteClientIsEndedUnderBackpressure(t *testing.T) {
 	f, backend := startRemoteClient(t, nbd.CommandTrim, nbd.CommandTrim, nbd.CommandTrim)
 	nbdtest.ReceiveValue(t, f.held)
 	nbdtest.ReceiveValue(t, f.held)
-	f.server.EndClosedConnections(t.Context())
+	if isConfirmed, err := f.peer.ConfirmOpen(true); !isConfirmed {
+		t.Fatalf("the open client is not confirmed: %v", err)
+	}
 	nbdtest.RequireSuccess(t, f.client.Close())
 	<-f.client.GetClosedChannel()
-	f.server.EndClosedConnections(t.Context())
-	if clients := backend.GetClients(); len(clients) != 0 {
-		t.Errorf("%d exports are open, expected 0", len(clients))
+	if _, err := f.peer.ConfirmOpen(true); err == nil {
+		t.Fatal("ConfirmOpen returned no error for a closed client")
 	}
+	nbdtest.WaitUntil(t, "the export was closed", func() bool { return len(backend.GetClients()) == 0 })
 }
 
 func TestOpenRemoteClientGetsItsRepliesUnlessProbesAreExhausted(t *testing.T) {
@@ -55,7 +78,7 @@ func TestOpenRemoteClientGetsItsRepliesUnlessProbesAreExhausted(t *testing.T) {
 		f, _ := startRemoteClient(t, nbd.CommandRead, nbd.CommandTrim)
 		read, trim := nbdtest.ReceiveValue(t, f.held), nbdtest.ReceiveValue(t, f.held)
 		for range checkCount {
-			f.server.EndClosedConnections(t.Context())
+			_, _ = f.peer.ConfirmOpen(true)
 		}
 		read.CompleteRequest(nbd.ErrNoSpace)
 		trim.CompleteRequest(nbd.ErrNoSpace)
@@ -67,42 +90,50 @@ func TestOpenRemoteClientGetsItsRepliesUnlessProbesAreExhausted(t *testing.T) {
 	}
 }
 
-func TestReservationOfIdleProxyExpires(t *testing.T) {
-	f := startFixture(t, nbd.ServerOptions{})
-	f.backend.AddVolume("shared", nbdtest.NewVolume(1<<20))
-	f.dialExport(t, "shared", nbd.DialOptions{Forwarding: nbd.ForwardingEnabled | nbd.ForwardingHasWrites})
-	replies := make(chan error, 1)
-	f.dialExport(t, "shared", nbd.DialOptions{}).SubmitRequest(&nbd.Request{
-		Command: nbd.CommandTrim, Length: 512, OnComplete: func(request *nbd.Request) { replies <- request.Err },
+// dialProxy returns a proxy whose trim waits for a confirmation, and the channel of that trim's result.
+func (f fixture) dialProxy(t *testing.T, exportName string) (*nbd.Client, <-chan error) {
+	proxy := f.dialExport(t, exportName, nbd.DialOptions{SessionID: 1, UseWriteNumbers: true, UseForwarding: true})
+	results := make(chan error, 1)
+	proxy.SubmitRequest(&nbd.Request{
+		Command: nbd.CommandTrim, Length: 512, WriteNumber: 1, OldestUnanswered: 1,
+		OnComplete: func(request *nbd.Request) { results <- request.Err },
 	})
-	nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, replies))
+	nbdtest.ReceiveValue(t, proxy.GetProbeChannel())
+	return proxy, results
+}
+
+func TestReservationOfIdleProxyExpires(t *testing.T) {
+	f := startFixture(t, nbd.ServerOptions{Limits: nbd.Limits{TransferTimeout: time.Hour}})
+	proxy, results := f.dialProxy(t, "disk")
+	// The first probe delays no writer, and the second only for a limited time.
+	for range 2 {
+		writer := f.dialExport(t, "disk", nbd.DialOptions{})
+		nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, submitWrites(writer, 1, []byte("new"))).Err)
+		nbdtest.RequireSuccess(t, proxy.ConfirmWrites(t.Context(), 1))
+		nbdtest.ReceiveValue(t, proxy.GetProbeChannel())
+		f.expectContent(t, "new")
+	}
+	nbdtest.RequireSuccess(t, proxy.ConfirmWrites(t.Context(), 1))
+	nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, results))
 }
 
 // The new writers hold the volume's memory while they wait for the proxy's reservation.
 func TestReservationOfProxyThatWaitsForMemoryExpires(t *testing.T) {
 	const writerCount = 3
-	f := startFixture(t, nbd.ServerOptions{Limits: nbd.Limits{MaxRequestBytes: 4 * nbd.MaxPayloadBytes}})
+	f := startFixture(t, nbd.ServerOptions{Limits: nbd.Limits{MaxRequestBytes: 4 * nbd.MaxPayloadBytes, TransferTimeout: time.Hour}})
 	f.backend.AddVolume("shared", nbdtest.NewVolume(nbd.MaxPayloadBytes))
-	proxy := f.dialExport(t, "shared", nbd.DialOptions{Forwarding: nbd.ForwardingEnabled | nbd.ForwardingHasWrites})
+	proxy, _ := f.dialProxy(t, "shared")
+	f.expectWrites(t, "shared", 1, 1)
+	nbdtest.RequireSuccess(t, proxy.ConfirmWrites(t.Context(), 1))
+	nbdtest.ReceiveValue(t, proxy.GetProbeChannel())
 	data, replies := make([]byte, nbd.MaxPayloadBytes), make(chan error, writerCount)
 	for range writerCount {
 		writer := f.dialExport(t, "shared", nbd.DialOptions{})
 		go func() { replies <- writer.WriteData(t.Context(), data, 0) }()
 	}
 	time.Sleep(300 * time.Millisecond)
-	go func() { _ = proxy.WriteData(t.Context(), data, 0) }() // The server may end the proxy's connection.
+	go func() { _ = proxy.WriteData(t.Context(), data, 0) }() // It stays behind the unconfirmed trim.
 	for range writerCount {
 		nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, replies))
 	}
-}
-
-func TestRemoteClientSurvivesEightReconnectionsOfItsProxy(t *testing.T) {
-	f, _ := startRemoteClient(t, nbd.CommandTrim)
-	trim := nbdtest.ReceiveValue(t, f.held)
-	for range 8 {
-		f.server.EndClosedConnections(t.Context())
-	}
-	trim.CompleteRequest(nil)
-	knownissue.ExpectFailure(t, "Eight broken connections in one write disconnect a shared attachment's remote client",
-		nbdtest.ReceiveValue(t, f.replies).Err)
 }

@@ -35,6 +35,8 @@ const (
 	resendOptionBytes      = 12 // version(4) minResentSequence(8)
 	// After optionResend, writeNumber(8) oldestUnanswered(8) end every request header.
 	numberedRequestHeaderBytes = requestHeaderBytes + 16
+	// After optionForwarding, confirmedNumber(8) follows those.
+	forwardedRequestHeaderBytes = numberedRequestHeaderBytes + 8
 
 	sessionOptionVersion = 1
 	resendOptionVersion  = 1
@@ -108,8 +110,8 @@ const (
 	flagNoHole     uint16 = 1 << 1
 	flagRequestOne uint16 = 1 << 3
 	flagFastZero   uint16 = 1 << 4
-	// flagKeepReservation needs the private forwarding option.
-	flagKeepReservation uint16 = 1 << 15
+	// flagFirstWrite needs the private forwarding option.
+	flagFirstWrite uint16 = 1 << 15
 )
 
 const (
@@ -187,6 +189,8 @@ type requestHeader struct {
 	length  uint32
 	// These are on the wire only after optionResend.
 	writeNumber, oldestUnanswered uint64
+	// confirmedNumber is on the wire only after optionForwarding.
+	confirmedNumber uint64
 }
 
 func appendRequestHeader(buffer []byte, header requestHeader, hasWriteNumbers bool) []byte {
@@ -203,8 +207,8 @@ func appendRequestHeader(buffer []byte, header requestHeader, hasWriteNumbers bo
 	return buffer
 }
 
-// parseRequestHeader requires zeros after a header without write numbers.
-func parseRequestHeader(encoded *[numberedRequestHeaderBytes]byte) (requestHeader, error) {
+// parseRequestHeader requires zeros after a shorter header.
+func parseRequestHeader(encoded *[forwardedRequestHeaderBytes]byte) (requestHeader, error) {
 	if magic := byteOrder.Uint32(encoded[:]); magic != magicRequest {
 		return requestHeader{}, fmt.Errorf("%w: request magic=%#x", ErrProtocol, magic)
 	}
@@ -217,6 +221,7 @@ func parseRequestHeader(encoded *[numberedRequestHeaderBytes]byte) (requestHeade
 
 		writeNumber:      byteOrder.Uint64(encoded[28:]),
 		oldestUnanswered: byteOrder.Uint64(encoded[36:]),
+		confirmedNumber:  byteOrder.Uint64(encoded[44:]),
 	}, nil
 }
 

@@ -95,8 +95,10 @@ type Server struct {
 	scanCount atomic.Uint64
 	// listingSemaphores has a *semaphore.Weighted for the name of each certificate that has listed the exports.
 	listingSemaphores sync.Map
-	// acceptCount is the acceptNumber of the newest connection.
+	// acceptCount is the acceptNumber of the newest connection, or client of a proxy.
 	acceptCount atomic.Uint64
+	// confirmations has forwardingState.confirmations for each connectionKey.
+	confirmations sync.Map
 
 	mutex           sync.Mutex
 	connectionCount int

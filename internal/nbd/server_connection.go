@@ -30,8 +30,6 @@ type connection struct {
 	// acceptNumber counts the server's connections from 1. The peer is known to have been open when
 	// connection confirmedNumber had been accepted. confirmedNumber belongs to the goroutine that submits.
 	acceptNumber, confirmedNumber uint64
-	// minConfirmedNumber is the confirmedNumber that the next modification needs. writeOrder.mutex guards it.
-	minConfirmedNumber uint64
 	// probeCount is the bytes that were sent of the next reply to one of unansweredWriteCount modifications.
 	probeCount, unansweredWriteCount atomic.Int32
 	// probeMutex keeps checkClientOpen from invalidating the probes of a queued write, which would need more.
@@ -42,8 +40,8 @@ type connection struct {
 	stopContext    context.Context
 	cancel         context.CancelFunc
 	reader, writer *socketio.Handler
-	// exportClosed is closed after export.Close, if the handshake has succeeded.
-	exportClosed chan struct{}
+
+	hasRequestedDisconnection atomic.Bool
 
 	// The handshake sets these.
 	export     Export
@@ -51,12 +49,13 @@ type connection struct {
 	info       ExportInfo
 	features   negotiatedFeatures
 	budget     *connectionBudget
+	orderID    uint64
 
 	order                               *writeOrder
 	socketMemory                        *socketMemory
 	receiveStall, sendStall, probeStall stallTimer
 	orderQueue                          orderQueue
-	reservation                         writeReservation
+	forwarding                          forwardingState
 	// unsentNoticeSequence is 0 if no notice is due.
 	unsentNoticeSequence atomic.Uint64
 
@@ -72,7 +71,7 @@ type connection struct {
 
 type negotiatedFeatures struct {
 	contexts             metaContexts
-	forwarding           ForwardingFlags
+	hasForwarding        bool
 	hasStructuredReplies bool
 	hasSequences         bool
 	hasWriteNumbers      bool
@@ -81,6 +80,9 @@ type negotiatedFeatures struct {
 }
 
 func (f negotiatedFeatures) getRequestHeaderBytes() int {
+	if f.hasForwarding {
+		return forwardedRequestHeaderBytes
+	}
 	if f.hasWriteNumbers {
 		return numberedRequestHeaderBytes
 	}
@@ -88,7 +90,7 @@ func (f negotiatedFeatures) getRequestHeaderBytes() int {
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
-	c := &connection{server: server, socket: socket, stream: socket, exportClosed: make(chan struct{})}
+	c := &connection{server: server, socket: socket, stream: socket}
 	c.acceptNumber = server.acceptCount.Add(1)
 	c.confirmedNumber = c.acceptNumber
 	c.waits.previous, c.waits.next = &c.waits, &c.waits
@@ -109,7 +111,7 @@ func (c *connection) serveClient(ctx context.Context) {
 	if err := c.runHandshake(ctx, c.negotiateExport); err != nil {
 		if c.export != nil {
 			c.export.Close()
-			c.server.releaseWriteOrder(c.info.Volume)
+			c.leaveWriteOrder()
 		}
 		c.logFailure("NBD handshake failed", err)
 		c.closeOrderly()
@@ -118,7 +120,7 @@ func (c *connection) serveClient(ctx context.Context) {
 	c.updateTenant()
 	c.budget.probeExport = c.probeExport
 	c.socketMemory = newSocketMemory(c)
-	defer c.server.releaseWriteOrder(c.info.Volume)
+	defer c.leaveWriteOrder()
 	defer c.server.watchConnection(c)()
 	c.startNotices()
 	var sender sync.WaitGroup
@@ -136,7 +138,6 @@ func (c *connection) serveClient(ctx context.Context) {
 	c.stopConnection()
 	c.orderQueue.submitter.Wait()
 	c.export.Close()
-	close(c.exportClosed)
 	sender.Wait()
 	c.closeOrderly()
 	// Pending requests keep the connection counted, so that reconnecting does not multiply the limits.
@@ -220,8 +221,8 @@ func (r *serverRequest) enqueueReply(*Request) {
 		c.budget.releaseUsage(r.usage)
 		return
 	}
-	if r.header.command.IsModification() {
-		c.orderQueue.awaitsProbedReply.Store(false)
+	if c.orderQueue.probedRequest.Load() == r {
+		c.orderQueue.probedRequest.Store(nil)
 	}
 	c.completed = append(c.completed, r)
 	isFirst := len(c.completed) == 1

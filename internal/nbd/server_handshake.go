@@ -182,6 +182,8 @@ func (h *serverHandshake) handleOption(ctx context.Context, data []byte) error {
 		h.handleNotices(data)
 	case option == optionForwarding:
 		h.handleForwarding(data)
+	case option == optionConfirmation:
+		h.handleConfirmation(data)
 	default:
 		h.refuseOption(replyErrorUnsupported, "option %d is not supported", option)
 	}
@@ -213,9 +215,6 @@ func (h *serverHandshake) startTLS(ctx context.Context) error {
 }
 
 // answerPrivateOption acknowledges or refuses an option that starts with its version.
-//
-//nolint:unparam // Each option has its own version.
-//nolint:unparam // Each option has a version of its own.
 func (h *serverHandshake) answerPrivateOption(name string, data []byte, version uint32, length int) (isAccepted bool) {
 	switch {
 	case len(data) >= 4 && byteOrder.Uint32(data) != version:
@@ -256,9 +255,9 @@ func (h *serverHandshake) openExport(ctx context.Context, name string) (ExportIn
 		return ExportInfo{}, err
 	}
 	h.export, h.exportName, h.info = export, name, export.GetInfo()
-	h.order = h.server.acquireWriteOrder(h.info.Volume)
-	if h.features.forwarding != 0 {
-		h.order.beginForwarding(h.connection)
+	h.order, h.orderID = h.server.acquireWriteOrder(h.info)
+	if observer, isObserver := export.(PeerObserver); isObserver {
+		observer.SetPeer(h.connection)
 	}
 	if name != h.statusExportName {
 		h.features.contexts = metaContexts{}
@@ -285,6 +284,9 @@ func (h *serverHandshake) queryExport(ctx context.Context, name string) (ExportI
 func (h *serverHandshake) handleExportName(ctx context.Context, name string) error {
 	if len(name) > maxStringBytes {
 		return fmt.Errorf("%w: export name has %d bytes, expected at most %d", ErrProtocol, len(name), maxStringBytes)
+	}
+	if h.features.hasForwarding {
+		return fmt.Errorf("%w: the forwarding option requires NBD_OPT_GO", ErrProtocol)
 	}
 	info, err := h.openExport(ctx, name)
 	if err != nil {
@@ -318,6 +320,9 @@ func (h *serverHandshake) handleInfo(ctx context.Context, data []byte) {
 		blockSizes = byteOrder.AppendUint32(blockSizes, sizeBytes)
 	}
 	h.appendOptionReply(replyInfo, blockSizes)
+	if h.option == optionGo && h.features.hasForwarding {
+		h.beginForwarding()
+	}
 	h.appendOptionReply(replyAck, nil)
 }
 

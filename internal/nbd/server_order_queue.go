@@ -11,9 +11,9 @@ import (
 type orderQueue struct {
 	// requestCount includes the request that is being submitted. Only the receiver increases it.
 	requestCount atomic.Int32
-	// awaitsProbedReply means that no modification has completed since the last probe.
-	awaitsProbedReply atomic.Bool
-	submitter         sync.WaitGroup
+	// probedRequest is the last probed modification, until it completes.
+	probedRequest atomic.Pointer[serverRequest]
+	submitter     sync.WaitGroup
 
 	mutex    sync.Mutex
 	requests []*serverRequest

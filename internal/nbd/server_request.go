@@ -15,7 +15,7 @@ type requestDecoder struct {
 	connection *connection
 	throttle   requestThrottle
 
-	header      [numberedRequestHeaderBytes]byte
+	header      [forwardedRequestHeaderBytes]byte
 	headerBytes int
 	// partial is the write whose payload lacks missingBytes. If it has an Err, the payload is discarded.
 	partial      *serverRequest
@@ -39,9 +39,6 @@ func (d *requestDecoder) readInput(read func([]byte) (int, error), buffer []byte
 		buffer = d.getMissingPayload()
 	}
 	byteCount, readError := read(buffer)
-	if byteCount > 0 && d.connection.features.forwarding != 0 {
-		d.connection.reservation.hasRecentInput.Store(true)
-	}
 	if isDirect {
 		err = d.advancePayload(byteCount)
 	} else {
@@ -99,6 +96,7 @@ func (d *requestDecoder) startRequest() error {
 		return err
 	}
 	if header.command == commandDisconnect {
+		c.hasRequestedDisconnection.Store(true)
 		return errDisconnectRequested
 	}
 	refusal := validateRequest(header, c.info, c.features)
@@ -119,7 +117,6 @@ func (d *requestDecoder) startRequest() error {
 		}
 		var wait requestWait
 		c.beginWait(&wait, stageRequestLimits, header, nil)
-		c.reservation.isInputPaused.Store(false) // The writers that wait for the reservation may hold the memory.
 		usage, err := c.budget.awaitRequest(c.stopContext, costBytes)
 		c.endWait(&wait)
 		if err != nil {
@@ -134,8 +131,6 @@ func (d *requestDecoder) pauseInput(wait func() error) error {
 	return socketio.BlockingWork(func() error {
 		d.connection.socketMemory.beginPause(cap(d.undecoded))
 		defer d.connection.socketMemory.endPause()
-		d.connection.reservation.isInputPaused.Store(true)
-		defer d.connection.reservation.isInputPaused.Store(false)
 		return wait()
 	})
 }
@@ -181,9 +176,6 @@ func (d *requestDecoder) advancePayload(byteCount int) error {
 	case !request.Command.IsModification():
 		c.submitRequest(request)
 	case !c.order.submitInOrder(c, request):
-		if c.features.forwarding != 0 {
-			return d.pauseInput(d.awaitForwardedWrite)
-		}
 		c.enqueueInOrder(request)
 	}
 	d.partial = nil
@@ -231,8 +223,8 @@ func getExportBytes(header requestHeader, features negotiatedFeatures) int {
 func validateRequest(header requestHeader, info ExportInfo, features negotiatedFeatures) error {
 	// The protocol requires a server that advertises FUA to accept it on every command.
 	allowedFlags := flagFUA
-	if features.forwarding != 0 {
-		allowedFlags |= flagKeepReservation
+	if features.hasForwarding {
+		allowedFlags |= flagFirstWrite
 	}
 	switch header.command {
 	case CommandRead, CommandWrite:

@@ -27,25 +27,36 @@ const (
 
 // writeOrder orders the modifications of one volume's connections, by their acceptNumber.
 type writeOrder struct {
-	// connectionCount is guarded by Server.mutex.
+	// Server.mutex guards these. id is OrderPosition.OrderID, and epoch is ExportInfo.Epoch.
 	connectionCount int
+	id, epoch       uint64
 
 	mutex sync.Mutex
-	// lastWriterNumber is the highest of a connection that has submitted a modification.
-	lastWriterNumber uint64
+	// lastWriterNumber is the highest of a client that has submitted a modification. lastSessionID is that
+	// of its proxy, or 0. lastOtherWriterNumber is the highest of a client with another sessionID.
+	lastWriterNumber, lastSessionID, lastOtherWriterNumber uint64
 	// probes has the confirmedNumber that each last probe in progress will establish. A higher
-	// lastWriterNumber would invalidate the probe, which cannot be repeated. beginForwarding adds entries too.
+	// lastWriterNumber would invalidate the probe, which cannot be repeated.
 	probes map[*connection]uint64
+	// proxies get an order notice for each new writer.
+	proxies map[*connection]struct{}
+	// retentionTimer releases the share of connectionCount that the last closed proxy's connection had.
+	retentionTimer *time.Timer
 }
 
-func (s *Server) acquireWriteOrder(volume string) *writeOrder {
+func (s *Server) acquireWriteOrder(info ExportInfo) (_ *writeOrder, orderID uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.orders[volume] == nil {
-		s.orders[volume] = &writeOrder{probes: map[*connection]uint64{}}
+	order := s.orders[info.Volume]
+	if order == nil {
+		order = &writeOrder{probes: map[*connection]uint64{}, proxies: map[*connection]struct{}{}}
+		s.orders[info.Volume] = order
 	}
-	s.orders[volume].connectionCount++
-	return s.orders[volume]
+	if order.connectionCount == 0 || order.epoch != info.Epoch {
+		order.id, order.epoch = generateKey(), info.Epoch
+	}
+	order.connectionCount++
+	return order, order.id
 }
 
 func (s *Server) releaseWriteOrder(volume string) {
@@ -61,28 +72,60 @@ func (s *Server) releaseWriteOrder(volume string) {
 func (o *writeOrder) submitInOrder(c *connection, request *serverRequest) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if max(o.lastWriterNumber, c.minConfirmedNumber) > c.confirmedNumber {
+	if o.needsProbe(c, request) {
 		return false
 	}
-	if c.acceptNumber > o.lastWriterNumber && c.isNewWriter() {
-		for _, number := range o.probes {
-			if number < c.acceptNumber {
-				return false
-			}
+	for _, number := range o.probes {
+		if number < request.writerNumber {
+			return false
 		}
-		o.lastWriterNumber = c.acceptNumber
 	}
-	if request.header.flags&flagKeepReservation == 0 {
-		delete(o.probes, c)
-	}
+	o.addWriter(request.writerNumber, c.forwarding.sessionID)
+	delete(o.probes, c)
 	c.submitRequest(request)
 	return true
 }
 
-func (o *writeOrder) isConfirmed(c *connection) bool {
+// addWriter requires o.mutex.
+func (o *writeOrder) addWriter(writerNumber, sessionID uint64) {
+	switch {
+	case writerNumber > o.lastWriterNumber:
+		if sessionID != o.lastSessionID {
+			o.lastOtherWriterNumber = o.lastWriterNumber
+		}
+		o.lastWriterNumber, o.lastSessionID = writerNumber, sessionID
+	case writerNumber > o.lastOtherWriterNumber && sessionID != o.lastSessionID:
+		o.lastOtherWriterNumber = writerNumber
+	default:
+		return
+	}
+	for proxy := range o.proxies {
+		proxy.scheduleOrderNotice()
+	}
+}
+
+// getRequiredNumber returns the confirmedNumber that a modification of c needs. A proxy orders its own
+// clients, and sends 0 for one whose successor may have written at another owner. It requires o.mutex.
+func (o *writeOrder) getRequiredNumber(c *connection) uint64 {
+	if c.features.hasForwarding && c.forwarding.sessionID == o.lastSessionID {
+		return max(o.lastOtherWriterNumber, 1)
+	}
+	return max(o.lastWriterNumber, 1)
+}
+
+// needsProbe requires o.mutex.
+func (o *writeOrder) needsProbe(c *connection, request *serverRequest) bool {
+	confirmedNumber := request.header.confirmedNumber
+	if !c.features.hasForwarding || request.header.writeNumber <= c.forwarding.lastConfirmedWriteNumber {
+		confirmedNumber = max(confirmedNumber, c.confirmedNumber)
+	}
+	return confirmedNumber < o.getRequiredNumber(c)
+}
+
+func (o *writeOrder) isConfirmed(c *connection, request *serverRequest) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return max(o.lastWriterNumber, c.minConfirmedNumber) <= c.confirmedNumber
+	return !o.needsProbe(c, request)
 }
 
 // beginProbe returns the confirmedNumber that the probe establishes.
@@ -108,9 +151,9 @@ func (c *connection) awaitSubmission(request *serverRequest) error {
 			return nil
 		case c.order.submitInOrder(c, request):
 			return nil
-		case c.order.isConfirmed(c), probeIndex == 0 && c.orderQueue.awaitsProbedReply.Load():
+		case c.order.isConfirmed(c, request), probeIndex == 0 && c.orderQueue.probedRequest.Load() != nil:
 			clock.SleepFor(c.stopContext, maxPeerPollInterval)
-		case c.socket.LocalAddr().Network() == "unix":
+		case c.socket.LocalAddr().Network() == "unix" && !c.features.hasForwarding:
 			c.confirmedNumber = c.server.acceptCount.Load()
 			if err := network.CheckPeerOpen(c.socket); err != nil {
 				return err
@@ -133,17 +176,24 @@ func (c *connection) awaitSubmission(request *serverRequest) error {
 // volume. Only the last probe delays such connections, so an unreachable peer's first one delays none.
 func (c *connection) probeAndSubmit(request *serverRequest, probeIndex int) (isSubmitted bool, _ error) {
 	number := c.server.acceptCount.Load()
-	if max(probeIndex, int(c.probeCount.Load())) >= lastProbeIndex {
+	// A proxy needs the other probes of its client for its own writeOrder.
+	if max(probeIndex, int(c.probeCount.Load())) >= lastProbeIndex || c.features.hasForwarding && probeIndex > 0 {
 		number = c.order.beginProbe(c)
 		defer c.order.endProbe(c)
 	}
 	c.probeStall.restartTimer()
 	defer c.probeStall.stopTimer()
-	if _, err := c.probePeer(); err != nil {
+	var err error
+	if c.features.hasForwarding {
+		err = c.probeProxy(request, probeIndex)
+	} else {
+		_, err = c.probePeer()
+	}
+	if err != nil {
 		return false, err
 	}
 	c.confirmedNumber = number
-	c.orderQueue.awaitsProbedReply.Store(true)
+	c.orderQueue.probedRequest.Store(request)
 	return c.order.submitInOrder(c, request), nil
 }
 

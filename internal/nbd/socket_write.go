@@ -133,6 +133,7 @@ func (s *replySender) sendCompleted() error {
 		s.arrangeProbes(isStopping)
 		if isBetweenReplies {
 			s.prependNotice()
+			s.appendOrderNotice()
 		}
 		switch {
 		case len(s.requests) > 0:

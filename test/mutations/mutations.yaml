@@ -3100,5 +3100,5 @@
   test: TestClosedClientsWriteDoesNotFollowLaterConnectionsWrite
   edits:
     - file: internal/nbd/server_write_order.go
-      old: "if max(o.lastWriterNumber, c.minConfirmedNumber) > c.confirmedNumber {"
+      old: "if o.needsProbe(c, request) {"
       new: "if false {"

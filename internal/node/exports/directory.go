@@ -135,7 +135,7 @@ func (d Directory) checkServing(name string, group *replication.GroupView) error
 
 func describeTarget(target replication.Target, record *wire.GroupRecord) nbd.ExportInfo {
 	info := nbd.ExportInfo{SizeBytes: target.Volume.SizeBytes, PermitsRecycling: true}
-	info.Volume = target.Volume.Name
+	info.Volume, info.Epoch = target.Volume.Name, record.Epoch
 	info.IsReadOnly = target.SnapshotID != 0 || target.DrillID != 0
 	if target.SnapshotID != 0 {
 		info.SizeBytes = record.FindSnapshotByID(target.SnapshotID).SizeBytesByVolume[target.Volume.Id]

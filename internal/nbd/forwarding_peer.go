@@ -1,0 +1,44 @@
+package nbd
+
+import "github.com/epochvol/epochvol/internal/network"
+
+// Peer is the client of one of a proxy's connections. Its methods may be called concurrently.
+type Peer interface {
+	// ConfirmOpen returns true if the client was open at some time during the call. An error means
+	// that its connection has ended. A client on another machine needs an unanswered write, and permits
+	// few checks until that is answered. So unless isRequired is true, it gets only the first of those.
+	ConfirmOpen(isRequired bool) (isConfirmed bool, _ error)
+	// HasRequestedDisconnection reports whether NBD_CMD_DISC has arrived.
+	HasRequestedDisconnection() bool
+}
+
+// PeerObserver is an optional interface of an Export.
+type PeerObserver interface {
+	// SetPeer is called once, before the reply that lets the client send requests.
+	SetPeer(peer Peer)
+}
+
+// HasRequestedDisconnection implements Peer.
+func (c *connection) HasRequestedDisconnection() bool { return c.hasRequestedDisconnection.Load() }
+
+// ConfirmOpen implements Peer.
+func (c *connection) ConfirmOpen(isRequired bool) (bool, error) {
+	isConfirmed, err := c.checkClientOpen(isRequired)
+	if err != nil {
+		c.abortConnection()
+		return false, err
+	}
+	return isConfirmed, nil
+}
+
+func (c *connection) checkClientOpen(isRequired bool) (isConfirmed bool, _ error) {
+	if isLocal, err := network.CheckLocalPeerOpen(c.socket); isLocal {
+		return true, err
+	}
+	if !isRequired && c.probeCount.Load() > 0 {
+		return false, network.CheckPeerOpen(c.socket)
+	}
+	c.probeMutex.Lock()
+	defer c.probeMutex.Unlock()
+	return c.probePeer()
+}
