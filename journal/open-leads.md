@@ -5,12 +5,6 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 | Area | Lead | Suspected place |
 |---|---|---|
 | Memory | Under a cap of 1 GiB, a node's resident memory peaked at 550 MiB, 38 MiB above the documented margin. No process ran out of memory | Go's limit is soft, and omits the binary's pages |
-| Rebuild | A deleted volume can be listed again if its standby missed the deletion, and its witness was then removed without a replacement | Existing nodes get only their own groups' tombstones |
-| Rebuild | If another volume has taken the name of an unlisted group, its deletion gives its clients `unavailable` instead of `not_found` | `checkNameAbsent` compares only names |
-| Rebuild | If a forgotten epoch forked below the fork of the next report, its writes between the two are neither listed nor noted | `cutToHistory` archives only after the fork of the report |
-| Lost writes | A mirror that is itself the destination of a copy is not asked for a corrupt block | `listArchiveRepairNodes` |
-| Lost writes | The mirror's list can lower a count that the old owner had given | `adoptMirrorArchive` |
-| Lost writes | One run seemed to leave a copy on a node that the report does not name | An interrupted copy |
 | Flow | During a link cut, some volumes wrote a third of what they did before the fix of starvation (one run each) | `findAdmittingStream` |
 | Drills | A full node ranks its drills by records, so one that retains 4 KiB can close before the one that fills it (6 of 6 runs) | The order should use bytes |
 | Placement | With mirrors' heartbeats in the fleet model, one node's share of a rebuild is 0.22, against the test's limit of 0.20 | `TestLostNodeIsRebuiltByManyNodes` |
