@@ -18,4 +18,14 @@ but it is durable on the owner, and every recovery keeps it. A client that resen
 So does a restarted owner, whose fork is unconfirmed. Ending the device instead would turn a pause into the loss of the guest's disk.
 
 **Tests.** `TestAdmittedWriteEndsWhenBothFollowersFillUp` fails without the second rule, and `TestWriteThatNoFollowerCanStoreEndsItsConnection` without the third.
-The first has no test of its own. `TestResentWriteEndsWhileNoFollowerCanStoreIt` is expected to fail.
+`TestGroupHasOneWriteInFlightBeyondItsNodesShare` fails without the first. `TestResentWriteEndsWhileNoFollowerCanStoreIt` is expected to fail.
+
+## Later writes got no refusal
+
+**Found by** an independent test of full nodes, as two leads: a trim that waited 10 s, and writes without a sequence that the 30 s timeout ignores.
+
+**Cause.** The unstorable log counted toward its link's limit. Beyond 1.5 MiB, later requests waited for the link, so they got neither `ENOSPC` nor a closed connection. Only light groups were exempt.
+
+**Fix.** A log that waits for space does not count on the link. `TestUnstorableLogDelaysNoRefusalAndNoOtherGroup` fails without that.
+
+A trim of the same group still waits. Its sequence follows the unstorable record, and a follower that freed the blocks first would hold no prefix of the log. A trim of another group goes ahead.

@@ -17,14 +17,5 @@ attempts. A witness drops the versions before its first range when it enters a n
 **Tests.** `TestFailoverUsesTheStandbysReserveIfTheWitnessIsTooSmall` and `TestWitnessFreesAnAbandonedFetch` fail without the fix. With real processes and no drill, a standby missed 95 MiB of
 overwrites and got more capacity during the failover. Without the fix the witness stayed at 218 MiB and both volumes refused writes. With it the witness fell to 185 MiB and both took them.
 
-**What an independent test of the fix found.** The estimate took the larger of the owner's and the standby's size. A full standby that had missed a large trim was therefore tried first, filled up, and
-kept what it had fetched, so an unrelated volume got `ENOSPC`. The owner's size now decides: `TestFailoverUsesAWitnessThatHoldsTheTrimmedGroup` failed before. A newly elected controller has only the standby's size, so
-that case, which this fix introduced, stays open. Without that size the original bug would return for every missed overwrite, which is the more common trigger.
-
-## Open: neither follower has space
-
-Until it got that capacity, the failover of that run waited, and both nodes were full. The standby had room for the result, but a fetch keeps both versions of each block until it ends.
-`TestFailoverOntoAStandbyThatMissedManyOverwrites` shows it.
-
-A better order of the candidates cannot help here. The standby would have to unpin its older state, as it does for a catch-up, and that was not tried. A fetch may only add data, since a
-concurrent forced promotion can commit that older state. With the home region lost, the state is also the only one that does not depend on the witness.
+**What an independent test of the fix found.** The estimate was wrong for a standby that had missed trims, and no order helps if neither follower has room for both versions.
+A [measurement on the candidate](bug-failover-fills-its-candidates.md) has replaced the estimate.

@@ -222,7 +222,8 @@ func (c *Coordinator) runPromotion(
 		r.isForced, r.isPreview, r.acceptedOutcome = request.Force, request.IsPreview, request.AcceptedOutcome
 		c.recoverGroups(task, []*recovery{r})
 		_, isSourceUnreadable := errors.AsType[unreadableSourceError](r.err)
-		if !errors.Is(r.err, errConflict) && !isSourceUnreadable || g.isDeleted || g.record.Epoch != request.Epoch {
+		_, isRefused := errors.AsType[spaceRefusalError](r.err)
+		if !errors.Is(r.err, errConflict) && !isSourceUnreadable && !isRefused || g.isDeleted || g.record.Epoch != request.Epoch {
 			break
 		}
 	}

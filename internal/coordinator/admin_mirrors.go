@@ -34,7 +34,7 @@ func (c *Coordinator) describeMirrorCopies(response *epochvolv1.GetStatusRespons
 		for _, n := range r.nodes {
 			requiredBytes += uint64(c.fleet.GetAssignedBytes(n.record.Name))
 			if !n.record.IsDraining {
-				capacityBytes += n.record.CapacityBytes
+				capacityBytes += n.getCapacityBytes()
 			}
 		}
 		if mirrorBytes[r] > 0 && requiredBytes > capacity.MirrorCopyStartLimit.GetBytes(capacityBytes) {

@@ -213,7 +213,7 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 			Name: n.record.Name, Region: n.record.Region, State: state, Incarnation: n.record.Incarnation,
 			BlockedReason: cmp.Or(blockedReasons[n.record.Name], archiveReason), LostWriteListCount: listCount,
 			HealthCause:   string(n.getHealth(now)),
-			CapacityBytes: cmp.Or(n.status.GetCapacityBytes(), n.record.CapacityBytes),
+			CapacityBytes: n.getCapacityBytes(),
 			LiveBytes:     n.status.GetLiveBytes() + n.status.GetMirrorCopyBytes(),
 			NbdAddress:    n.record.NbdAddress, ControlAddress: n.record.ControlAddress,
 			FailureDomain: n.record.FailureDomain, Version: n.status.GetBinaryVersion(),
@@ -241,7 +241,7 @@ func (c *Coordinator) describeNodes(response *epochvolv1.GetStatusResponse, bloc
 		var capacityBytes uint64
 		for _, n := range r.nodes {
 			if !n.record.IsDraining {
-				capacityBytes += n.record.CapacityBytes
+				capacityBytes += n.getCapacityBytes()
 			}
 		}
 		if capacity.CopyStartLimit.GetBytes(capacityBytes) < liveBytes/2 {

@@ -2,26 +2,91 @@ package coordinator
 
 import (
 	"cmp"
+	"slices"
+	"time"
 
-	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/eventloop"
 )
 
-// hasSpaceToFetch reports whether replica should be tried as the candidate of r. A fetch may exceed the limit of
-// a full node, which is worthwhile for a standby whose witness would fill up before it had a whole copy.
-func (c *Coordinator) hasSpaceToFetch(r *recovery, replica *sealedReplica) bool {
-	n := c.findStore(replica.member)
-	if n == nil || !n.status.GetIsFull() || replica.getCompleteEnd() >= r.choice.fork {
-		return true
+// Only a candidate can measure what a fetch adds to its store, and it refuses one that does not fit.
+// The coordinator orders the attempts.
+
+// spaceRefusals holds, by node name, when a fetch of the group's epoch last failed for lack of space.
+type spaceRefusals map[string]time.Duration
+
+// spaceRefusalError is the first refusal of a candidate. The next attempt may have another one.
+type spaceRefusalError struct{ error }
+
+// noteSpaceRefusal returns the error of r, whose fetch has failed with err.
+func (c *Coordinator) noteSpaceRefusal(r *recovery, err error) error {
+	if r.group.spaceRefusals == nil {
+		r.group.spaceRefusals = spaceRefusals{}
 	}
-	witness := c.findStore(r.record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember())
-	hasReserve := n.status.LiveBytes+n.status.MirrorCopyBytes < n.status.CapacityBytes
-	// A controller that was elected after the owner's failure has no measurement of the group. The standby may have missed trims.
-	copyBytes := cmp.Or(uint64(c.getGroupLoad(r.group).DataBytes), replica.DataBytes)
-	return hasReserve && witness != nil && witness != n && !c.canHoldWholeCopy(witness, copyBytes)
+	isRepeated := c.getRefusalTime(r, r.candidate) > 0
+	r.group.spaceRefusals[r.candidate.member.Node] = c.getTime()
+	if isRepeated {
+		return &blockedError{"recovery waits, because " + err.Error()}
+	}
+	return spaceRefusalError{err}
 }
 
-// canHoldWholeCopy is an estimate. It omits what n holds as a witness, which includes a part of that copy.
-func (c *Coordinator) canHoldWholeCopy(n *node, copyBytes uint64) bool {
-	otherBytes := min(uint64(c.fleet.GetAssignedBytes(n.record.Name)), n.status.GetLiveBytes())
-	return otherBytes+copyBytes <= n.status.GetCapacityBytes()
+// getRefusalTime returns 0 unless replica lacks writes, and has refused them within the last fetchTimeout.
+func (c *Coordinator) getRefusalTime(r *recovery, replica *sealedReplica) time.Duration {
+	if replica.getCompleteEnd() >= r.choice.fork {
+		return 0
+	}
+	refusalTime := r.group.spaceRefusals[replica.member.Node]
+	if c.getTime()-refusalTime >= fetchTimeout {
+		return 0
+	}
+	return refusalTime
+}
+
+// hasSpaceToFetch reports whether nothing suggests that replica lacks space as the candidate of r.
+func (c *Coordinator) hasSpaceToFetch(r *recovery, replica *sealedReplica) bool {
+	n := c.findStore(replica.member)
+	isFull := n != nil && n.status.GetIsFull() || c.getRefusalTime(r, replica) > 0
+	return !isFull || replica.getCompleteEnd() >= r.choice.fork
+}
+
+// isBetterCandidate prefers the older refusal, then a node with space, and then the replica that has less to fetch.
+func (c *Coordinator) isBetterCandidate(r *recovery, replica, other *sealedReplica) bool {
+	if order := cmp.Compare(c.getRefusalTime(r, replica), c.getRefusalTime(r, other)); order != 0 {
+		return order < 0
+	}
+	if hasSpace := c.hasSpaceToFetch(r, replica); hasSpace != c.hasSpaceToFetch(r, other) {
+		return hasSpace
+	}
+	return replica.getCompleteEnd() > other.getCompleteEnd()
+}
+
+// getMaxFill keeps a candidate out of its node's reserves until each replica that has less to fetch has refused.
+func (c *Coordinator) getMaxFill(r *recovery) capacity.Percent {
+	hasAlternative := slices.ContainsFunc(r.replicas, func(replica *sealedReplica) bool {
+		hasLessToFetch := replica.getCompleteEnd() > r.candidate.getCompleteEnd()
+		return replica.member.Region != r.record.Owner.Region && hasLessToFetch && c.getRefusalTime(r, replica) == 0
+	})
+	if hasAlternative {
+		return capacity.CopyStartLimit
+	}
+	return 100
+}
+
+// repeatForcedSeals seals again for each recovery that may choose a state which a fetch could overwrite.
+func (c *Coordinator) repeatForcedSeals(task *eventloop.Task, recoveries []*recovery) {
+	for _, r := range listPending(recoveries) {
+		if !r.isForced || r.isPreview || r.isSealForced {
+			continue
+		}
+		if choice := chooseFork(r.record, r.floor, r.replicas); len(choice.listVoidGuarantees()) > 0 {
+			r.isSealForced = true
+			c.sendSeals(task, []*recovery{r})
+		}
+	}
+}
+
+// getCapacityBytes prefers the node's last status. Its record has the capacity at its start, which the filesystem may have lowered.
+func (n *node) getCapacityBytes() uint64 {
+	return cmp.Or(n.status.GetCapacityBytes(), n.record.CapacityBytes)
 }

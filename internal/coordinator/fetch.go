@@ -36,6 +36,9 @@ func (c *Coordinator) fetchReplicas(task *eventloop.Task, n *node, recoveries []
 				if r.err = getResultError(response, err, index); hasResult {
 					r.err = n.noteFetchResult(response.Results[index], r.err, r, c.getTime())
 				}
+				if hasResult && response.Results[index].IsOutOfSpace {
+					r.err = c.noteSpaceRefusal(r, r.err)
+				}
 				ended = append(ended, r)
 			}
 		}
@@ -48,6 +51,7 @@ func (c *Coordinator) callFetch(task *eventloop.Task, n *node, recoveries []*rec
 	request := &wire.FetchRequest{}
 	for _, r := range recoveries {
 		fetch := &wire.GroupFetch{GroupId: r.record.Id, Epoch: r.record.Epoch, Fork: r.choice.fork}
+		fetch.MaxFillPercent = uint32(c.getMaxFill(r))
 		for _, replica := range r.replicas {
 			if replica != r.candidate && !replica.isUnreadable {
 				source := &wire.FetchSource{

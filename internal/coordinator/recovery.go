@@ -44,6 +44,8 @@ type recovery struct {
 	// isForced accepts void guarantees. isPreview seals and commits nothing.
 	isForced, isPreview bool
 	hasSentSeals        bool
+	// isSealForced is SealRequest.IsForced.
+	isSealForced bool
 	// acceptedOutcome is the worst outcome that the operator has accepted, or nil for any.
 	acceptedOutcome *epochvolv1.PromotionOutcome
 	// localCopy is the replica of the owner's region that may be promoted, or nil.
@@ -202,6 +204,7 @@ func (c *Coordinator) checkTargetRegion(r *recovery, regionName string) error {
 func (c *Coordinator) sealReplicas(task *eventloop.Task, recoveries []*recovery) {
 	for pending := listPending(recoveries); len(pending) > 0; {
 		c.sendSeals(task, pending)
+		c.repeatForcedSeals(task, pending)
 		var leaseRemaining time.Duration
 		pending = slices.DeleteFunc(pending, func(r *recovery) bool {
 			if r.err == nil {
@@ -254,6 +257,7 @@ func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {
 		for _, r := range items {
 			request.Records = append(request.Records, r.record)
 			request.StoresMirrorTail = request.StoresMirrorTail || r.cause == causeHandover
+			request.IsForced = request.IsForced || r.isSealForced
 		}
 		for index, result := range c.callSeal(task, n, request, getSealTimeout(request)) {
 			if result.IsSuperseded || len(result.Ranges) == 0 {
@@ -345,15 +349,9 @@ func (c *Coordinator) chooseCandidate(r *recovery) error {
 		}
 	}
 	// The remote replica that has least to fetch, which is the standby unless it is still being built.
-	getRank := func(replica *sealedReplica) uint64 {
-		if !c.hasSpaceToFetch(r, replica) {
-			return 0
-		}
-		return 1 + replica.getCompleteEnd()
-	}
 	r.candidate = standby
 	for _, replica := range r.replicas {
-		if replica.member.Region != record.Owner.Region && (r.candidate == nil || getRank(replica) > getRank(r.candidate)) {
+		if replica.member.Region != record.Owner.Region && (r.candidate == nil || c.isBetterCandidate(r, replica, r.candidate)) {
 			r.candidate = replica
 		}
 	}
@@ -364,7 +362,7 @@ func (c *Coordinator) chooseCandidate(r *recovery) error {
 		return &blockedError{"recovery waits, because no replica is reachable"}
 	}
 	// The standby's region waits for this group, so two regions that each held the other's candidate would wait for each other.
-	if standby != nil && getRank(standby) > 0 && c.checkTargetRegion(r, r.candidate.member.Region) != nil {
+	if standby != nil && c.hasSpaceToFetch(r, standby) && c.checkTargetRegion(r, r.candidate.member.Region) != nil {
 		r.candidate = standby
 	}
 	return nil

@@ -109,7 +109,7 @@ func (c *Coordinator) listProvisioningWarnings(regionName string, arrivingBytes 
 	var capacityBytes uint64
 	for _, n := range c.nodeList {
 		if n.record.Region == regionName && !n.record.IsDraining {
-			capacityBytes += n.record.CapacityBytes
+			capacityBytes += n.getCapacityBytes()
 		}
 	}
 	totalBytes := c.bytesByHomeRegion[regionName] + arrivingBytes

@@ -140,7 +140,7 @@ func (s *stream) updateShare() {
 	}
 	var share flow.Share
 	if o := s.owner; !o.isFenced && s.isActive && s.canConfirm() {
-		if s == o.findAdmittingStream() {
+		if s == o.findAdmittingStream() && !s.isBlockedBySpace() {
 			share.UnconfirmedBytes = o.countBytesBetween(o.confirmed, o.appended)
 		}
 		share.ExposedBytes = o.exposedBytes

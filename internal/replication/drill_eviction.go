@@ -1,8 +1,10 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/store"
 )
 
@@ -19,20 +21,54 @@ func (g *group) trackDrills() {
 	}
 }
 
-// findEvictableDrill returns the drill with the most records after it, or nil. A drill at the end
-// of its replica retains nothing.
-func (e *Engine) findEvictableDrill() (drillGroup *group, drill *temporaryPin) {
+type evictableDrill struct {
+	group         *group
+	pin           *temporaryPin
+	retainedBytes uint64
+}
+
+// listEvictableDrills omits the drills at the end of their replica, which retain nothing.
+func (e *Engine) listEvictableDrills() (drills []evictableDrill) {
 	s := &e.classSpace
 	s.drillGroups = slices.DeleteFunc(s.drillGroups, func(g *group) bool { return e.groups[g.id] != g || !g.hasDrill() })
-	var maxRecordCount store.Sequence
 	for _, g := range s.drillGroups {
 		for _, pin := range g.temporaryPins {
-			if pin.drillID != 0 && g.end > pin.Sequence+maxRecordCount {
-				drillGroup, drill, maxRecordCount = g, pin, g.end-pin.Sequence
+			if pin.drillID != 0 && g.end > pin.Sequence {
+				drills = append(drills, evictableDrill{group: g, pin: pin})
 			}
 		}
 	}
-	return drillGroup, drill
+	return drills
+}
+
+// measureDrills returns the evictable drills in descending order of retainedBytes. A block that
+// several drills retain counts for each, and one that a snapshot retains for none.
+func (e *Engine) measureDrills(task *eventloop.Task) []evictableDrill {
+	drills := e.listEvictableDrills()
+	for index, drill := range drills {
+		g, volumes := drill.group, drill.pin.drillRecord.GetVolumes()
+		snapshotPins := g.listSnapshotPins()
+		var err error
+		task.RunBlocking(func() {
+			for _, volume := range volumes {
+				pinnedBytes, volumeError := e.store.EstimatePinnedBytes(g.id, store.VolumeID(volume.Id), drill.pin.Sequence, snapshotPins)
+				drills[index].retainedBytes += pinnedBytes
+				err = cmp.Or(err, volumeError)
+			}
+		})
+		_ = e.checkStoreError(err) // After any other error, the order is only less exact.
+	}
+	slices.SortStableFunc(drills, func(a, b evictableDrill) int { return cmp.Compare(b.retainedBytes, a.retainedBytes) })
+	return drills
+}
+
+// listSnapshotPins returns a sorted list.
+func (g *group) listSnapshotPins() (sequences []store.Sequence) {
+	for _, pin := range g.metadata.Pins {
+		sequences = append(sequences, store.Sequence(pin.Sequence))
+	}
+	slices.Sort(sequences)
+	return sequences
 }
 
 func (g *group) evictDrill(drill *temporaryPin) {

@@ -45,6 +45,10 @@ func (g *group) hasOptionalData() bool {
 	return g.metadata.OptionalCopy != nil && !g.metadata.OptionalCopy.IsEvicted
 }
 
+func (g *group) isCopyEvictable() bool {
+	return g.hasOptionalData() && !g.isSealed() && store.Sequence(g.metadata.OptionalCopy.End) <= g.horizon
+}
+
 // findEvictableCopy returns the newest optional copy, which is the least likely to be complete, or nil.
 func (e *Engine) findEvictableCopy() *group {
 	s := &e.classSpace
@@ -52,7 +56,7 @@ func (e *Engine) findEvictableCopy() *group {
 		return !g.hasOptionalData()
 	})
 	for _, g := range slices.Backward(s.optionalGroups) {
-		if !g.isSealed() && store.Sequence(g.metadata.OptionalCopy.End) <= g.horizon {
+		if g.isCopyEvictable() {
 			return g
 		}
 	}
@@ -69,8 +73,7 @@ func (e *Engine) isEvicting() bool {
 // startEviction closes drills and then drops optional copies, one after another, until the store is below their limit.
 func (e *Engine) startEviction() {
 	s := &e.classSpace
-	_, drill := e.findEvictableDrill()
-	s.hasEvictableDrill = drill != nil
+	s.hasEvictableDrill = len(e.listEvictableDrills()) > 0
 	s.hasEvictableCopy = e.findEvictableCopy() != nil
 	if s.isEvictionRunning || !e.isEvicting() {
 		return
@@ -79,9 +82,10 @@ func (e *Engine) startEviction() {
 	e.scheduler.SpawnTask(func(task *eventloop.Task) {
 		defer func() { s.isEvictionRunning = false }()
 		for e.getFreeBytes(capacity.ClassOptionalCopy) == 0 {
-			g, drill := e.findEvictableDrill()
-			if drill != nil {
-				g.evictDrill(drill)
+			var g *group
+			if drills := e.measureDrills(task); len(drills) > 0 {
+				g = drills[0].group
+				g.evictDrill(drills[0].pin)
 			} else if g = e.findEvictableCopy(); g != nil {
 				g.evictCopy()
 			}

@@ -34,6 +34,9 @@ func (e *Engine) sealGroups(request *wire.SealRequest, reply func(*wire.NodeResp
 		if !request.IsPreview {
 			g.sealEpoch()
 		}
+		if request.IsForced {
+			g.noteForcedSeal()
+		}
 		results[index] = g.describeReplica(now)
 		results[index].UndoneDeletions = g.metadata.UndoneDeletions
 		if request.StoresMirrorTail && results[index].IsMirrorComplete {

@@ -54,3 +54,10 @@ func (o *owner) isLogUnstorable(now time.Duration) bool {
 	}
 	return o.canServe(now)
 }
+
+// isBlockedBySpace reports whether the group's unconfirmed log waits for space, and not for the link. If it counted
+// toward the link's limit, later writes would get neither a sequence nor their refusal.
+func (s *stream) isBlockedBySpace() bool {
+	o := s.owner
+	return s.isStopped && o.isForkConfirmed && o.confirmed < o.appended && o.isLogUnstorable(o.engine.lastTickTime)
+}

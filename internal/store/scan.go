@@ -53,6 +53,8 @@ type versionScan struct {
 	cursor         Cursor
 	remainingBytes int
 	omitsData      bool
+	// readsOnlyIndex leaves the Data of each version nil.
+	readsOnlyIndex bool
 	plan           *readPlan
 	versions       []Version
 	isDone         bool
@@ -92,6 +94,9 @@ func (v *versionScan) scanReplica(view *replicaView) error {
 			v.isDone = false
 			break
 		}
+	}
+	if v.readsOnlyIndex {
+		return nil
 	}
 	v.plan.allocateBuffer(len(v.plan.reads))
 	data := v.plan.buffer
@@ -134,7 +139,9 @@ func (v *versionScan) addVersion(found index.Version) {
 	last.BlockCount += found.GetEnd() - found.Block
 	if found.HasData() {
 		last.Checksums = append(last.Checksums, found.GetReference().Checksum)
-		v.plan.addBlock(log.BlockIdentity{Group: v.group, Volume: last.Volume, Block: found.Block, Sequence: found.Sequence}, getVersionSource(&found), len(v.plan.reads))
+		if !v.readsOnlyIndex {
+			v.plan.addBlock(log.BlockIdentity{Group: v.group, Volume: last.Volume, Block: found.Block, Sequence: found.Sequence}, getVersionSource(&found), len(v.plan.reads))
+		}
 		v.remainingBytes -= BlockSizeBytes
 	}
 }

@@ -2265,8 +2265,10 @@ type SealRequest struct {
 	IsFence bool `protobuf:"varint,3,opt,name=is_fence,json=isFence,proto3" json:"is_fence,omitempty"`
 	// A complete mirror also stores its tail, because it is expected to become the owner.
 	StoresMirrorTail bool `protobuf:"varint,4,opt,name=stores_mirror_tail,json=storesMirrorTail,proto3" json:"stores_mirror_tail,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The recovery may commit a fork below confirmed writes, so no fetch of this epoch may unpin the ranges.
+	IsForced      bool `protobuf:"varint,270,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SealRequest) Reset() {
@@ -2323,6 +2325,13 @@ func (x *SealRequest) GetIsFence() bool {
 func (x *SealRequest) GetStoresMirrorTail() bool {
 	if x != nil {
 		return x.StoresMirrorTail
+	}
+	return false
+}
+
+func (x *SealRequest) GetIsForced() bool {
+	if x != nil {
+		return x.IsForced
 	}
 	return false
 }
@@ -2663,13 +2672,15 @@ func (x *FetchSource) GetHasUnpinnedRanges() bool {
 }
 
 type GroupFetch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Fork          uint64                 `protobuf:"varint,3,opt,name=fork,proto3" json:"fork,omitempty"`
-	Sources       []*FetchSource         `protobuf:"bytes,4,rep,name=sources,proto3" json:"sources,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Fork    uint64                 `protobuf:"varint,3,opt,name=fork,proto3" json:"fork,omitempty"`
+	Sources []*FetchSource         `protobuf:"bytes,4,rep,name=sources,proto3" json:"sources,omitempty"`
+	// The node refuses the fetch if its result would fill the store beyond this. 0: it does not check.
+	MaxFillPercent uint32 `protobuf:"varint,270,opt,name=max_fill_percent,json=maxFillPercent,proto3" json:"max_fill_percent,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupFetch) Reset() {
@@ -2728,6 +2739,13 @@ func (x *GroupFetch) GetSources() []*FetchSource {
 		return x.Sources
 	}
 	return nil
+}
+
+func (x *GroupFetch) GetMaxFillPercent() uint32 {
+	if x != nil {
+		return x.MaxFillPercent
+	}
+	return 0
 }
 
 // The node makes each replica complete and durable through its fork. It may answer once some are
@@ -2877,6 +2895,8 @@ type GroupResult struct {
 	IsPending bool `protobuf:"varint,6,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	// The fetch has failed, because the session with this source ended.
 	UnreadableNode string `protobuf:"bytes,30,opt,name=unreadable_node,json=unreadableNode,proto3" json:"unreadable_node,omitempty"`
+	// The node has refused or ended the fetch for lack of space.
+	IsOutOfSpace bool `protobuf:"varint,270,opt,name=is_out_of_space,json=isOutOfSpace,proto3" json:"is_out_of_space,omitempty"`
 	// Only the mirror was compared.
 	IsStandbyOmitted bool `protobuf:"varint,31,opt,name=is_standby_omitted,json=isStandbyOmitted,proto3" json:"is_standby_omitted,omitempty"`
 	// Empty unless a mirror's copy was compared.
@@ -2965,6 +2985,13 @@ func (x *GroupResult) GetUnreadableNode() string {
 		return x.UnreadableNode
 	}
 	return ""
+}
+
+func (x *GroupResult) GetIsOutOfSpace() bool {
+	if x != nil {
+		return x.IsOutOfSpace
+	}
+	return false
 }
 
 func (x *GroupResult) GetIsStandbyOmitted() bool {
@@ -4084,13 +4111,14 @@ const file_control_proto_rawDesc = "" +
 	"\x06Damage\x12\x1f\n" +
 	"\vblock_count\x18\x01 \x01(\x04R\n" +
 	"blockCount\x12#\n" +
-	"\rawaited_nodes\x18\x02 \x03(\tR\fawaitedNodes\"\xab\x01\n" +
+	"\rawaited_nodes\x18\x02 \x03(\tR\fawaitedNodes\"\xc9\x01\n" +
 	"\vSealRequest\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.epochvol.wire.GroupRecordR\arecords\x12\x1d\n" +
 	"\n" +
 	"is_preview\x18\x02 \x01(\bR\tisPreview\x12\x19\n" +
 	"\bis_fence\x18\x03 \x01(\bR\aisFence\x12,\n" +
-	"\x12stores_mirror_tail\x18\x04 \x01(\bR\x10storesMirrorTail\"\x90\x06\n" +
+	"\x12stores_mirror_tail\x18\x04 \x01(\bR\x10storesMirrorTail\x12\x1c\n" +
+	"\tis_forced\x18\x8e\x02 \x01(\bR\bisForced\"\x90\x06\n" +
 	"\n" +
 	"SealResult\x12#\n" +
 	"\ris_superseded\x18\x01 \x01(\bR\fisSuperseded\x124\n" +
@@ -4125,13 +4153,14 @@ const file_control_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x124\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x1c.epochvol.wire.SequenceRangeR\x06ranges\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x12.\n" +
-	"\x13has_unpinned_ranges\x18\x04 \x01(\bR\x11hasUnpinnedRanges\"\x87\x01\n" +
+	"\x13has_unpinned_ranges\x18\x04 \x01(\bR\x11hasUnpinnedRanges\"\xb2\x01\n" +
 	"\n" +
 	"GroupFetch\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04fork\x18\x03 \x01(\x04R\x04fork\x124\n" +
-	"\asources\x18\x04 \x03(\v2\x1a.epochvol.wire.FetchSourceR\asources\"A\n" +
+	"\asources\x18\x04 \x03(\v2\x1a.epochvol.wire.FetchSourceR\asources\x12)\n" +
+	"\x10max_fill_percent\x18\x8e\x02 \x01(\rR\x0emaxFillPercent\"A\n" +
 	"\fFetchRequest\x121\n" +
 	"\x06groups\x18\x01 \x03(\v2\x19.epochvol.wire.GroupFetchR\x06groups\"\xf8\x01\n" +
 	"\rVerifyRequest\x12\x1b\n" +
@@ -4141,7 +4170,7 @@ const file_control_proto_rawDesc = "" +
 	"reads_data\x18\x03 \x01(\bR\treadsData\x12,\n" +
 	"\x12resets_on_mismatch\x18\x04 \x01(\bR\x10resetsOnMismatch\x12*\n" +
 	"\x11covers_all_copies\x18\x05 \x01(\bR\x0fcoversAllCopies\x12(\n" +
-	"\x10may_omit_standby\x18\b \x01(\bR\x0emayOmitStandbyJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xaf\x03\n" +
+	"\x10may_omit_standby\x18\b \x01(\bR\x0emayOmitStandbyJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xd7\x03\n" +
 	"\vGroupResult\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12!\n" +
@@ -4151,7 +4180,8 @@ const file_control_proto_rawDesc = "" +
 	"blockCount\x12\x1d\n" +
 	"\n" +
 	"is_pending\x18\x06 \x01(\bR\tisPending\x12'\n" +
-	"\x0funreadable_node\x18\x1e \x01(\tR\x0eunreadableNode\x12,\n" +
+	"\x0funreadable_node\x18\x1e \x01(\tR\x0eunreadableNode\x12&\n" +
+	"\x0fis_out_of_space\x18\x8e\x02 \x01(\bR\fisOutOfSpace\x12,\n" +
 	"\x12is_standby_omitted\x18\x1f \x01(\bR\x10isStandbyOmitted\x12\x1f\n" +
 	"\vmirror_node\x18\a \x01(\tR\n" +
 	"mirrorNode\x12%\n" +

@@ -1528,7 +1528,9 @@ type SourceRequest struct {
 	// For a digest: the pin of the verification, if it is above `through`, which is then a snapshot's.
 	PinSequence uint64 `protobuf:"varint,13,opt,name=pin_sequence,json=pinSequence,proto3" json:"pin_sequence,omitempty"`
 	// If present, the reader accepts a large first record in pieces, and has this many bytes of its data.
-	RecordOffset  *uint32 `protobuf:"varint,170,opt,name=record_offset,json=recordOffset,proto3,oneof" json:"record_offset,omitempty"`
+	RecordOffset *uint32 `protobuf:"varint,170,opt,name=record_offset,json=recordOffset,proto3,oneof" json:"record_offset,omitempty"`
+	// A scan returns `extents` instead of `versions`. An earlier release ignores this.
+	ListsExtents  bool `protobuf:"varint,270,opt,name=lists_extents,json=listsExtents,proto3" json:"lists_extents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1661,6 +1663,13 @@ func (x *SourceRequest) GetRecordOffset() uint32 {
 	return 0
 }
 
+func (x *SourceRequest) GetListsExtents() bool {
+	if x != nil {
+		return x.ListsExtents
+	}
+	return false
+}
+
 type BlockVersion struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId   uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -1738,6 +1747,83 @@ func (x *BlockVersion) GetChecksums() []uint32 {
 	return nil
 }
 
+// A BlockVersion without its data.
+type VersionExtent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volume        uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Block         uint64                 `protobuf:"varint,2,opt,name=block,proto3" json:"block,omitempty"`
+	BlockCount    uint64                 `protobuf:"varint,3,opt,name=block_count,json=blockCount,proto3" json:"block_count,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	HasData       bool                   `protobuf:"varint,5,opt,name=has_data,json=hasData,proto3" json:"has_data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionExtent) Reset() {
+	*x = VersionExtent{}
+	mi := &file_peer_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionExtent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionExtent) ProtoMessage() {}
+
+func (x *VersionExtent) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionExtent.ProtoReflect.Descriptor instead.
+func (*VersionExtent) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *VersionExtent) GetVolume() uint32 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *VersionExtent) GetBlock() uint64 {
+	if x != nil {
+		return x.Block
+	}
+	return 0
+}
+
+func (x *VersionExtent) GetBlockCount() uint64 {
+	if x != nil {
+		return x.BlockCount
+	}
+	return 0
+}
+
+func (x *VersionExtent) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *VersionExtent) GetHasData() bool {
+	if x != nil {
+		return x.HasData
+	}
+	return false
+}
+
 type SourceReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestNumber uint64                 `protobuf:"varint,1,opt,name=request_number,json=requestNumber,proto3" json:"request_number,omitempty"`
@@ -1762,14 +1848,15 @@ type SourceReply struct {
 	// A piece of one record's data, from record_offset. With the last piece, `records` has that record without data.
 	RecordPiece []byte `protobuf:"bytes,170,opt,name=record_piece,json=recordPiece,proto3" json:"record_piece,omitempty"`
 	// With omits_data: the data in the owner's replica. 0 in an earlier release.
-	StoredBytes   uint64 `protobuf:"varint,40,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	StoredBytes   uint64           `protobuf:"varint,40,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	Extents       []*VersionExtent `protobuf:"bytes,270,rep,name=extents,proto3" json:"extents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SourceReply) Reset() {
 	*x = SourceReply{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1868,7 @@ func (x *SourceReply) String() string {
 func (*SourceReply) ProtoMessage() {}
 
 func (x *SourceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1881,7 @@ func (x *SourceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReply.ProtoReflect.Descriptor instead.
 func (*SourceReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SourceReply) GetRequestNumber() uint64 {
@@ -1909,6 +1996,13 @@ func (x *SourceReply) GetStoredBytes() uint64 {
 	return 0
 }
 
+func (x *SourceReply) GetExtents() []*VersionExtent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
 // A standby's answer to an offer.
 type RelayReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1921,7 +2015,7 @@ type RelayReport struct {
 
 func (x *RelayReport) Reset() {
 	*x = RelayReport{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2027,7 @@ func (x *RelayReport) String() string {
 func (*RelayReport) ProtoMessage() {}
 
 func (x *RelayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2040,7 @@ func (x *RelayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
 func (*RelayReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RelayReport) GetGroups() []*RelayProgress {
@@ -1982,7 +2076,7 @@ type RelayProgress struct {
 
 func (x *RelayProgress) Reset() {
 	*x = RelayProgress{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2088,7 @@ func (x *RelayProgress) String() string {
 func (*RelayProgress) ProtoMessage() {}
 
 func (x *RelayProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2101,7 @@ func (x *RelayProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayProgress.ProtoReflect.Descriptor instead.
 func (*RelayProgress) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RelayProgress) GetGroupId() uint64 {
@@ -2067,7 +2161,7 @@ type RelayStatus struct {
 
 func (x *RelayStatus) Reset() {
 	*x = RelayStatus{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2173,7 @@ func (x *RelayStatus) String() string {
 func (*RelayStatus) ProtoMessage() {}
 
 func (x *RelayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2186,7 @@ func (x *RelayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayStatus.ProtoReflect.Descriptor instead.
 func (*RelayStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RelayStatus) GetGroups() []*RelayedGroup {
@@ -2139,7 +2233,7 @@ type RelayedGroup struct {
 
 func (x *RelayedGroup) Reset() {
 	*x = RelayedGroup{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2245,7 @@ func (x *RelayedGroup) String() string {
 func (*RelayedGroup) ProtoMessage() {}
 
 func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2258,7 @@ func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedGroup.ProtoReflect.Descriptor instead.
 func (*RelayedGroup) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RelayedGroup) GetGroupId() uint64 {
@@ -2220,7 +2314,7 @@ type FinalReplyMark struct {
 
 func (x *FinalReplyMark) Reset() {
 	*x = FinalReplyMark{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2326,7 @@ func (x *FinalReplyMark) String() string {
 func (*FinalReplyMark) ProtoMessage() {}
 
 func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2339,7 @@ func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalReplyMark.ProtoReflect.Descriptor instead.
 func (*FinalReplyMark) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FinalReplyMark) GetGroupId() uint64 {
@@ -2389,7 +2483,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vsaved_bytes\x18\x05 \x01(\x04R\n" +
 	"savedBytes\x12A\n" +
 	"\rheld_prefixes\x18\xaa\x01 \x03(\v2\x1b.epochvol.wire.RecordPrefixR\fheldPrefixes\x122\n" +
-	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"\x94\x04\n" +
+	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"\xba\x04\n" +
 	"\rSourceRequest\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12<\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1e.epochvol.wire.SourceOperationR\toperation\x12\x19\n" +
@@ -2407,7 +2501,8 @@ const file_peer_proto_rawDesc = "" +
 	"omits_data\x18\v \x01(\bR\tomitsData\x124\n" +
 	"\x16accepts_unpinned_range\x18\f \x01(\bR\x14acceptsUnpinnedRange\x12!\n" +
 	"\fpin_sequence\x18\r \x01(\x04R\vpinSequence\x12)\n" +
-	"\rrecord_offset\x18\xaa\x01 \x01(\rH\x00R\frecordOffset\x88\x01\x01B\x10\n" +
+	"\rrecord_offset\x18\xaa\x01 \x01(\rH\x00R\frecordOffset\x88\x01\x01\x12$\n" +
+	"\rlists_extents\x18\x8e\x02 \x01(\bR\flistsExtentsB\x10\n" +
 	"\x0e_record_offsetJ\x04\b\x0e\x10\x0f\"\x9c\x01\n" +
 	"\fBlockVersion\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x14\n" +
@@ -2415,7 +2510,14 @@ const file_peer_proto_rawDesc = "" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
 	"blockCount\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1c\n" +
-	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"\xe7\x04\n" +
+	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"\x95\x01\n" +
+	"\rVersionExtent\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x14\n" +
+	"\x05block\x18\x02 \x01(\x04R\x05block\x12\x1f\n" +
+	"\vblock_count\x18\x03 \x01(\x04R\n" +
+	"blockCount\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x19\n" +
+	"\bhas_data\x18\x05 \x01(\bR\ahasData\"\xa0\x05\n" +
 	"\vSourceReply\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x127\n" +
@@ -2436,7 +2538,8 @@ const file_peer_proto_rawDesc = "" +
 	"protection\x18\r \x01(\x0e2\x19.epochvol.wire.ProtectionR\n" +
 	"protection\x12\"\n" +
 	"\frecord_piece\x18\xaa\x01 \x01(\fR\vrecordPiece\x12!\n" +
-	"\fstored_bytes\x18( \x01(\x04R\vstoredBytesJ\x04\b\x0f\x10\x10\"m\n" +
+	"\fstored_bytes\x18( \x01(\x04R\vstoredBytes\x127\n" +
+	"\aextents\x18\x8e\x02 \x03(\v2\x1c.epochvol.wire.VersionExtentR\aextentsJ\x04\b\x0f\x10\x10\"m\n" +
 	"\vRelayReport\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.epochvol.wire.RelayProgressR\x06groups\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xdb\x01\n" +
@@ -2486,7 +2589,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_peer_proto_goTypes = []any{
 	(SourceOperation)(0),      // 0: epochvol.wire.SourceOperation
 	(*PeerMessage)(nil),       // 1: epochvol.wire.PeerMessage
@@ -2506,19 +2609,20 @@ var file_peer_proto_goTypes = []any{
 	(*LogReply)(nil),          // 15: epochvol.wire.LogReply
 	(*SourceRequest)(nil),     // 16: epochvol.wire.SourceRequest
 	(*BlockVersion)(nil),      // 17: epochvol.wire.BlockVersion
-	(*SourceReply)(nil),       // 18: epochvol.wire.SourceReply
-	(*RelayReport)(nil),       // 19: epochvol.wire.RelayReport
-	(*RelayProgress)(nil),     // 20: epochvol.wire.RelayProgress
-	(*RelayStatus)(nil),       // 21: epochvol.wire.RelayStatus
-	(*RelayedGroup)(nil),      // 22: epochvol.wire.RelayedGroup
-	(*FinalReplyMark)(nil),    // 23: epochvol.wire.FinalReplyMark
-	(*FetchRequest)(nil),      // 24: epochvol.wire.FetchRequest
-	(*ExportCatalog)(nil),     // 25: epochvol.wire.ExportCatalog
-	(*GroupRecord)(nil),       // 26: epochvol.wire.GroupRecord
-	(*BackfillProgress)(nil),  // 27: epochvol.wire.BackfillProgress
-	(*SnapshotPin)(nil),       // 28: epochvol.wire.SnapshotPin
-	(Protection)(0),           // 29: epochvol.wire.Protection
-	(*ReplyMark)(nil),         // 30: epochvol.wire.ReplyMark
+	(*VersionExtent)(nil),     // 18: epochvol.wire.VersionExtent
+	(*SourceReply)(nil),       // 19: epochvol.wire.SourceReply
+	(*RelayReport)(nil),       // 20: epochvol.wire.RelayReport
+	(*RelayProgress)(nil),     // 21: epochvol.wire.RelayProgress
+	(*RelayStatus)(nil),       // 22: epochvol.wire.RelayStatus
+	(*RelayedGroup)(nil),      // 23: epochvol.wire.RelayedGroup
+	(*FinalReplyMark)(nil),    // 24: epochvol.wire.FinalReplyMark
+	(*FetchRequest)(nil),      // 25: epochvol.wire.FetchRequest
+	(*ExportCatalog)(nil),     // 26: epochvol.wire.ExportCatalog
+	(*GroupRecord)(nil),       // 27: epochvol.wire.GroupRecord
+	(*BackfillProgress)(nil),  // 28: epochvol.wire.BackfillProgress
+	(*SnapshotPin)(nil),       // 29: epochvol.wire.SnapshotPin
+	(Protection)(0),           // 30: epochvol.wire.Protection
+	(*ReplyMark)(nil),         // 31: epochvol.wire.ReplyMark
 }
 var file_peer_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
@@ -2527,40 +2631,41 @@ var file_peer_proto_depIdxs = []int32{
 	14, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
 	15, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
 	16, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
-	18, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
-	24, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
+	19, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
+	25, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
 	8,  // 8: epochvol.wire.PeerMessage.fork_request:type_name -> epochvol.wire.ForkList
 	8,  // 9: epochvol.wire.PeerMessage.fork_reply:type_name -> epochvol.wire.ForkList
-	19, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
-	21, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
-	23, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
+	20, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
+	22, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
+	24, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
 	4,  // 13: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
-	25, // 14: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	26, // 14: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
 	5,  // 15: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
 	9,  // 16: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
 	7,  // 17: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
 	10, // 18: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
-	26, // 19: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
+	27, // 19: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
 	11, // 20: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
-	26, // 21: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
+	27, // 21: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
 	13, // 22: epochvol.wire.StreamCommand.skipped_prefix:type_name -> epochvol.wire.RecordPrefix
 	12, // 23: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
-	27, // 24: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
+	28, // 24: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
 	13, // 25: epochvol.wire.LogReply.held_prefixes:type_name -> epochvol.wire.RecordPrefix
 	9,  // 26: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
 	0,  // 27: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
 	17, // 28: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
 	14, // 29: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
-	28, // 30: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	29, // 31: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
-	20, // 32: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
-	22, // 33: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
-	30, // 34: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	29, // 30: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	30, // 31: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
+	18, // 32: epochvol.wire.SourceReply.extents:type_name -> epochvol.wire.VersionExtent
+	21, // 33: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
+	23, // 34: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
+	31, // 35: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2594,7 +2699,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -515,7 +515,7 @@
   test: TestTwoResyncingRegionsDoNotWaitForEachOther
   edits:
     - file: internal/coordinator/recovery.go
-      old: "standby != nil && getRank(standby) > 0 &&"
+      old: "standby != nil && c.hasSpaceToFetch(r, standby) &&"
       new: "false &&"
 
 # Each fsync of the store.

@@ -82,3 +82,21 @@ func TestFailoverAfterOverwritesDuringDrill(t *testing.T) {
 		}
 	})
 }
+
+// The small group has more records after its drill, which retains one block.
+func TestDrillThatRetainsMostClosesFirst(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		request := &epochvolv1.UpdateDrillRequest{Target: "first", DrillId: scenarioDrillID + 1, LifetimeSeconds: 600}
+		_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).UpdateDrill, request)
+		c.requireSuccess(err)
+		filler, largeDrill := c.startFillerDrill(70)
+		for range 2 * len(filler.record.Volumes) {
+			c.writeBlocks(0)
+		}
+		c.applyToVolumes(filler, nbd.CommandWrite, filler.record.Volumes)
+		request.IsRenewal = true
+		if _, err = callAdmin(c.simulation, c.task, (*coordinator.Coordinator).UpdateDrill, request); err != nil || largeDrill.isUsable() {
+			c.reportFailure("the small drill's renewal returned %v, and the large one has isUsable=%t", err, largeDrill.isUsable())
+		}
+	})
+}

@@ -2,12 +2,15 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/wire"
 	"github.com/epochvol/epochvol/test/knownissue"
 )
 
@@ -19,17 +22,24 @@ func (n *node) getFillPercent() capacity.Percent {
 // loseRegionBesideSmallWitness cuts off the owner's region while only the witness has the overwrites of
 // overwrittenCount volumes. The witness has no space for the whole group.
 func (c *scenario) loseRegionBesideSmallWitness(standbyPercent capacity.Percent, command nbd.Command, overwrittenCount int) {
+	c.loseRegionAfterMissedWrites(standbyPercent, 55, func(volumes []*wire.VolumeRecord) {
+		c.applyToVolumes(c.group, command, volumes[:overwrittenCount])
+	})
+	c.blockSessions(nil)
+}
+
+// loseRegionAfterMissedWrites returns once the standby is sealed, while it cannot read from the witness.
+func (c *scenario) loseRegionAfterMissedWrites(standbyPercent, witnessPercent capacity.Percent, writeVolumes func([]*wire.VolumeRecord)) {
 	c.faults.allowsFullDisk = true
 	volumes := c.group.record.Volumes
 	c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
 	c.fillNodeExactly(c.standby, standbyPercent)
-	c.fillNodeExactly(c.witness, 55)
+	c.fillNodeExactly(c.witness, witnessPercent)
 	c.blockSessions(func(from *endpoint) bool { return c.isStandbyOwnerSession(from) || c.isRelayRequest(from) })
-	c.applyToVolumes(c.group, command, volumes[:overwrittenCount])
+	writeVolumes(volumes)
 	c.task.SleepFor(lossWindow)
 	c.isolateRegion(east, untilEnd)
 	c.waitUntilTrue("the standby is sealed", func() bool { return c.standby.instance.getReplica(c.group).SealedEpoch > 0 })
-	c.blockSessions(nil)
 }
 
 func (c *scenario) useGroupBesideWitnessNeighbor() {
@@ -66,7 +76,7 @@ func TestFailoverUsesAWitnessThatHoldsTheTrimmedGroup(t *testing.T) {
 
 func TestNewLeaderUsesAWitnessThatHoldsTheTrimmedGroup(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
-		knownissue.ExpectFailure(t, "A failover can fill a full standby that missed trims", c.checkWitnessTakesTrimmedGroup(east))
+		c.requireSuccess(c.checkWitnessTakesTrimmedGroup(east))
 	})
 }
 
@@ -86,16 +96,36 @@ func TestFailoverUsesTheStandbysReserveIfTheWitnessIsTooSmall(t *testing.T) {
 func TestWitnessFreesAnAbandonedFetch(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
 		c.useLargeGroup(55)
-		c.loseRegionBesideSmallWitness(107, nbd.CommandWrite, 1)
-		c.waitUntilTrue("the fetch has filled the witness", func() bool { return c.witness.getFillPercent() >= 97 })
+		c.loseRegionAfterMissedWrites(107, 20, func(volumes []*wire.VolumeRecord) {
+			c.applyToVolumes(c.group, nbd.CommandWrite, volumes[:1])
+		})
+		confirmedRanges := c.getRanges(c.witness)
+		witnessStore := c.witness.instance.store
+		hasFetched := func() bool { return witnessStore.GetClaimedBytes() > witnessStore.GetUsableBytes()/100*25 }
+		c.blockSessions(func(from *endpoint) bool {
+			return from.lane == replication.LaneBulk && hasFetched() && !c.isRelayRequest(from) && !c.isRelayRequest(from.remote)
+		})
+		c.waitUntilTrue("the witness has fetched a part of the group", hasFetched)
 		c.standby.instance.store.DeleteReplica(fillerGroup)
-		c.waitUntilTrue("the standby is the owner", func() bool { return c.group.record.Owner.Node == c.standby.name })
+		c.waitUntilTrue("the standby is the owner", func() bool { return c.isOwnedBy(c.standby) })
+		c.blockSessions(nil)
 		c.task.SleepFor(lossWindow)
-		if actual := c.witness.getFillPercent(); actual > 70 {
-			c.reportFailure("the witness is %d%% full, expected at most 70%%", actual)
+		if actual := c.witness.getFillPercent(); actual > 25 {
+			c.reportFailure("the witness is %d%% full, expected at most 25%%", actual)
+		}
+		if actual := c.getRanges(c.witness); !slices.Equal(actual, confirmedRanges) {
+			c.reportFailure("the witness has ranges=%v, expected %v", actual, confirmedRanges)
 		}
 		c.applyToVolumes(c.group, nbd.CommandWrite, c.group.record.Volumes[:1])
 	})
+}
+
+// watchFollowerFills returns the highest fills until the failover's end, or for duration.
+func (c *scenario) watchFollowerFills(duration time.Duration) (standbyPercent, witnessPercent capacity.Percent) {
+	for deadline := c.now + duration; c.now < deadline && c.group.record.Epoch == 1; c.task.SleepFor(5 * time.Millisecond) {
+		standbyPercent, witnessPercent = max(standbyPercent, c.standby.getFillPercent()), max(witnessPercent, c.witness.getFillPercent())
+	}
+	return standbyPercent, witnessPercent
 }
 
 // The standby has space for the result of the fetch, but not for both versions of each block.
@@ -103,11 +133,53 @@ func TestFailoverOntoAStandbyThatMissedManyOverwrites(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
 		c.useLargeGroup(55)
 		c.loseRegionBesideSmallWitness(85, nbd.CommandWrite, len(c.listVolumeNames("large", 30)))
-		c.task.SleepFor(20 * time.Second)
+		standbyPercent, witnessPercent := c.watchFollowerFills(20 * time.Second)
+		if !c.isOwnedBy(c.standby) || standbyPercent >= capacity.OwnerLimit || witnessPercent >= capacity.GrowthLimit {
+			c.reportFailure("the owner is %s, after fills of %d%% and %d%%", c.group.record.Owner.Node, standbyPercent, witnessPercent)
+		}
+	})
+}
+
+// A snapshot retains the overwritten blocks, so the result fits on neither follower.
+func TestFailoverThatCannotFitFillsNoFollower(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.useLargeGroup(55)
+		c.loseRegionAfterMissedWrites(85, 55, func(volumes []*wire.VolumeRecord) {
+			c.snapshotLargeGroup()
+			c.applyToVolumes(c.group, nbd.CommandWrite, volumes[:len(volumes)/2])
+		})
+		c.blockSessions(nil)
+		standbyPercent, witnessPercent := c.watchFollowerFills(time.Minute)
+		if max(standbyPercent, witnessPercent) > 87 {
+			c.reportFailure("the fills reached %d%% and %d%%, expected no fetch", standbyPercent, witnessPercent)
+		}
 		var err error
 		if c.group.record.Epoch == 1 {
 			err = errors.New("the group has no owner")
 		}
-		knownissue.ExpectFailure(t, "A failover waits if neither follower has space for what it lacks", err)
+		knownissue.ExpectFailure(t, "A failover waits if the volume fits on neither follower", err)
+		c.witness.instance.store.DeleteReplica(fillerGroup)
+		c.waitUntilTrue("the witness is the owner", func() bool { return c.isOwnedBy(c.witness) })
+	})
+}
+
+// The standby learns of the snapshot from the witness. The replica checks compare its state.
+func TestFailoverInPlaceKeepsSnapshotsThroughARestart(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.useLargeGroup(55)
+		c.loseRegionAfterMissedWrites(80, 50, func(volumes []*wire.VolumeRecord) {
+			c.applyToVolumes(c.group, nbd.CommandWrite, volumes[:len(volumes)/2])
+			c.applyToVolumes(c.group, nbd.CommandTrim, volumes[len(volumes)-2:])
+			c.snapshotLargeGroup()
+			c.applyToVolumes(c.group, nbd.CommandWrite, volumes[len(volumes)/2-1:][:2])
+			c.applyToVolumes(c.group, nbd.CommandTrim, volumes[len(volumes)-3:])
+		})
+		c.blockSessions(nil)
+		c.waitUntilTrue("the standby has unpinned", func() bool { return c.standby.instance.store.HasUnpinnedRanges(c.group.id) })
+		c.task.SleepFor(c.chooseDuration(0, 500*time.Millisecond))
+		c.restartNode(c.standby)
+		c.waitUntilTrue("the standby is the owner", func() bool { return c.isOwnedBy(c.standby) })
+		c.task.SleepFor(lossWindow)
+		c.standby.instance.checkReplica(c.group)
 	})
 }

@@ -26,6 +26,8 @@ type backfillState struct {
 	insertDone   eventloop.Signal
 	// Until unpinnedPriorityDeadline, only replicas with unpinned ranges scan their holes.
 	unpinnedPriorityDeadline time.Duration
+	// fetchReservedBytes is the sum of the groups' fetchReservation.
+	fetchReservedBytes int64
 	// The backfills of mirrors stay within the region, and have their own limits.
 	mirrorTaskCount       int
 	nextMirrorRequestTime time.Duration
@@ -286,12 +288,16 @@ func (g *Group) requestScan(task *eventloop.Task, node string, request *wire.Sou
 	if err != nil {
 		return nil, err
 	}
+	g.adoptPins(result, request.Through)
+	return result, nil
+}
+
+func (g *Group) adoptPins(result *Result, maxSequence uint64) {
 	for _, pin := range result.Pins {
-		if pin.Sequence <= request.Through {
+		if pin.Sequence <= maxSequence {
 			g.replica.PinSnapshot(pin.SnapshotId, store.Sequence(pin.Sequence))
 		}
 	}
-	return result, nil
 }
 
 func (g *Group) applyScan(task *eventloop.Task, hole *wire.Hole, result *Result) error {

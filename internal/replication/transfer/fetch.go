@@ -29,10 +29,13 @@ type groupFetch struct {
 	isAwaitingRecords bool
 	// scannedBytes is what the present scan has received.
 	scannedBytes uint64
+	// growth is the measurement of a recovery's fetch that was refused.
+	growth      fetchGrowth
+	reservation fetchReservation
 }
 
-// FetchGroups completes each candidate replica through its fork, from sealed replicas. It only adds
-// data, since another recovery may commit a different fork. Unfinished fetches continue after it returns.
+// FetchGroups completes each candidate replica through its fork, from sealed replicas. It keeps every
+// state that another recovery may commit as its fork. Unfinished fetches continue after it returns.
 func (m *Manager) FetchGroups(task *eventloop.Task, request *wire.FetchRequest) *wire.NodeResponse {
 	jobs := make([]*fetchJob, len(request.Groups))
 	for index, fetch := range request.Groups {
@@ -91,7 +94,11 @@ func (m *Manager) startRecoveryFetch(fetch *wire.GroupFetch) *fetchJob {
 		if m.findCandidate(fetch) != g {
 			return ErrReplicaChanged
 		}
-		err := g.fetchThroughFork(task, fetch, queue)
+		defer g.setReservation(fetchReservation{})
+		err := g.reserveFetchSpace(task, fetch)
+		if err == nil {
+			err = g.fetchThroughFork(task, fetch, queue)
+		}
 		if findUnreadableNode(err) == source.Node {
 			queue.failWaitingJobs(err) // Each would wait for its own timeout.
 		}
@@ -110,7 +117,9 @@ func (m *Manager) describeFetch(fetch *wire.GroupFetch, job *fetchJob) *wire.Gro
 	case g == nil || job == nil:
 		return &wire.GroupResult{Error: wire.DescribeError(ErrReplicaChanged)}
 	case job.err != nil:
-		return &wire.GroupResult{Error: wire.DescribeError(job.err), UnreadableNode: findUnreadableNode(job.err)}
+		return &wire.GroupResult{
+			Error: wire.DescribeError(job.err), UnreadableNode: findUnreadableNode(job.err), IsOutOfSpace: errors.Is(job.err, errStoreFull),
+		}
 	}
 	text := fmt.Sprintf("node %s is still fetching the writes through sequence %d", m.options.NodeName, fetch.Fork)
 	return &wire.GroupResult{Error: text, IsPending: true}

@@ -83,6 +83,7 @@ func (g *Group) fillHole(task *eventloop.Task, source *wire.FetchSource, hole *w
 	if !hole.IsScanned {
 		err = g.scanHole(task, hole, requestNext, func(result *Result) {
 			g.fetch.scannedBytes += uint64(result.DataBytes + result.getZeroRunBytes())
+			g.reduceReservation(result.DataBytes)
 			g.saveScanProgress(hole)
 		})
 	}

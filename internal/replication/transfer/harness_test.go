@@ -265,3 +265,7 @@ func (n *testNode) ListPins() (sequences []store.Sequence) {
 }
 
 func (*testNode) FindTailBlock(store.Cursor, store.Sequence) ([]byte, bool) { return nil, false }
+
+func (*testNode) MeasureEvictableBytes(*eventloop.Task) int64 { return 0 }
+func (*testNode) CanUnpinSealedRanges() bool                  { return false }
+func (*testNode) ListSnapshotPins() []store.Sequence          { return nil }

@@ -85,6 +85,10 @@ type ReplicaWriter interface {
 	GetMaxPieceBytes() int
 	// GetCatchUpFreeBytes returns what the store may gain without pausing a catch-up. It can be negative.
 	GetCatchUpFreeBytes() int64
+	// MeasureEvictableBytes frees the overwritten blocks, and returns the data that the node drops as it fills up.
+	MeasureEvictableBytes(task *eventloop.Task) int64
+	// CanUnpinSealedRanges is false if a recovery may rely on the state at the end of an earlier range.
+	CanUnpinSealedRanges() bool
 	CanStoreRecord(record *store.Record) bool
 	// IsRelayEnding reports whether a relay runs that the witness's next offer will end.
 	IsRelayEnding(now time.Duration) bool
@@ -150,5 +154,7 @@ type PinSet interface {
 	RemovePinsInside(span store.Range)
 	// ListPins includes the sequences of snapshots.
 	ListPins() []store.Sequence
+	// ListSnapshotPins returns a sorted list.
+	ListSnapshotPins() []store.Sequence
 	HasDrill() bool
 }

@@ -59,7 +59,7 @@ func (m *Manager) readSource(task *eventloop.Task, reader *Source, request *wire
 	switch request.Operation {
 	case wire.SourceOperation_SOURCE_OPERATION_SCAN:
 		if err = g.checkScanIsPinned(request); err == nil {
-			err = g.scanVersions(task, reader, span, cursor, maxBytes, request.OmitsData, result)
+			err = g.scanVersions(task, reader, span, cursor, maxBytes, request, result)
 		}
 	case wire.SourceOperation_SOURCE_OPERATION_RECORDS:
 		result.DecodedRecords, err = g.readRecords(task, span, maxBytes)
@@ -91,7 +91,7 @@ func (g *Group) checkIndexed(span store.Range) error {
 }
 
 func (g *Group) scanVersions(task *eventloop.Task, reader *Source, span store.Range, cursor store.Cursor, maxBytes int,
-	omitsData bool, result *Result,
+	request *wire.SourceRequest, result *Result,
 ) error {
 	m := g.manager
 	if err := g.checkIndexed(span); err != nil {
@@ -111,13 +111,20 @@ func (g *Group) scanVersions(task *eventloop.Task, reader *Source, span store.Ra
 		m.node.AwaitReadTurn(task, maxBytes)
 	}
 	scan := m.store.ScanVersions
-	describesOwner := omitsData && g.replica.GetState().IsOwner
+	describesOwner := request.OmitsData && g.replica.GetState().IsOwner
 	if describesOwner {
 		scan, result.Protection = m.store.ScanZeroRuns, g.replica.GetKnownProtection()
 	}
 	var next store.Cursor
 	err := g.ReadForCopy(task, func() (err error) {
-		if result.DecodedVersions, next, result.IsDone, err = scan(g.id, span, cursor, maxBytes); err == nil && cursor == (store.Cursor{}) && !result.IsDone {
+		if request.ListsExtents {
+			var extents []store.VersionExtent
+			extents, next, result.IsDone, err = m.store.ScanExtents(g.id, span, cursor, maxBytes)
+			result.Extents = encodeExtents(extents)
+		} else {
+			result.DecodedVersions, next, result.IsDone, err = scan(g.id, span, cursor, maxBytes)
+		}
+		if err == nil && cursor == (store.Cursor{}) && !result.IsDone {
 			result.EstimatedBytes, err = m.store.EstimateScanBytes(g.id, span)
 		}
 		if err == nil && describesOwner {
