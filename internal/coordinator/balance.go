@@ -21,7 +21,7 @@ func (c *Coordinator) planVacating(edit *recordEdit, selected *node, p *placemen
 	record := edit.record
 	n := cmp.Or(c.nodes[record.VacatedNode], selected)
 	name := ""
-	if n != nil {
+	if n != nil && n.record.Name != record.ReferenceCopy.GetNode() {
 		role, exists := placement.FindRole(record, n.record.Name)
 		isCopying := role == wire.Role_ROLE_STANDBY && record.FindLearner(wire.Role_ROLE_STANDBY) != nil
 		isCopying = isCopying || role == roleOwner && record.FindSuccessor() != nil

@@ -41,7 +41,18 @@ func (e *recordEdit) beginRemoval(follower *wire.Follower) {
 	e.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_REMOVING
 }
 
+// dropFollower makes node free its replica. The reference copy is only retired.
 func (e *recordEdit) dropFollower(node string) {
+	switch follower := e.record.FindFollower(node); {
+	case !isReferenceCopy(e.record, follower) || node == e.record.Owner.Node:
+		e.deleteEntry(node)
+	case follower.State != wire.FollowerState_FOLLOWER_STATE_RETIRED:
+		retired := e.editFollower(follower)
+		retired.State, retired.IsSuccessor = wire.FollowerState_FOLLOWER_STATE_RETIRED, false
+	}
+}
+
+func (e *recordEdit) deleteEntry(node string) {
 	record := e.editRecord()
 	record.Followers = slices.DeleteFunc(record.Followers, func(follower *wire.Follower) bool { return follower.Member.Node == node })
 }
@@ -54,7 +65,7 @@ func (e *recordEdit) addFollower(n *node, role wire.Role) {
 }
 
 func (e *recordEdit) addMember(member *wire.Member, role wire.Role) {
-	e.dropFollower(member.Node)
+	e.deleteEntry(member.Node)
 	e.record.LastFollowerNumber++
 	e.record.Followers = append(e.record.Followers, &wire.Follower{Member: member, Role: role, Number: e.record.LastFollowerNumber})
 }
@@ -86,7 +97,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 			}
 		case follower.State == wire.FollowerState_FOLLOWER_STATE_RETIRED:
 			isReplaced := status.IsStandbyComplete && status.Protection == wire.Protection_PROTECTION_PROTECTED
-			if n == nil || isReplaced && !hasOptionalCopy(g.record, status) && !isRetainedReference(g.record, n) {
+			if n == nil || isReplaced && !hasOptionalCopy(g.record, status) {
 				edit.dropFollower(follower.Member.Node)
 			}
 		case follower.State == wire.FollowerState_FOLLOWER_STATE_LEARNER:
@@ -115,7 +126,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 	c.planMirrorMove(&edit, status, p)
 	p.addMissingFollowers(&edit, owner, replaced)
 	c.planStandbyReuse(g, status, &edit, p)
-	c.planReferenceReturn(&edit, p)
+	c.planReferenceReturn(status, &edit, p)
 	c.planMirrorReturn(&edit, owner, p)
 	c.planMirrorCopies(&edit, status, p.now)
 	c.planTarget(&edit, owner)
@@ -148,7 +159,7 @@ func (c *Coordinator) planRemoval(g *group, status *wire.GroupStatus, follower *
 		}
 		// No lease or confirmation depends on a mirror, so the record drops a useless one without the owner's help.
 		if n == nil || isLeaving(edit.record, n) && status.IsMirrorReleased ||
-			!c.options.Cluster.Replication.Mirror && !follower.IsSuccessor {
+			!c.options.Cluster.Replication.Mirror && !follower.IsSuccessor && !isReferenceCopy(edit.record, follower) {
 			edit.dropFollower(follower.Member.Node)
 			g.mirrorFailTime = 0
 		} else if status.IsMirrorUnresponsive && c.isMirrorFaulty(g, n, now) {

@@ -25,7 +25,7 @@ func (c *Coordinator) planMirrorCopies(edit *recordEdit, status *wire.GroupStatu
 		n := c.findStore(mirror.GetMember())
 		isEvicted := mirror == cmp.Or(learner, counted) && status.GetMirrorBackfill().GetIsOutOfSpace()
 		switch {
-		case n == nil || mirror.IsSuccessor:
+		case n == nil || mirror.IsSuccessor || isReferenceCopy(record, mirror):
 		case mirror.HoldsCopy:
 			if isEvicted || !record.NeedsMirrorCopy() {
 				edit.editFollower(mirror).HoldsCopy = false

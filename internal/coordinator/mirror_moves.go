@@ -40,6 +40,7 @@ func (c *Coordinator) endMirrorMove(edit *recordEdit, status *wire.GroupStatus, 
 	case mirror == nil || status.IsMirrorLearnerReady:
 		edit.dropFollower(mirror.GetMember().GetNode())
 		edit.editFollower(learner).State = wire.FollowerState_FOLLOWER_STATE_COUNTED
+	case isReferenceCopy(edit.record, learner):
 	case status.IsMirrorComplete && !learner.IsSuccessor && !isLeaving(edit.record, c.nodes[mirror.Member.Node]):
 		edit.dropFollower(learner.Member.Node) // The replacement of a returning mirror has finished first.
 	}

@@ -41,20 +41,23 @@ func (c *Coordinator) planMirrorReturn(edit *recordEdit, owner *node, p *placeme
 		return
 	}
 	n := c.findRetiredCopy(edit.record, func(n *node) bool {
-		if isRetainedReference(edit.record, n) {
-			return false // planMirrorCopies may discard a mirror's copy.
-		}
-		return !isLeaving(edit.record, n) && n.region == owner.region && p.isEligible(n, owner, role, nil)
+		return n.record.Name != edit.record.ReferenceCopy.GetNode() && !isLeaving(edit.record, n) &&
+			n.region == owner.region && p.isEligible(n, owner, role, nil)
 	})
-	if n == nil {
-		return
+	if n != nil {
+		edit.addMirrorCopy(n)
 	}
-	if edit.record.FindCountedFollower(role) == nil {
-		edit.addFollower(n, role)
+}
+
+// addMirrorCopy names n as the mirror's learner, or as the mirror if the record counts none.
+func (e *recordEdit) addMirrorCopy(n *node) {
+	const role = wire.Role_ROLE_MIRROR
+	if e.record.FindCountedFollower(role) == nil {
+		e.addFollower(n, role)
 	} else {
-		edit.addLearner(n, role)
+		e.addLearner(n, role)
 	}
-	edit.record.FindFollower(n.record.Name).HoldsCopy = true
+	e.record.FindFollower(n.record.Name).HoldsCopy = true
 }
 
 func hasUncountedMirrorCopy(record *wire.GroupRecord) bool {

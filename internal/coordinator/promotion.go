@@ -82,7 +82,8 @@ func (cause recoveryCause) prefersMirror() bool {
 // findPromotableMirror returns the sealed r.localCopy if it can take over and its promotion keeps
 // the generation. Otherwise it returns nil.
 func (c *Coordinator) findPromotableMirror(r *recovery) *sealedReplica {
-	if !r.choice.isLossless || isUnverified(r.record, r.localCopy) || c.findCopyHolder(r.localCopy, c.getTime()) == nil {
+	needsComparison := isUnverified(r.record, r.localCopy) && !r.selectsReferenceMirror()
+	if !r.choice.isLossless || needsComparison || c.findCopyHolder(r.localCopy, c.getTime()) == nil {
 		return nil
 	}
 	if mirror := r.findMirror(); mirror != nil && canTakeOver(r.localCopy, mirror.SealResult, r.choice.fork) {

@@ -325,7 +325,7 @@ func (c *Coordinator) chooseCandidate(r *recovery) error {
 	standby := findReplica(r.replicas, record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember())
 	mirror := c.findPromotableMirror(r)
 	switch {
-	case mirror != nil && r.cause.prefersMirror():
+	case mirror != nil && (r.cause.prefersMirror() || r.selectsReferenceMirror()):
 		r.candidate = mirror
 		return nil
 	case r.cause.skipsOwnerSeal():

@@ -13,6 +13,9 @@ import (
 // If the owner fails before a returned standby is compared, that standby takes over. A difference
 // then does not show which copy is wrong, so the record names the former owner's copy as the
 // reference, and no comparison discards a copy until the reference has matched or is the owner again.
+//
+// Keeping that copy depends on no role or region: dropFollower only retires it, and its node frees none
+// of its blocks. planReferenceReturn gives it the role in which a copy of its region is compared.
 
 // planUncomparedCandidate returns the record that lists a completed candidate as unverified, or nil.
 // The candidate's region waits for that record, which outlasts the region's state and an election.
@@ -45,23 +48,26 @@ func (c *Coordinator) usesUncomparedCopy(r *recovery) bool {
 
 // noteReferenceCopy updates the reference in next, which begins the epoch of the candidate of r.
 func (c *Coordinator) noteReferenceCopy(r *recovery, next *wire.GroupRecord) {
-	// The former mirror, which has replaced an absent reference as the standby, has the reference's blocks.
-	entersReferenceRegion := next.Owner.Region == next.ReferenceCopy.GetRegion() && next.Owner.Region != r.record.Owner.Region
-	// A standby that has matched the uncompared owner does not. The reference can still be compared after the group's return.
-	keepsReference := next.ReturnRegion != "" && !c.usesUncomparedCopy(r)
-	switch {
-	case proto.Equal(next.ReferenceCopy, next.Owner), entersReferenceRegion && !keepsReference:
-		// Any follower may have been filled from the uncompared owner.
-		next.ReferenceCopy, next.UnverifiedNodes = nil, nil
-		for _, follower := range next.Followers {
-			if storesReplica(follower) {
-				next.UnverifiedNodes = append(next.UnverifiedNodes, follower.Member.Node)
-			}
+	if next.ReferenceCopy == nil {
+		if c.usesUncomparedCopy(r) {
+			next.ReferenceCopy = r.record.Owner
 		}
-		slices.Sort(next.UnverifiedNodes)
-	case next.ReferenceCopy == nil && c.usesUncomparedCopy(r):
-		next.ReferenceCopy = r.record.Owner
+		return
 	}
+	if proto.Equal(next.Owner, r.record.Owner) {
+		return
+	}
+	if proto.Equal(next.Owner, next.ReferenceCopy) {
+		next.ReferenceCopy = nil
+	}
+	// Any follower may have been filled from an owner whose blocks differ from the new one's.
+	var names []string
+	for _, follower := range next.Followers {
+		if storesReplica(follower) && (!isReferenceCopy(next, follower) || isUnverified(next, follower)) {
+			names = append(names, follower.Member.Node)
+		}
+	}
+	next.UnverifiedNodes = slices.Sorted(slices.Values(names))
 }
 
 // findReferenceCopy returns the follower with the reference, or nil.
@@ -74,53 +80,55 @@ func isReferenceCopy(record *wire.GroupRecord, follower *wire.Follower) bool {
 	return follower != nil && follower.Member.Node == record.ReferenceCopy.GetNode()
 }
 
-// isAwaitedReference reports whether n has the reference, and can become the standby again.
-func isAwaitedReference(record *wire.GroupRecord, n *node) bool {
-	return n.record.Name == record.ReferenceCopy.GetNode() && !isLeaving(record, n) &&
-		n.region.name != record.Owner.Region && isStandbyRegion(record, n.region.name)
-}
-
-// isRetainedReference is isAwaitedReference, also while the group has yet to return from the region of n.
-func isRetainedReference(record *wire.GroupRecord, n *node) bool {
-	isDisplaced := record.ReturnRegion != "" && n.region.name == record.Owner.Region
-	return isAwaitedReference(record, n) || isDisplaced && n.record.Name == record.ReferenceCopy.GetNode() && !isLeaving(record, n)
+// selectsReferenceMirror reports whether r is the operator's choice of a reference that is the mirror.
+func (r *recovery) selectsReferenceMirror() bool {
+	return r.isForced && isReferenceCopy(r.record, r.localCopy)
 }
 
 // describeReferenceWait returns why a move to standby waits until the reference has replaced it, or "".
-// The move would give up the reference, although standby may have been filled from the uncompared owner.
+// The move would prefer standby, although that may have been filled from the uncompared owner.
 func (c *Coordinator) describeReferenceWait(record *wire.GroupRecord, standby *node) string {
 	n := c.findStore(record.ReferenceCopy)
-	if n == nil || n == standby || !isAwaitedReference(record, n) {
+	if n == nil || n == standby || n.region != standby.region || n.record.IsDraining {
 		return ""
 	}
 	return fmt.Sprintf("the move waits for node %s, which may have the only correct copy. "+
 		"Start that node if it is down, or drain it to give up its copy", n.record.Name)
 }
 
-// planReferenceReturn makes a retired reference a learner, since only a counted follower is compared.
-func (c *Coordinator) planReferenceReturn(edit *recordEdit, p *placementBatch) {
-	const role = wire.Role_ROLE_STANDBY
-	if edit.record.ReferenceCopy == nil || edit.record.FindLearner(role) != nil {
+// planReferenceReturn makes the reference the mirror or the standby, since only those are compared.
+func (c *Coordinator) planReferenceReturn(status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
+	record, reference := edit.record, findReferenceCopy(edit.record)
+	n, owner := c.findStore(reference.GetMember()), c.nodes[record.Owner.Node]
+	if n == nil || !canReuseCopy(record, n, p) {
 		return
 	}
-	n := c.findRetiredCopy(edit.record, func(n *node) bool {
-		return isAwaitedReference(edit.record, n) && canReuseCopy(edit.record, n, p)
-	})
-	if n != nil {
-		edit.addLearner(n, role)
+	isRetired := reference.State == wire.FollowerState_FOLLOWER_STATE_RETIRED
+	switch standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY); {
+	case n.region == owner.region:
+		isMirrorChanging := record.FindLearner(wire.Role_ROLE_MIRROR) != nil || record.FindSuccessor() != nil
+		if isRetired && !isMirrorChanging && p.isEligible(n, owner, wire.Role_ROLE_MIRROR, nil) {
+			edit.addMirrorCopy(n)
+		}
+	case record.FindLearner(wire.Role_ROLE_STANDBY) != nil:
+	case isStandbyRegion(record, n.region.name):
+		if isRetired {
+			edit.addLearner(n, wire.Role_ROLE_STANDBY)
+		}
+	case standby == nil || standby.ReplacedNode != "" || record.TargetRegion != "":
+		// planOptionalCopy or the move chooses the standby's region.
+	case standby.Number == status.StandbyNumber && status.IsStandbyComplete && status.IsStandbyCurrent && !c.isAway(record, reference, p):
+		edit.restoreStandby(standby, reference)
 	}
 }
 
-// dropLostReferenceCopy removes a reference that no longer exists, since nothing can match it.
+// dropLostReferenceCopy removes a reference whose store is lost, or that the operator has drained.
 func (c *Coordinator) dropLostReferenceCopy(edit *recordEdit) {
 	if edit.record.ReferenceCopy == nil {
 		return
 	}
-	follower := findReferenceCopy(edit.record)
-	// A former standby keeps its copy as a witness, until planOptionalCopy has decided.
-	isReplaced := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetReplacedNode() == edit.record.ReferenceCopy.Node
-	hasCopy := follower != nil && (follower.Role != wire.Role_ROLE_WITNESS || isReplaced) && storesReplica(follower)
-	if !hasCopy || c.findStore(edit.record.ReferenceCopy) == nil {
+	follower, n := findReferenceCopy(edit.record), c.findStore(edit.record.ReferenceCopy)
+	if follower == nil || n == nil || n.record.IsDraining && (follower.State == wire.FollowerState_FOLLOWER_STATE_RETIRED || !storesReplica(follower)) {
 		edit.editRecord().ReferenceCopy = nil
 	}
 }

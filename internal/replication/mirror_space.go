@@ -103,7 +103,7 @@ func (e *Engine) evictMirrorCopies(mirrors []*group, now time.Duration) {
 		switch owner := e.peers[g.metadata.Record.Owner.Node]; {
 		case usage.LiveBytes <= limitBytes+s.freeingBytes:
 			return
-		case g.isSuccessor() || !g.canEvictMirrorCopy():
+		case g.isSuccessor() || g.isReferenceCopy() || !g.canEvictMirrorCopy():
 		case isUrgent || owner == nil || owner.isHeardWithin(maxHeartbeatAge, now):
 			g.evictMirrorCopy(now)
 		case owner.isHeardWithin(contactTimeout, now):
@@ -131,6 +131,11 @@ func (g *group) evictMirrorCopy(now time.Duration) {
 // isSuccessor reports whether the copy is about to become an owner's, and so gives way to nothing.
 func (g *group) isSuccessor() bool {
 	return g.metadata.Record.FindFollower(g.engine.options.NodeName).GetIsSuccessor()
+}
+
+// isReferenceCopy reports whether the replica may be the only correct one, and so frees no block in any role.
+func (g *group) isReferenceCopy() bool {
+	return g.metadata.Record.GetReferenceCopy().GetNode() == g.engine.options.NodeName
 }
 
 // canEvictMirrorCopy reports whether each record of the copy is confirmed or also in the tail.

@@ -44,7 +44,7 @@ func (x *roleIndex) addGroup(g *group) {
 	role := g.metadata.Record.FindFollower(g.engine.options.NodeName).GetRole()
 	if role == wire.Role_ROLE_MIRROR {
 		x.mirrors = append(x.mirrors, g)
-		if !g.isSuccessor() {
+		if !g.isSuccessor() && !g.isReferenceCopy() {
 			x.evictableMirrors = append(x.evictableMirrors, g)
 		}
 	}

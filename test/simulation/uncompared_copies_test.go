@@ -265,15 +265,43 @@ func TestRegionFailoverKeepsTheReferenceCopyOfAnAbsentNode(t *testing.T) {
 		c.failOverWithoutFormerOwner(func() bool { return true })
 		c.cutRegionPower(north, untilEnd)
 		c.waitUntilEpoch(3)
-		var err error
-		if c.group.record.ReferenceCopy == nil {
-			err = errors.New("the former owner's copy is given up without a comparison")
-		}
-		knownissue.ExpectFailure(t, "A change of region can give up the uncompared copy of an absent former owner", err)
-		c.repairCluster()
-		c.connectToOwner()
-		c.writeBlocks(0, 1) // Every copy now agrees with the model.
+		c.requireRepairFromReferenceCopy()
 	})
+}
+
+// The reference's region is then the witness's.
+func TestMoveToTheThirdRegionKeepsTheReferenceCopyOfAnAbsentNode(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.prepareRebuildFromDivergentOwner()
+		c.failOverWithoutFormerOwner(func() bool { return true })
+		c.moveToWitness()
+		c.waitUntilEpoch(3)
+		c.requireRepairFromReferenceCopy()
+	})
+}
+
+// During the move, the reference is the witness beside a complete standby.
+func TestReferenceCopyIsNotReleasedAsAWitness(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.prepareRebuildFromDivergentOwner()
+		c.promoteDivergentStandby(func() { c.cutRegionPower(east, untilEnd) })
+		c.moveToWitness()
+		c.waitUntilEpoch(3)
+		c.requireRepairFromReferenceCopy()
+	})
+}
+
+func (c *scenario) requireRepairFromReferenceCopy() {
+	c.task.SleepFor(20 * time.Second)
+	c.endAllFaults()
+	c.task.SleepFor(20 * time.Second)
+	c.requireReferenceCopyKept()
+	version := c.group.record.Version
+	if c.task.SleepFor(20 * time.Second); c.group.record.Version != version {
+		c.reportFailure("the record still changes: %s", describeRecord(c.group.record))
+	}
+	c.requireSuccess(c.promoteGroup(c.task, c.group, true))
+	c.requireCorrectCopies()
 }
 
 // prepareRebuildFromDivergentOwner makes a new copy the only replacement of the absent former owner.
