@@ -1,10 +1,6 @@
 package coordinator
 
-import (
-	"slices"
-
-	"github.com/epochvol/epochvol/internal/wire"
-)
+import "github.com/epochvol/epochvol/internal/wire"
 
 // What the witness receives while the standby's node is absent must cross a link between regions before
 // a failover. After node_timeout, another node of the standby's region therefore receives the log too.
@@ -48,24 +44,25 @@ func (c *Coordinator) planInterimStandby(g *group, status *wire.GroupStatus, edi
 }
 
 // planInterimEnd lets the interim standby start its copy if the awaited node needs a replacement.
-// It drops an interim standby that is unusable, or whose awaited node has caught up or lost its role.
+// It retires an interim standby that is unusable, or whose awaited node has caught up or lost its role.
 func (c *Coordinator) planInterimEnd(status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
-	index := slices.IndexFunc(edit.record.Followers, func(follower *wire.Follower) bool { return follower.AwaitedNode != "" })
-	if index < 0 {
+	const role = wire.Role_ROLE_STANDBY
+	standby := edit.record.FindCountedFollower(role)
+	if standby.GetAwaitedNode() != "" {
+		edit.editFollower(standby).AwaitedNode = "" // An earlier build of format version 3 counted its interim standby.
+	}
+	record, interim := edit.record, edit.record.FindLearner(role)
+	if interim.GetAwaitedNode() == "" {
 		return
 	}
-	record, interim := edit.record, edit.record.Followers[index]
 	n, awaited := c.findStore(interim.Member), c.findStore(record.FindFollower(interim.AwaitedNode).GetMember())
-	standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY)
 	needsCopy := awaited == nil || isLeaving(record, awaited) || c.needsStandbyRebuild(record, awaited, p.now)
 	switch {
-	case interim.State != wire.FollowerState_FOLLOWER_STATE_LEARNER:
-		edit.editFollower(interim).AwaitedNode = ""
 	case n == nil || c.isTimedOut(n, p.now) || isLeaving(record, n) || n.status.GetIsFirstCopyPaused(),
 		needsCopy && !p.isAvailable(n),
 		standby != nil && standby.Member.Node != interim.AwaitedNode,
 		status.IsStandbyComplete && status.IsStandbyCurrent && awaited.isUp(p.now):
-		edit.dropFollower(interim.Member.Node)
+		edit.retireLearner()
 	case needsCopy:
 		edit.editFollower(interim).AwaitedNode = ""
 	}

@@ -58,7 +58,7 @@ func (c *Coordinator) findRetiredCopy(record *wire.GroupRecord, isAccepted func(
 	for _, follower := range slices.Backward(record.Followers) {
 		switch n := c.findStore(follower.Member); {
 		case follower.State != wire.FollowerState_FOLLOWER_STATE_RETIRED:
-		case follower.Role != wire.Role_ROLE_STANDBY && !follower.HoldsCopy:
+		case follower.Role != wire.Role_ROLE_STANDBY && !follower.HoldsCopy, follower.AwaitedNode != "":
 		case n != nil && isAccepted(n):
 			return n
 		}
