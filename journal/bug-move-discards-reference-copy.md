@@ -12,8 +12,15 @@
 
 **Failed attempt.** The second rule alone passed in the simulation and failed with real processes. The former owner started before the volume's return and became the mirror, which holds no copy with `local_copies` 1. It is now no candidate for the mirror until the return.
 
-**Cost.** Such a move, including an evacuation, waits until the former owner is started or drained. Until the volume's return, a region of two nodes has no mirror for it.
+**Cost.** Such a move, including an evacuation, waits until the former owner is started or drained.
 
-**Not done.** The reference is still given up by a move to the third region, and by a failover into its region that no automatic return follows or whose standby is uncompared. That needs the comparison of a copy that is neither standby nor mirror, which was not tried. `TestRegionFailoverKeepsTheReferenceCopyOfAnAbsentNode` is expected to fail.
+**Second fix.** A move to the third region and another failover still gave the copy up, since each rule protected one role in one region. Those rules are replaced:
+- The record never drops the reference. `dropFollower`, which every path uses, only retires it. Rebalancing does not vacate it.
+- Its node frees none of its blocks, as a witness or as a mirror.
+- Only a match, its own promotion, a drain or the loss of its store ends the reference. A new owner in its region no longer does.
+- It is compared in the role of its region: as the mirror beside the owner, and otherwise as the standby. `volume promote --force` selects it in both roles.
+- Each new owner is compared with every other copy.
 
-**Tests.** `TestFailbackKeepsTheReferenceCopyOfAnAbsentNode`, `TestDrainOfAbsentReferenceNodeUnblocksFailback` and `TestStandbyTakeoverKeepsTheReferenceCopyOfAnAbsentNode` fail without the fix.
+After `volume promote --force` to the former mirror, a differing copy is now repaired only once the reference has returned or is drained. A reference in the owner's failure domain cannot be the mirror, so it waits uncompared until the volume moves.
+
+**Tests.** `TestFailbackKeepsTheReferenceCopyOfAnAbsentNode`, `TestDrainOfAbsentReferenceNodeUnblocksFailback` and `TestStandbyTakeoverKeepsTheReferenceCopyOfAnAbsentNode` fail without the first fix. `TestRegionFailoverKeepsTheReferenceCopyOfAnAbsentNode`, `TestMoveToTheThirdRegionKeepsTheReferenceCopyOfAnAbsentNode` and `TestReferenceCopyIsNotReleasedAsAWitness` fail without the second.

@@ -17,6 +17,8 @@
 
 **What remains.** A second failure still promotes an uncompared standby: its only reference is unreachable, and the two-minute recovery forbids waiting for it. After a second region failure, both copies have been in a failed region, and two digests do not show which is right. Both are kept, `status` warns, and the old region stays `resyncing` until the operator chooses. A former owner that returns late needed [another fix](bug-late-reference-copy-discarded.md).
 
+**Why the promotion cannot be avoided.** Take two runs in which the owner's region is lost for good before the comparison. In the first, the standby's copy is correct. In the second it differs, although each block matches its own checksum. The witness has only recent writes and the quorum has no data, so every surviving process has the same evidence in both runs. The two-minute recovery requires the promotion in the first run, so it also happens in the second. A digest that travels with the log would distinguish the runs. But each write would have to look up the block that it overwrites, and no surviving node could repair the copy, so the volume would only be down instead. That was not built.
+
 **Cost.** Between a failback and the mirror's comparison, a takeover waits for `node_timeout` and leaves the region.
 
 **Tests.** `test/simulation/uncompared_copies_test.go`. Four scenarios failed before the fix. `TestElectionDuringComparisonOfDivergentStandby` closes a gap in the tests, and passed before too.

@@ -137,8 +137,8 @@ type group struct {
 	mirrorAbsenceTime time.Duration
 	// These are this coordinator's last successful verifications, which planRecord stores.
 	verifiedStandby, verifiedMirror *wire.VerifiedStandby
-	// mismatchVersion is that of the record at the start of the last comparison that found a difference.
-	mismatchVersion uint64
+	// mismatch is the last comparison that found a difference.
+	mismatch comparisonScope
 	// isInspecting is true while the standby is verified or lost writes are counted.
 	isInspecting     bool
 	inspectRetryTime time.Duration

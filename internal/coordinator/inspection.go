@@ -76,7 +76,7 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 func (c *Coordinator) planVerification(g *group, plan *inspectionPlan, now time.Duration) bool {
 	owner := c.nodes[g.record.Owner.Node]
 	canStart := g.verifiedStandby == nil && g.verifiedMirror == nil && c.canVerifyStandby(g, now) &&
-		!g.hasUnresolvedMismatch() && !owner.isVerifying && len(plan.verifications.items[owner]) < maxInspectionBatchSize
+		!g.wouldRepeatMismatch() && !owner.isVerifying && len(plan.verifications.items[owner]) < maxInspectionBatchSize
 	if canStart {
 		plan.verifications.addItem(owner, g)
 	}
@@ -142,7 +142,7 @@ func (c *Coordinator) verifyStandbys(task *eventloop.Task, owner *node, groups [
 		version := g.record.Version
 		applyResults = append(applyResults, func(result *wire.GroupResult) {
 			if len(result.Differences) > 0 {
-				g.mismatchVersion = version
+				g.mismatch = comparisonScope{version: version, hasStandby: !result.IsStandbyOmitted, hasMirror: result.MirrorNode != ""}
 			}
 			if !result.IsStandbyOmitted && result.OwnerDigest == result.StandbyDigest && isCopyIdentical(result, standby.GetMember().GetNode()) {
 				g.verifiedStandby = standbyVerification

@@ -133,9 +133,21 @@ func (c *Coordinator) dropLostReferenceCopy(edit *recordEdit) {
 	}
 }
 
-// hasUnresolvedMismatch reports whether another comparison would only repeat the last one.
+// comparisonScope has the record's version at the start of a comparison, and the copies that it included.
+type comparisonScope struct {
+	version               uint64
+	hasStandby, hasMirror bool
+}
+
 func (g *group) hasUnresolvedMismatch() bool {
-	return g.record.ReferenceCopy != nil && g.mismatchVersion == g.record.Version
+	return g.record.ReferenceCopy != nil && g.mismatch.version == g.record.Version
+}
+
+// wouldRepeatMismatch reports whether another comparison would include no copy that the last one omitted.
+func (g *group) wouldRepeatMismatch() bool {
+	addsStandby := !g.mismatch.hasStandby && g.status.GetIsStandbyComplete() && g.status.IsStandbyCurrent
+	addsMirror := !g.mismatch.hasMirror && isMirrorComparisonDue(g.status, g.record)
+	return g.hasUnresolvedMismatch() && !addsStandby && !addsMirror
 }
 
 func (c *Coordinator) describeUnresolvedMismatches(response *epochvolv1.GetStatusResponse) {

@@ -43,7 +43,7 @@ func (o *owner) updateStreams(now time.Duration) {
 			witness.setActive(false)
 		case standby.backfill.GetOptionalCopy() != nil: // Its node may still evict it.
 		case witness.isAwaitedForRepair():
-		case witness.peer.name == o.group.metadata.Record.ReferenceCopy.GetNode():
+		case witness.peer.name == o.appliedRecord.GetReferenceCopy().GetNode():
 		case !witness.isActive && witness.end > 0 && standby.getCompleteEnd() >= witness.end && now-witness.releaseTime > flow.StallTimeout:
 			witness.releaseTime = now
 			witness.sendCommand(&wire.StreamCommand{ReleaseThrough: uint64(standby.getCompleteEnd())})
