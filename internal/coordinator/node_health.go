@@ -25,6 +25,7 @@ type nodeHealth struct {
 	lastUnhealthyTime    time.Duration
 	// Until overloadEndTime, the handovers of the node's excess groups are urgent.
 	overloadEndTime time.Duration
+	readLimit       readLimit
 }
 
 // overloadDuration exceeds the time that a health.Tracker needs for its next verdict.
@@ -60,6 +61,8 @@ func convertHealthSample(reported *wire.HealthSample, ownRegion string) *health.
 		CommitTime:         time.Duration(reported.CommitNanoseconds),
 		ProbeTime:          time.Duration(reported.ProbeNanoseconds),
 		DiskBytesPerSecond: float64(reported.DiskBytes) / duration.Seconds(),
+		ReadsPerSecond:     float64(reported.ReadCount) / duration.Seconds(),
+		ReadDepth:          reported.ReadDepth,
 		RunShare:           max(0, 1-float64(reported.StalledNanoseconds)/float64(duration)),
 		RemoteRoundTrips:   map[string]time.Duration{},
 	}
@@ -94,6 +97,7 @@ func (c *Coordinator) updateHealth(n *node, now time.Duration) {
 			peers = append(peers, other.health.baseline.GetReference())
 		}
 	}
+	n.compareReadLimits(peers, now)
 	previous := health.Cause(n.record.SlowCause)
 	h.tracker.SetVerdict(previous)
 	verdict := h.tracker.AddSample(h.sample, peers)

@@ -146,6 +146,7 @@ func (c *Coordinator) createPollRequest(n *node, now time.Duration) *wire.Synchr
 	request.MayStop = c.canStop(n, now)
 	request.MinIncarnation, request.ObsoleteGroups = n.getMinIncarnation(), c.listObsoleteGroups(n)
 	request.ReadLease, n.readLease = n.readLease, nil
+	request.MeasuresReadLimit, n.health.readLimit.isRequested = n.health.readLimit.isRequested, false
 	maps.DeleteFunc(n.eagerPollEnds, func(_ uint64, end time.Duration) bool { return now >= end })
 	for _, record := range request.Assignment.GetGroups() {
 		if record.Owner.Node == n.record.Name {

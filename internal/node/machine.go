@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -42,6 +43,8 @@ type machine struct {
 	// probeFile is nil until a probe has opened it. One probe runs at a time.
 	probeFile     vfs.File
 	probeWarnings rate.Sometimes
+	// hasProbeBlock means that a probe has written probeFile, which other goroutines may then read.
+	hasProbeBlock atomic.Bool
 
 	stallMutex  sync.Mutex
 	stalledTime time.Duration
@@ -110,7 +113,14 @@ func (m *machine) runProbe() (err error) {
 	if err := m.probeFile.SyncData(); err != nil {
 		return err
 	}
+	m.hasProbeBlock.Store(true)
 	return m.probeFile.ReadRange(block, 0) // Reads may have a limit and a queue of their own.
+}
+
+func (m *machine) ReadProbeBlock() {
+	if m.hasProbeBlock.Load() {
+		_ = m.probeFile.ReadRange(vfs.AllocateBuffer(vfs.AlignmentBytes), 0) // ProbeDisk logs the errors of this read.
+	}
 }
 
 // closeProbe is called after the last probe. It accepts a nil machine.

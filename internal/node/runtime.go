@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"math"
 	"os"
 	"runtime"
@@ -21,6 +22,8 @@ const (
 	bufferMemoryBytes = 1792 << 20
 	// memoryCapMarginBytes stays below a cap, because Go's limit is soft and requests allocate faster than it collects.
 	memoryCapMarginBytes = 512 << 20
+	// unmanagedMemoryBytes is resident beyond Go's limit: the executable's pages, and the allocation that exceeds it.
+	unmanagedMemoryBytes = 64 << 20
 	// The reactor needs a few processors even on a small machine, and each one beyond these only adds wakeups.
 	minProcessorCount, maxProcessorCount = 6, 8
 )
@@ -35,17 +38,17 @@ func ConfigureRuntime(indexMemoryBytes uint64) {
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		processLimitBytes.Store(computeMemoryLimit(findMemoryCaps(), indexMemoryBytes))
-		deductSocketMemory(0)
+		debug.SetMemoryLimit(processLimitBytes.Load())
 	}
 }
 
-// processLimitBytes is what Go and the clients' sockets may use together, or 0 if ConfigureRuntime set no limit.
+// processLimitBytes is what the process and its clients' sockets may use together, or 0 if ConfigureRuntime set no limit.
 var processLimitBytes atomic.Int64
 
-// deductSocketMemory makes Go's garbage give way to the kernel's socket buffers.
+// deductSocketMemory makes Go's garbage give way to the kernel's socket buffers, and to unmanagedMemoryBytes.
 func deductSocketMemory(socketBytes int64) {
 	if limitBytes := processLimitBytes.Load(); limitBytes > 0 {
-		debug.SetMemoryLimit(limitBytes - min(socketBytes, limitBytes/3))
+		debug.SetMemoryLimit(limitBytes - min(socketBytes, limitBytes/3) - min(unmanagedMemoryBytes, limitBytes/8))
 	}
 }
 
@@ -82,10 +85,10 @@ func computeMemoryLimit(caps memoryCaps, indexMemoryBytes uint64) int64 {
 	return int64(min(limitBytes, caps.getMaxLimitBytes()))
 }
 
-// scaleToMemoryLimit reduces a buffer's default size in proportion, if Go's memory limit leaves
+// scaleToMemoryLimit reduces a buffer's default size in proportion, if the process's memory limit leaves
 // less than bufferMemoryBytes beside the index.
 func (p *process) scaleToMemoryLimit(defaultBytes uint64) uint64 {
-	availableBytes := debug.SetMemoryLimit(-1) - int64(computeIndexHeapBytes(p.IndexMemoryBytes))
+	availableBytes := cmp.Or(processLimitBytes.Load(), debug.SetMemoryLimit(-1)) - int64(computeIndexHeapBytes(p.IndexMemoryBytes))
 	availableBytes = min(max(availableBytes, minBufferMemoryBytes), bufferMemoryBytes)
 	return defaultBytes * uint64(availableBytes) / bufferMemoryBytes
 }

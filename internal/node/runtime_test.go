@@ -2,6 +2,7 @@ package node
 
 import (
 	"math"
+	"runtime/debug"
 	"testing"
 )
 
@@ -10,5 +11,18 @@ func TestMemoryLimitStaysBelowTheCap(t *testing.T) {
 		if limit := computeMemoryLimit(memoryCaps{math.MaxUint64, capBytes}, 0); limit != expected {
 			t.Errorf("capBytes=%d gives limit=%d, expected %d", capBytes, limit, expected)
 		}
+	}
+}
+
+func TestGoMemoryLimitLeavesRoomForTheExecutable(t *testing.T) {
+	const socketBytes, minExecutableBytes = 10 << 20, 40 << 20
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	defer processLimitBytes.Store(processLimitBytes.Swap(bufferMemoryBytes))
+	deductSocketMemory(socketBytes)
+	if limit, expected := debug.SetMemoryLimit(-1), int64(bufferMemoryBytes-socketBytes-minExecutableBytes); limit > expected {
+		t.Errorf("limit=%d, expected at most %d", limit, expected)
+	}
+	if sizeBytes := (&process{}).scaleToMemoryLimit(socketBytes); sizeBytes != socketBytes {
+		t.Errorf("a buffer has sizeBytes=%d without a cap, expected its default of %d", sizeBytes, socketBytes)
 	}
 }

@@ -110,6 +110,7 @@ func (e *Engine) synchronizeNode(request *wire.SynchronizeRequest, formatVersion
 		}
 	}
 	e.applyReadLease(request.ReadLease)
+	e.health.isReadLimitRequested = e.health.isReadLimitRequested || request.MeasuresReadLimit
 	e.stop.isPermitted, e.stop.lastPollTime = request.MayStop, e.getTime()
 	response.Status = e.getStatus(request)
 	response.Status.VolatileRevisionCount = e.revision - e.durableRevision

@@ -29,6 +29,8 @@ type Machine interface {
 	ConfirmFiles() bool
 	// ProbeDisk writes one block durably beside the store, and reads it. It blocks.
 	ProbeDisk()
+	// ReadProbeBlock reads the block of ProbeDisk. It blocks.
+	ReadProbeBlock()
 	// GetStalledTime returns the total time in which the process was due to run and did not.
 	GetStalledTime() time.Duration
 }
@@ -44,6 +46,8 @@ type healthState struct {
 	lastReadTime  time.Duration
 	readPartCount uint64
 	window        healthWindow
+	// isReadLimitRequested means that the next window measures the disk's limit.
+	isReadLimitRequested bool
 	// sample is nil until the first window has ended.
 	sample *wire.HealthSample
 }
@@ -55,6 +59,10 @@ type healthWindow struct {
 
 	probeCount                   int
 	minProbeTime, totalProbeTime time.Duration
+	// readDepthSum adds the running reads of tickCount ticks.
+	readDepthSum, tickCount int
+	// readCount reads have ended, and a measurement of the limit has queued measuredReadCount.
+	readCount, measuredReadCount uint64
 }
 
 type healthCounters struct {
@@ -83,7 +91,10 @@ func (e *Engine) measureHealth(now time.Duration) {
 			e.health.sample = e.createHealthSample(counters)
 		}
 		*window = healthWindow{start: counters, roundTrips: map[string]int64{}}
+		e.startReadLimitMeasurement()
 	}
+	window.tickCount++
+	window.readDepthSum += e.reads.runningCount
 	for _, p := range e.peerList {
 		if p.roundTrip > 0 && p.leaseLink != nil && p.isReachable(now) {
 			region, roundTrip := p.record.Region, int64(p.roundTrip)
@@ -110,6 +121,9 @@ func (e *Engine) createHealthSample(end healthCounters) *wire.HealthSample {
 		DiskBytes:            end.diskBytes - start.diskBytes,
 		StalledNanoseconds:   int64(end.stalledTime - start.stalledTime),
 		RoundTripNanoseconds: window.roundTrips,
+		ReadCount:            window.readCount,
+		ReadDepth:            float64(window.readDepthSum) / float64(window.tickCount),
+		IsAtReadLimit:        window.isMeasuringReadLimit(),
 	}
 }
 

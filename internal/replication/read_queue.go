@@ -23,6 +23,7 @@ type readQueue struct {
 	waiting        fairqueue.Queue[queuedRead]
 	backgroundFlow groupFlow[queuedRead]
 	runningBytes   int
+	runningCount   int
 }
 
 type queuedRead struct {
@@ -52,6 +53,8 @@ func (e *Engine) awaitReadTurn(task *eventloop.Task, costBytes int) {
 
 func (e *Engine) finishQueuedRead(costBytes int) {
 	e.health.lastReadTime = e.getTime()
+	e.health.window.readCount++
+	e.reads.runningCount--
 	e.reads.runningBytes -= min(costBytes, maxReadWeightBytes)
 	e.startQueuedReads()
 }
@@ -65,6 +68,7 @@ func (e *Engine) startQueuedReads() {
 	for q.runningBytes < maxReadBytes && q.waiting.GetItemCount() > 0 {
 		flow := q.waiting.GetNextFlow()
 		next := flow.PopItem(int64(flow.PeekItem().costBytes))
+		q.runningCount++
 		q.runningBytes += min(next.costBytes, maxReadWeightBytes)
 		if next.group != nil {
 			next.group.closeUnusedReadFlow()

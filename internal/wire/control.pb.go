@@ -486,8 +486,10 @@ type SynchronizeRequest struct {
 	MinIncarnation uint64 `protobuf:"varint,35,opt,name=min_incarnation,json=minIncarnation,proto3" json:"min_incarnation,omitempty"`
 	// Those of NodeStatus.unlisted_groups that the node may remove.
 	ObsoleteGroups []*UnlistedGroup `protobuf:"bytes,36,rep,name=obsolete_groups,json=obsoleteGroups,proto3" json:"obsolete_groups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node reads its disk at full speed during its next HealthSample.
+	MeasuresReadLimit bool `protobuf:"varint,230,opt,name=measures_read_limit,json=measuresReadLimit,proto3" json:"measures_read_limit,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SynchronizeRequest) Reset() {
@@ -581,6 +583,13 @@ func (x *SynchronizeRequest) GetObsoleteGroups() []*UnlistedGroup {
 		return x.ObsoleteGroups
 	}
 	return nil
+}
+
+func (x *SynchronizeRequest) GetMeasuresReadLimit() bool {
+	if x != nil {
+		return x.MeasuresReadLimit
+	}
+	return false
 }
 
 // A replica that a node keeps and does not serve, with the values of its last record.
@@ -1461,8 +1470,13 @@ type HealthSample struct {
 	StalledNanoseconds int64 `protobuf:"varint,6,opt,name=stalled_nanoseconds,json=stalledNanoseconds,proto3" json:"stalled_nanoseconds,omitempty"`
 	// By region: the shortest round trip to any of its nodes.
 	RoundTripNanoseconds map[string]int64 `protobuf:"bytes,7,rep,name=round_trip_nanoseconds,json=roundTripNanoseconds,proto3" json:"round_trip_nanoseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The reads that ended, and the mean number of running ones.
+	ReadCount uint64  `protobuf:"varint,230,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
+	ReadDepth float64 `protobuf:"fixed64,231,opt,name=read_depth,json=readDepth,proto3" json:"read_depth,omitempty"`
+	// The disk was read at full speed throughout, for SynchronizeRequest.measures_read_limit.
+	IsAtReadLimit bool `protobuf:"varint,232,opt,name=is_at_read_limit,json=isAtReadLimit,proto3" json:"is_at_read_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HealthSample) Reset() {
@@ -1542,6 +1556,27 @@ func (x *HealthSample) GetRoundTripNanoseconds() map[string]int64 {
 		return x.RoundTripNanoseconds
 	}
 	return nil
+}
+
+func (x *HealthSample) GetReadCount() uint64 {
+	if x != nil {
+		return x.ReadCount
+	}
+	return 0
+}
+
+func (x *HealthSample) GetReadDepth() float64 {
+	if x != nil {
+		return x.ReadDepth
+	}
+	return 0
+}
+
+func (x *HealthSample) GetIsAtReadLimit() bool {
+	if x != nil {
+		return x.IsAtReadLimit
+	}
+	return false
 }
 
 type FoundStore struct {
@@ -3922,7 +3957,7 @@ const file_control_proto_rawDesc = "" +
 	"\barchives\x18\x05 \x03(\v2\x1a.epochvol.wire.ArchivePageR\barchives\x120\n" +
 	"\x05drill\x18\x06 \x01(\v2\x1a.epochvol.wire.DrillResultR\x05drill\x12-\n" +
 	"\x04dump\x18\a \x01(\v2\x19.epochvol.wire.DumpResultR\x04dump\x12%\n" +
-	"\x0estore_position\x18\b \x01(\x04R\rstorePosition\"\xc4\x03\n" +
+	"\x0estore_position\x18\b \x01(\x04R\rstorePosition\"\xf5\x03\n" +
 	"\x12SynchronizeRequest\x12?\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1b.epochvol.wire.RegistrationR\fregistration\x129\n" +
 	"\n" +
@@ -3935,7 +3970,8 @@ const file_control_proto_rawDesc = "" +
 	"\bmay_stop\x18\x06 \x01(\bR\amayStop\x12$\n" +
 	"\x0ebase_report_id\x18\b \x01(\x06R\fbaseReportId\x12'\n" +
 	"\x0fmin_incarnation\x18# \x01(\x04R\x0eminIncarnation\x12E\n" +
-	"\x0fobsolete_groups\x18$ \x03(\v2\x1c.epochvol.wire.UnlistedGroupR\x0eobsoleteGroupsJ\x04\b\a\x10\b\"\xfc\x01\n" +
+	"\x0fobsolete_groups\x18$ \x03(\v2\x1c.epochvol.wire.UnlistedGroupR\x0eobsoleteGroups\x12/\n" +
+	"\x13measures_read_limit\x18\xe6\x01 \x01(\bR\x11measuresReadLimitJ\x04\b\a\x10\b\"\xfc\x01\n" +
 	"\rUnlistedGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -4025,7 +4061,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12.\n" +
 	"\x13requests_per_second\x18\x03 \x01(\x01R\x11requestsPerSecond\x12(\n" +
 	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\x120\n" +
-	"\x14mean_latency_seconds\x18\x05 \x01(\x01R\x12meanLatencySeconds\"\xcc\x03\n" +
+	"\x14mean_latency_seconds\x18\x05 \x01(\x01R\x12meanLatencySeconds\"\xb6\x04\n" +
 	"\fHealthSample\x12'\n" +
 	"\x0fend_nanoseconds\x18\x01 \x01(\x03R\x0eendNanoseconds\x121\n" +
 	"\x14duration_nanoseconds\x18\x02 \x01(\x03R\x13durationNanoseconds\x12-\n" +
@@ -4034,7 +4070,12 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18\x05 \x01(\x04R\tdiskBytes\x12/\n" +
 	"\x13stalled_nanoseconds\x18\x06 \x01(\x03R\x12stalledNanoseconds\x12k\n" +
-	"\x16round_trip_nanoseconds\x18\a \x03(\v25.epochvol.wire.HealthSample.RoundTripNanosecondsEntryR\x14roundTripNanoseconds\x1aG\n" +
+	"\x16round_trip_nanoseconds\x18\a \x03(\v25.epochvol.wire.HealthSample.RoundTripNanosecondsEntryR\x14roundTripNanoseconds\x12\x1e\n" +
+	"\n" +
+	"read_count\x18\xe6\x01 \x01(\x04R\treadCount\x12\x1e\n" +
+	"\n" +
+	"read_depth\x18\xe7\x01 \x01(\x01R\treadDepth\x12(\n" +
+	"\x10is_at_read_limit\x18\xe8\x01 \x01(\bR\risAtReadLimit\x1aG\n" +
 	"\x19RoundTripNanosecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"e\n" +

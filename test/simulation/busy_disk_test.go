@@ -1,14 +1,12 @@
 package simulation
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/epochvol/epochvol/internal/nbd"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // Each probe, and each commit, waits for over 3 s behind a queue of reads that keep completing.
@@ -57,27 +55,36 @@ func TestCompletingReadsDoNotHideHungProbe(t *testing.T) {
 	})
 }
 
-// Both disks of the region have the same limit, and only one has a load.
+// staysUnderReadLoad saturates the owner's disk with reads, and reports whether the volume stays on that node.
+func (c *scenario) staysUnderReadLoad(peerLimit rate.Limit, duration time.Duration) bool {
+	const queueDepth = 32
+	mirror := c.waitUntilMirrorComplete()
+	c.markRegionImpaired(east, untilEnd)
+	c.owner.instance.diskLimiter, mirror.instance.diskLimiter = rate.NewLimiter(ownerDiskLimit, 1), rate.NewLimiter(peerLimit, 1)
+	for endTime := c.now + duration; c.now < endTime && c.connection.isUsable(); c.task.SleepFor(20 * time.Millisecond) {
+		for c.connection.pendingCount < queueDepth {
+			c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandBlockStatus, Length: sectorBytes})
+		}
+	}
+	c.owner.instance.diskLimiter, mirror.instance.diskLimiter = nil, nil
+	return c.connection.isUsable()
+}
+
+const ownerDiskLimit = 200
+
+// Both disks of the region have the same limit, and only one has a load. The load outlasts the peer's first measurement.
 func TestReadLoadMakesNoEqualDiskSlow(t *testing.T) {
-	const queueDepth, operationsPerSecond = 32, 200
 	runScenario(t, 2, 10*time.Second, func(c *scenario) {
-		c.waitUntilMirrorComplete()
-		c.markRegionImpaired(east, untilEnd)
-		for _, n := range c.listNodesOfRegion(east) {
-			n.instance.diskLimiter = rate.NewLimiter(operationsPerSecond, 1)
+		if !c.staysUnderReadLoad(ownerDiskLimit, 140*time.Second) {
+			c.reportFailure("the volume has left its node")
 		}
-		for endTime := c.now + 20*time.Second; c.now < endTime && c.connection.isUsable(); c.task.SleepFor(20 * time.Millisecond) {
-			for c.connection.pendingCount < queueDepth {
-				c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandBlockStatus, Length: sectorBytes})
-			}
-		}
-		var err error
-		if !c.connection.isUsable() {
-			err = errors.New("the volume has left its node")
-		}
-		knownissue.ExpectFailure(t, "Many small reads can make a healthy disk count as slow", err)
-		for _, n := range c.listNodesOfRegion(east) {
-			n.instance.diskLimiter = nil
+	})
+}
+
+func TestReadLoadDoesNotHideALowerDiskLimit(t *testing.T) {
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		if c.staysUnderReadLoad(10*ownerDiskLimit, maxSlowNodeTime) {
+			c.reportFailure("the volume stays on a disk with a tenth of its peer's operations")
 		}
 	})
 }

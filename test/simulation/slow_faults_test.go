@@ -40,6 +40,9 @@ func (s *slowness) CheckFiles() error {
 // ProbeDisk implements replication.Machine. RunBlocking gives it the disk's latency.
 func (s *slowness) ProbeDisk() { s.workDelay = s.probeDelay }
 
+// ReadProbeBlock implements replication.Machine. RunBlocking gives it the disk's latency.
+func (*slowness) ReadProbeBlock() {}
+
 // GetStalledTime implements replication.Machine.
 func (s *slowness) GetStalledTime() time.Duration { return s.stalledTime }
 

@@ -61,6 +61,10 @@ type Sample struct {
 	// ProbeTime is the duration of one synchronous write of a block.
 	ProbeTime          time.Duration
 	DiskBytesPerSecond float64
+	// ReadDepth is the mean number of running reads.
+	ReadsPerSecond, ReadDepth float64
+	// PeerReadLimit is the most reads that another disk of the region completes in a second, or 0 if unknown.
+	PeerReadLimit float64
 	// RunShare is the fraction of Duration in which the process got CPU time when it needed some.
 	RunShare float64
 	// LocalRoundTrip is the shortest round trip to a node of the same region, or 0 if unknown.
@@ -150,7 +154,7 @@ func (s *Sample) getDiskTime() time.Duration { return max(s.CommitTime, s.ProbeT
 // the bytes that its disk transfers during one commit explain them.
 func isDiskSlow(sample *Sample, peers []*Sample, schedulingDelay time.Duration) bool {
 	actual := sample.getDiskTime()
-	if actual < minCommitExcess || !isProbeSlow(sample, peers, probeTimeFactor) {
+	if actual < minCommitExcess || !isProbeSlow(sample, peers, probeTimeFactor) || sample.isAtPeersReadLimit() {
 		return false
 	}
 	usual := getMedian(peers, (*Sample).getDiskTime) + schedulingDelay
