@@ -33,11 +33,16 @@ func (c *Coordinator) listReachableArchiveNodes(report *wire.FailoverReport, now
 // findDueAbsentHolder returns an absent holder that can be used now or no longer exists, or nil.
 func (c *Coordinator) findDueAbsentHolder(report *wire.FailoverReport, now time.Duration) *wire.Member {
 	for _, source := range report.AbsentHolders {
-		if n := c.findStore(source); n == nil || n.isUp(now) && c.findArchiveSource(report, now) != nil {
+		if n := c.findStore(source); n == nil || n.isUp(now) && c.findArchiveSource(report, now) != nil || c.canRestoreHolder(report, source) {
 			return source
 		}
 	}
 	return nil
+}
+
+// canRestoreHolder reports whether source has returned after the loss of every holder. The old mirror's list may lack writes.
+func (c *Coordinator) canRestoreHolder(report *wire.FailoverReport, source *wire.Member) bool {
+	return c.findStore(source).isUp(c.getTime()) && len(c.listArchiveNodes(report)) == 0 && source.Node != report.OldMirror.GetNode()
 }
 
 // planArchiveRepair adds g to plan if one of its absent holders is due, and reports whether it did.
@@ -60,7 +65,9 @@ func (c *Coordinator) repairArchives(task *eventloop.Task, _ *node, groups []*gr
 		records[index], g.archiveMoveError = proto.CloneOf(g.record), nil
 		for _, report := range records[index].Reports {
 			source := c.findDueAbsentHolder(report, c.getTime())
-			if err := c.repairHolders(task, g, report, c.findStore(source)); err != nil {
+			if c.canRestoreHolder(report, source) {
+				report.ArchiveHolder = source
+			} else if err := c.repairHolders(task, g, report, c.findStore(source)); err != nil {
 				g.archiveMoveError = err
 				continue
 			}

@@ -122,3 +122,22 @@ func TestReplacedHolderFreesItsCopy(t *testing.T) {
 		c.waitUntilTrue("the replaced copy is freed", func() bool { return len(backup.instance.getReplica(c.group).ArchiveCopies) == 0 })
 	})
 }
+
+func TestReplacedHolderRestoresListThatBothHoldersLost(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.cluster.Timeouts.RebuildDelay = 90 * time.Second
+		c.completeReportOfVictim()
+		c.waitUntilRepaired()
+		c.owner.killProcess()
+		c.beginOutage(c.owner, untilEnd)
+		c.task.SleepFor(c.cluster.Timeouts.RebuildDelay + 30*time.Second)
+		c.blockArchiveCopies()
+		for _, holder := range c.listArchiveHolders() {
+			c.restoreBackup(holder, vfs.NewMemory())
+			c.task.SleepFor(time.Minute)
+		}
+		c.repairCluster()
+		c.task.SleepFor(5 * time.Second)
+		c.requireListedSequences(3, 4)
+	})
+}
