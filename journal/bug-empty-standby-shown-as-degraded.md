@@ -6,10 +6,10 @@
 
 **Cause.** The owner assumed that any standby that has not confirmed in this epoch has a copy.
 
-**Fix.** A store that joins the group during the epoch counts as empty until it confirms (`stream.isNewStore`). The volume is then `exposed`, unless other followers hold its data.
+**Fix.** The record has `is_standby_unproven` from the change that names a standby without a copy, or from a report of `exposed`, until an owner reports that standby as complete (`coordinator/unproven_standby.go`). Meanwhile every owner counts only the ranges that it knows.
 
-**Cost.** None is known.
+**First attempt.** Only the owner's memory said that the store was new. After a restart or a promotion, the volume was `degraded` again.
 
-**Not done.** The owner of a later epoch cannot tell that the standby is empty, and reports `degraded` again. The record would have to say so, which was not tried. `TestEmptyStandbyBehindCutLinkStaysExposedAfterOwnerRestart` is expected to fail.
+**Cost.** One more change of the record at the end of such a copy. If the owner fails just before that change and the standby is unreachable, a `degraded` volume is shown as `exposed`.
 
-**Test.** `TestEmptyStandbyBehindCutLinkIsExposed` fails without the fix.
+**Tests.** `test/simulation/unreachable_empty_standby_test.go`.

@@ -38,6 +38,7 @@ func (r *recovery) createNextRecord(owner *node, p *placementBatch) *wire.GroupR
 	} else if owner.record.Name != r.record.Owner.Node {
 		r.reassignFollowers(&edit, owner, p)
 	}
+	planUnprovenStandby(r.record, nil, &edit)
 	if !r.cause.isPlanned() {
 		next.VacatedNode = ""
 	}

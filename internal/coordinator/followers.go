@@ -139,6 +139,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 	c.planSuccessor(g, &edit, p)
 	c.keepRepairSources(g, status, &edit)
 	raiseFloorForNewStandby(g, &edit)
+	planUnprovenStandby(g.record, status, &edit)
 	c.planUnprovenRestarts(g, &edit, p.now)
 	c.planVerifiedStandby(g, &edit)
 	c.planPreferredOwner(&edit, pass.hotGroups[g.record.Id])

@@ -190,10 +190,7 @@ func (o *owner) applyRecord() {
 		}
 		index := slices.IndexFunc(previous, func(s *stream) bool { return s.follower.Number == follower.Number })
 		if index < 0 {
-			s := newStream(o, follower)
-			previousMember := o.appliedRecord.FindFollower(follower.Member.Node).GetMember()
-			s.isNewStore = o.appliedRecord != nil && previousMember.GetStoreId() != follower.Member.StoreId
-			return s
+			return newStream(o, follower)
 		}
 		s := previous[index]
 		if s.follower.State != follower.State && !s.isMirror() {

@@ -133,7 +133,7 @@ func (o *owner) getProtection(now time.Duration) wire.Protection {
 		return wire.Protection_PROTECTION_UNKNOWN
 	case isStandbyUp && wire.GetChainEnd(reachable) >= confirmed && o.isRecoveryBounded():
 		return wire.Protection_PROTECTION_PROTECTED
-	case o.standby != nil && !o.standby.hasConfirmation && !o.standby.isNewStore, wire.GetChainEnd(all) >= confirmed:
+	case o.standby != nil && !o.standby.hasConfirmation && !o.appliedRecord.GetIsStandbyUnproven(), wire.GetChainEnd(all) >= confirmed:
 		return wire.Protection_PROTECTION_DEGRADED
 	}
 	return wire.Protection_PROTECTION_EXPOSED

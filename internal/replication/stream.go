@@ -54,8 +54,6 @@ type stream struct {
 	releaseTime time.Duration
 	// A reply with less than minReceivedBytes precedes the last release, so its confirmation is obsolete.
 	minReceivedBytes uint64
-	// isNewStore: the follower's store has joined the group during this epoch, so it counts as empty until it confirms.
-	isNewStore bool
 
 	// The follower's last confirmation in this epoch.
 	hasConfirmation  bool

@@ -786,7 +786,7 @@ type Follower struct {
 	// For a mirror with holds_copy: it is to replace an owner that is leaving its node. Its copy
 	// has the space of a new standby, and is not evicted.
 	IsSuccessor bool `protobuf:"varint,7,opt,name=is_successor,json=isSuccessor,proto3" json:"is_successor,omitempty"`
-	// Set while a standby takes only the live log: the absent former standby, which holds the older blocks.
+	// For an interim standby, which has only the live log: the absent former standby, which holds the older blocks.
 	AwaitedNode string `protobuf:"bytes,12,opt,name=awaited_node,json=awaitedNode,proto3" json:"awaited_node,omitempty"`
 	// For a suspended standby: the sequence through which it holds the group. Exists from format version 3.
 	RetainedEnd   uint64 `protobuf:"varint,13,opt,name=retained_end,json=retainedEnd,proto3" json:"retained_end,omitempty"`
@@ -2273,8 +2273,10 @@ type GroupRecord struct {
 	// a copy until this follower has matched the owner, or is the owner again.
 	ReferenceCopy *Member       `protobuf:"bytes,171,opt,name=reference_copy,json=referenceCopy,proto3" json:"reference_copy,omitempty"`
 	InheritedLog  *InheritedLog `protobuf:"bytes,170,opt,name=inherited_log,json=inheritedLog,proto3" json:"inherited_log,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// No owner has reported the standby as complete since it got its role without a copy, or since the group was exposed.
+	IsStandbyUnproven bool `protobuf:"varint,210,opt,name=is_standby_unproven,json=isStandbyUnproven,proto3" json:"is_standby_unproven,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GroupRecord) Reset() {
@@ -2585,6 +2587,13 @@ func (x *GroupRecord) GetInheritedLog() *InheritedLog {
 		return x.InheritedLog
 	}
 	return nil
+}
+
+func (x *GroupRecord) GetIsStandbyUnproven() bool {
+	if x != nil {
+		return x.IsStandbyUnproven
+	}
+	return false
 }
 
 // The standby whose digest last matched the owner's. It counts only while its region's record
@@ -4302,7 +4311,7 @@ const file_records_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bposition\"\xb4\x0e\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\"\xe5\x0e\n" +
 	"\vGroupRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -4345,7 +4354,8 @@ const file_records_proto_rawDesc = "" +
 	"\x13epoch_start_version\x18\x97\x01 \x01(\x04R\x11epochStartVersion\x127\n" +
 	"\x17snapshot_name_checksums\x18\xbe\x01 \x03(\aR\x15snapshotNameChecksums\x12=\n" +
 	"\x0ereference_copy\x18\xab\x01 \x01(\v2\x15.epochvol.wire.MemberR\rreferenceCopy\x12A\n" +
-	"\rinherited_log\x18\xaa\x01 \x01(\v2\x1b.epochvol.wire.InheritedLogR\finheritedLog\"\x9f\x01\n" +
+	"\rinherited_log\x18\xaa\x01 \x01(\v2\x1b.epochvol.wire.InheritedLogR\finheritedLog\x12/\n" +
+	"\x13is_standby_unproven\x18\xd2\x01 \x01(\bR\x11isStandbyUnproven\"\x9f\x01\n" +
 	"\x0fVerifiedStandby\x12'\n" +
 	"\x0ffollower_number\x18\x01 \x01(\x04R\x0efollowerNumber\x12\x1b\n" +
 	"\tquorum_id\x18\x02 \x01(\x06R\bquorumId\x12'\n" +

@@ -1,12 +1,10 @@
 package simulation
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/vfs"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func (c *scenario) loseStandbyDiskBehindCutLink() {
@@ -30,10 +28,31 @@ func TestEmptyStandbyBehindCutLinkStaysExposedAfterOwnerRestart(t *testing.T) {
 		c.beginOutage(c.owner, 0)
 		c.waitUntilEpoch(2)
 		c.task.SleepFor(5 * time.Second)
-		var err error
-		if c.fetchProtection() == "degraded" {
-			err = errors.New("the volume is degraded without a remote copy")
-		}
-		knownissue.ExpectFailure(t, "A new owner reports an unreachable empty standby as degraded", err)
+		c.requireProtection("exposed")
+	})
+}
+
+func TestEmptyStandbyBehindCutLinkStaysExposedAfterMirrorPromotion(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		c.waitUntilMirrorComplete()
+		c.loseStandbyDiskBehindCutLink()
+		c.owner.killProcess()
+		c.beginOutage(c.owner, untilEnd)
+		c.waitUntilEpoch(2)
+		c.task.SleepFor(5 * time.Second)
+		c.requireProtection("exposed")
+	})
+}
+
+func TestRefilledStandbyBehindCutLinkIsDegradedAfterOwnerRestart(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.loseStandbyDiskBehindCutLink()
+		c.repairCluster()
+		c.task.SleepFor(5 * time.Second)
+		c.cutLink(east, north, untilEnd)
+		c.restartNode(c.owner)
+		c.waitUntilEpoch(2)
+		c.task.SleepFor(5 * time.Second)
+		c.requireProtection("degraded")
 	})
 }
