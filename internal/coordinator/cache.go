@@ -110,8 +110,6 @@ type group struct {
 	isDeleted bool
 	// epochTime is when this coordinator saw the epoch begin, or 0 if it did not.
 	epochTime time.Duration
-	// epochRevision is the revision of the change at epochTime.
-	epochRevision int64
 	// floor is the highest `confirmed` that is known of the record's epoch.
 	floor uint64
 	// volumesVersion is the earliest version of the record that is known to have its present volumes and sizes.
@@ -413,7 +411,7 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 	}
 	if record.Epoch != g.record.GetEpoch() {
 		if g.record != nil {
-			g.epochTime, g.epochRevision = c.getTime(), event.Revision
+			g.epochTime = c.getTime()
 		}
 		g.floor, g.status, g.standbyFailTime, g.mirrorFailTime = 0, nil, 0, 0
 		g.blockedReason, g.completedCandidate, g.detection = "", nil, nil

@@ -69,6 +69,8 @@ type Coordinator struct {
 	lostRevision int64
 	// observationStart is since when this process has been watching the nodes without interruption.
 	observationStart time.Duration
+	// unansweringOwners is the last plan's result of listUnansweringOwners.
+	unansweringOwners []string
 	// stateChanged is notified after each update of the cache and each status of a node.
 	stateChanged     eventloop.Signal
 	isPlanning       bool

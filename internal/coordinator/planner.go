@@ -61,6 +61,7 @@ func (c *Coordinator) planChanges(maxGroupCount int) {
 	now := c.getTime()
 	c.trackStability(now)
 	c.trackSteadyNodes(now)
+	c.unansweringOwners = c.listUnansweringOwners(now)
 	if c.pass == nil {
 		c.pass = c.startPass(now)
 	}

@@ -35,10 +35,8 @@ const (
 
 // pollState is the conversation with one node. Each call delivers the records that changed, and returns the node's status.
 type pollState struct {
-	isPolling bool
-	// isReceivingFirstAssignment means that a process without records has answered the previous call, and
-	// that the present one carries them. A call continues only while it makes progress.
-	isReceivingFirstAssignment bool
+	isPolling       bool
+	firstAssignment firstAssignment
 	// wasPolled is true once the first call has been answered or has failed.
 	wasPolled bool
 	wakeup    eventloop.Signal
@@ -141,8 +139,12 @@ func (c *Coordinator) needsFormatRaise(n *node) bool {
 	return n.status.HasEarlierFormat && c.hasFormatVersion(n.status.MaxFormatVersion)
 }
 
-func (c *Coordinator) createPollRequest(n *node, now time.Duration) *wire.SynchronizeRequest {
-	request := &wire.SynchronizeRequest{Registration: c.createRegistration(n), Assignment: c.createAssignment(n)}
+func (c *Coordinator) createPollRequest(n *node, wasAnswered bool, now time.Duration) *wire.SynchronizeRequest {
+	request := &wire.SynchronizeRequest{Registration: c.createRegistration(n), UnansweringOwners: c.unansweringOwners}
+	// A first assignment counts as contact, so a short call must have shown that the node runs.
+	if wasAnswered || n.status.GetRevision() != 0 {
+		request.Assignment = c.createAssignment(n)
+	}
 	request.MayStop = c.canStop(n, now)
 	request.MinIncarnation, request.ObsoleteGroups = n.getMinIncarnation(), c.listObsoleteGroups(n)
 	request.ReadLease, n.readLease = n.readLease, nil
@@ -165,11 +167,14 @@ func (c *Coordinator) pollNode(task *eventloop.Task, n *node) {
 	wasAnswered := false
 	for !n.isRemoved {
 		startTime, startUnixNanoseconds := c.getTime(), c.getUnixNanoseconds()
-		request := c.createPollRequest(n, startTime)
+		request := c.createPollRequest(n, wasAnswered, startTime)
 		timeout := pollTimeout + recordTimeout*time.Duration(len(request.Assignment.GetGroups()))
-		n.isReceivingFirstAssignment = wasAnswered && request.Assignment != nil && n.status.Revision == 0
+		if request.Assignment != nil && n.status.Revision == 0 {
+			n.firstAssignment.beginCall(c.options.Cluster.Timeouts.RegionTimeout, startTime)
+		}
 		response, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Synchronize{Synchronize: request}}, timeout)
-		n.isReceivingFirstAssignment, wasAnswered = false, err == nil
+		wasAnswered = response != nil
+		n.firstAssignment.endCall(wasAnswered, c.getTime())
 		if n.isRemoved {
 			return // The cache and the placement no longer have the node that the reply describes.
 		}

@@ -87,16 +87,10 @@ func (c *Coordinator) hasOwnerFailed(g *group, timeout, now time.Duration) bool 
 		return false
 	}
 	silence := c.getOwnerSilence(g.record, now)
-	if silence > 0 && owner.lacksEpoch(g, now) {
-		silence = max(silence, now-g.epochTime)
+	if silence > 0 && !owner.hasReplied(now) {
+		silence = max(silence, c.getUnstartedEpochAge(g, now))
 	}
 	return silence >= timeout
-}
-
-// lacksEpoch reports whether n, which may be nil, stopped answering before it had applied the epoch of g.
-// Its heartbeats then continue, and it cannot serve g.
-func (n *node) lacksEpoch(g *group, now time.Duration) bool {
-	return n != nil && n.status != nil && !n.hasReplied(now) && n.status.Revision < g.epochRevision
 }
 
 // canObtainLease reports whether a remote follower of record hears n, which may be nil.

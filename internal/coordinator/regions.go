@@ -40,12 +40,9 @@ func (c *Coordinator) findContact(observer *node, r *region) *wire.PeerContact {
 // Each observer measures on its own clock, and only for as long as it has been running and connected.
 func (c *Coordinator) isRegionUnreachable(r *region, now time.Duration) bool {
 	timeout := c.options.Cluster.Timeouts.RegionTimeout
-	for _, n := range r.nodes {
-		// A node sends no heartbeat before it has its records, which can take long on a slow link.
-		isRunning := n.hasReplied(now) || n.isReceivingFirstAssignment && now-n.replyTime < coldStartTimeout
-		if isRunning && time.Duration(n.status.UptimeNanoseconds) < timeout && n.lastError == "" && !n.isInCrashLoop() {
-			return false // It has just started, and may have been waiting for the quorum.
-		}
+	// A new controller does not know yet whether a node is starting.
+	if slices.ContainsFunc(r.nodes, func(n *node) bool { return !n.wasPolled || c.isNodeStarting(n, now) }) {
+		return false
 	}
 	hasBeenHeard := false
 	var observationTimes []time.Duration

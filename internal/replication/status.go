@@ -53,6 +53,7 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 			})
 		}
 	}
+	status.UnstartedEpochs = e.listUnstartedEpochs(request.UnansweringOwners)
 	if request.IncludeGroups {
 		e.reportGroups(status, request.BaseReportId, now)
 		e.startLoadMeasurement(now)
@@ -64,6 +65,20 @@ func (e *Engine) getStatus(request *wire.SynchronizeRequest) *wire.NodeStatus {
 		}
 	}
 	return status
+}
+
+// listUnstartedEpochs returns NodeStatus.unstarted_epochs.
+func (e *Engine) listUnstartedEpochs(ownerNames []string) map[uint64]uint64 {
+	if len(ownerNames) == 0 {
+		return nil
+	}
+	epochs := map[uint64]uint64{}
+	for id, g := range e.groups {
+		if g.membership != nil && g.inbound.receiver == nil && slices.Contains(ownerNames, g.metadata.Record.Owner.Node) {
+			epochs[uint64(id)] = uint64(g.getEpoch())
+		}
+	}
+	return epochs
 }
 
 func (g *group) getStatus(now time.Duration) *wire.GroupStatus {

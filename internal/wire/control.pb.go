@@ -486,6 +486,8 @@ type SynchronizeRequest struct {
 	MinIncarnation uint64 `protobuf:"varint,35,opt,name=min_incarnation,json=minIncarnation,proto3" json:"min_incarnation,omitempty"`
 	// Those of NodeStatus.unlisted_groups that the node may remove.
 	ObsoleteGroups []*UnlistedGroup `protobuf:"bytes,36,rep,name=obsolete_groups,json=obsoleteGroups,proto3" json:"obsolete_groups,omitempty"`
+	// The owners that NodeStatus.unstarted_epochs is to cover.
+	UnansweringOwners []string `protobuf:"bytes,210,rep,name=unanswering_owners,json=unansweringOwners,proto3" json:"unanswering_owners,omitempty"`
 	// The node reads its disk at full speed during its next HealthSample.
 	MeasuresReadLimit bool `protobuf:"varint,230,opt,name=measures_read_limit,json=measuresReadLimit,proto3" json:"measures_read_limit,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -581,6 +583,13 @@ func (x *SynchronizeRequest) GetMinIncarnation() uint64 {
 func (x *SynchronizeRequest) GetObsoleteGroups() []*UnlistedGroup {
 	if x != nil {
 		return x.ObsoleteGroups
+	}
+	return nil
+}
+
+func (x *SynchronizeRequest) GetUnansweringOwners() []string {
+	if x != nil {
+		return x.UnansweringOwners
 	}
 	return nil
 }
@@ -984,8 +993,10 @@ type NodeStatus struct {
 	VolatileRevisionCount int64 `protobuf:"varint,120,opt,name=volatile_revision_count,json=volatileRevisionCount,proto3" json:"volatile_revision_count,omitempty"`
 	// The node has applied no assignment of max_format_version.
 	HasEarlierFormat bool `protobuf:"varint,160,opt,name=has_earlier_format,json=hasEarlierFormat,proto3" json:"has_earlier_format,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// By group ID, the epochs in which this follower has received no stream from one of unanswering_owners.
+	UnstartedEpochs map[uint64]uint64 `protobuf:"bytes,210,rep,name=unstarted_epochs,json=unstartedEpochs,proto3" json:"unstarted_epochs,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1296,6 +1307,13 @@ func (x *NodeStatus) GetHasEarlierFormat() bool {
 		return x.HasEarlierFormat
 	}
 	return false
+}
+
+func (x *NodeStatus) GetUnstartedEpochs() map[uint64]uint64 {
+	if x != nil {
+		return x.UnstartedEpochs
+	}
+	return nil
 }
 
 // Describes NodeStatus.groups.
@@ -3957,7 +3975,7 @@ const file_control_proto_rawDesc = "" +
 	"\barchives\x18\x05 \x03(\v2\x1a.epochvol.wire.ArchivePageR\barchives\x120\n" +
 	"\x05drill\x18\x06 \x01(\v2\x1a.epochvol.wire.DrillResultR\x05drill\x12-\n" +
 	"\x04dump\x18\a \x01(\v2\x19.epochvol.wire.DumpResultR\x04dump\x12%\n" +
-	"\x0estore_position\x18\b \x01(\x04R\rstorePosition\"\xf5\x03\n" +
+	"\x0estore_position\x18\b \x01(\x04R\rstorePosition\"\xa5\x04\n" +
 	"\x12SynchronizeRequest\x12?\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1b.epochvol.wire.RegistrationR\fregistration\x129\n" +
 	"\n" +
@@ -3970,7 +3988,8 @@ const file_control_proto_rawDesc = "" +
 	"\bmay_stop\x18\x06 \x01(\bR\amayStop\x12$\n" +
 	"\x0ebase_report_id\x18\b \x01(\x06R\fbaseReportId\x12'\n" +
 	"\x0fmin_incarnation\x18# \x01(\x04R\x0eminIncarnation\x12E\n" +
-	"\x0fobsolete_groups\x18$ \x03(\v2\x1c.epochvol.wire.UnlistedGroupR\x0eobsoleteGroups\x12/\n" +
+	"\x0fobsolete_groups\x18$ \x03(\v2\x1c.epochvol.wire.UnlistedGroupR\x0eobsoleteGroups\x12.\n" +
+	"\x12unanswering_owners\x18\xd2\x01 \x03(\tR\x11unansweringOwners\x12/\n" +
 	"\x13measures_read_limit\x18\xe6\x01 \x01(\bR\x11measuresReadLimitJ\x04\b\a\x10\b\"\xfc\x01\n" +
 	"\rUnlistedGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -4002,7 +4021,7 @@ const file_control_proto_rawDesc = "" +
 	"\x12unlisted_group_ids\x18\x1f \x03(\x06R\x10unlistedGroupIds\x122\n" +
 	"\x15are_deletions_applied\x18  \x01(\bR\x13areDeletionsApplied\x12,\n" +
 	"\x12existing_group_ids\x18! \x03(\x06R\x10existingGroupIds\x127\n" +
-	"\x17inherited_tombstone_ids\x18\xf0\x01 \x03(\x06R\x15inheritedTombstoneIds\"\xbe\x0e\n" +
+	"\x17inherited_tombstone_ids\x18\xf0\x01 \x03(\x06R\x15inheritedTombstoneIds\"\xde\x0f\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -4048,7 +4067,11 @@ const file_control_proto_rawDesc = "" +
 	"\flag_breaches\x18< \x03(\v2\x18.epochvol.wire.LagBreachR\vlagBreaches\x12E\n" +
 	"\x0funlisted_groups\x18_ \x03(\v2\x1c.epochvol.wire.UnlistedGroupR\x0eunlistedGroups\x126\n" +
 	"\x17volatile_revision_count\x18x \x01(\x03R\x15volatileRevisionCount\x12-\n" +
-	"\x12has_earlier_format\x18\xa0\x01 \x01(\bR\x10hasEarlierFormatJ\x04\b)\x10*\"\xff\x01\n" +
+	"\x12has_earlier_format\x18\xa0\x01 \x01(\bR\x10hasEarlierFormat\x12Z\n" +
+	"\x10unstarted_epochs\x18\xd2\x01 \x03(\v2..epochvol.wire.NodeStatus.UnstartedEpochsEntryR\x0funstartedEpochs\x1aB\n" +
+	"\x14UnstartedEpochsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b)\x10*\"\xff\x01\n" +
 	"\vGroupReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0eis_incremental\x18\x02 \x01(\bR\risIncremental\x12)\n" +
@@ -4321,7 +4344,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_control_proto_goTypes = []any{
 	(Protection)(0),              // 0: epochvol.wire.Protection
 	(*RelayRequest)(nil),         // 1: epochvol.wire.RelayRequest
@@ -4362,21 +4385,22 @@ var file_control_proto_goTypes = []any{
 	(*DumpResult)(nil),           // 36: epochvol.wire.DumpResult
 	(*SealDeletionsRequest)(nil), // 37: epochvol.wire.SealDeletionsRequest
 	(*ReadLease)(nil),            // 38: epochvol.wire.ReadLease
-	nil,                          // 39: epochvol.wire.HealthSample.RoundTripNanosecondsEntry
-	nil,                          // 40: epochvol.wire.GroupLoad.VolumeBytesEntry
-	(*GroupRecord)(nil),          // 41: epochvol.wire.GroupRecord
-	(*NodeRecord)(nil),           // 42: epochvol.wire.NodeRecord
-	(*OwnerPosition)(nil),        // 43: epochvol.wire.OwnerPosition
-	(*LagBreach)(nil),            // 44: epochvol.wire.LagBreach
-	(*SnapshotPin)(nil),          // 45: epochvol.wire.SnapshotPin
-	(*OptionalCopy)(nil),         // 46: epochvol.wire.OptionalCopy
-	(*SequenceRange)(nil),        // 47: epochvol.wire.SequenceRange
-	(*UndoneDeletions)(nil),      // 48: epochvol.wire.UndoneDeletions
-	(*VolumeLoss)(nil),           // 49: epochvol.wire.VolumeLoss
-	(*OwnerCut)(nil),             // 50: epochvol.wire.OwnerCut
-	(*NodeMetadata)(nil),         // 51: epochvol.wire.NodeMetadata
-	(*ReplicaMetadata)(nil),      // 52: epochvol.wire.ReplicaMetadata
-	(*NodeDirectory)(nil),        // 53: epochvol.wire.NodeDirectory
+	nil,                          // 39: epochvol.wire.NodeStatus.UnstartedEpochsEntry
+	nil,                          // 40: epochvol.wire.HealthSample.RoundTripNanosecondsEntry
+	nil,                          // 41: epochvol.wire.GroupLoad.VolumeBytesEntry
+	(*GroupRecord)(nil),          // 42: epochvol.wire.GroupRecord
+	(*NodeRecord)(nil),           // 43: epochvol.wire.NodeRecord
+	(*OwnerPosition)(nil),        // 44: epochvol.wire.OwnerPosition
+	(*LagBreach)(nil),            // 45: epochvol.wire.LagBreach
+	(*SnapshotPin)(nil),          // 46: epochvol.wire.SnapshotPin
+	(*OptionalCopy)(nil),         // 47: epochvol.wire.OptionalCopy
+	(*SequenceRange)(nil),        // 48: epochvol.wire.SequenceRange
+	(*UndoneDeletions)(nil),      // 49: epochvol.wire.UndoneDeletions
+	(*VolumeLoss)(nil),           // 50: epochvol.wire.VolumeLoss
+	(*OwnerCut)(nil),             // 51: epochvol.wire.OwnerCut
+	(*NodeMetadata)(nil),         // 52: epochvol.wire.NodeMetadata
+	(*ReplicaMetadata)(nil),      // 53: epochvol.wire.ReplicaMetadata
+	(*NodeDirectory)(nil),        // 54: epochvol.wire.NodeDirectory
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.RelayRequest.request:type_name -> epochvol.wire.NodeRequest
@@ -4399,59 +4423,60 @@ var file_control_proto_depIdxs = []int32{
 	7,  // 17: epochvol.wire.SynchronizeRequest.assignment:type_name -> epochvol.wire.Assignment
 	38, // 18: epochvol.wire.SynchronizeRequest.read_lease:type_name -> epochvol.wire.ReadLease
 	5,  // 19: epochvol.wire.SynchronizeRequest.obsolete_groups:type_name -> epochvol.wire.UnlistedGroup
-	41, // 20: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
-	42, // 21: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
+	42, // 20: epochvol.wire.Assignment.groups:type_name -> epochvol.wire.GroupRecord
+	43, // 21: epochvol.wire.Assignment.nodes:type_name -> epochvol.wire.NodeRecord
 	12, // 22: epochvol.wire.NodeStatus.found:type_name -> epochvol.wire.FoundStore
 	13, // 23: epochvol.wire.NodeStatus.contacts:type_name -> epochvol.wire.PeerContact
 	14, // 24: epochvol.wire.NodeStatus.groups:type_name -> epochvol.wire.GroupStatus
 	38, // 25: epochvol.wire.NodeStatus.read_lease_request:type_name -> epochvol.wire.ReadLease
-	43, // 26: epochvol.wire.NodeStatus.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	44, // 26: epochvol.wire.NodeStatus.owner_positions:type_name -> epochvol.wire.OwnerPosition
 	11, // 27: epochvol.wire.NodeStatus.health_sample:type_name -> epochvol.wire.HealthSample
 	9,  // 28: epochvol.wire.NodeStatus.group_report:type_name -> epochvol.wire.GroupReport
-	44, // 29: epochvol.wire.NodeStatus.lag_breaches:type_name -> epochvol.wire.LagBreach
+	45, // 29: epochvol.wire.NodeStatus.lag_breaches:type_name -> epochvol.wire.LagBreach
 	5,  // 30: epochvol.wire.NodeStatus.unlisted_groups:type_name -> epochvol.wire.UnlistedGroup
-	10, // 31: epochvol.wire.GroupReport.busiest_volumes:type_name -> epochvol.wire.VolumeActivity
-	10, // 32: epochvol.wire.GroupReport.slowest_volumes:type_name -> epochvol.wire.VolumeActivity
-	39, // 33: epochvol.wire.HealthSample.round_trip_nanoseconds:type_name -> epochvol.wire.HealthSample.RoundTripNanosecondsEntry
-	0,  // 34: epochvol.wire.GroupStatus.protection:type_name -> epochvol.wire.Protection
-	45, // 35: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
-	16, // 36: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
-	15, // 37: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
-	46, // 38: epochvol.wire.GroupStatus.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	16, // 39: epochvol.wire.GroupStatus.mirror_backfill:type_name -> epochvol.wire.BackfillProgress
-	17, // 40: epochvol.wire.GroupStatus.damage:type_name -> epochvol.wire.Damage
-	40, // 41: epochvol.wire.GroupLoad.volume_bytes:type_name -> epochvol.wire.GroupLoad.VolumeBytesEntry
-	46, // 42: epochvol.wire.BackfillProgress.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	17, // 43: epochvol.wire.BackfillProgress.damage:type_name -> epochvol.wire.Damage
-	41, // 44: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
-	47, // 45: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
-	20, // 46: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
-	48, // 47: epochvol.wire.SealResult.undone_deletions:type_name -> epochvol.wire.UndoneDeletions
-	47, // 48: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
-	21, // 49: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
-	22, // 50: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
-	26, // 51: epochvol.wire.GroupResult.differences:type_name -> epochvol.wire.CopyDifference
-	27, // 52: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
-	47, // 53: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
-	29, // 54: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
-	49, // 55: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
-	50, // 56: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
-	32, // 57: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
-	41, // 58: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
-	51, // 59: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
-	52, // 60: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
-	42, // 61: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
-	53, // 62: epochvol.wire.DumpResult.directory:type_name -> epochvol.wire.NodeDirectory
-	41, // 63: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
-	2,  // 64: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
-	1,  // 65: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
-	3,  // 66: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
-	3,  // 67: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
-	66, // [66:68] is the sub-list for method output_type
-	64, // [64:66] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	39, // 31: epochvol.wire.NodeStatus.unstarted_epochs:type_name -> epochvol.wire.NodeStatus.UnstartedEpochsEntry
+	10, // 32: epochvol.wire.GroupReport.busiest_volumes:type_name -> epochvol.wire.VolumeActivity
+	10, // 33: epochvol.wire.GroupReport.slowest_volumes:type_name -> epochvol.wire.VolumeActivity
+	40, // 34: epochvol.wire.HealthSample.round_trip_nanoseconds:type_name -> epochvol.wire.HealthSample.RoundTripNanosecondsEntry
+	0,  // 35: epochvol.wire.GroupStatus.protection:type_name -> epochvol.wire.Protection
+	46, // 36: epochvol.wire.GroupStatus.confirmed_snapshots:type_name -> epochvol.wire.SnapshotPin
+	16, // 37: epochvol.wire.GroupStatus.backfill:type_name -> epochvol.wire.BackfillProgress
+	15, // 38: epochvol.wire.GroupStatus.load:type_name -> epochvol.wire.GroupLoad
+	47, // 39: epochvol.wire.GroupStatus.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	16, // 40: epochvol.wire.GroupStatus.mirror_backfill:type_name -> epochvol.wire.BackfillProgress
+	17, // 41: epochvol.wire.GroupStatus.damage:type_name -> epochvol.wire.Damage
+	41, // 42: epochvol.wire.GroupLoad.volume_bytes:type_name -> epochvol.wire.GroupLoad.VolumeBytesEntry
+	47, // 43: epochvol.wire.BackfillProgress.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	17, // 44: epochvol.wire.BackfillProgress.damage:type_name -> epochvol.wire.Damage
+	42, // 45: epochvol.wire.SealRequest.records:type_name -> epochvol.wire.GroupRecord
+	48, // 46: epochvol.wire.SealResult.ranges:type_name -> epochvol.wire.SequenceRange
+	20, // 47: epochvol.wire.SealResult.times:type_name -> epochvol.wire.SealTimes
+	49, // 48: epochvol.wire.SealResult.undone_deletions:type_name -> epochvol.wire.UndoneDeletions
+	48, // 49: epochvol.wire.FetchSource.ranges:type_name -> epochvol.wire.SequenceRange
+	21, // 50: epochvol.wire.GroupFetch.sources:type_name -> epochvol.wire.FetchSource
+	22, // 51: epochvol.wire.FetchRequest.groups:type_name -> epochvol.wire.GroupFetch
+	26, // 52: epochvol.wire.GroupResult.differences:type_name -> epochvol.wire.CopyDifference
+	27, // 53: epochvol.wire.ArchiveRequest.queries:type_name -> epochvol.wire.ArchiveQuery
+	48, // 54: epochvol.wire.ArchivePage.range:type_name -> epochvol.wire.SequenceRange
+	29, // 55: epochvol.wire.ArchivePage.records:type_name -> epochvol.wire.LogRecord
+	50, // 56: epochvol.wire.ArchivePage.volume_losses:type_name -> epochvol.wire.VolumeLoss
+	51, // 57: epochvol.wire.ArchivePage.owner_cut:type_name -> epochvol.wire.OwnerCut
+	32, // 58: epochvol.wire.CopyArchivesRequest.copies:type_name -> epochvol.wire.ArchiveCopy
+	42, // 59: epochvol.wire.ArchiveCopy.record:type_name -> epochvol.wire.GroupRecord
+	52, // 60: epochvol.wire.DumpResult.node:type_name -> epochvol.wire.NodeMetadata
+	53, // 61: epochvol.wire.DumpResult.replicas:type_name -> epochvol.wire.ReplicaMetadata
+	43, // 62: epochvol.wire.DumpResult.peers:type_name -> epochvol.wire.NodeRecord
+	54, // 63: epochvol.wire.DumpResult.directory:type_name -> epochvol.wire.NodeDirectory
+	42, // 64: epochvol.wire.SealDeletionsRequest.records:type_name -> epochvol.wire.GroupRecord
+	2,  // 65: epochvol.wire.NodeService.Call:input_type -> epochvol.wire.NodeRequest
+	1,  // 66: epochvol.wire.RelayService.RelayCall:input_type -> epochvol.wire.RelayRequest
+	3,  // 67: epochvol.wire.NodeService.Call:output_type -> epochvol.wire.NodeResponse
+	3,  // 68: epochvol.wire.RelayService.RelayCall:output_type -> epochvol.wire.NodeResponse
+	67, // [67:69] is the sub-list for method output_type
+	65, // [65:67] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4478,7 +4503,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

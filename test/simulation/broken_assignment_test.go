@@ -1,12 +1,10 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/wire"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func TestRegionDoesNotFailWhileABrokenAssignmentIsRepeated(t *testing.T) {
@@ -22,11 +20,44 @@ func TestRegionDoesNotFailWhileABrokenAssignmentIsRepeated(t *testing.T) {
 		}
 		c.restartNode(c.owner)
 		c.waitUntilEpoch(2)
-		var err error
 		if owner := c.group.record.Owner.Node; owner != c.owner.name {
-			err = fmt.Errorf("the owner is %s, expected %s", owner, c.owner.name)
+			c.reportFailure("the owner is %s, expected %s", owner, c.owner.name)
 		}
-		knownissue.ExpectFailure(t, "A region fails over if its starting nodes get their records too slowly", err)
 		c.network.assignmentTime, c.network.isCallLost = 0, nil
+	})
+}
+
+func TestRegionFailsInTimeIfEveryAssignmentBreaks(t *testing.T) {
+	runScenario(t, 1, 10*time.Second, func(c *scenario) {
+		c.callFaultPercent, c.network.assignmentTime = 0, 5*time.Second
+		c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool { return to == c.owner && c.getTransferTime(request) > 0 }
+		c.restartNode(c.owner)
+		c.requireOwnerRegionAfter(promisedRecoveryTime*3/4, north)
+		c.network.assignmentTime, c.network.isCallLost = 0, nil
+	})
+}
+
+func TestRegionThatIsLostDuringAnAssignmentFailsWithoutTheWholeMinute(t *testing.T) {
+	runScenario(t, 1, 10*time.Second, func(c *scenario) {
+		c.callFaultPercent, c.network.assignmentTime = 0, 8*time.Second
+		c.restartNode(c.owner)
+		c.task.SleepFor(5 * time.Second)
+		c.network.assignmentTime = 0
+		c.owner.cutPower()
+		c.beginOutage(c.owner, untilEnd)
+		c.requireOwnerRegionAfter(25*time.Second, north)
+	})
+}
+
+func TestElectionDuringAnAssignmentFailsNoRegion(t *testing.T) {
+	runScenario(t, 1, 10*time.Second, func(c *scenario) {
+		c.callFaultPercent, c.network.assignmentTime = 0, 20*time.Second
+		c.restartNode(c.owner)
+		c.task.SleepFor(15 * time.Second)
+		c.electLeader(0)
+		if c.waitUntilEpoch(2); !c.isOwnedBy(c.owner) {
+			c.reportFailure("the owner is %s, expected %s", c.group.record.Owner.Node, c.owner.name)
+		}
+		c.network.assignmentTime = 0
 	})
 }

@@ -87,7 +87,7 @@ func TestSnapshotEndsWithItsLastVolume(t *testing.T) {
 	})
 }
 
-// The new owner has not heard from the standby, so the volume is degraded although no remote copy exists.
+// The new owner has not heard from the standby, and no remote copy exists.
 func TestSnapshotIsNotReadyWhileIncompleteStandbyIsDown(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		c.blockBackfills()
@@ -98,7 +98,7 @@ func TestSnapshotIsNotReadyWhileIncompleteStandbyIsDown(t *testing.T) {
 		c.restartNode(c.owner)
 		c.requestSnapshot("first")
 		c.task.SleepFor(20 * time.Second)
-		c.requireProtection("degraded")
+		c.requireProtection("exposed")
 		c.requireSnapshotCounts(1, 0)
 	})
 }
