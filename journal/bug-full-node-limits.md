@@ -9,13 +9,15 @@ With both followers at 94%, the standby refused the records and eight writes of 
 A standby that took such overwrites would not end that. It needs both versions until the confirmation, and the loss window needs room on the witness if the standby fails.
 There an overwrite is new data. So the overwrites would use the reserve that keeps other tenants' acknowledged writes within the window.
 
-## An exposed volume stays exposed on a nearly full standby
-`TestExposedGroupRegainsProtectionOnANearlyFullStandby`. The attempt let the standby unpin while the group is exposed, and it caught up.
+Once the standby has missed a write of the group, no rule can admit the overwrite. The standby must keep the old block for its only state, and the witness never had it. Either would need a block that it does not have.
+
+## An exposed volume stays exposed if both followers are nearly full
+`TestWitnessBackfillsNothingUnlessAllFits`. A witness with room [ends the exposure](bug-exposed-on-a-nearly-full-standby.md). The attempt let the standby unpin while the group is exposed, and it caught up.
 But [a catch-up in place has no state until it ends](bug-full-standby-gives-up-its-state.md), and no witness completes an exposed standby.
-The loss of the home region alone would then lose the whole volume, instead of the writes since the hole. Without room for both versions there is no third behaviour.
+The loss of the home region alone would then lose the whole volume, instead of the writes since the hole. If the two followers together cannot hold both versions, some moment has neither state whole, so there is no third behaviour.
 
 ## A trim does not free the older ranges of a witness
-`TestTrimFreesAWitnessWithSeveralRanges`. The attempt unpinned the witness at a trim. That freed the data, and passed the scenarios of witnesses and relays.
+`TestTrimFreesAWitnessWithSeveralRanges`. A witness that [can fetch its gaps](bug-exposed-on-a-nearly-full-standby.md) frees the data. The attempt unpinned the witness at a trim. That freed the data, and passed the scenarios of witnesses and relays.
 But an unpinned range is valid only in a chain that reaches the horizon, and the relay adds one range at a time. With the owner's link to the standby cut, the standby
 caught up within 60 s without the change, and did not with it. A full witness needs that relay to get empty. A relay of unpinned ranges would have to fetch from
 the newest range backwards, as a recovery does. That was not built.

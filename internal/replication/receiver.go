@@ -144,6 +144,10 @@ func (r *receiver) applyCommand(command *wire.StreamCommand) {
 			g.discardData()
 		}
 		g.scheduleConfirmation()
+	case command.WitnessBackfill != nil:
+		if g.membership.GetRole() == wire.Role_ROLE_WITNESS && g.inbound.isFlowing && !g.isReferenceCopy() {
+			g.transfer.StartWitnessBackfill(command.WitnessBackfill)
+		}
 	case command.IsReset && g.mirror != nil:
 		if g.canEvictMirrorCopy() { // Otherwise the next comparison repeats the command.
 			g.discardData()

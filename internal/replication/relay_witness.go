@@ -190,6 +190,7 @@ func (g *group) discardRelayedRanges() {
 	})
 	if hasRelayedData && progress.GetIsRelayed() && g.membership != nil {
 		g.closePinnedReaders() // A former standby may have some, and they read the prefix.
+		g.transfer.EndWitnessBackfill()
 		g.engine.store.DropPrefix(g.id, end)
 		g.closeInvalidHandles() // A former owner may have readers of its snapshots.
 	}

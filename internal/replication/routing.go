@@ -48,6 +48,7 @@ func (o *owner) updateStreams(now time.Duration) {
 			witness.releaseTime = now
 			witness.sendCommand(&wire.StreamCommand{ReleaseThrough: uint64(standby.getCompleteEnd())})
 		}
+		o.requestWitnessBackfill(now)
 	}
 	o.updateExposure()
 	for _, s := range o.getStreamSlots() {

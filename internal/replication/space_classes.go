@@ -171,7 +171,7 @@ func (e *Engine) updateBackfillSpace(class capacity.Class) uint64 {
 
 func (g *group) getBackfillClass() capacity.Class {
 	switch holes := g.metadata.Holes; {
-	case g.metadata.OptionalCopy != nil:
+	case g.metadata.OptionalCopy != nil, g.membership.GetRole() == wire.Role_ROLE_WITNESS && !g.transfer.IsWitnessShrinking():
 		return capacity.ClassOptionalCopy
 	// A mirror's copy is evicted long before its backfill would pause.
 	case g.mirror != nil, len(holes) > 0 && holes[0].Start == 0:

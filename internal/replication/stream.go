@@ -52,6 +52,8 @@ type stream struct {
 	// commands precede the next record.
 	commands    []*wire.StreamCommand
 	releaseTime time.Duration
+	// nextBackfillRequestTime applies to the witness.
+	nextBackfillRequestTime time.Duration
 	// A reply with less than minReceivedBytes precedes the last release, so its confirmation is obsolete.
 	minReceivedBytes uint64
 

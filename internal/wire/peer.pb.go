@@ -1172,9 +1172,10 @@ type StreamCommand struct {
 	// A record with other volumes or sizes than the last one that the stream has carried.
 	Record *GroupRecord `protobuf:"bytes,20,opt,name=record,proto3" json:"record,omitempty"`
 	// The next fragment continues its record after this prefix, which the follower has reported.
-	SkippedPrefix *RecordPrefix `protobuf:"bytes,170,opt,name=skipped_prefix,json=skippedPrefix,proto3" json:"skipped_prefix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SkippedPrefix   *RecordPrefix    `protobuf:"bytes,170,opt,name=skipped_prefix,json=skippedPrefix,proto3" json:"skipped_prefix,omitempty"`
+	WitnessBackfill *WitnessBackfill `protobuf:"bytes,270,opt,name=witness_backfill,json=witnessBackfill,proto3" json:"witness_backfill,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StreamCommand) Reset() {
@@ -1259,6 +1260,13 @@ func (x *StreamCommand) GetRecord() *GroupRecord {
 func (x *StreamCommand) GetSkippedPrefix() *RecordPrefix {
 	if x != nil {
 		return x.SkippedPrefix
+	}
+	return nil
+}
+
+func (x *StreamCommand) GetWitnessBackfill() *WitnessBackfill {
+	if x != nil {
+		return x.WitnessBackfill
 	}
 	return nil
 }
@@ -1747,6 +1755,60 @@ func (x *BlockVersion) GetChecksums() []uint32 {
 	return nil
 }
 
+// A witness backfills its gaps above `start`, if they fit in its store.
+type WitnessBackfill struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	// It does so only if joining its ranges frees more than the gaps add.
+	MustShrink    bool `protobuf:"varint,2,opt,name=must_shrink,json=mustShrink,proto3" json:"must_shrink,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessBackfill) Reset() {
+	*x = WitnessBackfill{}
+	mi := &file_peer_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessBackfill) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessBackfill) ProtoMessage() {}
+
+func (x *WitnessBackfill) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessBackfill.ProtoReflect.Descriptor instead.
+func (*WitnessBackfill) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *WitnessBackfill) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *WitnessBackfill) GetMustShrink() bool {
+	if x != nil {
+		return x.MustShrink
+	}
+	return false
+}
+
 // A BlockVersion without its data.
 type VersionExtent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1761,7 +1823,7 @@ type VersionExtent struct {
 
 func (x *VersionExtent) Reset() {
 	*x = VersionExtent{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1835,7 @@ func (x *VersionExtent) String() string {
 func (*VersionExtent) ProtoMessage() {}
 
 func (x *VersionExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1848,7 @@ func (x *VersionExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionExtent.ProtoReflect.Descriptor instead.
 func (*VersionExtent) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VersionExtent) GetVolume() uint32 {
@@ -1856,7 +1918,7 @@ type SourceReply struct {
 
 func (x *SourceReply) Reset() {
 	*x = SourceReply{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1930,7 @@ func (x *SourceReply) String() string {
 func (*SourceReply) ProtoMessage() {}
 
 func (x *SourceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1943,7 @@ func (x *SourceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReply.ProtoReflect.Descriptor instead.
 func (*SourceReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SourceReply) GetRequestNumber() uint64 {
@@ -2015,7 +2077,7 @@ type RelayReport struct {
 
 func (x *RelayReport) Reset() {
 	*x = RelayReport{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2089,7 @@ func (x *RelayReport) String() string {
 func (*RelayReport) ProtoMessage() {}
 
 func (x *RelayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2102,7 @@ func (x *RelayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
 func (*RelayReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RelayReport) GetGroups() []*RelayProgress {
@@ -2076,7 +2138,7 @@ type RelayProgress struct {
 
 func (x *RelayProgress) Reset() {
 	*x = RelayProgress{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2150,7 @@ func (x *RelayProgress) String() string {
 func (*RelayProgress) ProtoMessage() {}
 
 func (x *RelayProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2163,7 @@ func (x *RelayProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayProgress.ProtoReflect.Descriptor instead.
 func (*RelayProgress) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RelayProgress) GetGroupId() uint64 {
@@ -2161,7 +2223,7 @@ type RelayStatus struct {
 
 func (x *RelayStatus) Reset() {
 	*x = RelayStatus{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2235,7 @@ func (x *RelayStatus) String() string {
 func (*RelayStatus) ProtoMessage() {}
 
 func (x *RelayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2248,7 @@ func (x *RelayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayStatus.ProtoReflect.Descriptor instead.
 func (*RelayStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RelayStatus) GetGroups() []*RelayedGroup {
@@ -2233,7 +2295,7 @@ type RelayedGroup struct {
 
 func (x *RelayedGroup) Reset() {
 	*x = RelayedGroup{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2307,7 @@ func (x *RelayedGroup) String() string {
 func (*RelayedGroup) ProtoMessage() {}
 
 func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2320,7 @@ func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedGroup.ProtoReflect.Descriptor instead.
 func (*RelayedGroup) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RelayedGroup) GetGroupId() uint64 {
@@ -2314,7 +2376,7 @@ type FinalReplyMark struct {
 
 func (x *FinalReplyMark) Reset() {
 	*x = FinalReplyMark{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2388,7 @@ func (x *FinalReplyMark) String() string {
 func (*FinalReplyMark) ProtoMessage() {}
 
 func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2401,7 @@ func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalReplyMark.ProtoReflect.Descriptor instead.
 func (*FinalReplyMark) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FinalReplyMark) GetGroupId() uint64 {
@@ -2451,7 +2513,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x0foverdue_through\x18\x14 \x01(\x04R\x0eoverdueThrough\x12!\n" +
 	"\tconfirmed\x18Z \x01(\x04H\x00R\tconfirmed\x88\x01\x01B\f\n" +
 	"\n" +
-	"_confirmed\"\xe8\x02\n" +
+	"_confirmed\"\xb4\x03\n" +
 	"\rStreamCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -2460,7 +2522,8 @@ const file_peer_proto_rawDesc = "" +
 	"\fpin_sequence\x18\x05 \x01(\x04H\x00R\vpinSequence\x88\x01\x01\x12\x19\n" +
 	"\bis_reset\x18\x06 \x01(\bR\aisReset\x122\n" +
 	"\x06record\x18\x14 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12C\n" +
-	"\x0eskipped_prefix\x18\xaa\x01 \x01(\v2\x1b.epochvol.wire.RecordPrefixR\rskippedPrefixB\x0f\n" +
+	"\x0eskipped_prefix\x18\xaa\x01 \x01(\v2\x1b.epochvol.wire.RecordPrefixR\rskippedPrefix\x12J\n" +
+	"\x10witness_backfill\x18\x8e\x02 \x01(\v2\x1e.epochvol.wire.WitnessBackfillR\x0fwitnessBackfillB\x0f\n" +
 	"\r_pin_sequence\"\xa3\x01\n" +
 	"\fRecordPrefix\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
@@ -2510,7 +2573,11 @@ const file_peer_proto_rawDesc = "" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
 	"blockCount\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1c\n" +
-	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"\x95\x01\n" +
+	"\tchecksums\x18\x05 \x03(\aR\tchecksums\"H\n" +
+	"\x0fWitnessBackfill\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x1f\n" +
+	"\vmust_shrink\x18\x02 \x01(\bR\n" +
+	"mustShrink\"\x95\x01\n" +
 	"\rVersionExtent\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\x04R\x05block\x12\x1f\n" +
@@ -2589,7 +2656,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_peer_proto_goTypes = []any{
 	(SourceOperation)(0),      // 0: epochvol.wire.SourceOperation
 	(*PeerMessage)(nil),       // 1: epochvol.wire.PeerMessage
@@ -2609,20 +2676,21 @@ var file_peer_proto_goTypes = []any{
 	(*LogReply)(nil),          // 15: epochvol.wire.LogReply
 	(*SourceRequest)(nil),     // 16: epochvol.wire.SourceRequest
 	(*BlockVersion)(nil),      // 17: epochvol.wire.BlockVersion
-	(*VersionExtent)(nil),     // 18: epochvol.wire.VersionExtent
-	(*SourceReply)(nil),       // 19: epochvol.wire.SourceReply
-	(*RelayReport)(nil),       // 20: epochvol.wire.RelayReport
-	(*RelayProgress)(nil),     // 21: epochvol.wire.RelayProgress
-	(*RelayStatus)(nil),       // 22: epochvol.wire.RelayStatus
-	(*RelayedGroup)(nil),      // 23: epochvol.wire.RelayedGroup
-	(*FinalReplyMark)(nil),    // 24: epochvol.wire.FinalReplyMark
-	(*FetchRequest)(nil),      // 25: epochvol.wire.FetchRequest
-	(*ExportCatalog)(nil),     // 26: epochvol.wire.ExportCatalog
-	(*GroupRecord)(nil),       // 27: epochvol.wire.GroupRecord
-	(*BackfillProgress)(nil),  // 28: epochvol.wire.BackfillProgress
-	(*SnapshotPin)(nil),       // 29: epochvol.wire.SnapshotPin
-	(Protection)(0),           // 30: epochvol.wire.Protection
-	(*ReplyMark)(nil),         // 31: epochvol.wire.ReplyMark
+	(*WitnessBackfill)(nil),   // 18: epochvol.wire.WitnessBackfill
+	(*VersionExtent)(nil),     // 19: epochvol.wire.VersionExtent
+	(*SourceReply)(nil),       // 20: epochvol.wire.SourceReply
+	(*RelayReport)(nil),       // 21: epochvol.wire.RelayReport
+	(*RelayProgress)(nil),     // 22: epochvol.wire.RelayProgress
+	(*RelayStatus)(nil),       // 23: epochvol.wire.RelayStatus
+	(*RelayedGroup)(nil),      // 24: epochvol.wire.RelayedGroup
+	(*FinalReplyMark)(nil),    // 25: epochvol.wire.FinalReplyMark
+	(*FetchRequest)(nil),      // 26: epochvol.wire.FetchRequest
+	(*ExportCatalog)(nil),     // 27: epochvol.wire.ExportCatalog
+	(*GroupRecord)(nil),       // 28: epochvol.wire.GroupRecord
+	(*BackfillProgress)(nil),  // 29: epochvol.wire.BackfillProgress
+	(*SnapshotPin)(nil),       // 30: epochvol.wire.SnapshotPin
+	(Protection)(0),           // 31: epochvol.wire.Protection
+	(*ReplyMark)(nil),         // 32: epochvol.wire.ReplyMark
 }
 var file_peer_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
@@ -2631,41 +2699,42 @@ var file_peer_proto_depIdxs = []int32{
 	14, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
 	15, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
 	16, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
-	19, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
-	25, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
+	20, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
+	26, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
 	8,  // 8: epochvol.wire.PeerMessage.fork_request:type_name -> epochvol.wire.ForkList
 	8,  // 9: epochvol.wire.PeerMessage.fork_reply:type_name -> epochvol.wire.ForkList
-	20, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
-	22, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
-	24, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
+	21, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
+	23, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
+	25, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
 	4,  // 13: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
-	26, // 14: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	27, // 14: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
 	5,  // 15: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
 	9,  // 16: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
 	7,  // 17: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
 	10, // 18: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
-	27, // 19: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
+	28, // 19: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
 	11, // 20: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
-	27, // 21: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
+	28, // 21: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
 	13, // 22: epochvol.wire.StreamCommand.skipped_prefix:type_name -> epochvol.wire.RecordPrefix
-	12, // 23: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
-	28, // 24: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
-	13, // 25: epochvol.wire.LogReply.held_prefixes:type_name -> epochvol.wire.RecordPrefix
-	9,  // 26: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
-	0,  // 27: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
-	17, // 28: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
-	14, // 29: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
-	29, // 30: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	30, // 31: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
-	18, // 32: epochvol.wire.SourceReply.extents:type_name -> epochvol.wire.VersionExtent
-	21, // 33: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
-	23, // 34: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
-	31, // 35: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	18, // 23: epochvol.wire.StreamCommand.witness_backfill:type_name -> epochvol.wire.WitnessBackfill
+	12, // 24: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
+	29, // 25: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
+	13, // 26: epochvol.wire.LogReply.held_prefixes:type_name -> epochvol.wire.RecordPrefix
+	9,  // 27: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
+	0,  // 28: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
+	17, // 29: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
+	14, // 30: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
+	30, // 31: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	31, // 32: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
+	19, // 33: epochvol.wire.SourceReply.extents:type_name -> epochvol.wire.VersionExtent
+	22, // 34: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
+	24, // 35: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
+	32, // 36: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2699,7 +2768,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -183,3 +183,35 @@ func TestFailoverInPlaceKeepsSnapshotsThroughARestart(t *testing.T) {
 		c.standby.instance.checkReplica(c.group)
 	})
 }
+
+// Both versions of either group would fit on the standby, but not those of both.
+func TestConcurrentFetchesShareTheFreeSpace(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		other := c.createGroup(&epochvolv1.CreateVolumesRequest{
+			Group: "other", Names: c.listVolumeNames("other", 25), Region: regionNames[east], StandbyRegion: regionNames[north],
+		})
+		c.applyToVolumes(other, nbd.CommandWrite, other.record.Volumes)
+		c.useLargeGroup(25)
+		c.loseRegionAfterMissedWrites(62, 20, func(volumes []*wire.VolumeRecord) {
+			c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
+			c.applyToVolumes(other, nbd.CommandWrite, other.record.Volumes)
+		})
+		c.blockSessions(nil)
+		c.waitUntilTrue("both groups have failed over", func() bool {
+			if actual := c.standby.getFillPercent(); actual >= capacity.OwnerLimit {
+				c.reportFailure("the standby is %d%% full", actual)
+			}
+			return c.group.record.Epoch > 1 && other.record.Epoch > 1
+		})
+	})
+}
+
+func TestForcedPromotionBelowConfirmedWritesTellsTheStandby(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.overfillStandby()
+		c.forcePromotionOfStandby()
+		if actual := c.standby.instance.getReplica(c.group).ForcedEpoch; actual != 1 {
+			c.reportFailure("ForcedEpoch=%d, expected 1", actual)
+		}
+	})
+}

@@ -1,12 +1,9 @@
 package simulation
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/epochvol/epochvol/internal/nbd"
-	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/test/knownissue"
 )
 
@@ -18,28 +15,6 @@ func TestOverwriteSucceedsWhileBothFollowersAreAtTheirLimit(t *testing.T) {
 		c.task.SleepFor(lossWindow)
 		knownissue.ExpectFailure(t, "Full followers refuse the overwrites of an owner with space",
 			c.awaitOperation(c.task, c.submitWrite(c.connection, 0)))
-	})
-}
-
-// The standby has room for the result of its catch-up, but not for both versions of each block.
-func TestExposedGroupRegainsProtectionOnANearlyFullStandby(t *testing.T) {
-	runScenario(t, 1, 10*time.Minute, func(c *scenario) {
-		volumes := c.useLargeGroup(40)
-		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
-		c.fillNodeExactly(c.standby, 80)
-		c.blockSessions(func(from *endpoint) bool { return from.remote.node == c.standby })
-		c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
-		c.task.SleepFor(2 * lossWindow)
-		c.faults.maxDiskLossCount = 1
-		c.loseDisk(c.witness, vfs.NewMemory(), 0)
-		c.task.SleepFor(2 * lossWindow)
-		c.blockSessions(nil)
-		c.task.SleepFor(recoveryTimeout)
-		var err error
-		if !c.hasWholeLog(c.standby) {
-			err = errors.New("the standby is incomplete")
-		}
-		knownissue.ExpectFailure(t, "An exposed volume stays exposed on a nearly full standby", err)
 	})
 }
 

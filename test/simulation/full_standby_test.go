@@ -287,13 +287,14 @@ func TestTrimRestartsTheStreamOfAFullStandby(t *testing.T) {
 	})
 }
 
-// No witness holds the hole, so a forced promotion would need the state before it.
+// No witness holds or can backfill the hole, so a forced promotion would need the state before it.
 func TestFullStandbyKeepsTheOnlyRemoteState(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
 		c.fillNodeUntil(c.standby, 97)
 		c.writeBlocks(2, 3)
 		c.task.SleepFor(2 * lossWindow)
 		c.faults.maxDiskLossCount = 1
+		c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneBulk && from.node == c.witness })
 		c.loseDisk(c.witness, vfs.NewMemory(), 0)
 		c.task.SleepFor(2 * lossWindow)
 		trim := c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandTrim, Length: store.BlockSizeBytes})

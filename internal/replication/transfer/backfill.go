@@ -51,17 +51,29 @@ type groupBackfill struct {
 }
 
 // ReconcileHoles makes the holes match the gaps between the ranges, and keeps the progress of
-// unchanged ones. Only a replica that holdsCopy, as a standby does, has holes.
+// unchanged ones. Only a replica that holdsCopy, as a standby does, has holes, or a witness with a witnessBackfill.
 func (g *Group) ReconcileHoles(holdsCopy bool) {
+	switch {
+	case holdsCopy:
+		g.witnessBackfill = witnessBackfill{}
+		g.reconcileHolesAbove(0)
+	case g.hasWitnessBackfill():
+		g.reconcileHolesAbove(g.witnessBackfill.start)
+	default:
+		g.EndWitnessBackfill()
+	}
+}
+
+func (g *Group) reconcileHolesAbove(minStart uint64) {
 	metadata := g.replica.GetMetadata()
 	previous := metadata.Holes
 	metadata.Holes = nil
-	if !holdsCopy {
-		return
-	}
 	ranges := g.getRanges()
 	for index := 1; index < len(ranges); index++ {
-		hole := &wire.Hole{Start: uint64(ranges[index-1].End), End: uint64(ranges[index].Start)}
+		hole := &wire.Hole{Start: max(uint64(ranges[index-1].End), minStart), End: uint64(ranges[index].Start)}
+		if hole.End <= minStart {
+			continue
+		}
 		for ; len(previous) > 0 && previous[0].Start <= hole.Start; previous = previous[1:] {
 			if previous[0].Start == hole.Start && previous[0].End == hole.End {
 				hole = previous[0]
@@ -170,6 +182,8 @@ func (g *Group) runBackfill(task *eventloop.Task) {
 	var err error
 	if g.needsUnpinning() {
 		err = g.unpinAndTrim(task)
+	} else if g.hasWitnessBackfill() && !g.witnessBackfill.hasSpace {
+		err = g.reserveWitnessSpace(task)
 	}
 	for hole := g.findUnscannedHole(); hole != nil && err == nil; hole = g.findUnscannedHole() {
 		err = g.backfillHole(task, hole)

@@ -83,10 +83,11 @@ type Group struct {
 	id      store.GroupID
 	replica Replica
 
-	backfill   groupBackfill
-	fetch      groupFetch
-	repairWait repairWait
-	damage     groupDamage
+	backfill        groupBackfill
+	witnessBackfill witnessBackfill
+	fetch           groupFetch
+	repairWait      repairWait
+	damage          groupDamage
 }
 
 // NewGroup returns the transfers of replica, whose key in the store is id.
