@@ -4,13 +4,8 @@ import "time"
 
 // account is the load and the measured rate of one link, or of a node's links to one region.
 type account struct {
-	// load is the sum of the groups' shares.
-	load          Share
+	shareSums
 	inFlightBytes uint64
-	// groupCount is the number of shares with UnconfirmedBytes.
-	groupCount uint64
-	// classBytes divides load.UnconfirmedBytes by the size class of each share.
-	classBytes [SizeClassCount]uint64
 
 	// bytesPerSecond and loadBytesPerSecond are moving averages over averagingTime and loadTime, as
 	// of sampleTime. Both keep their values while nothing is confirmed. They count bytes after
@@ -34,13 +29,34 @@ func (a *account) getBacklogBytesWith(write Write) uint64 {
 	return max(backlogBytes, a.load.ExposedBytes+write.ExposedBytes)
 }
 
-func (a *account) replaceShare(previous, next Share) {
-	replaceTerm(&a.load.ExposedBytes, previous.ExposedBytes, next.ExposedBytes)
-	replaceTerm(&a.load.UnsentBytes, previous.UnsentBytes, next.UnsentBytes)
-	replaceTerm(&a.load.UnconfirmedBytes, previous.UnconfirmedBytes, next.UnconfirmedBytes)
-	replaceTerm(&a.groupCount, min(previous.UnconfirmedBytes, 1), min(next.UnconfirmedBytes, 1))
-	replaceTerm(&a.classBytes[GetSizeClass(previous.UnconfirmedBytes)], previous.UnconfirmedBytes, 0)
-	a.classBytes[GetSizeClass(next.UnconfirmedBytes)] += next.UnconfirmedBytes
+// shareSums describes a set of groups' shares.
+type shareSums struct {
+	// load is the sum of the shares.
+	load Share
+	// groupCount is the number of shares with UnconfirmedBytes.
+	groupCount uint64
+	// classBytes divides load.UnconfirmedBytes by the size class of each share.
+	classBytes [SizeClassCount]uint64
+}
+
+func createShareSums(share Share) shareSums {
+	sums := shareSums{load: share, groupCount: min(share.UnconfirmedBytes, 1)}
+	sums.classBytes[GetSizeClass(share.UnconfirmedBytes)] = share.UnconfirmedBytes
+	return sums
+}
+
+func (s *shareSums) replaceSums(previous, next shareSums) {
+	replaceTerm(&s.load.ExposedBytes, previous.load.ExposedBytes, next.load.ExposedBytes)
+	replaceTerm(&s.load.UnsentBytes, previous.load.UnsentBytes, next.load.UnsentBytes)
+	replaceTerm(&s.load.UnconfirmedBytes, previous.load.UnconfirmedBytes, next.load.UnconfirmedBytes)
+	replaceTerm(&s.groupCount, previous.groupCount, next.groupCount)
+	for class := range s.classBytes {
+		replaceTerm(&s.classBytes[class], previous.classBytes[class], next.classBytes[class])
+	}
+}
+
+func (s *shareSums) replaceShare(previous, next Share) {
+	s.replaceSums(createShareSums(previous), createShareSums(next))
 }
 
 // addRateSample records the rate of the confirmations over at least one round trip.

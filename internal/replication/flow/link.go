@@ -65,8 +65,8 @@ func (l *Link) SetRegion(region *Region) {
 	if l.inFlightBytes > 0 {
 		return
 	}
-	l.region.replaceShare(l.load, Share{})
-	region.replaceShare(Share{}, l.load)
+	l.region.replaceSums(l.shareSums, shareSums{})
+	region.replaceSums(shareSums{}, l.shareSums)
 	l.region = region
 }
 
