@@ -177,3 +177,8 @@ Rebalancing drains a node of single groups (`balance.go`).
 | A mirror's node lacks room for its copy, and a partner has room | That mirror |
 
 Write load moves no copy. A complete mirror stays until its replacement is complete, if another node has room. While any other mirror is replaced, writes wait for the standby.
+
+## The spread of a rebuild
+A test once saw one node take 0.22 of a lost node's rebuild, after mirrors' heartbeats were added to the fleet model. `TestLostNodeIsRebuiltByManyNodes` allows 0.20.
+The share depends on which node is lost: without those heartbeats, nine nodes of 16 gave 0.13 to 0.22, always with 15 sources and 15 destinations.
+Heartbeats between owners and mirrors changed none of the five results that were measured both ways. The limit of 0.20 thus describes the test's node, and is no general bound.
