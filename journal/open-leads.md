@@ -4,9 +4,7 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 
 | Area | Lead | Suspected place |
 |---|---|---|
-| Memory | Under a cap of 1 GiB, a node's resident memory peaked at 550 MiB, 38 MiB above the documented margin. No process ran out of memory | Go's limit is soft, and omits the binary's pages |
-| Flow | During a link cut, some volumes wrote a third of what they did before the fix of starvation (one run each) | `findAdmittingStream` |
-| Placement | With mirrors' heartbeats in the fleet model, one node's share of a rebuild is 0.22, against the test's limit of 0.20 | `TestLostNodeIsRebuiltByManyNodes` |
+| Memory | Under a cap of 1 GiB, with the cluster and fio on three cores, a node closed 1 or 2 of 24 connections with large mixed requests as stalled (fio failed in 4 of 6 runs). One run of 8 s took 102 s | `closeStalledConnections`, and TCP's backoff after a pause. fio may really have stalled |
 
 Reviews found these tests less strict than at a044907:
 
