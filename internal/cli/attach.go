@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -63,6 +65,8 @@ func (a *application) createProxyRunner(
 	runCommand func(ctx context.Context, opener *attach.Opener, arguments []string) error,
 ) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
+		// A script may close the output once it has the URI. A later log line must not end the process.
+		signal.Ignore(syscall.SIGPIPE)
 		node.ConfigureRuntime(0)
 		cluster, err := a.loadConfig()
 		if err != nil {

@@ -115,9 +115,10 @@ func (w *appendWriter) checkLossless(uri string) {
 
 // attachment is a running `epochvol attach --json`.
 type attachment struct {
-	cluster *testCluster
-	command *exec.Cmd
-	stdout  *bufio.Reader
+	cluster    *testCluster
+	command    *exec.Cmd
+	stdoutPipe io.Closer
+	stdout     *bufio.Reader
 	// stderr is valid once the process has exited.
 	stderr *bytes.Buffer
 	uri    string
@@ -152,7 +153,7 @@ func (c *testCluster) startAttachmentAs(identity, name string, flags ...string) 
 			c.t.Errorf("attach: %s", crash)
 		}
 	})
-	a := &attachment{cluster: c, command: command, stdout: bufio.NewReader(stdout), stderr: &stderr}
+	a := &attachment{cluster: c, command: command, stdoutPipe: stdout, stdout: bufio.NewReader(stdout), stderr: &stderr}
 	a.uri = decodeJSON[struct{ URI string }](c.t, a.readLine()).URI
 	return a
 }
