@@ -315,6 +315,8 @@ func validateDeviceRequest(request *Request, sizeBytes uint64) error {
 			return fmt.Errorf("%w: a flush has offset=%d length=%d, expected 0", ErrInvalid, request.Offset, request.Length)
 		}
 		return nil
+	case nbd.CommandPrepay:
+		return nil
 	case CommandRead, CommandWrite:
 		if request.Length > MaxPayloadBytes {
 			return fmt.Errorf("%w: length=%d exceeds %d", ErrInvalid, request.Length, MaxPayloadBytes)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"sync/atomic"
 	"time"
 
 	"github.com/epochvol/epochvol/client"
@@ -27,6 +28,8 @@ func getQualifiedName(device *client.Device) string {
 type backend struct {
 	device   *client.Device
 	isShared bool
+	budget   *nbd.SharedBudget
+	queue    *requestQueue
 }
 
 func (b backend) ListExports(context.Context, nbd.ClientInfo) ([]string, error) {
@@ -46,13 +49,16 @@ func (b backend) OpenExport(ctx context.Context, name string, _ nbd.ClientInfo, 
 	if err := b.device.GetError(); err != nil {
 		return nil, fmt.Errorf("%w: %w", nbd.ErrUnavailable, err)
 	}
-	return &export{backend: b, sizeBytes: uint64(sizeBytes)}, nil
+	return &export{backend: b, sizeBytes: uint64(sizeBytes), closed: make(chan struct{})}, nil
 }
 
 // export passes requests to the one device, whose single order makes multi-conn consistent.
 type export struct {
 	backend
 	sizeBytes uint64
+	closed    chan struct{}
+	// submitted, unless nil, is closed by the next request.
+	submitted atomic.Pointer[chan struct{}]
 	// peer and forwarded are nil unless the attachment is shared.
 	peer      nbd.Peer
 	forwarded *client.ForwardedClient
@@ -93,8 +99,11 @@ func (e *export) SubmitRequest(request *nbd.Request) {
 		request.Buffer = pool.AllocateDirtyBuffer(int(request.Length))
 		request.Data = request.Buffer.Data
 	}
+	defer e.signalSubmission()
+	e.queue.addRequest(request, 1)
 	sendReply := request.OnComplete
 	request.OnComplete = func(request *nbd.Request) {
+		e.queue.addRequest(request, -1)
 		// An error reply would claim that the write has no effect, which is unknown.
 		if errors.Is(request.Err, client.ErrGenerationChanged) || errors.Is(request.Err, client.ErrDeviceClosed) ||
 			errors.Is(request.Err, client.ErrOutcomeUnknown) || errors.Is(request.Err, nbd.ErrExportRefused) {
@@ -111,6 +120,7 @@ func (e *export) SubmitRequest(request *nbd.Request) {
 
 // Close cancels the unanswered writes of a shared attachment's client, unless NBD_CMD_DISC follows them.
 func (e *export) Close() {
+	close(e.closed)
 	if e.forwarded != nil && !e.peer.HasRequestedDisconnection() {
 		e.forwarded.CancelWrites()
 	}

@@ -104,7 +104,8 @@ func (o *Opener) openVolume(ctx context.Context, proxy *Proxy, options client.At
 	}
 	proxy.Device = device
 	proxy.listener = reactor.AdoptListener(proxy.listener)
-	o.createServer(proxy, getQualifiedName(device), nbd.ServerOptions{Backend: backend{device, options.IsShared}, SharedBudget: o.budget})
+	volume := backend{device: device, isShared: options.IsShared, budget: o.budget, queue: newRequestQueue()}
+	o.createServer(proxy, getQualifiedName(device), nbd.ServerOptions{Backend: volume, SharedBudget: o.budget})
 	return nil
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/epochvol/epochvol/client"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func TestStalledVolumesShareOneBudgetAndLeaveSomeToOthers(t *testing.T) {
@@ -34,8 +33,21 @@ func checkWritesBesideWaitingVolumes(t *testing.T, stalledCount int, stalledNode
 }
 
 func TestLimitedVolumesLeaveMemoryToFasterLimitedVolume(t *testing.T) {
-	knownissue.ExpectFailure(t, "Limited volumes can delay a faster limited volume of their host",
-		writeBesideWaitingVolumes(t, 128, "north-1", 64<<10, 0, 7<<20, 5*time.Second))
+	nbdtest.RequireSuccess(t, writeBesideWaitingVolumes(t, 128, "north-1", 64<<10, 0, 7<<20, 5*time.Second))
+}
+
+// exhaustedBackend throttles the requests of each volume but "healthy" forever.
+type exhaustedBackend struct{ nbd.Backend }
+
+type exhaustedExport struct{ nbd.Export }
+
+func (b exhaustedBackend) OpenExport(ctx context.Context, name string, info nbd.ClientInfo, disconnect func()) (nbd.Export, error) {
+	export, err := b.Backend.OpenExport(ctx, name, info, disconnect)
+	return exhaustedExport{export}, err
+}
+
+func (e exhaustedExport) ThrottleRequest(nbd.Command, uint32, func()) bool {
+	return e.GetInfo().Volume != "healthy"
 }
 
 // writeBesideWaitingVolumes returns an error unless the volume with maxBandwidthBytes completes its writes within timeout.
@@ -44,7 +56,11 @@ func writeBesideWaitingVolumes(
 ) error {
 	const maxRequestBytes, writeCount, writeBytes = 128 << 20, 24, 1 << 20
 	controller, owners := nbdtest.StartController(t), nbdtest.NewBackend()
-	server := nbdtest.StartServer(t, nbd.ServerOptions{Backend: owners})
+	options := nbd.ServerOptions{Backend: owners}
+	if maxBandwidthBytes > 0 { // The volumes share a node that answers, so only their limits delay them.
+		options.Backend = exhaustedBackend{owners}
+	}
+	server := nbdtest.StartServer(t, options)
 	clusterClient, err := client.NewClient(controller.Cluster)
 	nbdtest.RequireSuccess(t, err)
 	t.Cleanup(clusterClient.Close)

@@ -148,11 +148,7 @@ func (s *Server) CloseConnections() {
 }
 
 // GetPooledBytes returns the usage that Limits.MaxRequestBytes bounds.
-func (s *Server) GetPooledBytes() int64 {
-	s.budget.mutex.Lock()
-	defer s.budget.mutex.Unlock()
-	return s.budget.used[resourceRequestBytes] + s.budget.usedOverdraftBytes + s.budget.usedReserveBytes
-}
+func (s *Server) GetPooledBytes() int64 { return s.budget.getRequestBytes() }
 
 // ServeConnections accepts connections until ctx ends, and then returns nil. Before it returns, it closes
 // listener, every connection and every export. It does not wait for pending requests.

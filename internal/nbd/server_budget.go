@@ -101,6 +101,17 @@ func NewSharedBudget(maxRequestBytes, maxSocketBytes int64) *SharedBudget {
 	return &SharedBudget{budget}
 }
 
+// IsMemoryScarce reports whether requests hold at least a quarter of maxRequestBytes.
+func (b *SharedBudget) IsMemoryScarce() bool {
+	return b.budget.getRequestBytes() >= b.budget.limits.MaxRequestBytes/4
+}
+
+func (s *serverBudget) getRequestBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.used[resourceRequestBytes] + s.usedOverdraftBytes + s.usedReserveBytes
+}
+
 func newServerBudget(limits *Limits) *serverBudget {
 	return &serverBudget{
 		limits: limits,

@@ -169,7 +169,7 @@ func (d *requestDecoder) advancePayload(byteCount int) error {
 		c.unansweredWriteCount.Add(1)
 	}
 	switch {
-	case request.Err != nil:
+	case request.Err != nil, request.Command == CommandPrepay:
 		request.CompleteRequest(request.Err)
 	case c.orderQueue.requestCount.Load() > 0:
 		c.enqueueInOrder(request)
@@ -231,6 +231,11 @@ func validateRequest(header requestHeader, info ExportInfo, features negotiatedF
 		if header.length > MaxPayloadBytes {
 			return ErrInvalid
 		}
+	case CommandPrepay:
+		if !features.hasSequences || header.length > MaxPayloadBytes {
+			return ErrInvalid
+		}
+		return nil
 	case CommandFlush, CommandTrim:
 	case CommandWriteZeroes:
 		allowedFlags |= flagNoHole | flagFastZero

@@ -1,5 +1,22 @@
 package nbd
 
+import "slices"
+
+// CommandPrepay is a private command that needs the session option. It waits for the export's limits in
+// place of a later request of the connection, whose GetChargedBytes is its Length.
+const CommandPrepay Command = 0x4550 // "EP"
+
+// maxPrepaymentCount bounds the unused prepayments of a connection. Another one discards the oldest.
+const maxPrepaymentCount = 8
+
+// GetChargedBytes returns what a request costs of a limit on bandwidth.
+func GetChargedBytes(command Command, length uint32) uint32 {
+	if command == CommandRead || command == CommandWrite {
+		return length
+	}
+	return 0
+}
+
 // Throttler is an optional interface of an Export.
 type Throttler interface {
 	// ThrottleRequest is called for the header of each valid request, and must not block. If it
@@ -12,15 +29,31 @@ type requestThrottle struct {
 	throttler Throttler
 	resumed   chan struct{}
 	resume    func()
+	// prepayments has the Length of each unused CommandPrepay.
+	prepayments []uint32
 }
 
 func newRequestThrottle(export Export) requestThrottle {
 	throttler, _ := export.(Throttler)
 	resumed := make(chan struct{}, 1)
-	return requestThrottle{throttler, resumed, func() { notifyChannel(resumed) }}
+	return requestThrottle{throttler: throttler, resumed: resumed, resume: func() { notifyChannel(resumed) }}
 }
 
 // startRequest returns true if the request must wait for t.resumed.
 func (t *requestThrottle) startRequest(header requestHeader) (isDelayed bool) {
+	if header.command == CommandPrepay {
+		t.prepayments = append(t.prepayments[max(len(t.prepayments)+1-maxPrepaymentCount, 0):], header.length)
+		header.command = CommandWrite
+	} else if header.command != CommandFlush && t.usePrepayment(GetChargedBytes(header.command, header.length)) {
+		return false
+	}
 	return t.throttler != nil && t.throttler.ThrottleRequest(header.command, header.length, t.resume)
+}
+
+func (t *requestThrottle) usePrepayment(chargedBytes uint32) (isFound bool) {
+	index := slices.Index(t.prepayments, chargedBytes)
+	if index >= 0 {
+		t.prepayments = slices.Delete(t.prepayments, index, index+1)
+	}
+	return index >= 0
 }
