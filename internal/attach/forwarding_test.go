@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -114,6 +115,20 @@ func TestNewWriterDoesNotWaitForTheWholeQueueOfASharedAttachment(t *testing.T) {
 	for range 3 {
 		nbdtest.RequireSuccess(t, writeOnce(t.Context(), uri, 5*time.Second))
 		nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, replies))
+	}
+}
+
+// A new connection would restart each wait of a write: for its transfer, a limit or the owner's memory.
+func TestNewWritersDoNotEndTheConnectionOfASharedAttachment(t *testing.T) {
+	owner := startGatedOwner(t)
+	proxy := startSharedProxy(t, owner.controller, false)
+	guest, expected := dialWriter(t, proxy.URI), owner.backend.GetClients()[0]
+	for _, uri := range []string{owner.getURI(), proxy.URI, startSharedProxy(t, owner.controller, false).URI} {
+		dialWriter(t, uri)
+		nbdtest.RequireSuccess(t, guest.WriteData(t.Context(), []byte("data"), 0))
+	}
+	if actual := owner.backend.GetClients(); !slices.Contains(actual, expected) {
+		t.Errorf("the owner has the connections %v, expected %v among them", actual, expected)
 	}
 }
 

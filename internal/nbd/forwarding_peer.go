@@ -35,10 +35,10 @@ func (c *connection) checkClientOpen(isRequired bool) (isConfirmed bool, _ error
 	if isLocal, err := network.CheckLocalPeerOpen(c.socket); isLocal {
 		return true, err
 	}
+	c.probeMutex.Lock()
+	defer c.probeMutex.Unlock()
 	if !isRequired && c.probeCount.Load() > 0 {
 		return false, network.CheckPeerOpen(c.socket)
 	}
-	c.probeMutex.Lock()
-	defer c.probeMutex.Unlock()
 	return c.probePeer()
 }
