@@ -10,7 +10,11 @@ import (
 )
 
 // Only a candidate can measure what a fetch adds to its store, and it refuses one that does not fit.
-// The coordinator orders the attempts.
+// The coordinator orders the attempts. Even a full standby is first: its fetch may free space, and as the only
+// follower of a promoted witness it would take no write.
+
+// spaceRefusalFormatVersion is the first version whose nodes refuse a fetch.
+const spaceRefusalFormatVersion = 3
 
 // spaceRefusals holds, by node name, when a fetch of the group's epoch last failed for lack of space.
 type spaceRefusals map[string]time.Duration
@@ -46,7 +50,8 @@ func (c *Coordinator) getRefusalTime(r *recovery, replica *sealedReplica) time.D
 // hasSpaceToFetch reports whether nothing suggests that replica lacks space as the candidate of r.
 func (c *Coordinator) hasSpaceToFetch(r *recovery, replica *sealedReplica) bool {
 	n := c.findStore(replica.member)
-	isFull := n != nil && n.status.GetIsFull() || c.getRefusalTime(r, replica) > 0
+	isAssumedFull := n != nil && n.status.GetIsFull() && n.status.MaxFormatVersion < spaceRefusalFormatVersion
+	isFull := isAssumedFull || c.getRefusalTime(r, replica) > 0
 	return !isFull || replica.getCompleteEnd() >= r.choice.fork
 }
 
@@ -61,16 +66,18 @@ func (c *Coordinator) isBetterCandidate(r *recovery, replica, other *sealedRepli
 	return replica.getCompleteEnd() > other.getCompleteEnd()
 }
 
-// getMaxFill keeps a candidate out of its node's reserves until each replica that has less to fetch has refused.
+// getMaxFill lets a candidate take the space of its node's own volumes only after its first refusal, and so after the others'.
 func (c *Coordinator) getMaxFill(r *recovery) capacity.Percent {
-	hasAlternative := slices.ContainsFunc(r.replicas, func(replica *sealedReplica) bool {
-		hasLessToFetch := replica.getCompleteEnd() > r.candidate.getCompleteEnd()
-		return replica.member.Region != r.record.Owner.Region && hasLessToFetch && c.getRefusalTime(r, replica) == 0
-	})
-	if hasAlternative {
+	hasLessToFetch := func(replica *sealedReplica) bool {
+		return replica.member.Region != r.record.Owner.Region && replica.getCompleteEnd() > r.candidate.getCompleteEnd()
+	}
+	switch {
+	case c.getRefusalTime(r, r.candidate) > 0:
+		return 100
+	case slices.ContainsFunc(r.replicas, hasLessToFetch):
 		return capacity.CopyStartLimit
 	}
-	return 100
+	return capacity.OwnerLimit
 }
 
 // repeatForcedSeals seals again for each recovery that may choose a state which a fetch could overwrite.

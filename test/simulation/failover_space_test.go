@@ -55,29 +55,32 @@ func (c *scenario) useGroupBesideWitnessNeighbor() {
 	c.useLargeGroup(25)
 }
 
-// checkWitnessTakesTrimmedGroup lets a full standby miss trims, so that its own size overstates the group's.
-func (c *scenario) checkWitnessTakesTrimmedGroup(leaderRegion int) error {
-	for c.quorum.leader.host.region != leaderRegion {
-		c.electLeader(0)
+// The full standby has missed trims, and overwrites that alone would exceed its node.
+func TestFailoverFreesAFullStandbyThatMissedTrims(t *testing.T) {
+	t.Parallel()
+	for name, leaderRegion := range map[string]int{"surviving leader": west, "new leader": east} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 1, 3*time.Second, func(c *scenario) {
+				for c.quorum.leader.host.region != leaderRegion {
+					c.electLeader(0)
+				}
+				c.waitUntilRepaired()
+				c.useGroupBesideWitnessNeighbor()
+				c.loseRegionAfterMissedWrites(97, 55, func(volumes []*wire.VolumeRecord) {
+					c.applyToVolumes(c.group, nbd.CommandWrite, volumes[:3])
+					c.applyToVolumes(c.group, nbd.CommandTrim, volumes[3:])
+				})
+				c.blockSessions(nil)
+				if standbyPercent, _ := c.watchFollowerFills(20 * time.Second); standbyPercent >= 100 || c.group.record.Epoch == 1 {
+					c.reportFailure("epoch=%d after the standby's fill reached %d%%", c.group.record.Epoch, standbyPercent)
+				}
+				c.task.SleepFor(lossWindow)
+				for _, g := range c.groups[1:] {
+					c.applyToVolumes(g, nbd.CommandWrite, g.record.Volumes[:1])
+				}
+			})
+		})
 	}
-	c.waitUntilRepaired()
-	c.useGroupBesideWitnessNeighbor()
-	c.loseRegionBesideSmallWitness(97, nbd.CommandTrim, len(c.group.record.Volumes)-1)
-	c.waitUntilTrue("the failover has ended", func() bool { return c.group.record.Epoch > 1 })
-	if !c.isOwnedBy(c.witness) {
-		return errors.New("the full standby has fetched, although the witness had space")
-	}
-	return nil
-}
-
-func TestFailoverUsesAWitnessThatHoldsTheTrimmedGroup(t *testing.T) {
-	runScenario(t, 1, 3*time.Second, func(c *scenario) { c.requireSuccess(c.checkWitnessTakesTrimmedGroup(west)) })
-}
-
-func TestNewLeaderUsesAWitnessThatHoldsTheTrimmedGroup(t *testing.T) {
-	runScenario(t, 1, 3*time.Second, func(c *scenario) {
-		c.requireSuccess(c.checkWitnessTakesTrimmedGroup(east))
-	})
 }
 
 func TestFailoverUsesTheStandbysReserveIfTheWitnessIsTooSmall(t *testing.T) {

@@ -72,6 +72,9 @@ func (m *Manager) getUnreservedBytes(limit capacity.Percent) int64 {
 // reserveFetchSpace returns errStoreFull if the result of fetch would exceed its MaxFillPercent.
 func (g *Group) reserveFetchSpace(task *eventloop.Task, fetch *wire.GroupFetch) error {
 	m, spans, limit := g.manager, g.listFetchSpans(fetch), capacity.Percent(fetch.MaxFillPercent)
+	if len(spans) == 0 && 0 < limit && limit < 100 && m.getUnreservedBytes(capacity.OwnerLimit) < 0 {
+		return fmt.Errorf("node %s: %w", m.options.NodeName, errStoreFull)
+	}
 	if len(spans) == 0 || limit == 0 {
 		return nil
 	}
