@@ -30,6 +30,7 @@ type backend struct {
 	isShared bool
 	budget   *nbd.SharedBudget
 	queue    *requestQueue
+	writes   *unansweredWrites
 }
 
 func (b backend) ListExports(context.Context, nbd.ClientInfo) ([]string, error) {
@@ -49,7 +50,9 @@ func (b backend) OpenExport(ctx context.Context, name string, _ nbd.ClientInfo, 
 	if err := b.device.GetError(); err != nil {
 		return nil, fmt.Errorf("%w: %w", nbd.ErrUnavailable, err)
 	}
-	return &export{backend: b, sizeBytes: uint64(sizeBytes), closed: make(chan struct{})}, nil
+	return &export{
+		backend: b, sizeBytes: uint64(sizeBytes), closed: make(chan struct{}), openWriteNumber: b.writes.getLastNumber(),
+	}, nil
 }
 
 // export passes requests to the one device, whose single order makes multi-conn consistent.
@@ -57,6 +60,8 @@ type export struct {
 	backend
 	sizeBytes uint64
 	closed    chan struct{}
+	// openWriteNumber is that of the last write that preceded the connection.
+	openWriteNumber uint64
 	// submitted, unless nil, is closed by the next request.
 	submitted atomic.Pointer[chan struct{}]
 	// peer and forwarded are nil unless the attachment is shared.
@@ -101,9 +106,11 @@ func (e *export) SubmitRequest(request *nbd.Request) {
 	}
 	defer e.signalSubmission()
 	e.queue.addRequest(request, 1)
+	write := e.writes.addWrite(request)
 	sendReply := request.OnComplete
 	request.OnComplete = func(request *nbd.Request) {
 		e.queue.addRequest(request, -1)
+		e.writes.removeWrite(write)
 		// An error reply would claim that the write has no effect, which is unknown.
 		if errors.Is(request.Err, client.ErrGenerationChanged) || errors.Is(request.Err, client.ErrDeviceClosed) ||
 			errors.Is(request.Err, client.ErrOutcomeUnknown) || errors.Is(request.Err, nbd.ErrExportRefused) {
@@ -111,11 +118,7 @@ func (e *export) SubmitRequest(request *nbd.Request) {
 		}
 		sendReply(request)
 	}
-	if e.forwarded != nil {
-		e.forwarded.SubmitRequest(request)
-	} else {
-		e.device.SubmitRequest(request)
-	}
+	e.forwardAfterEarlierWrites(request)
 }
 
 // Close cancels the unanswered writes of a shared attachment's client, unless NBD_CMD_DISC follows them.

@@ -13,12 +13,16 @@ import (
 
 // startSharedProxy attaches the volume db.
 func startSharedProxy(t *testing.T, controller *nbdtest.Controller, hasRemoteClients bool) *Proxy {
+	return startProxy(t, controller, client.AttachOptions{IsShared: true}, hasRemoteClients)
+}
+
+func startProxy(t *testing.T, controller *nbdtest.Controller, options client.AttachOptions, hasRemoteClients bool) *Proxy {
 	clusterClient, err := client.NewClient(controller.Cluster)
 	nbdtest.RequireSuccess(t, err)
 	t.Cleanup(clusterClient.Close)
 	opener, err := NewOpener(controller.Cluster, clusterClient, slog.New(slog.DiscardHandler))
 	nbdtest.RequireSuccess(t, err)
-	proxy, err := opener.OpenProxy(t.Context(), Target{Name: "db", Address: "127.0.0.1:0"}, client.AttachOptions{IsShared: true})
+	proxy, err := opener.OpenProxy(t.Context(), Target{Name: "db", Address: "127.0.0.1:0"}, options)
 	nbdtest.RequireSuccess(t, err)
 	if hasRemoteClients {
 		nbdtest.RequireSuccess(t, proxy.listener.Close())

@@ -104,7 +104,9 @@ func (o *Opener) openVolume(ctx context.Context, proxy *Proxy, options client.At
 	}
 	proxy.Device = device
 	proxy.listener = reactor.AdoptListener(proxy.listener)
-	volume := backend{device: device, isShared: options.IsShared, budget: o.budget, queue: newRequestQueue()}
+	volume := backend{
+		device: device, isShared: options.IsShared, budget: o.budget, queue: newRequestQueue(), writes: &unansweredWrites{},
+	}
 	o.createServer(proxy, getQualifiedName(device), nbd.ServerOptions{Backend: volume, SharedBudget: o.budget})
 	return nil
 }

@@ -9,6 +9,8 @@ import (
 // A write that had its sequence when its client was fenced still takes effect, and reads see it only
 // once it is acknowledged. Until then the owner accepts no connection to, and starts no read of, that
 // volume, or the volume would change under its remaining clients and its next holder or tenant.
+// The same holds for the write of a client that has closed, which the owner may not have noticed.
+// So a read also waits for the writes that overlap it and had sequences when its connection opened.
 
 type attachmentState struct {
 	// version is the highest attachment version that the owner has applied.
@@ -24,6 +26,8 @@ type attachmentState struct {
 type deferredRead struct {
 	handle  *Handle
 	request *blockio.Request
+	// overlappingSequence is the result of findOverlappingWrite.
+	overlappingSequence store.Sequence
 }
 
 // noteAttachments requires that the handles which catalog revokes are closed.
@@ -53,16 +57,29 @@ func (o *owner) endFencedWrite(volumeID store.VolumeID) {
 	}
 }
 
-// deferRead holds request and returns true if the volume may have a fenced write that is not yet
+// deferRead holds request and returns true if a fenced or an earlier overlapping write may not yet be
 // readable. An owner without a lease may not know of a fence that has already ended.
 func (o *owner) deferRead(h *Handle, request *blockio.Request) bool {
 	a := &o.attachments
+	overlappingSequence := o.findOverlappingWrite(h, request)
 	isDeferred := o.acknowledged < o.appended &&
-		(o.acknowledged < a.fencedSequences[h.volume] || !o.canServe(o.engine.getTime()))
+		(o.acknowledged < max(a.fencedSequences[h.volume], overlappingSequence) || !o.canServe(o.engine.getTime()))
 	if isDeferred {
-		a.deferredReads = append(a.deferredReads, deferredRead{h, request})
+		a.deferredReads = append(a.deferredReads, deferredRead{h, request, overlappingSequence})
 	}
 	return isDeferred
+}
+
+// findOverlappingWrite returns the last unacknowledged sequence through h.openSequence that request would read, or 0.
+func (o *owner) findOverlappingWrite(h *Handle, request *blockio.Request) store.Sequence {
+	endOffset := request.Offset + uint64(request.Length)
+	for sequence := h.openSequence; sequence > o.acknowledged; sequence-- {
+		record := &o.getEntry(sequence).record
+		if record.Volume == h.volume && max(record.Offset, request.Offset) < min(record.Offset+record.Length, endOffset) {
+			return sequence
+		}
+	}
+	return 0
 }
 
 // resumeDeferredReads follows each acknowledgement, and the end of the ownership.
@@ -70,9 +87,12 @@ func (o *owner) resumeDeferredReads() {
 	reads := o.attachments.deferredReads
 	o.attachments.deferredReads = nil
 	for _, read := range reads {
-		if o.isFenced || read.handle.isClosed {
+		switch {
+		case o.isFenced || read.handle.isClosed:
 			read.request.CompleteRequest(blockio.ErrDisconnected)
-		} else {
+		case o.acknowledged < read.overlappingSequence:
+			o.attachments.deferredReads = append(o.attachments.deferredReads, read)
+		default:
 			read.handle.ServeRead(read.request)
 		}
 	}

@@ -43,6 +43,8 @@ type Handle struct {
 	index int
 	// hasSubmittedWrite spares other handles the search of all waiting writes when they close.
 	hasSubmittedWrite bool
+	// openSequence is the owner's last sequence when the handle opened.
+	openSequence store.Sequence
 	// lastInheritedNumber is the highest write number that the session's earlier connections left in the log.
 	lastInheritedNumber uint64
 	// notifySequence is nil without WatchSequences.
@@ -93,7 +95,7 @@ func (h *Handle) bindSource(drillID uint64) {
 			return isPinned && g.getCompleteEnd() >= h.pinnedSequence
 		}
 	default:
-		h.owner = g.owner
+		h.owner, h.openSequence = g.owner, g.owner.appended
 		h.isSourceHeld = func() bool { return !h.owner.isFenced }
 	}
 }
