@@ -226,7 +226,7 @@ func (d *Device) applyVolume(volume *epochvolv1.Volume) {
 	switch {
 	case isClosed(d.settled):
 	case volume == nil:
-		d.endGeneration("volume %q was deleted", d.name)
+		d.endGeneration("volume %q was deleted, or moved to another tenant", d.name)
 	case volume.GetId() != d.volumeID:
 		d.endGeneration("volume %q was deleted and created again", d.name)
 	case volume.GetGeneration() < d.generation:

@@ -1,7 +1,6 @@
 package attach
 
 import (
-	"log/slog"
 	"sync"
 	"testing"
 
@@ -17,12 +16,7 @@ func startSharedProxy(t *testing.T, controller *nbdtest.Controller, hasRemoteCli
 }
 
 func startProxy(t *testing.T, controller *nbdtest.Controller, options client.AttachOptions, hasRemoteClients bool) *Proxy {
-	clusterClient, err := client.NewClient(controller.Cluster)
-	nbdtest.RequireSuccess(t, err)
-	t.Cleanup(clusterClient.Close)
-	opener, err := NewOpener(controller.Cluster, clusterClient, slog.New(slog.DiscardHandler))
-	nbdtest.RequireSuccess(t, err)
-	proxy, err := opener.OpenProxy(t.Context(), Target{Name: "db", Address: "127.0.0.1:0"}, options)
+	proxy, err := createOpener(t, controller).OpenProxy(t.Context(), Target{Name: "db", Address: "127.0.0.1:0"}, options)
 	nbdtest.RequireSuccess(t, err)
 	if hasRemoteClients {
 		nbdtest.RequireSuccess(t, proxy.listener.Close())

@@ -128,6 +128,7 @@ func (h *Host) addAttachment(ctx context.Context, request AddRequest) (Status, e
 		if status.State != stateFailed {
 			return Status{}, fmt.Errorf("%s is already attached on this host", request.Name)
 		}
+		previous.cancel() // A failed snapshot still listens, to give its clients the reason.
 		<-previous.done
 	}
 	options := client.AttachOptions{IsShared: request.IsShared, IsTakeover: request.IsTakeover, Host: request.Host}

@@ -54,6 +54,11 @@ func (e *entry) getStatus() Status {
 		return Status{Name: e.Name, State: stateAttaching, Error: e.lastError}
 	}
 	connectionCount := e.proxy.server.GetConnectionCount()
+	if e.proxy.snapshot != nil {
+		if err := e.proxy.snapshot.notFoundError.Load(); err != nil {
+			return Status{Name: e.Name, State: stateFailed, ConnectionCount: connectionCount, Error: (*err).Error()}
+		}
+	}
 	return Status{Name: e.Name, State: stateServing, URI: e.proxy.URI, ConnectionCount: connectionCount}
 }
 
@@ -99,6 +104,11 @@ func (e *entry) serveProxy(ctx context.Context) error {
 		e.host.mutex.Unlock()
 	}
 	e.host.opener.logger.Info("serving", "attachment", e.Name, "uri", e.proxy.URI)
+	if e.proxy.snapshot != nil {
+		watchContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go e.proxy.snapshot.watchSnapshot(watchContext, snapshotCheckInterval)
+	}
 	err := e.proxy.ServeClients(ctx)
 	if e.proxy.Device != nil {
 		e.host.followEndedDevice(e.proxy.Device)

@@ -68,6 +68,8 @@ type Proxy struct {
 	URI string
 	// Device is nil for a snapshot.
 	Device *client.Device
+	// snapshot is nil for a volume.
+	snapshot *snapshotSource
 	// target has the bound address and the snapshot's ID.
 	target   Target
 	listener net.Listener
@@ -116,13 +118,14 @@ func (o *Opener) openSnapshot(ctx context.Context, proxy *Proxy, options client.
 	if options.IsTakeover {
 		return fmt.Errorf("attach snapshot %q: --takeover applies only to a volume", name)
 	}
-	source := snapshotSource{client: o.client, network: o.network, id: proxy.target.SnapshotID}
+	source := &snapshotSource{client: o.client, network: o.network, id: proxy.target.SnapshotID}
 	source.volumeName, source.snapshotName, _ = strings.Cut(name, "+")
 	snapshot, _, err := source.getSnapshot(ctx)
 	if err != nil {
 		return fmt.Errorf("attach snapshot %q: %w", name, err)
 	}
 	source.id, proxy.target.SnapshotID = snapshot.GetId(), snapshot.GetId()
+	proxy.snapshot = source
 	relay := &nbd.Relay{ExportName: name, FindExport: source.findExport, WaitUntilMoved: source.waitUntilMoved}
 	// A later proxy at the same address refuses this name if it serves another snapshot.
 	relay.QualifiedName = wire.QualifySnapshotName(name, source.id)

@@ -4,13 +4,18 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/client"
+	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/network"
 )
+
+const snapshotCheckInterval = 30 * time.Second
 
 // snapshotSource locates one snapshot of one volume.
 type snapshotSource struct {
@@ -19,10 +24,12 @@ type snapshotSource struct {
 	volumeName, snapshotName string
 	// id excludes a later snapshot of the same name, unless it is 0.
 	id uint64
+	// notFoundError is nil unless the last answered lookup of findExport found no such snapshot.
+	notFoundError atomic.Pointer[error]
 }
 
 // getSnapshot also returns the name of the node that serves it.
-func (s snapshotSource) getSnapshot(ctx context.Context) (*epochvolv1.Snapshot, string, error) {
+func (s *snapshotSource) getSnapshot(ctx context.Context) (*epochvolv1.Snapshot, string, error) {
 	snapshot, nodeName, err := s.client.LocateSnapshot(ctx, s.volumeName, s.snapshotName)
 	if err == nil && s.id != 0 && snapshot.GetId() != s.id {
 		return nil, "", connect.NewError(connect.CodeNotFound,
@@ -32,15 +39,26 @@ func (s snapshotSource) getSnapshot(ctx context.Context) (*epochvolv1.Snapshot, 
 }
 
 // findExport is nbd.Relay.FindExport.
-func (s snapshotSource) findExport(ctx context.Context) (string, *tls.Config, error) {
+func (s *snapshotSource) findExport(ctx context.Context) (string, *tls.Config, error) {
 	snapshot, nodeName, err := s.getSnapshot(ctx)
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		s.notFoundError.Store(&err)
+	}
 	if err != nil {
 		return "", nil, err
 	}
+	s.notFoundError.Store(nil)
 	return snapshot.GetUri(), s.network.GetNBDClientTLSConfig(nodeName), nil
 }
 
+// watchSnapshot keeps notFoundError current while no client connects, until ctx ends.
+func (s *snapshotSource) watchSnapshot(ctx context.Context, interval time.Duration) {
+	for clock.SleepFor(ctx, interval) {
+		_, _, _ = s.findExport(ctx)
+	}
+}
+
 // waitUntilMoved is nbd.Relay.WaitUntilMoved.
-func (s snapshotSource) waitUntilMoved(ctx context.Context, uri string) bool {
+func (s *snapshotSource) waitUntilMoved(ctx context.Context, uri string) bool {
 	return s.client.WaitUntilOwnerChanged(ctx, s.volumeName, uri)
 }

@@ -4,12 +4,47 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
+	"time"
+
+	"connectrpc.com/connect"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/client"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
 )
+
+func createOpener(t *testing.T, controller *nbdtest.Controller) *Opener {
+	clusterClient, err := client.NewClient(controller.Cluster)
+	nbdtest.RequireSuccess(t, err)
+	t.Cleanup(clusterClient.Close)
+	opener, err := NewOpener(controller.Cluster, clusterClient, slog.New(slog.DiscardHandler))
+	nbdtest.RequireSuccess(t, err)
+	return opener
+}
+
+func TestSnapshotOfUnlistedVolumeIsFailed(t *testing.T) {
+	controller := nbdtest.StartController(t)
+	controller.EditVolume("db", func(*epochvolv1.Volume) {})
+	host := &Host{
+		opener: createOpener(t, controller), directory: t.TempDir(),
+		entries: map[string]*entry{}, reservedNames: map[string]struct{}{},
+	}
+	request := AddRequest{Target: Target{Name: "db+nightly", Address: "127.0.0.1:0"}}
+	_, err := host.addAttachment(t.Context(), request)
+	nbdtest.RequireSuccess(t, err)
+	added, _ := host.findEntry(request.Name)
+	go added.proxy.snapshot.watchSnapshot(t.Context(), time.Millisecond)
+
+	controller.RemoveVolume("db")
+	nbdtest.WaitUntil(t, "the attachment failed", func() bool {
+		_, status := host.findEntry(request.Name)
+		return status.State == stateFailed
+	})
+	if _, err = host.addAttachment(t.Context(), request); connect.CodeOf(err) != connect.CodeNotFound {
+		t.Fatalf("the second addition returned %v, expected not_found", err)
+	}
+}
 
 func TestSnapshotProxyDisconnectsReaderOfSilentFormerOwner(t *testing.T) {
 	controller, backend := nbdtest.StartController(t), nbdtest.NewBackend()
@@ -19,12 +54,7 @@ func TestSnapshotProxyDisconnectsReaderOfSilentFormerOwner(t *testing.T) {
 		controller.EditVolume("db", func(volume *epochvolv1.Volume) { volume.Uri = uri })
 	}
 	startOwner()
-	clusterClient, err := client.NewClient(controller.Cluster)
-	nbdtest.RequireSuccess(t, err)
-	t.Cleanup(clusterClient.Close)
-	opener, err := NewOpener(controller.Cluster, clusterClient, slog.New(slog.DiscardHandler))
-	nbdtest.RequireSuccess(t, err)
-	proxy, err := opener.OpenProxy(t.Context(), Target{Name: "db+nightly", Address: "127.0.0.1:0"}, client.AttachOptions{})
+	proxy, err := createOpener(t, controller).OpenProxy(t.Context(), Target{Name: "db+nightly", Address: "127.0.0.1:0"}, client.AttachOptions{})
 	nbdtest.RequireSuccess(t, err)
 	var server sync.WaitGroup
 	t.Cleanup(server.Wait)
