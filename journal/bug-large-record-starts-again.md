@@ -23,3 +23,4 @@ The first fix kept four records of each kind, so a fifth used the link and was t
 **Cost.** A follower can hold its 256 MiB for each of the two other regions. While one region's interrupted records fill that share, its other large writes go to the witness or wait, for a minute at most.
 
 **Tests.** `TestLogContinuesALargeRecordBesideOtherInterruptedOnes`, `TestNextSessionContinuesItsLargeRecordBeforeItBeginsAnother` and `TestLargeRecordContinuesInTheNextSession`.
+On real processes, eight writes of 4 MiB across repeated partitions took 41 s before and 43 s after the change, in one run each. That run probably never had five partial records.
