@@ -96,6 +96,22 @@ func TestDrillEndsAtDurationOrFailedRenewal(t *testing.T) {
 	mock.runCommand("drill db", "", 1, "the drill has closed")
 }
 
+func TestDrillClosesAfterDeletionOfItsVolume(t *testing.T) {
+	t.Parallel()
+	mock := startMockAdminCluster(t)
+	handleCall(mock, func(request *epochvolv1.UpdateDrillRequest) (*epochvolv1.UpdateDrillResponse, error) {
+		if request.GetIsRenewal() {
+			return nil, connect.NewError(connect.CodeNotFound, errors.New("volume data does not exist"))
+		}
+		return &epochvolv1.UpdateDrillResponse{Group: "db"}, nil
+	})
+	mock.runCommand("drill data", "", 1, "does not exist")
+	requests := getRequests[*epochvolv1.UpdateDrillRequest](mock)
+	if last := requests[len(requests)-1]; last.GetTarget() != "group:db" || last.GetLifetimeSeconds() != 0 {
+		t.Fatalf("the last request is %v, expected the closing of the drill of group:db", last)
+	}
+}
+
 func TestNodeAdministration(t *testing.T) {
 	mock := startMockAdminCluster(t)
 	answerCall[epochvolv1.AddNodeRequest](mock, &epochvolv1.AddNodeResponse{})

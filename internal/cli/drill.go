@@ -41,7 +41,11 @@ func newDrillCommand(app *application) *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("open drill of %s: %w", target, err)
 		}
-		defer app.closeDrill(ctx, admin, target, drill.GetNode(), drillID)
+		closeTarget := target
+		if drill.GetGroup() != "" {
+			closeTarget = epochvolv1.GroupTargetPrefix + drill.GetGroup() // The volume can be deleted first.
+		}
+		defer app.closeDrill(ctx, admin, closeTarget, drill.GetNode(), drillID)
 		if *isJSON {
 			err = app.printJSON(convertMessage(drill))
 		} else {

@@ -189,7 +189,7 @@ func describeLossBounds(report *epochvolv1.Failover) [][2]string {
 	if bound := report.GetAcknowledgedUntilTime(); bound != nil {
 		// The format truncates, and an upper bound must be rounded up.
 		roundedUp := timestamppb.New(bound.AsTime().Add(time.Millisecond - 1))
-		acknowledged = "no write after " + formatTimestamp(roundedUp)
+		acknowledged = "no write sent after " + formatTimestamp(roundedUp)
 	}
 	if report.GetAreFlushedWritesPreserved() || report.LostWriteCount != nil && *report.LostWriteCount == 0 {
 		flushed = "none was lost"

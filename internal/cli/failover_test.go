@@ -59,7 +59,7 @@ func TestOpenReportShowsWhatIsKnown(t *testing.T) {
 		AcknowledgedUntilTime: &timestamppb.Timestamp{Seconds: 5, Nanos: 200_100_000},
 	}}})
 	mock.expectSuccess("failover list", "at least 1")
-	mock.expectSuccess("failover show db", "every write acknowledged before", ":01.100", "no write after", ":05.201", "none was lost", "1 client", "8192")
+	mock.expectSuccess("failover show db", "every write acknowledged before", ":01.100", "no write sent after", ":05.201", "none was lost", "1 client", "8192")
 	mock.expectJSON("failover show db", `"state":"open"`, `"lost_write_count":null`, `"lost_writes":[{"sequence":42,`, `"source":"client"`)
 	mock.expectFailure("failover export db --dir "+t.TempDir(), "is open")
 }

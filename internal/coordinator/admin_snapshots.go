@@ -42,6 +42,8 @@ func (c *Coordinator) CreateSnapshot(task *eventloop.Task, request *epochvolv1.C
 			return nil, nil
 		case existing.GetIsDeleting():
 			return nil, g.checkSnapshotNotDeleting(request.Name)
+		case existing != nil && g.record.Name != "":
+			return nil, createError(connect.CodeAlreadyExists, "group %s already has a snapshot %q", g.record.Name, request.Name)
 		case existing != nil:
 			return nil, createError(connect.CodeAlreadyExists, "%s already has a snapshot %q", request.Target, request.Name)
 		case len(g.record.Snapshots) >= maxSnapshotCount:
@@ -165,7 +167,7 @@ func (c *Coordinator) UpdateDrill(task *eventloop.Task, request *epochvolv1.Upda
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
 	response := &epochvolv1.UpdateDrillResponse{
-		Uris: map[string]string{}, Node: standby.record.Name, Region: standby.region.name,
+		Uris: map[string]string{}, Group: record.Name, Node: standby.record.Name, Region: standby.region.name,
 		Sequence: reply.Drill.GetSequence(), LastSurvivingWriteTime: wire.ConvertTime(reply.Drill.GetUnixNanoseconds()),
 	}
 	for _, volume := range record.Volumes {

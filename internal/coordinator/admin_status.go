@@ -126,6 +126,7 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 			unmirroredCount += volumeCount
 		}
 		c.countOpenFailovers(response, g)
+		c.describeRetainedFollowers(g, status, blockedReasons)
 		if g.blockedReason != "" {
 			firstBlocked = g
 			blockedGroupCount++
@@ -165,6 +166,22 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 	c.describeUsage(response, now)
 	response.LagBreaches = listLagBreaches(c.nodeList)
 	return response, blockedGroupCount
+}
+
+// describeRetainedFollowers adds to blockedReasons each draining node whose retired replica g still needs.
+func (c *Coordinator) describeRetainedFollowers(g *group, status *wire.GroupStatus, blockedReasons map[string]string) {
+	if status.GetProtection() == wire.Protection_PROTECTION_PROTECTED {
+		return
+	}
+	for _, follower := range g.record.Followers {
+		if follower.State != wire.FollowerState_FOLLOWER_STATE_RETIRED || follower.HoldsCopy {
+			continue
+		}
+		if n := c.findStore(follower.Member); n != nil && n.record.IsDraining && blockedReasons[n.record.Name] == "" {
+			blockedReasons[n.record.Name] = fmt.Sprintf(
+				"it keeps its replica until volume %s is protected, since a failover may need that data", g.record.Volumes[0].Name)
+		}
+	}
 }
 
 func (c *Coordinator) describeLinks(from *region, now time.Duration) (links []*epochvolv1.Link) {

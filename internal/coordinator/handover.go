@@ -50,9 +50,10 @@ func (c *Coordinator) findHandover(g *group, now time.Duration) *move {
 	return &move{destination: mirror, cause: causeHandover, purpose: purpose}
 }
 
-// needsSuccessor reports whether the group must leave owner, and is not moving to another region.
+// needsSuccessor reports whether the group must leave owner. A recorded move to another
+// region does not replace the handover, since that move can wait without limit.
 func needsSuccessor(record *wire.GroupRecord, owner *node) bool {
-	return (isLeaving(record, owner) || owner.isSlow()) && record.TargetRegion == ""
+	return isLeaving(record, owner) || owner.isSlow()
 }
 
 // planSuccessor gives a group that is leaving its owner a mirror with a full copy on a node with
@@ -67,7 +68,7 @@ func (c *Coordinator) planSuccessor(g *group, edit *recordEdit, p *placementBatc
 		}
 		return
 	}
-	if !isNeeded || c.getGroupLoad(g).MeasuredCount == 0 {
+	if !isNeeded || c.getGroupLoad(g).MeasuredCount == 0 || c.isReadyToMove(g, p.now) {
 		return
 	}
 	if c.isUpgrading() {

@@ -98,7 +98,7 @@ func (c *Coordinator) updateIncidents(now time.Duration) {
 		}
 	}
 	for _, n := range c.nodeList {
-		if n.record.StoreId != 0 && !n.record.IsStopping() && c.isTimedOut(n, now) {
+		if n.record.StoreId != 0 && !n.record.IsStopping() && c.isTimedOut(n, now) && !n.isLostWithRegion(now) {
 			c.openIncident(causeNodeLoss, n.record.Region, n.record.Name)
 		}
 	}
@@ -144,10 +144,13 @@ func (c *Coordinator) copyReports(g *group) {
 		incident.EditGroup(g.record.Id, report, func(entry *wire.IncidentGroup) {
 			c.copyLoss(entry, g, report)
 			entry.WritableUnixNanoseconds = cmp.Or(entry.WritableUnixNanoseconds, report.WritableUnixNanoseconds)
-			// The report's epoch can end before its owner has sent a status. An epoch after a rebuild is no such case.
-			endsOutage := report.NewEpoch <= g.writableEpoch && g.writableEpoch < report.NewEpoch+rebuildMargin
-			if entry.WritableUnixNanoseconds == 0 && endsOutage {
+			switch {
+			case entry.WritableUnixNanoseconds != 0 || g.writableEpoch < report.NewEpoch:
+			case g.writableEpoch < report.NewEpoch+rebuildMargin:
+				// The report's epoch can end before its owner has sent a status.
 				entry.WritableUnixNanoseconds = g.writableUnixNanoseconds
+			default:
+				entry.IsWritableTimeLost = true
 			}
 		})
 	}

@@ -131,15 +131,25 @@ func (c *Coordinator) isReadyToMove(g *group, now time.Duration) bool {
 	standby := c.findStore(g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember())
 	if !standby.isUp(now) || standby.isStopping() || standby.region.name != g.record.TargetRegion || isLeaving(g.record, standby) {
 		if g.blockedReason == "" && g.record.FindLearner(wire.Role_ROLE_STANDBY) == nil {
-			g.blockedReason = "the move waits for a standby in region " + g.record.TargetRegion
+			c.setMoveBlockedReason(g, "the move waits for a standby in region "+g.record.TargetRegion)
 		}
 		return false
 	}
 	if reason := c.describeReferenceWait(g.record, standby); reason != "" {
-		g.blockedReason = reason
+		c.setMoveBlockedReason(g, reason)
+		return false
+	}
+	if slices.Contains(g.record.UnverifiedNodes, standby.record.Name) {
 		return false
 	}
 	return status.IsServing && status.IsStandbyComplete && status.IsStandbyCurrent && time.Duration(status.LagNanoseconds) < maxMoveLag
+}
+
+// setMoveBlockedReason omits reason during a handover: a drain would print it, but does not wait for the move.
+func (c *Coordinator) setMoveBlockedReason(g *group, reason string) {
+	if !needsSuccessor(g.record, c.nodes[g.record.Owner.Node]) {
+		g.blockedReason = reason
+	}
 }
 
 // runMoves starts the waiting moves as earlier ones end. The planner visits a large fleet too slowly to do that.

@@ -85,7 +85,7 @@ func (n *node) isLostWithRegion(now time.Duration) bool {
 // listLostOwners returns RegionRecord.lost_owners for nextState.
 func (r *region) listLostOwners(nextState wire.RegionState, now time.Duration) (names []string) {
 	for _, n := range r.nodes {
-		if nextState != wire.RegionState_REGION_STATE_FAILED && len(n.ownedGroups) > 0 && n.isLostWithRegion(now) {
+		if nextState != wire.RegionState_REGION_STATE_FAILED && n.isLostWithRegion(now) {
 			names = append(names, n.record.Name)
 		}
 	}

@@ -167,7 +167,7 @@ func (c *Coordinator) describeDisplacedVolumes(response *epochvolv1.GetStatusRes
 	if example != nil {
 		response.Warnings = append(response.Warnings, fmt.Sprintf(
 			"volumes outside their region after a node failure: %d. Volume %s is served from %s, "+
-				"and returns by itself once a healthy node of %s has a complete copy",
+				"and returns by itself once a healthy node of %s has a complete copy, unless its move is blocked",
 			response.DisplacedVolumeCount, example.Volumes[0].Name, example.Owner.Region, example.ReturnRegion))
 	}
 }

@@ -150,6 +150,9 @@ func (o *owner) getProtection(now time.Duration) wire.Protection {
 		return wire.Protection_PROTECTION_PROTECTED
 	case o.standby != nil && !o.standby.hasConfirmation && !o.appliedRecord.GetIsStandbyUnproven(), wire.GetChainEnd(all) >= confirmed:
 		return wire.Protection_PROTECTION_DEGRADED
+	case o.standby == nil && o.isRemoteCopyProven(now):
+		// The suspended standby is an old owner, which no later owner has heard.
+		return wire.Protection_PROTECTION_DEGRADED
 	}
 	return wire.Protection_PROTECTION_EXPOSED
 }

@@ -108,6 +108,7 @@ func (s *mockService) ListFailovers(context.Context, *epochvolv1.ListFailoversRe
 			Reason: "region_loss", State: "open", IsLossPossible: true, LastSurvivingSequence: lastSurvivingSequence,
 			LastContactTime: getMockTime(0), DetectedTime: getMockTime(10200), SealedTime: getMockTime(10450), LastSurvivingWriteTime: getMockTime(-60),
 			SurvivedBeforeTime: getMockTime(-500), AcknowledgedUntilTime: getMockTime(3750), AreFlushedWritesPreserved: index == 3,
+			MayExceedLossWindow: new(index == 1),
 		}
 		if index == 3 {
 			failovers[index].MinLostWriteCount, failovers[index].ReportingClientCount = new(uint64(lostWriteCount)), 1
@@ -187,7 +188,8 @@ func TestPageInBrowser(t *testing.T) {
 	b.ClickElement("#failovers tbody tr:nth-child(2) button")
 	b.WaitForText("#lost-writes", "Every write after sequence 9,007,199,254,740,993 is lost")
 	b.WaitForText("#report-summary", "Lost writesunknownSurvivedevery write acknowledged before 2026-03-02 13:59:59.500 UTC")
-	b.WaitForText("#report-summary", "no write after 2026-03-02 14:00:03.751 UTCFlushed writesmay be lost")
+	b.WaitForText("#report-summary", "no write sent after 2026-03-02 14:00:03.751 UTCFlushed writesmay be lost")
+	b.WaitForText("#report-summary", "The loss window may be exceeded")
 	b.ClickElement("#report-close")
 	b.ClickElement("#failovers tbody tr:nth-child(4) button")
 	b.WaitForText("#report-summary", "Lost writesat least 130")

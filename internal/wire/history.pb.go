@@ -353,8 +353,10 @@ type IncidentGroup struct {
 	LostBytes                        uint64 `protobuf:"varint,9,opt,name=lost_bytes,json=lostBytes,proto3" json:"lost_bytes,omitempty"`
 	SurvivedBeforeUnixNanoseconds    int64  `protobuf:"varint,10,opt,name=survived_before_unix_nanoseconds,json=survivedBeforeUnixNanoseconds,proto3" json:"survived_before_unix_nanoseconds,omitempty"`
 	AcknowledgedUntilUnixNanoseconds int64  `protobuf:"varint,11,opt,name=acknowledged_until_unix_nanoseconds,json=acknowledgedUntilUnixNanoseconds,proto3" json:"acknowledged_until_unix_nanoseconds,omitempty"`
-	unknownFields                    protoimpl.UnknownFields
-	sizeCache                        protoimpl.SizeCache
+	// The group has been served again, and a rebuild of the quorum has lost writable_unix_nanoseconds.
+	IsWritableTimeLost bool `protobuf:"varint,12,opt,name=is_writable_time_lost,json=isWritableTimeLost,proto3" json:"is_writable_time_lost,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *IncidentGroup) Reset() {
@@ -464,6 +466,13 @@ func (x *IncidentGroup) GetAcknowledgedUntilUnixNanoseconds() int64 {
 	return 0
 }
 
+func (x *IncidentGroup) GetIsWritableTimeLost() bool {
+	if x != nil {
+		return x.IsWritableTimeLost
+	}
+	return false
+}
+
 var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
@@ -489,7 +498,7 @@ const file_history_proto_rawDesc = "" +
 	"\x04node\x18\x04 \x01(\tR\x04node\x124\n" +
 	"\x16start_unix_nanoseconds\x18\x05 \x01(\x03R\x14startUnixNanoseconds\x12:\n" +
 	"\x19detected_unix_nanoseconds\x18\x06 \x01(\x03R\x17detectedUnixNanoseconds\x120\n" +
-	"\x14end_unix_nanoseconds\x18\a \x01(\x03R\x12endUnixNanoseconds\"\xed\x03\n" +
+	"\x14end_unix_nanoseconds\x18\a \x01(\x03R\x12endUnixNanoseconds\"\xa0\x04\n" +
 	"\rIncidentGroup\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1b\n" +
 	"\tnew_epoch\x18\x02 \x01(\x04R\bnewEpoch\x12\x16\n" +
@@ -503,7 +512,8 @@ const file_history_proto_rawDesc = "" +
 	"lost_bytes\x18\t \x01(\x04R\tlostBytes\x12G\n" +
 	" survived_before_unix_nanoseconds\x18\n" +
 	" \x01(\x03R\x1dsurvivedBeforeUnixNanoseconds\x12M\n" +
-	"#acknowledged_until_unix_nanoseconds\x18\v \x01(\x03R acknowledgedUntilUnixNanosecondsB,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
+	"#acknowledged_until_unix_nanoseconds\x18\v \x01(\x03R acknowledgedUntilUnixNanoseconds\x121\n" +
+	"\x15is_writable_time_lost\x18\f \x01(\bR\x12isWritableTimeLostB,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
 
 var (
 	file_history_proto_rawDescOnce sync.Once

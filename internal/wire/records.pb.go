@@ -331,7 +331,7 @@ func (x *CoordinatorTerm) GetStartRevision() int64 {
 type RegionRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State RegionState            `protobuf:"varint,1,opt,name=state,proto3,enum=epochvol.wire.RegionState" json:"state,omitempty"`
-	// The owners that have not returned since the region failed. Their groups still fail over.
+	// The nodes that have not returned since the region failed. They belong to its incident, and their groups still fail over.
 	LostOwners    []string `protobuf:"bytes,20,rep,name=lost_owners,json=lostOwners,proto3" json:"lost_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -3020,8 +3020,8 @@
   test: TestIncidentCountsVolumeThatLaterEpochServes
   edits:
     - file: internal/coordinator/incidents.go
-      old: "report.NewEpoch <= g.writableEpoch"
-      new: "report.NewEpoch == g.writableEpoch"
+      old: "g.writableEpoch < report.NewEpoch:"
+      new: "g.writableEpoch != report.NewEpoch:"
 - name: promotion-ends-at-conflict
   rule: A promotion is repeated after a concurrent change of the record
   test: TestPromotionSurvivesConcurrentUpdate

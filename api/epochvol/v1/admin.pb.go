@@ -4098,7 +4098,9 @@ func (x *UpdateDrillRequest) GetNode() string {
 type UpdateDrillResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Read-only NBD URIs by volume name.
-	Uris                   map[string]string      `protobuf:"bytes,1,rep,name=uris,proto3" json:"uris,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Uris map[string]string `protobuf:"bytes,1,rep,name=uris,proto3" json:"uris,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The consistency group, if any. As a later call's target, it outlasts the deletion of a member.
+	Group                  string                 `protobuf:"bytes,20,opt,name=group,proto3" json:"group,omitempty"`
 	Node                   string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	Region                 string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
 	Sequence               uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -4145,6 +4147,13 @@ func (x *UpdateDrillResponse) GetUris() map[string]string {
 		return x.Uris
 	}
 	return nil
+}
+
+func (x *UpdateDrillResponse) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
 }
 
 func (x *UpdateDrillResponse) GetNode() string {
@@ -5723,9 +5732,10 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x10lifetime_seconds\x18\x03 \x01(\rR\x0flifetimeSeconds\x12\x1d\n" +
 	"\n" +
 	"is_renewal\x18\x04 \x01(\bR\tisRenewal\x12\x12\n" +
-	"\x04node\x18\x05 \x01(\tR\x04node\"\xa7\x03\n" +
+	"\x04node\x18\x05 \x01(\tR\x04node\"\xbd\x03\n" +
 	"\x13UpdateDrillResponse\x12>\n" +
-	"\x04uris\x18\x01 \x03(\v2*.epochvol.v1.UpdateDrillResponse.UrisEntryR\x04uris\x12\x12\n" +
+	"\x04uris\x18\x01 \x03(\v2*.epochvol.v1.UpdateDrillResponse.UrisEntryR\x04uris\x12\x14\n" +
+	"\x05group\x18\x14 \x01(\tR\x05group\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12U\n" +

@@ -406,6 +406,7 @@ type Incident struct {
 	MovedVolumeCount    uint32 `protobuf:"varint,8,opt,name=moved_volume_count,json=movedVolumeCount,proto3" json:"moved_volume_count,omitempty"`
 	WritableVolumeCount uint32 `protobuf:"varint,9,opt,name=writable_volume_count,json=writableVolumeCount,proto3" json:"writable_volume_count,omitempty"`
 	// From start_time until the first, the median and the last of writable_volume_count was writable.
+	// Absent if a rebuild of the quorum has lost one of the times.
 	FirstWritableSeconds  *float64 `protobuf:"fixed64,10,opt,name=first_writable_seconds,json=firstWritableSeconds,proto3,oneof" json:"first_writable_seconds,omitempty"`
 	MedianWritableSeconds *float64 `protobuf:"fixed64,11,opt,name=median_writable_seconds,json=medianWritableSeconds,proto3,oneof" json:"median_writable_seconds,omitempty"`
 	LastWritableSeconds   *float64 `protobuf:"fixed64,12,opt,name=last_writable_seconds,json=lastWritableSeconds,proto3,oneof" json:"last_writable_seconds,omitempty"`

@@ -26,15 +26,17 @@ func (i *Incident) SummarizeGroups(tenant string) *epochvolv1.Incident {
 			}
 			groupsByTenant[g.Tenant] = append(groupsByTenant[g.Tenant], g)
 			summary.MovedVolumeCount += g.VolumeCount
+			if g.WritableUnixNanoseconds != 0 || g.IsWritableTimeLost {
+				summary.WritableVolumeCount += g.VolumeCount
+			}
 			if g.WritableUnixNanoseconds != 0 {
 				seconds := time.Duration(g.WritableUnixNanoseconds - i.StartUnixNanoseconds).Seconds()
 				writableSeconds = append(writableSeconds, slices.Repeat([]float64{seconds}, int(g.VolumeCount))...)
 			}
 		}
 	}
-	if count := len(writableSeconds); count > 0 {
+	if count := len(writableSeconds); count > 0 && count == int(summary.WritableVolumeCount) {
 		slices.Sort(writableSeconds)
-		summary.WritableVolumeCount = uint32(count)
 		summary.FirstWritableSeconds = new(writableSeconds[0])
 		summary.MedianWritableSeconds = new(writableSeconds[count/2])
 		summary.LastWritableSeconds = new(writableSeconds[count-1])

@@ -140,9 +140,6 @@ func (b *Batch) FindDestination(record *wire.GroupRecord, name string, role wire
 	if role != RoleOwner {
 		return b.findSpareNode(Request{Record: record, Owner: record.Owner.Node, Region: region, Role: role})
 	}
-	if record.TargetRegion != "" {
-		return ""
-	}
 	return b.FindSuccessor(record, false)
 }
 

@@ -3,6 +3,7 @@ import { UNKNOWN, createBadge, createElement, createFacts, createNotice, createT
 import { callAdmin } from "./connection.js";
 
 const PAGE_SIZE = 100;
+const LOSS_WINDOW_NOTICE = "The loss window may be exceeded: a lost write can be over 5 s older than the last contact.";
 const dialog = document.getElementById("report");
 const lostWritesElement = document.getElementById("lost-writes");
 let shownFailover;
@@ -23,7 +24,7 @@ function listLossBounds(failover) {
   if (!failover.isLossPossible) return [];
   return [
     ["Survived", survivedBeforeTime ? `every write acknowledged before ${formatTime(survivedBeforeTime)}` : UNKNOWN],
-    ["Old owner acknowledged", acknowledgedUntilTime ? `no write after ${formatUpperBound(acknowledgedUntilTime)}` : UNKNOWN],
+    ["Old owner acknowledged", acknowledgedUntilTime ? `no write sent after ${formatUpperBound(acknowledgedUntilTime)}` : UNKNOWN],
     ["Flushed writes", failover.areFlushedWritesPreserved || failover.lostWriteCount === "0" ? "none was lost" : "may be lost"],
     ...(reportingClientCount ? [["Lists from clients", formatCount(reportingClientCount)]] : []),
   ];
@@ -54,6 +55,7 @@ function renderSummary(failover) {
   updateChildren(document.getElementById("report-summary"),
     createFacts(facts),
     ...(failover.voidGuarantees ?? []).map((text) => createNotice("bad", `Void guarantee: ${text}`)),
+    ...(failover.mayExceedLossWindow ? [createNotice("bad", LOSS_WINDOW_NOTICE)] : []),
     ...(failover.itemizationNote ? [createNotice("warning", failover.itemizationNote)] : []),
     createElement("h3", {}, "Timeline"), createTimeline(failover), createElement("h3", {}, "Lost writes of this volume"));
 }
@@ -107,5 +109,5 @@ export function openReport(failover) {
 export function refreshReport(failovers) {
   const failover = dialog.open && failovers.find(({ volume, newEpoch }) => volume === shownFailover.volume && newEpoch === shownFailover.newEpoch);
   const hasChanged = (field) => failover[field] !== shownFailover[field];
-  if (failover && ["state", "reportingClientCount", "itemizationNote"].some(hasChanged)) openReport(failover);
+  if (failover && ["state", "reportingClientCount", "itemizationNote", "mayExceedLossWindow"].some(hasChanged)) openReport(failover);
 }
