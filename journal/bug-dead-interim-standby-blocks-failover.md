@@ -14,4 +14,6 @@ The new tests found a second cause. A witness that had not heard a lost owner fo
 
 **Cost.** During the outage the log crosses two links instead of one, and the witness needs space for all of it, as at a044907. `estimated_recovery_seconds` assumes a fetch from the witness, and is too high while the interim standby is up.
 
+**On real processes.** About 35 MiB were written during the outage, the witness's link carried 1 MB/s, and the machine was overloaded. With the interim standby dead, the build before the fix had not failed over after 80 s. With the fix, three runs took 39 to 55 s and had identical data. A fourth, beside four other clusters on four cores, had not finished after 80 s, and its logs were not kept. With the interim standby up, six runs took 15 to 25 s.
+
 **Tests.** `TestFailoverDoesNotNeedADeadInterimStandby` fails without the fix. `TestFailoverCombinesTheWitnessWithSeveralRangesOfTheInterimStandby` checks the fetch, and fails with the second cause.

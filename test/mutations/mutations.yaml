@@ -747,6 +747,20 @@
     - file: internal/replication/transfer/verify.go
       old: "g.getRecord().GetReferenceCopy() != nil"
       new: "false"
+- name: record-drops-reference-copy
+  rule: The record keeps the reference copy in every role
+  test: TestRegionFailoverKeepsTheReferenceCopyOfAnAbsentNode
+  edits:
+    - file: internal/coordinator/followers.go
+      old: "!isReferenceCopy(e.record, follower) ||"
+      new: "true ||"
+- name: owner-releases-reference-copy
+  rule: A witness with the reference copy is not released
+  test: TestReferenceCopyIsNotReleasedAsAWitness
+  edits:
+    - file: internal/replication/routing.go
+      old: "witness.peer.name == o.appliedRecord.GetReferenceCopy().GetNode()"
+      new: "false"
 - name: store-reads-missing-state
   rule: The store refuses a read of a state that it does not hold
   package: ./internal/store
