@@ -11,3 +11,5 @@
 **Cost.** If that holder returned after its replacement, [its intact block was not used](bug-intact-lost-write-not-used.md).
 
 **Tests.** `TestDeadHolderIsReplacedDespiteACorruptLostWrite` and `TestLateMirrorRepairsOldOwnersLostWrite` fail without the fix.
+
+**A regression**, found by a random seed of the simulation. A group with an absent holder could become inactive, so the planner missed that holder's return. Such a group now stays active. `TestGroupWithAbsentHolderStaysActive` fails without that. Three scenarios with a paused or powerless holder passed without the fix, and were not kept.
