@@ -201,11 +201,25 @@ func (c *Coordinator) ListIncidents(
 	return response, nil
 }
 
+func (c *Coordinator) findLastRegionIncident(regionName string) *incidents.Incident {
+	for _, incident := range slices.Backward(c.incidents.Incidents) {
+		if incident.Node == "" && incident.Region == regionName {
+			return incident
+		}
+	}
+	return nil
+}
+
+// countWaitingVolumes includes the nodes that have not returned with their region, since they get no incident of their own.
 func (c *Coordinator) countWaitingVolumes(incident *incidents.Incident, tenant string) (count uint32) {
-	if incident.EndUnixNanoseconds != 0 {
+	hasEnded := incident.EndUnixNanoseconds != 0
+	if hasEnded && incident != c.findLastRegionIncident(incident.Region) {
 		return 0
 	}
 	for _, n := range c.listFailedNodes(incident.IncidentHeader) {
+		if hasEnded && !n.isLostWithRegion(c.getTime()) {
+			continue
+		}
 		for _, g := range n.ownedGroups {
 			if tenant == "" || g.record.Tenant == tenant {
 				count += uint32(len(g.record.Volumes))

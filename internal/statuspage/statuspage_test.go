@@ -30,6 +30,7 @@ const (
 type mockService struct {
 	epochvolv1connect.UnimplementedAdminServiceHandler
 	isUnavailable, isHung, isNorthDown atomic.Bool
+	hasSavedWrites                     atomic.Bool
 	isNorthIsolated                    bool
 	extraVolumeCount                   int
 	incidents                          []*epochvolv1.Incident
@@ -108,7 +109,7 @@ func (s *mockService) ListFailovers(context.Context, *epochvolv1.ListFailoversRe
 			Reason: "region_loss", State: "open", IsLossPossible: true, LastSurvivingSequence: lastSurvivingSequence,
 			LastContactTime: getMockTime(0), DetectedTime: getMockTime(10200), SealedTime: getMockTime(10450), LastSurvivingWriteTime: getMockTime(-60),
 			SurvivedBeforeTime: getMockTime(-500), AcknowledgedUntilTime: getMockTime(3750), AreFlushedWritesPreserved: index == 3,
-			MayExceedLossWindow: new(index == 1),
+			MayExceedLossWindow: new(index == 1), HasSavedWrites: index == 1 && s.hasSavedWrites.Load(),
 		}
 		if index == 3 {
 			failovers[index].MinLostWriteCount, failovers[index].ReportingClientCount = new(uint64(lostWriteCount)), 1
@@ -124,7 +125,7 @@ func (s *mockService) ListLostWrites(_ context.Context, request *epochvolv1.List
 	response := &epochvolv1.ListLostWritesResponse{}
 	for sequence := max(request.AfterSequence, lastSurvivingSequence) + 1; sequence <= lastSurvivingSequence+lostWriteCount; sequence++ {
 		response.LostWrites = append(response.LostWrites, &epochvolv1.LostWrite{
-			Sequence: sequence, Kind: "write", Offset: sequence % 977 * 4096, Length: 4096, Time: getMockTime(-20), Checksum: uint32(sequence * 2654435761),
+			Sequence: sequence, Epoch: 1, Kind: "write", Offset: sequence % 977 * 4096, Length: 4096, Time: getMockTime(-20), Checksum: uint32(sequence * 2654435761),
 		})
 	}
 	return response, nil
@@ -190,6 +191,8 @@ func TestPageInBrowser(t *testing.T) {
 	b.WaitForText("#report-summary", "Lost writesunknownSurvivedevery write acknowledged before 2026-03-02 13:59:59.500 UTC")
 	b.WaitForText("#report-summary", "no write sent after 2026-03-02 14:00:03.751 UTCFlushed writesmay be lost")
 	b.WaitForText("#report-summary", "The loss window may be exceeded")
+	service.hasSavedWrites.Store(true)
+	b.WaitForText("#lost-writes tbody tr", "9,007,199,254,740,994"+"1write")
 	b.ClickElement("#report-close")
 	b.ClickElement("#failovers tbody tr:nth-child(4) button")
 	b.WaitForText("#report-summary", "Lost writesat least 130")

@@ -62,6 +62,7 @@ function renderSummary(failover) {
 
 const LOST_WRITE_COLUMNS = [
   { title: "Sequence", className: "number", render: (write) => formatCount(write.sequence) },
+  { title: "Epoch", className: "number", render: (write) => formatCount(write.epoch) },
   { title: "Kind", render: (write) => write.kind },
   { title: "Offset", className: "number", render: (write) => formatCount(write.offset) },
   { title: "Length", className: "number", render: (write) => formatCount(write.length) },
@@ -108,6 +109,5 @@ export function openReport(failover) {
 // Follows the shown report as the clients and the old owner add to it.
 export function refreshReport(failovers) {
   const failover = dialog.open && failovers.find(({ volume, newEpoch }) => volume === shownFailover.volume && newEpoch === shownFailover.newEpoch);
-  const hasChanged = (field) => failover[field] !== shownFailover[field];
-  if (failover && ["state", "reportingClientCount", "itemizationNote", "mayExceedLossWindow"].some(hasChanged)) openReport(failover);
+  if (failover && JSON.stringify(failover) !== JSON.stringify(shownFailover)) openReport(failover);
 }
