@@ -412,7 +412,7 @@ type Incident struct {
 	LastWritableSeconds   *float64 `protobuf:"fixed64,12,opt,name=last_writable_seconds,json=lastWritableSeconds,proto3,oneof" json:"last_writable_seconds,omitempty"`
 	// Sorted by tenant.
 	Losses []*TenantLoss `protobuf:"bytes,13,rep,name=losses,proto3" json:"losses,omitempty"`
-	// Until end_time: the volumes that the region or node still owns.
+	// The volumes that the region or node still owns. After end_time, those of the region's absent nodes.
 	WaitingVolumeCount uint32 `protobuf:"varint,14,opt,name=waiting_volume_count,json=waitingVolumeCount,proto3" json:"waiting_volume_count,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
