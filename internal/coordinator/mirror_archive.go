@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
@@ -10,7 +11,14 @@ import (
 
 // The old owner's mirror also saves the writes that a failover cuts, until two nodes have the old
 // owner's list. If that list is lost first, the report takes the mirror's. A mirror confirms writes
-// from its memory, so its list may lack some, and the report keeps a note.
+// from its memory, so its list may lack some, and the report keeps a note. If it has none, the
+// region's uncounted copies follow: the owner before a mirror's promotion has what that mirror inherited.
+
+// listRetainingMirrors returns those of the report's retaining mirrors whose stores still exist.
+func (c *Coordinator) listRetainingMirrors(report *wire.FailoverReport) []*wire.Member {
+	isLost := func(mirror *wire.Member) bool { return c.findStore(mirror) == nil }
+	return slices.DeleteFunc(slices.Clone(report.ListRetainingMirrors()), isLost)
+}
 
 // isOwnerListLost reports whether the old owner's list was lost before a second node had it.
 func (c *Coordinator) isOwnerListLost(report *wire.FailoverReport) bool {
@@ -20,7 +28,7 @@ func (c *Coordinator) isOwnerListLost(report *wire.FailoverReport) bool {
 // canReleaseMirrorArchive reports whether the mirror's list is lost, or will never be used.
 func (c *Coordinator) canReleaseMirrorArchive(report *wire.FailoverReport) bool {
 	hasOwnerList := report.IsComplete && !report.IsBackupPending && !c.isOwnerListLost(report)
-	return hasOwnerList || c.findStore(report.OldMirror) == nil
+	return hasOwnerList || len(c.listRetainingMirrors(report)) == 0
 }
 
 // needsMirrorArchive reports whether the mirror's list is the only one, and the report has not taken it yet.
@@ -30,7 +38,8 @@ func (c *Coordinator) needsMirrorArchive(report *wire.FailoverReport) bool {
 
 // hasOnlyAvailableArchive reports whether n keeps the mirror's list, and no reachable node has the old owner's.
 func (c *Coordinator) hasOnlyAvailableArchive(n *node, report *wire.FailoverReport) bool {
-	return report.RetainsMirrorArchive && c.findStore(report.OldMirror) == n && c.findArchiveSource(report, c.getTime()) == nil
+	isOnNode := func(mirror *wire.Member) bool { return c.findStore(mirror) == n }
+	return slices.ContainsFunc(report.ListRetainingMirrors(), isOnNode) && c.findArchiveSource(report, c.getTime()) == nil
 }
 
 // describeMirrorArchiveWait returns why a drain of n waits for the report's old owner, or "".
@@ -44,7 +53,8 @@ func (c *Coordinator) describeMirrorArchiveWait(n *node, report *wire.FailoverRe
 }
 
 func (c *Coordinator) canAdoptMirrorArchive(report *wire.FailoverReport, now time.Duration) bool {
-	return c.needsMirrorArchive(report) && c.findStore(report.OldMirror).isReachable(now)
+	mirrors := c.listRetainingMirrors(report)
+	return c.needsMirrorArchive(report) && len(mirrors) > 0 && c.findStore(mirrors[0]).isReachable(now)
 }
 
 // isMirrorArchiveDue reports whether completeReports would adopt or release the mirror's list.
@@ -52,17 +62,22 @@ func (c *Coordinator) isMirrorArchiveDue(report *wire.FailoverReport, now time.D
 	return c.canAdoptMirrorArchive(report, now) || report.RetainsMirrorArchive && c.canReleaseMirrorArchive(report)
 }
 
-// adoptMirrorArchive makes the old mirror the holder of the report's lost writes, if it has any.
-// A failed call changes nothing.
+// adoptMirrorArchive makes the first retaining mirror the holder of the report's lost writes, if it has any.
+// Otherwise the next one is due. A failed call changes nothing.
 func (c *Coordinator) adoptMirrorArchive(task *eventloop.Task, g *group, report *wire.FailoverReport) {
 	request := &wire.ArchiveRequest{Queries: []*wire.ArchiveQuery{{GroupId: g.record.Id, NewEpoch: report.NewEpoch}}}
-	mirror := c.findStore(report.OldMirror)
+	mirrors := c.listRetainingMirrors(report)
+	mirror := c.findStore(mirrors[0])
 	response, err := c.callNode(task, mirror, &wire.NodeRequest{Kind: &wire.NodeRequest_Archive{Archive: request}}, pollTimeout)
 	if err != nil || len(response.Archives) != 1 || !response.Archives[0].IsReady {
 		return
 	}
-	report.RetainsMirrorArchive = false
 	archive := response.Archives[0]
+	if archive.WriteCount == 0 && len(mirrors) > 1 {
+		report.OldMirror, report.FallbackMirrors = mirrors[1], mirrors[2:]
+		return
+	}
+	report.OldMirror, report.FallbackMirrors, report.RetainsMirrorArchive = mirrors[0], nil, false
 	if archive.WriteCount == 0 {
 		return
 	}
@@ -81,11 +96,17 @@ func (c *Coordinator) adoptMirrorArchive(task *eventloop.Task, g *group, report 
 // keepMirrorWrites makes the mirror of the old epoch keep the writes that only it may have besides
 // one other node. next begins the new epoch.
 func (c *Coordinator) keepMirrorWrites(r *recovery, next *wire.GroupRecord) {
-	mirror := r.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
-	if mirror == nil || !c.hasFormatVersion(3) {
+	if !c.hasFormatVersion(3) {
 		return
 	}
-	r.report.RetainsMirrorArchive = r.report.IsLossPossible
+	mirror := r.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+	if r.report.IsLossPossible {
+		r.report.FallbackMirrors = listUncountedMirrorCopies(r.record)
+		r.report.RetainsMirrorArchive = mirror != nil || len(r.report.FallbackMirrors) > 0
+	}
+	if mirror == nil {
+		return
+	}
 	// The floor of an epoch in another region includes the fetched writes, which the old owner's disk may lack.
 	isOnlySource := r.choice.intactOwner == nil && findReplica(r.replicas, mirror.Member) != nil
 	if isOnlySource && next.Owner.Region != mirror.Member.Region && next.FindFollower(mirror.Member.Node) == nil {
@@ -93,4 +114,15 @@ func (c *Coordinator) keepMirrorWrites(r *recovery, next *wire.GroupRecord) {
 			Member: mirror.Member, Role: mirror.Role, Number: mirror.Number, State: wire.FollowerState_FOLLOWER_STATE_RETIRED,
 		})
 	}
+}
+
+// listUncountedMirrorCopies returns the mirrors in the owner's region that have a copy and are not counted.
+func listUncountedMirrorCopies(record *wire.GroupRecord) (mirrors []*wire.Member) {
+	for _, follower := range record.Followers {
+		isUncounted := follower.State != wire.FollowerState_FOLLOWER_STATE_COUNTED
+		if isUncounted && follower.HoldsCopy && follower.Member.Region == record.Owner.Region {
+			mirrors = append(mirrors, follower.Member)
+		}
+	}
+	return mirrors
 }

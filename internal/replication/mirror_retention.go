@@ -6,11 +6,13 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// holdsMirrorArchive reports whether this node is to keep the lost writes of report as its old mirror.
+// holdsMirrorArchive reports whether this node is to keep the lost writes of report as an old mirror.
 func (e *Engine) holdsMirrorArchive(report *wire.FailoverReport) bool {
 	name := e.options.NodeName
-	return report.GetOldMirror().GetNode() == name &&
-		(report.RetainsMirrorArchive || report.FindArchiveHolder().Node == name || report.HasAbsentHolder(name))
+	if slices.ContainsFunc(report.ListRetainingMirrors(), func(mirror *wire.Member) bool { return mirror.Node == name }) {
+		return true
+	}
+	return report.GetOldMirror().GetNode() == name && (report.FindArchiveHolder().Node == name || report.HasAbsentHolder(name))
 }
 
 // retainMirrorTail precedes the adoption of record's epoch. It moves the tail from memory to the store

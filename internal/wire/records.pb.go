@@ -1442,6 +1442,9 @@ type FailoverReport struct {
 	IsBackupPending bool `protobuf:"varint,76,opt,name=is_backup_pending,json=isBackupPending,proto3" json:"is_backup_pending,omitempty"`
 	// old_mirror keeps the lost writes that it has, in case the old owner cannot list them.
 	RetainsMirrorArchive bool `protobuf:"varint,171,opt,name=retains_mirror_archive,json=retainsMirrorArchive,proto3" json:"retains_mirror_archive,omitempty"`
+	// The uncounted copies in the old region, such as the owner before a mirror's promotion. They keep their lost
+	// writes while retains_mirror_archive is set. The first one replaces an old_mirror that has none.
+	FallbackMirrors []*Member `protobuf:"bytes,290,rep,name=fallback_mirrors,json=fallbackMirrors,proto3" json:"fallback_mirrors,omitempty"`
 	// The stores that were down when the lost writes were copied. They keep theirs until the holders have asked them for corrupt blocks.
 	AbsentHolders []*Member `protobuf:"bytes,240,rep,name=absent_holders,json=absentHolders,proto3" json:"absent_holders,omitempty"`
 	// By volume ID, the counts of the old owner's list, once the report has taken the mirror's.
@@ -1687,6 +1690,13 @@ func (x *FailoverReport) GetRetainsMirrorArchive() bool {
 		return x.RetainsMirrorArchive
 	}
 	return false
+}
+
+func (x *FailoverReport) GetFallbackMirrors() []*Member {
+	if x != nil {
+		return x.FallbackMirrors
+	}
+	return nil
 }
 
 func (x *FailoverReport) GetAbsentHolders() []*Member {
@@ -4226,7 +4236,7 @@ const file_records_proto_rawDesc = "" +
 	"\x0eis_name_reused\x18\t \x01(\bR\fisNameReused\x1aD\n" +
 	"\x16SizeBytesByVolumeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa4\x10\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe7\x10\n" +
 	"\x0eFailoverReport\x12\x1b\n" +
 	"\tnew_epoch\x18\x01 \x01(\x04R\bnewEpoch\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x122\n" +
@@ -4258,7 +4268,8 @@ const file_records_proto_rawDesc = "" +
 	"\x0earchive_holder\x18\x19 \x01(\v2\x15.epochvol.wire.MemberR\rarchiveHolder\x12<\n" +
 	"\x0earchive_backup\x18K \x01(\v2\x15.epochvol.wire.MemberR\rarchiveBackup\x12*\n" +
 	"\x11is_backup_pending\x18L \x01(\bR\x0fisBackupPending\x125\n" +
-	"\x16retains_mirror_archive\x18\xab\x01 \x01(\bR\x14retainsMirrorArchive\x12=\n" +
+	"\x16retains_mirror_archive\x18\xab\x01 \x01(\bR\x14retainsMirrorArchive\x12A\n" +
+	"\x10fallback_mirrors\x18\xa2\x02 \x03(\v2\x15.epochvol.wire.MemberR\x0ffallbackMirrors\x12=\n" +
 	"\x0eabsent_holders\x18\xf0\x01 \x03(\v2\x15.epochvol.wire.MemberR\rabsentHolders\x12b\n" +
 	"\x12owner_write_counts\x18\xf1\x01 \x03(\v23.epochvol.wire.FailoverReport.OwnerWriteCountsEntryR\x10ownerWriteCounts\x12\"\n" +
 	"\rmin_owner_end\x18\x1a \x01(\x04R\vminOwnerEnd\x124\n" +
@@ -4589,47 +4600,48 @@ var file_records_proto_depIdxs = []int32{
 	17, // 10: epochvol.wire.FailoverReport.volume_losses:type_name -> epochvol.wire.VolumeLoss
 	9,  // 11: epochvol.wire.FailoverReport.archive_holder:type_name -> epochvol.wire.Member
 	9,  // 12: epochvol.wire.FailoverReport.archive_backup:type_name -> epochvol.wire.Member
-	9,  // 13: epochvol.wire.FailoverReport.absent_holders:type_name -> epochvol.wire.Member
-	46, // 14: epochvol.wire.FailoverReport.owner_write_counts:type_name -> epochvol.wire.FailoverReport.OwnerWriteCountsEntry
-	9,  // 15: epochvol.wire.FailoverReport.old_mirror:type_name -> epochvol.wire.Member
-	18, // 16: epochvol.wire.FailoverReport.owner_cut:type_name -> epochvol.wire.OwnerCut
-	21, // 17: epochvol.wire.ClientLossRecord.clients:type_name -> epochvol.wire.ClientLoss
-	9,  // 18: epochvol.wire.GroupRecord.owner:type_name -> epochvol.wire.Member
-	10, // 19: epochvol.wire.GroupRecord.followers:type_name -> epochvol.wire.Follower
-	14, // 20: epochvol.wire.GroupRecord.history:type_name -> epochvol.wire.EpochEntry
-	11, // 21: epochvol.wire.GroupRecord.volumes:type_name -> epochvol.wire.VolumeRecord
-	15, // 22: epochvol.wire.GroupRecord.snapshots:type_name -> epochvol.wire.SnapshotRecord
-	16, // 23: epochvol.wire.GroupRecord.reports:type_name -> epochvol.wire.FailoverReport
-	19, // 24: epochvol.wire.GroupRecord.detection:type_name -> epochvol.wire.FailureDetection
-	25, // 25: epochvol.wire.GroupRecord.verified_standby:type_name -> epochvol.wire.VerifiedStandby
-	26, // 26: epochvol.wire.GroupRecord.unproven_restarts:type_name -> epochvol.wire.UnprovenRestart
-	9,  // 27: epochvol.wire.GroupRecord.reference_copy:type_name -> epochvol.wire.Member
-	13, // 28: epochvol.wire.GroupRecord.inherited_log:type_name -> epochvol.wire.InheritedLog
-	16, // 29: epochvol.wire.UnprovenRestart.report:type_name -> epochvol.wire.FailoverReport
-	41, // 30: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
-	24, // 31: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
-	29, // 32: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
-	28, // 33: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
-	30, // 34: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
-	47, // 35: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
-	48, // 36: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
-	49, // 37: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
-	36, // 38: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
-	31, // 39: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
-	24, // 40: epochvol.wire.ReplicaMetadata.unlisted_record:type_name -> epochvol.wire.GroupRecord
-	34, // 41: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
-	44, // 42: epochvol.wire.ReplicaMetadata.undone_deletions:type_name -> epochvol.wire.UndoneDeletions
-	33, // 43: epochvol.wire.ReplicaMetadata.used_ids:type_name -> epochvol.wire.UsedIds
-	37, // 44: epochvol.wire.ReplicaMetadata.large_records:type_name -> epochvol.wire.LargeRecords
-	23, // 45: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
-	35, // 46: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
-	11, // 47: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
-	18, // 48: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	9,  // 13: epochvol.wire.FailoverReport.fallback_mirrors:type_name -> epochvol.wire.Member
+	9,  // 14: epochvol.wire.FailoverReport.absent_holders:type_name -> epochvol.wire.Member
+	46, // 15: epochvol.wire.FailoverReport.owner_write_counts:type_name -> epochvol.wire.FailoverReport.OwnerWriteCountsEntry
+	9,  // 16: epochvol.wire.FailoverReport.old_mirror:type_name -> epochvol.wire.Member
+	18, // 17: epochvol.wire.FailoverReport.owner_cut:type_name -> epochvol.wire.OwnerCut
+	21, // 18: epochvol.wire.ClientLossRecord.clients:type_name -> epochvol.wire.ClientLoss
+	9,  // 19: epochvol.wire.GroupRecord.owner:type_name -> epochvol.wire.Member
+	10, // 20: epochvol.wire.GroupRecord.followers:type_name -> epochvol.wire.Follower
+	14, // 21: epochvol.wire.GroupRecord.history:type_name -> epochvol.wire.EpochEntry
+	11, // 22: epochvol.wire.GroupRecord.volumes:type_name -> epochvol.wire.VolumeRecord
+	15, // 23: epochvol.wire.GroupRecord.snapshots:type_name -> epochvol.wire.SnapshotRecord
+	16, // 24: epochvol.wire.GroupRecord.reports:type_name -> epochvol.wire.FailoverReport
+	19, // 25: epochvol.wire.GroupRecord.detection:type_name -> epochvol.wire.FailureDetection
+	25, // 26: epochvol.wire.GroupRecord.verified_standby:type_name -> epochvol.wire.VerifiedStandby
+	26, // 27: epochvol.wire.GroupRecord.unproven_restarts:type_name -> epochvol.wire.UnprovenRestart
+	9,  // 28: epochvol.wire.GroupRecord.reference_copy:type_name -> epochvol.wire.Member
+	13, // 29: epochvol.wire.GroupRecord.inherited_log:type_name -> epochvol.wire.InheritedLog
+	16, // 30: epochvol.wire.UnprovenRestart.report:type_name -> epochvol.wire.FailoverReport
+	41, // 31: epochvol.wire.PendingSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	24, // 32: epochvol.wire.ReplicaMetadata.record:type_name -> epochvol.wire.GroupRecord
+	29, // 33: epochvol.wire.ReplicaMetadata.pending_seals:type_name -> epochvol.wire.PendingSeal
+	28, // 34: epochvol.wire.ReplicaMetadata.pins:type_name -> epochvol.wire.SnapshotPin
+	30, // 35: epochvol.wire.ReplicaMetadata.holes:type_name -> epochvol.wire.Hole
+	47, // 36: epochvol.wire.ReplicaMetadata.cut_horizons:type_name -> epochvol.wire.ReplicaMetadata.CutHorizonsEntry
+	48, // 37: epochvol.wire.ReplicaMetadata.owner_cuts:type_name -> epochvol.wire.ReplicaMetadata.OwnerCutsEntry
+	49, // 38: epochvol.wire.ReplicaMetadata.archive_copies:type_name -> epochvol.wire.ReplicaMetadata.ArchiveCopiesEntry
+	36, // 39: epochvol.wire.ReplicaMetadata.reply_mark:type_name -> epochvol.wire.ReplyMark
+	31, // 40: epochvol.wire.ReplicaMetadata.optional_copy:type_name -> epochvol.wire.OptionalCopy
+	24, // 41: epochvol.wire.ReplicaMetadata.unlisted_record:type_name -> epochvol.wire.GroupRecord
+	34, // 42: epochvol.wire.ReplicaMetadata.damaged_extents:type_name -> epochvol.wire.DamagedExtent
+	44, // 43: epochvol.wire.ReplicaMetadata.undone_deletions:type_name -> epochvol.wire.UndoneDeletions
+	33, // 44: epochvol.wire.ReplicaMetadata.used_ids:type_name -> epochvol.wire.UsedIds
+	37, // 45: epochvol.wire.ReplicaMetadata.large_records:type_name -> epochvol.wire.LargeRecords
+	23, // 46: epochvol.wire.NodeMetadata.owner_positions:type_name -> epochvol.wire.OwnerPosition
+	35, // 47: epochvol.wire.NodeMetadata.lag_breaches:type_name -> epochvol.wire.LagBreach
+	11, // 48: epochvol.wire.ExportCatalog.volumes:type_name -> epochvol.wire.VolumeRecord
+	18, // 49: epochvol.wire.ReplicaMetadata.OwnerCutsEntry.value:type_name -> epochvol.wire.OwnerCut
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }

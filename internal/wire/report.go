@@ -24,6 +24,17 @@ func (r *FailoverReport) ListArchiveSources() []*Member {
 	return append(r.ListArchiveHolders(), r.AbsentHolders...)
 }
 
+// ListRetainingMirrors returns the stores that keep their lost writes in case the old owner's are lost, in order of use.
+func (r *FailoverReport) ListRetainingMirrors() []*Member {
+	if !r.GetRetainsMirrorArchive() {
+		return nil
+	}
+	if r.OldMirror == nil {
+		return r.FallbackMirrors
+	}
+	return append([]*Member{r.OldMirror}, r.FallbackMirrors...)
+}
+
 // HasAbsentHolder reports whether AbsentHolders names node.
 func (r *FailoverReport) HasAbsentHolder(node string) bool {
 	return slices.ContainsFunc(r.AbsentHolders, func(source *Member) bool { return source.Node == node })

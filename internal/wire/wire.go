@@ -107,11 +107,7 @@ func (r *GroupRecord) ListNodes() []string {
 		if !report.IsLossPossible {
 			continue
 		}
-		holders := report.ListArchiveSources()
-		if report.RetainsMirrorArchive {
-			holders = append(holders, report.OldMirror)
-		}
-		for _, holder := range holders {
+		for _, holder := range append(report.ListArchiveSources(), report.ListRetainingMirrors()...) {
 			if !slices.Contains(nodes, holder.Node) {
 				nodes = append(nodes, holder.Node)
 			}
