@@ -2,7 +2,9 @@ package quorum
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -10,6 +12,9 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
+	"go.etcd.io/raft/v3"
 )
 
 func newCreations(prefix string, count, valueBytes int) []Transaction {
@@ -32,6 +37,57 @@ func countCommitted(t *testing.T, outcomes []Outcome) (committedCount int) {
 		}
 	}
 	return committedCount
+}
+
+func (c *testCluster) readKeyRevisions(index int) map[string]int64 {
+	revisions := map[string]int64{}
+	for _, event := range c.readSnapshot(index).Events {
+		revisions[event.Key] = event.Revision
+	}
+	return revisions
+}
+
+// isOutcomeUnknown reports whether err is a timeout or a change of leader, which a loaded machine can cause.
+func isOutcomeUnknown(err error) bool {
+	return slices.ContainsFunc([]error{
+		context.DeadlineExceeded, raft.ErrProposalDropped, etcderrors.ErrTimeout,
+		etcderrors.ErrTimeoutDueToLeaderFail, etcderrors.ErrTimeoutDueToConnectionLost,
+	}, func(target error) bool { return errors.Is(err, target) })
+}
+
+// commitUntilDecided repeats the transactions whose outcome is unknown. If the repetition conflicts, the first
+// key shows whether an earlier attempt committed. Each transaction must falsify its own conditions.
+func (c *testCluster) commitUntilDecided(memberIndex int, transactions ...Transaction) []Outcome {
+	c.Helper()
+	member, revisionsBefore := c.members[memberIndex], c.readKeyRevisions(memberIndex)
+	outcomes := member.CommitTransactions(c.Context(), transactions)
+	var repeatedIndexes []int
+	c.waitUntil("every transaction has an outcome", func() bool {
+		var indexes []int
+		var repetitions []Transaction
+		for index, outcome := range outcomes {
+			if isOutcomeUnknown(outcome.Err) {
+				indexes, repetitions = append(indexes, index), append(repetitions, transactions[index])
+			}
+		}
+		for position, outcome := range member.CommitTransactions(c.Context(), repetitions) {
+			outcomes[indexes[position]] = outcome
+		}
+		repeatedIndexes = append(repeatedIndexes, indexes...)
+		return len(indexes) == 0
+	})
+	if len(repeatedIndexes) == 0 {
+		return outcomes
+	}
+	c.Logf("%d transactions were repeated", len(repeatedIndexes))
+	revisions := c.readKeyRevisions(memberIndex)
+	for _, index := range repeatedIndexes {
+		key, outcome := transactions[index].Changes[0].Key, &outcomes[index]
+		if !outcome.IsCommitted && revisions[key] != revisionsBefore[key] {
+			outcome.IsCommitted, outcome.Revision = true, cmp.Or(revisions[key], outcome.Revision)
+		}
+	}
+	return outcomes
 }
 
 func TestCommitAndWatch(t *testing.T) {
@@ -64,9 +120,9 @@ func TestCommitAndWatch(t *testing.T) {
 	})
 
 	const count = 4000
-	member, transactions := c.members[0], newCreations("many", count, 300)
-	countCommitted(t, member.CommitTransactions(ctx, transactions[:10]))
-	outcomes := member.CommitTransactions(ctx, transactions)
+	transactions := newCreations("many", count, 300)
+	countCommitted(t, c.commitUntilDecided(0, transactions[:10]...))
+	outcomes := c.commitUntilDecided(0, transactions...)
 	if actual := countCommitted(t, outcomes); actual != count-10 || outcomes[9].IsCommitted {
 		t.Fatalf("%d transactions committed, expected all %d whose key was absent", actual, count-10)
 	}
@@ -77,11 +133,11 @@ func TestCommitAndWatch(t *testing.T) {
 		deletion.Changes = append(deletion.Changes, Change{Key: key, IsDelete: true})
 	}
 	deletion.Conditions[1999].Revision++
-	if countCommitted(t, member.CommitTransactions(ctx, []Transaction{deletion})) != 0 {
+	if countCommitted(t, c.commitUntilDecided(0, deletion)) != 0 {
 		t.Fatal("a transaction with one false condition committed")
 	}
 	deletion.Conditions[1999].Revision--
-	last := member.CommitTransactions(ctx, []Transaction{deletion})
+	last := c.commitUntilDecided(0, deletion)
 	if countCommitted(t, last) != 1 {
 		t.Fatal("the transaction with 2000 true conditions did not commit")
 	}
