@@ -24,15 +24,43 @@ func (s *Server) GetRequestBytesByTenant() map[string]int64 {
 	return requestBytes
 }
 
-// HasUnacknowledgedOutput reports whether the TCP of the client at address owes an acknowledgement.
-func (s *Server) HasUnacknowledgedOutput(address net.Addr) bool {
+// ExhaustInputCapacity makes every pause shrink the receive buffer.
+func (s *Server) ExhaustInputCapacity() {
+	s.budget.mutex.Lock()
+	defer s.budget.mutex.Unlock()
+	s.budget.capacity[resourceInputBytes] = 0
+}
+
+// checkSocket returns false if no client has address.
+func (s *Server) checkSocket(address net.Addr, condition func(socket net.Conn) bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for c := range s.watched {
 		if c.socket.RemoteAddr().String() == address.String() {
-			byteCount, _ := network.CountUnacknowledgedBytes(c.socket)
-			return byteCount > 0
+			return condition(c.socket)
 		}
 	}
 	return false
+}
+
+// HasUnacknowledgedOutput reports whether the TCP of the client at address owes an acknowledgement.
+func (s *Server) HasUnacknowledgedOutput(address net.Addr) bool {
+	return s.checkSocket(address, func(socket net.Conn) bool {
+		byteCount, _ := network.CountUnacknowledgedBytes(socket)
+		return byteCount > 0
+	})
+}
+
+// HasDroppedInput reports whether the kernel holds input of the client at address, and has dropped some.
+func (s *Server) HasDroppedInput(address net.Addr) bool {
+	return s.checkSocket(address, func(socket net.Conn) bool {
+		delay, _ := network.GetRetransmissionDelay(socket)
+		unreadBytes, _ := network.CountUnreadBytes(socket)
+		return delay > 0 && unreadBytes > 0
+	})
+}
+
+// IsWindowClosed reports whether output has waited for the window of the client at address.
+func (s *Server) IsWindowClosed(address net.Addr) bool {
+	return s.checkSocket(address, func(socket net.Conn) bool { return network.IsPeerWindowClosed(socket, scanInterval) })
 }

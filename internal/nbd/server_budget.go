@@ -21,6 +21,8 @@ const (
 	resourceInputBytes
 	// resourceOutputBytes is the unsent output that sockets can hold after its requests are released.
 	resourceOutputBytes
+	// resourceRetransmissionBytes is the space that paused connections get for input that was dropped.
+	resourceRetransmissionBytes
 	resourceCount
 )
 
@@ -116,10 +118,11 @@ func newServerBudget(limits *Limits) *serverBudget {
 	return &serverBudget{
 		limits: limits,
 		capacity: amounts{
-			resourceConnections:  int64(limits.MaxConnectionCount),
-			resourceRequestBytes: limits.MaxRequestBytes - overdraftBytes,
-			resourceInputBytes:   limits.MaxSocketBytes * 3 / 4,
-			resourceOutputBytes:  limits.MaxSocketBytes / 4,
+			resourceConnections:         int64(limits.MaxConnectionCount),
+			resourceRequestBytes:        limits.MaxRequestBytes - overdraftBytes,
+			resourceInputBytes:          limits.MaxSocketBytes * 5 / 8,
+			resourceOutputBytes:         limits.MaxSocketBytes / 4,
+			resourceRetransmissionBytes: limits.MaxSocketBytes / 8,
 		},
 		tenants: map[string]*tenantAccount{},
 		volumes: map[volumeKey]*volumeAccount{},

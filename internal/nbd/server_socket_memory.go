@@ -21,6 +21,8 @@ const (
 	baseSocketBytes = network.InitialNBDReceiveBytes + maxUnsentBytes
 	// A receive buffer gets its size back after restoreScanCount scans without a pause.
 	restoreScanCount = 4
+	// minRetransmissionBytes is the smallest step of admitRetransmission.
+	minRetransmissionBytes = 256 << 10
 )
 
 // socketMemory bounds the kernel's buffers of one connection. A receive buffer fills only while
@@ -38,11 +40,13 @@ type socketMemory struct {
 	mutex    sync.Mutex
 	isPaused bool
 	// inputDueTime is when the client's TCP will have repeated the input that a pause has dropped.
-	// Until then, missing input is not the client's delay.
+	// Until then, missing input or a closed window is not the client's delay.
 	inputDueTime time.Time
 	// tunedBytes is the size of the receive buffer before it was shrunk, or 0.
 	tunedBytes        int
 	unpausedScanCount int
+	// admittedBytes is the input for which admitRetransmission has sized the buffer in this pause, or 0.
+	admittedBytes int
 	// isBulk means that maxBulkUnsentBytes is charged, and hasBulkBatch that it was used since the last scan.
 	isBulk, hasBulkBatch bool
 }
@@ -134,6 +138,14 @@ func (m *socketMemory) endPause() {
 	if m.socket == nil {
 		return
 	}
+	if m.admittedBytes > 0 {
+		m.admittedBytes = 0
+		m.budget.releaseResource(resourceRetransmissionBytes)
+	}
+	m.extendInputDueTime()
+}
+
+func (m *socketMemory) extendInputDueTime() {
 	if delay, _ := network.GetRetransmissionDelay(m.socket); delay > max(time.Until(m.inputDueTime), 0) {
 		m.inputDueTime = time.Now().Add(delay)
 	}
@@ -152,6 +164,26 @@ func (m *socketMemory) restoreBuffers() {
 	defer m.mutex.Unlock()
 	m.restoreUnsentLimit()
 	m.restoreReceiveBuffer()
+	m.admitRetransmission()
+}
+
+// admitRetransmission ends a deadlock. TCP takes the client's window even from a segment that it drops, and
+// then ignores updates with a lower sequence number (SND.WL1). If that window was closed, no reply is sent
+// until the dropped input is accepted, and the pause may wait for those replies.
+func (m *socketMemory) admitRetransmission() {
+	isShrunk := m.isPaused && m.admittedBytes < m.tunedBytes
+	if !isShrunk || !network.IsPeerWindowClosed(m.socket, scanInterval) || !network.IsRefusingInput(m.socket) {
+		return
+	}
+	unreadBytes, _ := network.CountUnreadBytes(m.socket)
+	stepBytes := max(unreadBytes/4, minRetransmissionBytes)
+	if m.budget.acquireAmount(resourceRetransmissionBytes, int64(stepBytes)) {
+		m.admittedBytes = max(m.admittedBytes, unreadBytes) + stepBytes
+		_ = network.RestoreReceiveBuffer(m.socket, m.admittedBytes)
+	} else if m.admittedBytes > 0 {
+		return // A client that has had its share counts as stalled, so that the waiting ones get their turn.
+	}
+	m.extendInputDueTime()
 }
 
 func (m *socketMemory) restoreUnsentLimit() {
@@ -204,5 +236,6 @@ func (b *connectionBudget) getEqualInputBytes() int {
 func (s *serverBudget) getSocketBytes() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.used[resourceConnections]*baseSocketBytes + s.used[resourceInputBytes] + s.used[resourceOutputBytes]
+	return s.used[resourceConnections]*baseSocketBytes + s.used[resourceInputBytes] + s.used[resourceOutputBytes] +
+		s.used[resourceRetransmissionBytes]
 }

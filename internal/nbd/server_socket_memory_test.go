@@ -80,3 +80,24 @@ func TestBatchIsReleasedOnlyOnceItIsNearlySent(t *testing.T) {
 		})
 	}
 }
+
+func TestClientIsNotStalledWhileTheLoopIgnoresItsSocket(t *testing.T) {
+	listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	client := requireValue(net.Dial("tcp", listener.Addr().String()))
+	defer client.Close()
+	c := &connection{socket: requireValue(listener.Accept()), socketMemory: &socketMemory{}}
+	defer c.socket.Close()
+	requireValue(client.Write([]byte{1, 2}))
+	c.receiveStall.restartTimer()
+	c.sendStall.restartTimer()
+	for _, unreadBytes := range []int{1, 0} {
+		requireValue(c.socket.Read(make([]byte, 1)))
+		for range stallTimeout / scanInterval {
+			c.advanceStallTimers()
+		}
+		if isStalled := c.advanceStallTimers(); isStalled != (unreadBytes == 0) {
+			t.Errorf("unreadBytes=%d: isStalled=%t", unreadBytes, isStalled)
+		}
+	}
+}

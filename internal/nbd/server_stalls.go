@@ -37,10 +37,9 @@ func (s *Server) closeStalledConnections(connections []*connection) {
 	var reclaimedBytes int64
 	closedCount := 0
 	for _, c := range connections {
-		isReceiveStalled := c.socketMemory.getInputDelay() == 0 && c.receiveStall.advanceTimer()
-		isSendStalled := c.sendStall.advanceTimer() || c.probeStall.advanceTimer()
+		isStalled := c.advanceStallTimers()
 		canReclaim := reclaimedBytes < maxReclaimedBytes && closedCount < maxReclaimedConnectionCount
-		if !canReclaim || !isReceiveStalled && !isSendStalled {
+		if !canReclaim || !isStalled {
 			continue
 		}
 		if heldBytes := c.budget.penalizeStall(); heldBytes > 0 {
@@ -52,6 +51,23 @@ func (s *Server) closeStalledConnections(connections []*connection) {
 			closedCount++
 		}
 	}
+}
+
+// advanceStallTimers is called in each scan. A wait is the server's own if it has dropped input,
+// or if its loop has yet to use a socket that is ready.
+func (c *connection) advanceStallTimers() (isStalled bool) {
+	if c.socketMemory.getInputDelay() > 0 {
+		return false
+	}
+	if c.receiveStall.advanceTimer() {
+		unreadBytes, _ := network.CountUnreadBytes(c.socket)
+		isStalled = unreadBytes == 0
+	}
+	if c.sendStall.advanceTimer() {
+		queuedBytes, err := network.CountUnacknowledgedBytes(c.socket)
+		isStalled = isStalled || err != nil || queuedBytes > 0
+	}
+	return c.probeStall.advanceTimer() || isStalled
 }
 
 // resetConnection also discards the kernel's output, which would otherwise outlive the socket.

@@ -1,8 +1,12 @@
 package nbd_test
 
 import (
+	"errors"
+	"io"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
@@ -10,15 +14,45 @@ import (
 
 const pausedPayloadBytes = 16 << 20
 
+var pausedPayload = make([]byte, pausedPayloadBytes)
+
+// sendPausedPayload avoids the copies of sendFields, for which a loaded machine can need more than the stall timeout.
+func (c rawClient) sendPausedPayload() <-chan error {
+	result := make(chan error, 1)
+	go func() {
+		_, err := c.socket.Write(pausedPayload)
+		result <- err
+	}()
+	return result
+}
+
+// dialWithOpenWindow returns a client without pacing, whose first write has enlarged the server's window.
+func (f fixture) dialWithOpenWindow(t *testing.T) rawClient {
+	client := f.dialRawExport(t, "disk")
+	nbdtest.RequireSuccess(t, client.socket.SetDeadline(time.Now().Add(2*time.Minute)))
+	client.controlSocket(func(descriptor int) error {
+		return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	})
+	client.sendFields(encodeRequest(0, 1, 0, pausedPayloadBytes))
+	nbdtest.RequireSuccess(t, <-client.sendPausedPayload())
+	client.expectSimpleReply(0)
+	return client
+}
+
+func (c rawClient) controlSocket(control func(descriptor int) error) {
+	socket, err := c.socket.SyscallConn()
+	nbdtest.RequireSuccess(c.t, err)
+	controlError := socket.Control(func(descriptor uintptr) { err = control(int(descriptor)) })
+	nbdtest.RequireSuccess(c.t, errors.Join(controlError, err))
+}
+
 // resumeAfterRetransmission completes a write whose input a pause has dropped. pauseNextWrite sends
 // the header of another write, and returns the request whose completion ends that write's pause.
 func resumeAfterRetransmission(t *testing.T) (client rawClient, pauseNextWrite func() *nbd.Request) {
 	// TCP retransmits after about 0.2, 0.6, 1.4, 3.2 and 6.6 s.
 	const pauseDuration = 3800 * time.Millisecond
 	f := startSharedFixture(t, nbd.Limits{MaxRequestBytes: 1, MaxSocketBytes: 1})
-	client, payload := f.dialRawExport(t, "disk"), make([]byte, pausedPayloadBytes)
-	client.sendFields(encodeRequest(0, 1, 0, pausedPayloadBytes), payload) // This opens the window.
-	client.expectSimpleReply(0)
+	client = f.dialWithOpenWindow(t)
 	held := f.addVolume("", "busy").HoldRequests()
 	pauseNextWrite = func() *nbd.Request {
 		f.dialRawExport(t, "busy").sendFields(encodeRequest(0, 0, 0, nbd.MaxPayloadBytes))
@@ -29,8 +63,11 @@ func resumeAfterRetransmission(t *testing.T) (client rawClient, pauseNextWrite f
 	}
 
 	memoryHolder := pauseNextWrite()
-	time.AfterFunc(pauseDuration, func() { memoryHolder.CompleteRequest(nbd.ErrInvalid) })
-	client.sendFields(payload)
+	sent := client.sendPausedPayload()
+	nbdtest.WaitUntil(t, "input was dropped", func() bool { return f.HasDroppedInput(client.socket.LocalAddr()) })
+	time.Sleep(pauseDuration)
+	memoryHolder.CompleteRequest(nbd.ErrInvalid)
+	nbdtest.RequireSuccess(t, <-sent)
 	client.expectSimpleReply(0)
 	return client, pauseNextWrite
 }
@@ -50,6 +87,25 @@ func TestClientThatIsPacedAfterRetransmissionIsNotStalled(t *testing.T) {
 	time.Sleep(100 * time.Millisecond) // This short pause must not shorten the allowance.
 	memoryHolder.CompleteRequest(nbd.ErrInvalid)
 	time.Sleep(pacingDelay)
-	client.sendFields(make([]byte, pausedPayloadBytes))
+	nbdtest.RequireSuccess(t, <-client.sendPausedPayload())
+	client.expectSimpleReply(0)
+}
+
+// The server's TCP takes a closed window from a segment that it drops, and ignores the updates that precede
+// that segment in sequence. The write's pause ends only once the read's reply is sent.
+func TestReplyIsSentAfterDroppedInputClosedTheClientsWindow(t *testing.T) {
+	t.Parallel()
+	f := startSharedFixture(t, nbd.Limits{MaxRequestBytes: 1})
+	f.ExhaustInputCapacity()
+	client := f.dialWithOpenWindow(t)
+	address := client.socket.LocalAddr()
+	client.sendFields(encodeRequest(0, 0, 0, pausedPayloadBytes), encodeRequest(0, 1, 0, pausedPayloadBytes))
+	nbdtest.WaitUntil(t, "the client's window was closed", func() bool { return f.IsWindowClosed(address) })
+	sent := client.sendPausedPayload()
+	nbdtest.WaitUntil(t, "input was dropped", func() bool { return f.HasDroppedInput(address) })
+
+	client.expectSimpleReply(0)
+	_, err := io.CopyN(io.Discard, client.socket, pausedPayloadBytes)
+	nbdtest.RequireSuccess(t, errors.Join(err, <-sent))
 	client.expectSimpleReply(0)
 }

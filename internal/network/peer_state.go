@@ -53,7 +53,7 @@ func CountWrittenBytes(connection net.Conn) (uint64, error) {
 // GetRetransmissionDelay returns the longest time until the peer repeats input that this kernel has
 // dropped, or 0 if it has dropped none. Each timeout of the peer's TCP is about the sum of its earlier ones.
 func GetRetransmissionDelay(connection net.Conn) (time.Duration, error) {
-	if dropCount, err := countDroppedSegments(connection); err != nil || dropCount == 0 {
+	if counters, err := getMemoryCounters(connection); err != nil || counters[unix.SK_MEMINFO_DROPS] == 0 {
 		return 0, err
 	}
 	info, err := getTCPInfo(connection)
@@ -71,9 +71,24 @@ func estimateResumeDelay(silence time.Duration) time.Duration {
 	return delay + min(2*(silence+delay), maxPeerRetransmissionTimeout)
 }
 
-func countDroppedSegments(connection net.Conn) (uint32, error) {
-	var counters [unix.SK_MEMINFO_VARS]uint32
-	err := controlSocket(connection, func(descriptor int) error {
+// IsPeerWindowClosed reports whether TCP has output, and has sent none for period although none is in flight.
+func IsPeerWindowClosed(connection net.Conn, period time.Duration) bool {
+	info, err := getTCPInfo(connection)
+	return err == nil && info.Notsent_bytes > 0 && info.Unacked == 0 &&
+		time.Duration(info.Last_data_sent)*time.Millisecond >= period
+}
+
+// IsRefusingInput reports whether the kernel has dropped input, and may lack the space to open its window.
+func IsRefusingInput(connection net.Conn) bool {
+	const minFreeBytes = 128 << 10 // Two segments of the largest size.
+	counters, err := getMemoryCounters(connection)
+	usedBytes, sizeBytes := counters[unix.SK_MEMINFO_RMEM_ALLOC], counters[unix.SK_MEMINFO_RCVBUF]
+	return err == nil && counters[unix.SK_MEMINFO_DROPS] > 0 && usedBytes > 0 &&
+		usedBytes+max(minFreeBytes, sizeBytes/8) > sizeBytes
+}
+
+func getMemoryCounters(connection net.Conn) (counters [unix.SK_MEMINFO_VARS]uint32, err error) {
+	err = controlSocket(connection, func(descriptor int) error {
 		length := uint32(unsafe.Sizeof(counters))
 		_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO,
 			uintptr(unsafe.Pointer(&counters)), uintptr(unsafe.Pointer(&length)), 0)
@@ -82,7 +97,7 @@ func countDroppedSegments(connection net.Conn) (uint32, error) {
 		}
 		return nil
 	})
-	return counters[unix.SK_MEMINFO_DROPS], err
+	return counters, err
 }
 
 func getTCPInfo(connection net.Conn) (info *unix.TCPInfo, err error) {
