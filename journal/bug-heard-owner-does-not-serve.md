@@ -38,3 +38,5 @@ That test also restarted an owner behind a firewall that dropped its outbound co
 **End to end.** `test/e2e/partial_network_faults_test.go` has six faults in network namespaces. All six fail with the binary of a044907.
 
 **Large reads.** A third test got the false failover with eight reads of 32 MiB on 300 IOPS, since only a whole read counted as progress. a044907 fails at 4 MiB. A read now enters the disk's queue 1 MiB at a time, and each part counts. The cost to the speed of large reads was not measured. `TestLargeReadEntersTheDiskQueueInParts` failed before.
+
+**Not a bug: a region with a delay of 2.3 s.** After `epochvol local slow east --delay 2300ms`, fio at depth 1 got 13 writes in 30 s, each in 2.35 s, without an error. That is one round trip to the mirror, which the delay includes. The lease of 3 s still arrives in time, so the region serves, and a slow region is not failed over. `status` shows the round trips, and the slow requests are logged. The volume is `serving`, alternates between `protected` and `degraded`, and has a lag of 0, since another region has each write before its reply.

@@ -55,11 +55,11 @@ func isOutcomeUnknown(err error) bool {
 	}, func(target error) bool { return errors.Is(err, target) })
 }
 
-// commitUntilDecided repeats the transactions whose outcome is unknown. If the repetition conflicts, the first
-// key shows whether an earlier attempt committed. Each transaction must falsify its own conditions.
-func (c *testCluster) commitUntilDecided(memberIndex int, transactions ...Transaction) []Outcome {
+// commitUntilDecided uses member 0, and repeats the transactions whose outcome is unknown. After a conflict, the
+// first key shows whether an earlier attempt committed. Each transaction must falsify its own conditions.
+func (c *testCluster) commitUntilDecided(transactions ...Transaction) []Outcome {
 	c.Helper()
-	member, revisionsBefore := c.members[memberIndex], c.readKeyRevisions(memberIndex)
+	member, revisionsBefore := c.members[0], c.readKeyRevisions(0)
 	outcomes := member.CommitTransactions(c.Context(), transactions)
 	var repeatedIndexes []int
 	c.waitUntil("every transaction has an outcome", func() bool {
@@ -80,7 +80,7 @@ func (c *testCluster) commitUntilDecided(memberIndex int, transactions ...Transa
 		return outcomes
 	}
 	c.Logf("%d transactions were repeated", len(repeatedIndexes))
-	revisions := c.readKeyRevisions(memberIndex)
+	revisions := c.readKeyRevisions(0)
 	for _, index := range repeatedIndexes {
 		key, outcome := transactions[index].Changes[0].Key, &outcomes[index]
 		if !outcome.IsCommitted && revisions[key] != revisionsBefore[key] {
@@ -121,8 +121,8 @@ func TestCommitAndWatch(t *testing.T) {
 
 	const count = 4000
 	transactions := newCreations("many", count, 300)
-	countCommitted(t, c.commitUntilDecided(0, transactions[:10]...))
-	outcomes := c.commitUntilDecided(0, transactions...)
+	countCommitted(t, c.commitUntilDecided(transactions[:10]...))
+	outcomes := c.commitUntilDecided(transactions...)
 	if actual := countCommitted(t, outcomes); actual != count-10 || outcomes[9].IsCommitted {
 		t.Fatalf("%d transactions committed, expected all %d whose key was absent", actual, count-10)
 	}
@@ -133,11 +133,11 @@ func TestCommitAndWatch(t *testing.T) {
 		deletion.Changes = append(deletion.Changes, Change{Key: key, IsDelete: true})
 	}
 	deletion.Conditions[1999].Revision++
-	if countCommitted(t, c.commitUntilDecided(0, deletion)) != 0 {
+	if countCommitted(t, c.commitUntilDecided(deletion)) != 0 {
 		t.Fatal("a transaction with one false condition committed")
 	}
 	deletion.Conditions[1999].Revision--
-	last := c.commitUntilDecided(0, deletion)
+	last := c.commitUntilDecided(deletion)
 	if countCommitted(t, last) != 1 {
 		t.Fatal("the transaction with 2000 true conditions did not commit")
 	}
