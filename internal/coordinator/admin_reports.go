@@ -154,7 +154,7 @@ func (c *Coordinator) ListLostWrites(task *eventloop.Task, request *epochvolv1.L
 	return response, nil
 }
 
-// readArchivePage asks the holders of the report's lost writes in turn, until the page has no corrupt write.
+// readArchivePage asks the nodes that have the report's lost writes in turn, until the page has no corrupt write.
 func (c *Coordinator) readArchivePage(task *eventloop.Task, g *group, report *wire.FailoverReport, request *epochvolv1.ListLostWritesRequest) (*wire.ArchivePage, error) {
 	var names []string
 	for _, holder := range report.ListArchiveHolders() {
@@ -162,14 +162,18 @@ func (c *Coordinator) readArchivePage(task *eventloop.Task, g *group, report *wi
 	}
 	err := createError(connect.CodeFailedPrecondition,
 		"the lost writes were saved on node %s, whose store is lost or whose region has failed", strings.Join(names, " and "))
-	holders := c.listArchiveNodes(report)
-	if len(holders) > 0 && !holders[0].isReachable(c.getTime()) {
-		slices.Reverse(holders)
+	var reachable, unreachable []*node
+	for _, n := range c.listArchiveNodes(report) {
+		// A report can be complete before its region has changed from failed to resyncing.
+		if n.isReachable(c.getTime()) {
+			reachable = append(reachable, n)
+		} else if !n.region.isFailed() {
+			unreachable = append(unreachable, n)
+		}
 	}
 	var best *wire.ArchivePage
-	for _, n := range holders {
-		// A report can be complete before its region has changed from failed to resyncing.
-		if n.region.isFailed() && !n.isReachable(c.getTime()) || best != nil && len(best.CorruptSequences) == 0 {
+	for index, n := range slices.Concat(reachable, unreachable) {
+		if index > 0 && c.isDownForRebuildDelay(n) || best != nil && len(best.CorruptSequences) == 0 {
 			continue
 		}
 		var page *wire.ArchivePage

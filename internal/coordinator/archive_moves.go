@@ -15,8 +15,20 @@ import (
 // Two nodes keep the lost writes of a report: at first the old owner, and a member of the group that
 // copies them from it. A holder that is drained, loses its store or stays away is replaced in the same way.
 
-// listArchiveNodes returns the holders of the report's lost writes whose stores exist.
-func (c *Coordinator) listArchiveNodes(report *wire.FailoverReport) (holders []*node) {
+// listArchiveNodes returns every node that has the report's lost writes: the holders, and then the absent holders.
+func (c *Coordinator) listArchiveNodes(report *wire.FailoverReport) []*node {
+	nodes := c.listHolderNodes(report)
+	for _, member := range report.AbsentHolders {
+		hasCopy := member.Node != report.OldMirror.GetNode() || report.AbsentMirrorHasCopy
+		if n := c.findStore(member); n != nil && hasCopy && !slices.Contains(nodes, n) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// listHolderNodes returns the holders of the report's lost writes whose stores exist.
+func (c *Coordinator) listHolderNodes(report *wire.FailoverReport) (holders []*node) {
 	if report.LostWriteCount == 0 {
 		return nil
 	}
@@ -28,9 +40,9 @@ func (c *Coordinator) listArchiveNodes(report *wire.FailoverReport) (holders []*
 	return holders
 }
 
-// listStayingArchiveNodes is listArchiveNodes without the leaving nodes.
+// listStayingArchiveNodes is listHolderNodes without the leaving nodes.
 func (c *Coordinator) listStayingArchiveNodes(report *wire.FailoverReport) []*node {
-	return slices.DeleteFunc(c.listArchiveNodes(report), c.isArchiveNodeLeaving)
+	return slices.DeleteFunc(c.listHolderNodes(report), c.isArchiveNodeLeaving)
 }
 
 // isArchiveNodeLeaving reports whether n is draining, or has been down for rebuild_delay.
@@ -43,7 +55,7 @@ func (c *Coordinator) isDownForRebuildDelay(n *node) bool {
 	return !n.isUp(now) && c.getDowntime(n, now) >= c.options.Cluster.Timeouts.RebuildDelay
 }
 
-// findArchiveSource returns a reachable holder of the report's lost writes, or nil.
+// findArchiveSource returns a reachable node that has the report's lost writes, or nil.
 func (c *Coordinator) findArchiveSource(report *wire.FailoverReport, now time.Duration) *node {
 	for _, n := range c.listArchiveNodes(report) {
 		if n.isReachable(now) {
@@ -74,12 +86,12 @@ func (c *Coordinator) chooseArchiveDestination(g *group, now time.Duration) (des
 	if c.isUpgrading() || report == nil {
 		return nil
 	}
-	holders := c.listStayingArchiveNodes(report)
+	holders, source := c.listStayingArchiveNodes(report), c.findArchiveSource(report, now)
 	standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()
 	witness := g.record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember()
 	for _, member := range [...]*wire.Member{standby, g.record.Owner, witness} {
 		n := c.findStore(member)
-		if !n.isUp(now) || n.record.IsDraining || n.status.IsFull || slices.Contains(holders, n) {
+		if !n.isUp(now) || n.record.IsDraining || n.status.IsFull || n == source || slices.Contains(holders, n) {
 			continue
 		}
 		if !slices.ContainsFunc(holders, func(holder *node) bool { return holder.region == n.region }) {
@@ -146,9 +158,9 @@ func (c *Coordinator) moveArchives(task *eventloop.Task, destination *node, cand
 	c.commitReports(task, groups, records)
 }
 
-// listArchiveStores adds the old mirror to listArchiveNodes, while that keeps its own lost writes.
+// listArchiveStores adds the old mirror to listHolderNodes, while that keeps its own lost writes.
 func (c *Coordinator) listArchiveStores(report *wire.FailoverReport) []*node {
-	stores := c.listArchiveNodes(report)
+	stores := c.listHolderNodes(report)
 	if mirror := c.findStore(report.OldMirror); report.RetainsMirrorArchive && mirror != nil {
 		stores = append(stores, mirror)
 	}
@@ -175,12 +187,11 @@ func (c *Coordinator) countLostWriteLists(n *node) (heldCount, unitemizedCount u
 			c.hasOnlyAvailableArchive(n, report)
 	}
 	isOtherSource := func(other *node) bool { return other != n && other.isReachable(c.getTime()) }
+	isNodeStore := func(member *wire.Member) bool { return c.findStore(member) == n }
 	isHeld := func(report *wire.FailoverReport) bool {
-		if c.findStore(c.findDueAbsentHolder(report, c.getTime())) == n {
-			return true
-		}
-		holders := c.listArchiveNodes(report)
-		return slices.Contains(holders, n) && (!c.isGone(n) || !slices.ContainsFunc(holders, isOtherSource))
+		nodes := c.listArchiveNodes(report)
+		hasWrites := slices.Contains(nodes, n) || slices.ContainsFunc(report.AbsentHolders, isNodeStore)
+		return hasWrites && (!c.isGone(n) || !slices.ContainsFunc(nodes, isOtherSource))
 	}
 	for _, g := range n.groups {
 		if slices.ContainsFunc(g.record.Reports, isHeld) {

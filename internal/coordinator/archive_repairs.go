@@ -19,30 +19,34 @@ func (c *Coordinator) keepAbsentHolders(report *wire.FailoverReport, askedNames 
 		return
 	}
 	for _, n := range c.listArchiveStores(report) {
-		if !slices.Contains(askedNames, n.record.Name) && !report.HasAbsentHolder(n.record.Name) {
-			report.AbsentHolders = append(report.AbsentHolders, n.getMember())
+		if slices.Contains(askedNames, n.record.Name) {
+			continue
 		}
+		if n.record.Name == report.OldMirror.GetNode() {
+			report.AbsentMirrorHasCopy = slices.Contains(c.listArchiveNodes(report), n)
+		}
+		releaseAbsentHolder(report, n.record.Name)
+		report.AbsentHolders = append(report.AbsentHolders, n.getMember())
 	}
 }
 
-// listReachableArchiveNodes is listArchiveNodes without the nodes that do not answer.
-func (c *Coordinator) listReachableArchiveNodes(report *wire.FailoverReport, now time.Duration) []*node {
-	return slices.DeleteFunc(c.listArchiveNodes(report), func(n *node) bool { return !n.isReachable(now) })
+func releaseAbsentHolder(report *wire.FailoverReport, name string) {
+	report.AbsentHolders = slices.DeleteFunc(report.AbsentHolders, func(member *wire.Member) bool { return member.Node == name })
 }
 
-// findDueAbsentHolder returns an absent holder that can be used now or no longer exists, or nil.
+// listReachableArchiveNodes is listHolderNodes without the nodes that do not answer.
+func (c *Coordinator) listReachableArchiveNodes(report *wire.FailoverReport, now time.Duration) []*node {
+	return slices.DeleteFunc(c.listHolderNodes(report), func(n *node) bool { return !n.isReachable(now) })
+}
+
+// findDueAbsentHolder returns an absent holder that a holder can ask now or that no longer exists, or nil.
 func (c *Coordinator) findDueAbsentHolder(report *wire.FailoverReport, now time.Duration) *wire.Member {
 	for _, source := range report.AbsentHolders {
-		if n := c.findStore(source); n == nil || n.isUp(now) && c.findArchiveSource(report, now) != nil || c.canRestoreHolder(report, source) {
+		if n := c.findStore(source); n == nil || n.isUp(now) && len(c.listReachableArchiveNodes(report, now)) > 0 {
 			return source
 		}
 	}
 	return nil
-}
-
-// canRestoreHolder reports whether source has returned after the loss of every holder. The old mirror's list may lack writes.
-func (c *Coordinator) canRestoreHolder(report *wire.FailoverReport, source *wire.Member) bool {
-	return c.findStore(source).isUp(c.getTime()) && len(c.listArchiveNodes(report)) == 0 && source.Node != report.OldMirror.GetNode()
 }
 
 // planArchiveRepair adds g to plan if one of its absent holders is due, and reports whether it did.
@@ -65,13 +69,11 @@ func (c *Coordinator) repairArchives(task *eventloop.Task, _ *node, groups []*gr
 		records[index], g.archiveMoveError = proto.CloneOf(g.record), nil
 		for _, report := range records[index].Reports {
 			source := c.findDueAbsentHolder(report, c.getTime())
-			if c.canRestoreHolder(report, source) {
-				report.ArchiveHolder = source
-			} else if err := c.repairHolders(task, g, report, c.findStore(source)); err != nil {
+			if err := c.repairHolders(task, g, report, c.findStore(source)); err != nil {
 				g.archiveMoveError = err
 				continue
 			}
-			report.AbsentHolders = slices.DeleteFunc(report.AbsentHolders, func(other *wire.Member) bool { return other == source })
+			releaseAbsentHolder(report, source.GetNode())
 		}
 	})
 	c.commitReports(task, groups, records)

@@ -17,7 +17,11 @@ import (
 // listRetainingMirrors returns those of the report's retaining mirrors whose stores still exist.
 func (c *Coordinator) listRetainingMirrors(report *wire.FailoverReport) []*wire.Member {
 	isLost := func(mirror *wire.Member) bool { return c.findStore(mirror) == nil }
-	return slices.DeleteFunc(slices.Clone(report.ListRetainingMirrors()), isLost)
+	mirrors := slices.Clone(report.ListRetainingMirrors())
+	if len(mirrors) == 0 && report.HasAbsentHolder(report.OldMirror.GetNode()) {
+		mirrors = append(mirrors, report.OldMirror)
+	}
+	return slices.DeleteFunc(mirrors, isLost)
 }
 
 // isOwnerListLost reports whether the old owner's list was lost before a second node had it.
@@ -33,6 +37,9 @@ func (c *Coordinator) canReleaseMirrorArchive(report *wire.FailoverReport) bool 
 
 // needsMirrorArchive reports whether the mirror's list is the only one, and the report has not taken it yet.
 func (c *Coordinator) needsMirrorArchive(report *wire.FailoverReport) bool {
+	if report.HasAbsentHolder(report.OldMirror.GetNode()) {
+		return len(c.listArchiveNodes(report)) == 0
+	}
 	return report.RetainsMirrorArchive && c.isOwnerListLost(report)
 }
 
@@ -72,6 +79,7 @@ func (c *Coordinator) adoptMirrorArchive(task *eventloop.Task, g *group, report 
 	if err != nil || len(response.Archives) != 1 || !response.Archives[0].IsReady {
 		return
 	}
+	releaseAbsentHolder(report, mirror.record.Name)
 	archive := response.Archives[0]
 	if archive.WriteCount == 0 && len(mirrors) > 1 {
 		report.OldMirror, report.FallbackMirrors = mirrors[1], mirrors[2:]

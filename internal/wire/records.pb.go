@@ -1447,6 +1447,8 @@ type FailoverReport struct {
 	FallbackMirrors []*Member `protobuf:"bytes,290,rep,name=fallback_mirrors,json=fallbackMirrors,proto3" json:"fallback_mirrors,omitempty"`
 	// The stores that were down when the lost writes were copied. They keep theirs until the holders have asked them for corrupt blocks.
 	AbsentHolders []*Member `protobuf:"bytes,240,rep,name=absent_holders,json=absentHolders,proto3" json:"absent_holders,omitempty"`
+	// old_mirror was a holder when it became absent. Otherwise it has only its own list, which may lack writes.
+	AbsentMirrorHasCopy bool `protobuf:"varint,242,opt,name=absent_mirror_has_copy,json=absentMirrorHasCopy,proto3" json:"absent_mirror_has_copy,omitempty"`
 	// By volume ID, the counts of the old owner's list, once the report has taken the mirror's.
 	OwnerWriteCounts map[uint32]uint64 `protobuf:"bytes,241,rep,name=owner_write_counts,json=ownerWriteCounts,proto3" json:"owner_write_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// An intact store of the old owner reaches min_owner_end, and every position
@@ -1704,6 +1706,13 @@ func (x *FailoverReport) GetAbsentHolders() []*Member {
 		return x.AbsentHolders
 	}
 	return nil
+}
+
+func (x *FailoverReport) GetAbsentMirrorHasCopy() bool {
+	if x != nil {
+		return x.AbsentMirrorHasCopy
+	}
+	return false
 }
 
 func (x *FailoverReport) GetOwnerWriteCounts() map[uint32]uint64 {
@@ -4236,7 +4245,7 @@ const file_records_proto_rawDesc = "" +
 	"\x0eis_name_reused\x18\t \x01(\bR\fisNameReused\x1aD\n" +
 	"\x16SizeBytesByVolumeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe7\x10\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9d\x11\n" +
 	"\x0eFailoverReport\x12\x1b\n" +
 	"\tnew_epoch\x18\x01 \x01(\x04R\bnewEpoch\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x122\n" +
@@ -4270,7 +4279,8 @@ const file_records_proto_rawDesc = "" +
 	"\x11is_backup_pending\x18L \x01(\bR\x0fisBackupPending\x125\n" +
 	"\x16retains_mirror_archive\x18\xab\x01 \x01(\bR\x14retainsMirrorArchive\x12A\n" +
 	"\x10fallback_mirrors\x18\xa2\x02 \x03(\v2\x15.epochvol.wire.MemberR\x0ffallbackMirrors\x12=\n" +
-	"\x0eabsent_holders\x18\xf0\x01 \x03(\v2\x15.epochvol.wire.MemberR\rabsentHolders\x12b\n" +
+	"\x0eabsent_holders\x18\xf0\x01 \x03(\v2\x15.epochvol.wire.MemberR\rabsentHolders\x124\n" +
+	"\x16absent_mirror_has_copy\x18\xf2\x01 \x01(\bR\x13absentMirrorHasCopy\x12b\n" +
 	"\x12owner_write_counts\x18\xf1\x01 \x03(\v23.epochvol.wire.FailoverReport.OwnerWriteCountsEntryR\x10ownerWriteCounts\x12\"\n" +
 	"\rmin_owner_end\x18\x1a \x01(\x04R\vminOwnerEnd\x124\n" +
 	"\n" +
