@@ -111,7 +111,7 @@ func (c *comparison) checkSnapshotsExist() error {
 
 func (c *comparison) computeReplicaDigests(task *eventloop.Task, replicaIndex int) {
 	for _, state := range c.states {
-		err := c.computeStateDigest(task, replicaIndex, state, c.runStep)
+		err := c.computeStateDigest(task, replicaIndex, state)
 		if c.isOutdatedRefusal(state, err) {
 			err = c.computeOutdatedDigests(task, replicaIndex)
 			c.err = cmp.Or(c.err, err)
@@ -122,15 +122,13 @@ func (c *comparison) computeReplicaDigests(task *eventloop.Task, replicaIndex in
 }
 
 // computeStateDigest sets one digest of state. It stops early once c.err is set.
-func (c *comparison) computeStateDigest(task *eventloop.Task, replicaIndex int, state comparedState,
-	runStep func(*eventloop.Task, int, digestRequest) (store.Digest, error),
-) error {
+func (c *comparison) computeStateDigest(task *eventloop.Task, replicaIndex int, state comparedState) error {
 	state.digests[replicaIndex] = store.Digest{}
 	for _, volume := range state.volumes {
 		step := store.Digest{Next: store.Cursor{Volume: volume}}
 		for !step.IsDone && c.err == nil {
 			var err error
-			step, err = runStep(task, replicaIndex, digestRequest{state.span, step.Next, c.readsData})
+			step, err = c.runStep(task, replicaIndex, digestRequest{state.span, step.Next, c.readsData})
 			switch {
 			case c.canOmitState(state):
 				return nil

@@ -24,17 +24,17 @@ func (c *comparison) isOutdatedRefusal(state comparedState, err error) bool {
 
 // computeOutdatedDigests begins with the last state, since only its digest renews the follower's pin.
 func (c *comparison) computeOutdatedDigests(task *eventloop.Task, replicaIndex int) error {
-	for _, state := range slices.Backward(c.states) {
-		var err error
-		if state.span.End == c.pin.Sequence {
-			err = c.computeStateDigest(task, replicaIndex, state, c.runStep)
-		} else {
-			err = c.computeStateDigest(task, replicaIndex, state, c.runScanStep)
-		}
-		if err != nil && strings.Contains(err.Error(), "are not in the index") {
-			follower := c.followers[replicaIndex-1]
+	for stateIndex, state := range slices.Backward(c.states) {
+		follower, isSnapshot := c.followers[replicaIndex-1], state.span.End != c.pin.Sequence
+		if isSnapshot {
+			err := c.scanSnapshots(task, replicaIndex, c.states[:stateIndex+1])
+			if err == nil || !strings.Contains(err.Error(), "are not in the index") {
+				return err
+			}
 			follower.SendCommand(&wire.StreamCommand{PinSequence: new(uint64(state.span.End))})
-			err = c.computeStateDigest(task, replicaIndex, state, c.runStep)
+		}
+		err := c.computeStateDigest(task, replicaIndex, state)
+		if isSnapshot {
 			c.releaseFollowerPin(follower, state.span.End)
 		}
 		if err != nil {
@@ -44,37 +44,57 @@ func (c *comparison) computeOutdatedDigests(task *eventloop.Task, replicaIndex i
 	return nil
 }
 
-// runScanStep is runStep for a snapshot at or below an outdated follower's horizon.
-func (c *comparison) runScanStep(task *eventloop.Task, replicaIndex int, request digestRequest) (store.Digest, error) {
-	node := c.followers[replicaIndex-1].GetNodeName()
-	var reply *Result
-	err := c.group.manager.node.GetSource(node).RunBackgroundFetch(task, func(task *eventloop.Task, queue *FetchQueue) (err error) {
+// scanSnapshots sets an outdated follower's digests of states, which must be at or below its horizon.
+// A scan through the last state also returns the versions of the earlier ones.
+func (c *comparison) scanSnapshots(task *eventloop.Task, replicaIndex int, states []comparedState) error {
+	node, lastState := c.followers[replicaIndex-1].GetNodeName(), states[len(states)-1]
+	for _, state := range states {
+		state.digests[replicaIndex] = store.Digest{}
+	}
+	states = slices.Clone(states)
+	for _, volume := range lastState.volumes {
+		for cursor, isDone := (store.Cursor{Volume: volume}), false; !isDone && cursor.Volume == volume && c.err == nil; {
+			reply, err := c.fetchVersions(task, node, lastState.span.End, cursor)
+			states = slices.DeleteFunc(states, c.canOmitState)
+			if len(states) == 0 {
+				return nil
+			} else if err != nil {
+				return fmt.Errorf("snapshot %s: %w", lastState.snapshot.GetName(), err)
+			}
+			for _, state := range states {
+				if !slices.ContainsFunc(reply.Pins, func(pin *wire.SnapshotPin) bool { return store.Sequence(pin.Sequence) == state.span.End }) {
+					return fmt.Errorf("node %s has no snapshot at sequence %d", node, state.span.End)
+				}
+				digest := computeVersionDigest(reply.DecodedVersions, volume, state.span.End)
+				state.digests[replicaIndex].Sum += digest.Sum
+				state.digests[replicaIndex].BlockCount += digest.BlockCount
+			}
+			cursor, isDone = store.Cursor{Volume: store.VolumeID(reply.CursorVolume), Block: reply.CursorBlock}, reply.IsDone
+		}
+	}
+	return nil
+}
+
+func (c *comparison) fetchVersions(task *eventloop.Task, node string, through store.Sequence, cursor store.Cursor) (reply *Result, err error) {
+	err = c.group.manager.node.GetSource(node).RunBackgroundFetch(task, func(task *eventloop.Task, queue *FetchQueue) (err error) {
 		reply, err = c.group.CallSource(task, node, &wire.SourceRequest{
-			Operation: wire.SourceOperation_SOURCE_OPERATION_SCAN, Through: uint64(request.span.End),
-			CursorVolume: uint32(request.cursor.Volume), CursorBlock: request.cursor.Block, MaxBytes: uint32(queue.GetRequestBytes()),
+			Operation: wire.SourceOperation_SOURCE_OPERATION_SCAN, Through: uint64(through),
+			CursorVolume: uint32(cursor.Volume), CursorBlock: cursor.Block, MaxBytes: uint32(queue.GetRequestBytes()),
 		})
 		return err
 	})
-	switch {
-	case err != nil:
-		return store.Digest{}, err
-	case !slices.ContainsFunc(reply.Pins, func(pin *wire.SnapshotPin) bool { return store.Sequence(pin.Sequence) == request.span.End }):
-		return store.Digest{}, fmt.Errorf("node %s has no snapshot at sequence %d", node, request.span.End)
-	case request.readsData && len(listPlaceholders(reply.DecodedVersions)) > 0:
-		return store.Digest{}, fmt.Errorf("node %s has a corrupt block", node)
+	if err == nil && c.readsData && len(listPlaceholders(reply.DecodedVersions)) > 0 {
+		return nil, fmt.Errorf("node %s has a corrupt block", node)
 	}
-	digest := computeVersionDigest(reply.DecodedVersions, request.cursor.Volume)
-	digest.Next = store.Cursor{Volume: store.VolumeID(reply.CursorVolume), Block: reply.CursorBlock}
-	digest.IsDone = reply.IsDone || digest.Next.Volume != request.cursor.Volume
-	return digest, nil
+	return reply, err
 }
 
-// computeVersionDigest hashes the newest version of each block of volume. One reply has all versions of its blocks.
-func computeVersionDigest(versions []store.Version, volume store.VolumeID) (digest store.Digest) {
+// computeVersionDigest hashes each block of volume at sequence. One reply has all versions of its blocks.
+func computeVersionDigest(versions []store.Version, volume store.VolumeID, sequence store.Sequence) (digest store.Digest) {
 	newestVersions := map[uint64]*store.Version{}
 	var zeroRuns []store.Version
 	for _, version := range versions {
-		if version.Volume != volume {
+		if version.Volume != volume || version.Sequence > sequence {
 			continue
 		}
 		if len(version.Checksums) == 0 {

@@ -66,3 +66,30 @@ func TestSnapshotIsComparedWithOutdatedStandby(t *testing.T) {
 		}
 	}
 }
+
+// scanCountingPeer counts the scans that begin at the first block of testVolumeID.
+type scanCountingPeer struct {
+	outdatedPeer
+	scanCount int
+}
+
+func (p *scanCountingPeer) SendRequest(request *wire.SourceRequest) {
+	if request.Operation == wire.SourceOperation_SOURCE_OPERATION_SCAN && request.CursorVolume == testVolumeID && request.CursorBlock == 0 {
+		p.scanCount++
+	}
+	p.outdatedPeer.SendRequest(request)
+}
+
+func TestOutdatedStandbyIsScannedOnceForAllSnapshots(t *testing.T) {
+	owner, standby := startNodePair(t, 0)
+	owner.appendOverlappingRecords(300, 2)
+	standby.appendOverlappingRecords(300, 2)
+	owner.runTask(func(task *eventloop.Task) {
+		peer := &scanCountingPeer{outdatedPeer: outdatedPeer{owner}}
+		owner.source = owner.manager.NewSource(peer)
+		err := owner.manager.verifyGroup(task, owner.group, &wire.VerifyRequest{CoversAllCopies: true}, &wire.GroupResult{})
+		if err != nil || peer.scanCount != 1 {
+			t.Errorf("error=%v scanCount=%d, expected 1 scan", err, peer.scanCount)
+		}
+	})
+}
