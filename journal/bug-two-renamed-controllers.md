@@ -12,4 +12,4 @@
 
 **What no fix covers.** If both old controllers are stopped before a new one votes, the majority is gone. A controller that has never run this release with the old file has no stored address. Its reason for waiting names the omitted voters in both cases.
 
-**Tests.** `TestConfigurationThatRenamesTwoVoters` failed before the fix, and `TestAddressesOfOmittedVotersSurviveSecondRestart` covers a restart. The same edit also passed on a local cluster.
+**Tests.** `TestConfigurationThatRenamesTwoVoters` failed before the fix, and `TestAddressesOfOmittedVotersSurviveSecondRestart` covers a restart. `TestOldConfigurationRecoversFromStoppingBothOmittedVoters` checks the reason for waiting, and the recovery with the old file. The same edit also passed on a local cluster.

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -73,18 +75,34 @@ func newQuorumStatusCommand(app *application) *cobra.Command {
 		}
 		answers := slices.Collect(maps.Values(states))
 		leader := quorum.FindLeader(answers)
-		rows = append(rows, listUnconfiguredMembers(cluster, leader)...)
+		follower, omittedLeaderName := findOmittedLeader(cluster, answers)
+		rows = append(rows, listUnconfiguredMembers(cluster, cmp.Or(leader, follower))...)
 		if *isJSON {
 			err = app.printJSON(rows)
 		} else {
 			err = app.printQuorumMembers(rows)
 		}
-		if err == nil && leader == nil {
-			return quorum.ExplainMissingLeader(answers...)
+		switch {
+		case err != nil || leader != nil:
+			return err
+		case follower != nil:
+			return fmt.Errorf("controller %s follows the leader %s, which the configuration omits", follower.Name, omittedLeaderName)
 		}
-		return err
+		return quorum.ExplainMissingLeader(answers...)
 	}
 	return command
+}
+
+// findOmittedLeader returns a voter whose leader cluster does not list, or nil, and that leader's name.
+func findOmittedLeader(cluster *config.Cluster, states []*wire.MemberState) (follower *wire.MemberState, leaderName string) {
+	for _, state := range states {
+		for _, member := range state.Raft.GetMembers() {
+			if _, err := cluster.FindController(member.Name); err != nil && member.Id == state.Raft.LeaderId && quorum.IsVoter(state) {
+				return state, member.Name
+			}
+		}
+	}
+	return nil, ""
 }
 
 // listUnconfiguredMembers returns the members of leader, which may be nil, that cluster does not list.

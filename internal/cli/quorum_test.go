@@ -25,3 +25,14 @@ func TestQuorumStatusListsUnconfiguredMembers(t *testing.T) {
 		t.Errorf("the rows are %+v, expected only b", rows)
 	}
 }
+
+func TestQuorumStatusFindsOmittedLeader(t *testing.T) {
+	cluster := &config.Cluster{Controllers: []config.Controller{{Name: "a"}, {Name: "b"}}}
+	members := []*wire.RaftMember{{Id: 1, Name: "a"}, {Id: 2, Name: "b"}, {Id: 3, Name: "c"}}
+	for leaderID, expected := range map[uint64]string{0: "", 2: "", 3: "c"} {
+		follower := &wire.MemberState{Name: "a", Raft: &wire.RaftState{MemberId: 1, LeaderId: leaderID, Members: members}}
+		if _, actual := findOmittedLeader(cluster, []*wire.MemberState{{Name: "b"}, follower}); actual != expected {
+			t.Errorf("leaderID=%d: the omitted leader is %q, expected %q", leaderID, actual, expected)
+		}
+	}
+}

@@ -2,6 +2,9 @@ package quorum
 
 import (
 	"fmt"
+	"maps"
+	"net"
+	"strings"
 	"testing"
 )
 
@@ -48,6 +51,48 @@ func TestConfigurationThatRenamesTwoVoters(t *testing.T) {
 			c.checkKeys(2, "a", "b")
 		})
 	}
+}
+
+func TestOmittedLeaderWithOutdatedAddressIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t)
+	leaderIndex := c.findLeader()
+	keptIndex, renamedIndex := (leaderIndex+1)%3, (leaderIndex+2)%3
+	c.putKey(keptIndex, "a")
+	c.waitUntilObserved(keptIndex, leaderIndex)
+	c.editController(leaderIndex).Name += "-renamed"
+	c.editController(renamedIndex).Name += "-renamed"
+	kept := c.editController(keptIndex)
+	host, _, _ := net.SplitHostPort(kept.APIAddress)
+	listener := c.openListener(host + ":0")
+	kept.APIAddress = listener.Addr().String()
+	c.checkError(listener.Close())
+	c.operator = maps.Clone(c.operator)
+	delete(c.operator, kept.Name)
+
+	c.stopMembers(keptIndex)
+	c.startMembers(false, keptIndex)
+	c.checkKeys(keptIndex, "a")
+	c.restartWithEmptyDirectory(renamedIndex)
+	c.waitUntilReady(renamedIndex)
+	c.restartWithEmptyDirectory(leaderIndex)
+	c.waitUntilReady(leaderIndex)
+	c.checkKeys(leaderIndex, "a")
+}
+
+func TestOldConfigurationRecoversFromStoppingBothOmittedVoters(t *testing.T) {
+	t.Parallel()
+	c := startClusterAndRenameTwoVoters(t)
+	oldConfig := c.members[0].options.Cluster
+	c.stopMembers(0, 1, 2)
+	c.startMembers(false, 0)
+	c.waitUntil("member 0 names the omitted voters", func() bool {
+		return strings.Contains(fmt.Sprint(c.members[0].CheckReady()), "omits the voters")
+	})
+	c.stopMembers(0)
+	c.config = oldConfig
+	c.startMembers(false, 0, 1, 2)
+	c.checkKeys(0, "a")
 }
 
 func TestAddressesOfOmittedVotersSurviveSecondRestart(t *testing.T) {

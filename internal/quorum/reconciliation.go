@@ -35,20 +35,33 @@ func mayListController(state *wire.MemberState, name string) bool {
 	return len(state.ControllerNames) == 0 || slices.Contains(state.ControllerNames, name)
 }
 
+func (m *Member) isListedByAllPeers(name string) bool {
+	return !slices.ContainsFunc(m.getPeerStates(), func(peer *wire.MemberState) bool { return !mayListController(peer, name) })
+}
+
+// replaceOmittedLeader requests the leadership from a leader that the configuration omits. That leader does not
+// transfer it if it runs an earlier release, or if its own configuration has an outdated address of this controller.
+func (m *Member) replaceOmittedLeader(ctx context.Context, server *runningServer) {
+	leader := FindLeader(m.getPeerStates())
+	if leader == nil || leader.Raft.MemberId != uint64(server.Leader()) || m.isConfigured(leader.Name) {
+		return
+	}
+	if m.isListedByAllPeers(m.options.Name) && m.CheckReady() == nil {
+		m.logger.Info("the configuration omits the leader; requesting the leadership", "leader", leader.Name)
+		server.raftNode.TransferLeadership(ctx, leader.Raft.MemberId, uint64(server.MemberID()))
+	}
+}
+
 // transferToListedVoter passes leadership on if a peer's configuration lacks this controller.
 // That peer could neither ask it for admission nor forward a call to it.
 func (m *Member) transferToListedVoter(server *runningServer) {
-	peers := m.getPeerStates()
-	isListedByAll := func(name string) bool {
-		return !slices.ContainsFunc(peers, func(peer *wire.MemberState) bool { return !mayListController(peer, name) })
-	}
-	if isListedByAll(m.options.Name) {
+	if m.isListedByAllPeers(m.options.Name) {
 		return
 	}
 	var candidateIDs []uint64
 	healthyIDs := m.getHealthyVoters(server)
 	for _, member := range listMembers(server.EtcdServer) {
-		if slices.Contains(healthyIDs, member.Id) && isListedByAll(member.Name) {
+		if slices.Contains(healthyIDs, member.Id) && m.isListedByAllPeers(member.Name) {
 			candidateIDs = append(candidateIDs, member.Id)
 		}
 	}

@@ -157,6 +157,7 @@ func (m *Member) maintainServer(ctx context.Context, server *runningServer) {
 			m.requestReplacement(ctx, server)
 		} else {
 			m.replaceOutdatedLeader(ctx, server)
+			m.replaceOmittedLeader(ctx, server)
 		}
 		if server.isLeader() {
 			m.promoteLearners(ctx, server)
