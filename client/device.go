@@ -95,6 +95,10 @@ type Device struct {
 	connection *nbd.Client
 	// lastConnection is that of the last successful handshake.
 	lastConnection *nbd.Client
+	// blockedWriteNumber is that of the write that the owner holds on connection and that cannot be confirmed, or 0.
+	blockedWriteNumber uint64
+	// isReplacingConnection means that replaceConnection has started for connection.
+	isReplacingConnection bool
 	// ownClient is the client of the requests from SubmitRequest.
 	ownClient ForwardedClient
 	// cancelAttempt ends the present connection, handshake or retry delay.
@@ -363,6 +367,9 @@ func (r *deviceRequest) handleReply(attempt *Request) {
 		return
 	}
 	d.removeRequest(r)
+	if attempt.Command.IsModification() {
+		r.client.hasDeclinedCheck = false
+	}
 	d.sendRequests()
 	d.lastReplyTime = now
 	if attempt.Err == nil && attempt.Command.IsModification() {

@@ -128,7 +128,7 @@ func (d *Device) useConnection(ctx context.Context, connection *nbd.Client) {
 			close(d.connected)
 		}
 		d.connection, d.sizeBytes, d.lastReplyTime = connection, connection.GetInfo().SizeBytes, time.Now()
-		d.window.firstUnsent = d.pending.Front()
+		d.window.firstUnsent, d.blockedWriteNumber, d.isReplacingConnection = d.pending.Front(), 0, false
 		d.sendRequests()
 	}
 	d.mutex.Unlock()

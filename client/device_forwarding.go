@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/nbd"
 )
@@ -20,6 +21,8 @@ type ForwardedClient struct {
 	// Device.mutex guards these.
 	confirmedPosition      nbd.OrderPosition
 	hasWritten, isCanceled bool
+	// hasDeclinedCheck means that the client permits few more checks until one of its writes is answered.
+	hasDeclinedCheck bool
 }
 
 // AddForwardedClient must be called before the client can send a request. confirmOpen returns true if the client
@@ -37,7 +40,7 @@ func (c *ForwardedClient) SubmitRequest(request *Request) {
 	}
 }
 
-// CancelWrites lets the device fail the client's incomplete writes with ErrDeviceClosed, instead of
+// CancelWrites lets the device fail the client's incomplete writes and prepayments with ErrDeviceClosed, instead of
 // waiting for the owner. Such a write may or may not take effect. CancelWrites does not block.
 func (c *ForwardedClient) CancelWrites() {
 	d := c.device
@@ -51,14 +54,54 @@ func (c *ForwardedClient) CancelWrites() {
 	d.sendRequests()
 }
 
-// isOldestRequestCanceled is the condition for replacing the connection. An earlier replacement would
+// shouldReplaceConnection waits until a canceled request is the oldest or is blocked. An earlier replacement would
 // restart the transfers of other clients, which could then starve. It requires d.mutex.
-func (d *Device) isOldestRequestCanceled() bool {
+func (d *Device) shouldReplaceConnection() bool {
 	oldest := d.pending.Front()
-	return oldest != nil && oldest.Value.(*deviceRequest).isCanceled()
+	isOldestCanceled := oldest != nil && oldest.Value.(*deviceRequest).isCanceled()
+	return (isOldestCanceled || d.blockedWriteNumber != 0) && !d.wouldResendingConsumeCheck()
 }
 
-func (r *deviceRequest) isCanceled() bool { return r.client.isCanceled && r.attempt.WriteNumber != 0 }
+// replaceConnection ends connection once its owner accepts another. Until then the owner executes the canceled
+// requests that no later writer precedes, and the other clients keep their service.
+func (d *Device) replaceConnection(connection *nbd.Client, ownerName string) {
+	for isDue := true; isDue; time.Sleep(maxReconnectDelay) {
+		ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+		trial, err := nbd.DialOwner(ctx, connection.GetURI(), ownerName, d.client.network.GetNBDClientTLSConfig,
+			nbd.DialOptions{AttachmentID: d.attachment.id})
+		cancel()
+		if err == nil {
+			_ = trial.Close()
+		}
+		d.mutex.Lock()
+		isDue = d.connection == connection && d.shouldReplaceConnection()
+		if isDue && err == nil {
+			d.cancelAttempt()
+			isDue = false
+		} else if d.connection == connection {
+			d.isReplacingConnection = isDue
+		}
+		d.mutex.Unlock()
+	}
+}
+
+// wouldResendingConsumeCheck reports whether the connection can still answer a write of an open client
+// that has declined a check. The next connection could require one. It requires d.mutex.
+func (d *Device) wouldResendingConsumeCheck() bool {
+	for request := range d.iterateWrites(1) {
+		if d.blockedWriteNumber != 0 && request.attempt.WriteNumber >= d.blockedWriteNumber {
+			break
+		}
+		if request.client.hasDeclinedCheck && !request.client.isCanceled {
+			return d.connection.HasForwarding()
+		}
+	}
+	return false
+}
+
+func (r *deviceRequest) isCanceled() bool {
+	return r.client.isCanceled && (r.attempt.WriteNumber != 0 || r.attempt.Command == nbd.CommandPrepay)
+}
 
 // completeCanceledRequests requires that no connection references a request.
 func (d *Device) completeCanceledRequests() {
@@ -128,12 +171,15 @@ func (c *ForwardedClient) confirmPosition(position nbd.OrderPosition, isRequired
 	}
 	c.device.mutex.Lock()
 	defer c.device.mutex.Unlock()
+	if !isConfirmed && err == nil {
+		c.hasDeclinedCheck = true
+	}
 	if isConfirmed && !c.confirmedPosition.IsAtLeast(position) {
 		c.confirmedPosition = position
 	}
 }
 
-// answerProbe confirms the write with writeNumber and as many of the next as it can, or ends connection.
+// answerProbe confirms the write with writeNumber and as many of the next as it can, or has connection replaced.
 func (d *Device) answerProbe(ctx context.Context, connection *nbd.Client, writeNumber uint64) {
 	var probedClient *ForwardedClient
 	d.mutex.Lock()
@@ -153,8 +199,12 @@ func (d *Device) answerProbe(ctx context.Context, connection *nbd.Client, writeN
 		}
 		lastWriteNumber = request.attempt.WriteNumber
 	}
+	if lastWriteNumber == 0 && d.connection == connection {
+		d.blockedWriteNumber = writeNumber
+		d.sendRequests()
+	}
 	d.mutex.Unlock()
-	if lastWriteNumber == 0 || connection.ConfirmWrites(ctx, lastWriteNumber) != nil {
-		_ = connection.Close()
+	if lastWriteNumber != 0 {
+		_ = connection.ConfirmWrites(ctx, lastWriteNumber) // The end of ctx also ends connection.
 	}
 }

@@ -84,9 +84,15 @@ func (d *Device) sendRequests() {
 		return
 	}
 	d.window.observeSequence(d.connection.GetNoticeSequence())
-	if d.isOldestRequestCanceled() {
-		d.cancelAttempt()
-		return
+	if d.shouldReplaceConnection() {
+		if d.blockedWriteNumber != 0 || d.attachment.isForwarding && !d.connection.HasForwarding() {
+			d.cancelAttempt()
+			return
+		}
+		if !d.isReplacingConnection {
+			d.isReplacingConnection = true
+			go d.replaceConnection(d.connection, d.ownerName)
+		}
 	}
 	for request := d.window.takeUnsent(); request != nil; request = d.window.takeUnsent() {
 		origin := nbd.WriteOrigin{ConfirmedPosition: request.client.confirmedPosition, IsFirstWrite: request.isFirstWrite}

@@ -64,8 +64,8 @@ type export struct {
 	openWriteNumber uint64
 	// submitted, unless nil, is closed by the next request.
 	submitted atomic.Pointer[chan struct{}]
-	// peer and forwarded are nil unless the attachment is shared.
 	peer      nbd.Peer
+	// forwarded is nil unless the attachment is shared.
 	forwarded *client.ForwardedClient
 }
 
@@ -93,8 +93,9 @@ func classifyLimits(maxIOPS, maxBandwidthBytes uint64) int {
 // SetPeer implements nbd.PeerObserver. The device's order puts a client's writes before those of a
 // successor at this proxy, but a shared volume's successor may use any other connection.
 func (e *export) SetPeer(peer nbd.Peer) {
+	e.peer = peer
 	if e.isShared {
-		e.peer, e.forwarded = peer, e.device.AddForwardedClient(peer.ConfirmOpen)
+		e.forwarded = e.device.AddForwardedClient(peer.ConfirmOpen)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/client"
 	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
@@ -200,6 +201,50 @@ func TestRemoteClientSurvivesEightReconnectionsOfItsProxy(t *testing.T) {
 	nbdtest.RequireSuccess(t, writeDuringFaults(t, (*gatedOwner).disconnectProxies))
 }
 
+// The owner answers no write-zeroes until ten local clients have closed, each beside a new writer.
+func TestRemoteClientSurvivesClosedWritersOfItsProxy(t *testing.T) {
+	const writerCount, reconnectionTime = 10, 150 * time.Millisecond
+	owner, results := startGatedOwner(t), make(chan error, 1)
+	received, released := make(chan struct{}, 1024), make(chan struct{})
+	owner.volume.SetInterceptor(func(request *nbd.Request) {
+		go func() {
+			if request.Command == nbd.CommandWriteZeroes {
+				received <- struct{}{}
+				<-released
+			}
+			owner.volume.ExecuteRequest(request)
+		}()
+	})
+	proxy, err := createOpener(t, owner.controller).OpenProxy(t.Context(),
+		Target{Name: "db", Address: "127.0.0.1:0"}, client.AttachOptions{IsShared: true})
+	nbdtest.RequireSuccess(t, err)
+	nbdtest.RequireSuccess(t, proxy.listener.Close())
+	proxy.listener = nbdtest.OpenMixedListener(t, writerCount)
+	proxy.URI = nbd.URI{Address: proxy.listener.Addr().String(), ExportName: "db"}.String()
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = proxy.ServeClients(t.Context()) })
+	t.Cleanup(serving.Wait)
+	writers := make([]*nbd.Client, writerCount)
+	for index := range writers {
+		writers[index] = dialWriter(t, proxy.URI)
+		submitZeroes(writers[index], 0, 1)
+		nbdtest.ReceiveValue(t, received)
+	}
+	guest := dialWriter(t, proxy.URI)
+	go func() {
+		results <- guest.ExecuteRequest(t.Context(), &nbd.Request{Command: nbd.CommandWriteZeroes, Length: 4096})
+	}()
+	nbdtest.ReceiveValue(t, received)
+	for _, writer := range writers {
+		dialWriter(t, owner.getURI())
+		nbdtest.RequireSuccess(t, writer.Close())
+		time.Sleep(reconnectionTime)
+	}
+	close(released)
+	nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, results))
+	nbdtest.WaitUntil(t, "the proxy released the closed clients", func() bool { return proxy.server.GetConnectionCount() == 1 })
+}
+
 func TestRemoteClientSurvivesEightChangesOfOwner(t *testing.T) {
 	knownissue.ExpectFailure(t, "Eight changes of owner in one write disconnect a shared attachment's remote client",
 		writeDuringFaults(t, (*gatedOwner).moveVolume))
@@ -231,7 +276,67 @@ func TestProxyDisconnectsAtOnceFromOwnerWithoutForwarding(t *testing.T) {
 func TestClosedClientDoesNotOverwriteSuccessorAtOwnerWithoutForwarding(t *testing.T) {
 	owner := startGatedOwner(t)
 	owner.refusesForwarding.Store(true)
-	proxy := startSharedProxy(t, owner.controller, false)
+	knownissue.ExpectFailure(t, "A closed client can overwrite its successor at a node of an earlier release",
+		checkSuccessorOfClosedClient(t, owner, startSharedProxy(t, owner.controller, false)))
+}
+
+// Like a shared attachment of an earlier release, an exclusive one sends no forwarding option. This owner excludes no client.
+func TestClosedClientDoesNotOverwriteSuccessorThroughProxyWithoutForwarding(t *testing.T) {
+	owner := startGatedOwner(t)
+	knownissue.ExpectFailure(t, "A closed client can overwrite its successor through a shared attachment of an earlier release",
+		checkSuccessorOfClosedClient(t, owner, startProxy(t, owner.controller, client.AttachOptions{}, false)))
+}
+
+func TestSharedAttachmentConfirmsWritesWhileOwnerRefusesConnections(t *testing.T) {
+	owner := startGatedOwner(t)
+	guest := dialWriter(t, startSharedProxy(t, owner.controller, false).URI)
+	for _, isRefusing := range []bool{true, true, false, true} {
+		owner.refusesConnections.Store(false)
+		dialWriter(t, owner.getURI())
+		owner.refusesConnections.Store(isRefusing)
+		requireWrite(t, guest)
+	}
+}
+
+func requireWrite(t *testing.T, guest *nbd.Client) {
+	results := make(chan error, 1)
+	go func() { results <- guest.WriteData(t.Context(), []byte("data"), 0) }()
+	nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, results))
+}
+
+// closeWriterAtRefusingOwner closes a client with an unanswered write, and returns another client of its proxy.
+func closeWriterAtRefusingOwner(t *testing.T, hasLaterWriter bool) *nbd.Client {
+	const reconnectionTime = 200 * time.Millisecond
+	owner := startGatedOwner(t)
+	guest, writer := dialConcurrentWriters(t, startSharedProxy(t, owner.controller, false).URI)
+	owner.closeGate()
+	submitZeroes(writer, 0, 1)
+	owner.waitUntilHeld()
+	if hasLaterWriter {
+		dialWriter(t, owner.getURI())
+	}
+	owner.refusesConnections.Store(true)
+	nbdtest.RequireSuccess(t, writer.Close())
+	<-writer.GetClosedChannel()
+	time.Sleep(reconnectionTime)
+	owner.openGate()
+	return guest
+}
+
+func TestClosedWriterDoesNotEndConnectionThatCannotBeReplaced(t *testing.T) {
+	requireWrite(t, closeWriterAtRefusingOwner(t, false))
+}
+
+func TestSharedAttachmentDiscardsWriteWhileOwnerRefusesConnections(t *testing.T) {
+	guest := closeWriterAtRefusingOwner(t, true)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	knownissue.ExpectFailure(t, "A shared attachment can stall while its node refuses new connections",
+		guest.WriteData(ctx, []byte("data"), 0))
+}
+
+// checkSuccessorOfClosedClient returns an error if a write of a closed client of proxy follows a direct successor's.
+func checkSuccessorOfClosedClient(t *testing.T, owner *gatedOwner, proxy *Proxy) error {
 	closed := dialWriter(t, proxy.URI)
 	owner.closeGate()
 	submitZeroes(closed, 0, 2*maxConnectionRequestCount)
@@ -243,9 +348,8 @@ func TestClosedClientDoesNotOverwriteSuccessorAtOwnerWithoutForwarding(t *testin
 	nbdtest.RequireSuccess(t, writeOnce(t.Context(), owner.getURI(), time.Minute))
 	owner.openGate()
 	nbdtest.WaitUntil(t, "the proxy ended the connection", func() bool { return proxy.server.GetConnectionCount() == 0 })
-	var err error
 	if actual := owner.countZeroes(); actual > 0 {
-		err = fmt.Errorf("%d of the closed client's writes follow the successor's, expected 0", actual)
+		return fmt.Errorf("%d of the closed client's writes follow the successor's, expected 0", actual)
 	}
-	knownissue.ExpectFailure(t, "A closed client can overwrite its successor at a node of an earlier release", err)
+	return nil
 }

@@ -17,12 +17,13 @@ import (
 // gatedOwner serves the volume db at one of two servers, and records its modifications.
 // While its gate is closed, it stops reading a connection at a write-zeroes.
 type gatedOwner struct {
-	t                 *testing.T
-	controller        *nbdtest.Controller
-	backend           *nbdtest.Backend
-	volume            *nbdtest.Volume
-	uris              [2]string
-	refusesForwarding atomic.Bool
+	t          *testing.T
+	controller *nbdtest.Controller
+	backend    *nbdtest.Backend
+	volume     *nbdtest.Volume
+	uris       [2]string
+
+	refusesForwarding, refusesConnections atomic.Bool
 
 	mutex            sync.Mutex
 	epoch            uint64
@@ -59,6 +60,10 @@ type legacySocket struct{ *net.TCPConn }
 
 func (l gatedListener) Accept() (net.Conn, error) {
 	socket, err := l.AcceptTCP()
+	for err == nil && l.owner.refusesConnections.Load() {
+		_ = socket.Close()
+		socket, err = l.AcceptTCP()
+	}
 	if l.owner.refusesForwarding.Load() {
 		return legacySocket{socket}, err
 	}

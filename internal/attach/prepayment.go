@@ -14,17 +14,23 @@ const (
 	maxQueueDuration = 500 * time.Millisecond
 	// prepaidRequestTimeout bounds the delay that one slow client adds to another's prepayment.
 	prepaidRequestTimeout = time.Second
+	// peerPollInterval is the period of the checks of a client whose connection is not read.
+	peerPollInterval = 500 * time.Millisecond
 )
 
 // requestQueue describes the unanswered requests of one device.
 type requestQueue struct {
 	requestCount, byteCount atomic.Int64
-	// prepaymentLock is held from a prepayment until its request is submitted, which would otherwise
+	// prepaymentToken is taken from a prepayment until its request is submitted, which would otherwise
 	// hold memory behind the next prepayment.
-	prepaymentLock chan struct{}
+	prepaymentToken chan struct{}
 }
 
-func newRequestQueue() *requestQueue { return &requestQueue{prepaymentLock: make(chan struct{}, 1)} }
+func newRequestQueue() *requestQueue {
+	queue := &requestQueue{prepaymentToken: make(chan struct{}, 1)}
+	queue.prepaymentToken <- struct{}{}
+	return queue
+}
 
 // addRequest adds request, or removes it if delta is -1.
 func (q *requestQueue) addRequest(request *nbd.Request, delta int64) {
@@ -41,7 +47,7 @@ func (e *export) ThrottleRequest(command nbd.Command, length uint32, resume func
 	if command == nbd.CommandFlush || !wouldWaitLong || !e.budget.IsMemoryScarce() {
 		return false
 	}
-	go e.prepayRequest(chargedBytes, resume)
+	go e.prepayRequest(command, chargedBytes, resume)
 	return true
 }
 
@@ -50,16 +56,18 @@ func exceedsQueueDuration(amount int64, maxPerSecond uint64) bool {
 }
 
 // prepayRequest ignores the prepayment's result: the owner charges a request that has not been paid for.
-func (e *export) prepayRequest(chargedBytes uint32, resume func()) {
-	select {
-	case e.queue.prepaymentLock <- struct{}{}:
-		defer func() { <-e.queue.prepaymentLock }()
-	case <-e.closed:
+func (e *export) prepayRequest(command nbd.Command, chargedBytes uint32, resume func()) {
+	if !e.awaitSignal(command, e.queue.prepaymentToken) {
+		resume()
 		return
 	}
+	defer func() { e.queue.prepaymentToken <- struct{}{} }()
 	answered, submitted := make(chan struct{}), make(chan struct{})
-	e.device.SubmitRequest(&nbd.Request{Command: nbd.CommandPrepay, Length: chargedBytes, OnComplete: func(*nbd.Request) { close(answered) }})
-	<-answered
+	payer := e.device.AddForwardedClient(e.peer.ConfirmOpen)
+	payer.SubmitRequest(&nbd.Request{Command: nbd.CommandPrepay, Length: chargedBytes, OnComplete: func(*nbd.Request) { close(answered) }})
+	if !e.awaitSignal(command, answered) {
+		payer.CancelWrites()
+	}
 	e.submitted.Store(&submitted)
 	resume()
 	select {
@@ -67,6 +75,21 @@ func (e *export) prepayRequest(chargedBytes uint32, resume func()) {
 	case <-e.closed:
 	case <-time.After(prepaidRequestTimeout):
 	}
+}
+
+// awaitSignal returns false once the request with command may never be submitted. Only the rest
+// of a closed client's input shows whether its modification is complete and precedes NBD_CMD_DISC.
+func (e *export) awaitSignal(command nbd.Command, signal <-chan struct{}) bool {
+	for !command.IsModification() || !e.peer.IsKnownClosed() {
+		select {
+		case <-signal:
+			return true
+		case <-e.closed:
+			return false
+		case <-time.After(peerPollInterval):
+		}
+	}
+	return false
 }
 
 func (e *export) signalSubmission() {

@@ -36,6 +36,10 @@ func TestLimitedVolumesLeaveMemoryToFasterLimitedVolume(t *testing.T) {
 	nbdtest.RequireSuccess(t, writeBesideWaitingVolumes(t, 128, "north-1", 64<<10, 0, 7<<20, 5*time.Second))
 }
 
+func TestLimitedVolumesOfStalledNodeLeaveMemoryToLimitedVolume(t *testing.T) {
+	nbdtest.RequireSuccess(t, writeBesideWaitingVolumes(t, 128, "east-1", 64<<10, 0, 7<<20, 5*time.Second))
+}
+
 // exhaustedBackend throttles the requests of each volume but "healthy" forever.
 type exhaustedBackend struct{ nbd.Backend }
 
@@ -57,7 +61,7 @@ func writeBesideWaitingVolumes(
 	const maxRequestBytes, writeCount, writeBytes = 128 << 20, 24, 1 << 20
 	controller, owners := nbdtest.StartController(t), nbdtest.NewBackend()
 	options := nbd.ServerOptions{Backend: owners}
-	if maxBandwidthBytes > 0 { // The volumes share a node that answers, so only their limits delay them.
+	if maxBandwidthBytes > 0 && stalledNode == "north-1" { // The volumes share a node that answers, so only their limits delay them.
 		options.Backend = exhaustedBackend{owners}
 	}
 	server := nbdtest.StartServer(t, options)

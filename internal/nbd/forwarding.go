@@ -14,15 +14,17 @@ import (
 // The private forwarding option extends a writeOrder to the clients of a proxy, whose own open socket
 // says nothing about them. Each client counts as a connection: its first write gets an acceptNumber, and
 // each write's header has its client's confirmedNumber. The probe of a write is an order notice. The proxy
-// answers it on another connection, because its own may be full of requests.
+// answers it on another connection, because its own may be full of requests. If that fails, it tries both.
 const (
 	optionForwarding        = 0x45505646 // "EPVF"
 	forwardingOptionBytes   = 4          // version(4)
 	forwardingOptionVersion = 2
 
 	optionConfirmation        = 0x45505643 // "EPVC"
-	confirmationOptionBytes   = 20         // version(4) connectionKey(8) lastWriteNumber(8)
+	confirmationOptionBytes   = 28         // version(4) connectionKey(8) probeNumber(8) lastWriteNumber(8)
 	confirmationOptionVersion = 1
+	// commandConfirm has probeNumber as its cookie, lastWriteNumber as its offset, and no reply.
+	commandConfirm Command = 0x4543 // "EC"
 
 	infoForwarding      = 0x4546 // "EF"
 	forwardingInfoBytes = 26     // type(2) connectionKey(8) orderID(8) acceptCount(8)
@@ -42,9 +44,10 @@ type forwardingState struct {
 	sessionID, connectionKey uint64
 	// connection.confirmedNumber applies up to the write with lastConfirmedWriteNumber.
 	lastConfirmedWriteNumber uint64
-	// confirmations has the lastWriteNumber of a confirmation option.
-	confirmations chan uint64
-	isNoticeDue   atomic.Bool
+	// confirmations has the lastWriteNumber of each probe's first confirmation.
+	confirmations      chan uint64
+	answeredProbeCount atomic.Uint64
+	isNoticeDue        atomic.Bool
 	// probedWriteNumber is 0 unless the next notice is a probe.
 	probedWriteNumber atomic.Uint64
 }
@@ -68,7 +71,7 @@ func (h *serverHandshake) beginForwarding() {
 	state := &h.forwarding
 	state.sessionID, state.connectionKey = h.client.SessionID, generateKey()
 	state.confirmations = make(chan uint64, 1)
-	h.server.confirmations.Store(state.connectionKey, state.confirmations)
+	h.server.confirmations.Store(state.connectionKey, state)
 	h.order.mutex.Lock()
 	h.order.proxies[h.connection] = struct{}{}
 	h.order.mutex.Unlock()
@@ -100,10 +103,18 @@ func (h *serverHandshake) handleConfirmation(data []byte) {
 	if !h.answerPrivateOption("confirmation", data, confirmationOptionVersion, confirmationOptionBytes) {
 		return
 	}
-	entry, _ := h.server.confirmations.Load(byteOrder.Uint64(data[4:]))
-	confirmations, _ := entry.(chan uint64) // It is nil if the connection has ended.
+	if state, isOpen := h.server.confirmations.Load(byteOrder.Uint64(data[4:])); isOpen {
+		state.(*forwardingState).acceptConfirmation(byteOrder.Uint64(data[12:]), byteOrder.Uint64(data[20:]))
+	}
+}
+
+// acceptConfirmation ignores a repeated confirmation, which must not answer a later probe.
+func (s *forwardingState) acceptConfirmation(probeNumber, lastWriteNumber uint64) {
+	if !s.answeredProbeCount.CompareAndSwap(probeNumber-1, probeNumber) {
+		return
+	}
 	select {
-	case confirmations <- byteOrder.Uint64(data[12:]):
+	case s.confirmations <- lastWriteNumber:
 	default:
 	}
 }

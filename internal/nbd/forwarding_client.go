@@ -2,10 +2,15 @@ package nbd
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
+	"time"
 
+	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/socketio"
 )
+
+const confirmationRetryDelay = 500 * time.Millisecond
 
 // OrderPosition is a moment in the order of a volume's connections at one owner. The zero value is none.
 type OrderPosition struct {
@@ -36,9 +41,10 @@ type forwardingInfo struct {
 // clientForwarding is the proxy's end of the forwarding option.
 type clientForwarding struct {
 	forwardingInfo
-	options           DialOptions
-	noticeAcceptCount atomic.Uint64
-	probes            chan uint64
+	options            DialOptions
+	noticeAcceptCount  atomic.Uint64
+	probes             chan uint64
+	receivedProbeCount atomic.Uint64
 }
 
 // negotiateForwarding accepts the refusal of a node that has not been upgraded yet.
@@ -70,10 +76,42 @@ func (c *Client) GetOrderPosition() OrderPosition {
 func (c *Client) GetProbeChannel() <-chan uint64 { return c.forwarding.probes }
 
 // ConfirmWrites answers a probe. The clients of the writes from the probed one up to lastWriteNumber
-// must have been open after its receipt.
+// must have been open after its receipt. It fails only if ctx ends.
 func (c *Client) ConfirmWrites(ctx context.Context, lastWriteNumber uint64) error {
+	probeNumber := c.forwarding.receivedProbeCount.Load()
+	if c.sendConfirmationOption(ctx, probeNumber, lastWriteNumber) == nil {
+		return nil
+	}
+	c.sendConfirmationCommand(probeNumber, lastWriteNumber)
+	for clock.SleepFor(ctx, confirmationRetryDelay) { // The server does not read a connection that is full of requests.
+		if !c.hasPendingWrite(lastWriteNumber) || c.sendConfirmationOption(ctx, probeNumber, lastWriteNumber) == nil {
+			return nil
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (c *Client) hasPendingWrite(lastWriteNumber uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.ContainsFunc(c.slots, func(slot requestSlot) bool {
+		return slot.request != nil && slot.request.WriteNumber != 0 && slot.request.WriteNumber <= lastWriteNumber
+	})
+}
+
+func (c *Client) sendConfirmationCommand(probeNumber, lastWriteNumber uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closeError == nil {
+		c.appendHeader(requestHeader{command: commandConfirm, cookie: probeNumber, offset: lastWriteNumber}, WriteOrigin{})
+		c.writer.SendWakeup()
+	}
+}
+
+func (c *Client) sendConfirmationOption(ctx context.Context, probeNumber, lastWriteNumber uint64) error {
 	data := byteOrder.AppendUint32(nil, confirmationOptionVersion)
-	data = byteOrder.AppendUint64(byteOrder.AppendUint64(data, c.forwarding.connectionKey), lastWriteNumber)
+	data = byteOrder.AppendUint64(byteOrder.AppendUint64(data, c.forwarding.connectionKey), probeNumber)
+	data = byteOrder.AppendUint64(data, lastWriteNumber)
 	handshake, err := dialServer(ctx, c.GetURI(), c.forwarding.options, func(h *clientHandshake) error {
 		if err := h.beginOptions(); err != nil {
 			return err
@@ -94,6 +132,7 @@ func (r *replyReader) decodeOrderNotice() error {
 	forwarding := &r.client.forwarding
 	forwarding.noticeAcceptCount.Store(byteOrder.Uint64(r.header[24:]))
 	if writeNumber := byteOrder.Uint64(r.header[16:]); writeNumber != 0 {
+		forwarding.receivedProbeCount.Add(1)
 		select {
 		case forwarding.probes <- writeNumber:
 		default: // A server sends one probe at a time.

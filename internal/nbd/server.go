@@ -97,7 +97,7 @@ type Server struct {
 	listingSemaphores sync.Map
 	// acceptCount is the acceptNumber of the newest connection, or client of a proxy.
 	acceptCount atomic.Uint64
-	// confirmations has forwardingState.confirmations for each connectionKey.
+	// confirmations has the *forwardingState of each connectionKey.
 	confirmations sync.Map
 
 	mutex           sync.Mutex

@@ -99,6 +99,10 @@ func (d *requestDecoder) startRequest() error {
 		c.hasRequestedDisconnection.Store(true)
 		return errDisconnectRequested
 	}
+	if header.command == commandConfirm && c.features.hasForwarding {
+		c.forwarding.acceptConfirmation(header.cookie, header.offset)
+		return nil
+	}
 	refusal := validateRequest(header, c.info, c.features)
 	costBytes := int64(requestOverheadBytes)
 	if refusal == nil {
@@ -139,6 +143,9 @@ func (d *requestDecoder) admitRequest(header requestHeader, refusal error, usage
 	request := d.connection.newServerRequest(header, usage)
 	request.Err = refusal
 	d.partial = request
+	if header.command == CommandPrepay && refusal == nil {
+		d.throttle.restartPrepaymentLifetime()
+	}
 	if header.command == CommandWrite {
 		d.missingBytes = header.length
 		if refusal == nil {

@@ -1,6 +1,9 @@
 package nbd
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // CommandPrepay is a private command that needs the session option. It waits for the export's limits in
 // place of a later request of the connection, whose GetChargedBytes is its Length.
@@ -8,6 +11,14 @@ const CommandPrepay Command = 0x4550 // "EP"
 
 // maxPrepaymentCount bounds the unused prepayments of a connection. Another one discards the oldest.
 const maxPrepaymentCount = 8
+
+// prepaymentLifetime keeps a client from saving prepayments for a burst, or for a lower limit.
+const prepaymentLifetime = 10 * time.Second
+
+type prepayment struct {
+	chargedBytes  uint32
+	admissionTime time.Time
+}
 
 // GetChargedBytes returns what a request costs of a limit on bandwidth.
 func GetChargedBytes(command Command, length uint32) uint32 {
@@ -29,8 +40,8 @@ type requestThrottle struct {
 	throttler Throttler
 	resumed   chan struct{}
 	resume    func()
-	// prepayments has the Length of each unused CommandPrepay.
-	prepayments []uint32
+	// prepayments has each unused CommandPrepay.
+	prepayments []prepayment
 }
 
 func newRequestThrottle(export Export) requestThrottle {
@@ -42,7 +53,7 @@ func newRequestThrottle(export Export) requestThrottle {
 // startRequest returns true if the request must wait for t.resumed.
 func (t *requestThrottle) startRequest(header requestHeader) (isDelayed bool) {
 	if header.command == CommandPrepay {
-		t.prepayments = append(t.prepayments[max(len(t.prepayments)+1-maxPrepaymentCount, 0):], header.length)
+		t.prepayments = append(t.prepayments[max(len(t.prepayments)+1-maxPrepaymentCount, 0):], prepayment{header.length, time.Now()})
 		header.command = CommandWrite
 	} else if header.command != CommandFlush && t.usePrepayment(GetChargedBytes(header.command, header.length)) {
 		return false
@@ -50,8 +61,15 @@ func (t *requestThrottle) startRequest(header requestHeader) (isDelayed bool) {
 	return t.throttler != nil && t.throttler.ThrottleRequest(header.command, header.length, t.resume)
 }
 
+// restartPrepaymentLifetime is called once the limits have admitted the last CommandPrepay.
+func (t *requestThrottle) restartPrepaymentLifetime() {
+	t.prepayments[len(t.prepayments)-1].admissionTime = time.Now()
+}
+
 func (t *requestThrottle) usePrepayment(chargedBytes uint32) (isFound bool) {
-	index := slices.Index(t.prepayments, chargedBytes)
+	index := slices.IndexFunc(t.prepayments, func(p prepayment) bool {
+		return p.chargedBytes == chargedBytes && time.Since(p.admissionTime) < prepaymentLifetime
+	})
 	if index >= 0 {
 		t.prepayments = slices.Delete(t.prepayments, index, index+1)
 	}

@@ -3,6 +3,8 @@ package nbd
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 // recordingThrottler has the length of each request that it has charged.
@@ -13,6 +15,21 @@ func (r *recordingThrottler) ThrottleRequest(command Command, length uint32, _ f
 		r.lengths = append(r.lengths, GetChargedBytes(command, length))
 	}
 	return false
+}
+
+func TestPrepaymentExpiresAfterItsAdmission(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for age, expected := range map[time.Duration]bool{prepaymentLifetime - 1: true, prepaymentLifetime: false} {
+			var throttle requestThrottle
+			throttle.startRequest(requestHeader{command: CommandPrepay, length: 512})
+			time.Sleep(time.Hour)
+			throttle.restartPrepaymentLifetime()
+			time.Sleep(age)
+			if actual := throttle.usePrepayment(512); actual != expected {
+				t.Errorf("usePrepayment returned %t at age=%s, expected %t", actual, age, expected)
+			}
+		}
+	})
 }
 
 func TestPrepaymentCoversOneRequestOfItsLength(t *testing.T) {
