@@ -29,3 +29,4 @@ So does a restarted owner, whose fork is unconfirmed. Ending the device instead 
 **Fix.** A log that waits for space does not count on the link. `TestUnstorableLogDelaysNoRefusalAndNoOtherGroup` fails without that.
 
 A trim of the same group still waits. Its sequence follows the unstorable record, and a follower that freed the blocks first would hold no prefix of the log. A trim of another group goes ahead.
+`TestTrimIsAnsweredBehindAnUnstorableWriteOfItsGroup` is expected to fail.

@@ -13,9 +13,9 @@ enough alone. One that grows reserves its growth, and one with a drill stays pin
 **Cost.** A trim that is too small for a catch-up frees nothing on a full standby. A failover to a pinned standby needs room for both versions of the blocks that it missed, and waits
 if neither it nor the witness has room. Waiting loses nothing.
 
-**Rejected on paper.** A sealed standby could unpin when its fetch runs out of space. But a forced recovery may already rely on the ranges of its seal.
+**Failed attempt.** A sealed standby [unpinned for its fetch](bug-failover-overwrites-its-standby.md).
 
-**What cannot be fixed.** During a catch-up in place, the standby alone has no state. Suppose that it has room for one version of each block, and that all blocks were overwritten.
+**What cannot be fixed.** During a catch-up in place, the standby alone has no state but its snapshots. Suppose that it has room for one version of each block, and that all blocks were overwritten.
 The owner keeps no state in between. The first new block then replaces an old one, and neither state is whole until the last has arrived. The only alternative is never to catch up,
 which leaves every later write without a full remote copy. A volume that grows during that catch-up can still stop it.
 

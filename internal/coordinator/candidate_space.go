@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/capacity"
-	"github.com/epochvol/epochvol/internal/eventloop"
 )
 
 // Only a candidate can measure what a fetch adds to its store, and it refuses one that does not fit.
@@ -78,19 +77,6 @@ func (c *Coordinator) getMaxFill(r *recovery) capacity.Percent {
 		return capacity.CopyStartLimit
 	}
 	return capacity.OwnerLimit
-}
-
-// repeatForcedSeals seals again for each recovery that may choose a state which a fetch could overwrite.
-func (c *Coordinator) repeatForcedSeals(task *eventloop.Task, recoveries []*recovery) {
-	for _, r := range listPending(recoveries) {
-		if !r.isForced || r.isPreview || r.isSealForced {
-			continue
-		}
-		if choice := chooseFork(r.record, r.floor, r.replicas); len(choice.listVoidGuarantees()) > 0 {
-			r.isSealForced = true
-			c.sendSeals(task, []*recovery{r})
-		}
-	}
 }
 
 // getCapacityBytes prefers the node's last status. Its record has the capacity at its start, which the filesystem may have lowered.

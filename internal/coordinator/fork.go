@@ -17,11 +17,18 @@ type sealedReplica struct {
 	isRestored bool
 	// isUnreadable means that the candidate cannot read the replica, so the fork does not include it.
 	isUnreadable bool
+	// isSnapshotFork means that the fork is SnapshotSequence, and that no chain of ranges reaches it.
+	isSnapshotFork bool
 }
 
 func (s *sealedReplica) getEnd() uint64 { return s.Ranges[len(s.Ranges)-1].End }
 
-func (s *sealedReplica) getCompleteEnd() uint64 { return wire.GetChainEnd(s.Ranges) }
+func (s *sealedReplica) getCompleteEnd() uint64 {
+	if s.isSnapshotFork {
+		return s.SnapshotSequence
+	}
+	return wire.GetChainEnd(s.Ranges)
+}
 
 // forkChoice is what a set of sealed replicas proves.
 type forkChoice struct {
@@ -78,11 +85,26 @@ func computeFork(replicas []*sealedReplica) uint64 {
 	return fork
 }
 
+// selectSnapshotFork returns the latest snapshot in a remote replica's unpinned ranges, if that exceeds chainEnd.
+// No range may continue it, since the replica's fetch would start at the end of its unpinned range.
+func selectSnapshotFork(record *wire.GroupRecord, replicas []*sealedReplica, chainEnd uint64) uint64 {
+	fork := chainEnd
+	for _, replica := range replicas {
+		if replica.SnapshotSequence > fork && replica.member.Region != record.Owner.Region {
+			fork = replica.SnapshotSequence
+		}
+	}
+	for _, replica := range replicas {
+		replica.isSnapshotFork = fork > chainEnd && replica.SnapshotSequence == fork
+	}
+	return fork
+}
+
 // chooseFork evaluates the replicas, which have adopted record and so are cut to its history. The epoch has
 // ended once every remote follower is sealed and its lease has expired, or once the old owner's intact store
 // and one remote follower are sealed.
 func chooseFork(record *wire.GroupRecord, floor uint64, replicas []*sealedReplica) forkChoice {
-	choice := forkChoice{lastKnownSequence: floor, fork: computeFork(replicas)}
+	choice := forkChoice{lastKnownSequence: floor, fork: selectSnapshotFork(record, replicas, computeFork(replicas))}
 	for _, replica := range replicas {
 		choice.lastKnownSequence = max(choice.lastKnownSequence, replica.OwnerConfirmed)
 		if replica.getEnd() == choice.fork && replica.EndUnixNanoseconds != 0 {

@@ -44,8 +44,6 @@ type recovery struct {
 	// isForced accepts void guarantees. isPreview seals and commits nothing.
 	isForced, isPreview bool
 	hasSentSeals        bool
-	// isSealForced is SealRequest.IsForced.
-	isSealForced bool
 	// acceptedOutcome is the worst outcome that the operator has accepted, or nil for any.
 	acceptedOutcome *epochvolv1.PromotionOutcome
 	// localCopy is the replica of the owner's region that may be promoted, or nil.
@@ -204,7 +202,6 @@ func (c *Coordinator) checkTargetRegion(r *recovery, regionName string) error {
 func (c *Coordinator) sealReplicas(task *eventloop.Task, recoveries []*recovery) {
 	for pending := listPending(recoveries); len(pending) > 0; {
 		c.sendSeals(task, pending)
-		c.repeatForcedSeals(task, pending)
 		var leaseRemaining time.Duration
 		pending = slices.DeleteFunc(pending, func(r *recovery) bool {
 			if r.err == nil {
@@ -257,7 +254,6 @@ func (c *Coordinator) sendSeals(task *eventloop.Task, recoveries []*recovery) {
 		for _, r := range items {
 			request.Records = append(request.Records, r.record)
 			request.StoresMirrorTail = request.StoresMirrorTail || r.cause == causeHandover
-			request.IsForced = request.IsForced || r.isSealForced
 		}
 		for index, result := range c.callSeal(task, n, request, getSealTimeout(request)) {
 			if result.IsSuperseded || len(result.Ranges) == 0 {

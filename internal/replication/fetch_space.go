@@ -7,19 +7,17 @@ import (
 	"github.com/epochvol/epochvol/internal/store"
 )
 
-// forcedSealFormatVersion is the first cluster version whose controllers all set SealRequest.IsForced.
-const forcedSealFormatVersion = 3
-
-// CanUnpinSealedRanges implements transfer.Replica. Only a forced recovery can commit a fork below a
-// replica's horizon. Its seal either reports the unpinned ranges, or precedes this call.
-func (r transferReplica) CanUnpinSealedRanges() bool {
-	return r.engine.identity.FormatVersion >= forcedSealFormatVersion && store.Epoch(r.metadata.ForcedEpoch) != r.getEpoch()
-}
-
-// noteForcedSeal is durable before the reply to the seal.
-func (g *group) noteForcedSeal() {
-	g.metadata.ForcedEpoch = uint64(g.getEpoch())
-	g.saveMetadata()
+// findLastHeldSnapshot returns the sequence of the last snapshot in the first range, or 0.
+func (g *group) findLastHeldSnapshot() (last store.Sequence) {
+	if g.metadata.UndoneDeletions != nil { // A restored pin may lack its state.
+		return 0
+	}
+	for _, sequence := range g.listSnapshotPins() {
+		if sequence <= g.getCompleteEnd() {
+			last = sequence
+		}
+	}
+	return last
 }
 
 // MeasureEvictableBytes implements transfer.Replica. It omits what it cannot read.

@@ -34,9 +34,6 @@ func (e *Engine) sealGroups(request *wire.SealRequest, reply func(*wire.NodeResp
 		if !request.IsPreview {
 			g.sealEpoch()
 		}
-		if request.IsForced {
-			g.noteForcedSeal()
-		}
 		results[index] = g.describeReplica(now)
 		results[index].UndoneDeletions = g.metadata.UndoneDeletions
 		if request.StoresMirrorTail && results[index].IsMirrorComplete {
@@ -80,6 +77,9 @@ func (g *group) describeReplica(now time.Duration) *wire.SealResult {
 		LeaseRemainingNanoseconds: int64(max(0, g.leaseExpiry-now)), Times: g.describeSealTimes(now),
 		OwnerConfirmed: g.endProof.ownerConfirmed, IsEndUnproven: !g.endProof.isProven, DataBytes: g.size.dataBytes,
 		LargeRecordSequences: g.listOwnedLargeRecords(),
+	}
+	if result.HasUnpinnedRanges {
+		result.SnapshotSequence = uint64(g.findLastHeldSnapshot())
 	}
 	if g.isSealed() {
 		result.FetchedRecordCount = uint64(g.end - min(g.end, max(store.Sequence(g.metadata.SealedEnd), g.horizon)))

@@ -93,6 +93,7 @@ func (s *Store) SetPins(group GroupID, pins []Sequence) {
 // CutReplica removes everything above sequence. Unless archive is 0, the removed tail records are added
 // to the archive of that epoch. If sequence is below the horizon, the replica ends at the highest
 // covered pin or range end at or below sequence, or becomes empty. Pins and metadata remain.
+// With unpinned ranges it becomes empty, unless sequence is a pin in the first range.
 func (s *Store) CutReplica(group GroupID, sequence Sequence, archive Epoch) {
 	s.addMutation(mutation{kind: mutationCut, group: group, sequence: sequence, argument: uint64(archive)})
 }

@@ -104,3 +104,17 @@ func TestVersionsInsertedAfterADropAreKept(t *testing.T) {
 	s.AddRange(1, Range{0, 1})
 	requireBlocks(t, s, 0, record.Data)
 }
+
+func TestCutAtAPinKeepsItsStateInAnUnpinnedRange(t *testing.T) {
+	s := openStore(t, makeTestOptions(vfs.NewMemory()))
+	foldRecord(s, KindWrite, 0, 8)
+	s.SetPins(1, []Sequence{1})
+	foldRecord(s, KindWrite, 6, 4)
+	s.AddRange(1, Range{5, 5})
+	foldRecord(s, KindZero, 0, 10)
+	s.UnpinRanges(1)
+	s.CutReplica(1, 1, 0)
+	s = reopenStore(t, s)
+	requireRanges(t, s, Range{0, 1})
+	requireIndexedBlockCount(t, s, 8)
+}

@@ -250,6 +250,9 @@ func (r *replica) cutReplica(sequence Sequence) (removed []*entry, isBelowHorizo
 			end = pin
 		}
 	}
+	if r.unpinnedThrough > 0 && r.checkStateHeld(sequence) == nil {
+		end = sequence
+	}
 	r.ranges = slices.DeleteFunc(r.ranges, func(covered Range) bool { return covered.Start != 0 && covered.Start >= end })
 	r.ranges[len(r.ranges)-1].End = end
 	return r.resetTail(end), true

@@ -2318,10 +2318,8 @@ type SealRequest struct {
 	IsFence bool `protobuf:"varint,3,opt,name=is_fence,json=isFence,proto3" json:"is_fence,omitempty"`
 	// A complete mirror also stores its tail, because it is expected to become the owner.
 	StoresMirrorTail bool `protobuf:"varint,4,opt,name=stores_mirror_tail,json=storesMirrorTail,proto3" json:"stores_mirror_tail,omitempty"`
-	// The recovery may commit a fork below confirmed writes, so no fetch of this epoch may unpin the ranges.
-	IsForced      bool `protobuf:"varint,270,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SealRequest) Reset() {
@@ -2382,13 +2380,6 @@ func (x *SealRequest) GetStoresMirrorTail() bool {
 	return false
 }
 
-func (x *SealRequest) GetIsForced() bool {
-	if x != nil {
-		return x.IsForced
-	}
-	return false
-}
-
 type SealResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node has adopted a later record, so that this recovery cannot commit.
@@ -2422,8 +2413,10 @@ type SealResult struct {
 	// The last measurement of the replica's data, or 0. It is recent on a nearly full node.
 	DataBytes       uint64           `protobuf:"varint,171,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
 	UndoneDeletions *UndoneDeletions `protobuf:"bytes,160,opt,name=undone_deletions,json=undoneDeletions,proto3" json:"undone_deletions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With has_unpinned_ranges: the last snapshot in the first range, or 0. The replica retains that state.
+	SnapshotSequence uint64 `protobuf:"varint,271,opt,name=snapshot_sequence,json=snapshotSequence,proto3" json:"snapshot_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SealResult) Reset() {
@@ -2566,6 +2559,13 @@ func (x *SealResult) GetUndoneDeletions() *UndoneDeletions {
 		return x.UndoneDeletions
 	}
 	return nil
+}
+
+func (x *SealResult) GetSnapshotSequence() uint64 {
+	if x != nil {
+		return x.SnapshotSequence
+	}
+	return 0
 }
 
 // What a follower knows of when the owner acknowledged writes, on the follower's monotonic clock.
@@ -4175,14 +4175,13 @@ const file_control_proto_rawDesc = "" +
 	"\x06Damage\x12\x1f\n" +
 	"\vblock_count\x18\x01 \x01(\x04R\n" +
 	"blockCount\x12#\n" +
-	"\rawaited_nodes\x18\x02 \x03(\tR\fawaitedNodes\"\xc9\x01\n" +
+	"\rawaited_nodes\x18\x02 \x03(\tR\fawaitedNodes\"\xab\x01\n" +
 	"\vSealRequest\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.epochvol.wire.GroupRecordR\arecords\x12\x1d\n" +
 	"\n" +
 	"is_preview\x18\x02 \x01(\bR\tisPreview\x12\x19\n" +
 	"\bis_fence\x18\x03 \x01(\bR\aisFence\x12,\n" +
-	"\x12stores_mirror_tail\x18\x04 \x01(\bR\x10storesMirrorTail\x12\x1c\n" +
-	"\tis_forced\x18\x8e\x02 \x01(\bR\bisForced\"\x90\x06\n" +
+	"\x12stores_mirror_tail\x18\x04 \x01(\bR\x10storesMirrorTail\"\xbe\x06\n" +
 	"\n" +
 	"SealResult\x12#\n" +
 	"\ris_superseded\x18\x01 \x01(\bR\fisSuperseded\x124\n" +
@@ -4202,7 +4201,8 @@ const file_control_proto_rawDesc = "" +
 	"\x16large_record_sequences\x18\xaa\x01 \x03(\x04R\x14largeRecordSequences\x12\x1e\n" +
 	"\n" +
 	"data_bytes\x18\xab\x01 \x01(\x04R\tdataBytes\x12J\n" +
-	"\x10undone_deletions\x18\xa0\x01 \x01(\v2\x1e.epochvol.wire.UndoneDeletionsR\x0fundoneDeletions\"\xfa\x02\n" +
+	"\x10undone_deletions\x18\xa0\x01 \x01(\v2\x1e.epochvol.wire.UndoneDeletionsR\x0fundoneDeletions\x12,\n" +
+	"\x11snapshot_sequence\x18\x8f\x02 \x01(\x04R\x10snapshotSequence\"\xfa\x02\n" +
 	"\tSealTimes\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12'\n" +

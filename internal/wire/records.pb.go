@@ -3104,9 +3104,7 @@ type ReplicaMetadata struct {
 	// Present from a rebuild of the quorum until the next epoch.
 	UsedIds *UsedIds `protobuf:"bytes,161,opt,name=used_ids,json=usedIds,proto3" json:"used_ids,omitempty"`
 	// Saved by an owner after each large record.
-	LargeRecords *LargeRecords `protobuf:"bytes,230,opt,name=large_records,json=largeRecords,proto3" json:"large_records,omitempty"`
-	// The last epoch with a seal that had SealRequest.is_forced.
-	ForcedEpoch   uint64 `protobuf:"varint,270,opt,name=forced_epoch,json=forcedEpoch,proto3" json:"forced_epoch,omitempty"`
+	LargeRecords  *LargeRecords `protobuf:"bytes,230,opt,name=large_records,json=largeRecords,proto3" json:"large_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3265,13 +3263,6 @@ func (x *ReplicaMetadata) GetLargeRecords() *LargeRecords {
 		return x.LargeRecords
 	}
 	return nil
-}
-
-func (x *ReplicaMetadata) GetForcedEpoch() uint64 {
-	if x != nil {
-		return x.ForcedEpoch
-	}
-	return 0
 }
 
 // No volume or snapshot with a higher ID has a record at or below the sequence `end`.
@@ -4412,7 +4403,7 @@ const file_records_proto_rawDesc = "" +
 	"\fOptionalCopy\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x12\x1d\n" +
 	"\n" +
-	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\xbf\n" +
+	"is_evicted\x18\x02 \x01(\bR\tisEvicted\"\x9b\n" +
 	"\n" +
 	"\x0fReplicaMetadata\x122\n" +
 	"\x06record\x18\x01 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12!\n" +
@@ -4436,8 +4427,7 @@ const file_records_proto_rawDesc = "" +
 	"\x0fdamaged_extents\x18Z \x03(\v2\x1c.epochvol.wire.DamagedExtentR\x0edamagedExtents\x12J\n" +
 	"\x10undone_deletions\x18\xa0\x01 \x01(\v2\x1e.epochvol.wire.UndoneDeletionsR\x0fundoneDeletions\x122\n" +
 	"\bused_ids\x18\xa1\x01 \x01(\v2\x16.epochvol.wire.UsedIdsR\ausedIds\x12A\n" +
-	"\rlarge_records\x18\xe6\x01 \x01(\v2\x1b.epochvol.wire.LargeRecordsR\flargeRecords\x12\"\n" +
-	"\fforced_epoch\x18\x8e\x02 \x01(\x04R\vforcedEpoch\x1a>\n" +
+	"\rlarge_records\x18\xe6\x01 \x01(\v2\x1b.epochvol.wire.LargeRecordsR\flargeRecords\x1a>\n" +
 	"\x10CutHorizonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aU\n" +

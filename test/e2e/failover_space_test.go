@@ -2,7 +2,11 @@ package e2e_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
+
+	"github.com/epochvol/epochvol/internal/config"
 )
 
 func listPatternWrites(pattern, sizeMebibytes int) (commands []string) {
@@ -14,7 +18,7 @@ func listPatternWrites(pattern, sizeMebibytes int) (commands []string) {
 
 // The standby's node stores about 105 MiB. It holds 84 MiB and misses 36 MiB of overwrites,
 // and the witness has no room for the whole volume.
-func TestFailoverOverwritesANearlyFullStandby(t *testing.T) {
+func TestWaitingFailoverLeavesTheStandbysNodeWritable(t *testing.T) {
 	requirePrograms(t, "qemu-io")
 	c := startCluster(t, "--nodes-per-region", "1", "--capacity", "512MiB")
 	c.resizeNode("west-1", 128<<20)
@@ -28,8 +32,19 @@ func TestFailoverOverwritesANearlyFullStandby(t *testing.T) {
 	c.runCommand("snapshot", "create", "db", "confirmed")
 	c.runLocal("kill", "east")
 	c.runLocal("start", "west-1")
-	waitUntil(t, "db has failed over", func() error {
+	waitUntil(t, "both followers have refused", func() error {
 		c.writeLocalVolumes(1)
+		if reason := c.getVolume("db").BlockedReason; !strings.Contains(reason, "recovery waits, because node west-1 needs") {
+			return fmt.Errorf("the blocked reason is %q", reason)
+		}
+		return nil
+	})
+	c.writeLocalVolumes(1)
+	c.runLocal("kill", "west-1")
+	c.config.Nodes[slices.IndexFunc(c.config.Nodes, func(node config.Node) bool { return node.Name == "west-1" })].Capacity = 256 << 20
+	requireSuccess(t, c.config.SaveFile(c.configPath))
+	c.runLocal("start", "west-1")
+	waitUntil(t, "db has failed over", func() error {
 		if region := c.getVolume("db").Region; region != "west" {
 			return fmt.Errorf("the region is %s", region)
 		}

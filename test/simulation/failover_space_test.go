@@ -21,18 +21,25 @@ func (n *node) getFillPercent() capacity.Percent {
 
 // loseRegionBesideSmallWitness cuts off the owner's region while only the witness has the overwrites of
 // overwrittenCount volumes. The witness has no space for the whole group.
-func (c *scenario) loseRegionBesideSmallWitness(standbyPercent capacity.Percent, command nbd.Command, overwrittenCount int) {
+func (c *scenario) loseRegionBesideSmallWitness(standbyPercent capacity.Percent, overwrittenCount int) {
 	c.loseRegionAfterMissedWrites(standbyPercent, 55, func(volumes []*wire.VolumeRecord) {
-		c.applyToVolumes(c.group, command, volumes[:overwrittenCount])
+		c.applyToVolumes(c.group, nbd.CommandWrite, volumes[:overwrittenCount])
 	})
 	c.blockSessions(nil)
 }
 
 // loseRegionAfterMissedWrites returns once the standby is sealed, while it cannot read from the witness.
 func (c *scenario) loseRegionAfterMissedWrites(standbyPercent, witnessPercent capacity.Percent, writeVolumes func([]*wire.VolumeRecord)) {
+	c.loseRegionAfterPartialFill(c.group.record.Volumes, standbyPercent, witnessPercent, writeVolumes)
+}
+
+// loseRegionAfterPartialFill is loseRegionAfterMissedWrites for a standby that has data only in filledVolumes.
+func (c *scenario) loseRegionAfterPartialFill(
+	filledVolumes []*wire.VolumeRecord, standbyPercent, witnessPercent capacity.Percent, writeVolumes func([]*wire.VolumeRecord),
+) {
 	c.faults.allowsFullDisk = true
 	volumes := c.group.record.Volumes
-	c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
+	c.applyToVolumes(c.group, nbd.CommandWrite, filledVolumes)
 	c.fillNodeExactly(c.standby, standbyPercent)
 	c.fillNodeExactly(c.witness, witnessPercent)
 	c.blockSessions(func(from *endpoint) bool { return c.isStandbyOwnerSession(from) || c.isRelayRequest(from) })
@@ -55,9 +62,9 @@ func (c *scenario) useGroupBesideWitnessNeighbor() {
 	c.useLargeGroup(25)
 }
 
-// The full standby has missed trims, and overwrites that alone would exceed its node.
-func TestFailoverFreesAFullStandbyThatMissedTrims(t *testing.T) {
-	t.Parallel()
+// checkFailoverAfterMissedTrims lets a full standby miss overwrites of overwrittenCount volumes, and trims of the others.
+func checkFailoverAfterMissedTrims(t *testing.T, overwrittenCount int, checkOutcome func(*scenario)) {
+	t.Helper()
 	for name, leaderRegion := range map[string]int{"surviving leader": west, "new leader": east} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 1, 3*time.Second, func(c *scenario) {
@@ -67,26 +74,42 @@ func TestFailoverFreesAFullStandbyThatMissedTrims(t *testing.T) {
 				c.waitUntilRepaired()
 				c.useGroupBesideWitnessNeighbor()
 				c.loseRegionAfterMissedWrites(97, 55, func(volumes []*wire.VolumeRecord) {
-					c.applyToVolumes(c.group, nbd.CommandWrite, volumes[:3])
-					c.applyToVolumes(c.group, nbd.CommandTrim, volumes[3:])
+					c.applyToVolumes(c.group, nbd.CommandWrite, volumes[:overwrittenCount])
+					c.applyToVolumes(c.group, nbd.CommandTrim, volumes[overwrittenCount:len(volumes)-1])
 				})
 				c.blockSessions(nil)
-				if standbyPercent, _ := c.watchFollowerFills(20 * time.Second); standbyPercent >= 100 || c.group.record.Epoch == 1 {
+				if standbyPercent, _ := c.watchFollowerFills(20 * time.Second); standbyPercent > 97 || c.group.record.Epoch == 1 {
 					c.reportFailure("epoch=%d after the standby's fill reached %d%%", c.group.record.Epoch, standbyPercent)
 				}
 				c.task.SleepFor(lossWindow)
-				for _, g := range c.groups[1:] {
-					c.applyToVolumes(g, nbd.CommandWrite, g.record.Volumes[:1])
-				}
+				checkOutcome(c)
 			})
 		})
 	}
 }
 
+func TestFailoverFreesAFullStandbyThatMissedTrims(t *testing.T) {
+	t.Parallel()
+	checkFailoverAfterMissedTrims(t, 0, func(c *scenario) {
+		for _, g := range c.groups[1:] {
+			c.applyToVolumes(g, nbd.CommandWrite, g.record.Volumes[:1])
+		}
+	})
+}
+
+func TestFailoverUsesAWitnessThatHoldsTheTrimmedGroup(t *testing.T) {
+	t.Parallel()
+	checkFailoverAfterMissedTrims(t, 3, func(c *scenario) {
+		if !c.isOwnedBy(c.witness) {
+			c.reportFailure("the owner is %s, expected the witness", c.group.record.Owner.Node)
+		}
+	})
+}
+
 func TestFailoverUsesTheStandbysReserveIfTheWitnessIsTooSmall(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
 		c.useGroupBesideWitnessNeighbor()
-		c.loseRegionBesideSmallWitness(capacity.FollowerLimit, nbd.CommandWrite, 1)
+		c.loseRegionBesideSmallWitness(capacity.FollowerLimit, 1)
 		c.waitUntilTrue("the failover has ended", func() bool {
 			if actual := c.witness.getFillPercent(); actual > 70 {
 				c.reportFailure("the witness is %d%% full, expected no fetch there", actual)
@@ -123,6 +146,30 @@ func TestWitnessFreesAnAbandonedFetch(t *testing.T) {
 	})
 }
 
+// A controller of an earlier release sets no limit, so the fetch fills the witness.
+func TestFullWitnessFreesAnAbandonedFetch(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.useLargeGroup(55)
+		c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool {
+			for _, fetch := range request.GetFetch().GetGroups() {
+				if to == c.witness {
+					fetch.MaxFillPercent = 0
+				}
+			}
+			return false
+		}
+		c.loseRegionBesideSmallWitness(107, 1)
+		c.waitUntilTrue("the fetch has filled the witness", func() bool { return c.witness.getFillPercent() >= 97 })
+		c.standby.instance.store.DeleteReplica(fillerGroup)
+		c.waitUntilTrue("the standby is the owner", func() bool { return c.isOwnedBy(c.standby) })
+		c.task.SleepFor(lossWindow)
+		if actual := c.witness.getFillPercent(); actual > 70 {
+			c.reportFailure("the witness is %d%% full, expected at most 70%%", actual)
+		}
+		c.applyToVolumes(c.group, nbd.CommandWrite, c.group.record.Volumes[:1])
+	})
+}
+
 // watchFollowerFills returns the highest fills until the failover's end, or for duration.
 func (c *scenario) watchFollowerFills(duration time.Duration) (standbyPercent, witnessPercent capacity.Percent) {
 	for deadline := c.now + duration; c.now < deadline && c.group.record.Epoch == 1; c.task.SleepFor(5 * time.Millisecond) {
@@ -135,11 +182,16 @@ func (c *scenario) watchFollowerFills(duration time.Duration) (standbyPercent, w
 func TestFailoverOntoAStandbyThatMissedManyOverwrites(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
 		c.useLargeGroup(55)
-		c.loseRegionBesideSmallWitness(85, nbd.CommandWrite, len(c.listVolumeNames("large", 30)))
+		c.loseRegionBesideSmallWitness(85, len(c.listVolumeNames("large", 30)))
 		standbyPercent, witnessPercent := c.watchFollowerFills(20 * time.Second)
-		if !c.isOwnedBy(c.standby) || standbyPercent >= capacity.OwnerLimit || witnessPercent >= capacity.GrowthLimit {
-			c.reportFailure("the owner is %s, after fills of %d%% and %d%%", c.group.record.Owner.Node, standbyPercent, witnessPercent)
+		if standbyPercent >= capacity.OwnerLimit || witnessPercent >= capacity.GrowthLimit {
+			c.reportFailure("the fills reached %d%% and %d%%, expected no fetch", standbyPercent, witnessPercent)
 		}
+		var err error
+		if c.group.record.Epoch == 1 {
+			err = errors.New("the group has no owner")
+		}
+		knownissue.ExpectFailure(t, "A failover waits if neither follower has space for what it lacks", err)
 	})
 }
 
@@ -160,30 +212,9 @@ func TestFailoverThatCannotFitFillsNoFollower(t *testing.T) {
 		if c.group.record.Epoch == 1 {
 			err = errors.New("the group has no owner")
 		}
-		knownissue.ExpectFailure(t, "A failover waits if the volume fits on neither follower", err)
+		knownissue.ExpectFailure(t, "A failover waits if neither follower has space for what it lacks", err)
 		c.witness.instance.store.DeleteReplica(fillerGroup)
 		c.waitUntilTrue("the witness is the owner", func() bool { return c.isOwnedBy(c.witness) })
-	})
-}
-
-// The standby learns of the snapshot from the witness. The replica checks compare its state.
-func TestFailoverInPlaceKeepsSnapshotsThroughARestart(t *testing.T) {
-	runScenario(t, 1, 3*time.Second, func(c *scenario) {
-		c.useLargeGroup(55)
-		c.loseRegionAfterMissedWrites(80, 50, func(volumes []*wire.VolumeRecord) {
-			c.applyToVolumes(c.group, nbd.CommandWrite, volumes[:len(volumes)/2])
-			c.applyToVolumes(c.group, nbd.CommandTrim, volumes[len(volumes)-2:])
-			c.snapshotLargeGroup()
-			c.applyToVolumes(c.group, nbd.CommandWrite, volumes[len(volumes)/2-1:][:2])
-			c.applyToVolumes(c.group, nbd.CommandTrim, volumes[len(volumes)-3:])
-		})
-		c.blockSessions(nil)
-		c.waitUntilTrue("the standby has unpinned", func() bool { return c.standby.instance.store.HasUnpinnedRanges(c.group.id) })
-		c.task.SleepFor(c.chooseDuration(0, 500*time.Millisecond))
-		c.restartNode(c.standby)
-		c.waitUntilTrue("the standby is the owner", func() bool { return c.isOwnedBy(c.standby) })
-		c.task.SleepFor(lossWindow)
-		c.standby.instance.checkReplica(c.group)
 	})
 }
 
@@ -206,15 +237,5 @@ func TestConcurrentFetchesShareTheFreeSpace(t *testing.T) {
 			}
 			return c.group.record.Epoch > 1 && other.record.Epoch > 1
 		})
-	})
-}
-
-func TestForcedPromotionBelowConfirmedWritesTellsTheStandby(t *testing.T) {
-	runScenario(t, 1, 3*time.Second, func(c *scenario) {
-		c.overfillStandby()
-		c.forcePromotionOfStandby()
-		if actual := c.standby.instance.getReplica(c.group).ForcedEpoch; actual != 1 {
-			c.reportFailure("ForcedEpoch=%d, expected 1", actual)
-		}
 	})
 }

@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // submitBurstBeforeDelivery writes each volume of the group whole, while no record reaches another region.
@@ -49,6 +51,22 @@ func TestUnstorableLogDelaysNoRefusalAndNoOtherGroup(t *testing.T) {
 		if c.task.SleepFor(lossWindow); !write.isCompleted || write.isAcknowledged {
 			c.reportFailure("%s has isCompleted=%t, expected a refusal", write, write.isCompleted)
 		}
+		c.endAllFaults()
+		c.task.SleepFor(lossWindow)
+	})
+}
+
+func TestTrimIsAnsweredBehindAnUnstorableWriteOfItsGroup(t *testing.T) {
+	runScenario(t, 1, 10*time.Minute, func(c *scenario) {
+		c.fillFollowersAfterAdmission(107, 107)
+		c.task.SleepFor(lossWindow)
+		connection := c.requireAnswer(c.openVolume(c.owner, c.group, c.group.record.Volumes[0]))
+		trim := c.submitRequest(connection, nbd.Request{Command: nbd.CommandTrim, Length: uint32(c.group.record.Volumes[0].SizeBytes)})
+		var err error
+		if c.task.SleepFor(2 * lossWindow); !trim.isAcknowledged {
+			err = fmt.Errorf("%s has isCompleted=%t, expected an acknowledgement", trim, trim.isCompleted)
+		}
+		knownissue.ExpectFailure(t, "A resent write waits while no follower can store it", err)
 		c.endAllFaults()
 		c.task.SleepFor(lossWindow)
 	})

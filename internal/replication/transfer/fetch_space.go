@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -13,11 +14,9 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// A fetch that runs out of space has filled its node for nothing. So a candidate decides before it adds a version:
-//
-//  1. If the node has room for the old and the new versions, the fetch only adds data.
-//  2. If it has room only for the result, the replica unpins its ranges, as for a catch-up.
-//  3. Otherwise it refuses, and the controller tries another candidate.
+// A fetch that runs out of space has filled its node for nothing. So a candidate measures it first, and
+// refuses unless the old and the new versions both fit. The controller then tries another candidate.
+// A fetch never unpins: if its source is lost, a forced promotion needs the replica's own state.
 //
 // The records above the sources' horizons are not counted. The followers' reserves bound them.
 
@@ -26,6 +25,8 @@ const (
 	maxOptionalMeasurementBytes = 1 << 30
 )
 
+var errExtentsUnsupported = errors.New("the source's release lists no extents")
+
 // fetchSpan is the sequences that a fetch reads from the index of node. That node's records continue them through end.
 type fetchSpan struct {
 	node      string
@@ -33,11 +34,12 @@ type fetchSpan struct {
 	end       store.Sequence
 }
 
-// fetchGrowth is what a fetch adds to the live bytes, with the replica's present pins and with only its snapshots'.
+// fetchGrowth is what a fetch adds to the live bytes.
 type fetchGrowth struct {
-	key                        growthKey
-	pinnedBytes, unpinnedBytes int64
-	hasData, hasZeroRuns       bool
+	key growthKey
+	// netBytes is dataBytes minus what the zeroed runs free.
+	netBytes, dataBytes  int64
+	hasData, hasZeroRuns bool
 }
 
 // growthKey changes if a fetchGrowth becomes outdated.
@@ -83,27 +85,25 @@ func (g *Group) reserveFetchSpace(task *eventloop.Task, fetch *wire.GroupFetch) 
 	if err != nil {
 		return err
 	}
-	pinnedLimit := min(limit, capacity.FollowerLimit)
 	var evictableBytes int64
-	if transferBytes > m.getUnreservedBytes(pinnedLimit) {
+	if transferBytes > m.getUnreservedBytes(limit) {
 		evictableBytes = g.replica.MeasureEvictableBytes(task)
 	}
-	getFreeBytes := func(limit capacity.Percent) int64 { return m.getUnreservedBytes(limit) + evictableBytes }
-	growth := fetchGrowth{pinnedBytes: transferBytes, unpinnedBytes: transferBytes, hasData: transferBytes > 0}
+	growth := fetchGrowth{netBytes: transferBytes, dataBytes: transferBytes, hasData: transferBytes > 0}
 	// A lower limit means that another candidate has less to fetch, and a long measurement would delay that one.
-	mayMeasure := limit > pinnedLimit || transferBytes <= maxOptionalMeasurementBytes
-	if transferBytes > getFreeBytes(pinnedLimit) && mayMeasure {
+	mayMeasure := limit > capacity.FollowerLimit || transferBytes <= maxOptionalMeasurementBytes
+	if transferBytes > m.getUnreservedBytes(limit)+evictableBytes && mayMeasure {
 		key.transferBytes, key.pinCount = transferBytes, len(g.replica.ListPins())
-		if growth, err = g.measureGrowth(task, spans, key); err != nil {
+		switch measured, err := g.measureGrowth(task, spans, key); {
+		case err == nil:
+			growth = measured
+		case !errors.Is(err, errExtentsUnsupported):
 			return err
+		case limit == 100:
+			return nil // A measurement would transfer as much as the attempt.
 		}
 	}
-	growthBytes := growth.pinnedBytes
-	needsSpace := growth.hasData || !m.store.IsWithinHardLimit()
-	if needsSpace && growthBytes > getFreeBytes(pinnedLimit) && g.getCompleteEnd() > 0 && g.replica.CanUnpinSealedRanges() {
-		growthBytes = growth.unpinnedBytes
-	}
-	switch missingBytes := growthBytes - getFreeBytes(limit); {
+	switch missingBytes := growth.netBytes - m.getUnreservedBytes(limit) - evictableBytes; {
 	case g.getChangeCount() != key.changeCount:
 		return ErrReplicaChanged
 	case missingBytes > 0 && growth.hasData:
@@ -111,9 +111,13 @@ func (g *Group) reserveFetchSpace(task *eventloop.Task, fetch *wire.GroupFetch) 
 			m.options.NodeName, humanize.IBytes(uint64(missingBytes)), errStoreFull)
 	}
 	g.fetch.growth = fetchGrowth{}
-	g.setReservation(fetchReservation{growthBytes, transferBytes})
-	if growthBytes < growth.pinnedBytes {
-		return g.unpinForFetch(task, spans, growth)
+	// The data needs the space that the trims free, so no other fetch may count on that.
+	g.setReservation(fetchReservation{growth.dataBytes, transferBytes})
+	if g.getCompleteEnd() == 0 {
+		g.replica.RemovePinsInside(store.Range{End: math.MaxInt64})
+	}
+	if growth.hasZeroRuns && m.store.HasUnpinnedRanges(g.id) && g.hasAllSnapshotPins(spans) {
+		return g.insertZeroRuns(task, spans, growth)
 	}
 	return nil
 }
@@ -173,6 +177,9 @@ func (g *Group) visitExtents(
 				return ErrReplicaChanged
 			}
 			result, err := g.requestExtents(task, span, cursor, maxExtentReplyBytes)
+			if err == nil && len(result.DecodedVersions) > 0 && !result.IsDone {
+				return errExtentsUnsupported
+			}
 			if err == nil {
 				err = visit(decodeExtents(result))
 			}
@@ -213,35 +220,40 @@ func (g *Group) measureGrowth(task *eventloop.Task, spans []fetchSpan, key growt
 		return g.fetch.growth, nil
 	}
 	growth, replicaStore := fetchGrowth{key: key}, g.manager.store
-	presentPins, snapshotPins := g.listRetainedStates(), g.replica.ListSnapshotPins()
+	pins := g.listRetainedStates()
 	err := g.visitExtents(task, spans, key.changeCount, func(extents []store.VersionExtent) (err error) {
-		var pinnedBytes, unpinnedBytes int64
-		task.RunBlocking(func() {
-			if pinnedBytes, err = replicaStore.EstimateInsertionBytes(g.id, extents, presentPins); err == nil {
-				unpinnedBytes, err = replicaStore.EstimateInsertionBytes(g.id, extents, snapshotPins)
-			}
-		})
-		growth.pinnedBytes += pinnedBytes
-		growth.unpinnedBytes += unpinnedBytes
-		for _, extent := range extents {
-			growth.hasData = growth.hasData || extent.HasData
-			growth.hasZeroRuns = growth.hasZeroRuns || !extent.HasData
+		dataExtents := slices.DeleteFunc(slices.Clone(extents), func(extent store.VersionExtent) bool { return !extent.HasData })
+		hasZeroRuns := len(dataExtents) < len(extents)
+		estimateBytes := func(extents []store.VersionExtent) int64 {
+			insertedBytes, estimateError := replicaStore.EstimateInsertionBytes(g.id, extents, pins)
+			err = errors.Join(err, estimateError)
+			return insertedBytes
 		}
+		task.RunBlocking(func() {
+			insertedBytes := estimateBytes(extents)
+			growth.netBytes += insertedBytes
+			if hasZeroRuns {
+				insertedBytes = estimateBytes(dataExtents)
+			}
+			growth.dataBytes += insertedBytes
+		})
+		growth.hasData = growth.hasData || len(dataExtents) > 0
+		growth.hasZeroRuns = growth.hasZeroRuns || hasZeroRuns
 		return g.manager.node.CheckStoreError(err)
 	})
 	if err != nil {
 		return growth, err
 	}
-	if !g.hasAllSnapshotPins(spans) {
-		growth.unpinnedBytes = growth.pinnedBytes
-	}
 	g.fetch.growth = growth
 	return growth, nil
 }
 
-// listRetainedStates returns, sorted, the pins that apply to a fetch without unpinForFetch.
+// listRetainedStates returns, sorted, the pins that apply to a fetch.
 func (g *Group) listRetainedStates() []store.Sequence {
 	pins := g.replica.ListPins()
+	if g.getCompleteEnd() == 0 { // The pin of a witness's offer is of no use once the witness is the candidate.
+		pins = g.replica.ListSnapshotPins()
+	}
 	if !g.manager.store.HasUnpinnedRanges(g.id) {
 		for _, held := range g.getRanges() {
 			pins = append(pins, held.End)
@@ -251,7 +263,7 @@ func (g *Group) listRetainedStates() []store.Sequence {
 	return pins
 }
 
-// hasAllSnapshotPins reports whether the replica and the sources of spans have every marker that store.UnpinRanges requires.
+// hasAllSnapshotPins reports whether the replica and the sources of spans have every snapshot's marker between them.
 func (g *Group) hasAllSnapshotPins(spans []fetchSpan) bool {
 	ranges := EncodeRanges(g.getRanges())
 	for _, span := range spans {
@@ -260,18 +272,12 @@ func (g *Group) hasAllSnapshotPins(spans []fetchSpan) bool {
 	return store.Sequence(wire.GetChainEnd(ranges)) >= max(spans[len(spans)-1].end, g.replica.GetState().End)
 }
 
-// unpinForFetch also inserts the zeroed runs of spans, so that they free their space before the data needs it.
-func (g *Group) unpinForFetch(task *eventloop.Task, spans []fetchSpan, growth fetchGrowth) error {
-	g.manager.options.Logger.Warn("a failover overwrites the older state of a replica, because the node has no space for both", "group", g.id)
+// insertZeroRuns lets the trims of spans free their space before the data needs it. It requires unpinned ranges.
+func (g *Group) insertZeroRuns(task *eventloop.Task, spans []fetchSpan, growth fetchGrowth) error {
 	end := spans[len(spans)-1].sequences.End
-	g.replica.RemovePinsInside(store.Range{End: math.MaxInt64})
 	g.replica.BeginRange(end)
 	g.replica.RaiseHorizon(end)
-	g.manager.store.UnpinRanges(g.id)
-	if !growth.hasZeroRuns {
-		return nil
-	}
-	g.backfill.isShrinking = growth.unpinnedBytes < 0
+	g.backfill.isShrinking = growth.netBytes < 0
 	return g.visitExtents(task, spans, growth.key.changeCount, func(extents []store.VersionExtent) error {
 		var zeroRuns []store.Version
 		for _, extent := range extents {

@@ -76,6 +76,8 @@ type testNode struct {
 	failingRequestNumber int
 	// link carries the replies to this node. If it is nil, they arrive at once.
 	link *slowLink
+	// ignoresListsExtents makes the node answer as an earlier release.
+	ignoresListsExtents bool
 }
 
 // startNodePair returns an owner that has writeCount writes, and an empty standby.
@@ -174,6 +176,7 @@ func (n *testNode) SendRequest(request *wire.SourceRequest) {
 		n.CloseSession()
 		return
 	}
+	request.ListsExtents = request.ListsExtents && !n.other.ignoresListsExtents
 	n.other.manager.options.Scheduler.SpawnTask(func(task *eventloop.Task) {
 		result := n.other.source.ServeRequest(task, request, n.link.getQueuedBytes)
 		for _, version := range result.DecodedVersions {
@@ -267,5 +270,4 @@ func (n *testNode) ListPins() (sequences []store.Sequence) {
 func (*testNode) FindTailBlock(store.Cursor, store.Sequence) ([]byte, bool) { return nil, false }
 
 func (*testNode) MeasureEvictableBytes(*eventloop.Task) int64 { return 0 }
-func (*testNode) CanUnpinSealedRanges() bool                  { return false }
 func (*testNode) ListSnapshotPins() []store.Sequence          { return nil }

@@ -87,8 +87,6 @@ type ReplicaWriter interface {
 	GetCatchUpFreeBytes() int64
 	// MeasureEvictableBytes frees the overwritten blocks, and returns the data that the node drops as it fills up.
 	MeasureEvictableBytes(task *eventloop.Task) int64
-	// CanUnpinSealedRanges is false if a recovery may rely on the state at the end of an earlier range.
-	CanUnpinSealedRanges() bool
 	CanStoreRecord(record *store.Record) bool
 	// IsRelayEnding reports whether a relay runs that the witness's next offer will end.
 	IsRelayEnding(now time.Duration) bool
