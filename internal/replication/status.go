@@ -142,13 +142,17 @@ func (o *owner) getProtection(now time.Duration) wire.Protection {
 	}
 	// `reachable` counts only while the standby is up.
 	reachable, all := o.listRemoteRanges(now)
+	if o.standby != nil && !o.standby.hasConfirmation && !o.appliedRecord.GetIsStandbyUnproven() {
+		// An unheard standby is assumed to hold the earlier epochs, but it has confirmed no write of this one.
+		all = append(all, &wire.SequenceRange{End: o.appliedRecord.GetFork()})
+	}
 	isStandbyUp := o.standby.isResponsive(now) && !o.standby.isOutOfSpace()
 	switch confirmed := uint64(o.confirmed); {
 	case isStandbyUp && !o.standby.hasConfirmation:
 		return wire.Protection_PROTECTION_UNKNOWN
 	case isStandbyUp && wire.GetChainEnd(reachable) >= confirmed && o.isRecoveryBounded():
 		return wire.Protection_PROTECTION_PROTECTED
-	case o.standby != nil && !o.standby.hasConfirmation && !o.appliedRecord.GetIsStandbyUnproven(), wire.GetChainEnd(all) >= confirmed:
+	case wire.GetChainEnd(all) >= confirmed:
 		return wire.Protection_PROTECTION_DEGRADED
 	case o.standby == nil && o.isRemoteCopyProven(now):
 		// The suspended standby is an old owner, which no later owner has heard.

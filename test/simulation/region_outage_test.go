@@ -123,3 +123,15 @@ func TestCopyOfUnheardStandbyCountsAfterDrain(t *testing.T) {
 		knownissue.ExpectFailure(t, "A volume can show as exposed although its absent standby has a copy", err)
 	})
 }
+
+func TestUnheardStandbyDoesNotCoverLostWitness(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.failOverAndWrite()
+		c.requireProtection("degraded")
+		c.blockBackfills()
+		c.faults.maxDiskLossCount = 1
+		c.loseDisk(c.findFollower(wire.Role_ROLE_WITNESS), vfs.NewMemory(), 0)
+		c.task.SleepFor(20 * time.Second)
+		c.requireProtection("exposed")
+	})
+}
