@@ -180,3 +180,43 @@ func TestRecoveryIsBoundedAfterAnOutageOfTheStandbysRegion(t *testing.T) {
 		knownissue.ExpectFailure(t, "Slow failover before a standby has caught up", err)
 	})
 }
+
+// The interim standby answers the controller's seal, but no read of the standby.
+func TestFailoverBypassesASilentInterimStandby(t *testing.T) {
+	runBacklogScenarioOnNodes(t, 2, func(c *backlogScenario) {
+		powerOn := c.fillVolumesWithoutStandby()
+		groups := slices.DeleteFunc(slices.Clone(c.groups), func(g *groupModel) bool { return !hasInterimStandby(g) })
+		interim := c.findInterimNode()
+		var fetchTime time.Duration
+		c.network.isCallLost = func(to *node, request *wire.NodeRequest) bool {
+			if to == c.standby && request.GetFetch() != nil && fetchTime == 0 {
+				fetchTime, c.network.relayBytesPerSecond = c.now, 0
+			}
+			return false
+		}
+		c.network.isSessionBlocked = func(from *endpoint) bool {
+			return fetchTime != 0 && from.node == interim && from.remote.node == c.standby
+		}
+		powerOn()
+		c.requireRecoveryWithin(promisedRecoveryTime, groups...)
+		if duration := c.now - fetchTime; duration > 2500*time.Millisecond {
+			c.reportFailure("the fetch took %s, expected at most 2.5s", duration)
+		}
+		c.network.isCallLost, c.network.isSessionBlocked = nil, nil
+	})
+}
+
+func TestInterimStandbyBecomesTheMirrorAfterAFailover(t *testing.T) {
+	runBacklogScenarioOnNodes(t, 2, func(c *backlogScenario) {
+		c.fillVolumesWithoutStandby()()
+		c.findInterimNode()
+		c.cluster.Replication.Mirror = true
+		c.requireRecoveryWithin(promisedRecoveryTime, c.groups...)
+		c.task.SleepFor(20 * time.Second)
+		for _, g := range c.groups {
+			if g.record.FindCountedFollower(wire.Role_ROLE_MIRROR) == nil {
+				c.reportFailure("group %d has no mirror: followers=%v", g.record.Id, g.record.Followers)
+			}
+		}
+	})
+}

@@ -53,7 +53,9 @@ func (b *Batch) IsEligible(name string, request Request) bool {
 	entry := request.Record.FindFollower(name)
 	if request.Role == wire.Role_ROLE_MIRROR {
 		isVacated := name == request.Record.GetVacatedNode()
-		return !isVacated && entry == nil && b.canMirror(n, b.candidates[request.Owner])
+		// After a failover, the retired interim standby is in the owner's region, and its log is no remote copy.
+		isRetiredInterim := entry.GetAwaitedNode() != "" && entry.State == wire.FollowerState_FOLLOWER_STATE_RETIRED
+		return !isVacated && (entry == nil || isRetiredInterim) && b.canMirror(n, b.candidates[request.Owner])
 	}
 	isUnused := entry == nil || entry.State == wire.FollowerState_FOLLOWER_STATE_RETIRED
 	return isUnused && (!n.Status.IsFull || request.Role == wire.Role_ROLE_WITNESS)

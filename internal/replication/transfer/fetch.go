@@ -32,6 +32,8 @@ type groupFetch struct {
 	// growth is the measurement of a recovery's fetch that was refused.
 	growth      fetchGrowth
 	reservation fetchReservation
+	// hedge is set while the fetch reads from an optional source.
+	hedge *readHedge
 }
 
 // FetchGroups completes each candidate replica through its fork, from sealed replicas. It keeps every
@@ -155,7 +157,7 @@ func (g *Group) GetReceivedHoleBytes() uint64 {
 func (g *Group) fetchThroughFork(task *eventloop.Task, fetch *wire.GroupFetch, queue *FetchQueue) error {
 	g.fetch.isRunning = true
 	defer func() { g.fetch.isRunning = false }()
-	if interim := g.findInterimSource(fetch); interim != nil {
+	if interim := g.findInterimSource(fetch); interim != nil && !g.manager.node.GetSource(interim.Node).isBypassed() {
 		// After any other error, the witness still has the same writes.
 		if err := g.fetchInterimRanges(task, fetch, interim, queue); errors.Is(err, ErrReplicaChanged) {
 			return err
@@ -179,7 +181,7 @@ func (g *Group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, que
 		return g.fetchUnpinnedRange(task, fetch, queue)
 	}
 	g.replica.BeginRange(start)
-	source, end, err := selectSource(fetch, start)
+	source, end, err := g.selectRequiredSource(fetch, start)
 	if err != nil {
 		return err
 	}
@@ -223,7 +225,7 @@ func (g *Group) fetchRecords(task *eventloop.Task, node string, span store.Range
 	g.fetch.isAwaitingRecords = true
 	result, err := g.awaitWholeReply(task, node, &wire.SourceRequest{
 		Operation: wire.SourceOperation_SOURCE_OPERATION_RECORDS, After: uint64(span.Start), Through: uint64(span.End),
-		MaxBytes: uint32(queue.GetRequestBytes()),
+		MaxBytes: uint32(queue.getRequestBytesFrom(g.manager.node.GetSource(node))),
 	})
 	g.fetch.isAwaitingRecords = false
 	if g.getChangeCount() != changeCount {

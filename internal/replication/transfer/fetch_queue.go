@@ -53,9 +53,12 @@ func (q *FetchQueue) getMaxRunningCount() int {
 }
 
 // GetRequestBytes returns the size of a running job's next request.
-func (q *FetchQueue) GetRequestBytes() int {
+func (q *FetchQueue) GetRequestBytes() int { return q.getRequestBytesFrom(q.source) }
+
+// getRequestBytesFrom divides the window of source, since a job may also read from other peers than the queue's.
+func (q *FetchQueue) getRequestBytesFrom(source *Source) int {
 	jobCount := min(q.runningCount+len(q.waiting), q.getMaxRunningCount())
-	return min(q.getWindowBytes()/jobCount, MaxSourceBytes)
+	return min(max(source.recoveryFetches.getWindowBytes()/jobCount, minRequestBytes), MaxSourceBytes)
 }
 
 // addJob starts job after the present callback, so that all jobs of one message are sorted first.

@@ -66,7 +66,7 @@ func (g *Group) fillHole(task *eventloop.Task, source *wire.FetchSource, hole *w
 	defer g.replica.RemovePin(pin)
 	defer func() { g.fetch.scannedBytes = 0 }()
 	requestNext := func(task *eventloop.Task, cursor store.Cursor) (*Result, error) {
-		request := createScanRequest(hole, cursor, queue.GetRequestBytes())
+		request := createScanRequest(hole, cursor, queue.getRequestBytesFrom(g.manager.node.GetSource(source.Node)))
 		request.AcceptsUnpinnedRange = source.HasUnpinnedRanges
 		result, err := g.requestScan(task, source.Node, request)
 		switch {

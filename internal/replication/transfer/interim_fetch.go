@@ -27,6 +27,17 @@ func (g *Group) findInterimSource(fetch *wire.GroupFetch) (interim *wire.FetchSo
 	return interim
 }
 
+// selectRequiredSource is selectSource, but returns the interim standby only if no other source continues from start.
+func (g *Group) selectRequiredSource(fetch *wire.GroupFetch, start store.Sequence) (*wire.FetchSource, store.Sequence, error) {
+	if index := slices.Index(fetch.Sources, g.findInterimSource(fetch)); index >= 0 {
+		others := &wire.GroupFetch{Fork: fetch.Fork, Sources: slices.Delete(slices.Clone(fetch.Sources), index, index+1)}
+		if source, end, err := selectSource(others, start); err == nil {
+			return source, end, nil
+		}
+	}
+	return selectSource(fetch, start)
+}
+
 // fetchInterimRanges extends the replica from the start of each range of interim through the fork, last range first.
 func (g *Group) fetchInterimRanges(task *eventloop.Task, fetch *wire.GroupFetch, interim *wire.FetchSource, queue *FetchQueue) error {
 	fork := store.Sequence(fetch.Fork)
@@ -34,15 +45,19 @@ func (g *Group) fetchInterimRanges(task *eventloop.Task, fetch *wire.GroupFetch,
 		heldStart, heldEnd := max(store.Sequence(held.Start), g.getCompleteEnd()), min(store.Sequence(held.End), fork)
 		for heldStart < heldEnd && g.findRange(heldStart).End < fork {
 			start := g.findRange(heldStart).End
-			source, end, err := selectSource(fetch, start)
+			source, end, err := g.selectRequiredSource(fetch, start)
 			if err != nil {
 				return err
 			}
 			if start < heldEnd {
+				if source != interim {
+					g.fetch.hedge = &readHedge{group: g, optionalNode: interim.Node, fallback: source, span: store.Range{Start: start, End: end}}
+				}
 				source, end = interim, heldEnd
 			}
 			g.replica.BeginRange(start)
 			err = g.fetchSpan(task, fetch, source, store.Range{Start: start, End: end}, queue)
+			g.fetch.hedge = nil
 			if g.replica.ReconcileHoles(); err != nil {
 				return err
 			}

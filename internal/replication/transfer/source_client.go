@@ -27,6 +27,10 @@ type Source struct {
 	partialBytes      int
 	endedSessionCount uint64
 
+	// isHedging means that a fallback is answering the hedged request of a call to this peer.
+	isHedging     bool
+	bypassEndTime time.Duration
+
 	rate rateMeter
 	// A recovery does not wait for relays or for copies of archives.
 	recoveryFetches, backgroundFetches FetchQueue
@@ -39,6 +43,10 @@ type sourceCall struct {
 	isTransfer bool
 	// reply stays nil if the session ends first.
 	reply *Result
+	// hedge is nil unless another source can replace this one.
+	hedge     *readHedge
+	startTime time.Duration
+	maxBytes  uint32
 }
 
 // Result is a decoded wire.SourceReply.
@@ -97,6 +105,7 @@ func (c *Source) RunTick(now time.Duration) {
 	isFetching := c.recoveryFetches.runningCount+c.backgroundFetches.runningCount > 0
 	hasTransfer := slices.ContainsFunc(c.calls, func(call *sourceCall) bool { return call.isTransfer })
 	c.rate.advanceTime(now, isFetching || hasTransfer)
+	c.startHedge(now)
 	silence := now - c.progressTime
 	if silence > SourceTimeout || len(c.calls) > 0 && c.peer.IsDisconnected(now, silence) {
 		c.peer.CloseSession()
@@ -157,6 +166,12 @@ func (g *Group) awaitReply(task *eventloop.Task, node string, request *wire.Sour
 	c.ResetIdleTime()
 	c.lastNumber++
 	call := &sourceCall{number: c.lastNumber, isTransfer: request.MaxBytes > 0 && !request.OmitsData}
+	if hedge := g.fetch.hedge; hedge != nil && hedge.optionalNode == node {
+		if c.isBypassed() {
+			return nil, errSourceBypassed
+		}
+		call.hedge, call.startTime, call.maxBytes = hedge, g.manager.getTime(), request.MaxBytes
+	}
 	request.RequestNumber, request.GroupId, request.Epoch = call.number, uint64(g.id), uint64(g.getEpoch())
 	task.AwaitCallback(func(wake func()) {
 		call.wake = wake
