@@ -20,3 +20,8 @@ A peer that completes 8,192 reads in that second shows no limit and excuses noth
 | Both disks at 1,000 IOPS, before the fix | `disk_slow` |
 | Both at 1,000 IOPS, or both at 50 | None |
 | Only the owner's at 1,000 IOPS | `disk_slow` after 6 s |
+
+## The first fix counted requests
+An independent test of the fix scanned a randomly written volume, where one request is many disk operations. Equal disks still got the verdict. A scan on the peer lowered its measured limit, which excused a disk with a tenth of its IOPS for 133 s.
+
+Samples now count the read operations that the kernel completed. `TestBusyPeerDoesNotHideALowerDiskLimit` fails without that. In one run each on real processes, the equal disk got no verdict, and the slower one got it after 11 s.

@@ -123,6 +123,11 @@ func (m *machine) ReadProbeBlock() {
 	}
 }
 
+func (*machine) GetDiskReadCount() uint64 {
+	readCount, _ := vfs.GetReadTotals()
+	return readCount
+}
+
 // closeProbe is called after the last probe. It accepts a nil machine.
 func (m *machine) closeProbe() {
 	if m != nil && m.probeFile != nil {

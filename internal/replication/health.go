@@ -31,6 +31,8 @@ type Machine interface {
 	ProbeDisk()
 	// ReadProbeBlock reads the block of ProbeDisk. It blocks.
 	ReadProbeBlock()
+	// GetDiskReadCount returns the total read operations that the disk has completed for this process.
+	GetDiskReadCount() uint64
 	// GetStalledTime returns the total time in which the process was due to run and did not.
 	GetStalledTime() time.Duration
 }
@@ -68,13 +70,14 @@ type healthWindow struct {
 type healthCounters struct {
 	time, commitTime, stalledTime time.Duration
 	commitCount, diskBytes        uint64
+	diskReadCount                 uint64
 }
 
 func (e *Engine) readHealthCounters(now time.Duration) healthCounters {
 	commits := &e.metrics.CommitDurations
 	return healthCounters{
 		time: now, stalledTime: e.options.Machine.GetStalledTime(),
-		commitTime: commits.Sum, commitCount: commits.Count,
+		commitTime: commits.Sum, commitCount: commits.Count, diskReadCount: e.options.Machine.GetDiskReadCount(),
 		diskBytes: e.store.GetUsage().WrittenBytes + e.metrics.ReadCount*store.BlockSizeBytes,
 	}
 }
@@ -113,6 +116,7 @@ func (e *Engine) createHealthSample(end healthCounters) *wire.HealthSample {
 	if e.commit.isRunning {
 		commitTime = max(commitTime, end.time-e.commit.startTime)
 	}
+	diskReadCount := end.diskReadCount - start.diskReadCount
 	return &wire.HealthSample{
 		EndNanoseconds:       int64(end.time),
 		DurationNanoseconds:  int64(end.time - start.time),
@@ -121,9 +125,9 @@ func (e *Engine) createHealthSample(end healthCounters) *wire.HealthSample {
 		DiskBytes:            end.diskBytes - start.diskBytes,
 		StalledNanoseconds:   int64(end.stalledTime - start.stalledTime),
 		RoundTripNanoseconds: window.roundTrips,
-		ReadCount:            window.readCount,
-		ReadDepth:            float64(window.readDepthSum) / float64(window.tickCount),
-		IsAtReadLimit:        window.isMeasuringReadLimit(),
+		ReadCount:            diskReadCount,
+		ReadDepth:            window.estimateDiskReadDepth(diskReadCount),
+		IsAtReadLimit:        window.isMeasuringReadLimit() && diskReadCount < health.MaxMeasuredReadCount,
 	}
 }
 

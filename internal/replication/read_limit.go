@@ -38,3 +38,10 @@ func (e *Engine) queueMeasuredRead() {
 func (w *healthWindow) isMeasuringReadLimit() bool {
 	return w.measuredReadCount > 0 && w.measuredReadCount < health.MaxMeasuredReadCount
 }
+
+// estimateDiskReadDepth returns the mean number of running disk operations. A read of fragmented blocks takes many.
+// A read of a hole takes none, but ends too soon to add to readDepthSum.
+func (w *healthWindow) estimateDiskReadDepth(diskReadCount uint64) float64 {
+	operationsPerRead := max(1, float64(diskReadCount)/float64(max(1, w.readCount)))
+	return operationsPerRead * float64(w.readDepthSum) / float64(w.tickCount)
+}

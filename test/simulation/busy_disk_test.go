@@ -88,3 +88,19 @@ func TestReadLoadDoesNotHideALowerDiskLimit(t *testing.T) {
 		}
 	})
 }
+
+// One scan of fragmented blocks takes most of the peer's operations during its measurement.
+func TestBusyPeerDoesNotHideALowerDiskLimit(t *testing.T) {
+	const scanQueueTime = 150 * time.Millisecond
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		peer := c.waitUntilMirrorComplete().instance
+		peer.onProbeBlockRead = func() {
+			for isQueueShort := peer.diskLimiter != nil; isQueueShort; {
+				isQueueShort = peer.reserveDisk(c.now) < scanQueueTime
+			}
+		}
+		if c.staysUnderReadLoad(10*ownerDiskLimit, maxSlowNodeTime) {
+			c.reportFailure("the volume stays on a disk with a tenth of its peer's operations")
+		}
+	})
+}

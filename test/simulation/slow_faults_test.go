@@ -17,11 +17,14 @@ type slowness struct {
 	stalledTime          time.Duration
 	areFilesMissing      bool
 	// diskLimiter, if it is not nil, limits the rate of blocking work, as a provider limits a disk's.
-	diskLimiter *rate.Limiter
+	diskLimiter        *rate.Limiter
+	diskOperationCount uint64
+	onProbeBlockRead   func()
 }
 
 // reserveDisk returns the extra delay of blocking work that is submitted at now.
 func (s *slowness) reserveDisk(now time.Duration) time.Duration {
+	s.diskOperationCount++
 	if s.diskLimiter == nil {
 		return s.diskDelay
 	}
@@ -41,7 +44,14 @@ func (s *slowness) CheckFiles() error {
 func (s *slowness) ProbeDisk() { s.workDelay = s.probeDelay }
 
 // ReadProbeBlock implements replication.Machine. RunBlocking gives it the disk's latency.
-func (*slowness) ReadProbeBlock() {}
+func (s *slowness) ReadProbeBlock() {
+	if s.onProbeBlockRead != nil {
+		s.onProbeBlockRead()
+	}
+}
+
+// GetDiskReadCount implements replication.Machine. All blocking work counts.
+func (s *slowness) GetDiskReadCount() uint64 { return s.diskOperationCount }
 
 // GetStalledTime implements replication.Machine.
 func (s *slowness) GetStalledTime() time.Duration { return s.stalledTime }

@@ -61,7 +61,7 @@ type Sample struct {
 	// ProbeTime is the duration of one synchronous write of a block.
 	ProbeTime          time.Duration
 	DiskBytesPerSecond float64
-	// ReadDepth is the mean number of running reads.
+	// Both count disk operations. ReadDepth is the mean number of running ones.
 	ReadsPerSecond, ReadDepth float64
 	// PeerReadLimit is the most reads that another disk of the region completes in a second, or 0 if unknown.
 	PeerReadLimit float64
