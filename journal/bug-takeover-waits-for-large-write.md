@@ -11,6 +11,7 @@
 A wrong cut would lose an acknowledged write, so the fork stays whole in each of these cases:
 - A remote follower is not sealed, is restored, or has restarted without hearing the owner since.
 - The remote followers end below the floor, as after one has discarded its replica.
+- The cluster is being upgraded, since a follower of the previous release does not report such a restart.
 - The quorum was rebuilt in this epoch, and may have lost the floor.
 - The record is from an earlier epoch, or its owner runs the previous release, which answers large writes early.
 
@@ -20,9 +21,11 @@ A wrong cut would lose an acknowledged write, so the fork stays whole in each of
 
 ## Restarts and switchovers
 A review of the known issues extended the cut to every lossless recovery. It now precedes the fetch, which is where a switchover waited.
-The owner lists its unconfirmed large records in the replica's metadata, so its seal names them after a crash too. That costs one write of the metadata for each write above 2 MiB.
 
-The cases above cannot be cut after a crash. The owner stores nothing between a confirmation and its reply, so its disk is the same whether or not the absent follower has confirmed the write.
+**That lost data.** The owner listed each large record at its append, and the followers' seals decided whether it was answered. An independent test of the fix crashed the owner after the reply to a FUA write of 3 MiB, and restored the disk of a standby of a044907. The intact owner cut the write, without a report.
 
-`TestRestartedOwnerServesWithoutAnUnconfirmedLargeWrite` and `TestSwitchoverOmitsAnUnconfirmedLargeWrite` fail without the change.
-The simulation's volumes are too small for a large write, so 900 seeds also ran in a build where every write above one block is large. All passed.
+**Now** an owner that answers the seal loses only the records that it lists itself. It makes that list when it is fenced, from the records that it has not answered. The followers' seals can only prevent a cut. The mirror's list counts only if the owner is absent, and is empty during an upgrade.
+
+**Open.** A restarted owner has no list, so it waits for the write again. A proof after a crash would need a durable write between each confirmation and its reply, and a restore of the owner's disk would falsify even that.
+
+**Tests.** `TestOwnerListsOnlyLargeRecordsThatItWillNeverAnswer`, `TestMirrorListsNoLargeRecordDuringAnUpgrade` and the owner's cases of the coordinator's test cover the loss. `TestSwitchoverOmitsAnUnconfirmedLargeWrite` covers the cut. `TestRestartedOwnerServesWithoutAnUnconfirmedLargeWrite` is an expected failure.

@@ -1,20 +1,22 @@
 package coordinator
 
+import "cmp"
+
 // omitUnansweredWrites ends the fork of a lossless recovery before its first large record that no remote
 // follower has confirmed. That record would have to cross the link before the new owner serves. The old owner
 // has neither answered nor let anyone read it or a later write, so their clients resend them.
 func (r *recovery) omitUnansweredWrites() {
+	// An owner that answers the seal overrides the mirror, which does not know what was answered.
+	source := cmp.Or(findReplica(r.replicas, r.record.Owner), r.findMirror())
 	// A rebuilt record may lack the floor of a removed follower's confirmations.
 	isRebuilt := r.record.MinNextEpoch != 0
 	floor := r.getPromotionFloor()
-	if !r.choice.isLossless || isRebuilt || !r.provesNoConfirmationAfter(floor) {
+	if source == nil || !r.choice.isLossless || isRebuilt || !r.provesNoConfirmationAfter(floor) {
 		return
 	}
-	for _, replica := range r.replicas {
-		for _, sequence := range replica.LargeRecordSequences {
-			if floor < sequence && sequence <= r.choice.fork {
-				r.choice.fork, r.choice.hasOmittedWrites = sequence-1, true
-			}
+	for _, sequence := range source.LargeRecordSequences {
+		if floor < sequence && sequence <= r.choice.fork {
+			r.choice.fork, r.choice.hasOmittedWrites = sequence-1, true
 		}
 	}
 }

@@ -8,6 +8,12 @@ import (
 
 func TestPromotionOmitsOnlyLargeRecordsThatAreProvenUnconfirmed(t *testing.T) {
 	const mirror, standby, witness = 0, 1, 2
+	sealOwner := func(unanswered ...uint64) func(*recovery) {
+		return func(r *recovery) {
+			seal := &wire.SealResult{Ranges: []*wire.SequenceRange{{End: 9}}, LargeRecordSequences: unanswered}
+			r.replicas = append(r.replicas, &sealedReplica{member: r.record.Owner, SealResult: seal})
+		}
+	}
 	for name, test := range map[string]struct {
 		changeRecovery func(*recovery)
 		expectedFork   uint64
@@ -20,6 +26,8 @@ func TestPromotionOmitsOnlyLargeRecordsThatAreProvenUnconfirmed(t *testing.T) {
 		"end is unproven":      {func(r *recovery) { r.replicas[standby].IsEndUnproven = true }, 9},
 		"record is rebuilt":    {func(r *recovery) { r.record.MinNextEpoch = 1001 }, 9},
 		"standby is candidate": {func(r *recovery) { r.candidate = r.replicas[standby] }, 5},
+		"owner has restarted":  {sealOwner(), 9},
+		"owner answered first": {sealOwner(8), 7},
 		"standby is emptied":   {func(r *recovery) { r.replicas[standby].Ranges[0].End = 0 }, 9},
 	} {
 		r := &recovery{record: &wire.GroupRecord{Owner: &wire.Member{Node: "owner"}}, floor: 2}

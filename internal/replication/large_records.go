@@ -23,6 +23,8 @@ const (
 	// A record with more than maxSmallRecordBytes is large. An unaligned write of 2 MiB is not.
 	maxSmallRecordBytes    = 2<<20 + store.BlockSizeBytes
 	maxSessionPartialBytes = blockio.MaxPayloadBytes
+	// endProofFormatVersion is the first cluster version whose followers all set SealResult.IsEndUnproven.
+	endProofFormatVersion = 3
 )
 
 // getWholeBytes returns the size of the record's data, even if only a part has arrived.
@@ -33,7 +35,7 @@ func isLargeRecord(record *store.Record) bool { return getWholeBytes(record) > m
 // listLargeTailRecords returns the large records of this epoch in a mirror's tail. A promotion may omit one that is not confirmed.
 func (g *group) listLargeTailRecords() (sequences []uint64) {
 	m := g.mirror
-	if m.largeRecordEpoch != g.getEpoch() {
+	if m.largeRecordEpoch != g.getEpoch() || g.engine.identity.FormatVersion < endProofFormatVersion {
 		return nil
 	}
 	fork := store.Sequence(g.metadata.Record.GetFork())
@@ -45,13 +47,13 @@ func (g *group) listLargeTailRecords() (sequences []uint64) {
 	return sequences
 }
 
-// listOwnedLargeRecords is listLargeTailRecords for the node that has owned the epoch, in any process.
+// listOwnedLargeRecords returns the result of noteUnansweredLargeRecords. An owner that crashed has left none.
 func (g *group) listOwnedLargeRecords() []uint64 {
 	saved := g.metadata.LargeRecords
 	if store.Epoch(saved.GetEpoch()) != g.getEpoch() {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(saved.GetSequences()), func(sequence uint64) bool { return store.Sequence(sequence) <= g.horizon })
+	return saved.GetSequences()
 }
 
 // isOwnedLargeRecord is false for a record of an earlier release, which answers large records early.
@@ -59,10 +61,25 @@ func (g *group) isOwnedLargeRecord(record *store.Record) bool {
 	return isLargeRecord(record) && record.Epoch == store.Epoch(g.metadata.LargeRecords.GetEpoch())
 }
 
-// saveLargeRecord follows the owner's append of sequence, so that no crash leaves the entry without its record.
-func (g *group) saveLargeRecord(sequence store.Sequence) {
-	g.metadata.LargeRecords = &wire.LargeRecords{Epoch: uint64(g.getEpoch()), Sequences: append(g.listOwnedLargeRecords(), uint64(sequence))}
-	g.saveMetadata()
+// saveLargeRecordEpoch follows the owner's append of a large record.
+func (g *group) saveLargeRecordEpoch() {
+	if epoch := uint64(g.getEpoch()); g.metadata.LargeRecords.GetEpoch() != epoch {
+		g.metadata.LargeRecords = &wire.LargeRecords{Epoch: epoch}
+		g.saveMetadata()
+	}
+}
+
+// noteUnansweredLargeRecords requires a fenced owner, so that the list stays true. The seal saves it.
+func (o *owner) noteUnansweredLargeRecords() {
+	var sequences []uint64
+	for sequence := max(o.fork, o.acknowledged, o.confirmed) + 1; sequence <= o.appended; sequence++ {
+		if isLargeRecord(&o.getEntry(sequence).record) {
+			sequences = append(sequences, uint64(sequence))
+		}
+	}
+	if sequences != nil {
+		o.group.metadata.LargeRecords = &wire.LargeRecords{Epoch: uint64(o.epoch), Sequences: sequences}
+	}
 }
 
 // getLargeRecordBytes returns the size of the stream's next record if that is large, and otherwise 0.

@@ -92,3 +92,31 @@ func TestInheritedLargeRecordHasNoLagWithoutAReplyMark(t *testing.T) {
 		t.Errorf("lag=%s, expected more than %s", lag, LossWindow)
 	}
 }
+
+func TestOwnerListsOnlyLargeRecordsThatItWillNeverAnswer(t *testing.T) {
+	for confirmed, expectedCount := range []int{1, 0} {
+		o := startInterruptedTransfer(t).stream.owner
+		if sequences := o.group.listOwnedLargeRecords(); len(sequences) != 0 {
+			t.Errorf("a crash would leave sequences=%v, expected none while the owner serves", sequences)
+		}
+		o.confirmed = store.Sequence(confirmed)
+		o.noteUnansweredLargeRecords()
+		if sequences := o.group.listOwnedLargeRecords(); len(sequences) != expectedCount {
+			t.Errorf("confirmed=%d: sequences=%v, expected %d of them", confirmed, sequences, expectedCount)
+		}
+	}
+}
+
+// A restored standby or witness of an earlier release does not report that its end is unproven.
+func TestMirrorListsNoLargeRecordDuringAnUpgrade(t *testing.T) {
+	m := startTestMirror(t)
+	m.mirror.largeRecordEpoch = m.getEpoch()
+	m.receiveWrites(1, 0)
+	m.mirror.getRecord(1).Checksums = make([]uint32, 2*maxSmallRecordBytes/store.BlockSizeBytes)
+	for formatVersion, expectedCount := range map[uint32]int{2: 0, 3: 1} {
+		m.engine.identity.FormatVersion = formatVersion
+		if sequences := m.describeMirror().LargeRecordSequences; len(sequences) != expectedCount {
+			t.Errorf("formatVersion=%d: sequences=%v, expected %d of them", formatVersion, sequences, expectedCount)
+		}
+	}
+}

@@ -111,6 +111,10 @@ func (g *group) startOwner() {
 		appended: g.horizon, durable: g.horizon, acknowledged: g.horizon, confirmed: g.horizon, logStart: g.horizon,
 		isLoading: g.horizon < g.end, lagState: g.createLagState(),
 	}
+	if len(g.listOwnedLargeRecords()) > 0 { // A rebuilt quorum has reused the epoch.
+		g.metadata.LargeRecords = nil
+		g.saveMetadata()
+	}
 	g.owner = o
 	e.owners = append(e.owners, o)
 	o.applyRecord()
@@ -156,6 +160,7 @@ func (g *group) stopOwner() {
 	}
 	g.engine.fencedWrites = o.appendUnconfirmedWrite(g.engine.fencedWrites, g.engine.getTime())
 	g.owner, o.isFenced = nil, true
+	o.noteUnansweredLargeRecords()
 	o.activateOwner() // The next tick removes it.
 	o.leaveFinalReplyMark()
 	o.updateExposure()
@@ -292,7 +297,7 @@ func (o *owner) appendRecord(entry logEntry) {
 	record.Sequence, record.Epoch, record.UnixNanoseconds = o.appended+1, o.epoch, e.scheduler.GetWallTime().UnixNano()
 	o.group.appendRecord(record)
 	if isLargeRecord(record) {
-		o.group.saveLargeRecord(record.Sequence)
+		o.group.saveLargeRecordEpoch()
 	}
 	o.appendEntry(entry)
 	e.commit.pendingBytes += len(record.Data) + entryOverheadBytes

@@ -1,13 +1,15 @@
 package e2e_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
-func checkNextEpochOmitsLargeWrite(t *testing.T, changeOwner func(c *testCluster, ownerName string)) {
+func checkNextEpochOmitsLargeWrite(t *testing.T, changeOwner func(c *testCluster, ownerName string)) (err error) {
 	c := startCluster(t, "--nodes-per-region", "1", "--region-timeout", "1m")
 	c.createVolume("db", "1GiB", "east", "--standby", "west")
 	c.createVolume("other", "1GiB", "east", "--standby", "west")
@@ -18,24 +20,32 @@ func checkNextEpochOmitsLargeWrite(t *testing.T, changeOwner func(c *testCluster
 	changeOwner(c, ownerName)
 	c.setEastBandwidth("3MB")
 	after := c.waitForVolume("db", "a new epoch", func(v *volume) bool { return v.GetEpoch() > 1 && v.GetIsServing() })
-	if after.GetConfirmedSequence() != 1 || after.GetGeneration() != 1 {
-		t.Errorf("the volume is {%v}, expected that it serves generation 1 before the write's confirmation", after)
+	if after.GetGeneration() != 1 {
+		t.Errorf("generation=%d, expected 1", after.GetGeneration())
+	}
+	if after.GetConfirmedSequence() != 1 {
+		err = fmt.Errorf("the volume is {%v}, expected that it serves before the write's confirmation", after)
 	}
 	c.setEastBandwidth("100MB")
 	c.runLocal("link", "west", "north", "--bandwidth", "100MB")
 	checkWrite() // The device resends it.
 	c.verifyVolumes()
+	return err
 }
 
 func TestRestartedOwnerServesWithoutAnUnconfirmedLargeWrite(t *testing.T) {
-	checkNextEpochOmitsLargeWrite(t, func(c *testCluster, ownerName string) {
+	err := checkNextEpochOmitsLargeWrite(t, func(c *testCluster, ownerName string) {
 		c.runLocal("kill", ownerName)
 		c.runLocal("start", ownerName)
 	})
+	knownissue.ExpectFailure(t, "A restart waits for a large write", err)
 }
 
 func TestSwitchoverOmitsAnUnconfirmedLargeWrite(t *testing.T) {
-	checkNextEpochOmitsLargeWrite(t, func(c *testCluster, _ string) { c.runCommand("volume", "switchover", "db") })
+	err := checkNextEpochOmitsLargeWrite(t, func(c *testCluster, _ string) { c.runCommand("volume", "switchover", "db") })
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 // The absent witness may have confirmed the write, so the next epoch inherits and delivers it.
