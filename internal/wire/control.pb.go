@@ -1488,7 +1488,7 @@ type HealthSample struct {
 	StalledNanoseconds int64 `protobuf:"varint,6,opt,name=stalled_nanoseconds,json=stalledNanoseconds,proto3" json:"stalled_nanoseconds,omitempty"`
 	// By region: the shortest round trip to any of its nodes.
 	RoundTripNanoseconds map[string]int64 `protobuf:"bytes,7,rep,name=round_trip_nanoseconds,json=roundTripNanoseconds,proto3" json:"round_trip_nanoseconds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The reads that ended, and the mean number of running ones.
+	// The disk's read operations that ended, and the mean number of running ones.
 	ReadCount uint64  `protobuf:"varint,230,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
 	ReadDepth float64 `protobuf:"fixed64,231,opt,name=read_depth,json=readDepth,proto3" json:"read_depth,omitempty"`
 	// The disk was read at full speed throughout, for SynchronizeRequest.measures_read_limit.
@@ -2408,7 +2408,7 @@ type SealResult struct {
 	// The epoch began before this process did, and the owner has sent it no StreamStart.confirmed.
 	// A restore of the disk may then have removed confirmed records unnoticed.
 	IsEndUnproven bool `protobuf:"varint,91,opt,name=is_end_unproven,json=isEndUnproven,proto3" json:"is_end_unproven,omitempty"`
-	// From the owner and the mirror: the records that are answered only once they are confirmed, in ascending order.
+	// The records that are answered only once they are confirmed, in ascending order. An owner lists only unanswered ones.
 	LargeRecordSequences []uint64 `protobuf:"varint,170,rep,packed,name=large_record_sequences,json=largeRecordSequences,proto3" json:"large_record_sequences,omitempty"`
 	// The last measurement of the replica's data, or 0. It is recent on a nearly full node.
 	DataBytes       uint64           `protobuf:"varint,171,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`

@@ -3103,7 +3103,7 @@ type ReplicaMetadata struct {
 	UndoneDeletions *UndoneDeletions `protobuf:"bytes,160,opt,name=undone_deletions,json=undoneDeletions,proto3" json:"undone_deletions,omitempty"`
 	// Present from a rebuild of the quorum until the next epoch.
 	UsedIds *UsedIds `protobuf:"bytes,161,opt,name=used_ids,json=usedIds,proto3" json:"used_ids,omitempty"`
-	// Saved by an owner after each large record.
+	// Saved by an owner after its first large record, and at its seal.
 	LargeRecords  *LargeRecords `protobuf:"bytes,230,opt,name=large_records,json=largeRecords,proto3" json:"large_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3542,7 +3542,7 @@ func (x *ReplyMark) GetSaveUnixNanoseconds() int64 {
 	return 0
 }
 
-// The records of one epoch that its owner answers only once they are confirmed. Confirmed ones may be omitted.
+// An epoch whose owner answers large records only once they are confirmed, and those that were unanswered at its end.
 type LargeRecords struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
