@@ -15,12 +15,9 @@ func (g *group) applySettings() {
 	}
 	catalog := g.getCatalog()
 	for _, h := range g.handles {
-		wasSynchronous := h.isSynchronous
 		h.isSynchronous = catalog.FindVolume(uint32(h.volume)).GetIsSynchronous()
-		if h.isSynchronous && !wasSynchronous {
-			g.owner.upgradeHeldFlushes()
-		}
 	}
+	g.owner.upgradeHeldFlushes(catalog)
 	g.owner.upgradePendingWrites(catalog)
 	g.owner.noteAttachments(catalog)
 }
@@ -44,9 +41,10 @@ func (o *owner) upgradePendingWrites(catalog *wire.ExportCatalog) {
 
 // upgradeHeldFlushes makes the flushes that wait for a lease synchronous. They may have arrived
 // after the update returned, since the owner learns of that only with its next lease.
-func (o *owner) upgradeHeldFlushes() {
+func (o *owner) upgradeHeldFlushes(catalog *wire.ExportCatalog) {
 	for index, held := range o.heldReplies {
-		if held.request.Command == blockio.CommandFlush {
+		isAsynchronousFlush := held.request.Command == blockio.CommandFlush && held.requiredSequence == 0
+		if isAsynchronousFlush && catalog.FindVolume(held.request.VolumeID).GetIsSynchronous() {
 			o.heldReplies[index].requiredSequence = o.acknowledged
 		}
 	}

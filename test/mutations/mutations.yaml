@@ -2425,7 +2425,7 @@
   test: TestFlushThatWaitsForLeaseBecomesSynchronous
   edits:
     - file: internal/replication/settings.go
-      old: "g.owner.upgradeHeldFlushes()"
+      old: "g.owner.upgradeHeldFlushes(catalog)"
       new: ""
 - name: pending-fua-stays-asynchronous
   rule: An unanswered FUA write follows a change to synchronous mode

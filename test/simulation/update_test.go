@@ -8,6 +8,7 @@ import (
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/node/exports"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -79,6 +80,26 @@ func TestFlushThatWaitsForLeaseBecomesSynchronous(t *testing.T) {
 		c.blockSessions(nil)
 		c.requireSuccess(c.awaitOperation(c.task, flush))
 		c.requirePath("synchronous reply after an update")
+	})
+}
+
+// The lease that brings the mode also revokes the flush's connection. checkSynchronousReply checks the reply.
+func TestFlushOfRevokedConnectionBecomesSynchronous(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.updateVolume(&epochvolv1.UpdateVolumeRequest{Tenant: new("acme")})
+		volume := c.group.record.Volumes[0]
+		c.connection.closeConnection()
+		c.connection = c.openExportAs(exports.Client{IsRestricted: true, Tenant: "acme"}, c.owner, c.group, volume, volume.GetExportName(), func(*connection) {})
+		c.requireSuccess(c.awaitConnection(c.task, c.connection))
+		c.loseOwnerCalls()
+		c.blockSessions(c.isOwnerSession)
+		c.writeBlocks(2)
+		c.updateVolume(&epochvolv1.UpdateVolumeRequest{Mode: "sync", Tenant: new("other")})
+		c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandFlush})
+		c.blockSessions(isLogSession)
+		c.task.SleepFor(5 * time.Second)
+		c.waitUntilTrue("the connection is revoked", c.connection.isEnded)
+		c.blockSessions(nil)
 	})
 }
 
