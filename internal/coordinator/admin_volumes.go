@@ -353,13 +353,10 @@ func (c *Coordinator) VerifyVolume(task *eventloop.Task, request *epochvolv1.Ver
 	if !owner.isReachable(c.getTime()) {
 		return nil, createError(connect.CodeUnavailable, "owner node %s of volume %s is unreachable", record.Owner.Node, volume.Name)
 	}
-	response, err := c.callVerify(task, owner, &wire.VerifyRequest{
-		GroupIds: []uint64{record.Id}, VolumeId: volume.Id, ReadsData: true, CoversAllCopies: true,
-	})
-	if err := getResultError(response, err, 0); err != nil {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	result, err := c.compareVolumeCopies(task, owner, g, volume.Id)
+	if err != nil {
+		return nil, err
 	}
-	result := response.Results[0]
 	var differences []*epochvolv1.CopyDifference
 	for _, found := range result.Differences {
 		differences = append(differences, &epochvolv1.CopyDifference{Node: found.Node, Snapshot: found.Snapshot})
@@ -371,4 +368,27 @@ func (c *Coordinator) VerifyVolume(task *eventloop.Task, request *epochvolv1.Ver
 		OwnerNode: record.Owner.Node, StandbyNode: record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetNode(),
 		OwnerDigest: result.OwnerDigest, StandbyDigest: result.StandbyDigest,
 	}, nil
+}
+
+// compareVolumeCopies fails with `unavailable`, which clients retry, if the group's copies changed meanwhile.
+func (c *Coordinator) compareVolumeCopies(task *eventloop.Task, owner *node, g *group, volumeID uint32) (*wire.GroupResult, error) {
+	version, hasMirrorCopy := g.record.Version, g.status.GetIsMirrorComplete()
+	hasChanged, isDone := false, false
+	detectChange := func() bool {
+		hasChanged = hasChanged || g.record.Version != version || g.status.GetIsMirrorComplete() != hasMirrorCopy
+		return hasChanged || isDone
+	}
+	// An evicted mirror copy can be complete again before the call returns.
+	c.SpawnTask(func(task *eventloop.Task) { task.WaitUntil(&c.stateChanged, verifyTimeout, detectChange) })
+	defer func() { isDone = true }()
+	response, err := c.callVerify(task, owner, &wire.VerifyRequest{
+		GroupIds: []uint64{g.record.Id}, VolumeId: volumeID, ReadsData: true, CoversAllCopies: true,
+	})
+	if err = getResultError(response, err, 0); err == nil {
+		return response.Results[0], nil
+	}
+	if task.WaitUntil(&c.stateChanged, replyTimeout, detectChange) {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 }
