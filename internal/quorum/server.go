@@ -89,16 +89,14 @@ func (m *Member) startServer(plan startPlan, peerTransport *peerTransport) (*run
 		InitialElectionTickAdvance: true,
 		PreVote:                    true,
 
-		SnapshotCount:           retainedEntryCount,
-		SnapshotCatchUpEntries:  retainedEntryCount,
-		MaxSnapFiles:            2,
-		MaxWALFiles:             2,
-		AutoCompactionMode:      "periodic",
-		AutoCompactionRetention: historyRetention,
-		QuotaBackendBytes:       databaseQuotaBytes,
-		BackendFreelistType:     bbolt.FreelistMapType,
-		BackendBatchInterval:    databaseCommitInterval,
-		MaxRequestBytes:         2 * maxTransactionBytes,
+		SnapshotCount:          retainedEntryCount,
+		SnapshotCatchUpEntries: retainedEntryCount,
+		MaxSnapFiles:           2,
+		MaxWALFiles:            2,
+		QuotaBackendBytes:      databaseQuotaBytes,
+		BackendFreelistType:    bbolt.FreelistMapType,
+		BackendBatchInterval:   databaseCommitInterval,
+		MaxRequestBytes:        2 * maxTransactionBytes,
 
 		Logger:                      logger,
 		WarningApplyDuration:        time.Second,
@@ -128,6 +126,10 @@ func (m *Member) startServer(plan startPlan, peerTransport *peerTransport) (*run
 	})
 	server.Start()
 	running.client, running.peerHandler = v3client.New(server), filter.trackStreams(etcdhttp.NewPeerHandler(logger, server))
+	if err := running.startCompactor(); err != nil {
+		running.stopServer()
+		return nil, err
+	}
 	return running, nil
 }
 
