@@ -104,7 +104,7 @@ func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *record
 	}
 	isOverdue := g.standbyFailTime != 0 && p.now-g.standbyFailTime >= c.options.Cluster.Timeouts.RebuildDelay &&
 		!c.canRebuildStandbyInRegion(edit.record, p)
-	isReverted := status.IsWitnessComplete && c.isMoveAbandoned(edit.record) && edit.record.TargetRegion == standby.GetMember().GetRegion()
+	isReverted := c.canRevertMove(edit.record, status, standby)
 	if !isOverdue && !isReverted && edit.record.TargetRegion != n.region.name {
 		return
 	}
@@ -127,4 +127,9 @@ func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *record
 		former.Role, former.ReplacedNode = wire.Role_ROLE_WITNESS, ""
 	}
 	g.standbyFailTime = 0
+}
+
+// canRevertMove reports whether standby is the destination of an abandoned move, and the witness still has its complete copy.
+func (c *Coordinator) canRevertMove(record *wire.GroupRecord, status *wire.GroupStatus, standby *wire.Follower) bool {
+	return status.IsWitnessComplete && c.isMoveAbandoned(record) && record.TargetRegion == standby.GetMember().GetRegion()
 }
