@@ -19,7 +19,8 @@ import (
 func (c *Coordinator) listArchiveNodes(report *wire.FailoverReport) []*node {
 	nodes := c.listHolderNodes(report)
 	for _, member := range report.AbsentHolders {
-		hasCopy := member.Node != report.OldMirror.GetNode() || report.AbsentMirrorHasCopy
+		isFallback := slices.ContainsFunc(report.FallbackMirrors, func(mirror *wire.Member) bool { return mirror.Node == member.Node })
+		hasCopy := !isFallback && (member.Node != report.OldMirror.GetNode() || report.AbsentMirrorHasCopy)
 		if n := c.findStore(member); n != nil && hasCopy && !slices.Contains(nodes, n) {
 			nodes = append(nodes, n)
 		}
@@ -158,11 +159,13 @@ func (c *Coordinator) moveArchives(task *eventloop.Task, destination *node, cand
 	c.commitReports(task, groups, records)
 }
 
-// listArchiveStores adds the old mirror to listHolderNodes, while that keeps its own lost writes.
+// listArchiveStores adds the old mirror and the fallback mirrors to listHolderNodes, while they keep their own lost writes.
 func (c *Coordinator) listArchiveStores(report *wire.FailoverReport) []*node {
 	stores := c.listHolderNodes(report)
-	if mirror := c.findStore(report.OldMirror); report.RetainsMirrorArchive && mirror != nil {
-		stores = append(stores, mirror)
+	for _, member := range report.ListRetainingMirrors() {
+		if mirror := c.findStore(member); mirror != nil {
+			stores = append(stores, mirror)
+		}
 	}
 	return stores
 }

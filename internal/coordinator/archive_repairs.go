@@ -22,8 +22,11 @@ func (c *Coordinator) keepAbsentHolders(report *wire.FailoverReport, askedNames 
 		if slices.Contains(askedNames, n.record.Name) {
 			continue
 		}
-		if n.record.Name == report.OldMirror.GetNode() {
-			report.AbsentMirrorHasCopy = slices.Contains(c.listArchiveNodes(report), n)
+		if hasCopy := slices.Contains(c.listArchiveNodes(report), n); n.record.Name == report.OldMirror.GetNode() {
+			report.AbsentMirrorHasCopy = hasCopy
+		} else if hasCopy {
+			// An absent holder in FallbackMirrors counts as having only its own list.
+			report.FallbackMirrors = slices.DeleteFunc(report.FallbackMirrors, func(mirror *wire.Member) bool { return mirror.Node == n.record.Name })
 		}
 		releaseAbsentHolder(report, n.record.Name)
 		report.AbsentHolders = append(report.AbsentHolders, n.getMember())

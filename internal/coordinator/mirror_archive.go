@@ -18,8 +18,8 @@ import (
 func (c *Coordinator) listRetainingMirrors(report *wire.FailoverReport) []*wire.Member {
 	isLost := func(mirror *wire.Member) bool { return c.findStore(mirror) == nil }
 	mirrors := slices.Clone(report.ListRetainingMirrors())
-	if len(mirrors) == 0 && report.HasAbsentHolder(report.OldMirror.GetNode()) {
-		mirrors = append(mirrors, report.OldMirror)
+	if len(mirrors) == 0 {
+		mirrors = report.ListAbsentMirrors()
 	}
 	return slices.DeleteFunc(mirrors, isLost)
 }
@@ -37,7 +37,7 @@ func (c *Coordinator) canReleaseMirrorArchive(report *wire.FailoverReport) bool 
 
 // needsMirrorArchive reports whether the mirror's list is the only one, and the report has not taken it yet.
 func (c *Coordinator) needsMirrorArchive(report *wire.FailoverReport) bool {
-	if report.HasAbsentHolder(report.OldMirror.GetNode()) {
+	if len(report.ListAbsentMirrors()) > 0 {
 		return len(c.listArchiveNodes(report)) == 0
 	}
 	return report.RetainsMirrorArchive && c.isOwnerListLost(report)
@@ -82,10 +82,10 @@ func (c *Coordinator) adoptMirrorArchive(task *eventloop.Task, g *group, report 
 	releaseAbsentHolder(report, mirror.record.Name)
 	archive := response.Archives[0]
 	if archive.WriteCount == 0 && len(mirrors) > 1 {
-		report.OldMirror, report.FallbackMirrors = mirrors[1], mirrors[2:]
+		report.OldMirror, report.FallbackMirrors, report.AbsentMirrorHasCopy = mirrors[1], mirrors[2:], false
 		return
 	}
-	report.OldMirror, report.FallbackMirrors, report.RetainsMirrorArchive = mirrors[0], nil, false
+	report.OldMirror, report.FallbackMirrors, report.RetainsMirrorArchive = mirrors[0], mirrors[1:], false
 	if archive.WriteCount == 0 {
 		return
 	}

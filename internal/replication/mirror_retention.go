@@ -9,10 +9,11 @@ import (
 // holdsMirrorArchive reports whether this node is to keep the lost writes of report as an old mirror.
 func (e *Engine) holdsMirrorArchive(report *wire.FailoverReport) bool {
 	name := e.options.NodeName
-	if slices.ContainsFunc(report.ListRetainingMirrors(), func(mirror *wire.Member) bool { return mirror.Node == name }) {
+	mirrors := slices.Concat(report.ListRetainingMirrors(), report.ListAbsentMirrors())
+	if slices.ContainsFunc(mirrors, func(mirror *wire.Member) bool { return mirror.Node == name }) {
 		return true
 	}
-	return report.GetOldMirror().GetNode() == name && (report.FindArchiveHolder().Node == name || report.HasAbsentHolder(name))
+	return report.GetOldMirror().GetNode() == name && report.FindArchiveHolder().Node == name
 }
 
 // retainMirrorTail precedes the adoption of record's epoch. It moves the tail from memory to the store

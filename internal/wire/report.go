@@ -29,6 +29,18 @@ func (r *FailoverReport) ListRetainingMirrors() []*Member {
 	if !r.GetRetainsMirrorArchive() {
 		return nil
 	}
+	return r.listMirrors()
+}
+
+// ListAbsentMirrors returns those of OldMirror and FallbackMirrors that are absent holders.
+func (r *FailoverReport) ListAbsentMirrors() []*Member {
+	if len(r.GetAbsentHolders()) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.listMirrors()), func(mirror *Member) bool { return !r.HasAbsentHolder(mirror.Node) })
+}
+
+func (r *FailoverReport) listMirrors() []*Member {
 	if r.OldMirror == nil {
 		return r.FallbackMirrors
 	}

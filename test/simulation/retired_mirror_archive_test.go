@@ -14,13 +14,17 @@ func (c *scenario) loseInheritedWrites() *node {
 	mirror := c.waitForMirrorCopy()
 	c.blockRemoteLog()
 	c.writeBlocks(2, 3)
+	c.failOwnerThenRegion()
+	return mirror
+}
+
+func (c *scenario) failOwnerThenRegion() {
 	c.owner.killProcess()
 	c.beginOutage(c.owner, untilEnd)
 	c.waitUntilEpoch(2)
 	c.task.SleepFor(time.Second)
 	c.cutRegionPower(east, untilEnd)
 	c.waitUntilEpoch(3)
-	return mirror
 }
 
 func TestFirstOwnerListsWritesThatPromotedMirrorLost(t *testing.T) {
