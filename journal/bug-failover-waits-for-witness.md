@@ -13,4 +13,4 @@ The first needs a failover. In the second, a failover gives two writers and lose
 
 **Fixed part.** A volume is `degraded` while the controller could not seal one of its remote followers. That takes up to 3 s to show. `TestVolumeWithUnreachableWitnessIsDegraded` fails without it.
 
-**Open part.** `TestRegionFailsOverWhileIdleWitnessIsDown` is expected to fail. The operator starts the witness, or uses `volume promote --force`.
+**Open part.** `TestRegionFailsOverWhileIdleWitnessIsDown` is expected to fail. The operator starts the witness, or uses `volume promote --force` if [another node can grant a lease](bug-forced-promotion-advised-without-a-lease.md).

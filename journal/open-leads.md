@@ -4,12 +4,7 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 
 | Area | Lead | Suspected place |
 |---|---|---|
-| Messages | A drain's `blocked_reason` says that no available node has room when the only other node is down | `planSuccessor` has one message for both causes |
-| Messages | While a reference copy differs, a drain of the owner that it mirrors and a failback to it wait with an empty `blocked_reason` | `findMove` sets none for `UnverifiedNodes` |
-| Messages | While a reference copy differs, `status` says after a node failure that the volume "returns by itself". It had not after 20 s | The warning in `returns.go` |
 | Moves | Failures during two concurrent copies lost no data. The volume was `exposed` once after the destination failed, and one run timed out after the owner failed | Unknown |
-| Moves | From the code only: a move is not reverted if `node_timeout` suspends its destination's standby before that region counts as failed | `planRemoval` |
-| Promotion | With the home region and the witness both down, `promote --force` committed, but the volume was served only once the witness returned (two runs) | The new owner has no follower that grants a lease |
 | Interim standby | From the code only: writes that only a slow interim standby holds can still delay a failover | The hedge has no second source for them |
 | Full nodes | `TestFreedSpaceReachesAFullStandby` with two nodes failed once under heavy load, and passed 24 repetitions. A node's own volume got `ENOSPC` just after the standbys had matched | Two standby copies were on that node, perhaps a retired one that was not yet freed |
 | Transfers | From the code only: a recovery that fetches a large record may wait behind background transfers from the same source | `hasTurn` has no priorities |

@@ -102,7 +102,7 @@ func newVolumePromoteCommand(app *application) *cobra.Command {
 		}
 		// The confirmation applies only to the volume, the epoch and the outcome of the preview.
 		var previewedOutcome *epochvolv1.PromotionOutcome
-		promoteEpoch := func(isPreview bool) (*epochvolv1.Failover, error) {
+		promoteEpoch := func(isPreview bool) (*epochvolv1.PromoteVolumeResponse, error) {
 			response, err := admin.PromoteVolume(ctx, &epochvolv1.PromoteVolumeRequest{
 				Name: name, VolumeId: volume.GetId(), Epoch: volume.GetEpoch(),
 				Force: *isForced, IsPreview: isPreview, AcceptedOutcome: previewedOutcome,
@@ -114,7 +114,7 @@ func newVolumePromoteCommand(app *application) *cobra.Command {
 				return nil, fmt.Errorf("promote volume %s: epoch %d has ended without a failover; see `epochvol volume show %s`", name, volume.GetEpoch(), name)
 			}
 			previewedOutcome = response.GetOutcome()
-			return response.GetFailover(), nil
+			return response, nil
 		}
 		if *isForced {
 			preview, err := promoteEpoch(true)
@@ -126,7 +126,7 @@ func newVolumePromoteCommand(app *application) *cobra.Command {
 				return err
 			}
 		}
-		report, err := promoteEpoch(false)
+		response, err := promoteEpoch(false)
 		// A restart of the owner ends the epoch too, and the promotion is then still to be done.
 		for range maxPromotionRetryCount {
 			if *isForced || connect.CodeOf(err) != connect.CodeFailedPrecondition {
@@ -137,12 +137,12 @@ func newVolumePromoteCommand(app *application) *cobra.Command {
 				break
 			}
 			volume = current
-			report, err = promoteEpoch(false)
+			response, err = promoteEpoch(false)
 		}
 		if err != nil {
 			return err
 		}
-		if *isJSON {
+		if report := response.GetFailover(); *isJSON {
 			err = app.printJSON(convertMessage(report))
 		} else {
 			err = app.printFailover(report)
@@ -159,7 +159,8 @@ func newVolumePromoteCommand(app *application) *cobra.Command {
 	return command
 }
 
-func (a *application) printPromotionPreview(volume *epochvolv1.Volume, preview *epochvolv1.Failover) {
+func (a *application) printPromotionPreview(volume *epochvolv1.Volume, response *epochvolv1.PromoteVolumeResponse) {
+	preview := response.GetFailover()
 	a.printNotice("A forced promotion would move %s from %s to %s.", volume.GetName(),
 		formatPlacement(preview.GetOldNode(), preview.GetOldRegion()), formatPlacement(preview.GetNewNode(), preview.GetNewRegion()))
 	if volume.GetGroup() != "" {
@@ -169,5 +170,8 @@ func (a *application) printPromotionPreview(volume *epochvolv1.Volume, preview *
 	a.printNotice("Lost: %s", describeLoss(preview))
 	for _, guarantee := range preview.GetVoidGuarantees() {
 		a.printNotice("Void guarantee: %s", escapeText(guarantee))
+	}
+	if reason := response.GetUnavailableReason(); reason != "" {
+		a.printNotice("The volume would not be served yet: %s", escapeText(reason))
 	}
 }

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -31,4 +33,13 @@ func TestOnlyUnforcedPromotionFollowsRestartOfOwner(t *testing.T) {
 	mock.expectFailure("volume promote db", "nothing was promoted")
 	answerNextEpoch("b", "east-1")
 	mock.expectFailure("volume promote db", "nothing was promoted")
+}
+
+func TestPromotionPreviewShowsUnavailableReason(t *testing.T) {
+	var notices bytes.Buffer
+	app := &application{stderr: &notices}
+	app.printPromotionPreview(&epochvolv1.Volume{Name: "db"}, &epochvolv1.PromoteVolumeResponse{UnavailableReason: "no lease"})
+	if expected := "would not be served yet: no lease"; !strings.Contains(notices.String(), expected) {
+		t.Errorf("the preview is %q, expected it to contain %q", notices.String(), expected)
+	}
 }

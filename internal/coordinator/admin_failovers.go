@@ -207,6 +207,7 @@ func (c *Coordinator) promoteGroup(task *eventloop.Task, request *epochvolv1.Pro
 	response := &epochvolv1.PromoteVolumeResponse{Failover: c.describeFailover(g, volume, r.report)}
 	if request.IsPreview {
 		response.Outcome = r.choice.describeOutcome()
+		response.UnavailableReason = c.describeLeaseWait(r.record)
 	}
 	return response, nil
 }

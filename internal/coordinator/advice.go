@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -91,8 +92,9 @@ func (c *Coordinator) isStoreLost(member *wire.Member, now time.Duration) bool {
 	return !hasReturned && (n.region.isFailed() || c.isTimedOut(n, now))
 }
 
-// listAwaitedNodes returns the nodes whose replicas the recovery lacks, and that are not known to be lost.
-func (c *Coordinator) listAwaitedNodes(r *recovery) (names []string) {
+// listAbsentNodes returns the nodes whose stores exist and whose replicas the recovery lacks.
+// awaited has those of them that are not known to be lost.
+func (c *Coordinator) listAbsentNodes(r *recovery) (absent, awaited []string) {
 	now := c.getTime()
 	members := []*wire.Member{r.record.Owner}
 	for _, follower := range r.record.Followers {
@@ -103,24 +105,61 @@ func (c *Coordinator) listAwaitedNodes(r *recovery) (names []string) {
 		if r.hasSentSeals {
 			hasAnswered = findReplica(r.replicas, member) != nil
 		}
-		if !hasAnswered && !c.isStoreLost(member, now) {
-			names = append(names, member.Node)
+		if hasAnswered || c.findStore(member) == nil {
+			continue
+		}
+		absent = append(absent, member.Node)
+		if !c.isStoreLost(member, now) {
+			awaited = append(awaited, member.Node)
 		}
 	}
-	return names
+	return absent, awaited
 }
 
-// advisePromotion blocks r. The reason is advice only if every replica that r lacks is known to be lost.
+// describeLeaseWait returns why no owner of record could get a lease, or "" if nodes of two regions
+// are reachable that have a role in record or can be given one.
+func (c *Coordinator) describeLeaseWait(record *wire.GroupRecord) string {
+	now := c.getTime()
+	var onlyRegion *region
+	for _, n := range c.nodeList {
+		hasRole := n.record.Name == record.Owner.Node || record.FindFollower(n.record.Name) != nil
+		if n.wasPolled && !n.isReachable(now) || n.record.IsDraining && !hasRole {
+			continue
+		}
+		if onlyRegion != nil && onlyRegion != n.region {
+			return ""
+		}
+		onlyRegion = n.region
+	}
+	if onlyRegion == nil {
+		return ""
+	}
+	names := slices.DeleteFunc(record.ListNodes(), func(name string) bool {
+		return c.nodes[name] == nil || c.nodes[name].region == onlyRegion
+	})
+	return fmt.Sprintf("no node outside region %s is available, and an owner needs a lease from another region. "+
+		"Start %s", onlyRegion.name, strings.Join(append(names, "any other node outside that region"), " or "))
+}
+
+// advisePromotion blocks r. The reason is advice only if every replica that r lacks is known to be lost,
+// and the new owner could serve.
 func (c *Coordinator) advisePromotion(r *recovery, advice string) error {
-	if awaited := c.listAwaitedNodes(r); len(awaited) > 0 {
+	if _, awaited := c.listAbsentNodes(r); len(awaited) > 0 {
 		return &blockedError{"recovery waits for an answer from node " + strings.Join(awaited, " and ")}
+	}
+	if reason := c.describeLeaseWait(r.record); reason != "" {
+		return &blockedError{"recovery waits, because " + reason}
 	}
 	return &blockedError{advice}
 }
 
 func (c *Coordinator) createForceError(r *recovery, guarantees []string) error {
-	return c.advisePromotion(r, fmt.Sprintf("recovery waits, because otherwise %s. "+
-		"If no absent node can return, `%s --force` accepts that", strings.Join(guarantees, "; "), promoteCommand))
+	wait := "recovery waits"
+	if absent, _ := c.listAbsentNodes(r); len(absent) > 0 {
+		wait += " for the absent replicas on " + strings.Join(absent, " and ")
+	}
+	return c.advisePromotion(r, fmt.Sprintf("%s, because otherwise %s. "+
+		"If no absent node can return, `%s --force` accepts that", wait, strings.Join(guarantees, "; "), promoteCommand))
 }
 
 func (c *Coordinator) createNodeWaitError(r *recovery) error {

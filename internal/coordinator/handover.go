@@ -65,6 +65,8 @@ func (c *Coordinator) planSuccessor(g *group, edit *recordEdit, p *placementBatc
 	if successor := edit.record.FindSuccessor(); successor != nil {
 		if !isNeeded || !c.canSucceed(edit.record, successor) {
 			edit.cancelSuccessor(successor)
+		} else if g.hasFailedComparison(successor) {
+			g.blockedReason = "a new owner waits, because " + describeMismatch(edit.record, successor)
 		}
 		return
 	}
@@ -76,6 +78,11 @@ func (c *Coordinator) planSuccessor(g *group, edit *recordEdit, p *placementBatc
 		return
 	}
 	n := c.nodes[p.FindSuccessor(edit.record, owner.record.IsDraining || owner.isSlow())]
+	if n == nil && !p.hasAvailableNode(owner.region, edit.record) {
+		g.blockedReason = fmt.Sprintf("a new owner waits, because region %s has no other node "+
+			"that is up, healthy and not draining. Start or add a node", owner.region.name)
+		return
+	}
 	if n == nil {
 		g.blockedReason = fmt.Sprintf(
 			"a new owner waits, because no available node of region %s has room for its %s "+

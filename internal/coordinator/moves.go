@@ -140,6 +140,9 @@ func (c *Coordinator) isReadyToMove(g *group, now time.Duration) bool {
 		return false
 	}
 	if slices.Contains(g.record.UnverifiedNodes, standby.record.Name) {
+		if follower := g.record.FindFollower(standby.record.Name); g.hasFailedComparison(follower) {
+			c.setMoveBlockedReason(g, "the move waits, because "+describeMismatch(g.record, follower))
+		}
 		return false
 	}
 	return status.IsServing && status.IsStandbyComplete && status.IsStandbyCurrent && time.Duration(status.LagNanoseconds) < maxMoveLag

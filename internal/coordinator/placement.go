@@ -18,6 +18,11 @@ func (p placementObserver) isAvailable(n *node) bool {
 	return n.isHealthy(p.now) && !n.record.IsDraining && !n.region.isFailed()
 }
 
+// hasAvailableNode reports whether r has an available node that the group of record is not leaving.
+func (p placementObserver) hasAvailableNode(r *region, record *wire.GroupRecord) bool {
+	return slices.ContainsFunc(r.nodes, func(n *node) bool { return p.isAvailable(n) && !isLeaving(record, n) })
+}
+
 func (p placementObserver) ObserveNode(name string) placement.NodeState {
 	n := p.coordinator.nodes[name]
 	return placement.NodeState{Status: n.status, IsAvailable: p.isAvailable(n), Silence: p.now - n.replyTime}

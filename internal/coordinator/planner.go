@@ -121,6 +121,9 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			continue
 		}
 		g.blockedReason = ""
+		if !status.IsServing {
+			g.blockedReason = c.describeLeaseWait(g.record)
+		}
 		if next := c.planSlowMirror(g.record); next != nil {
 			changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
 			continue

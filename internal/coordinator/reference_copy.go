@@ -143,6 +143,23 @@ func (g *group) hasUnresolvedMismatch() bool {
 	return g.record.ReferenceCopy != nil && g.mismatch.version == g.record.Version
 }
 
+// hasFailedComparison reports whether follower, which may be nil, is still unverified after
+// a comparison that included it and found a mismatch.
+func (g *group) hasFailedComparison(follower *wire.Follower) bool {
+	if !g.hasUnresolvedMismatch() || !isUnverified(g.record, follower) || follower.State != wire.FollowerState_FOLLOWER_STATE_COUNTED {
+		return false
+	}
+	if follower.Role == wire.Role_ROLE_MIRROR {
+		return g.mismatch.hasMirror
+	}
+	return g.mismatch.hasStandby
+}
+
+func describeMismatch(record *wire.GroupRecord, follower *wire.Follower) string {
+	return fmt.Sprintf("the copy on node %s differs from the owner's, and either may be the correct one. "+
+		"`epochvol volume verify %s` shows the differences", follower.Member.Node, record.Volumes[0].Name)
+}
+
 // wouldRepeatMismatch reports whether another comparison would include no copy that the last one omitted.
 func (g *group) wouldRepeatMismatch() bool {
 	addsStandby := !g.mismatch.hasStandby && g.status.GetIsStandbyComplete() && g.status.IsStandbyCurrent

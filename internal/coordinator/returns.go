@@ -157,17 +157,34 @@ func (c *Coordinator) isPreferenceUseful(record *wire.GroupRecord) bool {
 
 // describeDisplacedVolumes counts the volumes that have yet to return to their region.
 func (c *Coordinator) describeDisplacedVolumes(response *epochvolv1.GetStatusResponse) {
-	var example *wire.GroupRecord
+	var example *group
 	for _, g := range c.listGroups() {
-		if g.record.ReturnRegion != "" {
-			response.DisplacedVolumeCount += uint32(len(g.record.Volumes))
-			example = g.record
+		if g.record.ReturnRegion == "" {
+			continue
+		}
+		response.DisplacedVolumeCount += uint32(len(g.record.Volumes))
+		if example == nil || example.findMismatchedReturnStandby() == nil {
+			example = g
 		}
 	}
-	if example != nil {
-		response.Warnings = append(response.Warnings, fmt.Sprintf(
-			"volumes outside their region after a node failure: %d. Volume %s is served from %s, "+
-				"and returns by itself once a healthy node of %s has a complete copy, unless its move is blocked",
-			response.DisplacedVolumeCount, example.Volumes[0].Name, example.Owner.Region, example.ReturnRegion))
+	if example == nil {
+		return
 	}
+	record := example.record
+	outcome := fmt.Sprintf("returns by itself once a healthy node of %s has a complete copy, unless its move is blocked", record.ReturnRegion)
+	if standby := example.findMismatchedReturnStandby(); standby != nil {
+		outcome = "cannot return, because " + describeMismatch(record, standby)
+	}
+	response.Warnings = append(response.Warnings, fmt.Sprintf(
+		"volumes outside their region after a node failure: %d. Volume %s is served from %s, and %s",
+		response.DisplacedVolumeCount, record.Volumes[0].Name, record.Owner.Region, outcome))
+}
+
+// findMismatchedReturnStandby returns the standby in return_region if its comparison has failed, or nil.
+func (g *group) findMismatchedReturnStandby() *wire.Follower {
+	standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+	if g.hasFailedComparison(standby) && standby.Member.Region == g.record.ReturnRegion {
+		return standby
+	}
+	return nil
 }

@@ -79,7 +79,7 @@ func (e *recordEdit) retireLearner() {
 // chooseCopyNode returns the node of r that gets a new copy of g, and counts the choice.
 // It returns nil until g is measured, and if no node is available. If the copy fits on none, it also sets g.blockedReason.
 func (c *Coordinator) chooseCopyNode(g *group, r *region, p *placementBatch) *node {
-	if c.getGroupLoad(g).MeasuredCount == 0 || !slices.ContainsFunc(r.nodes, func(n *node) bool { return p.isAvailable(n) && !isLeaving(g.record, n) }) {
+	if c.getGroupLoad(g).MeasuredCount == 0 || !p.hasAvailableNode(r, g.record) {
 		return nil
 	}
 	owner := c.nodes[g.record.Owner.Node]
@@ -130,6 +130,8 @@ func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *record
 }
 
 // canRevertMove reports whether standby is the destination of an abandoned move, and the witness still has its complete copy.
+// standby is nil if the destination was suspended before its region failed.
 func (c *Coordinator) canRevertMove(record *wire.GroupRecord, status *wire.GroupStatus, standby *wire.Follower) bool {
-	return status.IsWitnessComplete && c.isMoveAbandoned(record) && record.TargetRegion == standby.GetMember().GetRegion()
+	isDestination := standby == nil || standby.Member.Region == record.TargetRegion
+	return status.IsWitnessComplete && c.isMoveAbandoned(record) && isDestination
 }

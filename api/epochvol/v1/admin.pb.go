@@ -1902,9 +1902,11 @@ type PromoteVolumeResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Failover *Failover              `protobuf:"bytes,1,opt,name=failover,proto3" json:"failover,omitempty"`
 	// Present in a preview.
-	Outcome       *PromotionOutcome `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Outcome *PromotionOutcome `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// In a preview, why the new owner could not serve the volume yet. Empty if no cause is known.
+	UnavailableReason string `protobuf:"bytes,3,opt,name=unavailable_reason,json=unavailableReason,proto3" json:"unavailable_reason,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PromoteVolumeResponse) Reset() {
@@ -1949,6 +1951,13 @@ func (x *PromoteVolumeResponse) GetOutcome() *PromotionOutcome {
 		return x.Outcome
 	}
 	return nil
+}
+
+func (x *PromoteVolumeResponse) GetUnavailableReason() string {
+	if x != nil {
+		return x.UnavailableReason
+	}
+	return ""
 }
 
 // What a promotion keeps, and which guarantees it voids.
@@ -5530,10 +5539,11 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x05 \x01(\x04R\trequestId\x12\x1b\n" +
 	"\tvolume_id\x18\x06 \x01(\tR\bvolumeId\x12H\n" +
-	"\x10accepted_outcome\x18\a \x01(\v2\x1d.epochvol.v1.PromotionOutcomeR\x0facceptedOutcome\"\x83\x01\n" +
+	"\x10accepted_outcome\x18\a \x01(\v2\x1d.epochvol.v1.PromotionOutcomeR\x0facceptedOutcome\"\xb2\x01\n" +
 	"\x15PromoteVolumeResponse\x121\n" +
 	"\bfailover\x18\x01 \x01(\v2\x15.epochvol.v1.FailoverR\bfailover\x127\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x1d.epochvol.v1.PromotionOutcomeR\aoutcome\"\xd1\x01\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x1d.epochvol.v1.PromotionOutcomeR\aoutcome\x12-\n" +
+	"\x12unavailable_reason\x18\x03 \x01(\tR\x11unavailableReason\"\xd1\x01\n" +
 	"\x10PromotionOutcome\x126\n" +
 	"\x17last_surviving_sequence\x18\x01 \x01(\x04R\x15lastSurvivingSequence\x12(\n" +
 	"\x10is_loss_possible\x18\x02 \x01(\bR\x0eisLossPossible\x124\n" +

@@ -1,0 +1,158 @@
+package simulation
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/internal/vfs"
+	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
+)
+
+const leaseWaitText = "no node outside region north is available"
+
+func (c *scenario) previewUnavailableReason() string {
+	preview, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).PromoteVolume,
+		&epochvolv1.PromoteVolumeRequest{Name: "first", Epoch: 1, Force: true, IsPreview: true})
+	c.requireSuccess(err)
+	return preview.UnavailableReason
+}
+
+func (c *scenario) requireBlockedReason(expectedText string) {
+	if reason := c.getListedVolume().GetBlockedReason(); !strings.Contains(reason, expectedText) {
+		c.reportFailure("the blocked reason is %q, expected it to contain %q", reason, expectedText)
+	}
+}
+
+func TestPromotionIsNotAdvisedWithoutNodeInSecondRegion(t *testing.T) {
+	runScenario(t, 1, 10*time.Second, func(c *scenario) {
+		c.callFaultPercent = 0
+		c.cutRegionPower(east, untilEnd)
+		c.witness.killProcess()
+		c.beginOutage(c.witness, 2*c.timeouts.NodeTimeout)
+		c.requireNoPromotionAdvice(10 * time.Second)
+		c.requireBlockedReason(leaseWaitText)
+		if reason := c.previewUnavailableReason(); !strings.Contains(reason, leaseWaitText) {
+			c.reportFailure("the preview's unavailable_reason is %q, expected it to contain %q", reason, leaseWaitText)
+		}
+		c.requireSuccess(c.promoteGroup(c.task, c.group, true))
+		c.requireNoPromotionAdvice(10 * time.Second)
+		c.requireBlockedReason(c.witness.name)
+	})
+}
+
+func TestOwnerWithoutLeaseHasBlockedReasonBeforeNodeTimeout(t *testing.T) {
+	runScenario(t, 1, 10*time.Second, func(c *scenario) {
+		c.callFaultPercent = 0
+		c.cutRegionPower(east, untilEnd)
+		c.stopNode(c.witness)
+		c.task.SleepFor(10 * time.Second)
+		c.requireSuccess(c.promoteGroup(c.task, c.group, true))
+		c.task.SleepFor(3 * time.Second)
+		c.requireBlockedReason(leaseWaitText)
+	})
+}
+
+func TestForcedPromotionIsServedWithAnotherNodeInWitnessRegion(t *testing.T) {
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		c.callFaultPercent = 0
+		c.cutRegionPower(east, untilEnd)
+		c.stopNode(c.witness)
+		c.waitUntilBlockedReason("promote --force")
+		if reason := c.previewUnavailableReason(); reason != "" {
+			c.reportFailure("the preview's unavailable_reason is %q, expected none", reason)
+		}
+		c.requireSuccess(c.promoteGroup(c.task, c.group, true))
+		c.connectToOwner()
+		c.writeBlocks(2)
+	})
+}
+
+func TestBlockedReasonNamesAbsentOwnerAfterStandbyIsEmptied(t *testing.T) {
+	runScenario(t, 1, 10*time.Second, func(c *scenario) {
+		c.callFaultPercent = 0
+		c.cutRegionPower(east, untilEnd)
+		c.restoreBackup(c.standby, vfs.NewMemory())
+		c.waitUntilBlockedReason("promote --force")
+		c.requireBlockedReason(c.owner.name)
+	})
+}
+
+// journal/bug-failover-waits-for-former-standby.md shows why the failover must wait.
+func TestRegionFailsOverWhileAbsentStandbyIsReplaced(t *testing.T) {
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		c.callFaultPercent = 0
+		c.waitUntilMirrorComplete()
+		c.blockBackfills()
+		c.drainNode(c.standby)
+		c.stopNode(c.standby)
+		c.waitUntilTrue("the former standby is retired", func() bool {
+			return c.group.record.FindFollower(c.standby.name).GetState() == wire.FollowerState_FOLLOWER_STATE_RETIRED
+		})
+		c.task.SleepFor(5 * time.Second)
+		c.requireProtection("degraded")
+		c.cutRegionPower(east, untilEnd)
+		var err error
+		if c.task.SleepFor(2 * time.Minute); c.group.record.Epoch == 1 {
+			err = errors.New("no failover within 2 minutes")
+			c.requireBlockedReason(c.standby.name)
+		}
+		knownissue.ExpectFailure(t, "A failover waits for an absent standby with the only full remote copy", err)
+	})
+}
+
+func TestDrainWithoutAnotherLiveNodeDoesNotReportLackOfSpace(t *testing.T) {
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		c.stopNode(c.waitUntilMirrorComplete())
+		c.task.SleepFor(10 * time.Second)
+		c.drainNode(c.owner)
+		c.waitUntilBlockedReason("region east has no other node that is up")
+	})
+}
+
+func (c *scenario) waitUntilMismatchBlocks(n *node) {
+	c.waitUntilBlockedReason("the copy on node " + n.name + " differs")
+}
+
+func TestFailbackToMismatchedCopyHasBlockedReason(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.requestFailbackWithoutFormerOwner()
+		c.endAllFaults()
+		c.waitUntilMismatchBlocks(c.owner)
+		c.requireRepairFromReferenceCopy()
+	})
+}
+
+func TestDrainToMismatchedMirrorHasBlockedReason(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.prepareRebuildFromDivergentOwner()
+		c.failOverWithoutFormerOwner(func() bool { return true })
+		c.cutRegionPower(north, untilEnd)
+		c.waitUntilEpoch(3)
+		c.endAllFaults()
+		c.requireReferenceCopyKept()
+		c.drainNode(c.findOtherNodeInRegion(c.owner))
+		c.waitUntilMismatchBlocks(c.owner)
+		c.requireRepairFromReferenceCopy()
+	})
+}
+
+func TestStatusDoesNotPromiseReturnToMismatchedCopy(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.prepareRebuildFromDivergentOwner()
+		c.failOverWithoutFormerOwner(func() bool { return true })
+		c.cutRegionPower(north, 20*time.Second)
+		c.waitUntilEpoch(3)
+		c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_ACTIVE)
+		c.endAllFaults()
+		c.requireReferenceCopyKept()
+		c.stopNode(c.findOtherNodeInRegion(c.owner))
+		c.waitUntilEpoch(4)
+		c.waitUntilWarning("cannot return, because the copy on node " + c.owner.name)
+		c.requireRepairFromReferenceCopy()
+	})
+}
