@@ -298,6 +298,17 @@ func TestSharedAttachmentConfirmsWritesWhileOwnerRefusesConnections(t *testing.T
 	}
 }
 
+func TestSharedAttachmentConfirmsWritesWhileOwnerIgnoresConnections(t *testing.T) {
+	const timeout = 20 * time.Second // A dial fails after 30 s.
+	owner := startGatedOwner(t)
+	guest := dialWriter(t, startSharedProxy(t, owner.controller, false).URI)
+	dialWriter(t, owner.getURI())
+	owner.ignoresConnections.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	nbdtest.RequireSuccess(t, guest.WriteData(ctx, []byte("data"), 0))
+}
+
 func requireWrite(t *testing.T, guest *nbd.Client) {
 	results := make(chan error, 1)
 	go func() { results <- guest.WriteData(t.Context(), []byte("data"), 0) }()

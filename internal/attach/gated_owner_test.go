@@ -24,6 +24,8 @@ type gatedOwner struct {
 	uris       [2]string
 
 	refusesForwarding, refusesConnections atomic.Bool
+	// ignoresConnections leaves each new connection unanswered until the test ends.
+	ignoresConnections atomic.Bool
 
 	mutex            sync.Mutex
 	epoch            uint64
@@ -60,6 +62,9 @@ type legacySocket struct{ *net.TCPConn }
 
 func (l gatedListener) Accept() (net.Conn, error) {
 	socket, err := l.AcceptTCP()
+	if l.owner.ignoresConnections.Load() {
+		<-l.owner.t.Context().Done()
+	}
 	for err == nil && l.owner.refusesConnections.Load() {
 		_ = socket.Close()
 		socket, err = l.AcceptTCP()

@@ -2,6 +2,11 @@ package attach
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
+	"net"
+	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -15,15 +20,18 @@ import (
 
 const prepaidWriteBytes = 16 << 20
 
-// largeWriteBackend throttles each request of prepaidWriteBytes forever, and sends it to throttled.
+// bufferedWriteBytes fits in the kernel's buffers of a connection that is not read.
+const bufferedWriteBytes = 96 << 10
+
+// largeWriteBackend throttles each request of at least bufferedWriteBytes, and sends its resume to throttled.
 type largeWriteBackend struct {
 	nbd.Backend
-	throttled chan nbd.Command
+	throttled chan func()
 }
 
 type largeWriteExport struct {
 	nbd.Export
-	throttled chan nbd.Command
+	throttled chan func()
 }
 
 func (b largeWriteBackend) OpenExport(ctx context.Context, name string, info nbd.ClientInfo, disconnect func()) (nbd.Export, error) {
@@ -31,45 +39,64 @@ func (b largeWriteBackend) OpenExport(ctx context.Context, name string, info nbd
 	return largeWriteExport{export, b.throttled}, err
 }
 
-func (e largeWriteExport) ThrottleRequest(command nbd.Command, length uint32, _ func()) bool {
-	if length == prepaidWriteBytes {
-		e.throttled <- command
+func (e largeWriteExport) ThrottleRequest(_ nbd.Command, length uint32, resume func()) bool {
+	if length >= bufferedWriteBytes && e.GetInfo().Volume == "db" {
+		e.throttled <- resume
+		return true
 	}
-	return length == prepaidWriteBytes
+	return false
 }
 
-// readAfterClosedPrepayments returns the result of a read after three writers have closed during a prepayment.
-func readAfterClosedPrepayments(t *testing.T, options client.AttachOptions, isRemote bool, timeout time.Duration) error {
-	const writerCount, maxRequestBytes = 3, 256 << 20
-	controller, owner, throttled := nbdtest.StartController(t), nbdtest.NewBackend(), make(chan nbd.Command, 2*writerCount)
-	server := nbdtest.StartServer(t, nbd.ServerOptions{Backend: largeWriteBackend{owner, throttled}})
+// limitedAttachment is that of the limited volume db, on a host whose memory is scarce.
+type limitedAttachment struct {
+	proxy     *Proxy
+	volume    *nbdtest.Volume
+	ownerURI  string
+	throttled chan func()
+}
+
+func startLimitedAttachment(t *testing.T, options client.AttachOptions, address string, isRemote bool) limitedAttachment {
+	const maxOwnerConnectionCount, maxRequestBytes = 32, 256 << 20
+	controller, owner, throttled := nbdtest.StartController(t), nbdtest.NewBackend(), make(chan func(), maxOwnerConnectionCount)
+	server := nbdtest.StartServer(t, nbd.ServerOptions{
+		Backend: largeWriteBackend{owner, throttled}, Limits: nbd.Limits{MaxConnectionCount: maxOwnerConnectionCount},
+	})
 	opener := createOpener(t, controller)
 	opener.budget = nbd.NewSharedBudget(maxRequestBytes, maxRequestBytes/2)
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
-	attachVolume := func(name string, volume *nbdtest.Volume, maxBandwidthBytes uint64) string {
+	attachVolume := func(name, address string, volume *nbdtest.Volume, maxBandwidthBytes uint64) *Proxy {
 		owner.AddVolume(name, volume).SetInfo(nbd.ExportInfo{SizeBytes: nbd.MaxPayloadBytes, Tenant: name, Volume: name})
 		controller.EditVolume(name, func(volume *epochvolv1.Volume) {
 			volume.Uri, volume.Node, volume.MaxBandwidthBytes = server.GetURI(name), name, maxBandwidthBytes
 		})
-		proxy, err := opener.OpenProxy(t.Context(), Target{Name: name, Address: "127.0.0.1:0"}, options)
+		proxy, err := opener.OpenProxy(t.Context(), Target{Name: name, Address: address}, options)
 		nbdtest.RequireSuccess(t, err)
 		if isRemote {
 			nbdtest.RequireSuccess(t, proxy.listener.Close())
 			proxy.listener = nbdtest.OpenRemoteListener(t)
+			proxy.URI = nbd.URI{Address: proxy.listener.Addr().String(), ExportName: name}.String()
 		}
 		serving.Go(func() { _ = proxy.ServeClients(t.Context()) })
-		return nbd.URI{Address: proxy.listener.Addr().String(), ExportName: name}.String()
+		return proxy
 	}
 	for _, name := range []string{"stalled-1", "stalled-2", "stalled-3"} {
 		volume := nbdtest.NewVolume(nbd.MaxPayloadBytes)
-		reader := dialWriter(t, attachVolume(name, volume, 0))
-		volume.HoldRequests()
+		reader := dialWriter(t, attachVolume(name, "127.0.0.1:0", volume, 0).URI)
+		held := volume.HoldRequests()
 		reader.SubmitRequest(&nbd.Request{Command: nbd.CommandRead, Length: 24 << 20, OnComplete: func(*nbd.Request) {}})
+		nbdtest.ReceiveValue(t, held)
 	}
 	nbdtest.WaitUntil(t, "the host's memory was scarce", opener.budget.IsMemoryScarce)
 
-	uri, data := attachVolume("db", nbdtest.NewVolume(nbd.MaxPayloadBytes), 1<<20), make([]byte, prepaidWriteBytes)
+	volume := nbdtest.NewVolume(nbd.MaxPayloadBytes)
+	return limitedAttachment{attachVolume("db", address, volume, 64<<10), volume, server.GetURI("db"), throttled}
+}
+
+// readAfterClosedPrepayments returns the result of a read after three writers have closed during a prepayment.
+func readAfterClosedPrepayments(t *testing.T, attachment limitedAttachment, timeout time.Duration) error {
+	const writerCount = 3
+	uri, data := attachment.proxy.URI, make([]byte, prepaidWriteBytes)
 	guest, writers := dialWriter(t, uri), make([]*nbd.Client, writerCount)
 	for index := range writers {
 		writers[index] = dialWriter(t, uri)
@@ -77,7 +104,7 @@ func readAfterClosedPrepayments(t *testing.T, options client.AttachOptions, isRe
 	for _, writer := range writers {
 		writer.SubmitRequest(&nbd.Request{Command: nbd.CommandWrite, Length: prepaidWriteBytes, Data: data, OnComplete: func(*nbd.Request) {}})
 	}
-	nbdtest.ReceiveValue(t, throttled)
+	nbdtest.ReceiveValue(t, attachment.throttled)
 	for _, writer := range writers {
 		nbdtest.RequireSuccess(t, writer.Close())
 	}
@@ -88,11 +115,60 @@ func readAfterClosedPrepayments(t *testing.T, options client.AttachOptions, isRe
 
 func TestPrepaymentsOfClosedClientsAreCanceled(t *testing.T) {
 	for _, isShared := range []bool{true, false} {
-		nbdtest.RequireSuccess(t, readAfterClosedPrepayments(t, client.AttachOptions{IsShared: isShared}, false, 20*time.Second))
+		attachment := startLimitedAttachment(t, client.AttachOptions{IsShared: isShared}, "127.0.0.1:0", false)
+		nbdtest.RequireSuccess(t, readAfterClosedPrepayments(t, attachment, 20*time.Second))
 	}
 }
 
 func TestPrepaymentsOfClosedRemoteClientsAreCanceled(t *testing.T) {
 	knownissue.ExpectFailure(t, "A killed remote client's large write delays a host's limited volume",
-		readAfterClosedPrepayments(t, client.AttachOptions{IsShared: true}, true, 2*time.Second))
+		readAfterClosedPrepayments(t, startLimitedAttachment(t, client.AttachOptions{IsShared: true}, "127.0.0.1:0", true), 2*time.Second))
+}
+
+func TestPrepaymentsOfClosedClientsAreCanceledAtConnectionLimit(t *testing.T) {
+	attachment := startLimitedAttachment(t, client.AttachOptions{IsShared: true}, "127.0.0.1:0", false)
+	for {
+		connection, err := nbd.DialExport(t.Context(), attachment.ownerURI, nbd.DialOptions{})
+		if err != nil {
+			nbdtest.RequireError(t, err, nbd.ErrUnavailable)
+			break
+		}
+		t.Cleanup(func() { _ = connection.Close() })
+	}
+	knownissue.ExpectFailure(t, "A killed client's writes are not canceled at the tenant's connection limit",
+		readAfterClosedPrepayments(t, attachment, 2*time.Second))
+}
+
+func TestClosedClientPrepays(t *testing.T) {
+	for name, address := range map[string]string{"tcp": "127.0.0.1:0", "unix": filepath.Join(t.TempDir(), "s")} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkWriteBeforeDisconnectionIsPrepaid(t, startLimitedAttachment(t, client.AttachOptions{}, address, false))
+		})
+	}
+}
+
+func checkWriteBeforeDisconnectionIsPrepaid(t *testing.T, attachment limitedAttachment) {
+	const closeDetectionTime = 1200 * time.Millisecond
+	server, address := attachment.proxy.server, attachment.proxy.listener.Addr()
+	socket, err := net.Dial(address.Network(), address.String())
+	nbdtest.RequireSuccess(t, err)
+	_, err = nbd.DialExport(t.Context(), attachment.proxy.URI, nbd.DialOptions{
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return socket, nil },
+	})
+	nbdtest.RequireSuccess(t, err)
+
+	// A header is magic(4) flags(2) command(2) cookie(8) offset(8) length(4).
+	header := binary.BigEndian.AppendUint32([]byte("\x25\x60\x95\x13\x00\x00\x00\x01"+strings.Repeat("\x00", 16)), bufferedWriteBytes)
+	payload, disconnect := strings.Repeat("x", bufferedWriteBytes), "\x25\x60\x95\x13\x00\x00\x00\x02"+strings.Repeat("\x00", 20)
+	initialBytes := server.GetPooledBytes()
+	_, err = socket.Write([]byte(string(header) + payload + disconnect))
+	nbdtest.RequireSuccess(t, errors.Join(err, socket.Close()))
+	resume := nbdtest.ReceiveValue(t, attachment.throttled)
+	time.Sleep(closeDetectionTime)
+	if actual := server.GetPooledBytes() - initialBytes; actual > 0 {
+		t.Fatalf("the closed client holds %d bytes while the limit delays its write, expected 0", actual)
+	}
+	resume()
+	nbdtest.WaitUntil(t, "the write took effect", func() bool { return string(attachment.volume.GetContent(0, bufferedWriteBytes)) == payload })
 }

@@ -14,7 +14,7 @@ import (
 // The private forwarding option extends a writeOrder to the clients of a proxy, whose own open socket
 // says nothing about them. Each client counts as a connection: its first write gets an acceptNumber, and
 // each write's header has its client's confirmedNumber. The probe of a write is an order notice. The proxy
-// answers it on another connection, because its own may be full of requests. If that fails, it tries both.
+// answers it on its own connection, which may be full of requests, and on a new one, which may not be accepted.
 const (
 	optionForwarding        = 0x45505646 // "EPVF"
 	forwardingOptionBytes   = 4          // version(4)

@@ -79,16 +79,14 @@ func (c *Client) GetProbeChannel() <-chan uint64 { return c.forwarding.probes }
 // must have been open after its receipt. It fails only if ctx ends.
 func (c *Client) ConfirmWrites(ctx context.Context, lastWriteNumber uint64) error {
 	probeNumber := c.forwarding.receivedProbeCount.Load()
-	if c.sendConfirmationOption(ctx, probeNumber, lastWriteNumber) == nil {
-		return nil
-	}
 	c.sendConfirmationCommand(probeNumber, lastWriteNumber)
-	for clock.SleepFor(ctx, confirmationRetryDelay) { // The server does not read a connection that is full of requests.
-		if !c.hasPendingWrite(lastWriteNumber) || c.sendConfirmationOption(ctx, probeNumber, lastWriteNumber) == nil {
-			return nil
+	// The server does not read a connection that is full of requests.
+	for c.hasPendingWrite(lastWriteNumber) && c.sendConfirmationOption(ctx, probeNumber, lastWriteNumber) != nil {
+		if !clock.SleepFor(ctx, confirmationRetryDelay) {
+			return context.Cause(ctx)
 		}
 	}
-	return context.Cause(ctx)
+	return nil
 }
 
 func (c *Client) hasPendingWrite(lastWriteNumber uint64) bool {

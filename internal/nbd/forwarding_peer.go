@@ -8,8 +8,6 @@ type Peer interface {
 	// that its connection has ended. A client on another machine needs an unanswered write, and permits
 	// few checks until that is answered. So unless isRequired is true, it gets only the first of those.
 	ConfirmOpen(isRequired bool) (isConfirmed bool, _ error)
-	// IsKnownClosed sends nothing to the client, so it can miss the close of one on another machine.
-	IsKnownClosed() bool
 	// HasRequestedDisconnection reports whether NBD_CMD_DISC has arrived.
 	HasRequestedDisconnection() bool
 }
@@ -22,15 +20,6 @@ type PeerObserver interface {
 
 // HasRequestedDisconnection implements Peer.
 func (c *connection) HasRequestedDisconnection() bool { return c.hasRequestedDisconnection.Load() }
-
-// IsKnownClosed implements Peer.
-func (c *connection) IsKnownClosed() bool {
-	isLocal, err := network.CheckLocalPeerOpen(c.socket)
-	if !isLocal {
-		err = network.CheckPeerOpen(c.socket)
-	}
-	return err != nil
-}
 
 // ConfirmOpen implements Peer.
 func (c *connection) ConfirmOpen(isRequired bool) (bool, error) {
