@@ -40,8 +40,9 @@ func (q *requestQueue) addRequest(request *nbd.Request, delta int64) {
 func (e *export) ThrottleRequest(command nbd.Command, length uint32, resume func()) (isDelayed bool) {
 	chargedBytes := nbd.GetChargedBytes(command, length)
 	maxIOPS, maxBandwidthBytes := e.device.GetLimits()
-	wouldWaitLong := exceedsQueueDuration(e.queue.requestCount.Load()+1, maxIOPS) ||
-		exceedsQueueDuration(e.queue.byteCount.Load()+int64(chargedBytes), maxBandwidthBytes)
+	queuedCount, queuedBytes := e.peer.GetQueuedCost()
+	wouldWaitLong := exceedsQueueDuration(queuedCount+e.queue.requestCount.Load()+1, maxIOPS) ||
+		exceedsQueueDuration(queuedBytes+e.queue.byteCount.Load()+int64(chargedBytes), maxBandwidthBytes)
 	if command == nbd.CommandFlush || !wouldWaitLong || !e.budget.IsMemoryScarce() {
 		return false
 	}

@@ -23,7 +23,10 @@ const prepaidWriteBytes = 16 << 20
 // bufferedWriteBytes fits in the kernel's buffers of a connection that is not read.
 const bufferedWriteBytes = 96 << 10
 
-// largeWriteBackend throttles each request of at least bufferedWriteBytes, and sends its resume to throttled.
+// One request of minThrottledBytes needs no prepayment at a limitedAttachment, and a second one does.
+const minThrottledBytes = 24 << 10
+
+// largeWriteBackend throttles each request of at least minThrottledBytes, and sends its resume to throttled.
 type largeWriteBackend struct {
 	nbd.Backend
 	throttled chan func()
@@ -40,7 +43,7 @@ func (b largeWriteBackend) OpenExport(ctx context.Context, name string, info nbd
 }
 
 func (e largeWriteExport) ThrottleRequest(_ nbd.Command, length uint32, resume func()) bool {
-	if length >= bufferedWriteBytes && e.GetInfo().Volume == "db" {
+	if length >= minThrottledBytes && e.GetInfo().Volume == "db" {
 		e.throttled <- resume
 		return true
 	}
@@ -139,6 +142,38 @@ func TestPrepaymentsOfClosedClientsAreCanceledAtConnectionLimit(t *testing.T) {
 		readAfterClosedPrepayments(t, attachment, 2*time.Second))
 }
 
+// dialSocket returns a connection whose handshake is complete.
+func dialSocket(t *testing.T, proxy *Proxy) net.Conn {
+	socket, err := net.Dial(proxy.listener.Addr().Network(), proxy.listener.Addr().String())
+	nbdtest.RequireSuccess(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	_, err = nbd.DialExport(t.Context(), proxy.URI, nbd.DialOptions{
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return socket, nil },
+	})
+	nbdtest.RequireSuccess(t, err)
+	return socket
+}
+
+// encodeHeader returns magic(4) flags(2) command(2) cookie(8) offset(8) length(4).
+func encodeHeader(command nbd.Command, length uint32) string {
+	header := binary.BigEndian.AppendUint32([]byte("\x25\x60\x95\x13"), uint32(command))
+	return string(binary.BigEndian.AppendUint32(append(header, make([]byte, 16)...), length))
+}
+
+func TestRequestsBehindProbedWriteArePrepaid(t *testing.T) {
+	attachment := startLimitedAttachment(t, client.AttachOptions{}, "127.0.0.1:0", false)
+	server, socket := attachment.proxy.server, dialSocket(t, attachment.proxy)
+	initialBytes := server.GetPooledBytes()
+	dialWriter(t, attachment.proxy.URI)
+	attachment.volume.HoldRequests()
+	_, err := socket.Write([]byte(encodeHeader(nbd.CommandWriteZeroes, 4096) + strings.Repeat(encodeHeader(nbd.CommandRead, minThrottledBytes), 16)))
+	nbdtest.RequireSuccess(t, err)
+	nbdtest.ReceiveValue(t, attachment.throttled)
+	if actual := server.GetPooledBytes() - initialBytes; actual >= 2*minThrottledBytes {
+		t.Errorf("the client holds %d bytes, expected less than two reads of %d", actual, minThrottledBytes)
+	}
+}
+
 func TestClosedClientPrepays(t *testing.T) {
 	for name, address := range map[string]string{"tcp": "127.0.0.1:0", "unix": filepath.Join(t.TempDir(), "s")} {
 		t.Run(name, func(t *testing.T) {
@@ -149,20 +184,10 @@ func TestClosedClientPrepays(t *testing.T) {
 }
 
 func checkWriteBeforeDisconnectionIsPrepaid(t *testing.T, attachment limitedAttachment) {
-	const closeDetectionTime = 1200 * time.Millisecond
-	server, address := attachment.proxy.server, attachment.proxy.listener.Addr()
-	socket, err := net.Dial(address.Network(), address.String())
-	nbdtest.RequireSuccess(t, err)
-	_, err = nbd.DialExport(t.Context(), attachment.proxy.URI, nbd.DialOptions{
-		DialContext: func(context.Context, string, string) (net.Conn, error) { return socket, nil },
-	})
-	nbdtest.RequireSuccess(t, err)
-
-	// A header is magic(4) flags(2) command(2) cookie(8) offset(8) length(4).
-	header := binary.BigEndian.AppendUint32([]byte("\x25\x60\x95\x13\x00\x00\x00\x01"+strings.Repeat("\x00", 16)), bufferedWriteBytes)
-	payload, disconnect := strings.Repeat("x", bufferedWriteBytes), "\x25\x60\x95\x13\x00\x00\x00\x02"+strings.Repeat("\x00", 20)
+	const closeDetectionTime, commandDisconnect = 1200 * time.Millisecond, 2
+	server, socket, payload := attachment.proxy.server, dialSocket(t, attachment.proxy), strings.Repeat("x", bufferedWriteBytes)
 	initialBytes := server.GetPooledBytes()
-	_, err = socket.Write([]byte(string(header) + payload + disconnect))
+	_, err := socket.Write([]byte(encodeHeader(nbd.CommandWrite, bufferedWriteBytes) + payload + encodeHeader(commandDisconnect, 0)))
 	nbdtest.RequireSuccess(t, errors.Join(err, socket.Close()))
 	resume := nbdtest.ReceiveValue(t, attachment.throttled)
 	time.Sleep(closeDetectionTime)

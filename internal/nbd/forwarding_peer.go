@@ -8,6 +8,8 @@ type Peer interface {
 	// that its connection has ended. A client on another machine needs an unanswered write, and permits
 	// few checks until that is answered. So unless isRequired is true, it gets only the first of those.
 	ConfirmOpen(isRequired bool) (isConfirmed bool, _ error)
+	// GetQueuedCost describes the client's requests that wait for the write order, before their SubmitRequest.
+	GetQueuedCost() (requestCount, chargedBytes int64)
 	// HasRequestedDisconnection reports whether NBD_CMD_DISC has arrived.
 	HasRequestedDisconnection() bool
 }
@@ -20,6 +22,11 @@ type PeerObserver interface {
 
 // HasRequestedDisconnection implements Peer.
 func (c *connection) HasRequestedDisconnection() bool { return c.hasRequestedDisconnection.Load() }
+
+// GetQueuedCost implements Peer.
+func (c *connection) GetQueuedCost() (requestCount, chargedBytes int64) {
+	return int64(c.orderQueue.requestCount.Load()), c.orderQueue.chargedBytes.Load()
+}
 
 // ConfirmOpen implements Peer.
 func (c *connection) ConfirmOpen(isRequired bool) (bool, error) {

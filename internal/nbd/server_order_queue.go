@@ -11,6 +11,8 @@ import (
 type orderQueue struct {
 	// requestCount includes the request that is being submitted. Only the receiver increases it.
 	requestCount atomic.Int32
+	// chargedBytes is the sum of GetChargedBytes of those requests.
+	chargedBytes atomic.Int64
 	// probedRequest is the last probed modification, until it completes.
 	probedRequest atomic.Pointer[serverRequest]
 	submitter     sync.WaitGroup
@@ -22,6 +24,7 @@ type orderQueue struct {
 func (c *connection) enqueueInOrder(request *serverRequest) {
 	q := &c.orderQueue
 	c.beginWait(&request.wait, stageWriteOrder, request.header, nil)
+	q.chargedBytes.Add(int64(GetChargedBytes(request.Command, request.Length)))
 	q.mutex.Lock()
 	q.requests = append(q.requests, request)
 	q.mutex.Unlock()
@@ -42,6 +45,7 @@ func (q *orderQueue) popRequest() *serverRequest {
 func (c *connection) submitQueuedRequests() {
 	for hasNext := true; hasNext; hasNext = c.orderQueue.requestCount.Add(-1) > 0 {
 		request := c.orderQueue.popRequest()
+		chargedBytes := int64(GetChargedBytes(request.Command, request.Length)) // A submitted request can be recycled.
 		if err := c.awaitSubmission(request); err != nil {
 			c.logFailure("NBD connection failed",
 				fmt.Errorf("discard %s of %q, which a later connection has modified: %w", request.Command, c.exportName, err))
@@ -51,5 +55,6 @@ func (c *connection) submitQueuedRequests() {
 			c.endWait(&request.wait)
 			c.budget.releaseUsage(request.usage)
 		}
+		c.orderQueue.chargedBytes.Add(-chargedBytes)
 	}
 }
