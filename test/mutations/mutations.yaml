@@ -2531,6 +2531,14 @@
     - file: internal/replication/settings.go
       old: "\tg.applyLimits()\n"
       new: ""
+- name: limit-loses-awaited-tokens
+  rule: A limit keeps the tokens that accrue while a request's timer is late
+  package: ./internal/replication/flow
+  test: TestLateTimerLosesNoTokens
+  edits:
+    - file: internal/replication/flow/rate_limit.go
+      old: "b.getBurst()+b.awaitedTokens"
+      new: "b.getBurst()"
 - name: limit-starves-small-requests
   rule: The connections of a volume share its limits
   test: TestLargeRequestsDoNotStarveOtherConnections
