@@ -69,8 +69,13 @@ func runFaultSchedule(t *testing.T, seed uint64, expectedFaultCount int) {
 	}
 	s := &faultSchedule{t: t, cluster: c, load: c.startLoad(sets...), random: rand.New(rand.NewPCG(seed, 0))}
 	s.waitUntilHealed()
+	initialModes := s.getModes()
 	for s.faultCount < expectedFaultCount && !t.Failed() {
 		s.runRound()
+		// The history's checker exempts the flushes of a volume that is listed as asynchronous.
+		if modes := s.getModes(); !maps.Equal(modes, initialModes) {
+			t.Errorf("the modes are %v, expected the unchanged %v", modes, initialModes)
+		}
 	}
 	s.expectCompletedCommandsToPersist()
 	_, verdict := s.load.stopAndCheck()
@@ -259,6 +264,14 @@ func (s *faultSchedule) getGenerations() map[string]uint64 {
 		generations[v.Name] = v.Generation
 	}
 	return generations
+}
+
+func (s *faultSchedule) getModes() map[string]string {
+	modes := map[string]string{}
+	for _, v := range s.cluster.listVolumes() {
+		modes[v.Name] = v.Mode
+	}
+	return modes
 }
 
 // expectCompletedCommandsToPersist checks that no failure has undone a snapshot or a resize. The history checks their content.
