@@ -30,7 +30,8 @@ type volume struct {
 	group store.GroupID
 	end   store.Sequence
 	// tags is the expected content of each block.
-	tags []byte
+	tags      []byte
+	isDeleted bool
 }
 
 // fixture is a store with its maintenance, which runs as in a node. One goroutine uses it.
@@ -253,7 +254,11 @@ func (f *fixture) verifyData(v *volume, block int, data []byte) {
 func (f *fixture) verifyRandomBlocks(blockCount int) {
 	for range blockCount {
 		v, block := f.drawBlock()
-		data, err := f.store.InspectBlocks(v.group, volumeID, uint64(block), 1, v.end) // v may be deleted.
+		readBlocks := f.store.ReadBlocks
+		if v.isDeleted {
+			readBlocks = f.store.InspectBlocks // ReadBlocks refuses a deleted replica.
+		}
+		data, err := readBlocks(v.group, volumeID, uint64(block), 1, v.end)
 		f.requireSuccess(err)
 		f.verifyData(v, block, data)
 	}

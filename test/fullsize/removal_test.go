@@ -26,7 +26,10 @@ func trimVolume(f *fixture, v *volume) {
 	}
 }
 
-func deleteVolume(f *fixture, v *volume) { f.store.DeleteReplica(v.group) }
+func deleteVolume(f *fixture, v *volume) {
+	f.store.DeleteReplica(v.group)
+	v.isDeleted = true
+}
 
 // commitOnSchedule is an open loop of writes to v. A latency counts from the commit's due time.
 func (f *fixture) commitOnSchedule(v *volume, startTime time.Time, isDone func() bool) []time.Duration {
