@@ -290,7 +290,11 @@ func (r *modelReplica) checkReads(t testing.TB, s *Store, group GroupID, random 
 	}
 	// Below the horizon and without a pin, any later state is permitted, and no earlier one.
 	at, block := Sequence(random.Uint64N(uint64(r.horizon+1))), random.Uint64N(modelBlockCount)
-	data, err := s.InspectBlocks(group, 0, block, 1, at)
+	readBlocks := s.ReadBlocks
+	if at > r.ranges[0].End {
+		readBlocks = s.InspectBlocks // ReadBlocks refuses a sequence after the first range.
+	}
+	data, err := readBlocks(group, 0, block, 1, at)
 	requireNoError(t, err)
 	isPermitted := r.readVolume(0, at)[block].value == codec.ByteOrder.Uint64(data)
 	for _, version := range r.versions {
