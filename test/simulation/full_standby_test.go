@@ -214,6 +214,15 @@ func TestFullStandbyKeepsAStateForAForcedPromotion(t *testing.T) {
 	})
 }
 
+func TestFailoverCombinesAFullStandbysPinnedRangesWithTheWitness(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.trimOverfilledStandby()
+		c.cutRegionPower(east, untilEnd)
+		c.waitUntilEpoch(2)
+		c.requireLostWriteCount(1, 0)
+	})
+}
+
 // forcePromotionOfStandby follows the loss of the two other regions' disks.
 func (c *scenario) forcePromotionOfStandby() (fork uint64) {
 	c.cutRegionPower(east, untilEnd)
