@@ -55,17 +55,30 @@ func TestCompleteReportSurvivesLossOfEachDiskInTurn(t *testing.T) {
 	})
 }
 
+// moveArchiveByDrain loses two writes, drains the old owner, and returns the archive's new holder.
+func (c *scenario) moveArchiveByDrain() *node {
+	c.loseTwoWrites()
+	c.repairCluster()
+	c.drainNode(c.owner)
+	c.waitUntilTrue("the archive has moved", func() bool {
+		return c.group.record.FindReport(2).ArchiveHolder != nil
+	})
+	c.waitUntilRepaired()
+	return c.findNode(c.group.record.FindReport(2).ArchiveHolder.Node)
+}
+
+func TestLossOfMovedArchiveIsRepairedWithoutForcedPromotion(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.restoreBackup(c.moveArchiveByDrain(), vfs.NewMemory())
+		c.waitUntilRepaired()
+		c.requireListedSequences(3, 4)
+	})
+}
+
 // A drain moves one copy of the lost writes, and both holders then lose their disks at once.
 func TestLossOfArchiveHolderKeepsTheCountAndNamesTheNode(t *testing.T) {
 	runScenario(t, 2, 3*time.Second, func(c *scenario) {
-		c.loseTwoWrites()
-		c.repairCluster()
-		c.drainNode(c.owner)
-		c.waitUntilTrue("the archive has moved", func() bool {
-			return c.group.record.FindReport(2).ArchiveHolder != nil
-		})
-		c.waitUntilRepaired()
-		holder := c.findNode(c.group.record.FindReport(2).ArchiveHolder.Node)
+		holder := c.moveArchiveByDrain()
 		c.blockArchiveCopies()
 		c.restoreBackup(holder, vfs.NewMemory())
 		c.restoreBackup(c.findNode(c.group.record.FindReport(2).ArchiveBackup.Node), vfs.NewMemory())
