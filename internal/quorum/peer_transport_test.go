@@ -37,13 +37,11 @@ func TestHalfOpenStreamsAreReplaced(t *testing.T) {
 	for index := range c.members {
 		c.checkKeys(index, "earlier")
 	}
-	// With both followers, the leader would resign instead.
 	c.stopMembers((c.findLeader() + 1) % len(c.members))
 	c.link.generation.Add(1)
 	c.putKey(c.findLeader(), "later")
 }
 
-// The leader may resign first, so any member may commit the later entry.
 func TestHalfOpenStreamsToBothFollowersAreReplaced(t *testing.T) {
 	c := startTestCluster(t)
 	c.checkError(c.putBacklog(c.findLeader(), "earlier").Err)
@@ -51,7 +49,7 @@ func TestHalfOpenStreamsToBothFollowersAreReplaced(t *testing.T) {
 		c.checkKeys(index, "earlier")
 	}
 	c.link.generation.Add(1)
-	c.waitUntil("a later entry commits", func() bool { return c.putBacklog(c.findLeader(), "later").Err == nil })
+	c.putKey(c.findLeader(), "later")
 }
 
 func TestWriteToAPeerThatReadsNothingFails(t *testing.T) {
