@@ -29,7 +29,6 @@ func (c rawClient) sendPausedPayload() <-chan error {
 // dialWithOpenWindow returns a client without pacing, whose first write has enlarged the server's window.
 func (f fixture) dialWithOpenWindow(t *testing.T) rawClient {
 	client := f.dialRawExport(t, "disk")
-	nbdtest.RequireSuccess(t, client.socket.SetDeadline(time.Now().Add(2*time.Minute)))
 	client.controlSocket(func(descriptor int) error {
 		return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
 	})
