@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
 )
@@ -26,23 +24,13 @@ func (c rawClient) sendPausedPayload() <-chan error {
 	return result
 }
 
-// dialWithOpenWindow returns a client without pacing, whose first write has enlarged the server's window.
+// dialWithOpenWindow returns a client whose first write has enlarged the server's window.
 func (f fixture) dialWithOpenWindow(t *testing.T) rawClient {
 	client := f.dialRawExport(t, "disk")
-	client.controlSocket(func(descriptor int) error {
-		return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-	})
 	client.sendFields(encodeRequest(0, 1, 0, pausedPayloadBytes))
 	nbdtest.RequireSuccess(t, <-client.sendPausedPayload())
 	client.expectSimpleReply(0)
 	return client
-}
-
-func (c rawClient) controlSocket(control func(descriptor int) error) {
-	socket, err := c.socket.SyscallConn()
-	nbdtest.RequireSuccess(c.t, err)
-	controlError := socket.Control(func(descriptor uintptr) { err = control(int(descriptor)) })
-	nbdtest.RequireSuccess(c.t, errors.Join(controlError, err))
 }
 
 // resumeAfterRetransmission completes a write whose input a pause has dropped. pauseNextWrite sends
