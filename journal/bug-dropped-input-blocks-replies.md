@@ -25,6 +25,7 @@ On real processes, fio failed in 4 of 6 runs before, and in 0 of 6 after.
 `TestClientThatIsPacedAfterRetransmissionIsNotStalled` had another cause. It timed its pause from before it encoded 16 MiB, which takes over a second on a loaded machine
 under the race detector. The silence was then shorter than the one whose pacing it emulates. The pause is now timed from the first dropped segment, and the client uses Reno,
 so that real pacing does not add to the emulated one. With 28 processes on 4 cores, 56 of 56 runs passed.
+Reno later proved unnecessary: with BBR and a deadline of 30 s, 48 of 48 runs passed, so both are back.
 
 `TestCommitAndWatch` treated a request's timeout as a failure, although such a transaction may still commit. It now repeats the transaction, reads its key to learn the outcome,
 and keeps all its assertions. With 24 processes on 4 cores, 12 of 12 runs failed before, and 0 of 12 after.

@@ -13,5 +13,4 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 Reviews found these tests less strict than they once were:
 
 - Some cases of `TestMixIsRarelyThrottledOnAHealthyLink` and `TestFewLightWritesAreThrottled` allow more throttling, which is the cost of the smaller budget.
-- The tests of a paused client's retransmission use Reno, and wait 2 minutes instead of 30 s.
 - `TestFailoverUsesAWitnessThatHoldsTheTrimmedGroup` does not check writes after the failover, which is a known issue.
