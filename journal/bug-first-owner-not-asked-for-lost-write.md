@@ -9,6 +9,6 @@ A first owner that was down for `rebuild_delay` also discarded its list, althoug
 
 **Fix.** A copy asks the fallback mirrors for corrupt blocks, and keeps those that it has not asked as absent holders. The report takes their list if no other remains.
 
-**Cost.** A copy with a corrupt block waits up to `rebuild_delay` for a fallback mirror that is down.
+**Regression.** A copy with a corrupt block then [waited for a fallback mirror that was down](bug-dead-mirror-blocks-second-copy.md).
 
 **Tests.** `TestFirstOwnerRepairsPromotedMirrorsLostWrite` and `TestAbsentFirstOwnerKeepsLostWrites`.

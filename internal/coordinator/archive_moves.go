@@ -171,11 +171,12 @@ func (c *Coordinator) listArchiveStores(report *wire.FailoverReport) []*node {
 }
 
 // listArchiveRepairNodes returns the nodes that may have a block which is corrupt at a copy's source.
-// Every holder must answer for such a block, since the copy can replace it. One that has been down
-// for rebuild_delay is asked when it returns: waiting for it would leave every other write with one copy.
+// Every holder must answer for such a block, since the copy can replace it. One that has been down for rebuild_delay,
+// and any unreachable mirror, is asked when it returns: waiting for it would leave every other write with one copy.
 func (c *Coordinator) listArchiveRepairNodes(report *wire.FailoverReport) (names []string) {
+	holders := c.listHolderNodes(report)
 	for _, n := range c.listArchiveStores(report) {
-		if !c.isDownForRebuildDelay(n) {
+		if !c.isDownForRebuildDelay(n) && (n.isReachable(c.getTime()) || slices.Contains(holders, n)) {
 			names = append(names, n.record.Name)
 		}
 	}

@@ -49,7 +49,7 @@ func TestAbsentFirstOwnerKeepsLostWrites(t *testing.T) {
 			runScenario(t, 3, 10*time.Second, func(c *scenario) {
 				c.cluster.Timeouts.RebuildDelay = 90 * time.Second
 				promoted, data := c.loseInheritedVictim()
-				c.restartWithCorruptData(promoted, data) // The copy then waits for the first owner until rebuild_delay.
+				c.restartWithCorruptData(promoted, data)
 				c.endAllFaults()
 				c.owner.killProcess()
 				c.beginOutage(c.owner, untilEnd)
@@ -73,4 +73,24 @@ func TestAbsentFirstOwnerKeepsLostWrites(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSecondCopyDoesNotWaitForUnreachableFirstOwner(t *testing.T) {
+	runScenario(t, 3, 10*time.Second, func(c *scenario) {
+		c.cluster.Timeouts.RebuildDelay = time.Hour
+		promoted, data := c.loseInheritedVictim()
+		c.restartWithCorruptData(promoted, data)
+		c.endAllFaults()
+		c.owner.killProcess()
+		c.beginOutage(c.owner, untilEnd)
+		c.waitUntilTrue("the list has a second copy", func() bool { return c.group.record.FindReport(3).ArchiveBackup != nil })
+		for _, n := range c.nodes {
+			n.hasFlippedBit = n.hasFlippedBit || n != c.owner // Each copy has its source's damage.
+		}
+		c.restoreBackup(promoted, vfs.NewMemory())
+		c.task.SleepFor(30 * time.Second)
+		c.repairCluster()
+		c.waitUntilTrue("no holder is absent", func() bool { return len(c.group.record.FindReport(3).AbsentHolders) == 0 })
+		c.requireInheritedVictim(data)
+	})
 }
