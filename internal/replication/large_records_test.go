@@ -107,6 +107,33 @@ func TestOwnerListsOnlyLargeRecordsThatItWillNeverAnswer(t *testing.T) {
 	}
 }
 
+// A rebuilt quorum can reuse an epoch. Its new owner may answer a write whose sequence the former owner has listed.
+func TestOwnerOfAReusedEpochDiscardsTheSavedUnansweredWrites(t *testing.T) {
+	m := startTestMirror(t)
+	m.changeRecord(func(record *wire.GroupRecord) {
+		record.Epoch, record.History = 2, []*wire.EpochEntry{{Epoch: 1}, {Epoch: 2}}
+		record.Owner, record.Followers = &wire.Member{Node: "mirror"}, nil
+		record.OwnerIncarnation = m.engine.identity.Incarnation + 1 // Another process of this node.
+	})
+	m.metadata.LargeRecords = &wire.LargeRecords{Epoch: 2, Sequences: []uint64{1}}
+	m.saveMetadata()
+	if sequences := m.describeReplica(0).LargeRecordSequences; len(sequences) != 1 {
+		t.Fatalf("sequences=%v before the owner starts, expected the saved one", sequences)
+	}
+
+	m.changeRecord(func(record *wire.GroupRecord) { record.OwnerIncarnation = m.engine.identity.Incarnation })
+	record := createTestWrite(1)
+	record.Data = make([]byte, 2*maxSmallRecordBytes)
+	record.Length, record.Checksums = 2*maxSmallRecordBytes, store.ComputeBlockChecksums(record.Data)
+	m.owner.appendRecord(logEntry{record: *record})
+	m.commitStore()
+	m.restartAfterPowerLoss()
+	m.sealEpoch()
+	if sequences := m.describeReplica(0).LargeRecordSequences; len(sequences) != 0 || m.end != 1 {
+		t.Errorf("after a crash, end=%d and the seal lists sequences=%v as unanswered, expected 1 and none", m.end, sequences)
+	}
+}
+
 // A restored standby or witness of an earlier release does not report that its end is unproven.
 func TestMirrorListsNoLargeRecordDuringAnUpgrade(t *testing.T) {
 	m := startTestMirror(t)

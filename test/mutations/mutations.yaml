@@ -3124,3 +3124,11 @@
     - file: internal/nbd/server_write_order.go
       old: "if o.needsProbe(c, request) {"
       new: "if false {"
+- name: reused-epoch-keeps-unanswered-writes
+  rule: A new owner discards the unanswered writes that a former owner of its epoch has listed
+  package: ./internal/replication
+  test: TestOwnerOfAReusedEpochDiscardsTheSavedUnansweredWrites
+  edits:
+    - file: internal/replication/owner.go
+      old: "if len(g.listOwnedLargeRecords()) > 0 {"
+      new: "if false {"
