@@ -13,7 +13,7 @@ func TestVoterWithNewAddressStartsWhileOnlyLeaderIsRenamed(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t)
 	leaderIndex := c.findLeader()
-	restartedIndex := (leaderIndex + 1) % 3
+	restartedIndex, thirdIndex := (leaderIndex+1)%3, (leaderIndex+2)%3
 	c.putKey(restartedIndex, "a")
 	c.waitUntilObserved(restartedIndex, leaderIndex)
 	c.editController(leaderIndex).Name += "-renamed"
@@ -25,13 +25,17 @@ func TestVoterWithNewAddressStartsWhileOnlyLeaderIsRenamed(t *testing.T) {
 	restarted.APIAddress = listener.Addr().String()
 	c.checkError(listener.Close())
 
-	term := c.members[leaderIndex].GetState().GetRaft().GetTerm()
 	c.stopMembers(restartedIndex)
 	c.startMembers(false, restartedIndex)
-	time.Sleep(3 * absentPeerDelay)
-	err := c.members[restartedIndex].CheckReady()
-	if err == nil && c.members[leaderIndex].GetState().GetRaft().GetTerm() != term {
-		t.Skip("an election has replaced the omitted leader")
-	}
+	// The member also starts if the third voter knows no leader for absentPeerDelay, which needs no new term.
+	var err error
+	deadline := time.Now().Add(3 * absentPeerDelay)
+	c.waitUntil("the member is ready or has waited", func() bool {
+		err = c.members[restartedIndex].CheckReady()
+		if c.members[thirdIndex].GetState().GetRaft().GetLeaderId() != c.getMemberID(leaderIndex) {
+			t.Skip("the third voter has lost the omitted leader")
+		}
+		return err == nil || time.Now().After(deadline)
+	})
 	knownissue.ExpectFailure(t, "A controller with a new API address waits if the same edit renames the leader", err)
 }
