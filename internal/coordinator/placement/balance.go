@@ -11,6 +11,8 @@ import (
 
 // An owner or a standby moves only for space: from a node above its region's fill limit plus a
 // margin, to one that stays within the limit, so no move causes another.
+// A node reports its fill sooner than the owners report their groups' sizes. A copy therefore
+// waits for a size that was measured after its node had exceeded the limit.
 
 const (
 	balanceInterval = time.Second
@@ -25,6 +27,8 @@ const (
 // balanceState is where the periodic search for departures continues.
 type balanceState struct {
 	nextTime time.Duration
+	// searchNumber is that of the latest search. The first is 1.
+	searchNumber uint64
 	// unreviewedIDs holds the groups that the present round of reviews has yet to visit.
 	unreviewedIDs []uint64
 }
@@ -38,6 +42,8 @@ type departures struct {
 	// releasingBytes is the highest departing.DataBytes since releaseTime.
 	releasingBytes int64
 	releaseTime    time.Duration
+	// excessSearchNumber is the search since which the node has needed relief, or 0.
+	excessSearchNumber uint64
 }
 
 // departureSearch is one run of SelectDepartures.
@@ -54,6 +60,7 @@ func (f *Fleet) SelectDepartures(now time.Duration, observer Observer) map[uint6
 		return nil
 	}
 	f.balance.nextTime = now + balanceInterval
+	f.balance.searchNumber++
 	s := departureSearch{Batch: f.NewBatch(observer), selected: map[uint64]string{}, mirrorCounts: map[*candidate]int64{}}
 	for _, region := range f.regionNames {
 		for _, n := range f.regionNodes[region] {
@@ -76,8 +83,10 @@ func (s *departureSearch) canDepart(g *group) bool {
 func (s *departureSearch) relieveNode(n *candidate) {
 	fill, limit := s.getFill(n, nil), s.fillLimits[n.record.Region]
 	if !n.IsAvailable || !n.Status.IsFull && fill <= limit+capacity.RebalancingMargin.GetFraction() {
+		n.excessSearchNumber = 0
 		return
 	}
+	n.excessSearchNumber = cmp.Or(n.excessSearchNumber, s.fleet.balance.searchNumber)
 	urgentFill := capacity.UrgentRebalancing.GetFraction()
 	remainingBytes := max(int64(n.Status.LiveBytes)-n.releasingBytes, n.getAssignedBytes())
 	limitBytes := int64(min(limit, urgentFill) * n.getCapacity())
@@ -106,7 +115,8 @@ func (s *departureSearch) selectGroups(n *candidate, role wire.Role, isEnough fu
 			continue // The node evicts an optional copy by itself.
 		}
 		actual, isCounted := FindRole(g.record, n.record.Name)
-		if isCounted && actual == role && s.canDepart(g) && (g.load.DataBytes > 0 || !RequiresCopy(role)) {
+		hasMeasuredData := g.load.DataBytes > 0 && g.measuredSearchNumber >= n.excessSearchNumber
+		if isCounted && actual == role && s.canDepart(g) && (hasMeasuredData || !RequiresCopy(role)) {
 			groups = append(groups, g)
 		}
 	}

@@ -72,6 +72,13 @@ func (f *fixture) addGroup(owner, follower string, role wire.Role, dataBytes uin
 	return record
 }
 
+// measureGroups applies a measurement of each group that was taken at now.
+func (f *fixture) measureGroups(dataBytes uint64, now time.Duration) {
+	for _, record := range f.groups {
+		f.ApplyMeasurement(record.Id, &wire.GroupLoad{DataBytes: dataBytes, MonotonicNanoseconds: int64(now)})
+	}
+}
+
 func chooseNode(batch *placement.Batch, request placement.Request) string {
 	name := batch.FindNode(request)
 	batch.CountChoice(name, request)

@@ -133,7 +133,7 @@ func (f *Fleet) DeleteGroup(id uint64) {
 // measurement may be nil, or one that was applied before.
 func (f *Fleet) ApplyMeasurement(id uint64, measurement *wire.GroupLoad) {
 	g := f.groups[id]
-	if change := g.applyMeasurement(measurement); change != (Load{}) {
+	if change := g.applyMeasurement(measurement, f.balance.searchNumber); change != (Load{}) {
 		f.indexLoad(g.record, change)
 	}
 }

@@ -71,16 +71,20 @@ type loadMeter struct {
 	// lastMeasurement is of the present epoch, or nil.
 	lastMeasurement *wire.GroupLoad
 	measuredTime    time.Duration
+	// lastMeasurement arrived after the search for departures with receivedSearchNumber.
+	// It was taken after that with measuredSearchNumber, which preceded its predecessor's arrival.
+	receivedSearchNumber, measuredSearchNumber uint64
 }
 
 // applyMeasurement returns the change of m.load.
-func (m *loadMeter) applyMeasurement(measurement *wire.GroupLoad) Load {
+func (m *loadMeter) applyMeasurement(measurement *wire.GroupLoad, searchNumber uint64) Load {
 	previous := m.lastMeasurement
 	interval := time.Duration(measurement.GetMonotonicNanoseconds() - previous.GetMonotonicNanoseconds())
 	if measurement == nil || previous != nil && interval <= 0 {
 		return Load{}
 	}
 	defer m.keepMeasurement(measurement)
+	m.measuredSearchNumber, m.receivedSearchNumber = m.receivedSearchNumber, searchNumber
 	if previous == nil {
 		return Load{}
 	}

@@ -75,8 +75,38 @@ func TestDeparturesFromOneNodeAreBounded(t *testing.T) {
 	for index := range 80 {
 		f.addGroup(fmt.Sprint("east", index%4), "west0", wire.Role_ROLE_STANDBY, capacityBytes/100)
 	}
-	if selected := f.SelectDepartures(0, f); len(selected) != placement.MaxDepartureCount || selected[1] != "west0" {
+	f.SelectDepartures(time.Second, f)
+	f.measureGroups(capacityBytes/100, 2*time.Second)
+	f.measureGroups(capacityBytes/100, 3*time.Second)
+	if selected := f.SelectDepartures(3*time.Second, f); len(selected) != placement.MaxDepartureCount || selected[1] != "west0" {
 		t.Errorf("the departures are %v, expected %d from west0", selected, placement.MaxDepartureCount)
+	}
+}
+
+func TestDepartureUsesASizeThatIsNewerThanTheNodesFill(t *testing.T) {
+	const smallBytes, largeBytes = capacityBytes / 4, capacityBytes / 10 * 9
+	f, now := newFixture(2), time.Second
+	f.addGroup("east0", "west0", wire.Role_ROLE_STANDBY, smallBytes)
+	f.nodes["east0"].Status.CapacityBytes *= 2
+	for _, step := range []struct {
+		description          string
+		liveBytes, dataBytes uint64
+		expectedCount        int
+	}{
+		{"the group fills the node", largeBytes, smallBytes, 0},
+		{"an earlier measurement arrives", largeBytes, smallBytes, 0},
+		{"the copy fits nowhere", largeBytes, largeBytes, 0},
+		{"the group is trimmed", smallBytes, smallBytes, 0},
+		{"other data fills the node", largeBytes, smallBytes, 0},
+		{"another earlier measurement arrives", largeBytes, smallBytes, 0},
+		{"the copy fits on west1", largeBytes, smallBytes, 1},
+	} {
+		now += time.Second
+		f.nodes["west0"].Status.LiveBytes = step.liveBytes
+		f.measureGroups(step.dataBytes, now)
+		if selected := f.SelectDepartures(now, f); len(selected) != step.expectedCount {
+			t.Errorf("%s: the departures are %v, expected %d", step.description, selected, step.expectedCount)
+		}
 	}
 }
 
