@@ -20,6 +20,7 @@ func (c *testCluster) resizeNode(name string, capacityBytes config.ByteSize) {
 	requireSuccess(c.t, c.config.SaveFile(c.configPath))
 	c.runLocal("start", name)
 	c.waitForResponse(name, "/readyz", http.StatusOK, "")
+	c.waitUntilNodesAreUp() // A ready node takes no replica until it has heard another region.
 }
 
 // Every volume starts with a copy on the small node, whose store cannot hold them all. No write may fail.
