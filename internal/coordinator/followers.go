@@ -111,7 +111,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 			if n == nil {
 				replaced = c.nodes[follower.Member.Node] // An old disk still shortens the backfill.
 			}
-		case n == nil && g.record.FindCountedFollower(wire.Role_ROLE_STANDBY) == nil && g.record.FindCountedFollower(wire.Role_ROLE_WITNESS) == nil:
+		case n == nil && c.areCountedRemoteStoresLost(g.record, p.now):
 			// The owner cannot serve until this node is named again. An earlier epoch may have confirmed up to the fork.
 			edit.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_RETIRED
 			edit.record.Floor = max(g.floor, g.record.GetFork())
@@ -148,6 +148,12 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 		return nil
 	}
 	return edit.record
+}
+
+// areCountedRemoteStoresLost reports whether record counts no standby or witness that may still grant a lease.
+func (c *Coordinator) areCountedRemoteStoresLost(record *wire.GroupRecord, now time.Duration) bool {
+	return c.isStoreLost(record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember(), now) &&
+		c.isStoreLost(record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember(), now)
 }
 
 // planRemoval begins to remove a counted follower whose store is lost, and a witness or mirror that is gone or that the group is leaving.

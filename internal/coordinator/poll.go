@@ -53,7 +53,7 @@ type pollState struct {
 
 	status    *wire.NodeStatus
 	lastError string
-	// lastUpTime is the last time at which the node was up, or at which another region heard it.
+	// lastUpTime is the last time at which the node was up or lacked only remote nodes, or at which another region heard it.
 	replyTime, lastUpTime, remoteContactTime time.Duration
 	// groupRequestTime is when the last answered request for the groups' statuses was sent.
 	groupRequestTime                time.Duration
@@ -86,6 +86,13 @@ func (n *node) isReachable(now time.Duration) bool {
 // isUp reports whether the node is reachable, hears another region, and is in no crash loop.
 func (n *node) isUp(now time.Duration) bool {
 	return n.isReachable(now) && n.status.ConnectedNanoseconds > 0 && !n.isInCrashLoop()
+}
+
+// lacksOnlyRemoteNodes reports whether n works, and no node of another region is reachable. That time is not
+// its downtime, or the first remote node to return would take over its groups.
+func (c *Coordinator) lacksOnlyRemoteNodes(n *node, now time.Duration) bool {
+	isReachableRemote := func(other *node) bool { return other.region != n.region && other.isReachable(now) }
+	return n.isReachable(now) && !n.isInCrashLoop() && !slices.ContainsFunc(c.nodeList, isReachableRemote)
 }
 
 // isConnecting reports whether the node's process is not up yet, but answers and is too new to have heard another region.
@@ -268,7 +275,7 @@ func (c *Coordinator) applyStatus(n *node, status *wire.NodeStatus, hasGroups bo
 	maps.DeleteFunc(n.changedGroups, func(_ uint64, revision int64) bool { return revision <= status.Revision })
 	c.grantReadLease(n, status.ReadLeaseRequest)
 	c.updateHealth(n, now)
-	if n.isUp(now) {
+	if n.isUp(now) || c.lacksOnlyRemoteNodes(n, now) {
 		n.lastUpTime = now
 	}
 	for _, contact := range status.Contacts {

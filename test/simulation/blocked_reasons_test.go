@@ -40,18 +40,14 @@ func TestPromotionIsNotAdvisedWithoutNodeInSecondRegion(t *testing.T) {
 			c.reportFailure("the preview's unavailable_reason is %q, expected it to contain %q", reason, leaseWaitText)
 		}
 		c.requireSuccess(c.promoteGroup(c.task, c.group, true))
-		c.requireNoPromotionAdvice(10 * time.Second)
-		c.requireBlockedReason(c.witness.name)
+		c.task.SleepFor(10 * time.Second)
+		c.requireBlockedReason("Start " + c.witness.name)
 	})
 }
 
 func TestOwnerWithoutLeaseHasBlockedReasonBeforeNodeTimeout(t *testing.T) {
 	runScenario(t, 1, 10*time.Second, func(c *scenario) {
-		c.callFaultPercent = 0
-		c.cutRegionPower(east, untilEnd)
-		c.stopNode(c.witness)
-		c.task.SleepFor(10 * time.Second)
-		c.requireSuccess(c.promoteGroup(c.task, c.group, true))
+		c.forcePromotionWithoutLease(false)
 		c.task.SleepFor(3 * time.Second)
 		c.requireBlockedReason(leaseWaitText)
 	})

@@ -43,3 +43,37 @@ func TestPromotionRefusesLaterVolumeOfItsName(t *testing.T) {
 		c.requireCode(retryCommand(c, (*coordinator.Coordinator).PromoteVolume, request), connect.CodeNotFound)
 	})
 }
+
+// forcePromotionWithoutLease stops east and the witness, and promotes the standby.
+// The witness returns after twice node_timeout.
+func (c *scenario) forcePromotionWithoutLease(isWitnessEmptied bool) {
+	c.callFaultPercent = 0
+	downtime := 2 * c.timeouts.NodeTimeout
+	c.cutRegionPower(east, untilEnd)
+	if isWitnessEmptied {
+		c.faults.maxDiskLossCount++
+		c.loseDisk(c.witness, vfs.NewMemory(), downtime)
+	} else {
+		c.witness.killProcess()
+		c.beginOutage(c.witness, downtime)
+	}
+	c.task.SleepFor(10 * time.Second)
+	c.requireSuccess(c.promoteGroup(c.task, c.group, true))
+}
+
+func TestForcedOwnerServesOnceItsWitnessReturns(t *testing.T) {
+	t.Parallel()
+	for name, isWitnessEmptied := range map[string]bool{"same disk": false, "empty disk": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 1, 10*time.Second, func(c *scenario) {
+				c.forcePromotionWithoutLease(isWitnessEmptied)
+				c.requireEpochAfter(2*c.timeouts.NodeTimeout, 2)
+				if volume := c.getListedVolume(); !volume.GetIsServing() {
+					c.reportFailure("the volume is {%v}, expected is_serving", volume)
+				}
+				c.connectToOwner()
+				c.writeBlocks(2)
+			})
+		})
+	}
+}
