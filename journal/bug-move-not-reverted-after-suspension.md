@@ -6,6 +6,6 @@
 
 **Cause.** `canRevertMove` required a counted standby in the destination's region, and `node_timeout` had suspended it.
 
-**Fix.** A record without a counted standby is reverted too.
+**Fix.** A move to a suspended standby is reverted too.
 
 **Test.** `TestAbandonedMoveRestoresStandbyAfterSuspensionOfItsDestination` fails without the fix.

@@ -175,9 +175,6 @@ func (c *Coordinator) planRemoval(g *group, status *wire.GroupStatus, follower *
 		}
 		return
 	}
-	if n != nil && follower.Role == wire.Role_ROLE_STANDBY && c.canRevertMove(edit.record, status, follower) {
-		return // planRoles needs the standby counted. This plan also ends the move, so the next one can remove it.
-	}
 	isRemoved := n == nil ||
 		follower.Role == wire.Role_ROLE_STANDBY && c.isStandbyBlockingPromotion(edit.record, status, n, now) ||
 		follower.Role == wire.Role_ROLE_WITNESS && c.isWitnessCutOff(g, status, n, p)

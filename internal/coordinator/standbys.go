@@ -104,7 +104,7 @@ func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *record
 	}
 	isOverdue := g.standbyFailTime != 0 && p.now-g.standbyFailTime >= c.options.Cluster.Timeouts.RebuildDelay &&
 		!c.canRebuildStandbyInRegion(edit.record, p)
-	isReverted := c.canRevertMove(edit.record, status, standby)
+	isReverted := c.canRevertMove(g.record, status)
 	if !isOverdue && !isReverted && edit.record.TargetRegion != n.region.name {
 		return
 	}
@@ -129,9 +129,17 @@ func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *record
 	g.standbyFailTime = 0
 }
 
-// canRevertMove reports whether standby is the destination of an abandoned move, and the witness still has its complete copy.
-// standby is nil if the destination was suspended before its region failed.
-func (c *Coordinator) canRevertMove(record *wire.GroupRecord, status *wire.GroupStatus, standby *wire.Follower) bool {
-	isDestination := standby == nil || standby.Member.Region == record.TargetRegion
-	return status.IsWitnessComplete && c.isMoveAbandoned(record) && isDestination
+// canRevertMove reports whether the standby, which may be suspended, is the destination of an abandoned move,
+// and the witness still has its complete copy. status must describe record.
+func (c *Coordinator) canRevertMove(record *wire.GroupRecord, status *wire.GroupStatus) bool {
+	if !status.IsWitnessComplete {
+		return false
+	}
+	standby := c.findListedStandby(record)
+	if standby == nil {
+		return false
+	}
+	// The first plan after the failure clears target_region, even if the witness cannot take the role then.
+	isFirstCopyInterrupted := record.IsStandbyUnproven && c.regions[standby.Region].isFailed()
+	return isFirstCopyInterrupted || c.isMoveAbandoned(record) && record.TargetRegion == standby.Region
 }

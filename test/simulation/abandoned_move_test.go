@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func TestAbandonedMoveRestoresStandbyOfGroupWithCompleteMirror(t *testing.T) {
@@ -32,5 +34,46 @@ func TestAbandonedMoveRestoresStandbyAfterSuspensionOfItsDestination(t *testing.
 		c.stopNode(c.findOtherNodeInRegion(c.witness))
 		c.task.SleepFor(20 * time.Second)
 		c.requireProtection("protected")
+	})
+}
+
+// failMoveDestination calls injectFault during the copy of a move to west, and then stops west.
+func (c *scenario) failMoveDestination(injectFault func()) {
+	c.waitUntilMirrorComplete()
+	c.startBlockedMove()
+	injectFault()
+	for _, n := range c.listNodesOfRegion(west) {
+		c.stopNode(n)
+	}
+	c.task.SleepFor(40 * time.Second)
+}
+
+func TestAbandonedMoveRestoresStandbyAfterRestart(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"owner", "former standby"} {
+		t.Run(role, func(t *testing.T) {
+			runScenario(t, 2, 3*time.Second, func(c *scenario) {
+				restarted := c.standby
+				if role == "owner" {
+					restarted = c.owner
+				}
+				c.failMoveDestination(func() {
+					restarted.killProcess()
+					c.beginOutage(restarted, 8*time.Second)
+				})
+				c.requireProtection("protected")
+			})
+		})
+	}
+}
+
+func TestAbandonedMoveRestoresProtectionDuringDrainOfFormerStandby(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.failMoveDestination(func() { c.drainNode(c.standby) })
+		var err error
+		if actual := c.fetchProtection(); actual != "protected" {
+			err = fmt.Errorf("the volume is %s, expected protected", actual)
+		}
+		knownissue.ExpectFailure(t, "An abandoned move is not always reverted", err)
 	})
 }
