@@ -7,6 +7,6 @@
 **Cause.** `selectPeers` calls omitted voters only if the configured ones are no majority, so the voter cannot ask the leader for admission.
 The leader polls the old address, and never learns that it should transfer the leadership.
 
-**Fix.** None was attempted, for lack of time to test it. A candidate is to call an omitted voter while a peer names it as the leader.
+**Fix.** None yet. A draft made a voter with a new address call the omitted voters. It was dropped untested, because it covers only one order: if the unchanged controller restarts first, it can call neither of the others, and waits with "1 of 3 controllers have a usable log" (2 of 2 runs). Always calling omitted voters would address both orders, but changes the leadership transfers and removals of every ordinary rename.
 
 **Test.** `TestVoterWithNewAddressStartsWhileOnlyLeaderIsRenamed` is an expected failure.
