@@ -56,10 +56,10 @@ func (e *Engine) readArchives(task *eventloop.Task, request *wire.ArchiveRequest
 	for _, query := range request.Queries {
 		page := &wire.ArchivePage{}
 		if g := e.groups[store.GroupID(query.GroupId)]; g != nil && g.getEpoch() >= store.Epoch(query.NewEpoch) {
-			page = g.describeArchive(query.NewEpoch)
 			if query.IncludeRecords {
-				g.addLostWrites(task, page, query)
+				page = g.readArchivePage(task, query)
 			} else {
+				page = g.describeArchive(query.NewEpoch)
 				g.addVolumeLosses(page, query.NewEpoch)
 			}
 		}
@@ -95,12 +95,14 @@ func (g *group) addVolumeLosses(page *wire.ArchivePage, newEpoch uint64) {
 	}
 }
 
-func (g *group) addLostWrites(task *eventloop.Task, page *wire.ArchivePage, query *wire.ArchiveQuery) {
+func (g *group) readArchivePage(task *eventloop.Task, query *wire.ArchiveQuery) *wire.ArchivePage {
 	pageBytes := archivePageBytes
 	if query.IncludeData {
 		pageBytes = archiveDataPageBytes
 	}
 	records, err := g.readArchive(task, query.NewEpoch, store.Sequence(query.AfterSequence), pageBytes)
+	// An archive that is deleted during the read yields no records, so its page must have no range.
+	page := g.describeArchive(query.NewEpoch)
 	if err != nil {
 		page.Error = wire.DescribeError(err)
 	}
@@ -109,6 +111,7 @@ func (g *group) addLostWrites(task *eventloop.Task, page *wire.ArchivePage, quer
 			appendLostWrite(page, record, query.IncludeData)
 		}
 	})
+	return page
 }
 
 // readArchive returns the lost writes after a sequence, with placeholders for corrupt blocks.
