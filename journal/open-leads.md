@@ -6,7 +6,7 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 |---|---|---|
 | Moves | Failures during two concurrent copies lost no data. The volume was `exposed` once after the destination failed, and one run timed out after the owner failed | Unknown |
 | Interim standby | From the code only: writes that only a slow interim standby holds can still delay a failover | The hedge has no second source for them |
-| Full nodes | Under heavy load, a standby once took 105 of its node's 108 MiB, and that node's own volume got `ENOSPC` in `TestFreedSpaceReachesAFullStandby` | One write of 5 MiB in the standby's reserve exceeds the 3% that so small a node leaves to its owners |
+| Full nodes | With two or three clusters on a core, `TestFreedSpaceReachesAFullStandby` with two nodes failed in 2 of about 80 runs. The first write to a full standby node's own volume got `ENOSPC` | Unknown. [One attempt](bug-rebalancing-uses-stale-sizes.md) has failed |
 | Reports | A failback's new owner lost its disk within a second of the move, while another node of its region was draining. The volume got a new generation and an open report, although no write was missing | No mirror was synchronized yet |
 | Messages | An `attach` that a rebuild has fenced, because its node was down, blames "a takeover or a release" | `ErrFenced` has one text |
 | Transfers | From the code only: a recovery that fetches a large record may wait behind background transfers from the same source | `hasTurn` has no priorities |
