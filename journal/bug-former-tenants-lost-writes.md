@@ -8,6 +8,6 @@
 
 **Fix.** A report has the mark `has_former_tenant_writes`, and the controller refuses a tenant its list. A change of the tenant marks the existing reports. A later failover can lose the earlier tenant's writes too, so the group also stores the last sequence that can be such a write, and a report whose fork is below it gets the mark. The summary stays visible, and an administrator can export the list.
 
-**Limit.** The previous release stored nothing about a change of the tenant. A report of a volume whose tenant changed before the upgrade therefore cannot be marked until the next change.
+**Limit.** This missed a change of the tenant under the previous release: see [the later fix](bug-former-tenants-lost-writes-after-upgrade.md).
 
 **Tests.** `TestNextTenantCannotListEarlierReport`, `TestNextTenantCannotListLaterReportWithEarlierWrites` and `TestTenantSeesOnlyItsOwnVolumes` failed without the fix. The original case passes on real processes.

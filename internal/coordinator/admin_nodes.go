@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"net"
 	"slices"
 
@@ -104,6 +105,10 @@ func (c *Coordinator) DrainNode(task *eventloop.Task, request *epochvolv1.DrainN
 
 // RemoveNode implements AdminService. It removes only a node that is drained.
 func (c *Coordinator) RemoveNode(task *eventloop.Task, request *epochvolv1.RemoveNodeRequest) (*epochvolv1.RemoveNodeResponse, error) {
+	var archiveErr error
+	if n := c.nodes[request.Name]; n != nil && !request.AbandonLostWrites {
+		archiveErr = c.verifyRemainingArchives(task, n)
+	}
 	return &epochvolv1.RemoveNodeResponse{}, c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
 		n, err := c.findNode(request.Name)
 		var guard quorum.Transaction
@@ -120,7 +125,7 @@ func (c *Coordinator) RemoveNode(task *eventloop.Task, request *epochvolv1.Remov
 		if !n.record.IsDraining && n.isUp(c.getTime()) || n.roleCounts != abandonedCounts {
 			return nil, createError(connect.CodeFailedPrecondition, "node %s is not drained: run `epochvol node drain %s` first", request.Name, request.Name)
 		}
-		if err := c.checkLostWritesMoved(n, request.AbandonLostWrites); err != nil {
+		if err := cmp.Or(c.checkLostWritesMoved(n, request.AbandonLostWrites), archiveErr); err != nil {
 			return nil, err
 		}
 		if err := c.checkReadersClosed(n); err != nil {

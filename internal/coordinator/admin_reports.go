@@ -121,7 +121,7 @@ func (c *Coordinator) ListLostWrites(task *eventloop.Task, request *epochvolv1.L
 	if err != nil {
 		return nil, err
 	}
-	if request.IsForTenant && report.HasFormerTenantWrites {
+	if request.IsForTenant && c.mayHaveFormerTenantWrites(g.record, report) {
 		return nil, createError(connect.CodePermissionDenied,
 			"the failover of volume %s to epoch %d may have lost writes of an earlier tenant, so its list requires an administrator",
 			volume.Name, report.NewEpoch)

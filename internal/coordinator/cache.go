@@ -58,6 +58,8 @@ type cache struct {
 	clientLosses clientLossTable
 	eventLog     *eventlog.Log
 	incidents    incidents.Table
+	// tenantChanges is derived from eventLog.
+	tenantChanges tenantChangeIndex
 	// These groups may have a protection that no event has, or a report that its incident lacks.
 	protectionChanges, reportChanges map[uint64]*group
 	// summary is nil after any change but that of a floor, or that of a group while moves wait: they change groups all the time.

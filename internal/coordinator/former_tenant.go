@@ -22,7 +22,41 @@ func planFormerTenantSequence(edit *recordEdit, status *wire.GroupStatus) {
 }
 
 // cutFormerTenantSequence moves the mark of the log beyond the fork from next to report.
+// It marks a lossless report too, which addLateReport can make that of a loss.
 func cutFormerTenantSequence(next *wire.GroupRecord, report *wire.FailoverReport) {
-	report.HasFormerTenantWrites = report.IsLossPossible && next.LastFormerTenantSequence > report.Fork
+	report.HasFormerTenantWrites = next.LastFormerTenantSequence > report.Fork
 	next.LastFormerTenantSequence = min(next.LastFormerTenantSequence, report.Fork)
+}
+
+// mayHaveFormerTenantWrites reports whether the list of report requires an administrator.
+func (c *Coordinator) mayHaveFormerTenantWrites(record *wire.GroupRecord, report *wire.FailoverReport) bool {
+	switch {
+	case !report.IsLossPossible:
+		return false
+	case report.HasFormerTenantWrites || c.findReportTenant(record, report) != record.Tenant:
+		return true
+	}
+	return report.Tenant == nil && c.mayHaveChangedTenant(record, report.SurvivedBeforeUnixNanoseconds)
+}
+
+// findReportTenant returns the group's tenant at the failover, or its present one if nothing has recorded that.
+func (c *Coordinator) findReportTenant(record *wire.GroupRecord, report *wire.FailoverReport) string {
+	if report.Tenant != nil {
+		return *report.Tenant
+	}
+	if incident := c.incidents.FindIncident(report.IncidentId); incident != nil {
+		if entry := incident.FindGroup(record.Id, report); entry != nil {
+			return entry.Tenant
+		}
+	}
+	return record.Tenant
+}
+
+// planReportTenant completes a report from before format version 3, while the events about it are still stored.
+func (c *Coordinator) planReportTenant(edit *recordEdit, index int) {
+	if edit.record.Reports[index].Tenant == nil && c.hasFormatVersion(3) {
+		next := edit.editRecord().Reports[index]
+		next.HasFormerTenantWrites = c.mayHaveFormerTenantWrites(edit.record, next)
+		next.Tenant = new(c.findReportTenant(edit.record, next))
+	}
 }

@@ -6,6 +6,7 @@ package coordinator
 
 func (c *Coordinator) planIncidentTimes(edit *recordEdit) {
 	for index, report := range edit.record.Reports {
+		c.planReportTenant(edit, index)
 		incident := c.incidents.FindIncident(report.IncidentId)
 		if report.IncidentEndUnixNanoseconds == 0 && incident != nil && incident.EndUnixNanoseconds != 0 {
 			next := edit.editRecord().Reports[index]

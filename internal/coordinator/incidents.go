@@ -166,7 +166,7 @@ func (c *Coordinator) copyLoss(entry *wire.IncidentGroup, g *group, report *wire
 		}
 	}
 	if entry.VolumeCount == 0 {
-		entry.Tenant, entry.VolumeCount = g.record.Tenant, volumeCount
+		entry.Tenant, entry.VolumeCount = c.findReportTenant(g.record, report), volumeCount
 	}
 	entry.IsLossPossible, entry.IsLossKnown = report.IsLossPossible, c.isReportComplete(g, report)
 	entry.LostWriteCount, entry.LostBytes = max(report.LostWriteCount, minWriteCount), report.LostBytes

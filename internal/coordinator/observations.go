@@ -110,7 +110,11 @@ func (c *Coordinator) observeProtection(now time.Duration) (events []*wire.Store
 // applyEventRecords advances the log, and the recorded states. The cache has the rest of update.
 func (c *Coordinator) applyEventRecords(update quorum.Update) error {
 	events, err := c.eventLog.ApplyUpdate(update)
+	if update.IsSnapshot {
+		c.tenantChanges = tenantChangeIndex{changeTimes: map[string]int64{}, isTruncated: c.eventLog.HasEvictedEvents()}
+	}
 	for _, event := range events {
+		err = cmp.Or(err, c.tenantChanges.addEvent(event))
 		if event.ObservedState == "" {
 			continue
 		}

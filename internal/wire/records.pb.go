@@ -1461,6 +1461,8 @@ type FailoverReport struct {
 	IncidentId uint64 `protobuf:"varint,30,opt,name=incident_id,json=incidentId,proto3" json:"incident_id,omitempty"`
 	// The lost writes may include those of a tenant that the group no longer has.
 	HasFormerTenantWrites bool `protobuf:"varint,40,opt,name=has_former_tenant_writes,json=hasFormerTenantWrites,proto3" json:"has_former_tenant_writes,omitempty"`
+	// The group's tenant at the failover. It is absent before format version 3, and has_former_tenant_writes may then be missing.
+	Tenant *string `protobuf:"bytes,310,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`
 	// Copied from the incident once it has ended, so that a rebuild of the quorum restores them. 0 if unknown.
 	IncidentEndUnixNanoseconds int64 `protobuf:"varint,61,opt,name=incident_end_unix_nanoseconds,json=incidentEndUnixNanoseconds,proto3" json:"incident_end_unix_nanoseconds,omitempty"`
 	WritableUnixNanoseconds    int64 `protobuf:"varint,62,opt,name=writable_unix_nanoseconds,json=writableUnixNanoseconds,proto3" json:"writable_unix_nanoseconds,omitempty"`
@@ -1762,6 +1764,13 @@ func (x *FailoverReport) GetHasFormerTenantWrites() bool {
 		return x.HasFormerTenantWrites
 	}
 	return false
+}
+
+func (x *FailoverReport) GetTenant() string {
+	if x != nil && x.Tenant != nil {
+		return *x.Tenant
+	}
+	return ""
 }
 
 func (x *FailoverReport) GetIncidentEndUnixNanoseconds() int64 {
@@ -4236,7 +4245,7 @@ const file_records_proto_rawDesc = "" +
 	"\x0eis_name_reused\x18\t \x01(\bR\fisNameReused\x1aD\n" +
 	"\x16SizeBytesByVolumeEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9d\x11\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc6\x11\n" +
 	"\x0eFailoverReport\x12\x1b\n" +
 	"\tnew_epoch\x18\x01 \x01(\x04R\bnewEpoch\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x122\n" +
@@ -4280,13 +4289,15 @@ const file_records_proto_rawDesc = "" +
 	"\towner_cut\x18\x1d \x01(\v2\x17.epochvol.wire.OwnerCutR\bownerCut\x12\x1f\n" +
 	"\vincident_id\x18\x1e \x01(\x04R\n" +
 	"incidentId\x127\n" +
-	"\x18has_former_tenant_writes\x18( \x01(\bR\x15hasFormerTenantWrites\x12A\n" +
+	"\x18has_former_tenant_writes\x18( \x01(\bR\x15hasFormerTenantWrites\x12\x1c\n" +
+	"\x06tenant\x18\xb6\x02 \x01(\tH\x01R\x06tenant\x88\x01\x01\x12A\n" +
 	"\x1dincident_end_unix_nanoseconds\x18= \x01(\x03R\x1aincidentEndUnixNanoseconds\x12:\n" +
 	"\x19writable_unix_nanoseconds\x18> \x01(\x03R\x17writableUnixNanoseconds\x1aC\n" +
 	"\x15OwnerWriteCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x1f\n" +
-	"\x1d_clock_correction_nanoseconds\"i\n" +
+	"\x1d_clock_correction_nanosecondsB\t\n" +
+	"\a_tenant\"i\n" +
 	"\n" +
 	"VolumeLoss\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x1f\n" +

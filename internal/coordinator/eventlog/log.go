@@ -110,6 +110,9 @@ func (l *Log) ApplyUpdate(update quorum.Update) (added []*wire.StoredEvent, err 
 	return added, nil
 }
 
+// HasEvictedEvents reports whether the log lacks its oldest events.
+func (l *Log) HasEvictedEvents() bool { return l.view.lastEvictedRevision != 0 }
+
 // selectChanges returns the changes of quorum.TableEvents in the order of the log.
 func selectChanges(update quorum.Update) (changes []quorum.Event) {
 	for _, change := range update.Events {

@@ -1,0 +1,50 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+func TestEventsProveThatTenantIsUnchanged(t *testing.T) {
+	const day = int64(24 * time.Hour)
+	record := &wire.GroupRecord{Id: 7, Name: "database", Volumes: []*wire.VolumeRecord{{Id: 1, Name: "data"}}}
+	type updateRequest = epochvolv1.UpdateVolumeRequest
+	for name, test := range map[string]struct {
+		request               *updateRequest
+		eventTime             int64
+		errorText             string
+		quorumGeneration      uint64
+		isTruncated, expected bool
+	}{
+		"volume":         {request: &updateRequest{Name: "data", Tenant: new("")}, eventTime: 3 * day, expected: true},
+		"group":          {request: &updateRequest{Name: "group:database", Tenant: new("acme")}, eventTime: 3 * day, expected: true},
+		"deleted volume": {request: &updateRequest{Name: "log", Tenant: new("acme")}, eventTime: 3 * day, expected: true},
+		"within margin":  {request: &updateRequest{Name: "data", Tenant: new("acme")}, eventTime: 2*day - 1, expected: true},
+		"earlier change": {request: &updateRequest{Name: "data", Tenant: new("acme")}, eventTime: day},
+		"other volume":   {request: &updateRequest{Name: "other", Tenant: new("acme")}, eventTime: 3 * day},
+		"other setting":  {request: &updateRequest{Name: "data", Mode: modeSync}, eventTime: 3 * day},
+		"refused":        {request: &updateRequest{Name: "data", Tenant: new("acme")}, eventTime: 3 * day, errorText: "quota"},
+		"old eviction":   {request: &updateRequest{}, eventTime: day, isTruncated: true},
+		"new eviction":   {request: &updateRequest{}, eventTime: 3 * day, isTruncated: true, expected: true},
+		"rebuild":        {request: &updateRequest{}, eventTime: 3 * day, quorumGeneration: 1, expected: true},
+	} {
+		c := &Coordinator{}
+		c.cluster = &wire.ClusterRecord{QuorumGeneration: test.quorumGeneration}
+		c.tenantChanges = tenantChangeIndex{changeTimes: map[string]int64{}, isTruncated: test.isTruncated}
+		for _, event := range []*epochvolv1.Event{
+			{Method: "UpdateVolume", Request: FormatRequest(test.request), Error: test.errorText},
+			{Type: epochvolv1.EventDeletion, Volume: "log", VolumeId: formatVolumeID(record, &wire.VolumeRecord{Id: 2})},
+		} {
+			event.Time = wire.ConvertTime(test.eventTime)
+			if err := c.tenantChanges.addEvent(&wire.StoredEvent{Encoded: wire.MarshalMessage(event), Volume: event.Volume}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if actual := c.mayHaveChangedTenant(record, 2*day); actual != test.expected {
+			t.Errorf("%s: mayHaveChangedTenant returned %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
