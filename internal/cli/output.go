@@ -6,12 +6,34 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"text/tabwriter"
 	"unicode"
 	"unicode/utf16"
 
 	"github.com/spf13/cobra"
 )
+
+// errorRecordingWriter keeps the first error of standard output, which fails the command at its end.
+type errorRecordingWriter struct {
+	writer     io.Writer
+	firstError atomic.Pointer[error]
+}
+
+func (w *errorRecordingWriter) Write(data []byte) (int, error) {
+	byteCount, err := w.writer.Write(data)
+	if err != nil {
+		w.firstError.CompareAndSwap(nil, &err)
+	}
+	return byteCount, err
+}
+
+func (w *errorRecordingWriter) getError() error {
+	if err := w.firstError.Load(); err != nil {
+		return fmt.Errorf("write to standard output: %w", *err)
+	}
+	return nil
+}
 
 // addJSONFlag adds --json to command and returns its value.
 func addJSONFlag(command *cobra.Command) *bool {

@@ -5,6 +5,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,10 +40,12 @@ func RunCommandLine(ctx context.Context, arguments []string, stdin io.Reader, st
 }
 
 func (a *application) executeCommand(ctx context.Context, arguments []string) int {
+	output := &errorRecordingWriter{writer: a.stdout}
+	a.stdout = output
 	root := newRootCommand(a)
 	// cobra substitutes os.Args for a nil slice.
 	root.SetArgs(append([]string{}, arguments...))
-	if err := root.ExecuteContext(ctx); err != nil {
+	if err := cmp.Or(root.ExecuteContext(ctx), output.getError()); err != nil {
 		_, _ = fmt.Fprintf(a.stderr, "epochvol: %s\n", escapeLines(err.Error()))
 		return 1
 	}

@@ -206,6 +206,10 @@ func (c *Coordinator) fetchArchivePage(
 		return nil, createError(connect.CodeDataLoss,
 			"node %s cannot read the lost writes of volume %s: %s", n.record.Name, request.Name, page.GetError())
 	}
+	if page.WriteCount < report.LostWriteCount {
+		return nil, createError(connect.CodeDataLoss, "node %s has %d of the %d writes that the group of volume %s lost",
+			n.record.Name, page.WriteCount, report.LostWriteCount, request.Name)
+	}
 	return page, nil
 }
 
