@@ -99,3 +99,18 @@ At b0249fa a test failed for each of all 90. The failures are cut to 170 charact
 
 At 3db2aff the list has 104 mutations, and a test fails for each. Two of the new ones passed at first:
 `unreliable-link-exposes` needed a standby that was lost long before, and `exposure-behind-backlog` a unit test.
+
+## Rules that had lost their test
+
+A run of all 415 mutations found eight without a failing test. Two no longer built, which `go test ./test/mutations` does not check:
+`seal-dies-with-replica` and `breach-without-lease`. Their tests fail again with the corrected entries.
+In the other six, a later rule gave the old test its expected result. Each now has a test that the later rule cannot satisfy.
+
+| Mutation | Later rule | What the test does now |
+|---|---|---|
+| `position-not-from-peers` | Nodes save their peers' positions | Stalls the witness's disk, so that it has the position only in memory |
+| `report-ignores-followers-end` | The same | Restarts both followers without their saved positions |
+| `placeholder-without-wait` | The record keeps a follower that may have the last good copy | Requires that the new standby stores no placeholder during the wait |
+| `quorum-trailer-optional` | The digest of the quorum's records | Decodes a value without a trailer, below and above the first checked revision |
+| `leader-restarts-node-timeout` | An owner that its followers do not hear is replaced | Stops the standby, and requires its incident in time |
+| `collection-without-bitmaps` | The rebuild fits the remaining reserve | Writes the whole reserve without a step of the rebuild |

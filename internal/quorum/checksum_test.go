@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"math"
 	"os"
@@ -92,6 +93,23 @@ func TestEveryFlippedBitOfStoredValueIsHarmless(t *testing.T) {
 		entry := &mvccpb.KeyValue{Key: []byte(key), Value: stored}
 		if event, err := member.decodeEntry(&runningServer{}, entry, false, math.MaxInt64); err == nil && string(event.Value) != value {
 			t.Errorf("bitIndex=%d: the value is %q, expected %q or an error", bitIndex, event.Value, value)
+		}
+	}
+}
+
+func TestValueWithoutTrailerIsReadOnlyBelowTheFirstCheckedRevision(t *testing.T) {
+	const firstCheckedRevision = 5
+	member := &Member{logger: slog.New(slog.DiscardHandler)}
+	for revision, expectedErr := range map[int64]error{
+		firstCheckedRevision - 1: nil,
+		firstCheckedRevision:     errCorruptDatabase,
+		firstCheckedRevision + 1: errCorruptDatabase,
+	} {
+		server := &runningServer{}
+		entry := &mvccpb.KeyValue{Key: []byte(schemaPrefix + "key"), Value: []byte("value"), ModRevision: revision}
+		_, err := member.decodeEntry(server, entry, false, firstCheckedRevision)
+		if isCorrupt := server.isCorrupt.Load(); !errors.Is(err, expectedErr) || isCorrupt != (expectedErr != nil) {
+			t.Errorf("revision=%d: err=%v isCorrupt=%t, expected err=%v", revision, err, isCorrupt, expectedErr)
 		}
 	}
 }

@@ -73,6 +73,30 @@ func TestCollectionWaitsForTheBitmapsAfterARestart(t *testing.T) {
 	}
 }
 
+// No index step runs, so the rebuild cannot end early to fit a smaller reserve.
+func TestWritesUseTheRestartReserveBeforeCollectionStarts(t *testing.T) {
+	t.Parallel()
+	s := openStore(t, makeTestOptions(vfs.NewMemory()))
+	fillStore(t, s, uncachedBlockCount)
+	overwriteRandomly(t, s, uncachedBlockCount, 8000, func(Usage) {})
+	settleStore(t, s)
+	s = reopenStore(t, s)
+	const blockCount = 16
+	for block := uint64(0); int64(block*BlockSizeBytes) < s.limits.restartBytes; block += blockCount {
+		foldRecord(s, KindWrite, block, blockCount)
+		commitStore(t, s)
+		_, err := s.RunGarbageCollectionStep()
+		requireNoError(t, err)
+		if deficitBytes := s.getCollectionDeficit(); deficitBytes > 0 || s.collection.victim != nil {
+			t.Fatalf("block=%d deficitBytes=%d, expected no collection within restartBytes=%d",
+				block, deficitBytes, s.limits.restartBytes)
+		}
+	}
+	if !s.isRebuildingBitmaps() {
+		t.Fatal("the rebuild has ended, and the test needs a store without bitmaps")
+	}
+}
+
 func TestRebuildEndsWithinAPartlyUsedReserve(t *testing.T) {
 	t.Parallel()
 	options := makeTestOptions(vfs.NewMemory())

@@ -174,7 +174,7 @@
   edits:
     - file: internal/replication/group.go
       old: "\tg.unregisterVolumes(g.metadata.Record)\n"
-      new: "\tg.unregisterVolumes(g.metadata.Record)\n\tg.metadata.PendingSeals = nil\n\tfor _, p := range e.peerList {\n\t\tp.seals = slices.DeleteFunc(p.seals, func(pending pendingSeal) bool { return pending.group == g })\n\t}\n"
+      new: "\tg.unregisterVolumes(g.metadata.Record)\n\tg.metadata.PendingSeals = nil\n\tfor _, p := range g.engine.peerList {\n\t\tp.seals = slices.DeleteFunc(p.seals, func(pending pendingSeal) bool { return pending.group == g })\n\t}\n"
 - name: one-follower-sealed
   rule: Without the owner, every remote follower must be sealed
   test: TestOwnerWithWitnessLeaseIsNotReplaced
@@ -794,7 +794,7 @@
 - name: collection-without-bitmaps
   rule: Garbage collection waits for the rebuild of the bitmaps
   package: ./internal/store
-  test: TestCollectionWaitsForTheBitmapsAfterARestart
+  test: TestWritesUseTheRestartReserveBeforeCollectionStarts
   edits:
     - file: internal/store/bitmap.go
       old: ", creditBytes: s.limits.restartBytes"
@@ -858,7 +858,7 @@
 - name: quorum-trailer-optional
   rule: A record without a checksum is read only if it is older than every record with one
   package: ./internal/quorum
-  test: TestCorruptDatabaseIsNotReadAndIsReplaced
+  test: TestValueWithoutTrailerIsReadOnlyBelowTheFirstCheckedRevision
   edits:
     - file: internal/quorum/checksum.go
       old: "entry.ModRevision < firstCheckedRevision && "
@@ -1025,7 +1025,7 @@
   edits:
     - file: internal/replication/lag.go
       old: "o.uncountedLag > 0 && hasLease"
-      new: "o.uncountedLag > 0"
+      new: "o.uncountedLag > 0 && (hasLease || true)"
 - name: slow-link-has-region-budget
   rule: A link's backlog fits in its own budget too
   package: ./internal/replication/flow
@@ -1223,7 +1223,7 @@
       new: ""
 - name: leader-restarts-node-timeout
   rule: A node's downtime outlasts a change of leader
-  test: TestChangesOfLeaderDoNotRestartNodeTimeout
+  test: TestChangesOfLeaderDoNotRestartNodeTimeoutOfStandby
   edits:
     - file: internal/coordinator/poll.go
       old: "n.status == nil && downtime >= replyTimeout"
@@ -1237,7 +1237,7 @@
       new: ")"
 - name: position-not-from-peers
   rule: The positions that peers heard count against a starting store
-  test: TestRestoredOwnerReportsUnshippedWrites
+  test: TestUnsavedPeerPositionShowsRestoreOfOwner
   edits:
     - file: internal/coordinator/poll.go
       old: "\t\tother.noteStorePosition(contact.StoreId, contact.StorePosition)\n"
@@ -1586,7 +1586,7 @@
       new: "volume.AreFlushesWithin(report.Fork)"
 - name: report-ignores-followers-end
   rule: An old owner that lacks confirmed writes completes no report
-  test: TestOwnerRestoredToBeforeForkDoesNotCompleteReport
+  test: TestOldOwnerThatLacksConfirmedWritesDoesNotCompleteReport
   edits:
     - file: internal/coordinator/itemization.go
       old: "max(report.MinOwnerEnd, "

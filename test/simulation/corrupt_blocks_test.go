@@ -147,7 +147,12 @@ func TestBackfillWaitsForAbsentCopyOfCorruptBlock(t *testing.T) {
 		c.restartWithCorruptData(c.owner, data)
 		c.restartWithCorruptData(c.findFollower(wire.Role_ROLE_MIRROR), data)
 		c.drainNode(c.standby)
-		c.task.SleepFor(25 * time.Second)
+		newStandby := c.findOtherNodeInRegion(c.standby)
+		for endTime := c.now + 25*time.Second; c.now < endTime; c.task.SleepFor(time.Second) {
+			if err := c.readStoredVictim(newStandby); store.ListCorruptions(err) != nil {
+				c.reportFailure("node %s has a placeholder, expected a wait for the good copy: %v", newStandby.name, err)
+			}
+		}
 		c.waitUntilRepaired()
 		c.connectToOwner()
 		c.requireSuccess(c.readBlock(corruptBlock))

@@ -108,6 +108,23 @@ func TestChangesOfLeaderDoNotRestartNodeTimeout(t *testing.T) {
 	})
 }
 
+// An owner's followers also report its silence. A standby has only its downtime.
+func TestChangesOfLeaderDoNotRestartNodeTimeoutOfStandby(t *testing.T) {
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		const termTime = 10 * time.Second
+		c.standby.cutPower()
+		c.beginOutage(c.standby, untilEnd)
+		for elapsed := termTime; elapsed < c.timeouts.NodeTimeout; elapsed += termTime {
+			c.task.SleepFor(termTime)
+			c.electLeader(0)
+		}
+		c.task.SleepFor(2 * termTime)
+		if incidents := c.listIncidents(); len(incidents) != 1 || incidents[0].Node != c.standby.name {
+			c.reportFailure("the incidents are %v, expected the loss of node %s", incidents, c.standby.name)
+		}
+	})
+}
+
 func TestNewLeaderKeepsANodeThatOtherRegionsHeardRecently(t *testing.T) {
 	runScenario(t, 2, 10*time.Second, func(c *scenario) {
 		c.blockSessions(func(from *endpoint) bool {

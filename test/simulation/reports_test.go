@@ -242,21 +242,32 @@ func TestOwnerRestoredBehindPartitionDoesNotCompleteReport(t *testing.T) {
 	}
 }
 
+func (c *scenario) checkOwnerRestoredToBeforeFork(restartFollower func(*node)) {
+	backup := c.writeAfterBackup(c.owner)
+	c.blockRemoteLog()
+	c.writeBlocks(4)
+	c.cutRegionPower(east, untilEnd)
+	restartFollower(c.standby)
+	restartFollower(c.witness)
+	c.resumeQuorum()
+	c.waitUntilEpoch(2)
+	c.requireLostWriteCount(1, 1)
+	c.restoreBackup(c.owner, backup)
+	c.repairCluster()
+	c.requireOpenReportWithNote()
+}
+
 // Every process that heard the owner's position restarts before a controller asks it.
 func TestOwnerRestoredToBeforeForkDoesNotCompleteReport(t *testing.T) {
 	runScenario(t, 1, 3*time.Second, func(c *scenario) {
-		backup := c.writeAfterBackup(c.owner)
-		c.blockRemoteLog()
-		c.writeBlocks(4)
-		c.cutRegionPower(east, untilEnd)
-		c.restartNode(c.standby)
-		c.restartNode(c.witness)
-		c.resumeQuorum()
-		c.waitUntilEpoch(2)
-		c.requireLostWriteCount(1, 1)
-		c.restoreBackup(c.owner, backup)
-		c.repairCluster()
-		c.requireOpenReportWithNote()
+		c.checkOwnerRestoredToBeforeFork(c.restartNode)
+	})
+}
+
+// No follower has saved the owner's position, so only the end of the followers' logs shows the restore.
+func TestOldOwnerThatLacksConfirmedWritesDoesNotCompleteReport(t *testing.T) {
+	runScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.checkOwnerRestoredToBeforeFork(func(n *node) { c.restartWithoutPeerPositions(n) })
 	})
 }
 

@@ -97,6 +97,24 @@ func TestRestoredOwnerReportsUnshippedWrites(t *testing.T) {
 	})
 }
 
+// A node with a stalled disk saves no position, so the witness has the owner's last one only in memory.
+func TestUnsavedPeerPositionShowsRestoreOfOwner(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.markRegionImpaired(west, untilEnd)
+		c.witness.instance.diskStallCount++
+		c.writeBlocks(0)
+		c.task.SleepFor(10 * time.Second)
+		c.blockRemoteLog()
+		c.restoreBackup(c.owner, c.writeAfterBackup(c.owner))
+		c.restartWithoutPeerPositions(c.standby)
+		c.task.SleepFor(time.Second) // The last messages of the old process arrive during the stall.
+		c.witness.instance.diskStallCount--
+		c.resumeQuorum()
+		c.waitUntilEpoch(2)
+		c.requireLostWriteCount(1, 2)
+	})
+}
+
 // Clients compare their acknowledged writes with it, in case that no peer has seen the restore.
 func TestListingGivesForkOfRestart(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
