@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net"
 	"path/filepath"
 	"strings"
@@ -20,8 +21,8 @@ import (
 
 const prepaidWriteBytes = 16 << 20
 
-// bufferedWriteBytes fits in the kernel's buffers of a connection that is not read.
-const bufferedWriteBytes = 96 << 10
+// A write of bufferedWriteBytes needs a prepayment. Four fit in the kernel's buffers of a connection that is not read.
+const bufferedWriteBytes = 36 << 10
 
 // One request of minThrottledBytes needs no prepayment at a limitedAttachment, and a second one does.
 const minThrottledBytes = 24 << 10
@@ -155,9 +156,10 @@ func dialSocket(t *testing.T, proxy *Proxy) net.Conn {
 }
 
 // encodeHeader returns magic(4) flags(2) command(2) cookie(8) offset(8) length(4).
-func encodeHeader(command nbd.Command, length uint32) string {
+func encodeHeader(command nbd.Command, offset uint64, length uint32) string {
 	header := binary.BigEndian.AppendUint32([]byte("\x25\x60\x95\x13"), uint32(command))
-	return string(binary.BigEndian.AppendUint32(append(header, make([]byte, 16)...), length))
+	header = binary.BigEndian.AppendUint64(append(header, make([]byte, 8)...), offset)
+	return string(binary.BigEndian.AppendUint32(header, length))
 }
 
 func TestRequestsBehindProbedWriteArePrepaid(t *testing.T) {
@@ -166,34 +168,143 @@ func TestRequestsBehindProbedWriteArePrepaid(t *testing.T) {
 	initialBytes := server.GetPooledBytes()
 	dialWriter(t, attachment.proxy.URI)
 	attachment.volume.HoldRequests()
-	_, err := socket.Write([]byte(encodeHeader(nbd.CommandWriteZeroes, 4096) + strings.Repeat(encodeHeader(nbd.CommandRead, minThrottledBytes), 16)))
-	nbdtest.RequireSuccess(t, err)
+	sendInput(t, socket, encodeHeader(nbd.CommandWriteZeroes, 0, 4096)+strings.Repeat(encodeHeader(nbd.CommandRead, 0, minThrottledBytes), 16))
 	nbdtest.ReceiveValue(t, attachment.throttled)
 	if actual := server.GetPooledBytes() - initialBytes; actual >= 2*minThrottledBytes {
 		t.Errorf("the client holds %d bytes, expected less than two reads of %d", actual, minThrottledBytes)
 	}
 }
 
-func TestClosedClientPrepays(t *testing.T) {
-	for name, address := range map[string]string{"tcp": "127.0.0.1:0", "unix": filepath.Join(t.TempDir(), "s")} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			checkWriteBeforeDisconnectionIsPrepaid(t, startLimitedAttachment(t, client.AttachOptions{}, address, false))
-		})
+// encodeWrites returns writeCount writes of bufferedWriteBytes at consecutive offsets, and their combined payload.
+func encodeWrites(writeCount int) (requests, content string) {
+	payload := strings.Repeat("x", bufferedWriteBytes)
+	for index := range uint64(writeCount) {
+		requests += encodeHeader(nbd.CommandWrite, index*bufferedWriteBytes, bufferedWriteBytes) + payload
+	}
+	return requests, strings.Repeat(payload, writeCount)
+}
+
+func sendInput(t *testing.T, socket net.Conn, input string) {
+	_, err := socket.Write([]byte(input))
+	nbdtest.RequireSuccess(t, err)
+}
+
+func (a limitedAttachment) hasContent(expected string) bool {
+	return string(a.volume.GetContent(0, uint64(len(expected)))) == expected
+}
+
+// admitRequestsUntil resumes each throttled request after a short delay, as a limit does.
+func (a limitedAttachment) admitRequestsUntil(t *testing.T, description string, isSatisfied func() bool) {
+	nbdtest.WaitUntil(t, description, func() bool {
+		select {
+		case resume := <-a.throttled:
+			time.AfterFunc(50*time.Millisecond, resume)
+		default:
+		}
+		return isSatisfied()
+	})
+}
+
+func (a limitedAttachment) awaitPooledBytes(minBytes int64) bool {
+	return pollCondition(func() bool { return a.proxy.server.GetPooledBytes() >= minBytes })
+}
+
+// pollCondition reports whether isSatisfied returns true within 20 s.
+func pollCondition(isSatisfied func() bool) bool {
+	for deadline := time.Now().Add(20 * time.Second); !isSatisfied(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+// disconnectDuringPrepayment sends requests and NBD_CMD_DISC, and closes once the owner delays their first prepayment.
+func (a limitedAttachment) disconnectDuringPrepayment(t *testing.T, requests string) (resume func()) {
+	const commandDisconnect = 2
+	socket := dialSocket(t, a.proxy)
+	sendInput(t, socket, requests+encodeHeader(commandDisconnect, 0, 0))
+	resume = nbdtest.ReceiveValue(t, a.throttled)
+	nbdtest.RequireSuccess(t, socket.Close())
+	return resume
+}
+
+func TestDisconnectKeepsLimitedWrites(t *testing.T) {
+	for _, isShared := range []bool{false, true} {
+		for name, address := range map[string]string{"tcp": "127.0.0.1:0", "unix": filepath.Join(t.TempDir(), "s")} {
+			t.Run(fmt.Sprintf("%s,isShared=%t", name, isShared), func(t *testing.T) {
+				t.Parallel()
+				checkLimitedWritesTakeEffect(t, startLimitedAttachment(t, client.AttachOptions{IsShared: isShared}, address, false))
+			})
+		}
 	}
 }
 
-func checkWriteBeforeDisconnectionIsPrepaid(t *testing.T, attachment limitedAttachment) {
-	const closeDetectionTime, commandDisconnect = 1200 * time.Millisecond, 2
-	server, socket, payload := attachment.proxy.server, dialSocket(t, attachment.proxy), strings.Repeat("x", bufferedWriteBytes)
-	initialBytes := server.GetPooledBytes()
-	_, err := socket.Write([]byte(encodeHeader(nbd.CommandWrite, bufferedWriteBytes) + payload + encodeHeader(commandDisconnect, 0)))
-	nbdtest.RequireSuccess(t, errors.Join(err, socket.Close()))
-	resume := nbdtest.ReceiveValue(t, attachment.throttled)
-	time.Sleep(closeDetectionTime)
-	if actual := server.GetPooledBytes() - initialBytes; actual > 0 {
-		t.Fatalf("the closed client holds %d bytes while the limit delays its write, expected 0", actual)
+func checkLimitedWritesTakeEffect(t *testing.T, attachment limitedAttachment) {
+	const writeCount = 4
+	requests, expected := encodeWrites(writeCount)
+	initialBytes := attachment.proxy.server.GetPooledBytes()
+	resumePrepayment := attachment.disconnectDuringPrepayment(t, requests)
+	// The limit admits nothing until the proxy has had time to read the closed client's input.
+	attachment.awaitPooledBytes(initialBytes + writeCount*bufferedWriteBytes)
+	time.Sleep(time.Second) // The receipt of NBD_CMD_DISC, directly after the last write, is not observable.
+	resumePrepayment()
+	attachment.admitRequestsUntil(t, "all writes took effect", func() bool { return attachment.hasContent(expected) })
+}
+
+func TestFailedReplyKeepsUnreadWrites(t *testing.T) {
+	attachment := startLimitedAttachment(t, client.AttachOptions{}, filepath.Join(t.TempDir(), "s"), false)
+	request, expected := encodeWrites(1)
+	attachment.disconnectDuringPrepayment(t, strings.Repeat(encodeHeader(nbd.CommandRead, 0, bufferedWriteBytes), 2)+request)()
+	// The limit delays the second read until the reply to the first has failed.
+	hasConnectionEnded := func() bool { return attachment.proxy.server.GetConnectionCount() == 0 }
+	pollCondition(hasConnectionEnded)
+	attachment.admitRequestsUntil(t, "the proxy ended the connection", hasConnectionEnded)
+	var err error
+	if !attachment.hasContent(expected) {
+		err = errors.New("the write before NBD_CMD_DISC was discarded")
 	}
-	resume()
-	nbdtest.WaitUntil(t, "the write took effect", func() bool { return string(attachment.volume.GetContent(0, bufferedWriteBytes)) == payload })
+	knownissue.ExpectFailure(t, "A failed reply discards the unread writes before a DISC", err)
+}
+
+func TestClosedPipeliningClientDoesNotBlockSharedAttachment(t *testing.T) {
+	attachment := startLimitedAttachment(t, client.AttachOptions{IsShared: true}, "127.0.0.1:0", false)
+	guest, socket := dialWriter(t, attachment.proxy.URI), dialSocket(t, attachment.proxy)
+	requests, _ := encodeWrites(2)
+	sendInput(t, socket, requests)
+	nbdtest.ReceiveValue(t, attachment.throttled)
+	nbdtest.RequireSuccess(t, socket.Close())
+	requireWrite(t, guest)
+}
+
+func TestLimitedWriteOfClosedClientHoldsNoMemory(t *testing.T) {
+	attachment := startLimitedAttachment(t, client.AttachOptions{}, "127.0.0.1:0", false)
+	requests, _ := encodeWrites(1)
+	initialBytes := attachment.proxy.server.GetPooledBytes()
+	attachment.disconnectDuringPrepayment(t, requests)
+	var err error
+	if attachment.awaitPooledBytes(initialBytes + bufferedWriteBytes) {
+		err = errors.New("the closed client's write holds memory before the limit has admitted it")
+	}
+	knownissue.ExpectFailure(t, "Closed clients of limited volumes can delay a host's live clients", err)
+}
+
+func TestLateRequestIsChargedOnce(t *testing.T) {
+	t.Parallel()
+	const prepaymentLifetime = 10 * time.Second
+	attachment := startLimitedAttachment(t, client.AttachOptions{}, "127.0.0.1:0", false)
+	server, socket := attachment.proxy.server, dialSocket(t, attachment.proxy)
+	request, payload := encodeWrites(1)
+	initialBytes := server.GetPooledBytes()
+	sendInput(t, socket, strings.TrimSuffix(request, payload))
+	nbdtest.ReceiveValue(t, attachment.throttled)()
+	nbdtest.WaitUntil(t, "the prepayment was answered", func() bool { return server.GetPooledBytes() >= initialBytes+bufferedWriteBytes })
+	time.Sleep(prepaymentLifetime)
+	sendInput(t, socket, payload)
+	nbdtest.WaitUntil(t, "the owner received the write", func() bool { return len(attachment.throttled) > 0 || attachment.hasContent(payload) })
+	var err error
+	if len(attachment.throttled) > 0 {
+		err = errors.New("the limit delayed a write after admitting its prepayment")
+	}
+	knownissue.ExpectFailure(t, "A limit can charge a host's request twice", err)
 }

@@ -10,6 +10,8 @@ type Peer interface {
 	ConfirmOpen(isRequired bool) (isConfirmed bool, _ error)
 	// GetQueuedCost describes the client's requests that wait for the write order, before their SubmitRequest.
 	GetQueuedCost() (requestCount, chargedBytes int64)
+	// IsKnownClosed sends nothing to the client, so it can miss the close of one on another machine.
+	IsKnownClosed() bool
 	// HasRequestedDisconnection reports whether NBD_CMD_DISC has arrived.
 	HasRequestedDisconnection() bool
 }
@@ -26,6 +28,15 @@ func (c *connection) HasRequestedDisconnection() bool { return c.hasRequestedDis
 // GetQueuedCost implements Peer.
 func (c *connection) GetQueuedCost() (requestCount, chargedBytes int64) {
 	return int64(c.orderQueue.requestCount.Load()), c.orderQueue.chargedBytes.Load()
+}
+
+// IsKnownClosed implements Peer.
+func (c *connection) IsKnownClosed() bool {
+	isLocal, err := network.CheckLocalPeerOpen(c.socket)
+	if !isLocal {
+		err = network.CheckPeerOpen(c.socket)
+	}
+	return err != nil
 }
 
 // ConfirmOpen implements Peer.

@@ -116,7 +116,7 @@ func (d *requestDecoder) startRequest() error {
 		}
 	}
 	return d.pauseInput(func() error {
-		if isThrottled && !d.awaitResumption(header) {
+		if isThrottled && !awaitSignal(c.stopContext, d.throttle.resumed) {
 			return context.Cause(c.stopContext)
 		}
 		var wait requestWait

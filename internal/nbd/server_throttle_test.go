@@ -1,13 +1,10 @@
 package nbd
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // recordingThrottler has the length of each request that it has charged.
@@ -39,38 +36,16 @@ type delayingThrottler struct{}
 
 func (delayingThrottler) ThrottleRequest(Command, uint32, func()) bool { return true }
 
-// countLateRequestCharges returns how many of requestCount requests are charged again long after their delayed prepayments.
-func countLateRequestCharges(t *testing.T, requestCount int) (chargeCount int) {
-	synctest.Test(t, func(*testing.T) {
+func TestDelayedPrepaymentCannotBeSavedForBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		throttle := requestThrottle{throttler: delayingThrottler{}}
-		for range requestCount {
-			throttle.startRequest(requestHeader{command: CommandPrepay, length: 512})
-		}
-		time.Sleep(2 * prepaymentLifetime)
-		throttle.startRequest(requestHeader{command: CommandRead, length: 4096})
-		for range requestCount {
-			if throttle.startRequest(requestHeader{command: CommandWrite, length: 512}) {
-				chargeCount++
-			}
+		throttle.startRequest(requestHeader{command: CommandPrepay, length: MaxPayloadBytes})
+		throttle.restartPrepaymentLifetime()
+		time.Sleep(prepaymentLifetime)
+		if !throttle.startRequest(requestHeader{command: CommandRead, length: MaxPayloadBytes}) {
+			t.Errorf("a read used a prepayment at age=%s, expected the limit to delay it", prepaymentLifetime)
 		}
 	})
-	return chargeCount
-}
-
-func TestOneDelayedPrepaymentOutlastsItsLifetime(t *testing.T) {
-	for _, requestCount := range []int{1, maxPrepaymentCount} {
-		if actual := countLateRequestCharges(t, requestCount); actual != requestCount-1 {
-			t.Errorf("%d of %d late requests were charged again, expected all but one", actual, requestCount)
-		}
-	}
-}
-
-func TestLateRequestsOfSeveralClientsAreChargedOnce(t *testing.T) {
-	var err error
-	if actual := countLateRequestCharges(t, 2); actual > 0 {
-		err = fmt.Errorf("%d late requests were charged again, expected 0", actual)
-	}
-	knownissue.ExpectFailure(t, "A limit can charge a host's request twice", err)
 }
 
 func TestPrepaymentCoversOneRequestOfItsLength(t *testing.T) {

@@ -2,7 +2,6 @@ package network
 
 import (
 	"encoding/binary"
-	"errors"
 	"net"
 	"net/netip"
 
@@ -27,68 +26,49 @@ type socketQuery struct {
 
 // socketDescription is a netlink message with an inet_diag_msg.
 type socketDescription struct {
-	Header              unix.NlMsghdr
-	_                   [4]byte
-	ID                  socketID
-	_                   [8]byte
-	UnacknowledgedBytes uint32
-	_                   [4]byte
-	// Inode is 0 if no process has the socket open.
-	Inode uint32
+	Header unix.NlMsghdr
+	_      [4]byte
+	ID     socketID
+	_      [16]byte
+	Inode  uint32
 }
 
 // CheckLocalPeerOpen is CheckPeerOpen for a peer in this network namespace, whose close it also
 // reports if the FIN is behind unsent data. isLocal is false for any other peer.
 func CheckLocalPeerOpen(connection net.Conn) (isLocal bool, _ error) {
 	if connection.LocalAddr().Network() != "unix" {
-		switch peer, isFound := findPeerSocket(connection); {
+		switch inode, isFound := findPeerInode(connection); {
 		case !isFound:
 			return false, nil
-		case peer.Inode == 0:
+		case inode == 0:
 			return true, unix.ECONNRESET
 		}
 	}
 	return true, CheckPeerOpen(connection)
 }
 
-// CountRemainingInput returns an upper bound of the bytes that can still be read from a closed peer.
-// It sends nothing, so isClosed is false for a peer in another network namespace until that resets the connection.
-func CountRemainingInput(connection net.Conn) (byteCount int, isClosed bool) {
-	if !errors.Is(CheckPeerOpen(connection), unix.ECONNRESET) {
-		if connection.LocalAddr().Network() == "unix" {
-			return 0, false
-		}
-		peer, isFound := findPeerSocket(connection)
-		if !isFound || peer.Inode != 0 {
-			return 0, false
-		}
-		byteCount = int(peer.UnacknowledgedBytes)
-	}
-	// In this order, a byte that arrives between the two queries is counted twice, and none is omitted.
-	unreadBytes, err := CountUnreadBytes(connection)
-	return byteCount + unreadBytes, err == nil
-}
-
-// findPeerSocket looks up the other end of a TCP connection with sock_diag(7).
-func findPeerSocket(connection net.Conn) (description socketDescription, isFound bool) {
+// findPeerInode looks up the other end of a TCP connection with sock_diag(7).
+// inode is 0 if no process has that socket open.
+func findPeerInode(connection net.Conn) (inode uint32, isFound bool) {
 	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
-		return description, false
+		return 0, false
 	}
 	defer unix.Close(descriptor)
 	query := createPeerQuery(connection)
 	message, _ := binary.Append(nil, binary.NativeEndian, query) // The type has a fixed size.
 	if _, err := unix.Write(descriptor, message); err != nil {
-		return description, false
+		return 0, false
 	}
 	// The kernel replies within the write. The read discards the attributes after the description.
+	var description socketDescription
 	message = make([]byte, binary.Size(description))
 	if _, err := unix.Read(descriptor, message); err != nil {
-		return description, false
+		return 0, false
 	}
 	_, _ = binary.Decode(message, binary.NativeEndian, &description)
 	// The lookup can also return a listener, which has no remote port.
-	return description, description.Header.Type == unix.SOCK_DIAG_BY_FAMILY && description.ID.RemotePort == query.ID.RemotePort
+	return description.Inode, description.Header.Type == unix.SOCK_DIAG_BY_FAMILY && description.ID.RemotePort == query.ID.RemotePort
 }
 
 func createPeerQuery(connection net.Conn) socketQuery {
