@@ -114,3 +114,6 @@ In the other six, a later rule gave the old test its expected result. Each now h
 | `quorum-trailer-optional` | The digest of the quorum's records | Decodes a value without a trailer, below and above the first checked revision |
 | `leader-restarts-node-timeout` | An owner that its followers do not hear is replaced | Stops the standby, and requires its incident in time |
 | `collection-without-bitmaps` | The rebuild fits the remaining reserve | Writes the whole reserve without a step of the rebuild |
+
+Five more passed their own test, and failed only a random seed or a test of something else. Their entries now name a direct test:
+`registration-before-peers`, `registration-advances-position`, `fetch-without-pin`, `slot-reuse-before-checkpoint` and `deletion-skips-unreachable-follower`.

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/epochvol/epochvol/internal/store/log"
 	"github.com/epochvol/epochvol/internal/store/segment"
 	"github.com/epochvol/epochvol/internal/store/slot"
 	"github.com/epochvol/epochvol/internal/vfs"
@@ -260,4 +261,38 @@ func TestSlotReuseKeepsBlocksOfLastCheckpoint(t *testing.T) {
 		t.Fatal("no checkpoint was written")
 	}
 	listReusedSegments(t, s)
+}
+
+func TestSlotsFreedAfterTheLastCheckpointAreNotReused(t *testing.T) {
+	t.Parallel()
+	l := startOverwriteLoad(t, 0)
+	s := l.store
+	for blockCount := 0; len(s.applied.reuseTargets) == 0; blockCount += 32 {
+		if blockCount > reuseBlockCount {
+			t.Fatalf("no target is pending after blockCount=%d", blockCount)
+		}
+		l.overwriteBlocks(t, 32)
+	}
+	target, checkpointCount := s.applied.reuseTargets[0], s.counters.checkpointCount.Load()
+	checkpointedBlocks, liveBytes := target.LiveBlocks.CloneBitmap(), target.LiveBytes
+	foldRecord(s, KindZero, 0, reuseBlockCount)
+	commitStore(t, s)
+	requireNoError(t, s.runMaintenance(func() error { // RunIndexStep would also write a checkpoint.
+		_, err := s.applyBatches()
+		for err == nil && s.hasDeferredIndexWork() {
+			err = s.runDeferredIndexWork()
+		}
+		return err
+	}))
+	writer := s.createSlotWriter(target)
+	if actual := s.counters.checkpointCount.Load(); actual != checkpointCount || target.LiveBytes == liveBytes || writer == nil {
+		t.Fatalf("checkpointCount=%d liveBytes=%d, expected %d and a writable target with less than %d",
+			actual, target.LiveBytes, checkpointCount, liveBytes)
+	}
+	for !writer.IsFull() {
+		location := writer.AddBlock(log.BlockIdentity{}, make([]byte, BlockSizeBytes))
+		if checkpointedBlocks.IsLive(location) {
+			t.Fatalf("location=%#x is reused, and the last checkpoint needs it", location)
+		}
+	}
 }

@@ -10,7 +10,7 @@
       new: "g.changeCount++"
 - name: seal-of-unknown-epoch
   rule: A follower stores the seal of a group or epoch that it does not know yet
-  test: TestSeeds
+  test: TestSealOfUnknownGroupHolds
   edits:
     - file: internal/replication/seal.go
       old: "\t\tg := e.adoptRecord(record)\n"
@@ -83,7 +83,7 @@
       new: "membership != nil && !g.isMirrorCopyObsolete(entry)"
 - name: cut-to-last-fork-only
   rule: A write is invalid beyond the fork of any later epoch
-  test: TestSeeds
+  test: TestAbsentFirstOwnerKeepsLostWrites
   edits:
     - file: internal/replication/group.go
       old: "if store.Epoch(entry.Epoch) <= adoptedEpoch {"
@@ -470,7 +470,8 @@
       new: "g.applyPins(); return nil //"
 - name: fetch-without-pin
   rule: A fetch pins the end of the range that it fills
-  test: TestForcedFetchIntoHoleGivesPrefix
+  package: ./internal/replication/transfer
+  test: TestVerificationDoesNotReleaseThePinOfAFetch
   edits:
     - file: internal/replication/transfer/fetch.go
       old: "return g.replica.AddPin(end, math.MaxInt64)"
@@ -850,7 +851,7 @@
 - name: quorum-record-unverified
   rule: A record that fails its checksum is not read
   package: ./internal/quorum
-  test: TestCorruptDatabaseIsNotReadAndIsReplaced
+  test: TestEveryFlippedBitOfStoredValueIsHarmless
   edits:
     - file: internal/quorum/checksum.go
       old: "if !isValid && !isFirstFormat && !isDelete {"
@@ -1400,7 +1401,7 @@
       new: ""
 - name: fork-reply-before-durable
   rule: A follower confirms a fork on the lease session only once it is durable
-  test: TestRandomFaultsOnFullNodes
+  test: TestScrubRepairsEachCopyOfALostWrite
   edits:
     - file: internal/replication/fork_confirmation.go
       old: "e.callWhenDurable(func()"
@@ -1708,7 +1709,7 @@
       new: "if leaseRemaining >= 0 {"
 - name: deletion-skips-unreachable-follower
   rule: Without its owner, a deletion needs the seal of every remote follower
-  test: TestBlockedDeletionFinishesUnderAnotherCoordinator
+  test: TestDeletionWithoutOwnerWaitsForTheSealOfTheWitness
   edits:
     - file: internal/coordinator/fence.go
       old: "case !isRemote(follower):"
@@ -2083,7 +2084,7 @@
 - name: slot-reuse-before-checkpoint
   rule: A slot is reused only once a checkpoint no longer needs it
   package: ./internal/store
-  test: TestSlotReuseKeepsBlocksOfLastCheckpoint
+  test: TestSlotsFreedAfterTheLastCheckpointAreNotReused
   edits:
     - file: internal/store/slot_reuse.go
       old: "g.LiveBlocks.CloneBitmap()"

@@ -246,22 +246,29 @@ func TestDeletionSucceedsWithFailedRegion(t *testing.T) {
 }
 
 // The witness still grants leases to the owner, and the controller reaches neither.
-func TestBlockedDeletionFinishesUnderAnotherCoordinator(t *testing.T) {
-	runScenario(t, 1, time.Minute, func(c *scenario) {
-		c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to != c.standby }
-		c.startReads()
-		c.tasks.SpawnTask(func(task *eventloop.Task) {
-			request := &epochvolv1.DeleteVolumesRequest{Names: []string{"first"}}
-			_, err := callAdmin(c.simulation, task, (*coordinator.Coordinator).DeleteVolumes, request)
-			if err == nil {
-				c.reportFailure("the deletion returned while the owner had a lease")
-			}
-		})
-		c.task.SleepFor(administrationTimeout)
-		c.electLeader(0)
-		c.network.isCallLost = nil
-		c.waitUntilTrue("the group is deleted", func() bool { return c.group.isDeleted })
+func (c *scenario) checkBlockedDeletion() {
+	c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to == c.owner || to == c.witness }
+	c.startReads()
+	c.tasks.SpawnTask(func(task *eventloop.Task) {
+		request := &epochvolv1.DeleteVolumesRequest{Names: []string{"first"}}
+		_, err := callAdmin(c.simulation, task, (*coordinator.Coordinator).DeleteVolumes, request)
+		if err == nil {
+			c.reportFailure("the deletion returned while the owner had a lease")
+		}
 	})
+	c.task.SleepFor(administrationTimeout)
+	c.electLeader(0)
+	c.network.isCallLost = nil
+	c.waitUntilTrue("the group is deleted", func() bool { return c.group.isDeleted })
+}
+
+func TestBlockedDeletionFinishesUnderAnotherCoordinator(t *testing.T) {
+	runScenario(t, 1, time.Minute, (*scenario).checkBlockedDeletion)
+}
+
+// The mirror and the standby store the deletion in two regions, so only the witness's seal is missing.
+func TestDeletionWithoutOwnerWaitsForTheSealOfTheWitness(t *testing.T) {
+	runScenario(t, 2, time.Minute, (*scenario).checkBlockedDeletion)
 }
 
 // checkNotDeleted runs for every successful reply, in every seed. The quorum removes a volume or a

@@ -352,6 +352,7 @@ func TestIdentityFromEarlierCoordinatorWaitsForPeers(t *testing.T) {
 // The backup is two writes old, and three coordinators in turn issue an identity and stop before the peers have reported.
 func TestUncommittedRegistrationsDoNotHideRestore(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
+		oldStoreID := c.group.record.Owner.StoreId
 		c.blockRemoteLog()
 		c.restoreBackup(c.owner, c.writeAfterBackup(c.owner))
 		c.network.isCallLost = func(to *node, _ *wire.NodeRequest) bool { return to != c.owner }
@@ -368,5 +369,8 @@ func TestUncommittedRegistrationsDoNotHideRestore(t *testing.T) {
 		c.resumeQuorum()
 		c.waitUntilEpoch(2)
 		c.requireLostWriteCount(1, 2)
+		if c.owner.instance.getIdentity().StoreId == oldStoreID {
+			c.reportFailure("the restored store keeps storeID=%x, expected a new one", oldStoreID)
+		}
 	})
 }
