@@ -48,8 +48,10 @@ func (c *Client) dialSnapshot(ctx context.Context, volumeName, name, baseName st
 		if lastError != nil && snapshot.GetUri() == lastURI {
 			return nil, lastError
 		}
-		connection, err := nbd.DialOwner(ctx, snapshot.GetUri(), nodeName,
+		dialContext, cancel := c.createOwnerContext(ctx, volumeName, snapshot.GetUri())
+		connection, err := nbd.DialOwner(dialContext, snapshot.GetUri(), nodeName,
 			c.network.GetNBDClientTLSConfig, nbd.DialOptions{UseBlockStatus: true, BitmapName: baseName})
+		cancel()
 		if err == nil {
 			return connection, nil
 		}
@@ -59,14 +61,24 @@ func (c *Client) dialSnapshot(ctx context.Context, volumeName, name, baseName st
 
 // executeRequest ends the connection if request waits for a node that no longer owns the volume.
 func (r *SnapshotReader) executeRequest(ctx context.Context, request *Request) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer time.AfterFunc(nbd.FormerServerTimeout, func() {
-		if r.client.WaitUntilOwnerChanged(ctx, r.volumeName, r.connection.GetURI()) {
-			cancel(fmt.Errorf("the former owner of volume %q does not answer", r.volumeName))
-		}
-	}).Stop()
+	ctx, cancel := r.client.createOwnerContext(ctx, r.volumeName, r.connection.GetURI())
+	defer cancel()
 	return r.connection.ExecuteRequest(ctx, request)
+}
+
+// createOwnerContext returns a context for one operation on the node at uri. After nbd.FormerServerTimeout,
+// it ends as soon as that node no longer owns the volume.
+func (c *Client) createOwnerContext(ctx context.Context, volumeName, uri string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(nbd.FormerServerTimeout, func() {
+		if c.WaitUntilOwnerChanged(ctx, volumeName, uri) {
+			cancel(fmt.Errorf("the former owner of volume %q does not answer", volumeName))
+		}
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
 }
 
 // GetSize returns the size in bytes that the volume had at the snapshot.

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"net"
 	"testing"
+	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/nbd"
@@ -22,6 +24,28 @@ func TestSnapshotReadEndsAfterSilentOwnerIsReplaced(t *testing.T) {
 		result <- err
 	}()
 	nbdtest.RequireError(t, nbdtest.ReceiveValue(t, result), nbd.ErrDisconnected)
+}
+
+func TestOpenSnapshotFollowsReplacementOfSilentOwner(t *testing.T) {
+	f := startDeviceFixture(t)
+	nbdtest.RequireSuccess(t, f.device.Close())
+	silentOwner, err := net.Listen("tcp", "127.0.0.1:0")
+	nbdtest.RequireSuccess(t, err)
+	defer silentOwner.Close()
+	f.announceOwner("nbd://"+silentOwner.Addr().String()+"/db", 2)
+	// The deadline precedes the handshake's timeout of 30 s.
+	ctx, cancel := context.WithTimeout(t.Context(), 28*time.Second)
+	defer cancel()
+	go func() {
+		if connection, err := silentOwner.Accept(); err == nil {
+			defer connection.Close()
+			f.announceOwner(f.owner.uri, 3)
+			<-t.Context().Done()
+		}
+	}()
+	reader, err := f.client.OpenSnapshot(ctx, "db", "nightly", "")
+	nbdtest.RequireSuccess(t, err)
+	nbdtest.RequireSuccess(t, reader.Close())
 }
 
 // movingService moves the volume to west-1 just before it lists the snapshots.
