@@ -7,7 +7,6 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
-	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -21,10 +20,15 @@ func TestDrillRefusesStandbyThatHasReceivedNothing(t *testing.T) {
 				c.moveToWitness()
 				c.waitUntilTrue("the witness is the standby", func() bool { return c.findFollower(wire.Role_ROLE_STANDBY) == c.witness })
 				c.task.SleepFor(delay)
-				response, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).UpdateDrill,
-					&epochvolv1.UpdateDrillRequest{Target: "first", DrillId: 1, LifetimeSeconds: 10})
+				response, err := c.updateDrill(&epochvolv1.UpdateDrillRequest{Target: "first", Node: c.witness.name})
 				if err == nil || !strings.Contains(err.Error(), "not complete") {
 					c.reportFailure("the drill returned {%v} and err=%v, expected the refusal of an incomplete replica", response, err)
+				}
+				// The former standby is now the witness, and holds both writes.
+				response, err = c.updateDrill(&epochvolv1.UpdateDrillRequest{Target: "first"})
+				isRefused := err != nil && strings.Contains(err.Error(), "not complete")
+				if !isRefused && (response.GetNode() != c.standby.name || response.GetSequence() != 2) {
+					c.reportFailure("the drill returned {%v} and err=%v, expected a refusal or sequence=2 on %s", response, err, c.standby.name)
 				}
 			})
 		})

@@ -1,0 +1,125 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator"
+	"github.com/epochvol/epochvol/internal/vfs"
+)
+
+func TestDrillCountsOnlyWritesThatNoRemoteFollowerHolds(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		injectFault   func(*scenario)
+		expectedCount uint64
+	}{
+		"intact witness": {func(*scenario) {}, 0},
+		"dead witness": {func(c *scenario) {
+			c.witness.killProcess()
+			c.beginOutage(c.witness, untilEnd)
+		}, 2},
+		"unconfirmed write": {func(c *scenario) { c.writeBlocks(4) }, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 2, time.Minute, func(c *scenario) {
+				c.holdRelay()
+				c.task.SleepFor(time.Second)
+				c.blockSessions(func(from *endpoint) bool {
+					return c.isOwnerSession(from) && from.node.region != from.remote.node.region || c.isRelayRequest(from)
+				})
+				test.injectFault(c)
+				if drill := c.startDrill(); drill.LostWriteCount == nil || *drill.LostWriteCount != test.expectedCount {
+					c.reportFailure("the drill returned {%v}, expected lost_write_count=%d", drill, test.expectedCount)
+				}
+			})
+		})
+	}
+}
+
+func (c *scenario) updateDrill(request *epochvolv1.UpdateDrillRequest) (*epochvolv1.UpdateDrillResponse, error) {
+	request.DrillId, request.LifetimeSeconds = scenarioDrillID, 600
+	return callAdmin(c.simulation, c.task, (*coordinator.Coordinator).UpdateDrill, request)
+}
+
+// Each repeated request counts again, before and after the witness registers its new store.
+func TestDrillCountsTheWritesOfAWipedWitness(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.holdRelay()
+		c.task.SleepFor(time.Second)
+		c.faults.maxDiskLossCount = 1
+		c.loseDisk(c.witness, vfs.NewMemory(), 0)
+		resultCount := 0
+		for endTime := c.now + 10*time.Second; c.now < endTime; c.task.SleepFor(50 * time.Millisecond) {
+			if drill := c.startDrill(); drill.LostWriteCount != nil {
+				resultCount++
+				if *drill.LostWriteCount != 2 {
+					c.reportFailure("the drill returned {%v}, expected lost_write_count=2", drill)
+				}
+			}
+		}
+		if resultCount == 0 {
+			c.reportFailure("no drill returned lost_write_count")
+		}
+	})
+}
+
+// createVolumeOnlyAtWitness cuts the link to the standby before the first write of the volume "second".
+// It returns the witness's end.
+func (c *scenario) createVolumeOnlyAtWitness() uint64 {
+	c.requireSuccess(c.createVolume("second"))
+	c.group = c.groups[1]
+	c.waitUntilRepaired()
+	c.connectToOwner()
+	end := c.writeToWitnessOnly()
+	c.task.SleepFor(10 * time.Second)
+	return uint64(end)
+}
+
+func TestDrillOpensOnWitnessThatHoldsTheOnlyRemoteCopy(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		expected := c.createVolumeOnlyAtWitness()
+		response, err := c.updateDrill(&epochvolv1.UpdateDrillRequest{Target: "second"})
+		c.requireSuccess(err)
+		if response.Sequence != expected || response.Node != c.witness.name || response.GetLostWriteCount() != 0 {
+			c.reportFailure("the drill returned {%v}, expected sequence=%d on %s and no loss", response, expected, c.witness.name)
+		}
+		drill := c.requireAnswer(c.openDrill(c.witness, c.group, c.group.record.Volumes[0], scenarioDrillID))
+		c.writeBlocks(2, 3, 4)
+		c.task.SleepFor(5 * time.Second)
+		renewal := &epochvolv1.UpdateDrillRequest{Target: "second", Node: response.Node, IsRenewal: true}
+		_, err = c.updateDrill(renewal)
+		c.requireSuccess(err)
+		c.requireAnswer(drill)
+
+		c.blockSessions(nil)
+		c.waitUntilTrue("the witness has dropped its copy", func() bool { return !c.hasData(c.witness) })
+		if drill.isUsable() && c.awaitOperation(c.task, c.submitFullRead(drill)) == nil {
+			c.reportFailure("the drill answered a read with ranges=%v, expected an error", c.getRanges(c.witness))
+		}
+		if _, err := c.updateDrill(renewal); err == nil {
+			c.reportFailure("the drill was renewed with ranges=%v, expected an error", c.getRanges(c.witness))
+		}
+	})
+}
+
+func TestDrillsStayCompleteWhileTheStandbyReplacesTheWitnessCopy(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		expected := c.createVolumeOnlyAtWitness()
+		c.blockSessions(nil)
+		var lastNode string
+		for drillID := uint64(1); drillID <= 50; drillID++ {
+			request := &epochvolv1.UpdateDrillRequest{Target: "second", DrillId: drillID, LifetimeSeconds: 1}
+			drill, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).UpdateDrill, request)
+			if err == nil && drill.Sequence != expected {
+				c.reportFailure("the drill returned {%v}, expected a refusal or sequence=%d", drill, expected)
+			}
+			lastNode = drill.GetNode()
+			c.task.SleepFor(200 * time.Millisecond)
+		}
+		if lastNode != c.standby.name {
+			c.reportFailure("the last drill opened on node %q, expected %s", lastNode, c.standby.name)
+		}
+	})
+}
