@@ -317,7 +317,6 @@ func requireWrite(t *testing.T, guest *nbd.Client) {
 
 // closeWriterAtRefusingOwner closes a client with an unanswered write, and returns another client of its proxy.
 func closeWriterAtRefusingOwner(t *testing.T, hasLaterWriter bool) *nbd.Client {
-	const reconnectionTime = 200 * time.Millisecond
 	owner := startGatedOwner(t)
 	guest, writer := dialConcurrentWriters(t, startSharedProxy(t, owner.controller, false).URI)
 	owner.closeGate()
@@ -329,7 +328,7 @@ func closeWriterAtRefusingOwner(t *testing.T, hasLaterWriter bool) *nbd.Client {
 	owner.refusesConnections.Store(true)
 	nbdtest.RequireSuccess(t, writer.Close())
 	<-writer.GetClosedChannel()
-	time.Sleep(reconnectionTime)
+	nbdtest.WaitUntil(t, "the owner refused a connection of the proxy", owner.hasRefusedConnection.Load)
 	owner.openGate()
 	return guest
 }

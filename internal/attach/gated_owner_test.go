@@ -23,7 +23,7 @@ type gatedOwner struct {
 	volume     *nbdtest.Volume
 	uris       [2]string
 
-	refusesForwarding, refusesConnections atomic.Bool
+	refusesForwarding, refusesConnections, hasRefusedConnection atomic.Bool
 	// ignoresConnections leaves each new connection unanswered until the test ends.
 	ignoresConnections atomic.Bool
 
@@ -67,6 +67,7 @@ func (l gatedListener) Accept() (net.Conn, error) {
 	}
 	for err == nil && l.owner.refusesConnections.Load() {
 		_ = socket.Close()
+		l.owner.hasRefusedConnection.Store(true)
 		socket, err = l.AcceptTCP()
 	}
 	if l.owner.refusesForwarding.Load() {
