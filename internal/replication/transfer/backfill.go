@@ -351,14 +351,8 @@ func (g *Group) insertVersions(task *eventloop.Task, versions []store.Version) e
 		case maxPieceBytes == 0:
 			return errStoreFull
 		}
-		var piece []store.Version
-		pieceBytes, horizon := 0, g.replica.GetState().Horizon
-		for ; len(versions) > 0 && pieceBytes < maxPieceBytes; versions = versions[1:] {
-			if version := versions[0]; version.Sequence <= horizon && !g.replica.IsVolumeDeleted(version.Volume) {
-				piece = append(piece, version)
-				pieceBytes += len(version.Data) + versionOverheadBytes
-			}
-		}
+		piece, rest, pieceBytes := g.takePiece(versions, maxPieceBytes)
+		versions = rest
 		g.noteDamage(listPlaceholders(piece), nil)
 		m.store.InsertVersions(g.id, piece)
 		m.metrics.BackfilledBytes += uint64(pieceBytes - len(piece)*versionOverheadBytes)
