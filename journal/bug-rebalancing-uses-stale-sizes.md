@@ -24,7 +24,4 @@ The clocks differ, so that is the second measurement that arrives after the sear
 
 ## The first write to a full node
 No standby moved in about 80 later runs, with up to three clusters on a core. In two of them, the first write to a west node's own volume still got `ENOSPC`, before any trim.
-
-- No standby had stored a record in its reserve.
-- A backfill inserts a version whole, so it can exceed its limit by up to one write, and the node leaves only 3 MiB to its owners.
-  Splitting versions near the limit did not help: one of the two failures came with that change, so it was not kept.
+That had [another cause](bug-catch-up-exceeds-its-limit.md).

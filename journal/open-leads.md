@@ -6,7 +6,7 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 |---|---|---|
 | Moves | Failures during two concurrent copies lost no data. The volume was `exposed` once after the destination failed, and one run timed out after the owner failed | Unknown |
 | Interim standby | From the code only: writes that only a slow interim standby holds can still delay a failover | The hedge has no second source for them |
-| Full nodes | With two or three clusters on a core, `TestFreedSpaceReachesAFullStandby` with two nodes failed in 2 of about 80 runs. The first write to a full standby node's own volume got `ENOSPC` | Unknown. [One attempt](bug-rebalancing-uses-stale-sizes.md) has failed |
+| Full nodes | From the code only: a write that no follower confirms for 3 s enters a full standby's reserve. If it exceeds 3% of that node, the node's own volumes get `ENOSPC` | The reserve includes the owners' margin |
 | Reports | A failback's new owner lost its disk within a second of the move, while another node of its region was draining. The volume got a new generation and an open report, although no write was missing | No mirror was synchronized yet |
 | Resize | Repeated in 2 of 3 trials, and 0 of 2 controls: if the owner is paused just after `volume resize` returns, new connections to `attach` get the old size for about 4 s, and keep it until they reconnect | `OpenExport` in `internal/attach/device.go` waits 500 ms both for a controller and for the device's reconnection. A longer wait could fail the handshake |
 | Messages | An `attach` that a rebuild has fenced, because its node was down, blames "a takeover or a release" | `ErrFenced` has one text |
