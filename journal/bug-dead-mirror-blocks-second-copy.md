@@ -9,4 +9,9 @@ When the promoted node then lost its disk, the report listed 0 of 2 writes.
 
 **Fix.** A copy asks only the reachable mirrors. The others become absent holders, which are asked when they return.
 
-**Test.** `TestSecondCopyDoesNotWaitForUnreachableFirstOwner`.
+**Regression.** An independent test of this fix stopped the second holder before the mirror returned. The mirror repaired the first holder only, and was released.
+It is now kept until each holder is repaired, has been down for `rebuild_delay`, or is in a failed region.
+
+**Cost.** A drain of that mirror waits as long, and names the holder. Just after its region's return, the removal of a dead mirror took 22 s instead of 1 to 3 s.
+
+**Tests.** `TestSecondCopyDoesNotWaitForUnreachableFirstOwner` and `TestAbsentFirstOwnerIsKeptUntilBothHoldersAreRepaired`.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -82,18 +83,24 @@ func (c *Coordinator) repairArchives(task *eventloop.Task, _ *node, groups []*gr
 	c.commitReports(task, groups, records)
 }
 
-// repairHolders accepts a nil source.
+// repairHolders accepts a nil source. It fails while an unreachable holder may still need source's blocks.
 func (c *Coordinator) repairHolders(task *eventloop.Task, g *group, report *wire.FailoverReport, source *node) error {
 	if source == nil {
 		return nil
 	}
-	for _, holder := range c.listReachableArchiveNodes(report, c.getTime()) {
+	reachable := c.listReachableArchiveNodes(report, c.getTime())
+	for _, holder := range reachable {
 		request := &wire.CopyArchivesRequest{Copies: []*wire.ArchiveCopy{{
 			Record: g.record, NewEpoch: report.NewEpoch, RepairNodes: []string{source.record.Name}, IsRepairOnly: true,
 		}}}
 		response, err := c.callNode(task, holder, &wire.NodeRequest{Kind: &wire.NodeRequest_CopyArchives{CopyArchives: request}}, fetchTimeout)
 		if err := getResultError(response, err, 0); err != nil {
 			return err
+		}
+	}
+	for _, holder := range c.listHolderNodes(report) {
+		if !slices.Contains(reachable, holder) && !c.isDownForRebuildDelay(holder) && !holder.region.isFailed() {
+			return fmt.Errorf("node %s, which keeps a copy, does not answer", holder.record.Name)
 		}
 	}
 	return nil

@@ -75,22 +75,43 @@ func TestAbsentFirstOwnerKeepsLostWrites(t *testing.T) {
 	}
 }
 
+func (c *scenario) copyCorruptVictimWithoutFirstOwner() (*node, []byte) {
+	c.cluster.Timeouts.RebuildDelay = time.Hour
+	promoted, data := c.loseInheritedVictim()
+	c.restartWithCorruptData(promoted, data)
+	c.endAllFaults()
+	c.owner.killProcess()
+	c.beginOutage(c.owner, untilEnd)
+	c.waitUntilTrue("the list has a second copy", func() bool { return c.group.record.FindReport(3).ArchiveBackup != nil })
+	for _, n := range c.nodes {
+		n.hasFlippedBit = n.hasFlippedBit || n != c.owner // Each copy has its source's damage.
+	}
+	return promoted, data
+}
+
 func TestSecondCopyDoesNotWaitForUnreachableFirstOwner(t *testing.T) {
 	runScenario(t, 3, 10*time.Second, func(c *scenario) {
-		c.cluster.Timeouts.RebuildDelay = time.Hour
-		promoted, data := c.loseInheritedVictim()
-		c.restartWithCorruptData(promoted, data)
-		c.endAllFaults()
-		c.owner.killProcess()
-		c.beginOutage(c.owner, untilEnd)
-		c.waitUntilTrue("the list has a second copy", func() bool { return c.group.record.FindReport(3).ArchiveBackup != nil })
-		for _, n := range c.nodes {
-			n.hasFlippedBit = n.hasFlippedBit || n != c.owner // Each copy has its source's damage.
-		}
+		promoted, data := c.copyCorruptVictimWithoutFirstOwner()
 		c.restoreBackup(promoted, vfs.NewMemory())
 		c.task.SleepFor(30 * time.Second)
 		c.repairCluster()
 		c.waitUntilTrue("no holder is absent", func() bool { return len(c.group.record.FindReport(3).AbsentHolders) == 0 })
+		c.requireInheritedVictim(data)
+	})
+}
+
+func TestAbsentFirstOwnerIsKeptUntilBothHoldersAreRepaired(t *testing.T) {
+	runScenario(t, 3, 10*time.Second, func(c *scenario) {
+		promoted, data := c.copyCorruptVictimWithoutFirstOwner()
+		backup := c.findNode(c.group.record.FindReport(3).ArchiveBackup.Node)
+		c.endAllFaults()
+		backup.killProcess()
+		c.beginOutage(backup, untilEnd)
+		c.task.SleepFor(20 * time.Second)
+		c.repairCluster()
+		c.waitUntilTrue("no holder is absent", func() bool { return len(c.group.record.FindReport(3).AbsentHolders) == 0 })
+		c.restoreBackup(promoted, vfs.NewMemory())
+		c.repairCluster()
 		c.requireInheritedVictim(data)
 	})
 }

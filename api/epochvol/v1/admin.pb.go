@@ -4114,7 +4114,7 @@ type UpdateDrillResponse struct {
 	Region                 string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
 	Sequence               uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	LastSurvivingWriteTime *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=last_surviving_write_time,json=lastSurvivingWriteTime,proto3" json:"last_surviving_write_time,omitempty"`
-	// What the owner had acknowledged beyond `sequence` when the drill opened; absent if it did not answer.
+	// What the owner had acknowledged beyond `sequence` when the drill opened, less what the witness holds; absent if it did not answer.
 	LostWriteCount *uint64  `protobuf:"varint,6,opt,name=lost_write_count,json=lostWriteCount,proto3,oneof" json:"lost_write_count,omitempty"`
 	LagSeconds     *float64 `protobuf:"fixed64,7,opt,name=lag_seconds,json=lagSeconds,proto3,oneof" json:"lag_seconds,omitempty"`
 	unknownFields  protoimpl.UnknownFields
