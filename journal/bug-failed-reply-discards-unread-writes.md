@@ -11,7 +11,8 @@
 | A Unix socket of that host | 0 of 16 | 1 of 16 | 3 of 16 |
 | The same, with two reads before the writes | 0 of 3 | 3 of 3 | 3 of 3 |
 
-A host whose memory was not scarce lost none.
+A host whose memory was not scarce lost none of these. An independent test of the clients lost writes without any limit: 40 to 45 of 64 writes of 64 KiB at a node,
+and up to 288 of 2,000 writes of 512 bytes through `attach`. A half-close lost none.
 
 **Cause.** The server does not read a throttled connection, and ends it when a reply fails. A host reads on once it notices the close during a write's prepayment, but a reply can fail first. It also prepays a closed client's reads.
 

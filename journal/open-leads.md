@@ -8,8 +8,10 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 | Interim standby | From the code only: writes that only a slow interim standby holds can still delay a failover | The hedge has no second source for them |
 | Full nodes | From the code only: a write that no follower confirms for 3 s enters a full standby's reserve. If it exceeds 3% of that node, the node's own volumes get `ENOSPC` | The reserve includes the owners' margin |
 | Reports | A failback's new owner lost its disk within a second of the move, while another node of its region was draining. The volume got a new generation and an open report, although no write was missing | No mirror was synchronized yet |
-| Resize | Repeated in 2 of 3 trials, and 0 of 2 controls: if the owner is paused just after `volume resize` returns, new connections to `attach` get the old size for about 4 s, and keep it until they reconnect | `OpenExport` in `internal/attach/device.go` waits 500 ms both for a controller and for the device's reconnection. A longer wait could fail the handshake |
 | Messages | An `attach` that a rebuild has fenced, because its node was down, blames "a takeover or a release" | `ErrFenced` has one text |
+| Hosts | After a pause of 45 s, `attachment serve` closed two healthy clients for a timeout, and fio failed | The 30 s of an incomplete request or reply also pass while the server is paused |
+| Slow links | After the links fell to 2 MB/s and a remote node was isolated, one volume answered no write for 46 s behind a write of 32 MiB | Unknown |
+| Returns | Once, all volumes were `protected` with synchronized mirrors only 42 s after their region was `active` | Unknown |
 | Transfers | From the code only: a recovery that fetches a large record may wait behind background transfers from the same source | `hasTurn` has no priorities |
 | Memory | Under a cap of 1 GiB, with the cluster and fio on three cores, one run of 8 s with 24 connections and large requests took 102 s | The backoff of a stock client's TCP after a pause has dropped input |
 
