@@ -6,6 +6,6 @@
 
 **Cause.** The removal of the lost store ended only once the owner served, which needed a lease from that same node. The exception for this cycle required that the record count no other remote follower, and it counted the dead standby.
 
-**Fix.** The exception also applies if the counted followers have timed out or their region has failed. As before, the owner must first have applied the removal, and the floor rises to the fork.
+**Fix.** The exception also applies if the counted followers have timed out or their region has failed. As before, the owner must first have applied the removal. The floor must already cover the fork, since [raising it was a regression](bug-raised-floor-confirms-unreplicated-write.md).
 
 **Test.** The case "empty disk" of `TestForcedOwnerServesOnceItsWitnessReturns` fails without the fix.

@@ -248,3 +248,7 @@ An independent review found that two tests had lost coverage.
 
 - `TestFailureOfAnyOperation` let the store continue after `ENOSPC` from any open, allocation or sync of a directory. It now accepts that only during the creation of a segment.
 - `unpinStandby` no longer left a standby that stays full and unpinned. `TestFailoverReadsTheUnpinnedRangesOfAFullStandby` and `TestForcedPromotionDoesNotServeAStalledCatchUp` have one again.
+
+## Advice after a forced promotion
+
+An independent review found that `TestPromotionIsNotAdvisedWithoutNodeInSecondRegion` had come to check the blocked reason only once after the promotion. It again checks every 100 ms for 10 s that no promotion is advised. It first waits for the text about the lease instead of "recovery waits", because the working owner no longer times out, so no recovery starts.

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -112,9 +114,7 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 				replaced = c.nodes[follower.Member.Node] // An old disk still shortens the backfill.
 			}
 		case n == nil && c.areCountedRemoteStoresLost(g.record, p.now):
-			// The owner cannot serve until this node is named again. An earlier epoch may have confirmed up to the fork.
-			edit.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_RETIRED
-			edit.record.Floor = max(g.floor, g.record.GetFork())
+			planRetirementWithoutLease(g, follower, &edit)
 		}
 	}
 	c.planOptionalCopy(g, status, &edit, p)
@@ -148,6 +148,20 @@ func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planP
 		return nil
 	}
 	return edit.record
+}
+
+// planRetirementWithoutLease ends the removal of follower's lost store, since the owner cannot serve until that node
+// is named again. The store may have confirmed up to the fork in an earlier epoch, so the floor must cover the fork.
+// A restarted owner takes the floor as confirmed, so it is not raised while a counted follower can still confirm the fork.
+func planRetirementWithoutLease(g *group, follower *wire.Follower, edit *recordEdit) {
+	counted := cmp.Or(g.record.FindCountedFollower(wire.Role_ROLE_STANDBY), g.record.FindCountedFollower(wire.Role_ROLE_WITNESS))
+	if counted != nil && g.floor < g.record.GetFork() {
+		g.blockedReason = fmt.Sprintf("the owner waits for another region to confirm its writes through sequence %d, "+
+			"and node %s has lost its store. Start %s", g.record.GetFork(), follower.Member.Node, counted.Member.Node)
+		return
+	}
+	edit.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_RETIRED
+	edit.record.Floor = max(g.floor, g.record.GetFork())
 }
 
 // areCountedRemoteStoresLost reports whether record counts no standby or witness that may still grant a lease.

@@ -36,6 +36,10 @@ func (c *scenario) waitUntilBlockedReason(expectedText string) {
 // requireNoPromotionAdvice waits until the recovery is blocked, and then checks its reason for duration.
 func (c *scenario) requireNoPromotionAdvice(duration time.Duration) {
 	c.waitUntilBlockedReason("recovery waits")
+	c.requireNoPromotionAdviceFor(duration)
+}
+
+func (c *scenario) requireNoPromotionAdviceFor(duration time.Duration) {
 	for end := c.now + duration; c.now < end; c.task.SleepFor(100 * time.Millisecond) {
 		if reason := c.getListedVolume().GetBlockedReason(); strings.Contains(reason, "promote") {
 			c.reportFailure("the blocked reason is %q, expected no advice to promote", reason)

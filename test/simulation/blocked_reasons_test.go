@@ -40,7 +40,8 @@ func TestPromotionIsNotAdvisedWithoutNodeInSecondRegion(t *testing.T) {
 			c.reportFailure("the preview's unavailable_reason is %q, expected it to contain %q", reason, leaseWaitText)
 		}
 		c.requireSuccess(c.promoteGroup(c.task, c.group, true))
-		c.task.SleepFor(10 * time.Second)
+		c.waitUntilBlockedReason(leaseWaitText)
+		c.requireNoPromotionAdviceFor(10 * time.Second)
 		c.requireBlockedReason("Start " + c.witness.name)
 	})
 }
