@@ -18,3 +18,10 @@ A flush trusts `confirmed`, even if no remote store holds those writes now. Two 
 
 - `TestFlushWaitsForInheritedWriteWhileStandbyIsSuspended`: the record does not count a suspended standby, so the floor still rises. a044907 does the same.
 - `TestFlushWaitsForWriteThatOnlyEmptiedWitnessConfirmed`: the witness confirms the write and then loses its disk. This needs no restart and no raised floor.
+
+## Failed attempts
+
+- **Hold a synchronous flush or FUA write while the volume is `exposed` and no remote copy is proven.** This fixed the second test. It missed the first, where the emptied node is an unheard standby and the protection is `unknown`. It also stalled a flush whose writes the absent standby held, in a synchronous variant of `TestCopyOfUnheardStandbyCountsAfterDrain`: a new owner cannot tell what an unheard follower holds.
+- **Let a restarted owner start from its own horizon instead of the floor.** This fixed neither test. In the first, the mirror is promoted, and its initial `confirmed` comes from the floor too. The second involves no floor.
+
+The first case needs a bound for forks that the record stores apart from the floor, which changes the format. The second needs an owner that knows what each absent follower holds.
