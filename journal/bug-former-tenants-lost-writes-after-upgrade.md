@@ -15,3 +15,6 @@
 **Limit.** An API call without a `request_id` has no event; the command line and the Go client always send one. Such a change is found only if it followed the failover, through the incident. The hour is an assumed bound for the fence of an update and the difference between controllers' clocks.
 
 **Tests.** `TestTenantsAccessToReportOfFormatVersion2` failed without the fix. `TestEventsProveThatTenantIsUnchanged` covers the evidence. On real processes upgraded from a044907, the new tenant is refused, and an unchanged tenant still exports.
+
+**A fault of this fix.** A review found that the migration cleared the mark of a lossless report, which can later become that of a loss.
+It now keeps the mark (`TestUpgradeKeepsTheFormerTenantMarkOfALosslessReport`).

@@ -13,3 +13,7 @@
 **Cost.** The holders read those lists once, 32 at a time. No data goes to the controller. The refusal cannot know whether the dead node really has the write.
 
 **Tests.** `TestRemovalRefusesMirrorWithOnlyIntactLostWrite` failed without the fix. `TestRemovalAcceptsDeadMirrorIfLostWritesAreIntact` covers the ordinary case. Both cases pass on real processes.
+
+**Two faults of this fix.** An independent test found that the check called the paused node that it was removing, and so timed out instead of refusing.
+It also named the group's first volume, and refused for the write of a deleted one. `TestRemovalDoesNotCallTheUnreachableHolderThatItRemoves` and
+`TestCorruptWriteIsFoundOnlyForAnExistingVolume` cover their fixes.

@@ -129,7 +129,7 @@ func (c *Coordinator) ListLostWrites(task *eventloop.Task, request *epochvolv1.L
 	response := &epochvolv1.ListLostWritesResponse{}
 	loss := findVolumeLoss(report, volume.Id)
 	if (loss == nil || loss.WriteCount > 0) && !c.isArchiveLostBeforeBackup(report) {
-		page, err := c.readArchivePage(task, g, report, request)
+		page, err := c.readArchivePage(task, g, report, c.listArchiveNodes(report), request)
 		if err != nil {
 			return nil, err
 		}
@@ -154,8 +154,10 @@ func (c *Coordinator) ListLostWrites(task *eventloop.Task, request *epochvolv1.L
 	return response, nil
 }
 
-// readArchivePage asks the nodes that have the report's lost writes in turn, until the page has no corrupt write.
-func (c *Coordinator) readArchivePage(task *eventloop.Task, g *group, report *wire.FailoverReport, request *epochvolv1.ListLostWritesRequest) (*wire.ArchivePage, error) {
+// readArchivePage asks sources for the report's lost writes in turn, until the page has no corrupt write.
+func (c *Coordinator) readArchivePage(
+	task *eventloop.Task, g *group, report *wire.FailoverReport, sources []*node, request *epochvolv1.ListLostWritesRequest,
+) (*wire.ArchivePage, error) {
 	var names []string
 	for _, holder := range report.ListArchiveHolders() {
 		names = append(names, holder.Node)
@@ -163,7 +165,7 @@ func (c *Coordinator) readArchivePage(task *eventloop.Task, g *group, report *wi
 	err := createError(connect.CodeFailedPrecondition,
 		"the lost writes were saved on node %s, whose store is lost or whose region has failed", strings.Join(names, " and "))
 	var reachable, unreachable []*node
-	for _, n := range c.listArchiveNodes(report) {
+	for _, n := range sources {
 		// A report can be complete before its region has changed from failed to resyncing.
 		if n.isReachable(c.getTime()) {
 			reachable = append(reachable, n)

@@ -40,11 +40,11 @@ func TestPageWithTooFewLostWritesIsRefused(t *testing.T) {
 	}
 	runModelCommand(m, func(c *Coordinator, task *eventloop.Task, request *epochvolv1.ListLostWritesRequest) (any, error) {
 		g, report := c.listGroups()[0], &wire.FailoverReport{Fork: 2, LostWriteCount: 1, OldOwner: first.getMember()}
-		if page, err := c.readArchivePage(task, g, report, request); connect.CodeOf(err) != connect.CodeDataLoss {
+		if page, err := c.readArchivePage(task, g, report, c.listArchiveNodes(report), request); connect.CodeOf(err) != connect.CodeDataLoss {
 			return nil, fmt.Errorf("one holder: page={%v} code=%s, expected data_loss", page, connect.CodeOf(err))
 		}
 		report.ArchiveBackup = second.getMember()
-		page, err := c.readArchivePage(task, g, report, request)
+		page, err := c.readArchivePage(task, g, report, c.listArchiveNodes(report), request)
 		if err == nil && len(page.Records) != 1 {
 			err = fmt.Errorf("two holders: page={%v}, expected the second holder's write", page)
 		}

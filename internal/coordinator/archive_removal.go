@@ -41,20 +41,31 @@ func (c *Coordinator) verifyRemainingArchives(task *eventloop.Task, n *node) err
 
 func (c *Coordinator) verifyRemainingArchive(task *eventloop.Task, n *node, g *group, report *wire.FailoverReport) error {
 	request := &epochvolv1.ListLostWritesRequest{Name: cmp.Or(g.record.Volumes...).GetName()}
+	sources := slices.DeleteFunc(c.listArchiveNodes(report), func(source *node) bool { return source == n && !n.isReachable(c.getTime()) })
 	for {
-		page, err := c.readArchivePage(task, g, report, request)
+		page, err := c.readArchivePage(task, g, report, sources, request)
 		if err != nil || len(page.Records) == 0 {
 			return err
 		}
-		if len(page.CorruptSequences) > 0 {
+		if volume, sequence := findCorruptWrite(g.record, page); volume != nil {
 			return createError(connect.CodeFailedPrecondition,
 				"node %s may have the only intact copy of the write with sequence %d that volume %s lost in the failover to epoch %d: "+
 					"start and drain it, or give that write up with --abandon-lost-writes",
-				n.record.Name, page.CorruptSequences[0], request.Name, report.NewEpoch)
+				n.record.Name, sequence, volume.Name, report.NewEpoch)
 		}
 		request.AfterSequence = page.Records[len(page.Records)-1].Sequence
 		if request.AfterSequence >= page.Range.End {
 			return nil
 		}
 	}
+}
+
+// findCorruptWrite returns the volume and the sequence of the first corrupt write of page whose volume exists, or nil.
+func findCorruptWrite(record *wire.GroupRecord, page *wire.ArchivePage) (*wire.VolumeRecord, uint64) {
+	for _, write := range page.Records {
+		if volume := record.FindVolumeByID(write.VolumeId); volume != nil && slices.Contains(page.CorruptSequences, write.Sequence) {
+			return volume, write.Sequence
+		}
+	}
+	return nil, 0
 }

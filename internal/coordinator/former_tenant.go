@@ -56,7 +56,7 @@ func (c *Coordinator) findReportTenant(record *wire.GroupRecord, report *wire.Fa
 func (c *Coordinator) planReportTenant(edit *recordEdit, index int) {
 	if edit.record.Reports[index].Tenant == nil && c.hasFormatVersion(3) {
 		next := edit.editRecord().Reports[index]
-		next.HasFormerTenantWrites = c.mayHaveFormerTenantWrites(edit.record, next)
+		next.HasFormerTenantWrites = next.HasFormerTenantWrites || c.mayHaveFormerTenantWrites(edit.record, next)
 		next.Tenant = new(c.findReportTenant(edit.record, next))
 	}
 }

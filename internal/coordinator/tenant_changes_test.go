@@ -48,3 +48,13 @@ func TestEventsProveThatTenantIsUnchanged(t *testing.T) {
 		}
 	}
 }
+
+func TestUpgradeKeepsTheFormerTenantMarkOfALosslessReport(t *testing.T) {
+	c := &Coordinator{}
+	c.cluster = &wire.ClusterRecord{FormatVersion: 3}
+	edit := recordEdit{record: &wire.GroupRecord{Reports: []*wire.FailoverReport{{HasFormerTenantWrites: true}}}}
+	c.planReportTenant(&edit, 0)
+	if report := edit.record.Reports[0]; report.Tenant == nil || !report.HasFormerTenantWrites {
+		t.Errorf("the report is {%v}, expected a tenant and has_former_tenant_writes", report)
+	}
+}

@@ -33,7 +33,7 @@ func (c *Coordinator) countVolumeLosses(task *eventloop.Task, g *group, report *
 	var losses []*wire.VolumeLoss
 	request := &epochvolv1.ListLostWritesRequest{}
 	for {
-		page, err := c.readArchivePage(task, g, report, request)
+		page, err := c.readArchivePage(task, g, report, c.listArchiveNodes(report), request)
 		if err != nil && connect.CodeOf(err) != connect.CodeDataLoss {
 			return
 		}

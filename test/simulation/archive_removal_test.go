@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 // drainDeadFirstOwner returns the region without the owner of epoch 1.
@@ -48,5 +50,27 @@ func TestRemovalAcceptsDeadMirrorIfLostWritesAreIntact(t *testing.T) {
 		c.requireSuccess(c.removeOldOwner(false))
 		c.requireInheritedVictim(data)
 		c.addRemovedNode(c.task, c.owner)
+	})
+}
+
+func TestRemovalDoesNotCallTheUnreachableHolderThatItRemoves(t *testing.T) {
+	runScenario(t, 3, 10*time.Second, func(c *scenario) {
+		c.blockRemoteLog()
+		data := c.writeVictim()
+		c.failHomeRegion()
+		c.repairCluster()
+		c.waitUntilTrue("the mirror is released", func() bool { return !c.group.record.FindReport(2).RetainsMirrorArchive })
+		c.restartWithCorruptData(c.findNode(c.group.record.FindReport(2).ArchiveBackup.Node), data)
+		c.drainDeadFirstOwner()
+		c.network.isCallLost = func(n *node, request *wire.NodeRequest) bool {
+			if n == c.owner && request.GetArchive() != nil {
+				c.reportFailure("the removal has called node %s, which would block it if that node were paused", n.name)
+			}
+			return false
+		}
+		if err := c.removeOldOwner(false); err == nil || !strings.Contains(err.Error(), "only intact copy") {
+			c.reportFailure("the removal returned %v, expected a refusal for the only intact copy", err)
+		}
+		c.network.isCallLost = nil
 	})
 }
