@@ -12,5 +12,5 @@
 The drill closes when the standby has caught up and the witness is released.
 
 **Tests.** `TestDrillOpensOnWitnessThatHoldsTheOnlyRemoteCopy` fails without the fix. `TestDrillsStayCompleteWhileTheStandbyReplacesTheWitnessCopy` covers the link's return.
-No test reaches the check of the sequence: the witness is released about 4 s after the standby is complete, and a status expires after 3 s.
+No test reaches the check of the witness's sequence: the witness is released about 4 s after the standby is complete, and a status expires after 3 s.
 `TestDrillRefusesStandbyThatHasReceivedNothing` still requires the empty standby's refusal. It now accepts a drill with every write on the witness.

@@ -159,7 +159,7 @@ func (c *Coordinator) UpdateDrill(task *eventloop.Task, request *epochvolv1.Upda
 	case err != nil:
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	case reply.Drill.GetSequence() < minSequence:
-		// The witness has dropped its copy since the owner's status. The drill expires if this call fails.
+		// The standby is empty, or the witness has dropped its copy since the owner's status. The drill expires if this call fails.
 		closing := &wire.DrillRequest{GroupId: record.Id, DrillId: request.DrillId}
 		_, _ = c.callNode(task, drillNode, &wire.NodeRequest{Kind: &wire.NodeRequest_Drill{Drill: closing}}, pollTimeout)
 		return nil, createIncompleteReplicaError(drillNode)
@@ -200,6 +200,8 @@ func (c *Coordinator) selectDrillNode(g *group, request *epochvolv1.UpdateDrillR
 		return nil, 0, createError(connect.CodeUnavailable, "the standby of %s is unreachable", request.Target)
 	case needsWitness:
 		return nil, 0, createIncompleteReplicaError(standby)
+	case isOpening && max(g.floor, status.GetConfirmed()) > 0:
+		return standby, 1, nil // The standby may lag behind the witness, but an empty one is no copy.
 	}
 	return standby, 0, nil
 }

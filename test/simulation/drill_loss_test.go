@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -120,6 +121,19 @@ func TestDrillsStayCompleteWhileTheStandbyReplacesTheWitnessCopy(t *testing.T) {
 		}
 		if lastNode != c.standby.name {
 			c.reportFailure("the last drill opened on node %q, expected %s", lastNode, c.standby.name)
+		}
+	})
+}
+
+func TestDrillRefusesEmptyStandbyWhileOwnerIsSilent(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.createVolumeOnlyAtWitness()
+		c.owner.killProcess()
+		c.beginOutage(c.owner, untilEnd)
+		c.task.SleepFor(5 * time.Second)
+		response, err := c.updateDrill(&epochvolv1.UpdateDrillRequest{Target: "second"})
+		if err == nil || !strings.Contains(err.Error(), "not complete") {
+			c.reportFailure("the drill returned {%v} and err=%v, expected the refusal of an incomplete replica", response, err)
 		}
 	})
 }
