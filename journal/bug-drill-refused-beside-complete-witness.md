@@ -1,4 +1,4 @@
-# Drills were refused while only the witness had a remote copy
+# Drills are refused while only the witness had a remote copy
 
 **Found by** an independent test of the clients.
 
@@ -8,9 +8,8 @@
 
 **Failed attempt.** Asking the standby what the relay had delivered changed nothing, since no relay runs.
 
-**Fix.** The drill opens on that witness. It is refused if its sequence is below the owner's last confirmed one, which means that the witness has dropped its copy meanwhile.
-The drill closes when the standby has caught up and the witness is released.
+**Second attempt, undone.** b500d44 opened the drill on that witness. An independent test then held a drill on a half-full witness while it overwrote the volume.
+Rebalancing moves a witness at 87%, but drills close only at 89%, so an empty node replaced the only remote copy in 3 of 3 runs. The estimated recovery rose from 10 s to 73 to 154 s.
+A drill must not weaken a volume's protection, so the refusal is the lesser fault.
 
-**Tests.** `TestDrillOpensOnWitnessThatHoldsTheOnlyRemoteCopy` fails without the fix. `TestDrillsStayCompleteWhileTheStandbyReplacesTheWitnessCopy` covers the link's return.
-No test reaches the check of the witness's sequence: the witness is released about 4 s after the standby is complete, and a status expires after 3 s.
-`TestDrillRefusesStandbyThatHasReceivedNothing` still requires the empty standby's refusal. It now accepts a drill with every write on the witness.
+**Tests.** `TestDrillOpensOnWitnessThatHoldsTheOnlyRemoteCopy` is marked as expected to fail. `TestDrillsStayCompleteWhileTheStandbyReplacesTheWitnessCopy` covers the link's return.

@@ -133,21 +133,29 @@ func (c *Coordinator) UpdateDrill(task *eventloop.Task, request *epochvolv1.Upda
 		return nil, createError(connect.CodeInvalidArgument, "a drill needs an ID other than 0, and a lifetime of at most %s between renewals", maxDrillLifetime)
 	}
 	record := g.record
-	owner, isOpening := c.findStore(record.Owner), lifetime > 0 && !request.IsRenewal
-	drillNode, minSequence, err := c.selectDrillNode(g, request, isOpening)
-	if err != nil {
-		return nil, err
+	standby, owner := c.findStore(record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember()), c.findStore(record.Owner)
+	if request.Node != "" {
+		standby = c.nodes[request.Node] // The drill stays on its node when the group gets another standby.
+	}
+	if !standby.isReachable(c.getTime()) {
+		return nil, createError(connect.CodeUnavailable, "the standby of %s is unreachable", request.Target)
 	}
 	// A new drill keeps the volumes and sizes of the node's record.
-	hasRecord := func() bool { return c.hasApplied(drillNode, record.Revision) }
+	hasRecord := func() bool { return c.hasApplied(standby, record.Revision) }
+	isOpening, status := lifetime > 0 && !request.IsRenewal, c.getStatus(g, c.getTime())
+	if isOpening && status.GetIsWitnessComplete() && status.GetConfirmed() > 0 && !status.GetIsStandbyComplete() {
+		// The floor may be too old to show this. A failover would promote the witness.
+		return nil, createIncompleteReplicaError(standby)
+	}
+	hasConfirmedWrites := max(g.floor, status.GetConfirmed()) > 0
 	if isOpening && !task.WaitUntil(&c.stateChanged, pollTimeout, hasRecord) {
-		return nil, createError(connect.CodeUnavailable, "node %s does not have the group's record yet", drillNode.record.Name)
+		return nil, createError(connect.CodeUnavailable, "the standby of %s does not have the group's record yet", request.Target)
 	}
 	drill := &wire.DrillRequest{GroupId: record.Id, DrillId: request.DrillId, LifetimeNanoseconds: int64(lifetime), IsRenewal: request.IsRenewal}
 	var reply, ownerReply *wire.NodeResponse
 	task.RunParallel(2, 2, func(task *eventloop.Task, index int) {
 		if index == 0 {
-			reply, err = c.callNode(task, drillNode, &wire.NodeRequest{Kind: &wire.NodeRequest_Drill{Drill: drill}}, pollTimeout)
+			reply, err = c.callNode(task, standby, &wire.NodeRequest{Kind: &wire.NodeRequest_Drill{Drill: drill}}, pollTimeout)
 		} else if !request.IsRenewal && owner.isReachable(c.getTime()) {
 			// Without an answer the loss is reported as unknown.
 			ownerReply, _ = c.callNode(task, owner, &wire.NodeRequest{Kind: &wire.NodeRequest_Synchronize{Synchronize: &wire.SynchronizeRequest{GroupIds: []uint64{record.Id}}}}, pollTimeout)
@@ -158,18 +166,18 @@ func (c *Coordinator) UpdateDrill(task *eventloop.Task, request *epochvolv1.Upda
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	case err != nil:
 		return nil, connect.NewError(connect.CodeUnavailable, err)
-	case reply.Drill.GetSequence() < minSequence:
-		// The standby is empty, or the witness has dropped its copy since the owner's status. The drill expires if this call fails.
+	case isOpening && hasConfirmedWrites && reply.Drill.GetSequence() == 0:
+		// The standby may lag behind the witness, but an empty one is no copy. The drill expires if this call fails.
 		closing := &wire.DrillRequest{GroupId: record.Id, DrillId: request.DrillId}
-		_, _ = c.callNode(task, drillNode, &wire.NodeRequest{Kind: &wire.NodeRequest_Drill{Drill: closing}}, pollTimeout)
-		return nil, createIncompleteReplicaError(drillNode)
+		_, _ = c.callNode(task, standby, &wire.NodeRequest{Kind: &wire.NodeRequest_Drill{Drill: closing}}, pollTimeout)
+		return nil, createIncompleteReplicaError(standby)
 	}
 	response := &epochvolv1.UpdateDrillResponse{
-		Uris: map[string]string{}, Group: record.Name, Node: drillNode.record.Name, Region: drillNode.region.name,
+		Uris: map[string]string{}, Group: record.Name, Node: standby.record.Name, Region: standby.region.name,
 		Sequence: reply.Drill.GetSequence(), LastSurvivingWriteTime: wire.ConvertTime(reply.Drill.GetUnixNanoseconds()),
 	}
 	for _, volume := range record.Volumes {
-		response.Uris[volume.Name] = c.formatURI(drillNode.record.Name, volume.GetDrillExportName(request.DrillId))
+		response.Uris[volume.Name] = c.formatURI(standby.record.Name, volume.GetDrillExportName(request.DrillId))
 	}
 	for _, status := range ownerReply.GetStatus().GetGroups() {
 		if status.IsServing {
@@ -178,32 +186,6 @@ func (c *Coordinator) UpdateDrill(task *eventloop.Task, request *epochvolv1.Upda
 		}
 	}
 	return response, nil
-}
-
-// selectDrillNode returns the node of a drill, and the lowest sequence at which it may open there.
-// A drill opens on the follower that a failover would promote.
-func (c *Coordinator) selectDrillNode(g *group, request *epochvolv1.UpdateDrillRequest, isOpening bool) (*node, uint64, error) {
-	now := c.getTime()
-	status := c.getStatus(g, now)
-	// The record's floor may be too old to show this.
-	needsWitness := isOpening && status.GetIsWitnessComplete() && status.GetConfirmed() > 0 && !status.GetIsStandbyComplete()
-	witness := c.findStore(g.record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember())
-	if needsWitness && request.Node == "" && witness.isReachable(now) {
-		return witness, status.Confirmed, nil
-	}
-	standby := c.findStore(g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember())
-	if request.Node != "" {
-		standby = c.nodes[request.Node] // The drill stays on its node when the group gets another standby.
-	}
-	switch {
-	case !standby.isReachable(now):
-		return nil, 0, createError(connect.CodeUnavailable, "the standby of %s is unreachable", request.Target)
-	case needsWitness:
-		return nil, 0, createIncompleteReplicaError(standby)
-	case isOpening && max(g.floor, status.GetConfirmed()) > 0:
-		return standby, 1, nil // The standby may lag behind the witness, but an empty one is no copy.
-	}
-	return standby, 0, nil
 }
 
 func createIncompleteReplicaError(n *node) error {

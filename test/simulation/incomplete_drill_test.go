@@ -7,6 +7,7 @@ import (
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -19,16 +20,14 @@ func TestDrillRefusesStandbyThatHasReceivedNothing(t *testing.T) {
 				c.blockSessions(func(from *endpoint) bool { return c.isOwnerSession(from) && !c.isStandbyOwnerSession(from) })
 				c.moveToWitness()
 				c.waitUntilTrue("the witness is the standby", func() bool { return c.findFollower(wire.Role_ROLE_STANDBY) == c.witness })
+				if floor := c.group.record.Floor; floor != 2 {
+					c.reportFailure("the record of the new standby has floor=%d, expected 2", floor)
+				}
 				c.task.SleepFor(delay)
-				response, err := c.updateDrill(&epochvolv1.UpdateDrillRequest{Target: "first", Node: c.witness.name})
+				response, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).UpdateDrill,
+					&epochvolv1.UpdateDrillRequest{Target: "first", DrillId: 1, LifetimeSeconds: 10})
 				if err == nil || !strings.Contains(err.Error(), "not complete") {
 					c.reportFailure("the drill returned {%v} and err=%v, expected the refusal of an incomplete replica", response, err)
-				}
-				// The former standby is now the witness, and holds both writes.
-				response, err = c.updateDrill(&epochvolv1.UpdateDrillRequest{Target: "first"})
-				isRefused := err != nil && strings.Contains(err.Error(), "not complete")
-				if !isRefused && (response.GetNode() != c.standby.name || response.GetSequence() != 2) {
-					c.reportFailure("the drill returned {%v} and err=%v, expected a refusal or sequence=2 on %s", response, err, c.standby.name)
 				}
 			})
 		})
