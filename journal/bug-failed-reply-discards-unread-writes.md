@@ -17,10 +17,12 @@ and up to 288 of 2,000 writes of 512 bytes through `attach`. A half-close lost n
 **Cause.** The server does not read a throttled connection, and ends it when a reply fails. A host reads on once it notices the close during a write's prepayment, but a reply can fail first. It also prepays a closed client's reads.
 
 A shared attachment has a second trigger. The reconnection that cancels a prepayment checks each writing client, and `ConfirmOpen` ends a closed one, even if its input is still being read.
-With shared attachments among its cases, `TestDisconnectKeepsLimitedWrites` failed in two of four series of ten runs on overloaded cores. An instrumented build showed this trigger in 1 of 468 shared cases, and in 0 of 468 exclusive ones.
-That test therefore covers only exclusive attachments. No test forces this race, and it has not been seen on a local cluster.
+Before it controlled this race, `TestDisconnectKeepsLimitedWrites` failed in two of four series of ten runs on overloaded cores. An instrumented build showed this trigger in 1 of 468 shared cases, and in 0 of 468 exclusive ones.
+That test's mock owner now blocks the reconnection until the proxy has read the `DISC`. The race has not been seen on a local cluster.
 
 **Not fixed.** The server would have to execute a closed client's input after a failed reply, before it knows whether a `DISC` follows. Every killed client's buffered requests would then use the volume's limits,
 which [blocked an attachment for 62 s](bug-killed-pipelining-client-blocks-attachment.md) in a related attempt. It also affects the order of a closed client's writes and its successor's, and was not attempted.
 
-**Test.** `TestFailedReplyKeepsUnreadWrites` is marked as expected to fail.
+**Test.** `TestFailedReplyKeepsUnreadWrites` and `TestReconnectionKeepsUnreadWrites` are marked as expected to fail. The latter forces the second trigger: a read's prepayment keeps a write unread until the reconnection.
+It kept its writes in one run of a build whose `ConfirmOpen` does not end the connection. That change's other effects are untested.
+Both tests and `TestDisconnectKeepsLimitedWrites` kept their results in 300 runs under the race detector on overloaded cores.

@@ -9,4 +9,4 @@
 **Fix.** The attempt was undone. All six writes take effect in two runs, over both kinds of socket, shared or exclusive.
 A failed reply [can still discard writes](bug-failed-reply-discards-unread-writes.md) in other cases.
 
-**Test.** `TestDisconnectKeepsLimitedWrites` fails without the fix, on exclusive attachments. The attempt's own test had sent only one write, so no reply preceded its `DISC`.
+**Test.** `TestDisconnectKeepsLimitedWrites` fails without the fix, on shared and exclusive attachments. The attempt's own test had sent only one write, so no reply preceded its `DISC`.

@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +32,8 @@ const minThrottledBytes = 24 << 10
 type largeWriteBackend struct {
 	nbd.Backend
 	throttled chan func()
+	// handshakeMutex blocks each handshake while a test holds its write lock.
+	handshakeMutex *sync.RWMutex
 }
 
 type largeWriteExport struct {
@@ -38,6 +42,8 @@ type largeWriteExport struct {
 }
 
 func (b largeWriteBackend) OpenExport(ctx context.Context, name string, info nbd.ClientInfo, disconnect func()) (nbd.Export, error) {
+	b.handshakeMutex.RLock()
+	defer b.handshakeMutex.RUnlock()
 	export, err := b.Backend.OpenExport(ctx, name, info, disconnect)
 	return largeWriteExport{export, b.throttled}, err
 }
@@ -50,19 +56,72 @@ func (e largeWriteExport) ThrottleRequest(_ nbd.Command, length uint32, resume f
 	return false
 }
 
+// inputObserver is the backend of a proxy with one client, and records the progress of that client's input.
+type inputObserver struct {
+	nbd.Backend
+	peers          chan nbd.Peer
+	submittedCount atomic.Int64
+}
+
+type observedExport struct {
+	*export
+	observer *inputObserver
+}
+
+func (o *inputObserver) OpenExport(ctx context.Context, name string, info nbd.ClientInfo, disconnect func()) (nbd.Export, error) {
+	opened, err := o.Backend.OpenExport(ctx, name, info, disconnect)
+	if err != nil {
+		return nil, err
+	}
+	return observedExport{opened.(*export), o}, nil
+}
+
+func (e observedExport) SetPeer(peer nbd.Peer) {
+	e.export.SetPeer(peer)
+	e.observer.peers <- peer
+}
+
+func (e observedExport) SubmitRequest(request *nbd.Request) {
+	e.export.SubmitRequest(request)
+	e.observer.submittedCount.Add(1)
+}
+
 // limitedAttachment is that of the limited volume db, on a host whose memory is scarce.
 type limitedAttachment struct {
-	proxy     *Proxy
-	volume    *nbdtest.Volume
-	ownerURI  string
-	throttled chan func()
+	proxy          *Proxy
+	volume         *nbdtest.Volume
+	ownerURI       string
+	throttled      chan func()
+	handshakeMutex *sync.RWMutex
 }
 
 func startLimitedAttachment(t *testing.T, options client.AttachOptions, address string, isRemote bool) limitedAttachment {
+	return startConfiguredAttachment(t, options, address, func(_ *Opener, proxy *Proxy) {
+		if isRemote {
+			nbdtest.RequireSuccess(t, proxy.listener.Close())
+			proxy.listener = nbdtest.OpenRemoteListener(t)
+			proxy.URI = nbd.URI{Address: proxy.listener.Addr().String(), ExportName: proxy.target.Name}.String()
+		}
+	})
+}
+
+func startObservedAttachment(t *testing.T, isShared bool, address string) (limitedAttachment, *inputObserver) {
+	observer := &inputObserver{peers: make(chan nbd.Peer, 1)}
+	return startConfiguredAttachment(t, client.AttachOptions{IsShared: isShared}, address, func(opener *Opener, proxy *Proxy) {
+		if proxy.target.Name == "db" {
+			observer.Backend = backend{proxy.Device, isShared, opener.budget, newRequestQueue(), &unansweredWrites{}}
+			opener.createServer(proxy, getQualifiedName(proxy.Device), nbd.ServerOptions{Backend: observer, SharedBudget: opener.budget})
+		}
+	}), observer
+}
+
+// startConfiguredAttachment calls configureProxy for each of the host's proxies, before it serves clients.
+func startConfiguredAttachment(t *testing.T, options client.AttachOptions, address string, configureProxy func(*Opener, *Proxy)) limitedAttachment {
 	const maxOwnerConnectionCount, maxRequestBytes = 32, 256 << 20
 	controller, owner, throttled := nbdtest.StartController(t), nbdtest.NewBackend(), make(chan func(), maxOwnerConnectionCount)
+	handshakeMutex := &sync.RWMutex{}
 	server := nbdtest.StartServer(t, nbd.ServerOptions{
-		Backend: largeWriteBackend{owner, throttled}, Limits: nbd.Limits{MaxConnectionCount: maxOwnerConnectionCount},
+		Backend: largeWriteBackend{owner, throttled, handshakeMutex}, Limits: nbd.Limits{MaxConnectionCount: maxOwnerConnectionCount},
 	})
 	opener := createOpener(t, controller)
 	opener.budget = nbd.NewSharedBudget(maxRequestBytes, maxRequestBytes/2)
@@ -75,11 +134,7 @@ func startLimitedAttachment(t *testing.T, options client.AttachOptions, address 
 		})
 		proxy, err := opener.OpenProxy(t.Context(), Target{Name: name, Address: address}, options)
 		nbdtest.RequireSuccess(t, err)
-		if isRemote {
-			nbdtest.RequireSuccess(t, proxy.listener.Close())
-			proxy.listener = nbdtest.OpenRemoteListener(t)
-			proxy.URI = nbd.URI{Address: proxy.listener.Addr().String(), ExportName: name}.String()
-		}
+		configureProxy(opener, proxy)
 		serving.Go(func() { _ = proxy.ServeClients(t.Context()) })
 		return proxy
 	}
@@ -93,7 +148,15 @@ func startLimitedAttachment(t *testing.T, options client.AttachOptions, address 
 	nbdtest.WaitUntil(t, "the host's memory was scarce", opener.budget.IsMemoryScarce)
 
 	volume := nbdtest.NewVolume(nbd.MaxPayloadBytes)
-	return limitedAttachment{attachVolume("db", address, volume, 64<<10), volume, server.GetURI("db"), throttled}
+	return limitedAttachment{attachVolume("db", address, volume, 64<<10), volume, server.GetURI("db"), throttled, handshakeMutex}
+}
+
+// blockReconnection blocks the owner's handshakes until unblock is called.
+func (a limitedAttachment) blockReconnection(t *testing.T) (unblock func()) {
+	a.handshakeMutex.Lock()
+	unblock = sync.OnceFunc(a.handshakeMutex.Unlock)
+	t.Cleanup(unblock)
+	return unblock
 }
 
 // readAfterClosedPrepayments returns the result of a read after three writers have closed during a prepayment.
@@ -228,26 +291,41 @@ func (a limitedAttachment) disconnectDuringPrepayment(t *testing.T, requests str
 	return resume
 }
 
-// A shared attachment can still lose these writes: see journal/bug-failed-reply-discards-unread-writes.md.
 func TestDisconnectKeepsLimitedWrites(t *testing.T) {
-	for name, address := range map[string]string{"tcp": "127.0.0.1:0", "unix": filepath.Join(t.TempDir(), "s")} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			checkLimitedWritesTakeEffect(t, startLimitedAttachment(t, client.AttachOptions{}, address, false))
-		})
+	for _, isShared := range []bool{false, true} {
+		for name, address := range map[string]string{"tcp": "127.0.0.1:0", "unix": filepath.Join(t.TempDir(), "s")} {
+			t.Run(fmt.Sprintf("%s,isShared=%t", name, isShared), func(t *testing.T) {
+				t.Parallel()
+				checkLimitedWritesTakeEffect(t, isShared, address)
+			})
+		}
 	}
 }
 
-func checkLimitedWritesTakeEffect(t *testing.T, attachment limitedAttachment) {
-	const writeCount = 4
-	requests, expected := encodeWrites(writeCount)
-	initialBytes := attachment.proxy.server.GetPooledBytes()
-	resumePrepayment := attachment.disconnectDuringPrepayment(t, requests)
-	// The limit admits nothing until the proxy has had time to read the closed client's input.
-	attachment.awaitPooledBytes(initialBytes + writeCount*bufferedWriteBytes)
-	time.Sleep(time.Second) // The receipt of NBD_CMD_DISC, directly after the last write, is not observable.
-	resumePrepayment()
+// checkLimitedWritesTakeEffect lets the proxy reconnect only after it has read NBD_CMD_DISC.
+// TestReconnectionKeepsUnreadWrites forces the opposite order.
+func checkLimitedWritesTakeEffect(t *testing.T, isShared bool, address string) {
+	attachment, observer := startObservedAttachment(t, isShared, address)
+	requests, expected := encodeWrites(4)
+	unblockReconnection := attachment.blockReconnection(t)
+	// This prepayment is never resumed, so the writes take effect only after the reconnection that cancels it.
+	attachment.disconnectDuringPrepayment(t, requests)
+	nbdtest.WaitUntil(t, "the proxy read NBD_CMD_DISC", nbdtest.ReceiveValue(t, observer.peers).HasRequestedDisconnection)
+	unblockReconnection()
 	attachment.admitRequestsUntil(t, "all writes took effect", func() bool { return attachment.hasContent(expected) })
+}
+
+func TestReconnectionKeepsUnreadWrites(t *testing.T) {
+	attachment, observer := startObservedAttachment(t, true, "127.0.0.1:0")
+	requests, expected := encodeWrites(2)
+	firstWrite, secondWrite := requests[:len(requests)/2], requests[len(requests)/2:]
+	unblockReconnection := attachment.blockReconnection(t)
+	// The read's prepayment keeps secondWrite unread. The limit admits no request, so no reply can fail.
+	attachment.disconnectDuringPrepayment(t, firstWrite+encodeHeader(nbd.CommandRead, 0, bufferedWriteBytes)+secondWrite)
+	// The reconnection checks only clients with a pending write.
+	nbdtest.WaitUntil(t, "the proxy submitted firstWrite", func() bool { return observer.submittedCount.Load() > 0 })
+	unblockReconnection()
+	attachment.expectDiscardedWrites(t, expected)
 }
 
 func TestFailedReplyKeepsUnreadWrites(t *testing.T) {
@@ -255,12 +333,17 @@ func TestFailedReplyKeepsUnreadWrites(t *testing.T) {
 	request, expected := encodeWrites(1)
 	attachment.disconnectDuringPrepayment(t, strings.Repeat(encodeHeader(nbd.CommandRead, 0, bufferedWriteBytes), 2)+request)()
 	// The limit delays the second read until the reply to the first has failed.
-	hasConnectionEnded := func() bool { return attachment.proxy.server.GetConnectionCount() == 0 }
+	attachment.expectDiscardedWrites(t, expected)
+}
+
+// expectDiscardedWrites admits requests only once the client's connection has ended or pollCondition has timed out.
+func (a limitedAttachment) expectDiscardedWrites(t *testing.T, writtenContent string) {
+	hasConnectionEnded := func() bool { return a.proxy.server.GetConnectionCount() == 0 }
 	pollCondition(hasConnectionEnded)
-	attachment.admitRequestsUntil(t, "the proxy ended the connection", hasConnectionEnded)
+	a.admitRequestsUntil(t, "the proxy ended the connection", hasConnectionEnded)
 	var err error
-	if !attachment.hasContent(expected) {
-		err = errors.New("the write before NBD_CMD_DISC was discarded")
+	if !a.hasContent(writtenContent) {
+		err = errors.New("a write before NBD_CMD_DISC was discarded")
 	}
 	knownissue.ExpectFailure(t, "A failed reply discards the unread writes before a DISC", err)
 }
