@@ -59,6 +59,11 @@ type appliedState struct {
 	reuseTargets []reuseTarget
 }
 
+// ApplyCommittedMutations returns once the live bytes reflect every committed mutation.
+func (s *Store) ApplyCommittedMutations() error {
+	return s.waitUntilApplied(Position(s.durablePosition.Load()))
+}
+
 // waitUntilApplied commits and applies the mutations through position, for a reader that needs them.
 func (s *Store) waitUntilApplied(position Position) error {
 	if Position(s.durablePosition.Load()) < position {

@@ -335,6 +335,7 @@ var errStoreFull = errors.New("the store is full")
 func (g *Group) insertVersions(task *eventloop.Task, versions []store.Version) error {
 	m, changeCount := g.manager, g.getChangeCount()
 	b := &m.backfill
+	mayReclaim := false // Only inserted data permits a reclaimSpace, so a full store refuses at once.
 	for len(versions) > 0 {
 		if g.replica.AwaitSpace(task); b.isInserting {
 			task.WaitUntil(&b.insertDone, SourceTimeout, func() bool { return !b.isInserting })
@@ -348,11 +349,17 @@ func (g *Group) insertVersions(task *eventloop.Task, versions []store.Version) e
 		switch {
 		case g.getChangeCount() != changeCount:
 			return ErrReplicaChanged
+		case maxPieceBytes == 0 && mayReclaim:
+			if err := g.reclaimSpace(task, changeCount); err != nil {
+				return err
+			}
+			mayReclaim = false
+			continue
 		case maxPieceBytes == 0:
 			return errStoreFull
 		}
 		piece, rest, pieceBytes := g.takePiece(versions, maxPieceBytes)
-		versions = rest
+		versions, mayReclaim = rest, hasData
 		g.noteDamage(listPlaceholders(piece), nil)
 		m.store.InsertVersions(g.id, piece)
 		m.metrics.BackfilledBytes += uint64(pieceBytes - len(piece)*versionOverheadBytes)
@@ -361,6 +368,11 @@ func (g *Group) insertVersions(task *eventloop.Task, versions []store.Version) e
 			m.node.AwaitDurable(task)
 			b.isInserting, b.pendingBytes = false, 0
 			b.insertDone.NotifyWaiters()
+		}
+	}
+	if mayReclaim { // A backfill that the last piece has paused would request no further reply.
+		if err := g.reclaimSpace(task, changeCount); err != nil {
+			return err
 		}
 	}
 	if g.getChangeCount() != changeCount {
