@@ -49,7 +49,12 @@ func (c *Coordinator) isSteady(g *group, now time.Duration) bool {
 	hasTask := g.isMoveQueued || g.isInspecting || record.ReferenceCopy != nil ||
 		g.verifiedStandby != nil || g.verifiedMirror != nil || len(record.UnprovenRestarts) > 0
 	return !isMoving && !hasTask && isStatusSteady(g.status, record) &&
-		c.areMembersSteady(record) && c.areReportsSteady(g, now)
+		c.areMembersSteady(record) && c.isInLatestReport(g) && c.areReportsSteady(g, now)
+}
+
+// isInLatestReport requires that the owner's store exists. A status that its owner's reports omit is about to expire.
+func (c *Coordinator) isInLatestReport(g *group) bool {
+	return g.statusTime >= c.findStore(g.record.Owner).report.time
 }
 
 // areMembersSteady reports whether the record names exactly the replicas that it needs, on steady nodes.

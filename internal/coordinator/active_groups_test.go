@@ -3,6 +3,8 @@ package coordinator
 import (
 	"testing"
 	"time"
+
+	"github.com/epochvol/epochvol/internal/wire"
 )
 
 func TestPlannerVisitsOnlyTheGroupsOfASilentNode(t *testing.T) {
@@ -25,5 +27,19 @@ func BenchmarkSteadyFleet(b *testing.B) {
 	m := newLoadedFleetModel(b, 100, 13_333)
 	for b.Loop() {
 		m.runFor(time.Second)
+	}
+}
+
+func TestGroupThatItsOwnersReportOmitsIsNotSteady(t *testing.T) {
+	m := newLoadedFleetModel(t, 2, 2)
+	m.runFor(10 * time.Second)
+	c := m.coordinator
+	g := c.listGroups()[0]
+	if !c.isSteady(g, c.getTime()) {
+		t.Fatal("a group of a steady fleet is not steady")
+	}
+	c.applyGroupReport(c.findStore(g.record.Owner), &wire.NodeStatus{}, c.getTime()+1)
+	if c.isSteady(g, c.getTime()) {
+		t.Error("a group is steady with a status that precedes its owner's report")
 	}
 }
