@@ -12,6 +12,8 @@ func TestRebootCopiesOnlyChangedBlocks(t *testing.T) {
 		changedBytes, dataBytes = 2 * mebibyte, 40 * mebibyte
 		maxCopyFactor           = 1.2
 		nodeTimeout             = 6 * time.Second
+		// A started node receives at least two padded heartbeats for each of the six remote nodes.
+		paddingBytes = 2 * 6 * 9216
 	)
 	for role, getNode := range map[string]func(*volume) string{
 		"owner": (*volume).GetNode, "mirror": (*volume).GetMirrorNode, "standby": (*volume).GetStandbyNode,
@@ -51,7 +53,7 @@ func TestRebootCopiesOnlyChangedBlocks(t *testing.T) {
 			if copyFactor < 1 || copyFactor > maxCopyFactor || otherBytes != 0 {
 				t.Errorf("copyFactor=%.3f otherBytes=%.0f, expected 1 to %g and 0", copyFactor, otherBytes, maxCopyFactor)
 			}
-			maxWANFactor := 0.1 // Handshakes and heartbeats.
+			maxWANFactor := 0.1 + float64(paddingBytes)/changedBytes // Handshakes and heartbeats.
 			if role == "standby" {
 				maxWANFactor = maxCopyFactor
 			}
