@@ -10,8 +10,12 @@ When the promoted node then lost its disk, the report listed 0 of 2 writes.
 **Fix.** A copy asks only the reachable mirrors. The others become absent holders, which are asked when they return.
 
 **Regression.** An independent test of this fix stopped the second holder before the mirror returned. The mirror repaired the first holder only, and was released.
-It is now kept until each holder is repaired, has been down for `rebuild_delay`, or is in a failed region.
 
-**Cost.** A drain of that mirror waits as long, and names the holder. Just after its region's return, the removal of a dead mirror took 22 s instead of 1 to 3 s.
+**Failed attempt.** The repair then failed while a holder was down. Another independent test showed that its retries read 100 MiB in 10 s, and that its error blocked another node's drain.
+
+**Second fix.** The mirror repairs the reachable holders once. It is asked again and released when each holder is reachable or has been down for `rebuild_delay`, or when it is drained.
+Postponing the first repair too made `TestLateMirrorRepairsOldOwnersLostWrite` fail.
+
+**Cost.** Just after its region's return, the removal of a dead mirror took 22 s instead of 1 to 3 s.
 
 **Tests.** `TestSecondCopyDoesNotWaitForUnreachableFirstOwner` and `TestAbsentFirstOwnerIsKeptUntilBothHoldersAreRepaired`.

@@ -16,4 +16,5 @@
 
 **Two faults of this fix.** An independent test found that the check called the paused node that it was removing, and so timed out instead of refusing.
 It also named the group's first volume, and refused for the write of a deleted one. `TestRemovalDoesNotCallTheUnreachableHolderThatItRemoves` and
-`TestCorruptWriteIsFoundOnlyForAnExistingVolume` cover their fixes.
+`TestCorruptWriteIsFoundOnlyForAnExistingVolume` cover their fixes. A second test showed the same timeout with another paused holder,
+so the check now calls no unreachable node (`TestRemovalDoesNotCallAnotherUnreachableHolder`).

@@ -41,7 +41,7 @@ func (c *Coordinator) verifyRemainingArchives(task *eventloop.Task, n *node) err
 
 func (c *Coordinator) verifyRemainingArchive(task *eventloop.Task, n *node, g *group, report *wire.FailoverReport) error {
 	request := &epochvolv1.ListLostWritesRequest{Name: cmp.Or(g.record.Volumes...).GetName()}
-	sources := slices.DeleteFunc(c.listArchiveNodes(report), func(source *node) bool { return source == n && !n.isReachable(c.getTime()) })
+	sources := slices.DeleteFunc(c.listArchiveNodes(report), func(source *node) bool { return !source.isReachable(c.getTime()) })
 	for {
 		page, err := c.readArchivePage(task, g, report, sources, request)
 		if err != nil || len(page.Records) == 0 {

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -43,10 +42,25 @@ func (c *Coordinator) listReachableArchiveNodes(report *wire.FailoverReport, now
 	return slices.DeleteFunc(c.listHolderNodes(report), func(n *node) bool { return !n.isReachable(now) })
 }
 
+// repairSource identifies an absent holder of one of a group's reports.
+type repairSource struct {
+	newEpoch uint64
+	node     *node
+}
+
+// canReleaseAbsentHolder reports whether a repair from source would reach each holder that has not
+// been down for rebuild_delay. A drain of source does not wait for that.
+func (c *Coordinator) canReleaseAbsentHolder(source *node, report *wire.FailoverReport, now time.Duration) bool {
+	isAwaited := func(holder *node) bool { return !holder.isReachable(now) && !c.isDownForRebuildDelay(holder) }
+	return source == nil || source.record.IsDraining || !slices.ContainsFunc(c.listHolderNodes(report), isAwaited)
+}
+
 // findDueAbsentHolder returns an absent holder that a holder can ask now or that no longer exists, or nil.
-func (c *Coordinator) findDueAbsentHolder(report *wire.FailoverReport, now time.Duration) *wire.Member {
+func (c *Coordinator) findDueAbsentHolder(g *group, report *wire.FailoverReport, now time.Duration) *wire.Member {
 	for _, source := range report.AbsentHolders {
-		if n := c.findStore(source); n == nil || n.isUp(now) && len(c.listReachableArchiveNodes(report, now)) > 0 {
+		n := c.findStore(source)
+		isWaiting := slices.Contains(g.retainedRepairSources, repairSource{report.NewEpoch, n}) && !c.canReleaseAbsentHolder(n, report, now)
+		if n == nil || !isWaiting && n.isUp(now) && len(c.listReachableArchiveNodes(report, now)) > 0 {
 			return source
 		}
 	}
@@ -56,7 +70,7 @@ func (c *Coordinator) findDueAbsentHolder(report *wire.FailoverReport, now time.
 // planArchiveRepair adds g to plan if one of its absent holders is due, and reports whether it did.
 func (c *Coordinator) planArchiveRepair(g *group, plan *inspectionPlan, now time.Duration) bool {
 	for _, report := range g.record.Reports {
-		source := c.findDueAbsentHolder(report, now)
+		source := c.findDueAbsentHolder(g, report, now)
 		if n := c.findStore(source); source != nil && len(plan.archiveRepairs.items[n]) < maxInspectionBatchSize {
 			plan.archiveRepairs.addItem(n, g)
 			return true
@@ -72,35 +86,36 @@ func (c *Coordinator) repairArchives(task *eventloop.Task, _ *node, groups []*gr
 		g := groups[index]
 		records[index], g.archiveMoveError = proto.CloneOf(g.record), nil
 		for _, report := range records[index].Reports {
-			source := c.findDueAbsentHolder(report, c.getTime())
-			if err := c.repairHolders(task, g, report, c.findStore(source)); err != nil {
+			member := c.findDueAbsentHolder(g, report, c.getTime())
+			source := repairSource{report.NewEpoch, c.findStore(member)}
+			canRelease := c.canReleaseAbsentHolder(source.node, report, c.getTime())
+			if err := c.repairHolders(task, g, report, source.node); err != nil {
 				g.archiveMoveError = err
 				continue
 			}
-			releaseAbsentHolder(report, source.GetNode())
+			g.retainedRepairSources = slices.DeleteFunc(g.retainedRepairSources, func(other repairSource) bool { return other == source })
+			if canRelease {
+				releaseAbsentHolder(report, member.GetNode())
+			} else {
+				g.retainedRepairSources = append(g.retainedRepairSources, source)
+			}
 		}
 	})
 	c.commitReports(task, groups, records)
 }
 
-// repairHolders accepts a nil source. It fails while an unreachable holder may still need source's blocks.
+// repairHolders accepts a nil source.
 func (c *Coordinator) repairHolders(task *eventloop.Task, g *group, report *wire.FailoverReport, source *node) error {
 	if source == nil {
 		return nil
 	}
-	reachable := c.listReachableArchiveNodes(report, c.getTime())
-	for _, holder := range reachable {
+	for _, holder := range c.listReachableArchiveNodes(report, c.getTime()) {
 		request := &wire.CopyArchivesRequest{Copies: []*wire.ArchiveCopy{{
 			Record: g.record, NewEpoch: report.NewEpoch, RepairNodes: []string{source.record.Name}, IsRepairOnly: true,
 		}}}
 		response, err := c.callNode(task, holder, &wire.NodeRequest{Kind: &wire.NodeRequest_CopyArchives{CopyArchives: request}}, fetchTimeout)
 		if err := getResultError(response, err, 0); err != nil {
 			return err
-		}
-	}
-	for _, holder := range c.listHolderNodes(report) {
-		if !slices.Contains(reachable, holder) && !c.isDownForRebuildDelay(holder) && !holder.region.isFailed() {
-			return fmt.Errorf("node %s, which keeps a copy, does not answer", holder.record.Name)
 		}
 	}
 	return nil

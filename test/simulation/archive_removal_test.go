@@ -61,16 +61,33 @@ func TestRemovalDoesNotCallTheUnreachableHolderThatItRemoves(t *testing.T) {
 		c.repairCluster()
 		c.waitUntilTrue("the mirror is released", func() bool { return !c.group.record.FindReport(2).RetainsMirrorArchive })
 		c.restartWithCorruptData(c.findNode(c.group.record.FindReport(2).ArchiveBackup.Node), data)
-		c.drainDeadFirstOwner()
-		c.network.isCallLost = func(n *node, request *wire.NodeRequest) bool {
-			if n == c.owner && request.GetArchive() != nil {
-				c.reportFailure("the removal has called node %s, which would block it if that node were paused", n.name)
-			}
-			return false
-		}
-		if err := c.removeOldOwner(false); err == nil || !strings.Contains(err.Error(), "only intact copy") {
-			c.reportFailure("the removal returned %v, expected a refusal for the only intact copy", err)
-		}
-		c.network.isCallLost = nil
+		c.requireRefusalWithoutCalling(c.owner)
 	})
+}
+
+func TestRemovalDoesNotCallAnotherUnreachableHolder(t *testing.T) {
+	runScenario(t, 3, 10*time.Second, func(c *scenario) {
+		c.copyCorruptVictimWithoutFirstOwner()
+		c.requireRefusalWithoutCalling(c.findNode(c.group.record.FindReport(3).ArchiveBackup.Node))
+	})
+}
+
+// requireRefusalWithoutCalling stops holder, and requires that the dead first owner is not removed.
+func (c *scenario) requireRefusalWithoutCalling(holder *node) {
+	c.drainDeadFirstOwner()
+	if holder != c.owner {
+		holder.killProcess()
+		c.beginOutage(holder, untilEnd)
+		c.task.SleepFor(5 * time.Second)
+	}
+	c.network.isCallLost = func(n *node, request *wire.NodeRequest) bool {
+		if n == holder && request.GetArchive() != nil {
+			c.reportFailure("the removal has called node %s, which would block it if that node were paused", n.name)
+		}
+		return false
+	}
+	if err := c.removeOldOwner(false); err == nil || !strings.Contains(err.Error(), "only intact copy") {
+		c.reportFailure("the removal returned %v, expected a refusal for the only intact copy", err)
+	}
+	c.network.isCallLost = nil
 }
