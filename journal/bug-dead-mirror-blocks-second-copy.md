@@ -13,9 +13,10 @@ When the promoted node then lost its disk, the report listed 0 of 2 writes.
 
 **Failed attempt.** The repair then failed while a holder was down. Another independent test showed that its retries read 100 MiB in 10 s, and that its error blocked another node's drain.
 
-**Second fix.** The mirror repairs the reachable holders once. It is asked again and released when each holder is reachable or has been down for `rebuild_delay`, or when it is drained.
+**Second fix.** The mirror repairs each holder once, as soon as that is reachable. It is released when each holder is reachable or has been down for `rebuild_delay`.
+A third independent test lost a write's data with a form that released a draining mirror early, and that did not record which holder it had repaired.
 Postponing the first repair too made `TestLateMirrorRepairsOldOwnersLostWrite` fail.
 
-**Cost.** Just after its region's return, the removal of a dead mirror took 22 s instead of 1 to 3 s.
+**Cost.** A drain of the mirror waits for that holder, and names it. Just after its region's return, the removal of a dead mirror took 22 s instead of 1 to 3 s.
 
-**Tests.** `TestSecondCopyDoesNotWaitForUnreachableFirstOwner` and `TestAbsentFirstOwnerIsKeptUntilBothHoldersAreRepaired`.
+**Tests.** `TestSecondCopyDoesNotWaitForUnreachableFirstOwner`, `TestAbsentFirstOwnerIsKeptUntilBothHoldersAreRepaired` and `TestDrainingFirstOwnerRepairsHoldersThatReturnInTurn`.

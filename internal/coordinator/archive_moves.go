@@ -224,6 +224,9 @@ func (c *Coordinator) describeArchiveMoves(n *node) (listCount uint32, blockedRe
 		}
 		for _, report := range g.record.Reports {
 			blockedReason = max(blockedReason, c.describeMirrorArchiveWait(n, report))
+			if holder := c.findAwaitedHolder(report, c.getTime()); holder != nil && report.HasAbsentHolder(n.record.Name) {
+				blockedReason = max(blockedReason, "its lost writes must first be compared with the copy on node "+holder.record.Name+". Start that node")
+			}
 		}
 	}
 	return heldCount + unitemizedCount, blockedReason

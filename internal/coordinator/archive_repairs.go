@@ -42,25 +42,34 @@ func (c *Coordinator) listReachableArchiveNodes(report *wire.FailoverReport, now
 	return slices.DeleteFunc(c.listHolderNodes(report), func(n *node) bool { return !n.isReachable(now) })
 }
 
-// repairSource identifies an absent holder of one of a group's reports.
-type repairSource struct {
-	newEpoch uint64
-	node     *node
+// archiveRepair is the repair of one holder of a report from an absent holder.
+type archiveRepair struct {
+	newEpoch       uint64
+	source, holder *node
 }
 
-// canReleaseAbsentHolder reports whether a repair from source would reach each holder that has not
-// been down for rebuild_delay. A drain of source does not wait for that.
-func (c *Coordinator) canReleaseAbsentHolder(source *node, report *wire.FailoverReport, now time.Duration) bool {
-	isAwaited := func(holder *node) bool { return !holder.isReachable(now) && !c.isDownForRebuildDelay(holder) }
-	return source == nil || source.record.IsDraining || !slices.ContainsFunc(c.listHolderNodes(report), isAwaited)
+// findAwaitedHolder returns an unreachable holder for whose repair the absent holders are kept, or nil.
+func (c *Coordinator) findAwaitedHolder(report *wire.FailoverReport, now time.Duration) *node {
+	for _, holder := range c.listHolderNodes(report) {
+		if !holder.isReachable(now) && !c.isDownForRebuildDelay(holder) {
+			return holder
+		}
+	}
+	return nil
+}
+
+// isRepairDue reports whether source can be released after a repair, or has yet to repair a reachable holder.
+func (c *Coordinator) isRepairDue(g *group, report *wire.FailoverReport, source *node, now time.Duration) bool {
+	canRelease := c.findAwaitedHolder(report, now) == nil
+	return source.isUp(now) && slices.ContainsFunc(c.listReachableArchiveNodes(report, now), func(holder *node) bool {
+		return canRelease || !g.finishedRepairs[archiveRepair{report.NewEpoch, source, holder}]
+	})
 }
 
 // findDueAbsentHolder returns an absent holder that a holder can ask now or that no longer exists, or nil.
 func (c *Coordinator) findDueAbsentHolder(g *group, report *wire.FailoverReport, now time.Duration) *wire.Member {
 	for _, source := range report.AbsentHolders {
-		n := c.findStore(source)
-		isWaiting := slices.Contains(g.retainedRepairSources, repairSource{report.NewEpoch, n}) && !c.canReleaseAbsentHolder(n, report, now)
-		if n == nil || !isWaiting && n.isUp(now) && len(c.listReachableArchiveNodes(report, now)) > 0 {
+		if n := c.findStore(source); n == nil || c.isRepairDue(g, report, n, now) {
 			return source
 		}
 	}
@@ -87,17 +96,20 @@ func (c *Coordinator) repairArchives(task *eventloop.Task, _ *node, groups []*gr
 		records[index], g.archiveMoveError = proto.CloneOf(g.record), nil
 		for _, report := range records[index].Reports {
 			member := c.findDueAbsentHolder(g, report, c.getTime())
-			source := repairSource{report.NewEpoch, c.findStore(member)}
-			canRelease := c.canReleaseAbsentHolder(source.node, report, c.getTime())
-			if err := c.repairHolders(task, g, report, source.node); err != nil {
+			source, holders := c.findStore(member), c.listReachableArchiveNodes(report, c.getTime())
+			canRelease := source == nil || c.findAwaitedHolder(report, c.getTime()) == nil
+			if err := c.repairHolders(task, g, report, source); err != nil {
 				g.archiveMoveError = err
 				continue
 			}
-			g.retainedRepairSources = slices.DeleteFunc(g.retainedRepairSources, func(other repairSource) bool { return other == source })
 			if canRelease {
 				releaseAbsentHolder(report, member.GetNode())
-			} else {
-				g.retainedRepairSources = append(g.retainedRepairSources, source)
+			}
+			if g.finishedRepairs == nil {
+				g.finishedRepairs = map[archiveRepair]bool{}
+			}
+			for _, holder := range holders {
+				g.finishedRepairs[archiveRepair{report.NewEpoch, source, holder}] = !canRelease
 			}
 		}
 	})

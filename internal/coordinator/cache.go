@@ -144,8 +144,8 @@ type group struct {
 	inspectRetryTime time.Duration
 	// archiveMoveError is the result of the last copy of the group's lost writes.
 	archiveMoveError error
-	// retainedRepairSources have repaired the reachable holders, and are kept for another one.
-	retainedRepairSources []repairSource
+	// finishedRepairs is true for the repairs whose source is kept for another holder.
+	finishedRepairs map[archiveRepair]bool
 	// membershipUnixNanoseconds is when this coordinator first saw the record's epoch and followers.
 	membershipUnixNanoseconds int64
 	// detection is not nil while the epoch needs a failover.

@@ -124,3 +124,17 @@ func TestAbsentFirstOwnerIsKeptUntilBothHoldersAreRepaired(t *testing.T) {
 		c.requireInheritedVictim(data)
 	})
 }
+
+func TestDrainingFirstOwnerRepairsHoldersThatReturnInTurn(t *testing.T) {
+	runScenario(t, 3, 10*time.Second, func(c *scenario) {
+		promoted, data := c.copyCorruptVictimWithoutFirstOwner()
+		for _, holder := range []*node{c.findNode(c.group.record.FindReport(3).ArchiveBackup.Node), promoted} {
+			c.drainNode(c.owner)
+			c.endAllFaults()
+			holder.killProcess()
+			c.beginOutage(holder, untilEnd)
+			c.task.SleepFor(20 * time.Second)
+		}
+		c.requireInheritedVictim(data)
+	})
+}
