@@ -1,0 +1,86 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/test/knownissue"
+)
+
+const catchUpLinkBytesPerSecond = 1 << 20
+
+// measureCatchUpTransfer returns what a standby receives from its owner and from its witness,
+// as multiples of the data in its hole. Both links have the same bandwidth.
+func (c *scenario) measureCatchUpTransfer(backfillBytesPerSecond uint64) (ownerFactor, witnessFactor float64) {
+	const volumeCount = 32
+	c.backfillRate, c.scrubRate, c.maxDiskLatency = backfillBytesPerSecond, 0, time.Millisecond
+	c.restartWithCapacity(64 << 20)
+	c.waitUntilRepaired()
+	request := &epochvolv1.CreateVolumesRequest{Group: "large", Region: regionNames[east], StandbyRegion: regionNames[north]}
+	for index := range volumeCount {
+		request.Names = append(request.Names, fmt.Sprint("volume-", index))
+	}
+	c.group = c.createGroup(request)
+	c.applyToVolumes(c.group, nbd.CommandWrite, c.group.record.Volumes[:1]) // A witness with the whole log makes no offer.
+	c.task.SleepFor(3 * time.Second)
+	c.blockSessions(func(from *endpoint) bool {
+		return from.lane != replication.LaneLease && (from.node == c.standby || from.remote.node == c.standby)
+	})
+	c.applyToVolumes(c.group, nbd.CommandWrite, c.group.record.Volumes)
+	c.task.SleepFor(2 * lossWindow)
+	c.restartNode(c.standby)
+
+	c.network.wanBytesPerSecond = catchUpLinkBytesPerSecond
+	receivedBytes := map[*node]int{}
+	c.blockSessions(func(from *endpoint) bool {
+		if from.isClosed || from.lane != replication.LaneBulk || from.remote.node != c.standby || from.remote.isClosed {
+			return from.isClosed
+		}
+		// The backfill starts before the first offer arrives.
+		if from.node == c.witness && receivedBytes[c.owner] < maxVolumeBytes {
+			return true
+		}
+		receivedBytes[from.node] += len(from.inFlight[0].data)
+		return false
+	})
+	c.waitUntilTrue("the standby is complete", func() bool { return c.standby.instance != nil && c.hasWholeLog(c.standby) })
+	c.task.SleepFor(5 * time.Second) // The replies in flight count too.
+	c.blockSessions(nil)
+	c.network.wanBytesPerSecond = 0
+
+	const holeBytes = volumeCount * maxVolumeBytes
+	ownerFactor, witnessFactor = float64(receivedBytes[c.owner])/holeBytes, float64(receivedBytes[c.witness])/holeBytes
+	if ownerFactor+witnessFactor < 1 {
+		c.reportFailure("ownerFactor=%.3f witnessFactor=%.3f, expected a sum of at least 1", ownerFactor, witnessFactor)
+	}
+	return ownerFactor, witnessFactor
+}
+
+func checkTransferFactor(transferFactor float64) error {
+	const maxTransferFactor = 1.05
+	if transferFactor > maxTransferFactor {
+		return fmt.Errorf("transferFactor=%.3f, expected at most %g", transferFactor, maxTransferFactor)
+	}
+	return nil
+}
+
+func TestBackfillAtItsRateLimitTransfersDataOnce(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		ownerFactor, witnessFactor := c.measureCatchUpTransfer(catchUpLinkBytesPerSecond / 4)
+		c.requireSuccess(checkTransferFactor(ownerFactor + witnessFactor))
+	})
+}
+
+func TestBackfillBelowItsRateLimitTransfersDataOnce(t *testing.T) {
+	const issueTitle = "A slow catch-up can transfer blocks twice"
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		ownerFactor, witnessFactor := c.measureCatchUpTransfer(256 << 20)
+		// The end of the relay must not discard the backfill's replies.
+		knownissue.ExpectFailure(t, issueTitle, checkTransferFactor(ownerFactor))
+		knownissue.ExpectFailure(t, issueTitle, checkTransferFactor(ownerFactor+witnessFactor))
+	})
+}
