@@ -14,6 +14,7 @@ With busy loops started on its three cores during the backfill, it failed in 3 o
 
 A backfill that ends before an offer finds it measured starts no relay, so the test normally passes.
 
-**Fix.** None yet.
+**Attempt, not kept.** A short relay beside a backfill stopped before its next request, without `changeCount`. The three overloaded runs then passed, at 1.14 to 1.18.
+But the backfill no longer resumed at the relay's cursor, and one of four simulated seeds rose from 1.57 to 1.83. The end-to-end test is unchanged, and can fail on overloaded cores.
 
 **Tests.** `TestBackfillBelowItsRateLimitTransfersDataOnce` is expected to fail. `TestBackfillAtItsRateLimitTransfersDataOnce` omits the trigger, and passes.

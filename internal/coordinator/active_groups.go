@@ -46,7 +46,7 @@ func (c *Coordinator) isSteady(g *group, now time.Duration) bool {
 	record := g.record
 	isMoving := record.TargetRegion != "" || record.ReturnRegion != "" ||
 		record.VacatedNode != "" || record.PreferredOwner != ""
-	hasTask := g.isMoveQueued || g.isInspecting || record.ReferenceCopy != nil ||
+	hasTask := g.isMoveQueued || g.isInspecting || record.ReferenceCopy != nil || record.IsStandbyUnproven ||
 		g.verifiedStandby != nil || g.verifiedMirror != nil || len(record.UnprovenRestarts) > 0
 	return !isMoving && !hasTask && isStatusSteady(g.status, record) &&
 		c.areMembersSteady(record) && c.isInLatestReport(g) && c.areReportsSteady(g, now)

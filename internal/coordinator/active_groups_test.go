@@ -43,3 +43,16 @@ func TestGroupThatItsOwnersReportOmitsIsNotSteady(t *testing.T) {
 		t.Error("a group is steady with a status that precedes its owner's report")
 	}
 }
+
+func TestGroupWithUnprovenStandbyIsNotSteady(t *testing.T) {
+	m := newLoadedFleetModel(t, 2, 2)
+	m.runFor(10 * time.Second)
+	c := m.coordinator
+	g := c.listGroups()[0]
+	for _, isUnproven := range []bool{false, true} {
+		g.record.IsStandbyUnproven = isUnproven
+		if actual := c.isSteady(g, c.getTime()); actual == isUnproven {
+			t.Errorf("isSteady returned %t with is_standby_unproven=%t", actual, isUnproven)
+		}
+	}
+}
