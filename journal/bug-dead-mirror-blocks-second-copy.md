@@ -17,6 +17,7 @@ When the promoted node then lost its disk, the report listed 0 of 2 writes.
 A third independent test lost a write's data with a form that released a draining mirror early, and that did not record which holder it had repaired.
 Postponing the first repair too made `TestLateMirrorRepairsOldOwnersLostWrite` fail.
 
-**Cost.** A drain of the mirror waits for that holder, and names it. Just after its region's return, the removal of a dead mirror took 22 s instead of 1 to 3 s.
+**Cost.** A drain of the mirror waits for that holder, and names it. In a failed region, `rebuild_delay` does not end that wait. No test guards against the retries.
+Just after its region's return, the removal of a dead mirror took 22 s instead of 1 to 3 s.
 
 **Tests.** `TestSecondCopyDoesNotWaitForUnreachableFirstOwner`, `TestAbsentFirstOwnerIsKeptUntilBothHoldersAreRepaired` and `TestDrainingFirstOwnerRepairsHoldersThatReturnInTurn`.

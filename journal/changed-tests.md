@@ -256,7 +256,8 @@ An independent review found that `TestPromotionIsNotAdvisedWithoutNodeInSecondRe
 ## Padded heartbeats
 
 `TestRebootCopiesOnlyChangedBlocks` allows a rebooted owner or mirror 0.1 of the changed bytes from other regions, for handshakes and heartbeats. That limit is older than the padding of heartbeats,
-which alone takes 0.053. The factor was 0.056 to 0.078 in six loaded runs, and 0.109 in one that failed. The limit now adds that fixed padding.
+which alone takes at least 0.053. The factor was 0.056 to 0.078 in six loaded runs, and 0.109 in one that failed. The limit now adds that minimum.
+An independent review found the margin no larger than at a044907. A [slow start](bug-padded-heartbeats-to-a-starting-node.md) can still exceed it.
 
 ## Review of all changes since a044907
 

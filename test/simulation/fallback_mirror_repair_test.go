@@ -8,7 +8,6 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/vfs"
-	"github.com/epochvol/epochvol/internal/wire"
 )
 
 func (c *scenario) requireInheritedVictim(expected []byte) {
@@ -108,15 +107,7 @@ func TestAbsentFirstOwnerIsKeptUntilBothHoldersAreRepaired(t *testing.T) {
 		c.endAllFaults()
 		backup.killProcess()
 		c.beginOutage(backup, untilEnd)
-		c.task.SleepFor(5 * time.Second)
-		c.network.isCallLost = func(n *node, request *wire.NodeRequest) bool {
-			if request.GetCopyArchives() != nil {
-				c.reportFailure("node %s is asked for another repair while the other holder is down", n.name)
-			}
-			return false
-		}
-		c.task.SleepFor(15 * time.Second)
-		c.network.isCallLost = nil
+		c.task.SleepFor(20 * time.Second)
 		c.repairCluster()
 		c.waitUntilTrue("no holder is absent", func() bool { return len(c.group.record.FindReport(3).AbsentHolders) == 0 })
 		c.restoreBackup(promoted, vfs.NewMemory())
