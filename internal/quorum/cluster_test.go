@@ -25,6 +25,10 @@ import (
 
 const testTimeout = time.Minute
 
+// clusterSlots bounds the clusters that run at once, whatever the core count. Under the race detector,
+// the members of 32 clusters stall their shared process for longer than electionTimeout and peerPollTimeout.
+var clusterSlots = make(chan struct{}, 4)
+
 // testCluster runs three members in the test's process.
 type testCluster struct {
 	*testing.T
@@ -38,6 +42,8 @@ type testCluster struct {
 // newTestCluster starts no member. Each cluster has a loopback address of its own, so that a
 // stopped member's ports stay free.
 func newTestCluster(t *testing.T) *testCluster {
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
 	c := &testCluster{T: t, config: &config.Cluster{ClusterID: "test"}, operator: Operator{}}
 	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
 	directory := t.TempDir()

@@ -51,12 +51,13 @@ func (o Operator) FetchStates(ctx context.Context) (map[string]*wire.MemberState
 }
 
 // ReplaceMember removes the named member, adds it as a learner, and waits until ctx is done for its
-// promotion. If that controller does not answer, it returns false as soon as the learner is added.
+// promotion. If that controller has answered no poll, it returns false as soon as the learner is added.
 func (o Operator) ReplaceMember(ctx context.Context, name string) (isPromoted bool, err error) {
 	var oldID uint64
-	hasOldID, lastError := false, ErrNoLeader
+	hasOldID, hasAnswered, lastError := false, false, ErrNoLeader
 	for ok := true; ok; ok = clock.SleepFor(ctx, operatorRetryDelay) {
 		states, _ := o.FetchStates(ctx)
+		hasAnswered = hasAnswered || states[name] != nil
 		leader := FindLeader(slices.Collect(maps.Values(states)))
 		if leader == nil {
 			continue
@@ -66,7 +67,7 @@ func (o Operator) ReplaceMember(ctx context.Context, name string) (isPromoted bo
 			oldID, hasOldID = listed.GetId(), true
 		}
 		if listed != nil && listed.Id != oldID {
-			if !listed.IsLearner || states[name] == nil {
+			if !listed.IsLearner || !hasAnswered {
 				return !listed.IsLearner, nil
 			}
 			lastError = errors.New("the learner has not caught up; the leader promotes it once it has")
