@@ -18,7 +18,9 @@ func (c *Coordinator) planMirrorMove(edit *recordEdit, status *wire.GroupStatus,
 		return
 	}
 	destination := c.nodes[p.FindDestination(edit.record, n.record.Name, wire.Role_ROLE_MIRROR)]
-	if learner != nil || !status.IsMirrorComplete || !c.reserveMirrorSpace(destination, edit.record, p.now) {
+	// The reference has a copy even if the group needs none, but planMirrorCopies would not let its learner keep one.
+	canMoveCopy := learner == nil && status.IsMirrorComplete && edit.record.NeedsMirrorCopy()
+	if !canMoveCopy || !c.reserveMirrorSpace(destination, edit.record, p.now) {
 		edit.editFollower(mirror).HoldsCopy = false
 		return
 	}
