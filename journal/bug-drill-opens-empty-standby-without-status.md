@@ -8,6 +8,6 @@ A failover would have kept the data.
 **Cause.** Only the owner's status showed that the standby was incomplete. It expires after 3 s, and counts an empty standby as complete until the owner trims its log.
 
 **Fix.** The controller refuses a drill at sequence 0 once it knows of a confirmed write.
-It knew of a first flush within 2 s. Until then, a drill opens without the writes that only the witness holds, as during any relay.
+It knew of a first flush within 2 s. A [later fix](bug-empty-drill-reports-no-loss.md) covers that interval.
 
 **Test.** `TestDrillRefusesEmptyStandbyWhileOwnerIsSilent`.

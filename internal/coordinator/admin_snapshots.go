@@ -161,6 +161,10 @@ func (c *Coordinator) UpdateDrill(task *eventloop.Task, request *epochvolv1.Upda
 			ownerReply, _ = c.callNode(task, owner, &wire.NodeRequest{Kind: &wire.NodeRequest_Synchronize{Synchronize: &wire.SynchronizeRequest{GroupIds: []uint64{record.Id}}}}, pollTimeout)
 		}
 	})
+	// The cached status can precede the first confirmation, and the loss is counted from this reply.
+	for _, status := range ownerReply.GetStatus().GetGroups() {
+		hasConfirmedWrites = hasConfirmedWrites || status.Confirmed > 0
+	}
 	switch {
 	case reply.GetError() != "":
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)

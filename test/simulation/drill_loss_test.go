@@ -67,13 +67,18 @@ func TestDrillCountsTheWritesOfAWipedWitness(t *testing.T) {
 	})
 }
 
-// createVolumeOnlyAtWitness cuts the link to the standby before the first write of the volume "second".
-// It returns the witness's end.
-func (c *scenario) createVolumeOnlyAtWitness() uint64 {
+// connectToEmptyVolume creates the volume "second", and makes it the scenario's group.
+func (c *scenario) connectToEmptyVolume() {
 	c.requireSuccess(c.createVolume("second"))
 	c.group = c.groups[1]
 	c.waitUntilRepaired()
 	c.connectToOwner()
+}
+
+// createVolumeOnlyAtWitness cuts the link to the standby before the first write of the volume "second".
+// It returns the witness's end.
+func (c *scenario) createVolumeOnlyAtWitness() uint64 {
+	c.connectToEmptyVolume()
 	end := c.writeToWitnessOnly()
 	c.task.SleepFor(10 * time.Second)
 	return uint64(end)
@@ -119,6 +124,26 @@ func TestDrillRefusesEmptyStandbyWhileOwnerIsSilent(t *testing.T) {
 		response, err := c.updateDrill(&epochvolv1.UpdateDrillRequest{Target: "second"})
 		if err == nil || !strings.Contains(err.Error(), "not complete") {
 			c.reportFailure("the drill returned {%v} and err=%v, expected the refusal of an incomplete replica", response, err)
+		}
+	})
+}
+
+// The controller's cached status of the owner can be older than the first confirmation.
+func TestDrillRefusesEmptyStandbyRightAfterFirstConfirmation(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		c.connectToEmptyVolume()
+		c.blockSessions(c.isStandbyOwnerSession)
+		c.writeBlocks(2)
+		var err error
+		for endTime := c.now + 5*time.Second; c.now < endTime; c.task.SleepFor(10 * time.Millisecond) {
+			var drill *epochvolv1.UpdateDrillResponse
+			drill, err = c.updateDrill(&epochvolv1.UpdateDrillRequest{Target: "second"})
+			if err == nil && (drill.Sequence != 0 || drill.GetLostWriteCount() != 1) {
+				c.reportFailure("the drill returned {%v}, expected a refusal, or sequence=0 and lost_write_count=1", drill)
+			}
+		}
+		if err == nil || !strings.Contains(err.Error(), "not complete") {
+			c.reportFailure("the last drill returned err=%v, expected the refusal of an incomplete replica", err)
 		}
 	})
 }
