@@ -17,7 +17,10 @@ When the promoted node then lost its disk, the report listed 0 of 2 writes.
 A third independent test lost a write's data with a form that released a draining mirror early, and that did not record which holder it had repaired.
 Postponing the first repair too made `TestLateMirrorRepairsOldOwnersLostWrite` fail.
 
-**Cost.** A drain of the mirror waits for that holder, and names it. In a failed region, `rebuild_delay` does not end that wait. No test guards against the retries.
+**Cost.** A drain of the mirror waits for that holder, and names it. No test guards against the retries.
 Just after its region's return, the removal of a dead mirror took 22 s instead of 1 to 3 s.
+
+**Open.** In a failed region, `rebuild_delay` does not end that wait: `TestDrainOfFirstOwnerEndsWhileHoldersRegionIsFailed` is an expected failure.
+A holder in a failed region is not replaced, so releasing the mirror could leave one intact copy of a block. A fix must first replace that holder, and none was attempted.
 
 **Tests.** `TestSecondCopyDoesNotWaitForUnreachableFirstOwner`, `TestAbsentFirstOwnerIsKeptUntilBothHoldersAreRepaired` and `TestDrainingFirstOwnerRepairsHoldersThatReturnInTurn`.

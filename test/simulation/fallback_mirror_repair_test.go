@@ -2,12 +2,16 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/vfs"
+	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func (c *scenario) requireInheritedVictim(expected []byte) {
@@ -127,5 +131,30 @@ func TestDrainingFirstOwnerRepairsHoldersThatReturnInTurn(t *testing.T) {
 			c.task.SleepFor(20 * time.Second)
 		}
 		c.requireInheritedVictim(data)
+	})
+}
+
+func TestDrainOfFirstOwnerEndsWhileHoldersRegionIsFailed(t *testing.T) {
+	runScenario(t, 3, 10*time.Second, func(c *scenario) {
+		_, data := c.copyCorruptVictimWithoutFirstOwner()
+		backup := c.findNode(c.group.record.FindReport(3).ArchiveBackup.Node)
+		c.waitUntilRegionState(east, wire.RegionState_REGION_STATE_ACTIVE)
+		c.drainNode(c.owner)
+		c.endAllFaults()
+		c.cutRegionPower(backup.region, untilEnd)
+		c.waitUntilRegionState(backup.region, wire.RegionState_REGION_STATE_FAILED)
+		c.cluster.Timeouts.RebuildDelay = 30 * time.Second
+		c.task.SleepFor(2 * c.cluster.Timeouts.RebuildDelay)
+		c.requireInheritedVictim(data)
+		var err error
+		if status := c.fetchNodeStatus(c.owner); status.LostWriteListCount > 0 {
+			if !strings.Contains(status.BlockedReason, backup.name) {
+				c.reportFailure("the first owner's status is {%v}, expected a wait for node %s", status, backup.name)
+			}
+			err = errors.New(status.BlockedReason)
+		}
+		knownissue.ExpectFailure(t, "A former mirror's drain waits for a failed region", err)
+		c.repairCluster()
+		c.waitUntilTrue("the drain has ended", func() bool { return c.fetchNodeStatus(c.owner).LostWriteListCount == 0 })
 	})
 }
