@@ -15,7 +15,7 @@ import (
 	"github.com/epochvol/epochvol/internal/wire/wireconnect"
 )
 
-// probeTimeout bounds the wait of a health check or a scrape for the loop.
+// probeTimeout bounds the wait of a health check, a scrape or a peer's handshake for the loop.
 const probeTimeout = 2 * time.Second
 
 // newControlHandler serves the control address. Health needs no role beyond the listener's.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,6 +39,8 @@ type instance struct {
 	nbdServer *nbd.Server
 	// sessionWarnings keeps the retries to an unreachable peer from flooding the log.
 	sessionWarnings rate.Sometimes
+	// wasEngineReady keeps the handshakes of peers independent of the loop after the start.
+	wasEngineReady atomic.Bool
 }
 
 // runInstance serves the store in the data directory until ctx is done or the store fails.
@@ -95,7 +98,8 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 	})
 	defer deductSocketMemory(0)
 	i.transport = transport.NewTransport(transport.Options{
-		Dial: dataNetwork.DialAddress, Accept: i.acceptSession, Region: settings.Region, Compression: p.Compression, Logger: p.Logger,
+		Dial: dataNetwork.DialAddress, Accept: i.acceptSession, IsAccepting: i.isAcceptingSessions,
+		Region: settings.Region, Compression: p.Compression, Logger: p.Logger,
 	})
 	storeFailures := make(chan error, 1)
 	if i.engine, err = replication.NewEngine(replication.Options{

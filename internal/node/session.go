@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,6 +56,19 @@ func (i *instance) OpenSession(peer *wire.NodeRecord, lane replication.Lane) rep
 	session := i.newPeerSession(destination.Address)
 	session.Session = i.transport.OpenSession(destination, session)
 	return session
+}
+
+// isAcceptingSessions returns false until the engine is ready. The engine would close each session only
+// after the peer's first messages, which include a padded lease request, and a peer retries at every tick.
+func (i *instance) isAcceptingSessions() bool {
+	if !i.wasEngineReady.Load() {
+		ctx, cancel := context.WithTimeout(i.ctx, probeTimeout)
+		defer cancel()
+		if isReady, _ := callEngine(ctx, i, func(reply func(bool)) { reply(i.engine.IsReady()) }); isReady {
+			i.wasEngineReady.Store(true)
+		}
+	}
+	return i.wasEngineReady.Load()
 }
 
 func (i *instance) acceptSession(accepted *transport.Session) transport.Handler {

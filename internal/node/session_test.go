@@ -3,6 +3,7 @@ package node
 import (
 	"encoding/binary"
 	"log/slog"
+	"net/http"
 	"testing"
 	"time"
 
@@ -58,5 +59,21 @@ func TestPeerNameMustMatchItsCertificate(t *testing.T) {
 	}
 	if !c.requestLease(nodeIdentity) {
 		t.Errorf("the certificate of %s obtained no lease", nodeIdentity)
+	}
+}
+
+func TestNodeReceivesNoPeerMessageBeforeItsFirstAssignment(t *testing.T) {
+	c := createCluster(t)
+	for _, node := range c.Nodes {
+		c.startNode(node)
+	}
+	if c.requestLease(nodeIdentity) {
+		t.Error("a node without an assignment granted a lease")
+	}
+	const expectedSample = "\nepochvol_wan_received_bytes_total 0\n"
+	requireSuccess(t, c.checkResponse(administratorIdentity, c.Nodes[0], "/metrics", http.StatusOK, expectedSample))
+	c.assignVolume()
+	if !c.requestLease(nodeIdentity) {
+		t.Error("the first session after the assignment obtained no lease")
 	}
 }

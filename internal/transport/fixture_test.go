@@ -107,6 +107,7 @@ func createFixture(tb testing.TB, options fixtureOptions) *fixture {
 	}
 	transportOptions := Options{
 		Dial: nodeNetwork.DialAddress, Region: "east", Compression: options.compression, Logger: slog.New(slog.DiscardHandler),
+		IsAccepting: func() bool { return true },
 		Accept: func(session *Session) Handler {
 			accepted := newEndpoint()
 			accepted.Session, accepted.onMessage = session, options.onServerMessage

@@ -49,7 +49,9 @@ type Options struct {
 	// Dial is network.Network.Dial.
 	Dial func(ctx context.Context, server security.Identity, region, address string) (net.Conn, error)
 	// Accept returns the handler of a session that a peer opened. It must not block.
-	Accept      func(*Session) Handler
+	Accept func(*Session) Handler
+	// IsAccepting may block. While it returns false, handshakes are refused, so a peer sends no message.
+	IsAccepting func() bool
 	Region      string
 	Compression Compression
 	Logger      *slog.Logger
@@ -162,6 +164,10 @@ func (t *Transport) acceptStripe(connection net.Conn, limiter *network.ClientLim
 	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
 	parameters, err := readHello(connection)
 	limiter.RemoveConnection(connection)
+	if err == nil && !t.options.IsAccepting() {
+		_, _ = connection.Write(encodeReply(statusRefused))
+		return
+	}
 	var session *Session
 	if err == nil {
 		session, err = t.reserveStripe(parameters, connection)
