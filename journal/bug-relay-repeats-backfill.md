@@ -14,7 +14,32 @@ With busy loops started on its three cores during the backfill, it failed in 3 o
 
 A backfill that ends before an offer finds it measured starts no relay, so the test normally passes.
 
-**Attempt, not kept.** A short relay beside a backfill stopped before its next request, without `changeCount`. The three overloaded runs then passed, at 1.14 to 1.18.
-But the backfill no longer resumed at the relay's cursor, and one of four simulated seeds rose from 1.57 to 1.83. The end-to-end test is unchanged, and can fail on overloaded cores.
+**First attempt.** A short relay beside a backfill stopped before its next request, without `changeCount`. The three overloaded runs then passed, at 1.14 to 1.18.
+But the backfill no longer resumed at the relay's cursor, and one of four simulated seeds rose from 1.57 to 1.83.
 
-**Tests.** `TestBackfillBelowItsRateLimitTransfersDataOnce` is expected to fail. `TestBackfillAtItsRateLimitTransfersDataOnce` omits the trigger, and passes.
+**Fix, for short catch-ups.**
+
+- No relay starts beside a backfill in its first 10 s, unless the owner's rate is below 16 KB/s. The relay itself permits a backlog of 10 s.
+- Beside a running backfill, a relay stops before its next request, and `changeCount` stays.
+- A hole's cursor never moves backwards, and a running backfill skips to it. That removes the first attempt's cost.
+
+| Transfer factor | Before | After |
+|---|---|---|
+| Simulation, a hole of 4 s | 1.57, one seed | 1.00, 30 seeds |
+| Simulation, a hole of 21 s | 2.35, one seed | 1.50 to 1.63, 30 seeds |
+| The owner's part of that | 1.16 | 1.00 |
+| End to end, 24 busy loops on three cores | 1.59, one run | 1.04 to 1.06, three runs |
+| End to end, 60 busy loops | 2.03, one run | 1.23 to 1.66, five runs |
+
+Four of those five runs logged their scans, and none had a relay. One also counted its messages: 10.53 MB of scan replies, and 6.02 MB of log batches.
+The returned region is the witness of the test's other load, and gets that log while a starved standby is late (`hedge.go`). The loss window requires that, so the unchanged test still fails at such a load.
+
+**Cost.** Behind an owner's link that is slow but not stalled, a faster witness helps up to 10 s later.
+
+**Not built.** The size of the remaining hole would be a better criterion than its age, but the estimate counts whole subtrees of a large index, so scattered changes inflate it.
+Pausing the backfill during a relay would remove the remaining duplicates, but a stalled witness would then stop a working backfill.
+
+**What remains.** A relay beside a longer or stalled backfill still requests the same blocks. If the witness's pin lies inside the hole, the relay splits the hole, and the backfill scans the rest from its beginning.
+The delayed relay can thus discard up to 10 s more progress than before. That needs a witness whose link is already measured, since the pin otherwise follows its horizon.
+
+**Tests.** `TestBackfillBelowItsRateLimitTransfersDataOnce`, `TestLongBackfillTransfersDataOnce` and `TestBackfillSkipsWhatAFasterRelayHasTransferred` cover the three changes in that order. The second one's check of the total is expected to fail.

@@ -49,7 +49,9 @@ func (g *group) acceptGroupOffer(witness *peer, fetch *wire.GroupFetch) *wire.Re
 	isSupplied := g.isSuppliedByOwner(witness)
 	switch {
 	case isSupplied && g.transfer.IsFetching():
-		g.changeCount++ // Ends the relay. The backfill resumes at its cursor.
+		if !g.transfer.StopRelayBesideBackfill() {
+			g.changeCount++ // Ends the relay. The backfill resumes at its cursor.
+		}
 	case !isSupplied && hasSpace && store.Sequence(fetch.Fork) > completeEnd:
 		g.startRelay(witness, fetch)
 	}
@@ -82,6 +84,12 @@ func (g *group) isSuppliedByOwner(witness *peer) bool {
 	}
 	// A backfill without a measurement has not been limited by its link.
 	ownerRate := cmp.Or(r.link.peer.source.GetBytesPerSecond(), math.MaxUint64)
+	// A relay repeats the backfill's requests, and may itself leave a backlog of targetBacklogTime.
+	// It therefore starts only beside a backfill that has lasted longer, or that has stalled.
+	isBackfillShort := now-g.transfer.GetBackfillStartTime() < targetBacklogTime
+	if isBackfillShort && ownerRate >= minRelayBytesPerSecond && !g.transfer.IsFetching() {
+		return true
+	}
 	witnessRate := cmp.Or(witness.source.GetBytesPerSecond(), math.MaxUint64)
 	return ownerRate >= min(witnessRate, g.engine.options.BackfillBytesPerSecond)/relayAdvantage
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -11,17 +12,22 @@ import (
 	"github.com/epochvol/epochvol/test/knownissue"
 )
 
-const catchUpLinkBytesPerSecond = 1 << 20
+const (
+	catchUpVolumeCount        = 32
+	catchUpHoleBytes          = catchUpVolumeCount * maxVolumeBytes
+	catchUpLinkBytesPerSecond = 1 << 20
+	// At this rate, the hole takes 21 s.
+	slowCatchUpLinkBytesPerSecond = 192 << 10
+)
 
 // measureCatchUpTransfer returns what a standby receives from its owner and from its witness,
-// as multiples of the data in its hole. Both links have the same bandwidth.
-func (c *scenario) measureCatchUpTransfer(backfillBytesPerSecond uint64) (ownerFactor, witnessFactor float64) {
-	const volumeCount = 32
+// as multiples of the data in its hole. The witness's session stalls after maxWitnessBytes.
+func (c *scenario) measureCatchUpTransfer(backfillBytesPerSecond uint64, linkBytesPerSecond, maxWitnessBytes int) (ownerFactor, witnessFactor float64) {
 	c.backfillRate, c.scrubRate, c.maxDiskLatency = backfillBytesPerSecond, 0, time.Millisecond
 	c.restartWithCapacity(64 << 20)
 	c.waitUntilRepaired()
 	request := &epochvolv1.CreateVolumesRequest{Group: "large", Region: regionNames[east], StandbyRegion: regionNames[north]}
-	for index := range volumeCount {
+	for index := range catchUpVolumeCount {
 		request.Names = append(request.Names, fmt.Sprint("volume-", index))
 	}
 	c.group = c.createGroup(request)
@@ -34,7 +40,7 @@ func (c *scenario) measureCatchUpTransfer(backfillBytesPerSecond uint64) (ownerF
 	c.task.SleepFor(2 * lossWindow)
 	c.restartNode(c.standby)
 
-	c.network.wanBytesPerSecond = catchUpLinkBytesPerSecond
+	c.network.wanBytesPerSecond = linkBytesPerSecond
 	receivedBytes := map[*node]int{}
 	c.blockSessions(func(from *endpoint) bool {
 		if from.isClosed || from.lane != replication.LaneBulk || from.remote.node != c.standby || from.remote.isClosed {
@@ -42,6 +48,9 @@ func (c *scenario) measureCatchUpTransfer(backfillBytesPerSecond uint64) (ownerF
 		}
 		// The backfill starts before the first offer arrives.
 		if from.node == c.witness && receivedBytes[c.owner] < maxVolumeBytes {
+			return true
+		}
+		if from.node == c.witness && receivedBytes[c.witness] >= maxWitnessBytes {
 			return true
 		}
 		receivedBytes[from.node] += len(from.inFlight[0].data)
@@ -52,8 +61,7 @@ func (c *scenario) measureCatchUpTransfer(backfillBytesPerSecond uint64) (ownerF
 	c.blockSessions(nil)
 	c.network.wanBytesPerSecond = 0
 
-	const holeBytes = volumeCount * maxVolumeBytes
-	ownerFactor, witnessFactor = float64(receivedBytes[c.owner])/holeBytes, float64(receivedBytes[c.witness])/holeBytes
+	ownerFactor, witnessFactor = float64(receivedBytes[c.owner])/catchUpHoleBytes, float64(receivedBytes[c.witness])/catchUpHoleBytes
 	if ownerFactor+witnessFactor < 1 {
 		c.reportFailure("ownerFactor=%.3f witnessFactor=%.3f, expected a sum of at least 1", ownerFactor, witnessFactor)
 	}
@@ -70,17 +78,34 @@ func checkTransferFactor(transferFactor float64) error {
 
 func TestBackfillAtItsRateLimitTransfersDataOnce(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
-		ownerFactor, witnessFactor := c.measureCatchUpTransfer(catchUpLinkBytesPerSecond / 4)
+		ownerFactor, witnessFactor := c.measureCatchUpTransfer(catchUpLinkBytesPerSecond/4, catchUpLinkBytesPerSecond, math.MaxInt)
 		c.requireSuccess(checkTransferFactor(ownerFactor + witnessFactor))
 	})
 }
 
 func TestBackfillBelowItsRateLimitTransfersDataOnce(t *testing.T) {
-	const issueTitle = "A slow catch-up can transfer blocks twice"
 	runScenario(t, 1, time.Minute, func(c *scenario) {
-		ownerFactor, witnessFactor := c.measureCatchUpTransfer(256 << 20)
+		ownerFactor, witnessFactor := c.measureCatchUpTransfer(256<<20, catchUpLinkBytesPerSecond, math.MaxInt)
+		c.requireSuccess(checkTransferFactor(ownerFactor + witnessFactor))
+	})
+}
+
+func TestLongBackfillTransfersDataOnce(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		ownerFactor, witnessFactor := c.measureCatchUpTransfer(256<<20, slowCatchUpLinkBytesPerSecond, math.MaxInt)
 		// The end of the relay must not discard the backfill's replies.
-		knownissue.ExpectFailure(t, issueTitle, checkTransferFactor(ownerFactor))
-		knownissue.ExpectFailure(t, issueTitle, checkTransferFactor(ownerFactor+witnessFactor))
+		c.requireSuccess(checkTransferFactor(ownerFactor))
+		knownissue.ExpectFailure(t, "A slow catch-up can transfer blocks twice", checkTransferFactor(ownerFactor+witnessFactor))
+	})
+}
+
+func TestBackfillSkipsWhatAFasterRelayHasTransferred(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		const maxOwnerFactor = 0.8
+		c.network.relayBytesPerSecond = catchUpLinkBytesPerSecond
+		ownerFactor, witnessFactor := c.measureCatchUpTransfer(256<<20, slowCatchUpLinkBytesPerSecond/3, catchUpHoleBytes/2)
+		if ownerFactor > maxOwnerFactor {
+			c.reportFailure("ownerFactor=%.3f witnessFactor=%.3f, expected an ownerFactor of at most %g", ownerFactor, witnessFactor, maxOwnerFactor)
+		}
 	})
 }

@@ -100,6 +100,9 @@ func (m *Manager) HasBackfill(isMatch func(store.GroupID) bool) bool {
 // GetTotalBackfilledBytes returns what all of the replica's backfills have received in this process.
 func (g *Group) GetTotalBackfilledBytes() uint64 { return g.backfill.totalBytes }
 
+// GetBackfillStartTime returns since when the replica has had holes without interruption.
+func (g *Group) GetBackfillStartTime() time.Duration { return g.backfill.startTime }
+
 // GetBackfillProgress returns nil if there is nothing to report.
 func (g *Group) GetBackfillProgress() *wire.BackfillProgress {
 	b, damage := &g.backfill, g.GetDamage()
@@ -263,6 +266,9 @@ func (g *Group) requestPacedScan(task *eventloop.Task, hole *wire.Hole, cursor s
 	if g.findUnscannedHole() != hole {
 		return nil, nil
 	}
+	if relayCursor := getHoleCursor(hole); isCursorAhead(relayCursor, cursor) {
+		cursor = relayCursor
+	}
 	result, err := g.requestScan(task, g.getRecord().Owner.Node, createScanRequest(hole, cursor, maxBytes))
 	if err != nil {
 		return nil, err
@@ -287,6 +293,19 @@ func (g *Group) recordProgress(hole *wire.Hole, result *Result) {
 
 func getHoleCursor(hole *wire.Hole) store.Cursor {
 	return store.Cursor{Volume: store.VolumeID(hole.CursorVolume), Block: hole.CursorBlock}
+}
+
+func isCursorAhead(cursor, other store.Cursor) bool {
+	return cursor.Volume > other.Volume || cursor.Volume == other.Volume && cursor.Block > other.Block
+}
+
+// advanceHoleCursor returns false without effect if another scan of hole has already reached cursor.
+func advanceHoleCursor(hole *wire.Hole, cursor store.Cursor, isScanned bool) bool {
+	if hole.IsScanned || !isScanned && !isCursorAhead(cursor, getHoleCursor(hole)) {
+		return false
+	}
+	hole.CursorVolume, hole.CursorBlock, hole.IsScanned = uint32(cursor.Volume), cursor.Block, isScanned
+	return true
 }
 
 func createScanRequest(hole *wire.Hole, cursor store.Cursor, maxBytes int) *wire.SourceRequest {
@@ -324,7 +343,7 @@ func (g *Group) applyScan(task *eventloop.Task, hole *wire.Hole, result *Result)
 		return err
 	}
 	g.manager.store.MergeReceipts(g.id, new(receipts.CopyRange(hole.Start, hole.End)))
-	hole.CursorVolume, hole.CursorBlock, hole.IsScanned = result.CursorVolume, result.CursorBlock, result.IsDone
+	advanceHoleCursor(hole, store.Cursor{Volume: store.VolumeID(result.CursorVolume), Block: result.CursorBlock}, result.IsDone)
 	hole.RequiredEnd = max(hole.RequiredEnd, result.Horizon)
 	return nil
 }

@@ -25,6 +25,8 @@ type groupFetch struct {
 	recoveryJob, relayJob *fetchJob
 	// isRunning means that one of them is changing the replica.
 	isRunning bool
+	// isStopping means that it ends before its next request.
+	isStopping bool
 	// isAwaitingRecords means that it waits for a reply, which the source times out if it makes no progress.
 	isAwaitingRecords bool
 	// scannedBytes is what the present scan has received.
@@ -142,6 +144,15 @@ func (g *Group) StartRelay(witness *Source, fetch *wire.GroupFetch, isNeeded fun
 	})
 }
 
+// StopRelayBesideBackfill ends the running relay before its next request, and keeps the backfill's replies valid.
+// It returns false if the relay continues, because no backfill is running.
+func (g *Group) StopRelayBesideBackfill() bool {
+	if g.fetch.isRunning && g.backfill.isRunning {
+		g.fetch.isStopping = true
+	}
+	return g.fetch.isStopping
+}
+
 // IsRelayPending reports whether the fetch of StartRelay is queued or running.
 func (g *Group) IsRelayPending() bool { return g.fetch.relayJob.isPending() }
 
@@ -156,7 +167,7 @@ func (g *Group) GetReceivedHoleBytes() uint64 {
 // fetchThroughFork ends when ReplicaState.ChangeCount changes. A stream and a backfill may run beside it.
 func (g *Group) fetchThroughFork(task *eventloop.Task, fetch *wire.GroupFetch, queue *FetchQueue) error {
 	g.fetch.isRunning = true
-	defer func() { g.fetch.isRunning = false }()
+	defer func() { g.fetch.isRunning, g.fetch.isStopping = false, false }()
 	if interim := g.findInterimSource(fetch); interim != nil && !g.manager.node.GetSource(interim.Node).isBypassed() {
 		// After any other error, the witness still has the same writes.
 		if err := g.fetchInterimRanges(task, fetch, interim, queue); errors.Is(err, ErrReplicaChanged) {
@@ -164,6 +175,9 @@ func (g *Group) fetchThroughFork(task *eventloop.Task, fetch *wire.GroupFetch, q
 		}
 	}
 	for g.getCompleteEnd() < store.Sequence(fetch.Fork) {
+		if g.fetch.isStopping {
+			return ErrReplicaChanged
+		}
 		err := g.fetchNextRange(task, fetch, queue)
 		g.replica.ReconcileHoles()
 		g.replica.ScheduleConfirmation()

@@ -66,6 +66,9 @@ func (g *Group) fillHole(task *eventloop.Task, source *wire.FetchSource, hole *w
 	defer g.replica.RemovePin(pin)
 	defer func() { g.fetch.scannedBytes = 0 }()
 	requestNext := func(task *eventloop.Task, cursor store.Cursor) (*Result, error) {
+		if g.fetch.isStopping {
+			return nil, ErrReplicaChanged
+		}
 		request := createScanRequest(hole, cursor, queue.getRequestBytesFrom(g.manager.node.GetSource(source.Node)))
 		request.AcceptsUnpinnedRange = source.HasUnpinnedRanges
 		result, err := g.requestScan(task, source.Node, request)
@@ -104,11 +107,7 @@ func (g *Group) saveScanProgress(scanned *wire.Hole) {
 		return
 	}
 	hole := g.getHoles()[0]
-	isAhead := scanned.IsScanned || scanned.CursorVolume > hole.CursorVolume ||
-		scanned.CursorVolume == hole.CursorVolume && scanned.CursorBlock > hole.CursorBlock
-	if isAhead && !hole.IsScanned && scanned.Start <= hole.Start && hole.End <= scanned.End {
-		hole.CursorVolume, hole.CursorBlock = scanned.CursorVolume, scanned.CursorBlock
-		hole.IsScanned = scanned.IsScanned
+	if scanned.Start <= hole.Start && hole.End <= scanned.End && advanceHoleCursor(hole, getHoleCursor(scanned), scanned.IsScanned) {
 		hole.RequiredEnd = max(hole.RequiredEnd, scanned.RequiredEnd)
 		g.replica.SaveMetadata()
 	}
