@@ -12,7 +12,7 @@ func TestRebootCopiesOnlyChangedBlocks(t *testing.T) {
 		changedBytes, dataBytes = 2 * mebibyte, 40 * mebibyte
 		maxCopyFactor           = 1.2
 		nodeTimeout             = 6 * time.Second
-		// A started node receives at least two padded heartbeats for each of the six remote nodes.
+		// Each of the six remote nodes sends a started node one padded heartbeat at once, and the next after 20 s.
 		paddingBytes = 2 * 6 * 9216
 	)
 	for role, getNode := range map[string]func(*volume) string{
