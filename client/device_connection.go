@@ -208,6 +208,13 @@ func (d *Device) endGeneration(format string, arguments ...any) {
 	d.journal.discardOldest(len(d.journal.records))
 }
 
+// endWithoutVolume ends a device that can no longer read its volume's forks, and therefore cannot
+// rule out the loss of any write. It requires d.mutex.
+func (d *Device) endWithoutVolume(reason string) {
+	d.journal.hasUnlistedLoss = d.journal.hasWritten()
+	d.endGeneration("volume %q %s", d.name, reason)
+}
+
 func isClosed(channel <-chan struct{}) bool {
 	select {
 	case <-channel:
@@ -226,9 +233,9 @@ func (d *Device) applyVolume(volume *epochvolv1.Volume) {
 	switch {
 	case isClosed(d.settled):
 	case volume == nil:
-		d.endGeneration("volume %q was deleted, or moved to another tenant", d.name)
+		d.endWithoutVolume("was deleted, or moved to another tenant")
 	case volume.GetId() != d.volumeID:
-		d.endGeneration("volume %q was deleted and created again", d.name)
+		d.endWithoutVolume("was deleted and created again")
 	case volume.GetGeneration() < d.generation:
 	case volume.GetGeneration() > d.generation:
 		// This case precedes pruning: the new generation reuses the sequences of the lost writes.

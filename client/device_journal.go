@@ -28,11 +28,12 @@ type LostWrite struct {
 }
 
 // GetLostWrites returns this device's own lost writes, in sequence order, once it has ended with
-// ErrGenerationChanged. It needs nothing from the old region. A deleted volume has none. A device that
+// ErrGenerationChanged. It needs nothing from the old region. A device that
 // has ended otherwise can lose writes in a later failover, for which WaitUntilLossReported waits.
 //
 // isComplete is false if other writes may be lost too: their outcome is not yet known, their records
-// were already discarded, or the cluster no longer keeps the failover's report.
+// were already discarded, the cluster no longer keeps the failover's report, or the volume was deleted
+// or has another tenant.
 func (d *Device) GetLostWrites() (lostWrites []LostWrite, isComplete bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -93,6 +94,10 @@ func (j *writeJournal) discardOldest(recordCount int) {
 	}
 	j.records = j.records[recordCount:]
 	j.sharedRecordCount.Add(-int64(recordCount))
+}
+
+func (j *writeJournal) hasWritten() bool {
+	return len(j.records) > 0 || j.newestDiscarded.sequence > 0
 }
 
 func (j *writeJournal) hasLostWrite(forks []*epochvolv1.Fork) bool {

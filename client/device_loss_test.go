@@ -127,3 +127,33 @@ func TestClosedDeviceAddsOnlyAListWithWrites(t *testing.T) {
 		})
 	}
 }
+
+// A tenant gets the same listings whether its volume was deleted or has another tenant.
+func TestListOfAWriterIsIncompleteOnceItsVolumeIsNotFound(t *testing.T) {
+	for _, test := range []struct {
+		name               string
+		volume             *epochvolv1.Volume
+		writeCount         int64
+		confirmedSequence  uint64
+		isExpectedComplete bool
+	}{
+		{name: "unconfirmed writes", writeCount: 3},
+		{name: "confirmed writes, which a forced promotion can lose", writeCount: 3, confirmedSequence: 3},
+		{name: "reused name", volume: &epochvolv1.Volume{Id: "2"}, writeCount: 3},
+		{name: "no write", isExpectedComplete: true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f, service := startLossFixture(t)
+			f.writeSectors(t, 0, test.writeCount)
+			f.controller.EditVolume("db", func(volume *epochvolv1.Volume) { volume.ConfirmedSequence = test.confirmedSequence })
+			_, err := f.device.RefreshSize(t.Context())
+			nbdtest.RequireSuccess(t, err)
+			f.device.applyVolume(test.volume)
+			nbdtest.RequireError(t, f.device.GetError(), ErrGenerationChanged)
+			nbdtest.RequireSuccess(t, f.device.WaitUntilLossReported(t.Context()))
+			if _, isComplete := f.device.GetLostWrites(); isComplete != test.isExpectedComplete || service.callCount.Load() != 0 {
+				t.Errorf("isComplete=%t callCount=%d, expected %t and no upload", isComplete, service.callCount.Load(), test.isExpectedComplete)
+			}
+		})
+	}
+}

@@ -78,8 +78,7 @@ func (d *Device) reportLostWrites(volume *epochvolv1.Volume) {
 		return // The device was no client of the old owner, so the report must not count it.
 	}
 	d.journal.collectLostWrites(volume.GetForks())
-	hasWritten := len(d.journal.records) > 0 || d.journal.newestDiscarded.sequence > 0
-	if hasWritten && !d.hasEveryFork(volume) {
+	if d.journal.hasWritten() && !d.hasEveryFork(volume) {
 		d.journal.hasUnlistedLoss = true
 	}
 	d.startLossUpload(d.createLossRequests(volume.GetForks()))
