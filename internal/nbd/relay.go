@@ -132,7 +132,7 @@ func (h *relayHandshake) relayOptions(ctx context.Context) error {
 	return h.upstream.stream.SetDeadline(time.Time{})
 }
 
-// dialUpstream tries the results of FindExport until one accepts the connection, or one repeats.
+// dialUpstream tries the results of FindExport until one accepts the connection, one repeats, or ctx ends.
 func (h *relayHandshake) dialUpstream(ctx context.Context) error {
 	for lastError := ErrUnavailable; lastError != nil; {
 		uri, tlsConfig, err := h.server.relay.FindExport(ctx)
@@ -144,11 +144,40 @@ func (h *relayHandshake) dialUpstream(ctx context.Context) error {
 		}
 		h.lastURI = uri
 		lastError = h.replaceUpstream(ctx, tlsConfig)
+		if ctx.Err() != nil {
+			return lastError
+		}
 	}
 	return nil
 }
 
+// createUpstreamContext returns a context that also ends once uri is outdated.
+func (r *Relay) createUpstreamContext(ctx context.Context, uri string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		if r.WaitUntilMoved(ctx, uri) {
+			cancel(fmt.Errorf("%w: the export's former server does not answer", ErrUnavailable))
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// sendUpstream closes h.upstream if the export moves before the option is answered.
+func (h *relayHandshake) sendUpstream(ctx context.Context, option relayedOption) ([][]byte, *HandshakeError, error) {
+	ctx, cancel := h.server.relay.createUpstreamContext(ctx, h.lastURI)
+	defer cancel()
+	stream := h.upstream.stream
+	stopAbort := context.AfterFunc(ctx, func() { network.AbortConnection(stream) })
+	replies, refusal, err := option.sendOption(h.upstream)
+	if !stopAbort() {
+		return nil, nil, context.Cause(ctx)
+	}
+	return replies, refusal, err
+}
+
 func (h *relayHandshake) replaceUpstream(ctx context.Context, tlsConfig *tls.Config) error {
+	ctx, cancel := h.server.relay.createUpstreamContext(ctx, h.lastURI)
+	defer cancel()
 	upstream, err := dialServer(ctx, h.lastURI, DialOptions{TLSConfig: tlsConfig}, h.repeatOptions)
 	if err != nil {
 		return err
@@ -229,9 +258,9 @@ func (h *relayHandshake) forwardNamedOption(ctx context.Context, data []byte, re
 
 // forwardOption gives replyType to the replies that precede the acknowledgement.
 func (h *relayHandshake) forwardOption(ctx context.Context, option relayedOption, replyType uint32) error {
-	replies, refusal, err := option.sendOption(h.upstream)
+	replies, refusal, err := h.sendUpstream(ctx, option)
 	for (err != nil || refusal != nil) && h.dialUpstream(ctx) == nil {
-		replies, refusal, err = option.sendOption(h.upstream)
+		replies, refusal, err = h.sendUpstream(ctx, option)
 	}
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package nbd_test
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"sync/atomic"
 	"testing"
 
@@ -56,4 +57,71 @@ func TestRelayFollowsExportThatMovesDuringHandshake(t *testing.T) {
 	nbdtest.RequireSuccess(t, err)
 	defer connection.Close()
 	nbdtest.RequireSuccess(t, connection.ExecuteRequest(t.Context(), &nbd.Request{Command: nbd.CommandBlockStatus, Length: 512}))
+}
+
+// holdingBackend closes reached, and answers no handshake until released is closed.
+type holdingBackend struct {
+	nbd.Backend
+	reached  chan struct{}
+	released <-chan struct{}
+}
+
+func (b holdingBackend) OpenExport(context.Context, string, nbd.ClientInfo, func()) (nbd.Export, error) {
+	close(b.reached)
+	<-b.released
+	return nil, nbd.ErrUnavailable
+}
+
+func startHoldingServer(t *testing.T, reached chan struct{}) (uri string) {
+	backend := holdingBackend{Backend: nbdtest.NewBackend(), reached: reached, released: t.Context().Done()}
+	return nbdtest.StartServer(t, nbd.ServerOptions{Backend: backend}).GetURI("moved")
+}
+
+func startServerWithoutGreeting(t *testing.T, reached chan struct{}) (uri string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	nbdtest.RequireSuccess(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		if connection, err := listener.Accept(); err == nil {
+			context.AfterFunc(t.Context(), func() { _ = connection.Close() })
+			close(reached)
+		}
+	}()
+	return "nbd://" + listener.Addr().String() + "/moved"
+}
+
+func TestRelayHandshakeLeavesSilentFormerServer(t *testing.T) {
+	for name, startSilentServer := range map[string]func(*testing.T, chan struct{}) string{
+		"greeting": startServerWithoutGreeting, "option": startHoldingServer,
+	} {
+		t.Run(name, func(t *testing.T) {
+			backend := nbdtest.NewBackend()
+			backend.AddVolume("moved", nbdtest.NewVolume(4096))
+			reached := make(chan struct{})
+			formerURI := startSilentServer(t, reached)
+			newURI := nbdtest.StartServer(t, nbd.ServerOptions{Backend: backend}).GetURI("moved")
+			relay := nbdtest.StartServer(t, nbd.ServerOptions{Relay: &nbd.Relay{
+				FindExport: func(context.Context) (string, *tls.Config, error) {
+					select {
+					case <-reached:
+						return newURI, nil, nil
+					default:
+						return formerURI, nil, nil
+					}
+				},
+				WaitUntilMoved: func(ctx context.Context, uri string) bool {
+					select {
+					case <-reached:
+						return uri == formerURI
+					case <-ctx.Done():
+						return false
+					}
+				},
+			}})
+			connection, err := nbd.DialExport(t.Context(), relay.GetURI(""), nbd.DialOptions{})
+			nbdtest.RequireSuccess(t, err)
+			defer connection.Close()
+			nbdtest.RequireSuccess(t, connection.ReadData(t.Context(), make([]byte, 4096), 0))
+		})
+	}
 }

@@ -1,0 +1,11 @@
+# A snapshot's proxy refused a client while the owner was paused
+
+**Found by** an independent test of the clients.
+
+**Symptom.** `nbdcopy` connected just after the owner was paused, and failed after 9 s, although the mirror served after 4 s. The refusal blamed healthy controllers.
+
+**Cause.** The relay watched for a new owner only after the handshake. The dial took the whole deadline, and the next lookup's error, from the expired context, replaced that of the dial.
+
+**Fix.** The dial and each forwarded option end once the volume has moved, and the relay then repeats the handshake at the new owner. An expired dial keeps its own error.
+
+**Test.** `TestRelayHandshakeLeavesSilentFormerServer` fails without the fix, for a missing greeting and for an unanswered option.
