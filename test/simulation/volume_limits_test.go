@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/replication/flow"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // offerRequests does what the NBD server does for a client that always has another request.
@@ -111,5 +113,23 @@ func TestLargeRequestsDoNotStarveOtherConnections(t *testing.T) {
 		if expected := 3 * bandwidthBytes / connectionCount / length; count < expected {
 			c.reportFailure("%d small writes passed the limit in 4 s, expected at least %d", count, expected)
 		}
+	})
+}
+
+func TestSnapshotReaderOfFormerOwnerSharesTheLimits(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		const maxIOPS, seconds = 100, 4
+		c.setLimits(maxIOPS, 0)
+		reader := c.connectToNewSnapshot()
+		c.switchOverToRegion(west)
+		count := c.startLimitedLoad(4096)
+		offerRequests(reader, nbd.CommandRead, 4096, count)
+		*count = 0
+		c.task.SleepFor(seconds * time.Second)
+		var err error
+		if expected := maxIOPS * seconds; *count > expected*5/4 {
+			err = fmt.Errorf("%d requests passed the limits, expected %d", *count, expected)
+		}
+		knownissue.ExpectFailure(t, "A snapshot's reader at a former owner has limits of its own", err)
 	})
 }
