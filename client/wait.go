@@ -212,7 +212,7 @@ func findNode(status *epochvolv1.GetStatusResponse, name string) (*epochvolv1.No
 	return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("node %q does not exist", name))
 }
 
-// WaitUntilDrained waits until the node name has no role in any group and its volumes have finished moving, or ctx ends.
+// WaitUntilDrained waits until the node name has no role in any group and other nodes serve its volumes, or ctx ends.
 func (c *Client) WaitUntilDrained(ctx context.Context, name string, reportProgress ProgressFunc) error {
 	if _, err := c.GetNode(ctx, name); err != nil {
 		return err
@@ -230,7 +230,7 @@ func (c *Client) WaitUntilDrained(ctx context.Context, name string, reportProgre
 	if err := c.waitUntilRolesRemoved(ctx, name, reportProgress); err != nil {
 		return err
 	}
-	_, err = c.WaitUntilMoved(ctx, movingNames, reportProgress)
+	_, err = c.waitForVolumes(ctx, movingNames, reportProgress, c.ListExistingVolumes, (*epochvolv1.Volume).GetIsServing)
 	return err
 }
 

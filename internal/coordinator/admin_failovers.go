@@ -90,7 +90,8 @@ func (c *Coordinator) selectMovedGroups(request *epochvolv1.MoveVolumesRequest, 
 		_, err = c.findActiveRegion(target)
 		isMoved = func(record *wire.GroupRecord) bool {
 			isSelected := tenant == "" || record.Tenant == tenant
-			return isSelected && record.HomeRegion == target && (record.Owner.Region != target || record.TargetRegion != "")
+			hasPendingMove := record.TargetRegion != "" || record.ReturnRegion != ""
+			return isSelected && record.HomeRegion == target && (record.Owner.Region != target || hasPendingMove)
 		}
 	case !hasNames && failbackRegion == "" && request.EvacuateRegion != "":
 		_, err = c.findRegion(request.EvacuateRegion)

@@ -130,7 +130,8 @@ func (c *Coordinator) isReadyToMove(g *group, now time.Duration) bool {
 	}
 	standby := c.findStore(g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember())
 	if !standby.isUp(now) || standby.isStopping() || standby.region.name != g.record.TargetRegion || isLeaving(g.record, standby) {
-		if g.blockedReason == "" && g.record.FindLearner(wire.Role_ROLE_STANDBY) == nil {
+		learner := g.record.FindLearner(wire.Role_ROLE_STANDBY)
+		if isCopying := learner != nil && learner.AwaitedNode == ""; g.blockedReason == "" && !isCopying {
 			c.setMoveBlockedReason(g, "the move waits for a standby in region "+g.record.TargetRegion)
 		}
 		return false

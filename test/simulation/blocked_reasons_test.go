@@ -153,3 +153,16 @@ func TestStatusDoesNotPromiseReturnToMismatchedCopy(t *testing.T) {
 		c.requireRepairFromReferenceCopy()
 	})
 }
+
+func TestMoveBesideInterimStandbyHasBlockedReason(t *testing.T) {
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		c.stopNode(c.standby)
+		c.waitUntilTrue("the group has an interim standby", func() bool {
+			c.writeBlocks(2, 3)
+			return hasInterimStandby(c.group)
+		})
+		request := &epochvolv1.MoveVolumesRequest{Names: []string{"first"}, TargetRegion: regionNames[c.standby.region]}
+		requireCommand(c, (*coordinator.Coordinator).MoveVolumes, request)
+		c.waitUntilBlockedReason("the move waits for a standby in region " + request.TargetRegion)
+	})
+}
