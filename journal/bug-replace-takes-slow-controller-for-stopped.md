@@ -18,3 +18,5 @@
 The package now runs four clusters at once. No test's limits or steps changed.
 
 **Test.** `TestReplacementWaitsForRunningControllerWhosePollsTimeOut` injects the timeouts. It failed 5 of 5 runs without the fix.
+
+**Independent test.** It found the tests as strict as before, and no regression with stopped, paused or restarted controllers. The error for a controller that stops during the command did not say to start it, and now does.

@@ -9,3 +9,5 @@
 **Fix.** The dial and each forwarded option end once the volume has moved, and the relay then repeats the handshake at the new owner. An expired dial keeps its own error.
 
 **Test.** `TestRelayHandshakeLeavesSilentFormerServer` fails without the fix, for a missing greeting and for an unanswered option.
+
+**Independent test.** With a paused owner, 20 of 43 connections failed before the fix and 0 of 43 after it. With a paused region, 13 of 69 still failed: their deadline of 9 s ended before the failover.

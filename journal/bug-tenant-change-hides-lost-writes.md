@@ -14,3 +14,5 @@ It did the same if the name belonged to a new volume.
 **Cost.** A real deletion also gives `is_complete: false` and its notice.
 
 **Test.** `TestListOfAWriterIsIncompleteOnceItsVolumeIsNotFound` fails without the fix.
+
+**Independent test.** It confirmed the fix for `attach` and a host, with a changed tenant, a deletion and a reused name. After a deletion, the `failover show` that the notice suggests answers `not_found`.

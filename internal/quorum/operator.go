@@ -70,7 +70,7 @@ func (o Operator) ReplaceMember(ctx context.Context, name string) (isPromoted bo
 			if !listed.IsLearner || !hasAnswered {
 				return !listed.IsLearner, nil
 			}
-			lastError = errors.New("the learner has not caught up; the leader promotes it once it has")
+			lastError = errors.New("the learner has not caught up; the leader promotes it once it has, so start its controller if that has stopped")
 			continue
 		}
 		callContext, cancel := context.WithTimeout(ctx, membershipTimeout+peerPollTimeout)

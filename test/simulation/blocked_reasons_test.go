@@ -166,3 +166,22 @@ func TestMoveBesideInterimStandbyHasBlockedReason(t *testing.T) {
 		c.waitUntilBlockedReason("the move waits for a standby in region " + request.TargetRegion)
 	})
 }
+
+func TestBlockedDrainOfWitnessDoesNotNameUnrelatedMove(t *testing.T) {
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		c.callFaultPercent = 0
+		c.stopNode(c.standby)
+		c.stopNode(c.findOtherNodeInRegion(c.witness))
+		requireCommand(c, (*coordinator.Coordinator).MoveVolumes, &epochvolv1.MoveVolumesRequest{Names: []string{"first"}})
+		c.waitUntilBlockedReason("the move waits for a standby")
+		c.drainNode(c.witness)
+		status, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).GetStatus, &epochvolv1.GetStatusRequest{})
+		c.requireSuccess(err)
+		for _, n := range status.Nodes {
+			if n.Name == c.witness.name && strings.Contains(n.BlockedReason, "the move waits") {
+				err = errors.New("the drain's blocked reason is: " + n.BlockedReason)
+			}
+		}
+		knownissue.ExpectFailure(t, "A witness's blocked drain can name an unrelated move", err)
+	})
+}
