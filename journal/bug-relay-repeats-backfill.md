@@ -43,3 +43,5 @@ Pausing the backfill during a relay would remove the remaining duplicates, but a
 The delayed relay can thus discard up to 10 s more progress than before. That needs a witness whose link is already measured, since the pin otherwise follows its horizon.
 
 **Tests.** `TestBackfillBelowItsRateLimitTransfersDataOnce`, `TestLongBackfillTransfersDataOnce` and `TestBackfillSkipsWhatAFasterRelayHasTransferred` cover the three changes in that order. The second one's check of the total is expected to fail.
+
+**Independent test.** In 50 catch-ups with trims, snapshots, restarts and link faults, every promoted copy matched the model. `TestBackfillSkipsWhatAFasterRelayHasTransferred` also passes with all three changes reverted, so it only guards against the cost of the first attempt.
