@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -26,6 +25,7 @@ import (
 	"github.com/epochvol/epochvol/internal/wan"
 	"github.com/epochvol/epochvol/internal/wire"
 	"github.com/epochvol/epochvol/internal/wire/wireconnect"
+	"github.com/epochvol/epochvol/test/loopback"
 )
 
 const (
@@ -77,7 +77,7 @@ func startTestCluster(t *testing.T, usesTLS bool) *testCluster {
 	directory := t.TempDir()
 	c := &testCluster{T: t, config: config.NewCluster(), configPath: filepath.Join(directory, "cluster.yaml")}
 	// A loopback address of its own keeps the ports of a stopped process free.
-	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
+	host := loopback.ChooseHost()
 	listen := func() net.Listener {
 		listener, err := net.Listen("tcp", host+":0")
 		checkError(t, err)

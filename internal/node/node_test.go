@@ -26,6 +26,7 @@ import (
 	"github.com/epochvol/epochvol/internal/security"
 	"github.com/epochvol/epochvol/internal/wire"
 	"github.com/epochvol/epochvol/internal/wire/wireconnect"
+	"github.com/epochvol/epochvol/test/loopback"
 	"github.com/epochvol/epochvol/test/prerequisites"
 )
 
@@ -72,7 +73,7 @@ func createCluster(t *testing.T, mirrorNames ...string) testCluster {
 		region, _, _ := strings.Cut(name, "-")
 		var addresses [3]string
 		for index := range addresses {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			listener, err := net.Listen("tcp", loopback.ChooseHost()+":0")
 			requireSuccess(t, err)
 			defer listener.Close()
 			addresses[index] = listener.Addr().String()

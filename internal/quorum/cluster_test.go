@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -21,6 +20,7 @@ import (
 	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/wire"
 	"github.com/epochvol/epochvol/internal/wire/wireconnect"
+	"github.com/epochvol/epochvol/test/loopback"
 )
 
 const testTimeout = time.Minute
@@ -45,7 +45,7 @@ func newTestCluster(t *testing.T) *testCluster {
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
 	c := &testCluster{T: t, config: &config.Cluster{ClusterID: "test"}, operator: Operator{}}
-	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
+	host := loopback.ChooseHost()
 	directory := t.TempDir()
 	for index := range c.members {
 		var addresses [2]string

@@ -10,6 +10,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/config"
+	"github.com/epochvol/epochvol/test/loopback"
 )
 
 func TestRollingRestartLosesNothingAndCausesNoFailover(t *testing.T) {
@@ -57,7 +58,7 @@ func (c *testCluster) addNodeToConfiguration(name, region string) {
 	c.t.Helper()
 	node := config.Node{Name: name, Region: region, DataDirectory: filepath.Join(c.directory, "data", name), Capacity: 1 << 30}
 	for _, address := range []*string{&node.NBDAddress, &node.PeerAddress, &node.ControlAddress} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := net.Listen("tcp", loopback.ChooseHost()+":0")
 		requireSuccess(c.t, err)
 		defer listener.Close()
 		*address = listener.Addr().String()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/epochvol/epochvol/internal/security"
+	"github.com/epochvol/epochvol/test/loopback"
 )
 
 // These match what a command of the manual could reach outside the test.
@@ -86,7 +87,7 @@ func (c *testCluster) buildManualScript(page manualPage, workDirectory string) s
 
 func findUnusedAddress(t *testing.T) string {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", loopback.ChooseHost()+":0")
 	requireSuccess(t, err)
 	defer listener.Close()
 	return listener.Addr().String()
