@@ -6,4 +6,6 @@
 
 **Fix.** All three use `loopback.ChooseHost`, a random loopback address like those of the quorum's and the controller's tests. No limit, step or assertion changed.
 
+**Independent review.** The first fix gave each node's port its own host. A check of the host name alone could then have passed `TestOwnerRefusesAnotherNodeAtItsFollowersAddress`. The nodes of a test now share one host, as before.
+
 **Test.** None of its own, since the bug was in the harness.

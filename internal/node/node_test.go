@@ -69,11 +69,13 @@ func createCluster(t *testing.T, mirrorNames ...string) testCluster {
 	t.Helper()
 	cluster := config.NewCluster()
 	cluster.ClusterID, cluster.Security.CertificateDirectory = "test", t.TempDir()
+	// All nodes share host, so only the identity check distinguishes their certificates.
+	host := loopback.ChooseHost()
 	for _, name := range append([]string{"east-1", "west-1"}, mirrorNames...) {
 		region, _, _ := strings.Cut(name, "-")
 		var addresses [3]string
 		for index := range addresses {
-			listener, err := net.Listen("tcp", loopback.ChooseHost()+":0")
+			listener, err := net.Listen("tcp", host+":0")
 			requireSuccess(t, err)
 			defer listener.Close()
 			addresses[index] = listener.Addr().String()
