@@ -257,7 +257,7 @@ An independent review found that `TestPromotionIsNotAdvisedWithoutNodeInSecondRe
 
 `TestRebootCopiesOnlyChangedBlocks` allows a rebooted owner or mirror 0.1 of the changed bytes from other regions, for handshakes and heartbeats. That limit is older than the padding of heartbeats,
 which alone takes at least 0.053. The factor was 0.056 to 0.078 in six loaded runs, and 0.109 in one that failed. The limit now adds that minimum.
-An independent review found the margin no larger than at a044907. A [slow start](bug-padded-heartbeats-to-a-starting-node.md) could still exceed it. After that fix, the factor was 0.028 in two runs, and the limit is unchanged.
+An independent review found the margin no larger than at a044907. A [slow start](bugs/padded-heartbeats-to-a-starting-node.md) could still exceed it. After that fix, the factor was 0.028 in two runs, and the limit is unchanged.
 
 ## Review of all changes since a044907
 

@@ -8,7 +8,7 @@ import (
 	"github.com/epochvol/epochvol/test/knownissue"
 )
 
-// journal/bug-uncounted-breaches.md shows that no asynchronous system passes this test.
+// journal/bugs/uncounted-breaches.md shows that no asynchronous system passes this test.
 func TestLossWindowHoldsWhenNoLinkCanCarryTheWrites(t *testing.T) {
 	t.Parallel()
 	for name, injectFault := range map[string]func(*scenario){

@@ -135,7 +135,7 @@ func TestVolumeWithUnreachableWitnessIsDegraded(t *testing.T) {
 	})
 }
 
-// journal/bug-failover-waits-for-witness.md shows why the standby cannot decide alone.
+// journal/bugs/failover-waits-for-witness.md shows why the standby cannot decide alone.
 func TestRegionFailsOverWhileIdleWitnessIsDown(t *testing.T) {
 	runScenario(t, 2, 10*time.Second, func(c *scenario) {
 		c.stopNode(c.witness)

@@ -1,24 +1,0 @@
-# An uncompared copy became the reference
-
-**Found by** an independent test of the [comparison of returned regions](bug-region-active-before-comparison.md), by reading the code.
-
-**How it showed.** The simulation erased the blocks of a copy in a failed region. After a failback, the owner's death or shutdown promoted the erased mirror. After a failover to an erased standby, the comparison reset the former owner, which had the only good copy. No cause of such a difference is known, and none was produced on real processes.
-
-**Cause.** Only planned moves looked at the list of uncompared copies. A promoted copy left that list, and every comparison took the owner for correct.
-
-**Fix.**
-
-| Case | Rule |
-|---|---|
-| An uncompared mirror | It counts as incomplete. A shutdown waits for its comparison, and after a failure the standby takes over with the mirror's tail. |
-| A failover to an uncompared standby, or to a copy that is fetched whole while another is uncompared | The record names the former owner as `reference_copy`. No comparison resets a copy until that one has matched, is the owner again, or no longer exists. |
-| The reference is the owner again | Every other copy is compared with it. After a node's failure, the volume returns by itself. |
-| A recovery completes a standby that its region waits for | The record lists that standby as uncompared before the region becomes `active`. |
-
-**What remains.** A second failure still promotes an uncompared standby: its only reference is unreachable, and the two-minute recovery forbids waiting for it. After a second region failure, both copies have been in a failed region, and two digests do not show which is right. Both are kept, `status` warns, and the old region stays `resyncing` until the operator chooses. A former owner that returns late needed [another fix](bug-late-reference-copy-discarded.md).
-
-**Why the promotion cannot be avoided.** Take two runs in which the owner's region is lost for good before the comparison. In the first, the standby's copy is correct. In the second it differs, although each block matches its own checksum. The witness has only recent writes and the quorum has no data, so every surviving process has the same evidence in both runs. The two-minute recovery requires the promotion in the first run, so it also happens in the second. A digest that travels with the log would distinguish the runs. But each write would have to look up the block that it overwrites, and no surviving node could repair the copy, so the volume would only be down instead. That was not built.
-
-**Cost.** Between a failback and the mirror's comparison, a takeover waits for `node_timeout` and leaves the region.
-
-**Tests.** `test/simulation/uncompared_copies_test.go`. Four scenarios failed before the fix. `TestElectionDuringComparisonOfDivergentStandby` closes a gap in the tests, and passed before too.

@@ -1,0 +1,17 @@
+# Only one plan could revert an abandoned move
+
+**Found by** an independent test of [the earlier fix](abandoned-move-stays-degraded.md), on real processes.
+
+**Symptom.** The destination's region failed during a move's copy, while the owner or the former standby was restarting or draining. The volume stayed `degraded`.
+
+**Cause.** The reversal depended on `target_region`, which the first plan after the failure clears, even if the former standby cannot take its role back at that moment.
+
+**Fix.** A complete witness also replaces a standby whose first copy is unfinished (`is_standby_unproven`) and whose region has failed. That condition lasts, so a suspension no longer has to wait for the reversal.
+
+**Rejected.** Keeping `target_region` until the reversal would keep `switchover` waiting, and resume the move when the region returns.
+
+**Test.** `TestAbandonedMoveRestoresStandbyAfterRestart` fails without the fix.
+
+**Open.** A drain retires the former standby at once, and the new witness has no copy. The volume then waits like any other whose standby's region is down. Keeping the draining node as the witness would change every drain during a move, and was not attempted. `TestAbandonedMoveRestoresProtectionDuringDrainOfFormerStandby` is an expected failure.
+
+A drain of the owner under load also still left the volume `degraded` on real processes. From the code, the new owner's log can start after the former standby's end, so that copy has a hole and is not reported as complete. The owner's status has no field that tells such a copy from an ordinary witness.

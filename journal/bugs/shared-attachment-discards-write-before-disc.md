@@ -1,0 +1,17 @@
+# A shared attachment discards the unanswered writes before a DISC
+
+**Found by** an independent test of the clients. The [order through shared attachments](closed-client-overwrites-successor.md) caused it.
+
+**How it shows.** A raw client sends its first `WRITE` and `DISC`, and closes without reading the reply. 0 of 10 such writes took effect, and 10 of 10 with a044907. None was acknowledged.
+
+**Cause.** A first write needs a new connection. After that handshake, the proxy discards the writes of closed clients, because it cannot tell whether a successor has written.
+
+**Failed attempt.** An idle proxy sent the first write on its existing connection. 10 of 10 writes took effect, but a killed direct client overwrote its successor's flushed block again. It was undone.
+
+**Not built.** The proxy could reconnect before it answers each client's handshake. Every reader would then interrupt the other clients, and a handshake would have to wait for the owner.
+
+**Fix.** [Confirmations](closed-client-overwrites-successor.md#confirmations-replace-the-reconnections) let the owner decide. A closed client's write is discarded only if a later client has written,
+and a failed reply after `DISC` cancels nothing. On real processes, all eight writes of 12 of 12 such clients took effect. Test: `TestSharedAttachmentFinishesWriteBeforeDisconnection`.
+
+**Open.** The next owner does not know whether a successor wrote at the previous one, so the writes are discarded there, as those of a direct client are. Keeping them would need the writers in the replicated log.
+`TestSharedAttachmentFinishesWriteBeforeDisconnectionAtNextOwner` is marked as expected to fail.
