@@ -15,7 +15,7 @@ import (
 // A cluster's version rises to FormatVersion once every process supports that.
 const (
 	MinFormatVersion = 1
-	FormatVersion    = 3
+	FormatVersion    = 4
 )
 
 // PeerFormatVersion is the version of the messages between nodes.
