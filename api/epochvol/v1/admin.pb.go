@@ -46,6 +46,9 @@ type Volume struct {
 	// Absent while the owner's state is unknown.
 	LagSeconds *float64 `protobuf:"fixed64,11,opt,name=lag_seconds,json=lagSeconds,proto3,oneof" json:"lag_seconds,omitempty"`
 	HomeRegion string   `protobuf:"bytes,12,opt,name=home_region,json=homeRegion,proto3" json:"home_region,omitempty"`
+	// The region to which the standby returns after a substitution. While the volume is served from
+	// that region, the standby belongs in home_region. Empty: the standby may be in any region.
+	ChosenStandbyRegion string `protobuf:"bytes,260,opt,name=chosen_standby_region,json=chosenStandbyRegion,proto3" json:"chosen_standby_region,omitempty"`
 	// Empty unless the volume was created in a consistency group.
 	Group                string `protobuf:"bytes,13,opt,name=group,proto3" json:"group,omitempty"`
 	Tenant               string `protobuf:"bytes,14,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -210,6 +213,13 @@ func (x *Volume) GetLagSeconds() float64 {
 func (x *Volume) GetHomeRegion() string {
 	if x != nil {
 		return x.HomeRegion
+	}
+	return ""
+}
+
+func (x *Volume) GetChosenStandbyRegion() string {
+	if x != nil {
+		return x.ChosenStandbyRegion
 	}
 	return ""
 }
@@ -4659,8 +4669,10 @@ type UpdateVolumeRequest struct {
 	// Return to the tenant's default.
 	ResetMaxIops      bool `protobuf:"varint,10,opt,name=reset_max_iops,json=resetMaxIops,proto3" json:"reset_max_iops,omitempty"`
 	ResetMaxBandwidth bool `protobuf:"varint,11,opt,name=reset_max_bandwidth,json=resetMaxBandwidth,proto3" json:"reset_max_bandwidth,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The new Volume.chosen_standby_region, which the volumes of a group share.
+	StandbyRegion string `protobuf:"bytes,26,opt,name=standby_region,json=standbyRegion,proto3" json:"standby_region,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateVolumeRequest) Reset() {
@@ -4768,6 +4780,13 @@ func (x *UpdateVolumeRequest) GetResetMaxBandwidth() bool {
 		return x.ResetMaxBandwidth
 	}
 	return false
+}
+
+func (x *UpdateVolumeRequest) GetStandbyRegion() string {
+	if x != nil {
+		return x.StandbyRegion
+	}
+	return ""
 }
 
 type UpdateVolumeResponse struct {
@@ -5354,7 +5373,7 @@ var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
 
 const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd4\f\n" +
+	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x89\r\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uri\x18\x02 \x01(\tR\x03uri\x12\x16\n" +
@@ -5375,7 +5394,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\vlag_seconds\x18\v \x01(\x01H\x00R\n" +
 	"lagSeconds\x88\x01\x01\x12\x1f\n" +
 	"\vhome_region\x18\f \x01(\tR\n" +
-	"homeRegion\x12\x14\n" +
+	"homeRegion\x123\n" +
+	"\x15chosen_standby_region\x18\x84\x02 \x01(\tR\x13chosenStandbyRegion\x12\x14\n" +
 	"\x05group\x18\r \x01(\tR\x05group\x12\x16\n" +
 	"\x06tenant\x18\x0e \x01(\tR\x06tenant\x12!\n" +
 	"\fstandby_node\x18\x0f \x01(\tR\vstandbyNode\x12!\n" +
@@ -5787,7 +5807,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"V\n" +
 	"\x15RebuildQuorumResponse\x12!\n" +
 	"\fvolume_count\x18\x01 \x01(\rR\vvolumeCount\x12\x1a\n" +
-	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\xbe\x03\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\xe5\x03\n" +
 	"\x13UpdateVolumeRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -5802,7 +5822,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x13max_bandwidth_bytes\x18\t \x01(\x04H\x02R\x11maxBandwidthBytes\x88\x01\x01\x12$\n" +
 	"\x0ereset_max_iops\x18\n" +
 	" \x01(\bR\fresetMaxIops\x12.\n" +
-	"\x13reset_max_bandwidth\x18\v \x01(\bR\x11resetMaxBandwidthB\t\n" +
+	"\x13reset_max_bandwidth\x18\v \x01(\bR\x11resetMaxBandwidth\x12%\n" +
+	"\x0estandby_region\x18\x1a \x01(\tR\rstandbyRegionB\t\n" +
 	"\a_tenantB\v\n" +
 	"\t_max_iopsB\x16\n" +
 	"\x14_max_bandwidth_bytes\"a\n" +
