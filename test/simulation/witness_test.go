@@ -46,6 +46,12 @@ func TestWitnessGetsNoLogDuringBackfillAndRegionLossKeepsEveryWrite(t *testing.T
 	})
 }
 
+func (c *scenario) requireUnknownRecoveryTime() {
+	if estimate := c.getListedVolume().EstimatedRecoverySeconds; estimate != nil {
+		c.reportFailure("estimated_recovery_seconds is %.0f, expected null", *estimate)
+	}
+}
+
 // The log is in three parts: on the standby, on the retired witness and on the new witness.
 func TestRetiredWitnessProtectsTheWritesThatTheStandbyLacks(t *testing.T) {
 	runScenario(t, 2, 5*time.Second, func(c *scenario) {
@@ -60,6 +66,7 @@ func TestRetiredWitnessProtectsTheWritesThatTheStandbyLacks(t *testing.T) {
 		c.writeBlocks(3, 4)
 		c.task.SleepFor(2 * time.Second)
 		c.requireProtection("degraded")
+		c.requireUnknownRecoveryTime()
 		c.isolateRegion(east, untilEnd)
 		c.waitUntilTrue("the standby is sealed", func() bool { return c.standby.instance.getReplica(c.group).SealedEpoch > 0 })
 		c.blockSessions(nil)
