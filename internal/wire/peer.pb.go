@@ -104,6 +104,8 @@ type PeerMessage struct {
 	//	*PeerMessage_RelayReport
 	//	*PeerMessage_RelayStatus
 	//	*PeerMessage_FinalReplyMark
+	//	*PeerMessage_TailOffer
+	//	*PeerMessage_TailReply
 	Kind isPeerMessage_Kind `protobuf_oneof:"kind"`
 	// The sender's store and its durable position. The receiver reports them to the controller.
 	StoreId       uint64 `protobuf:"fixed64,8,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -266,6 +268,24 @@ func (x *PeerMessage) GetFinalReplyMark() *FinalReplyMark {
 	return nil
 }
 
+func (x *PeerMessage) GetTailOffer() *TailList {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_TailOffer); ok {
+			return x.TailOffer
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetTailReply() *TailList {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_TailReply); ok {
+			return x.TailReply
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetStoreId() uint64 {
 	if x != nil {
 		return x.StoreId
@@ -338,6 +358,15 @@ type PeerMessage_FinalReplyMark struct {
 	FinalReplyMark *FinalReplyMark `protobuf:"bytes,20,opt,name=final_reply_mark,json=finalReplyMark,proto3,oneof"`
 }
 
+type PeerMessage_TailOffer struct {
+	// On the lease session. The reply lists those of the offered tails that the follower has stored.
+	TailOffer *TailList `protobuf:"bytes,21,opt,name=tail_offer,json=tailOffer,proto3,oneof"`
+}
+
+type PeerMessage_TailReply struct {
+	TailReply *TailList `protobuf:"bytes,22,opt,name=tail_reply,json=tailReply,proto3,oneof"`
+}
+
 func (*PeerMessage_Hello) isPeerMessage_Kind() {}
 
 func (*PeerMessage_LeaseRequest) isPeerMessage_Kind() {}
@@ -364,6 +393,123 @@ func (*PeerMessage_RelayStatus) isPeerMessage_Kind() {}
 
 func (*PeerMessage_FinalReplyMark) isPeerMessage_Kind() {}
 
+func (*PeerMessage_TailOffer) isPeerMessage_Kind() {}
+
+func (*PeerMessage_TailReply) isPeerMessage_Kind() {}
+
+type TailList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tails         []*GroupTail           `protobuf:"bytes,1,rep,name=tails,proto3" json:"tails,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TailList) Reset() {
+	*x = TailList{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TailList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TailList) ProtoMessage() {}
+
+func (x *TailList) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TailList.ProtoReflect.Descriptor instead.
+func (*TailList) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TailList) GetTails() []*GroupTail {
+	if x != nil {
+		return x.Tails
+	}
+	return nil
+}
+
+// The records (start, end] of an epoch whose owner has stopped. `start` is confirmed.
+type GroupTail struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Start         uint64                 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint64                 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupTail) Reset() {
+	*x = GroupTail{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupTail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupTail) ProtoMessage() {}
+
+func (x *GroupTail) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupTail.ProtoReflect.Descriptor instead.
+func (*GroupTail) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GroupTail) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *GroupTail) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GroupTail) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *GroupTail) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -380,7 +526,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +538,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +551,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hello) GetFormatVersion() uint32 {
@@ -468,7 +614,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +626,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +639,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeaseRequest) GetSendNanoseconds() int64 {
@@ -550,7 +696,7 @@ type ConfirmationBound struct {
 
 func (x *ConfirmationBound) Reset() {
 	*x = ConfirmationBound{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +708,7 @@ func (x *ConfirmationBound) String() string {
 func (*ConfirmationBound) ProtoMessage() {}
 
 func (x *ConfirmationBound) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +721,7 @@ func (x *ConfirmationBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmationBound.ProtoReflect.Descriptor instead.
 func (*ConfirmationBound) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ConfirmationBound) GetGrantNanoseconds() int64 {
@@ -625,7 +771,7 @@ type GroupSeal struct {
 
 func (x *GroupSeal) Reset() {
 	*x = GroupSeal{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +783,7 @@ func (x *GroupSeal) String() string {
 func (*GroupSeal) ProtoMessage() {}
 
 func (x *GroupSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +796,7 @@ func (x *GroupSeal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupSeal.ProtoReflect.Descriptor instead.
 func (*GroupSeal) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupSeal) GetGroupId() uint64 {
@@ -691,7 +837,7 @@ type LeaseGrant struct {
 
 func (x *LeaseGrant) Reset() {
 	*x = LeaseGrant{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +849,7 @@ func (x *LeaseGrant) String() string {
 func (*LeaseGrant) ProtoMessage() {}
 
 func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +862,7 @@ func (x *LeaseGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseGrant.ProtoReflect.Descriptor instead.
 func (*LeaseGrant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeaseGrant) GetSendNanoseconds() int64 {
@@ -780,7 +926,7 @@ type GroupFork struct {
 
 func (x *GroupFork) Reset() {
 	*x = GroupFork{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +938,7 @@ func (x *GroupFork) String() string {
 func (*GroupFork) ProtoMessage() {}
 
 func (x *GroupFork) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +951,7 @@ func (x *GroupFork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupFork.ProtoReflect.Descriptor instead.
 func (*GroupFork) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupFork) GetGroupId() uint64 {
@@ -838,7 +984,7 @@ type ForkList struct {
 
 func (x *ForkList) Reset() {
 	*x = ForkList{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +996,7 @@ func (x *ForkList) String() string {
 func (*ForkList) ProtoMessage() {}
 
 func (x *ForkList) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +1009,7 @@ func (x *ForkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkList.ProtoReflect.Descriptor instead.
 func (*ForkList) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ForkList) GetForks() []*GroupFork {
@@ -898,7 +1044,7 @@ type FollowerSpace struct {
 
 func (x *FollowerSpace) Reset() {
 	*x = FollowerSpace{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1056,7 @@ func (x *FollowerSpace) String() string {
 func (*FollowerSpace) ProtoMessage() {}
 
 func (x *FollowerSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1069,7 @@ func (x *FollowerSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerSpace.ProtoReflect.Descriptor instead.
 func (*FollowerSpace) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FollowerSpace) GetFreeBytes() uint64 {
@@ -1001,7 +1147,7 @@ type GrowthShare struct {
 
 func (x *GrowthShare) Reset() {
 	*x = GrowthShare{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1159,7 @@ func (x *GrowthShare) String() string {
 func (*GrowthShare) ProtoMessage() {}
 
 func (x *GrowthShare) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1172,7 @@ func (x *GrowthShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowthShare.ProtoReflect.Descriptor instead.
 func (*GrowthShare) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GrowthShare) GetTenant() string {
@@ -1073,7 +1219,7 @@ type StreamStart struct {
 
 func (x *StreamStart) Reset() {
 	*x = StreamStart{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1231,7 @@ func (x *StreamStart) String() string {
 func (*StreamStart) ProtoMessage() {}
 
 func (x *StreamStart) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1244,7 @@ func (x *StreamStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStart.ProtoReflect.Descriptor instead.
 func (*StreamStart) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamStart) GetRecord() *GroupRecord {
@@ -1180,7 +1326,7 @@ type StreamCommand struct {
 
 func (x *StreamCommand) Reset() {
 	*x = StreamCommand{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1338,7 @@ func (x *StreamCommand) String() string {
 func (*StreamCommand) ProtoMessage() {}
 
 func (x *StreamCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1351,7 @@ func (x *StreamCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamCommand.ProtoReflect.Descriptor instead.
 func (*StreamCommand) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StreamCommand) GetGroupId() uint64 {
@@ -1285,7 +1431,7 @@ type RecordPrefix struct {
 
 func (x *RecordPrefix) Reset() {
 	*x = RecordPrefix{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1443,7 @@ func (x *RecordPrefix) String() string {
 func (*RecordPrefix) ProtoMessage() {}
 
 func (x *RecordPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1456,7 @@ func (x *RecordPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPrefix.ProtoReflect.Descriptor instead.
 func (*RecordPrefix) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecordPrefix) GetGroupId() uint64 {
@@ -1366,7 +1512,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1524,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1537,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogBatch) GetCommands() []*StreamCommand {
@@ -1446,7 +1592,7 @@ type LogReply struct {
 
 func (x *LogReply) Reset() {
 	*x = LogReply{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1604,7 @@ func (x *LogReply) String() string {
 func (*LogReply) ProtoMessage() {}
 
 func (x *LogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1617,7 @@ func (x *LogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReply.ProtoReflect.Descriptor instead.
 func (*LogReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogReply) GetConfirmations() []uint64 {
@@ -1545,7 +1691,7 @@ type SourceRequest struct {
 
 func (x *SourceRequest) Reset() {
 	*x = SourceRequest{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1703,7 @@ func (x *SourceRequest) String() string {
 func (*SourceRequest) ProtoMessage() {}
 
 func (x *SourceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1716,7 @@ func (x *SourceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceRequest.ProtoReflect.Descriptor instead.
 func (*SourceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SourceRequest) GetRequestNumber() uint64 {
@@ -1692,7 +1838,7 @@ type BlockVersion struct {
 
 func (x *BlockVersion) Reset() {
 	*x = BlockVersion{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1850,7 @@ func (x *BlockVersion) String() string {
 func (*BlockVersion) ProtoMessage() {}
 
 func (x *BlockVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1863,7 @@ func (x *BlockVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockVersion.ProtoReflect.Descriptor instead.
 func (*BlockVersion) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BlockVersion) GetVolumeId() uint32 {
@@ -1767,7 +1913,7 @@ type WitnessBackfill struct {
 
 func (x *WitnessBackfill) Reset() {
 	*x = WitnessBackfill{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1925,7 @@ func (x *WitnessBackfill) String() string {
 func (*WitnessBackfill) ProtoMessage() {}
 
 func (x *WitnessBackfill) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1938,7 @@ func (x *WitnessBackfill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessBackfill.ProtoReflect.Descriptor instead.
 func (*WitnessBackfill) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WitnessBackfill) GetStart() uint64 {
@@ -1823,7 +1969,7 @@ type VersionExtent struct {
 
 func (x *VersionExtent) Reset() {
 	*x = VersionExtent{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1981,7 @@ func (x *VersionExtent) String() string {
 func (*VersionExtent) ProtoMessage() {}
 
 func (x *VersionExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1994,7 @@ func (x *VersionExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionExtent.ProtoReflect.Descriptor instead.
 func (*VersionExtent) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VersionExtent) GetVolume() uint32 {
@@ -1918,7 +2064,7 @@ type SourceReply struct {
 
 func (x *SourceReply) Reset() {
 	*x = SourceReply{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2076,7 @@ func (x *SourceReply) String() string {
 func (*SourceReply) ProtoMessage() {}
 
 func (x *SourceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2089,7 @@ func (x *SourceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReply.ProtoReflect.Descriptor instead.
 func (*SourceReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SourceReply) GetRequestNumber() uint64 {
@@ -2077,7 +2223,7 @@ type RelayReport struct {
 
 func (x *RelayReport) Reset() {
 	*x = RelayReport{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2235,7 @@ func (x *RelayReport) String() string {
 func (*RelayReport) ProtoMessage() {}
 
 func (x *RelayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2248,7 @@ func (x *RelayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
 func (*RelayReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RelayReport) GetGroups() []*RelayProgress {
@@ -2138,7 +2284,7 @@ type RelayProgress struct {
 
 func (x *RelayProgress) Reset() {
 	*x = RelayProgress{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2296,7 @@ func (x *RelayProgress) String() string {
 func (*RelayProgress) ProtoMessage() {}
 
 func (x *RelayProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2309,7 @@ func (x *RelayProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayProgress.ProtoReflect.Descriptor instead.
 func (*RelayProgress) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RelayProgress) GetGroupId() uint64 {
@@ -2223,7 +2369,7 @@ type RelayStatus struct {
 
 func (x *RelayStatus) Reset() {
 	*x = RelayStatus{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2381,7 @@ func (x *RelayStatus) String() string {
 func (*RelayStatus) ProtoMessage() {}
 
 func (x *RelayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2394,7 @@ func (x *RelayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayStatus.ProtoReflect.Descriptor instead.
 func (*RelayStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RelayStatus) GetGroups() []*RelayedGroup {
@@ -2295,7 +2441,7 @@ type RelayedGroup struct {
 
 func (x *RelayedGroup) Reset() {
 	*x = RelayedGroup{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2453,7 @@ func (x *RelayedGroup) String() string {
 func (*RelayedGroup) ProtoMessage() {}
 
 func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2466,7 @@ func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedGroup.ProtoReflect.Descriptor instead.
 func (*RelayedGroup) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RelayedGroup) GetGroupId() uint64 {
@@ -2376,7 +2522,7 @@ type FinalReplyMark struct {
 
 func (x *FinalReplyMark) Reset() {
 	*x = FinalReplyMark{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2534,7 @@ func (x *FinalReplyMark) String() string {
 func (*FinalReplyMark) ProtoMessage() {}
 
 func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2547,7 @@ func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalReplyMark.ProtoReflect.Descriptor instead.
 func (*FinalReplyMark) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FinalReplyMark) GetGroupId() uint64 {
@@ -2423,7 +2569,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\repochvol.wire\x1a\rcontrol.proto\x1a\rrecords.proto\"\xf9\x06\n" +
+	"peer.proto\x12\repochvol.wire\x1a\rcontrol.proto\x1a\rrecords.proto\"\xed\a\n" +
 	"\vPeerMessage\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x14.epochvol.wire.HelloH\x00R\x05hello\x12B\n" +
 	"\rlease_request\x18\x02 \x01(\v2\x1b.epochvol.wire.LeaseRequestH\x00R\fleaseRequest\x12<\n" +
@@ -2440,10 +2586,21 @@ const file_peer_proto_rawDesc = "" +
 	"fork_reply\x18\f \x01(\v2\x17.epochvol.wire.ForkListH\x00R\tforkReply\x12?\n" +
 	"\frelay_report\x18\r \x01(\v2\x1a.epochvol.wire.RelayReportH\x00R\vrelayReport\x12?\n" +
 	"\frelay_status\x18\x0e \x01(\v2\x1a.epochvol.wire.RelayStatusH\x00R\vrelayStatus\x12I\n" +
-	"\x10final_reply_mark\x18\x14 \x01(\v2\x1d.epochvol.wire.FinalReplyMarkH\x00R\x0efinalReplyMark\x12\x19\n" +
+	"\x10final_reply_mark\x18\x14 \x01(\v2\x1d.epochvol.wire.FinalReplyMarkH\x00R\x0efinalReplyMark\x128\n" +
+	"\n" +
+	"tail_offer\x18\x15 \x01(\v2\x17.epochvol.wire.TailListH\x00R\ttailOffer\x128\n" +
+	"\n" +
+	"tail_reply\x18\x16 \x01(\v2\x17.epochvol.wire.TailListH\x00R\ttailReply\x12\x19\n" +
 	"\bstore_id\x18\b \x01(\x06R\astoreId\x12%\n" +
 	"\x0estore_position\x18\t \x01(\x04R\rstorePositionB\x06\n" +
-	"\x04kind\"\xc2\x01\n" +
+	"\x04kind\":\n" +
+	"\bTailList\x12.\n" +
+	"\x05tails\x18\x01 \x03(\v2\x18.epochvol.wire.GroupTailR\x05tails\"d\n" +
+	"\tGroupTail\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\x04R\x05start\x12\x10\n" +
+	"\x03end\x18\x04 \x01(\x04R\x03end\"\xc2\x01\n" +
 	"\x05Hello\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2656,85 +2813,90 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_peer_proto_goTypes = []any{
 	(SourceOperation)(0),      // 0: epochvol.wire.SourceOperation
 	(*PeerMessage)(nil),       // 1: epochvol.wire.PeerMessage
-	(*Hello)(nil),             // 2: epochvol.wire.Hello
-	(*LeaseRequest)(nil),      // 3: epochvol.wire.LeaseRequest
-	(*ConfirmationBound)(nil), // 4: epochvol.wire.ConfirmationBound
-	(*GroupSeal)(nil),         // 5: epochvol.wire.GroupSeal
-	(*LeaseGrant)(nil),        // 6: epochvol.wire.LeaseGrant
-	(*GroupFork)(nil),         // 7: epochvol.wire.GroupFork
-	(*ForkList)(nil),          // 8: epochvol.wire.ForkList
-	(*FollowerSpace)(nil),     // 9: epochvol.wire.FollowerSpace
-	(*GrowthShare)(nil),       // 10: epochvol.wire.GrowthShare
-	(*StreamStart)(nil),       // 11: epochvol.wire.StreamStart
-	(*StreamCommand)(nil),     // 12: epochvol.wire.StreamCommand
-	(*RecordPrefix)(nil),      // 13: epochvol.wire.RecordPrefix
-	(*LogBatch)(nil),          // 14: epochvol.wire.LogBatch
-	(*LogReply)(nil),          // 15: epochvol.wire.LogReply
-	(*SourceRequest)(nil),     // 16: epochvol.wire.SourceRequest
-	(*BlockVersion)(nil),      // 17: epochvol.wire.BlockVersion
-	(*WitnessBackfill)(nil),   // 18: epochvol.wire.WitnessBackfill
-	(*VersionExtent)(nil),     // 19: epochvol.wire.VersionExtent
-	(*SourceReply)(nil),       // 20: epochvol.wire.SourceReply
-	(*RelayReport)(nil),       // 21: epochvol.wire.RelayReport
-	(*RelayProgress)(nil),     // 22: epochvol.wire.RelayProgress
-	(*RelayStatus)(nil),       // 23: epochvol.wire.RelayStatus
-	(*RelayedGroup)(nil),      // 24: epochvol.wire.RelayedGroup
-	(*FinalReplyMark)(nil),    // 25: epochvol.wire.FinalReplyMark
-	(*FetchRequest)(nil),      // 26: epochvol.wire.FetchRequest
-	(*ExportCatalog)(nil),     // 27: epochvol.wire.ExportCatalog
-	(*GroupRecord)(nil),       // 28: epochvol.wire.GroupRecord
-	(*BackfillProgress)(nil),  // 29: epochvol.wire.BackfillProgress
-	(*SnapshotPin)(nil),       // 30: epochvol.wire.SnapshotPin
-	(Protection)(0),           // 31: epochvol.wire.Protection
-	(*ReplyMark)(nil),         // 32: epochvol.wire.ReplyMark
+	(*TailList)(nil),          // 2: epochvol.wire.TailList
+	(*GroupTail)(nil),         // 3: epochvol.wire.GroupTail
+	(*Hello)(nil),             // 4: epochvol.wire.Hello
+	(*LeaseRequest)(nil),      // 5: epochvol.wire.LeaseRequest
+	(*ConfirmationBound)(nil), // 6: epochvol.wire.ConfirmationBound
+	(*GroupSeal)(nil),         // 7: epochvol.wire.GroupSeal
+	(*LeaseGrant)(nil),        // 8: epochvol.wire.LeaseGrant
+	(*GroupFork)(nil),         // 9: epochvol.wire.GroupFork
+	(*ForkList)(nil),          // 10: epochvol.wire.ForkList
+	(*FollowerSpace)(nil),     // 11: epochvol.wire.FollowerSpace
+	(*GrowthShare)(nil),       // 12: epochvol.wire.GrowthShare
+	(*StreamStart)(nil),       // 13: epochvol.wire.StreamStart
+	(*StreamCommand)(nil),     // 14: epochvol.wire.StreamCommand
+	(*RecordPrefix)(nil),      // 15: epochvol.wire.RecordPrefix
+	(*LogBatch)(nil),          // 16: epochvol.wire.LogBatch
+	(*LogReply)(nil),          // 17: epochvol.wire.LogReply
+	(*SourceRequest)(nil),     // 18: epochvol.wire.SourceRequest
+	(*BlockVersion)(nil),      // 19: epochvol.wire.BlockVersion
+	(*WitnessBackfill)(nil),   // 20: epochvol.wire.WitnessBackfill
+	(*VersionExtent)(nil),     // 21: epochvol.wire.VersionExtent
+	(*SourceReply)(nil),       // 22: epochvol.wire.SourceReply
+	(*RelayReport)(nil),       // 23: epochvol.wire.RelayReport
+	(*RelayProgress)(nil),     // 24: epochvol.wire.RelayProgress
+	(*RelayStatus)(nil),       // 25: epochvol.wire.RelayStatus
+	(*RelayedGroup)(nil),      // 26: epochvol.wire.RelayedGroup
+	(*FinalReplyMark)(nil),    // 27: epochvol.wire.FinalReplyMark
+	(*FetchRequest)(nil),      // 28: epochvol.wire.FetchRequest
+	(*ExportCatalog)(nil),     // 29: epochvol.wire.ExportCatalog
+	(*GroupRecord)(nil),       // 30: epochvol.wire.GroupRecord
+	(*BackfillProgress)(nil),  // 31: epochvol.wire.BackfillProgress
+	(*SnapshotPin)(nil),       // 32: epochvol.wire.SnapshotPin
+	(Protection)(0),           // 33: epochvol.wire.Protection
+	(*ReplyMark)(nil),         // 34: epochvol.wire.ReplyMark
 }
 var file_peer_proto_depIdxs = []int32{
-	2,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
-	3,  // 1: epochvol.wire.PeerMessage.lease_request:type_name -> epochvol.wire.LeaseRequest
-	6,  // 2: epochvol.wire.PeerMessage.lease_grant:type_name -> epochvol.wire.LeaseGrant
-	14, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
-	15, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
-	16, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
-	20, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
-	26, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
-	8,  // 8: epochvol.wire.PeerMessage.fork_request:type_name -> epochvol.wire.ForkList
-	8,  // 9: epochvol.wire.PeerMessage.fork_reply:type_name -> epochvol.wire.ForkList
-	21, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
-	23, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
-	25, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
-	4,  // 13: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
-	27, // 14: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
-	5,  // 15: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
-	9,  // 16: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
-	7,  // 17: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
-	10, // 18: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
-	28, // 19: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
-	11, // 20: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
-	28, // 21: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
-	13, // 22: epochvol.wire.StreamCommand.skipped_prefix:type_name -> epochvol.wire.RecordPrefix
-	18, // 23: epochvol.wire.StreamCommand.witness_backfill:type_name -> epochvol.wire.WitnessBackfill
-	12, // 24: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
-	29, // 25: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
-	13, // 26: epochvol.wire.LogReply.held_prefixes:type_name -> epochvol.wire.RecordPrefix
-	9,  // 27: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
-	0,  // 28: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
-	17, // 29: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
-	14, // 30: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
-	30, // 31: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	31, // 32: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
-	19, // 33: epochvol.wire.SourceReply.extents:type_name -> epochvol.wire.VersionExtent
-	22, // 34: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
-	24, // 35: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
-	32, // 36: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	4,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
+	5,  // 1: epochvol.wire.PeerMessage.lease_request:type_name -> epochvol.wire.LeaseRequest
+	8,  // 2: epochvol.wire.PeerMessage.lease_grant:type_name -> epochvol.wire.LeaseGrant
+	16, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
+	17, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
+	18, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
+	22, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
+	28, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
+	10, // 8: epochvol.wire.PeerMessage.fork_request:type_name -> epochvol.wire.ForkList
+	10, // 9: epochvol.wire.PeerMessage.fork_reply:type_name -> epochvol.wire.ForkList
+	23, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
+	25, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
+	27, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
+	2,  // 13: epochvol.wire.PeerMessage.tail_offer:type_name -> epochvol.wire.TailList
+	2,  // 14: epochvol.wire.PeerMessage.tail_reply:type_name -> epochvol.wire.TailList
+	3,  // 15: epochvol.wire.TailList.tails:type_name -> epochvol.wire.GroupTail
+	6,  // 16: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
+	29, // 17: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	7,  // 18: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
+	11, // 19: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
+	9,  // 20: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
+	12, // 21: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
+	30, // 22: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
+	13, // 23: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
+	30, // 24: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
+	15, // 25: epochvol.wire.StreamCommand.skipped_prefix:type_name -> epochvol.wire.RecordPrefix
+	20, // 26: epochvol.wire.StreamCommand.witness_backfill:type_name -> epochvol.wire.WitnessBackfill
+	14, // 27: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
+	31, // 28: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
+	15, // 29: epochvol.wire.LogReply.held_prefixes:type_name -> epochvol.wire.RecordPrefix
+	11, // 30: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
+	0,  // 31: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
+	19, // 32: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
+	16, // 33: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
+	32, // 34: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	33, // 35: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
+	21, // 36: epochvol.wire.SourceReply.extents:type_name -> epochvol.wire.VersionExtent
+	24, // 37: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
+	26, // 38: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
+	34, // 39: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2758,17 +2920,19 @@ func file_peer_proto_init() {
 		(*PeerMessage_RelayReport)(nil),
 		(*PeerMessage_RelayStatus)(nil),
 		(*PeerMessage_FinalReplyMark)(nil),
+		(*PeerMessage_TailOffer)(nil),
+		(*PeerMessage_TailReply)(nil),
 	}
-	file_peer_proto_msgTypes[10].OneofWrappers = []any{}
-	file_peer_proto_msgTypes[11].OneofWrappers = []any{}
-	file_peer_proto_msgTypes[15].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[12].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[13].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
