@@ -2054,7 +2054,7 @@ type Failover struct {
 	State   string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
 	OldNode string `protobuf:"bytes,8,opt,name=old_node,json=oldNode,proto3" json:"old_node,omitempty"`
 	NewNode string `protobuf:"bytes,9,opt,name=new_node,json=newNode,proto3" json:"new_node,omitempty"`
-	// "region_loss", "node_loss", "disk_loss", "slow_node" or "promote".
+	// "region_loss", "node_loss", "disk_loss", "slow_node", "promote" or "copy_mismatch".
 	Reason string `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	// False if no acknowledged write can be missing; the generation is then unchanged.
 	IsLossPossible bool `protobuf:"varint,11,opt,name=is_loss_possible,json=isLossPossible,proto3" json:"is_loss_possible,omitempty"`
@@ -2088,6 +2088,8 @@ type Failover struct {
 	HasSavedWrites bool `protobuf:"varint,27,opt,name=has_saved_writes,json=hasSavedWrites,proto3" json:"has_saved_writes,omitempty"`
 	// A lost write may have been acknowledged more than 5 s before last_contact_time. Absent if unknown.
 	MayExceedLossWindow *bool `protobuf:"varint,28,opt,name=may_exceed_loss_window,json=mayExceedLossWindow,proto3,oneof" json:"may_exceed_loss_window,omitempty"`
+	// The promoted copy has not been compared with the old owner's, so the report is open.
+	IsStandbyUncompared bool `protobuf:"varint,29,opt,name=is_standby_uncompared,json=isStandbyUncompared,proto3" json:"is_standby_uncompared,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2314,6 +2316,13 @@ func (x *Failover) GetHasSavedWrites() bool {
 func (x *Failover) GetMayExceedLossWindow() bool {
 	if x != nil && x.MayExceedLossWindow != nil {
 		return *x.MayExceedLossWindow
+	}
+	return false
+}
+
+func (x *Failover) GetIsStandbyUncompared() bool {
+	if x != nil {
+		return x.IsStandbyUncompared
 	}
 	return false
 }
@@ -4352,7 +4361,9 @@ type DrainNodeRequest struct {
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	IsCancelled bool                   `protobuf:"varint,2,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
 	// A random value that the caller keeps across retries of one request.
-	RequestId     uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Abandon the node's copies that are kept for a comparison with a promoted standby.
+	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4406,6 +4417,13 @@ func (x *DrainNodeRequest) GetRequestId() uint64 {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *DrainNodeRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type DrainNodeResponse struct {
@@ -5568,7 +5586,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x17last_surviving_sequence\x18\x01 \x01(\x04R\x15lastSurvivingSequence\x12(\n" +
 	"\x10is_loss_possible\x18\x02 \x01(\bR\x0eisLossPossible\x124\n" +
 	"\x16loses_confirmed_writes\x18\x03 \x01(\bR\x14losesConfirmedWrites\x12%\n" +
-	"\x0eunsealed_nodes\x18\x04 \x03(\tR\runsealedNodes\"\x9e\v\n" +
+	"\x0eunsealed_nodes\x18\x04 \x03(\tR\runsealedNodes\"\xd2\v\n" +
 	"\bFailover\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x1b\n" +
 	"\told_epoch\x18\x02 \x01(\x04R\boldEpoch\x12\x1b\n" +
@@ -5602,7 +5620,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x14min_lost_write_count\x18\x19 \x01(\x04H\x02R\x11minLostWriteCount\x88\x01\x01\x124\n" +
 	"\x16reporting_client_count\x18\x1a \x01(\rR\x14reportingClientCount\x12(\n" +
 	"\x10has_saved_writes\x18\x1b \x01(\bR\x0ehasSavedWrites\x128\n" +
-	"\x16may_exceed_loss_window\x18\x1c \x01(\bH\x03R\x13mayExceedLossWindow\x88\x01\x01B\x13\n" +
+	"\x16may_exceed_loss_window\x18\x1c \x01(\bH\x03R\x13mayExceedLossWindow\x88\x01\x01\x122\n" +
+	"\x15is_standby_uncompared\x18\x1d \x01(\bR\x13isStandbyUncomparedB\x13\n" +
 	"\x11_lost_write_countB\r\n" +
 	"\v_lost_bytesB\x17\n" +
 	"\x15_min_lost_write_countB\x19\n" +
@@ -5788,12 +5807,13 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x06 \x01(\x04R\trequestId\x12%\n" +
 	"\x0efailure_domain\x18\a \x01(\tR\rfailureDomain\"\x11\n" +
-	"\x0fAddNodeResponse\"h\n" +
+	"\x0fAddNodeResponse\"~\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fis_cancelled\x18\x02 \x01(\bR\visCancelled\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\x04R\trequestId\"\x13\n" +
+	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x14\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\"\x13\n" +
 	"\x11DrainNodeResponse\"v\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
