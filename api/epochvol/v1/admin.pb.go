@@ -81,6 +81,12 @@ type Volume struct {
 	LocalCopies uint32 `protobuf:"varint,30,opt,name=local_copies,json=localCopies,proto3" json:"local_copies,omitempty"`
 	// The mirror holds a full copy and every acknowledged write.
 	IsMirrorComplete bool `protobuf:"varint,31,opt,name=is_mirror_complete,json=isMirrorComplete,proto3" json:"is_mirror_complete,omitempty"`
+	// The number of full copies that other regions are to hold: 1, or 2 with the witness's.
+	RemoteCopies uint32 `protobuf:"varint,211,opt,name=remote_copies,json=remoteCopies,proto3" json:"remote_copies,omitempty"`
+	// remote_copies is 2, and the witness holds a full copy and receives the log.
+	IsWitnessComplete bool `protobuf:"varint,212,opt,name=is_witness_complete,json=isWitnessComplete,proto3" json:"is_witness_complete,omitempty"`
+	// Present while the witness's full copy is being backfilled.
+	WitnessBackfill *Backfill `protobuf:"bytes,213,opt,name=witness_backfill,json=witnessBackfill,proto3" json:"witness_backfill,omitempty"`
 	// The limits in effect, in requests and in bytes per second. 0: no limit.
 	MaxIops           uint64 `protobuf:"varint,32,opt,name=max_iops,json=maxIops,proto3" json:"max_iops,omitempty"`
 	MaxBandwidthBytes uint64 `protobuf:"varint,33,opt,name=max_bandwidth_bytes,json=maxBandwidthBytes,proto3" json:"max_bandwidth_bytes,omitempty"`
@@ -355,6 +361,27 @@ func (x *Volume) GetIsMirrorComplete() bool {
 		return x.IsMirrorComplete
 	}
 	return false
+}
+
+func (x *Volume) GetRemoteCopies() uint32 {
+	if x != nil {
+		return x.RemoteCopies
+	}
+	return 0
+}
+
+func (x *Volume) GetIsWitnessComplete() bool {
+	if x != nil {
+		return x.IsWitnessComplete
+	}
+	return false
+}
+
+func (x *Volume) GetWitnessBackfill() *Backfill {
+	if x != nil {
+		return x.WitnessBackfill
+	}
+	return nil
 }
 
 func (x *Volume) GetMaxIops() uint64 {
@@ -920,6 +947,9 @@ type CreateVolumesRequest struct {
 	// 1: the mirror holds only the writes that no other region has yet. 2: it holds a full copy.
 	// 0: the value of the existing group, or 2.
 	LocalCopies uint32 `protobuf:"varint,9,opt,name=local_copies,json=localCopies,proto3" json:"local_copies,omitempty"`
+	// 1: the standby holds the only full copy in another region. 2: the witness holds one too.
+	// 0: the value that was set for the existing group, or else 2 in mode "sync" and 1 otherwise.
+	RemoteCopies uint32 `protobuf:"varint,211,opt,name=remote_copies,json=remoteCopies,proto3" json:"remote_copies,omitempty"`
 	// Absent: the tenant's default. 0: no limit.
 	MaxIops           *uint64 `protobuf:"varint,10,opt,name=max_iops,json=maxIops,proto3,oneof" json:"max_iops,omitempty"`
 	MaxBandwidthBytes *uint64 `protobuf:"varint,11,opt,name=max_bandwidth_bytes,json=maxBandwidthBytes,proto3,oneof" json:"max_bandwidth_bytes,omitempty"`
@@ -1016,6 +1046,13 @@ func (x *CreateVolumesRequest) GetTenant() string {
 func (x *CreateVolumesRequest) GetLocalCopies() uint32 {
 	if x != nil {
 		return x.LocalCopies
+	}
+	return 0
+}
+
+func (x *CreateVolumesRequest) GetRemoteCopies() uint32 {
+	if x != nil {
+		return x.RemoteCopies
 	}
 	return 0
 }
@@ -1465,6 +1502,8 @@ type VerifyVolumeResponse struct {
 	// The number of snapshots that were compared.
 	SnapshotCount uint32            `protobuf:"varint,9,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
 	Differences   []*CopyDifference `protobuf:"bytes,10,rep,name=differences,proto3" json:"differences,omitempty"`
+	// Empty unless a witness's full copy was compared.
+	WitnessNode   string `protobuf:"bytes,211,opt,name=witness_node,json=witnessNode,proto3" json:"witness_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1567,6 +1606,13 @@ func (x *VerifyVolumeResponse) GetDifferences() []*CopyDifference {
 		return x.Differences
 	}
 	return nil
+}
+
+func (x *VerifyVolumeResponse) GetWitnessNode() string {
+	if x != nil {
+		return x.WitnessNode
+	}
+	return ""
 }
 
 // A copy whose digest differs from the owner's.
@@ -4681,6 +4727,9 @@ type UpdateVolumeRequest struct {
 	// Empty: no tenant.
 	Tenant      *string `protobuf:"bytes,6,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`
 	LocalCopies uint32  `protobuf:"varint,7,opt,name=local_copies,json=localCopies,proto3" json:"local_copies,omitempty"`
+	// The volumes of a group share it. 0: unchanged, except that a change to mode "sync" sets 2
+	// unless a value was set before.
+	RemoteCopies uint32 `protobuf:"varint,211,opt,name=remote_copies,json=remoteCopies,proto3" json:"remote_copies,omitempty"`
 	// 0: no limit.
 	MaxIops           *uint64 `protobuf:"varint,8,opt,name=max_iops,json=maxIops,proto3,oneof" json:"max_iops,omitempty"`
 	MaxBandwidthBytes *uint64 `protobuf:"varint,9,opt,name=max_bandwidth_bytes,json=maxBandwidthBytes,proto3,oneof" json:"max_bandwidth_bytes,omitempty"`
@@ -4768,6 +4817,13 @@ func (x *UpdateVolumeRequest) GetTenant() string {
 func (x *UpdateVolumeRequest) GetLocalCopies() uint32 {
 	if x != nil {
 		return x.LocalCopies
+	}
+	return 0
+}
+
+func (x *UpdateVolumeRequest) GetRemoteCopies() uint32 {
+	if x != nil {
+		return x.RemoteCopies
 	}
 	return 0
 }
@@ -5391,7 +5447,7 @@ var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
 
 const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x89\r\n" +
+	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa3\x0e\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uri\x18\x02 \x01(\tR\x03uri\x12\x16\n" +
@@ -5434,7 +5490,10 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x1c \x01(\tR\x02id\x12A\n" +
 	"\x1aestimated_recovery_seconds\x18\x1d \x01(\x01H\x01R\x18estimatedRecoverySeconds\x88\x01\x01\x12!\n" +
 	"\flocal_copies\x18\x1e \x01(\rR\vlocalCopies\x12,\n" +
-	"\x12is_mirror_complete\x18\x1f \x01(\bR\x10isMirrorComplete\x12\x19\n" +
+	"\x12is_mirror_complete\x18\x1f \x01(\bR\x10isMirrorComplete\x12$\n" +
+	"\rremote_copies\x18\xd3\x01 \x01(\rR\fremoteCopies\x12/\n" +
+	"\x13is_witness_complete\x18\xd4\x01 \x01(\bR\x11isWitnessComplete\x12A\n" +
+	"\x10witness_backfill\x18\xd5\x01 \x01(\v2\x15.epochvol.v1.BackfillR\x0fwitnessBackfill\x12\x19\n" +
 	"\bmax_iops\x18  \x01(\x04R\amaxIops\x12.\n" +
 	"\x13max_bandwidth_bytes\x18! \x01(\x04R\x11maxBandwidthBytes\x12'\n" +
 	"\x10has_own_max_iops\x18\" \x01(\bR\rhasOwnMaxIops\x121\n" +
@@ -5490,7 +5549,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x11transferred_bytes\x18\x01 \x01(\x04R\x10transferredBytes\x122\n" +
 	"\x15estimated_total_bytes\x18\x02 \x01(\x04R\x13estimatedTotalBytes\x12C\n" +
 	"\x1bestimated_remaining_seconds\x18\x03 \x01(\x01H\x00R\x19estimatedRemainingSeconds\x88\x01\x01B\x1e\n" +
-	"\x1c_estimated_remaining_seconds\"\x88\x03\n" +
+	"\x1c_estimated_remaining_seconds\"\xae\x03\n" +
 	"\x14CreateVolumesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
@@ -5502,7 +5561,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x04mode\x18\x06 \x01(\tR\x04mode\x12\x14\n" +
 	"\x05group\x18\a \x01(\tR\x05group\x12\x16\n" +
 	"\x06tenant\x18\b \x01(\tR\x06tenant\x12!\n" +
-	"\flocal_copies\x18\t \x01(\rR\vlocalCopies\x12\x1e\n" +
+	"\flocal_copies\x18\t \x01(\rR\vlocalCopies\x12$\n" +
+	"\rremote_copies\x18\xd3\x01 \x01(\rR\fremoteCopies\x12\x1e\n" +
 	"\bmax_iops\x18\n" +
 	" \x01(\x04H\x00R\amaxIops\x88\x01\x01\x123\n" +
 	"\x13max_bandwidth_bytes\x18\v \x01(\x04H\x01R\x11maxBandwidthBytes\x88\x01\x01B\v\n" +
@@ -5536,7 +5596,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x14ResizeVolumeResponse\x12\x1a\n" +
 	"\bwarnings\x18\x01 \x03(\tR\bwarnings\")\n" +
 	"\x13VerifyVolumeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x89\x03\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xad\x03\n" +
 	"\x14VerifyVolumeResponse\x12!\n" +
 	"\fis_identical\x18\x01 \x01(\bR\visIdentical\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -5551,7 +5611,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"mirrorNode\x12%\n" +
 	"\x0esnapshot_count\x18\t \x01(\rR\rsnapshotCount\x12=\n" +
 	"\vdifferences\x18\n" +
-	" \x03(\v2\x1b.epochvol.v1.CopyDifferenceR\vdifferences\"@\n" +
+	" \x03(\v2\x1b.epochvol.v1.CopyDifferenceR\vdifferences\x12\"\n" +
+	"\fwitness_node\x18\xd3\x01 \x01(\tR\vwitnessNode\"@\n" +
 	"\x0eCopyDifference\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\"\x86\x02\n" +
@@ -5827,7 +5888,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"V\n" +
 	"\x15RebuildQuorumResponse\x12!\n" +
 	"\fvolume_count\x18\x01 \x01(\rR\vvolumeCount\x12\x1a\n" +
-	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\xe5\x03\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\x8b\x04\n" +
 	"\x13UpdateVolumeRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
@@ -5837,7 +5898,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\vhome_region\x18\x05 \x01(\tR\n" +
 	"homeRegion\x12\x1b\n" +
 	"\x06tenant\x18\x06 \x01(\tH\x00R\x06tenant\x88\x01\x01\x12!\n" +
-	"\flocal_copies\x18\a \x01(\rR\vlocalCopies\x12\x1e\n" +
+	"\flocal_copies\x18\a \x01(\rR\vlocalCopies\x12$\n" +
+	"\rremote_copies\x18\xd3\x01 \x01(\rR\fremoteCopies\x12\x1e\n" +
 	"\bmax_iops\x18\b \x01(\x04H\x01R\amaxIops\x88\x01\x01\x123\n" +
 	"\x13max_bandwidth_bytes\x18\t \x01(\x04H\x02R\x11maxBandwidthBytes\x88\x01\x01\x12$\n" +
 	"\x0ereset_max_iops\x18\n" +
@@ -6020,106 +6082,107 @@ var file_epochvol_v1_admin_proto_goTypes = []any{
 var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: epochvol.v1.Volume.backfill:type_name -> epochvol.v1.Backfill
 	6,  // 1: epochvol.v1.Volume.forks:type_name -> epochvol.v1.Fork
-	7,  // 2: epochvol.v1.Volume.mirror_backfill:type_name -> epochvol.v1.Backfill
-	1,  // 3: epochvol.v1.Volume.attachments:type_name -> epochvol.v1.Attachment
-	72, // 4: epochvol.v1.Attachment.attach_time:type_name -> google.protobuf.Timestamp
-	1,  // 5: epochvol.v1.AttachmentChange.added:type_name -> epochvol.v1.Attachment
-	2,  // 6: epochvol.v1.UpdateAttachmentsRequest.changes:type_name -> epochvol.v1.AttachmentChange
-	3,  // 7: epochvol.v1.UpdateAttachmentsResponse.results:type_name -> epochvol.v1.AttachmentResult
-	0,  // 8: epochvol.v1.ListVolumesResponse.volumes:type_name -> epochvol.v1.Volume
-	69, // 9: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
-	18, // 10: epochvol.v1.VerifyVolumeResponse.differences:type_name -> epochvol.v1.CopyDifference
-	20, // 11: epochvol.v1.MoveVolumesRequest.tenant_failback:type_name -> epochvol.v1.TenantFailback
-	24, // 12: epochvol.v1.PromoteVolumeRequest.accepted_outcome:type_name -> epochvol.v1.PromotionOutcome
-	25, // 13: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
-	24, // 14: epochvol.v1.PromoteVolumeResponse.outcome:type_name -> epochvol.v1.PromotionOutcome
-	72, // 15: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	72, // 16: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
-	72, // 17: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
-	72, // 18: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
-	72, // 19: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
-	72, // 20: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
-	72, // 21: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
-	25, // 22: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
-	72, // 23: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
-	72, // 24: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
-	28, // 25: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
-	28, // 26: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
-	33, // 27: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
-	34, // 28: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
-	35, // 29: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
-	70, // 30: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	7,  // 31: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
-	40, // 32: epochvol.v1.GetStatusResponse.busiest_volumes:type_name -> epochvol.v1.VolumeActivity
-	40, // 33: epochvol.v1.GetStatusResponse.slowest_volumes:type_name -> epochvol.v1.VolumeActivity
-	38, // 34: epochvol.v1.GetStatusResponse.controllers:type_name -> epochvol.v1.Controller
-	39, // 35: epochvol.v1.GetStatusResponse.lag_breaches:type_name -> epochvol.v1.LagBreach
-	72, // 36: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
-	72, // 37: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	41, // 38: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
-	71, // 39: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
-	72, // 40: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	0,  // 41: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
-	60, // 42: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
-	8,  // 43: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
-	10, // 44: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
-	12, // 45: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
-	14, // 46: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
-	58, // 47: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
-	4,  // 48: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
-	16, // 49: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
-	19, // 50: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
-	22, // 51: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
-	26, // 52: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
-	29, // 53: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
-	31, // 54: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
-	36, // 55: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
-	73, // 56: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
-	74, // 57: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
-	42, // 58: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
-	44, // 59: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
-	46, // 60: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
-	48, // 61: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
-	61, // 62: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
-	63, // 63: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
-	65, // 64: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
-	67, // 65: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
-	50, // 66: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
-	52, // 67: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
-	54, // 68: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
-	56, // 69: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
-	9,  // 70: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
-	11, // 71: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
-	13, // 72: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
-	15, // 73: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
-	59, // 74: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
-	5,  // 75: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
-	17, // 76: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
-	21, // 77: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
-	23, // 78: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
-	27, // 79: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
-	30, // 80: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
-	32, // 81: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
-	37, // 82: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
-	75, // 83: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
-	76, // 84: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
-	43, // 85: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
-	45, // 86: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
-	47, // 87: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
-	49, // 88: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
-	62, // 89: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
-	64, // 90: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
-	66, // 91: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
-	68, // 92: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
-	51, // 93: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
-	53, // 94: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
-	55, // 95: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
-	57, // 96: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
-	70, // [70:97] is the sub-list for method output_type
-	43, // [43:70] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	7,  // 2: epochvol.v1.Volume.witness_backfill:type_name -> epochvol.v1.Backfill
+	7,  // 3: epochvol.v1.Volume.mirror_backfill:type_name -> epochvol.v1.Backfill
+	1,  // 4: epochvol.v1.Volume.attachments:type_name -> epochvol.v1.Attachment
+	72, // 5: epochvol.v1.Attachment.attach_time:type_name -> google.protobuf.Timestamp
+	1,  // 6: epochvol.v1.AttachmentChange.added:type_name -> epochvol.v1.Attachment
+	2,  // 7: epochvol.v1.UpdateAttachmentsRequest.changes:type_name -> epochvol.v1.AttachmentChange
+	3,  // 8: epochvol.v1.UpdateAttachmentsResponse.results:type_name -> epochvol.v1.AttachmentResult
+	0,  // 9: epochvol.v1.ListVolumesResponse.volumes:type_name -> epochvol.v1.Volume
+	69, // 10: epochvol.v1.DeleteVolumesRequest.ids:type_name -> epochvol.v1.DeleteVolumesRequest.IdsEntry
+	18, // 11: epochvol.v1.VerifyVolumeResponse.differences:type_name -> epochvol.v1.CopyDifference
+	20, // 12: epochvol.v1.MoveVolumesRequest.tenant_failback:type_name -> epochvol.v1.TenantFailback
+	24, // 13: epochvol.v1.PromoteVolumeRequest.accepted_outcome:type_name -> epochvol.v1.PromotionOutcome
+	25, // 14: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
+	24, // 15: epochvol.v1.PromoteVolumeResponse.outcome:type_name -> epochvol.v1.PromotionOutcome
+	72, // 16: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	72, // 17: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
+	72, // 18: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
+	72, // 19: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
+	72, // 20: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
+	72, // 21: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
+	72, // 22: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
+	25, // 23: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
+	72, // 24: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
+	72, // 25: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
+	28, // 26: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
+	28, // 27: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
+	33, // 28: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
+	34, // 29: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
+	35, // 30: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
+	70, // 31: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
+	7,  // 32: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
+	40, // 33: epochvol.v1.GetStatusResponse.busiest_volumes:type_name -> epochvol.v1.VolumeActivity
+	40, // 34: epochvol.v1.GetStatusResponse.slowest_volumes:type_name -> epochvol.v1.VolumeActivity
+	38, // 35: epochvol.v1.GetStatusResponse.controllers:type_name -> epochvol.v1.Controller
+	39, // 36: epochvol.v1.GetStatusResponse.lag_breaches:type_name -> epochvol.v1.LagBreach
+	72, // 37: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
+	72, // 38: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	41, // 39: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
+	71, // 40: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
+	72, // 41: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	0,  // 42: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
+	60, // 43: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
+	8,  // 44: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
+	10, // 45: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
+	12, // 46: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
+	14, // 47: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
+	58, // 48: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
+	4,  // 49: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
+	16, // 50: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
+	19, // 51: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
+	22, // 52: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
+	26, // 53: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
+	29, // 54: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
+	31, // 55: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
+	36, // 56: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
+	73, // 57: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
+	74, // 58: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
+	42, // 59: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
+	44, // 60: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
+	46, // 61: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
+	48, // 62: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
+	61, // 63: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
+	63, // 64: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
+	65, // 65: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
+	67, // 66: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
+	50, // 67: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
+	52, // 68: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
+	54, // 69: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
+	56, // 70: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
+	9,  // 71: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
+	11, // 72: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
+	13, // 73: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
+	15, // 74: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
+	59, // 75: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
+	5,  // 76: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
+	17, // 77: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
+	21, // 78: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
+	23, // 79: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
+	27, // 80: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
+	30, // 81: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
+	32, // 82: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
+	37, // 83: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
+	75, // 84: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
+	76, // 85: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
+	43, // 86: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
+	45, // 87: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
+	47, // 88: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
+	49, // 89: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
+	62, // 90: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
+	64, // 91: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
+	66, // 92: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
+	68, // 93: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
+	51, // 94: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
+	53, // 95: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
+	55, // 96: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
+	57, // 97: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
+	71, // [71:98] is the sub-list for method output_type
+	44, // [44:71] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_epochvol_v1_admin_proto_init() }
