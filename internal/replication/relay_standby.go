@@ -25,7 +25,7 @@ type peerRelay struct {
 
 // acceptOffer starts to fetch from the witness at l, and reports the progress once that is durable.
 func (e *Engine) acceptOffer(l *link, offer *wire.FetchRequest) {
-	report := &wire.RelayReport{BytesPerSecond: l.peer.source.GetBytesPerSecond()}
+	report := &wire.RelayReport{BytesPerSecond: l.peer.source.GetSustainedBytesPerSecond()}
 	for _, fetch := range offer.Groups {
 		g := e.groups[store.GroupID(fetch.GroupId)]
 		if g.isUnsealedStandby(fetch.Epoch) && len(fetch.Sources) == 1 {

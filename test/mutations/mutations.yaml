@@ -1356,6 +1356,14 @@
     - file: internal/replication/transfer/fetch_versions.go
       old: "case !g.canCloseHole(hole, result.Horizon):"
       new: "case false:"
+- name: prefix-scan-covers-hole
+  rule: The blocks before the cursor of a prefix scan still need the rest of the hole
+  package: ./internal/replication/transfer
+  test: TestRecoveryFetchesNoVersionThatTheRelayHasReceived
+  edits:
+    - file: internal/replication/transfer/hole_progress.go
+      old: "return []*wire.Hole{prefix, rest}"
+      new: "return []*wire.Hole{prefix}"
 - name: relay-beside-stream
   rule: A relayed record is dropped if the owner's stream has delivered it
   test: TestRelayedRecordArrivesAfterTheOwnersStream

@@ -40,7 +40,6 @@ type groupBackfill struct {
 	// The progress of the holes that are open now.
 	startTime        time.Duration
 	transferredBytes uint64
-	zeroRunBytes     uint64
 	isOutOfSpace     bool
 	// The replica has the trims of its holes through trimmedThrough.
 	trimmedThrough uint64
@@ -51,7 +50,8 @@ type groupBackfill struct {
 }
 
 // ReconcileHoles makes the holes match the gaps between the ranges, and keeps the progress of
-// unchanged ones. Only a replica that holdsCopy, as a standby does, has holes, or a witness with a witnessBackfill.
+// those whose start is unchanged. Only a replica that holdsCopy, as a standby does, has holes, or a
+// witness with a witnessBackfill.
 func (g *Group) ReconcileHoles(holdsCopy bool) {
 	switch {
 	case holdsCopy:
@@ -77,6 +77,8 @@ func (g *Group) reconcileHolesAbove(minStart uint64) {
 		for ; len(previous) > 0 && previous[0].Start <= hole.Start; previous = previous[1:] {
 			if previous[0].Start == hole.Start && previous[0].End == hole.End {
 				hole = previous[0]
+			} else if previous[0].Start == hole.Start && isPartlyScanned(previous[0]) {
+				inheritScanProgress(hole, previous[0])
 			}
 		}
 		metadata.Holes = append(metadata.Holes, hole)
@@ -286,7 +288,6 @@ func (g *Group) recordProgress(hole *wire.Hole, result *Result) {
 	hole.RemainingBytes = max(hole.RemainingBytes, result.EstimatedBytes, uint64(result.DataBytes)) - uint64(result.DataBytes)
 	g.backfill.transferredBytes += uint64(result.DataBytes)
 	g.backfill.totalBytes += uint64(result.DataBytes)
-	g.backfill.zeroRunBytes += uint64(result.getZeroRunBytes())
 	g.replica.SaveMetadata()
 	g.replica.ScheduleConfirmation()
 }
@@ -343,7 +344,10 @@ func (g *Group) applyScan(task *eventloop.Task, hole *wire.Hole, result *Result)
 		return err
 	}
 	g.manager.store.MergeReceipts(g.id, new(receipts.CopyRange(hole.Start, hole.End)))
-	advanceHoleCursor(hole, store.Cursor{Volume: store.VolumeID(result.CursorVolume), Block: result.CursorBlock}, result.IsDone)
+	cursor := store.Cursor{Volume: store.VolumeID(result.CursorVolume), Block: result.CursorBlock}
+	if advanceHoleCursor(hole, cursor, result.IsDone) {
+		hole.ReceivedBytes += uint64(result.DataBytes + result.getZeroRunBytes())
+	}
 	hole.RequiredEnd = max(hole.RequiredEnd, result.Horizon)
 	return nil
 }

@@ -29,8 +29,6 @@ type groupFetch struct {
 	isStopping bool
 	// isAwaitingRecords means that it waits for a reply, which the source times out if it makes no progress.
 	isAwaitingRecords bool
-	// scannedBytes is what the present scan has received.
-	scannedBytes uint64
 	// growth is the measurement of a recovery's fetch that was refused.
 	growth      fetchGrowth
 	reservation fetchReservation
@@ -159,11 +157,6 @@ func (g *Group) IsRelayPending() bool { return g.fetch.relayJob.isPending() }
 // IsFetching reports whether a relay or a recovery's fetch is changing the replica.
 func (g *Group) IsFetching() bool { return g.fetch.isRunning }
 
-// GetReceivedHoleBytes returns what a fetch or the backfill has received of the open holes.
-func (g *Group) GetReceivedHoleBytes() uint64 {
-	return max(g.fetch.scannedBytes, g.backfill.transferredBytes+g.backfill.zeroRunBytes)
-}
-
 // fetchThroughFork ends when ReplicaState.ChangeCount changes. A stream and a backfill may run beside it.
 func (g *Group) fetchThroughFork(task *eventloop.Task, fetch *wire.GroupFetch, queue *FetchQueue) error {
 	g.fetch.isRunning = true
@@ -194,6 +187,7 @@ func (g *Group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, que
 	if start >= store.Sequence(fetch.Fork) {
 		return g.fetchUnpinnedRange(task, fetch, queue)
 	}
+	start = g.skipPartlyScannedHoles(fetch, start)
 	g.replica.BeginRange(start)
 	source, end, err := g.selectRequiredSource(fetch, start)
 	if err != nil {
@@ -212,7 +206,7 @@ func (g *Group) fetchSpan(task *eventloop.Task, fetch *wire.GroupFetch, source *
 			g.adoptSourceHorizon(hole, store.Sequence(source.Horizon))
 			return g.fillHole(task, source, hole, source.Horizon, queue)
 		}
-		return g.fetchVersions(task, source, span, queue)
+		return g.fetchVersions(task, source, store.Range{Start: start, End: end}, queue)
 	}
 	for _, held := range g.getRanges() {
 		if held.Start > start {
@@ -242,6 +236,9 @@ func (g *Group) fetchRecords(task *eventloop.Task, node string, span store.Range
 		MaxBytes: uint32(queue.getRequestBytesFrom(g.manager.node.GetSource(node))),
 	})
 	g.fetch.isAwaitingRecords = false
+	if err == nil {
+		err = checkRecordsFollow(span.Start, result.DecodedRecords)
+	}
 	if g.getChangeCount() != changeCount {
 		if job := g.fetch.recoveryJob; err == nil && job.isPending() && job.epoch == epoch {
 			job.relayedRecords = result.DecodedRecords
@@ -252,6 +249,19 @@ func (g *Group) fetchRecords(task *eventloop.Task, node string, span store.Range
 		return nil, err
 	}
 	return result.DecodedRecords, nil
+}
+
+// checkRecordsFollow requires at least one record, and consecutive sequences after start.
+func checkRecordsFollow(start store.Sequence, records []*store.Record) error {
+	if len(records) == 0 {
+		return fmt.Errorf("fetched no record after sequence %d", start)
+	}
+	for index, record := range records {
+		if record.Sequence != start+store.Sequence(index)+1 {
+			return fmt.Errorf("fetched sequence %d at index %d after sequence %d", record.Sequence, index, start)
+		}
+	}
+	return nil
 }
 
 // selectSource returns the source that reaches furthest from start, and how far, up to the fork.
@@ -274,16 +284,11 @@ func selectSource(fetch *wire.GroupFetch, start store.Sequence) (*wire.FetchSour
 
 // addFetchedRecords appends the records after start, or inserts them as versions if they lie in a hole.
 func (g *Group) addFetchedRecords(task *eventloop.Task, start store.Sequence, records []*store.Record) error {
-	for index, record := range records {
-		if record.Sequence != start+store.Sequence(index)+1 {
-			return fmt.Errorf("fetched sequence %d at index %d after sequence %d", record.Sequence, index, start)
-		}
-	}
 	end := start + store.Sequence(len(records))
 	changeCount := g.getChangeCount()
 	g.replica.AwaitSpace(task)
 	switch {
-	case g.getChangeCount() != changeCount || len(records) == 0:
+	case g.getChangeCount() != changeCount:
 		return ErrReplicaChanged
 	case start == g.replica.GetState().End:
 		for _, record := range records {
@@ -297,6 +302,20 @@ func (g *Group) addFetchedRecords(task *eventloop.Task, start store.Sequence, re
 	case end > g.replica.GetState().Horizon: // The owner's stream has moved the replica's end meanwhile.
 		return ErrReplicaChanged
 	}
+	pin, err := g.pinRangeEnd(end)
+	if err != nil {
+		return err
+	}
+	defer g.replica.RemovePin(pin)
+	if err := g.insertRecords(task, records); err != nil {
+		return err
+	}
+	g.replica.AddRange(store.Range{Start: start, End: end})
+	return nil
+}
+
+// insertRecords stores records, which lie in a hole, as versions.
+func (g *Group) insertRecords(task *eventloop.Task, records []*store.Record) error {
 	var versions []store.Version
 	var receipts receipt.Table
 	for _, record := range records {
@@ -306,16 +325,10 @@ func (g *Group) addFetchedRecords(task *eventloop.Task, start store.Sequence, re
 		versions = record.AppendVersions(versions)
 		receipts.AddWrite(record.Origin, uint64(record.Epoch), uint64(record.Sequence))
 	}
-	pin, err := g.pinRangeEnd(end)
-	if err != nil {
-		return err
-	}
-	defer g.replica.RemovePin(pin)
 	if err := g.insertVersions(task, versions); err != nil {
 		return err
 	}
 	g.manager.store.MergeReceipts(g.id, &receipts)
-	g.replica.AddRange(store.Range{Start: start, End: end})
 	return nil
 }
 

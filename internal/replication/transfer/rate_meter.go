@@ -8,6 +8,9 @@ import (
 const (
 	// rateAverageTime is the time constant of a rateMeter, in busy time.
 	rateAverageTime = 2 * time.Second
+	// sustainedAverageTime is the same for the rate that predicts a long transfer. It spans many
+	// replies of a slow link, each of which raises the short average.
+	sustainedAverageTime = 30 * time.Second
 	// A shorter transfer than minSampleTime measures the round trip, and not the bandwidth.
 	minSampleTime = 500 * time.Millisecond
 	// A measurement expires rateLifetime after its last sample.
@@ -16,11 +19,34 @@ const (
 	minMeasuredBytesPerSecond = 4096
 )
 
+// rateAverage holds the sums of all samples, each weighted by its age.
+type rateAverage struct{ sampledBytes, sampledSeconds float64 }
+
+func (a *rateAverage) addSample(byteCount int, duration, averageTime time.Duration) {
+	weight := math.Exp(-duration.Seconds() / averageTime.Seconds())
+	a.sampledBytes = a.sampledBytes*weight + float64(byteCount)
+	a.sampledSeconds = a.sampledSeconds*weight + duration.Seconds()
+}
+
+// applyLowerBound replaces a measurement that is below the rate of a short transfer.
+func (a *rateAverage) applyLowerBound(byteCount int, duration time.Duration) {
+	if float64(byteCount)*a.sampledSeconds > a.sampledBytes*duration.Seconds() {
+		a.sampledBytes, a.sampledSeconds = float64(byteCount), duration.Seconds()
+	}
+}
+
+// getBytesPerSecond returns 0 if there is no measurement.
+func (a *rateAverage) getBytesPerSecond() uint64 {
+	if a.sampledSeconds == 0 {
+		return 0
+	}
+	return max(uint64(a.sampledBytes/a.sampledSeconds), minMeasuredBytesPerSecond)
+}
+
 // rateMeter measures the rate of the reads from one peer, over the time in which any is in progress.
 type rateMeter struct {
-	// The sums of all samples, each weighted by its age.
-	sampledBytes, sampledSeconds float64
-	sampleTime                   time.Duration
+	recent, sustained rateAverage
+	sampleTime        time.Duration
 
 	// The next sample has pendingBytes since pendingTime.
 	pendingBytes int
@@ -34,32 +60,31 @@ func (m *rateMeter) addBytes(byteCount int) { m.pendingBytes += byteCount }
 // advanceTime is called periodically. isBusy means that a read is in progress.
 func (m *rateMeter) advanceTime(now time.Duration, isBusy bool) {
 	if now-m.sampleTime > rateLifetime {
-		m.sampledBytes, m.sampledSeconds = 0, 0
+		m.recent, m.sustained = rateAverage{}, rateAverage{}
 	}
 	duration := now - m.pendingTime
 	isLarge := duration >= minSampleTime && m.pendingBytes >= minSourceBytes
 	switch {
 	case m.pendingTime == 0: // The first call has no interval.
 	case m.isSampling || isBusy && (isLarge || duration >= rateAverageTime):
-		weight := math.Exp(-duration.Seconds() / rateAverageTime.Seconds())
-		m.sampledBytes = m.sampledBytes*weight + float64(m.pendingBytes)
-		m.sampledSeconds = m.sampledSeconds*weight + duration.Seconds()
+		m.recent.addSample(m.pendingBytes, duration, rateAverageTime)
+		m.sustained.addSample(m.pendingBytes, duration, sustainedAverageTime)
 		m.sampleTime, m.isSampling = now, isBusy
 	case isBusy:
 		return
-	case m.sampledSeconds > 0 && float64(m.pendingBytes)*m.sampledSeconds > m.sampledBytes*duration.Seconds():
-		// A short transfer gives a lower bound of the bandwidth, which disproves a lower measurement.
-		m.sampledBytes, m.sampledSeconds = float64(m.pendingBytes), duration.Seconds()
+	default:
+		m.recent.applyLowerBound(m.pendingBytes, duration)
+		m.sustained.applyLowerBound(m.pendingBytes, duration)
 	}
 	m.pendingBytes, m.pendingTime = 0, now
 }
 
 // getBytesPerSecond returns 0 if there is no measurement.
-func (m *rateMeter) getBytesPerSecond() uint64 {
-	if m.sampledSeconds == 0 {
-		return 0
-	}
-	return max(uint64(m.sampledBytes/m.sampledSeconds), minMeasuredBytesPerSecond)
+func (m *rateMeter) getBytesPerSecond() uint64 { return m.recent.getBytesPerSecond() }
+
+// getSustainedBytesPerSecond follows a fall of the rate quickly, and a rise slowly.
+func (m *rateMeter) getSustainedBytesPerSecond() uint64 {
+	return min(m.recent.getBytesPerSecond(), m.sustained.getBytesPerSecond())
 }
 
 // getUnsampledBytes returns the bytes of a busy period that is still too short for a sample.

@@ -38,3 +38,17 @@ func TestRateMeterMeasuresOnlyLongTransfers(t *testing.T) {
 		}
 	}
 }
+
+func TestSustainedRateOmitsThePeakAfterALargeReply(t *testing.T) {
+	const tickInterval, replyTickCount, bytesPerSecond = 100 * time.Millisecond, 40, 70_000
+	var meter rateMeter
+	for tick := 1; tick <= 20*replyTickCount; tick++ {
+		if tick%replyTickCount == 0 {
+			meter.addBytes(int(bytesPerSecond * replyTickCount * tickInterval / time.Second))
+		}
+		meter.advanceTime(time.Duration(tick)*tickInterval, true)
+	}
+	if rate := meter.getSustainedBytesPerSecond(); rate < bytesPerSecond || rate > bytesPerSecond*11/10 {
+		t.Errorf("the sustained rate is %d bytes/s, expected about %d", rate, bytesPerSecond)
+	}
+}

@@ -122,6 +122,9 @@ func (c *Source) ResetIdleTime() {
 // GetBytesPerSecond returns the rate of the reads from the peer, or 0 if there is no measurement.
 func (c *Source) GetBytesPerSecond() uint64 { return c.rate.getBytesPerSecond() }
 
+// GetSustainedBytesPerSecond is GetBytesPerSecond without its peaks, to predict a long transfer.
+func (c *Source) GetSustainedBytesPerSecond() uint64 { return c.rate.getSustainedBytesPerSecond() }
+
 // FailCalls ends the calls in progress, after the session has closed.
 func (c *Source) FailCalls() {
 	calls := c.calls
