@@ -443,13 +443,15 @@ func (x *TailList) GetTails() []*GroupTail {
 
 // The records (start, end] of an epoch whose owner has stopped. `start` is confirmed.
 type GroupTail struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Start         uint64                 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
-	End           uint64                 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Start   uint64                 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	End     uint64                 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	// The time until the oldest record exceeds the loss window, or 0 if that is unknown.
+	RemainingNanoseconds int64 `protobuf:"varint,5,opt,name=remaining_nanoseconds,json=remainingNanoseconds,proto3" json:"remaining_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GroupTail) Reset() {
@@ -506,6 +508,13 @@ func (x *GroupTail) GetStart() uint64 {
 func (x *GroupTail) GetEnd() uint64 {
 	if x != nil {
 		return x.End
+	}
+	return 0
+}
+
+func (x *GroupTail) GetRemainingNanoseconds() int64 {
+	if x != nil {
+		return x.RemainingNanoseconds
 	}
 	return 0
 }
@@ -2595,12 +2604,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x0estore_position\x18\t \x01(\x04R\rstorePositionB\x06\n" +
 	"\x04kind\":\n" +
 	"\bTailList\x12.\n" +
-	"\x05tails\x18\x01 \x03(\v2\x18.epochvol.wire.GroupTailR\x05tails\"d\n" +
+	"\x05tails\x18\x01 \x03(\v2\x18.epochvol.wire.GroupTailR\x05tails\"\x99\x01\n" +
 	"\tGroupTail\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x04R\x05start\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\x04R\x03end\"\xc2\x01\n" +
+	"\x03end\x18\x04 \x01(\x04R\x03end\x123\n" +
+	"\x15remaining_nanoseconds\x18\x05 \x01(\x03R\x14remainingNanoseconds\"\xc2\x01\n" +
 	"\x05Hello\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
