@@ -2,6 +2,7 @@ package nbd
 
 import (
 	"net"
+	"time"
 
 	"github.com/epochvol/epochvol/internal/network"
 )
@@ -31,16 +32,43 @@ func (s *Server) ExhaustInputCapacity() {
 	s.budget.capacity[resourceInputBytes] = 0
 }
 
-// checkSocket returns false if no client has address.
-func (s *Server) checkSocket(address net.Addr, condition func(socket net.Conn) bool) bool {
+// findConnection returns nil if no client has address.
+func (s *Server) findConnection(address net.Addr) *connection {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for c := range s.watched {
-		if c.socket.RemoteAddr().String() == address.String() {
-			return condition(c.socket)
+		if c.socket.RemoteAddr().(*net.TCPAddr).Port == address.(*net.TCPAddr).Port {
+			return c
 		}
 	}
-	return false
+	return nil
+}
+
+// checkSocket returns false if no client has address.
+func (s *Server) checkSocket(address net.Addr, condition func(socket net.Conn) bool) bool {
+	c := s.findConnection(address)
+	return c != nil && condition(c.socket)
+}
+
+// PauseDuringInputDelay pauses and resumes the idle client at address, as if an earlier pause had
+// given it inputDelay. It returns the size of the receive buffer during the pause.
+func (s *Server) PauseDuringInputDelay(address net.Addr, inputDelay time.Duration) (sizeBytes int) {
+	memory := s.findConnection(address).socketMemory
+	memory.beginPause(0)
+	defer memory.endPause()
+	memory.mutex.Lock()
+	defer memory.mutex.Unlock()
+	memory.inputDueTime = time.Now().Add(inputDelay)
+	sizeBytes, _ = network.GetReceiveBuffer(memory.socket)
+	return sizeBytes
+}
+
+// HasLargerReceiveBuffer reports whether the buffer for the client at address exceeds sizeBytes.
+func (s *Server) HasLargerReceiveBuffer(address net.Addr, sizeBytes int) bool {
+	return s.checkSocket(address, func(socket net.Conn) bool {
+		actualBytes, _ := network.GetReceiveBuffer(socket)
+		return actualBytes > sizeBytes
+	})
 }
 
 // HasUnacknowledgedOutput reports whether the TCP of the client at address owes an acknowledgement.

@@ -45,6 +45,8 @@ type socketMemory struct {
 	// tunedBytes is the size of the receive buffer before it was shrunk, or 0.
 	tunedBytes        int
 	unpausedScanCount int
+	// earlierDropCount is the segments that the kernel had dropped before the buffer was shrunk.
+	earlierDropCount uint32
 	// admittedBytes is the input for which admitRetransmission has sized the buffer in this pause, or 0.
 	admittedBytes int
 	// isBulk means that maxBulkUnsentBytes is charged, and hasBulkBatch that it was used since the last scan.
@@ -122,6 +124,9 @@ func (m *socketMemory) beginPause(undecodedBytes int) {
 		return
 	}
 	equalBytes := m.budget.getEqualInputBytes()
+	if m.tunedBytes == 0 {
+		m.earlierDropCount, _ = network.CountDroppedSegments(m.socket)
+	}
 	if equalBytes < sizeBytes && network.ShrinkReceiveBuffer(m.socket, equalBytes) == nil {
 		m.tunedBytes = max(m.tunedBytes, sizeBytes)
 		unreadBytes, _ := network.CountUnreadBytes(m.socket)
@@ -204,7 +209,10 @@ func (m *socketMemory) restoreReceiveBuffer() {
 		return
 	}
 	// A connection that awaits a retransmission has had no opportunity to be paused again.
-	if time.Now().Before(m.inputDueTime) && !network.HasRecentTraffic(m.socket, scanInterval) {
+	// Any other still has its large window, and the small buffer would drop its next burst.
+	dropCount, _ := network.CountDroppedSegments(m.socket)
+	isRetransmissionDue := dropCount != m.earlierDropCount && time.Now().Before(m.inputDueTime)
+	if isRetransmissionDue && !network.HasRecentTraffic(m.socket, scanInterval) {
 		return
 	}
 	m.unpausedScanCount++

@@ -78,6 +78,16 @@ func TestClientThatIsPacedAfterRetransmissionIsNotStalled(t *testing.T) {
 	client.expectSimpleReply(0)
 }
 
+// The client's window is still large after a pause without input. A small buffer would drop its next
+// burst, which BBR takes for a policer: it then sends 0.3 MB/s for tens of seconds.
+func TestPauseWithoutDroppedInputRestoresTheReceiveBuffer(t *testing.T) {
+	t.Parallel()
+	f := startSharedFixture(t, nbd.Limits{MaxSocketBytes: 1})
+	address := f.dialWithOpenWindow(t).socket.LocalAddr()
+	shrunkBytes := f.PauseDuringInputDelay(address, time.Hour)
+	nbdtest.WaitUntil(t, "the receive buffer grew", func() bool { return f.HasLargerReceiveBuffer(address, shrunkBytes) })
+}
+
 // The server's TCP takes a closed window from a segment that it drops, and ignores the updates that precede
 // that segment in sequence. The write's pause ends only once the read's reply is sent.
 func TestReplyIsSentAfterDroppedInputClosedTheClientsWindow(t *testing.T) {

@@ -50,10 +50,16 @@ func CountWrittenBytes(connection net.Conn) (uint64, error) {
 	}
 }
 
+// CountDroppedSegments returns how many segments of the connection's input this kernel has dropped.
+func CountDroppedSegments(connection net.Conn) (uint32, error) {
+	counters, err := getMemoryCounters(connection)
+	return counters[unix.SK_MEMINFO_DROPS], err
+}
+
 // GetRetransmissionDelay returns the longest time until the peer repeats input that this kernel has
 // dropped, or 0 if it has dropped none. Each timeout of the peer's TCP is about the sum of its earlier ones.
 func GetRetransmissionDelay(connection net.Conn) (time.Duration, error) {
-	if counters, err := getMemoryCounters(connection); err != nil || counters[unix.SK_MEMINFO_DROPS] == 0 {
+	if dropCount, err := CountDroppedSegments(connection); err != nil || dropCount == 0 {
 		return 0, err
 	}
 	info, err := getTCPInfo(connection)
