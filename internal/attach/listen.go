@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+
+	"github.com/epochvol/epochvol/internal/network"
 )
 
 // OpenListener listens on HOST:PORT, unix:PATH or an absolute path. The proxy has no TLS, so a
@@ -28,7 +30,7 @@ func OpenListener(address string, allowsPlaintext bool) (net.Listener, error) {
 	if !resolved.IP.IsLoopback() && !allowsPlaintext {
 		return nil, fmt.Errorf("listen on %q: plaintext is refused on a non-loopback address: use a loopback address or a Unix socket, or set security.allow_plaintext_nbd", address)
 	}
-	return net.Listen("tcp", resolved.String())
+	return network.ListenNBDProxy(resolved.String())
 }
 
 func getSocketPath(address string) (path string, isUnix bool) {

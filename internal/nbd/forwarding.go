@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/clock"
 	"github.com/epochvol/epochvol/internal/network"
 )
 
@@ -143,7 +144,9 @@ func (c *connection) probeProxy(request *serverRequest, probeIndex int) error {
 	c.forwarding.probedWriteNumber.Store(request.header.writeNumber)
 	c.scheduleOrderNotice()
 	reservationEnd, timeout := time.After(time.Second<<min(probeIndex, maxProbeCount)), c.server.limits.TransferTimeout
-	for startTime := time.Now(); time.Since(startTime) < timeout || network.HasRecentTraffic(c.socket, timeout); {
+	expiry, cancel := clock.WithRunningTimeout(context.Background(), timeout)
+	defer cancel()
+	for expiry.Err() == nil || network.HasRecentTraffic(c.socket, timeout) {
 		select {
 		case c.forwarding.lastConfirmedWriteNumber = <-c.forwarding.confirmations:
 			return nil

@@ -19,7 +19,7 @@ func (s *replySender) awaitLease() bool {
 		s.leaseTimer.Reset(leasePollInterval)
 	}
 	if !s.isBlocked {
-		s.extendDeadline() // The wait is not the client's.
+		s.connection.sendTimer.restartTimer() // The wait is not the client's.
 	}
 	return true
 }

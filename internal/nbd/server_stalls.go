@@ -2,7 +2,6 @@ package nbd
 
 import (
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/network"
@@ -16,20 +15,6 @@ const (
 	maxReclaimedBytes           = 8 << 20
 	maxReclaimedConnectionCount = 64
 )
-
-// stallTimer counts the scans for which one direction of a connection has waited for the client.
-// It is 0 while the direction does not wait.
-type stallTimer struct{ scanCount atomic.Int64 }
-
-func (t *stallTimer) restartTimer() { t.scanCount.Store(1) }
-func (t *stallTimer) stopTimer()    { t.scanCount.Store(0) }
-
-// advanceTimer is called in each scan.
-func (t *stallTimer) advanceTimer() (isStalled bool) {
-	count := t.scanCount.Load()
-	isWaiting := count > 0 && t.scanCount.CompareAndSwap(count, count+1)
-	return isWaiting && time.Duration(count)*scanInterval > stallTimeout
-}
 
 // closeStalledConnections reclaims the memory of stalled clients that have exhausted their share.
 func (s *Server) closeStalledConnections(connections []*connection) {
@@ -59,15 +44,9 @@ func (c *connection) advanceStallTimers() (isStalled bool) {
 	if c.socketMemory.getInputDelay() > 0 {
 		return false
 	}
-	if c.receiveStall.advanceTimer() {
-		unreadBytes, _ := network.CountUnreadBytes(c.socket)
-		isStalled = unreadBytes == 0
-	}
-	if c.sendStall.advanceTimer() {
-		queuedBytes, err := network.CountUnacknowledgedBytes(c.socket)
-		isStalled = isStalled || err != nil || queuedBytes > 0
-	}
-	return c.probeStall.advanceTimer() || isStalled
+	isInputStalled := c.receiveStall.advanceTimer(stallTimeout) && c.isAwaitingInput()
+	isOutputStalled := c.sendStall.advanceTimer(stallTimeout) && c.isAwaitingAcknowledgement()
+	return c.probeStall.advanceTimer(stallTimeout) || isInputStalled || isOutputStalled
 }
 
 // resetConnection also discards the kernel's output, which would otherwise outlive the socket.

@@ -117,6 +117,7 @@ func (s *Server) runScans(ctx context.Context) {
 		s.mutex.Unlock()
 		s.closeStalledConnections(connections)
 		for _, c := range connections {
+			c.enforceTransferTimeout()
 			c.updateTenant()
 			c.socketMemory.restoreBuffers()
 		}

@@ -1,11 +1,7 @@
 package nbd
 
 import (
-	"errors"
-	"fmt"
-	"os"
 	"sync"
-	"time"
 
 	"github.com/epochvol/epochvol/internal/socketio"
 )
@@ -26,13 +22,11 @@ var socketBufferPool = sync.Pool{New: func() any { return new([socketBufferBytes
 
 // receiveRequests passes the input to decoder until either fails, and returns the cause.
 func (c *connection) receiveRequests(decoder *requestDecoder) error {
-	var deadline time.Time
 	read := c.stream.Read
 	readAvailable := func(buffer []byte) (err error) {
 		for err == nil {
-			if required := decoder.getDeadline(); !deadline.Equal(required) {
-				deadline = required
-				c.setReadDeadline(deadline)
+			if decoder.hasIncompleteRequest() {
+				c.receiveTimer.startTimer()
 			}
 			err = decoder.readInput(read, buffer, min(len(buffer), minDirectReadBytes))
 		}
@@ -52,9 +46,6 @@ func (c *connection) receiveRequests(decoder *requestDecoder) error {
 		buffer := make([]byte, streamBufferBytes)
 		step = func() error { return readAvailable(buffer) }
 	}
-	err := c.reader.RunSteps(step)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return fmt.Errorf("request is incomplete after %s: %w", c.server.limits.TransferTimeout, err)
-	}
-	return err
+	defer c.receiveTimer.stopTimer()
+	return c.reader.RunSteps(step)
 }

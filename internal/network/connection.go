@@ -2,6 +2,7 @@ package network
 
 import (
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net"
 	"sync"
@@ -17,8 +18,10 @@ const (
 	// maxRetransmissionTimeout is the kernel's minimum. Without it, an outage of 2.5 s can stall a connection for 5 s.
 	maxRetransmissionTimeout = time.Second
 	// maxNBDRetransmissionTimeout applies to accepted NBD connections, whose clients may not reconnect.
-	// The kernel's limit of 15 retransmissions then takes 39 s, which exceeds the server's transfer timeout.
 	maxNBDRetransmissionTimeout = 3 * time.Second
+	// nbdOutageTimeout ends an accepted NBD connection whose client acknowledges nothing. It replaces the
+	// counts of keepAlive's probes and of retransmissions. Before Linux 6.15 the last of those is at 51 s.
+	nbdOutageTimeout = time.Minute
 	// crossRegionStallTimeout equals the time in which keepAlive ends an idle connection. The kernel's
 	// own limit counts retransmissions: 15 s with maxRetransmissionTimeout, and 15 minutes without.
 	crossRegionStallTimeout = 20 * time.Second
@@ -88,9 +91,20 @@ func configureNBDListener(network, address string, socket syscall.RawConn) error
 	if err := setInitialReceiveBuffer(network, address, socket); err != nil {
 		return err
 	}
-	return socket.Control(func(descriptor uintptr) {
+	return setNBDTimeouts(network, address, socket)
+}
+
+// setNBDTimeouts is a net.ListenConfig.Control. Accepted sockets inherit the options.
+func setNBDTimeouts(_, _ string, socket syscall.RawConn) (err error) {
+	controlErr := socket.Control(func(descriptor uintptr) {
 		_ = limitRetransmissionTimeout(int(descriptor), maxNBDRetransmissionTimeout) // Fails before Linux 6.15.
+		err = setUserTimeout(int(descriptor), nbdOutageTimeout)
 	})
+	return errors.Join(controlErr, err)
+}
+
+func setUserTimeout(descriptor int, timeout time.Duration) error {
+	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
 
 func limitRetransmissionTimeout(descriptor int, timeout time.Duration) error {
@@ -107,9 +121,7 @@ func LimitUnsentBytes(connection net.Conn, byteCount int) error {
 
 // SetStallTimeout makes the connection fail once the peer has acknowledged nothing, or kept its window closed, for timeout.
 func SetStallTimeout(connection net.Conn, timeout time.Duration) error {
-	return controlSocket(connection, func(descriptor int) error {
-		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
-	})
+	return controlSocket(connection, func(descriptor int) error { return setUserTimeout(descriptor, timeout) })
 }
 
 // CountUnacknowledgedBytes returns how much of what was written the peer's TCP has not acknowledged, sent or not.

@@ -65,11 +65,20 @@ func (n *Network) resolveListenAddress(address, listenHost string, allowsPlainte
 	return resolved.String(), nil
 }
 
-func (n *Network) listenTCP(address string, listenConfig net.ListenConfig) (net.Listener, error) {
+// ListenNBDProxy returns a TCP listener whose connections have the same timeouts as those of ListenNBD.
+func ListenNBDProxy(address string) (net.Listener, error) {
+	return listenWithKeepAlive(address, net.ListenConfig{Control: setNBDTimeouts})
+}
+
+func listenWithKeepAlive(address string, listenConfig net.ListenConfig) (net.Listener, error) {
 	listenConfig.KeepAliveConfig = keepAlive
 	// Go listens with Multipath TCP by default, which lacks some TCP socket options.
 	listenConfig.SetMultipathTCP(false)
-	listener, err := listenConfig.Listen(context.Background(), "tcp", address)
+	return listenConfig.Listen(context.Background(), "tcp", address)
+}
+
+func (n *Network) listenTCP(address string, listenConfig net.ListenConfig) (net.Listener, error) {
+	listener, err := listenWithKeepAlive(address, listenConfig)
 	if err == nil && n.adoptConnection != nil {
 		listener = socketio.Listener{Listener: listener, AdoptConnection: n.adoptConnection}
 	}
