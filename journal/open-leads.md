@@ -9,7 +9,6 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 | Full nodes | From the code only: a write that no follower confirms for 3 s enters a full standby's reserve. If it exceeds 3% of that node, the node's own volumes get `ENOSPC` | The reserve includes the owners' margin |
 | Reports | A failback's new owner lost its disk within a second of the move, while another node of its region was draining. The volume got a new generation and an open report, although no write was missing | No mirror was synchronized yet |
 | Messages | An `attach` that a rebuild has fenced, because its node was down, blames "a takeover or a release" | `ErrFenced` has one text |
-| Hosts | After a pause of 45 s, `attachment serve` closed two healthy clients for a timeout, and fio failed | The 30 s of an incomplete request or reply also pass while the server is paused |
 | Slow links | After the links fell to 2 MB/s and a remote node was isolated, one volume answered no write for 46 s behind a write of 32 MiB | Unknown |
 | Returns | Once, all volumes were `protected` with synchronized mirrors only 42 s after their region was `active` | Unknown |
 | Reports | `failover show` timed out once, with a corrupt lost write and a paused holder | `readArchivePage` also calls unreachable holders |

@@ -40,3 +40,13 @@ The later end now applies. And the receive buffer stayed at 16 KiB for the whole
 `TestClientThatIsPacedAfterRetransmissionIsNotStalled` fails without either change, and without the longer allowance. The `nbdcopy` script then passed 3 of 3 runs,
 and the original script closed 0 of 400 connections.
 A second developer then ran the `nbdcopy` script 12 times without a reset. Before these two changes, 2 of 12 runs had one.
+
+## A small buffer under a large window
+
+That test still timed out in 7 of 36 runs. Earlier guesses were the machine's load and its own deadline. `ss` showed a fault of the server.
+The second, short pause shrank the buffer to 16 KiB while the client had a window of 3 MB. The allowance of the first pause then kept the buffer small
+for as long as the client was idle. The kernel dropped the client's next burst, although the connection was being read. BBR then stayed at
+2.4 Mbit/s with a pacing gain of 1, which is its reaction to a policer.
+
+A buffer now stays small only if the kernel has dropped a segment since it was shrunk. The test passed 72 of 72 runs, unchanged.
+`TestPauseWithoutDroppedInputRestoresTheReceiveBuffer` checks the rule without depending on the congestion control.
