@@ -263,3 +263,8 @@ An independent review found the margin no larger than at a044907. A [slow start]
 
 An independent review ran the earlier form of each test that had lost lines, and restored nine checks. `requireCause` keeps its wait of 1 s, because a node really learns its verdict after the controller.
 Four new exemptions of the simulation remain. Without them, 1 to 14 of 300 seeds fail. [The leads](open-leads.md) list the other tests that remain less strict.
+
+## Snapshot names
+
+Every new snapshot needs its ID, so `TestPlainNameDoesNotReachSnapshotOfRecreatedVolume` expects a refusal of the first plain name too, and other tests use the printed URI or expect the new refusal's text.
+`TestRelayReachesOnlyItsExport` expects a refusal of the empty name. The two tests of the list of recent names were deleted with the list.

@@ -54,13 +54,12 @@ func (c *Coordinator) CreateSnapshot(task *eventloop.Task, request *epochvolv1.C
 		snapshot := &wire.SnapshotRecord{
 			Id: next.LastSnapshotId, Name: request.Name, CreateUnixNanoseconds: c.getUnixNanoseconds(), RequestId: tag,
 			SizeBytesByVolume: map[uint32]uint64{},
-			IsNameReused:      c.hasFormatVersion(3) && next.HasUsedSnapshotName(request.Name),
+			RequiresId:        true,
 		}
 		for _, volume := range next.Volumes {
 			snapshot.SizeBytesByVolume[volume.Id] = volume.SizeBytes
 		}
 		next.Snapshots = append(next.Snapshots, snapshot)
-		next.RecordSnapshotNames()
 		return []quorum.Transaction{createGroupPut(next)}, nil
 	})
 }
@@ -86,7 +85,7 @@ func (c *Coordinator) ListSnapshots(_ *eventloop.Task, request *epochvolv1.ListS
 				response.Snapshots = append(response.Snapshots, &epochvolv1.Snapshot{
 					Name: snapshot.Name, Volume: volume.Name, Group: record.Name, Sequence: snapshot.Sequence, SizeBytes: sizeBytes,
 					CreateTime: wire.ConvertTime(snapshot.CreateUnixNanoseconds), Uri: c.formatSnapshotURI(record, volume, snapshot),
-					IsReady: isSnapshotReady(snapshot), Id: snapshot.RequestId, IsNameReused: snapshot.IsNameReused,
+					IsReady: isSnapshotReady(snapshot), Id: snapshot.RequestId, RequiresId: snapshot.RequiresId,
 				})
 			}
 		}
@@ -107,7 +106,6 @@ func (c *Coordinator) DeleteSnapshot(task *eventloop.Task, request *epochvolv1.D
 		}
 		next := proto.CloneOf(g.record)
 		next.FindSnapshot(request.Name).IsDeleting = true
-		next.RecordSnapshotNames() // An earlier release may have created the snapshot.
 		return []quorum.Transaction{createGroupPut(next)}, nil
 	})
 	if err != nil {

@@ -188,7 +188,6 @@ func (c *Coordinator) planCreation(
 		setOwnLimits(volume, request.MaxIops, request.MaxBandwidthBytes)
 		volume.ApplyDefaults(c.tenants[next.Tenant].record)
 		next.Volumes = append(next.Volumes, volume)
-		next.InheritSnapshotNames(c.names[key].record.GetSnapshotNameChecksums())
 		transaction = joinTransactions(transaction, createPut(key, c.names[key].revision, &wire.NameRecord{GroupId: next.Id, RequestId: tag}))
 	}
 	return joinTransactions(transaction, createGroupPut(next)), nil

@@ -273,10 +273,7 @@ func (c *Coordinator) planFenceCommit(f *fence) (transaction quorum.Transaction)
 	isFenced := func(volume *wire.VolumeRecord) bool { return f.record.FindVolumeByID(volume.Id).IsDeleting() }
 	for _, volume := range next.Volumes {
 		if key := quorum.TableVolumeNames.GetKey(volume.Name); isFenced(volume) {
-			next.RecordSnapshotNames() // An earlier release may have created the snapshots.
-			tombstone := &wire.NameRecord{
-				LastGeneration: volume.Generation, RequestId: volume.DeletionRequestId, SnapshotNameChecksums: next.SnapshotNameChecksums,
-			}
+			tombstone := &wire.NameRecord{LastGeneration: volume.Generation, RequestId: volume.DeletionRequestId}
 			transaction = joinTransactions(transaction, createPut(key, c.names[key].revision, tombstone))
 			event := c.encodeVolumeEvent(next, volume, &epochvolv1.Event{Type: epochvolv1.EventDeletion})
 			transaction = c.addEvents(transaction, event)

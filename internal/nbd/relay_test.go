@@ -17,14 +17,16 @@ func TestRelayReachesOnlyItsExport(t *testing.T) {
 	backend.AddVolume("other", nbdtest.NewVolume(2<<20))
 	upstream := nbdtest.StartServer(t, nbd.ServerOptions{Backend: backend})
 	relay := nbdtest.StartServer(t, nbd.ServerOptions{Relay: &nbd.Relay{
-		ExportName:     "local",
+		ExportNames:    []string{"local", "alias"},
 		FindExport:     func(context.Context) (string, *tls.Config, error) { return upstream.GetURI("selected"), nil, nil },
 		WaitUntilMoved: func(context.Context, string) bool { return false },
 	}})
 
-	_, err := nbd.DialExport(t.Context(), relay.GetURI("other"), nbd.DialOptions{})
-	nbdtest.RequireError(t, err, nbd.ErrUnknownExport)
-	for _, name := range []string{"", "local"} {
+	for _, name := range []string{"other", "selected", ""} {
+		_, err := nbd.DialExport(t.Context(), relay.GetURI(name), nbd.DialOptions{})
+		nbdtest.RequireError(t, err, nbd.ErrUnknownExport)
+	}
+	for _, name := range []string{"local", "alias"} {
 		connection, err := nbd.DialExport(t.Context(), relay.GetURI(name), nbd.DialOptions{UseBlockStatus: true})
 		nbdtest.RequireSuccess(t, err)
 		if info := connection.GetInfo(); info.SizeBytes != 1<<20 || !connection.HasBlockStatus() {
@@ -48,6 +50,7 @@ func TestRelayFollowsExportThatMovesDuringHandshake(t *testing.T) {
 	}
 	var lookupCount atomic.Int32
 	relay := nbdtest.StartServer(t, nbd.ServerOptions{Relay: &nbd.Relay{
+		ExportNames: []string{""},
 		FindExport: func(context.Context) (string, *tls.Config, error) {
 			return uris[min(int(lookupCount.Add(1)), len(uris))-1], nil, nil
 		},
@@ -101,6 +104,7 @@ func TestRelayHandshakeLeavesSilentFormerServer(t *testing.T) {
 			formerURI := startSilentServer(t, reached)
 			newURI := nbdtest.StartServer(t, nbd.ServerOptions{Backend: backend}).GetURI("moved")
 			relay := nbdtest.StartServer(t, nbd.ServerOptions{Relay: &nbd.Relay{
+				ExportNames: []string{""},
 				FindExport: func(context.Context) (string, *tls.Config, error) {
 					select {
 					case <-reached:

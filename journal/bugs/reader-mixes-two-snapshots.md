@@ -37,14 +37,17 @@ A rebuild of the quorum between deletion and creation forgets them, and so does 
 
 The backup recipe built a plain URI, which is refused once a name is reused. It now takes the printed one, and `TestIncrementalBackupOfZerosAndResize` runs it with a reused name.
 
-## What remains
+## Every new snapshot needs its ID
 
-A name is forgotten once at least 96 other names have followed its deletion. A reader that stays open through all of those, and then reconnects with the
-plain name, reads the later snapshot. A proxy's empty name likewise selects whichever snapshot with a new name is served at that address.
+The list forgot a name after 96 to 128 others, and a reader that then reconnected with the plain name read the later snapshot.
 
-**Why it stays.** The server cannot tell that reader from a new one, since both send the same handshake. So it would have to refuse each name that it cannot prove
-to be new. A record of bounded size cannot prove that for every name: more sets of used names exist than it has states. Refusing when in doubt would end
-the documented backup commands of a044907 at a volume's 129th daily snapshot. An unbounded list would grow by 35 KB a year with hourly snapshots, in a record
-that every change of the group rewrites. The empty name means the address's present export by definition. Neither variant was built.
+| Option | Result |
+|---|---|
+| Refuse a plain name once the list is full | Breaks a backup at a volume's 129th daily snapshot, months after it was tested |
+| An unbounded list | 35 KB a year with hourly snapshots, in a record that every change of the group rewrites. A rebuild of the quorum still forgets it |
+| Require the ID of every new snapshot | Chosen. Only URIs that a script builds itself break, and at once. The lists are deleted |
 
-**Tests.** `TestSnapshotNameIsRememberedThrough127OtherNames` passes, and the one with 128 is expected to fail.
+`requires_id` has the field number of `is_name_reused`, which meant the same to nodes and proxies. Those of 91abe14 therefore enforce it during an upgrade, and it needs no format check.
+A snapshot of an earlier release keeps its plain name, which no later snapshot can take.
+
+**Test.** `TestReconnectionDoesNotReachALaterSnapshotAfter128OtherNames` reads the later snapshot without the fix.

@@ -197,7 +197,7 @@ func TestHostServesSnapshots(t *testing.T) {
 	snapshot := c.dialExport(uri)
 	expectText(t, snapshot, "first")
 	nbdtest.RequireError(t, snapshot.WriteData(t.Context(), []byte("write"), 0), nbd.ErrNotPermitted)
-	expectRefusal(t, strings.Replace(uri, "db+nightly", "db", 1), `serves only "db+nightly"`)
+	expectRefusal(t, strings.Replace(uri, "db+nightly", "db", 1), `serves only "db+nightly@`)
 	host.tryCommand("remove", "db+nightly").expectError(t, "in use")
 	extents := strings.Join(strings.Fields(executeProgram(nil, "nbdinfo", "--map", uri).requireOutput(t)), " ")
 	if expected := "0 4096 0 data 4096 1073737728 3 hole,zero"; extents != expected {

@@ -63,9 +63,9 @@ func TestPrintedURIDoesNotReachLaterSnapshotOfSameName(t *testing.T) {
 	expectRefusal(t, snapshot.GetUri(), "created again")
 	expectRefusal(t, proxyURI, "serves only")
 	qualifiedName := wire.QualifySnapshotName("db+nightly", snapshot.GetId())
-	expectRefusal(t, strings.Replace(snapshot.GetUri(), qualifiedName, "db+nightly", 1), "created again")
+	expectRefusal(t, strings.Replace(snapshot.GetUri(), qualifiedName, "db+nightly", 1), "lacks the snapshot's ID")
 	for _, name := range []string{"db+nightly", ""} {
-		expectRefusal(t, strings.Replace(proxyURI, qualifiedName, name, 1), "created again")
+		expectRefusal(t, strings.Replace(proxyURI, qualifiedName, name, 1), "serves only")
 	}
 }
 
@@ -79,12 +79,11 @@ func TestPlainNameDoesNotReachSnapshotOfRecreatedVolume(t *testing.T) {
 		return strings.Replace(snapshot.GetUri(), wire.QualifySnapshotName(name, snapshot.GetId()), name, 1)
 	}
 	c.createVolume("db", "1GiB", "east")
-	c.dialExport(createSnapshot("golden"))
+	expectRefusal(t, createSnapshot("golden"), "lacks the snapshot's ID")
 	c.runCommand("snapshot", "delete", "db", "golden", "--yes")
 	c.runCommand("volume", "delete", "db", "--yes")
 	c.createVolume("db", "1GiB", "east")
-	expectRefusal(t, createSnapshot("golden"), "created again")
-	c.dialExport(createSnapshot("unused"))
+	expectRefusal(t, createSnapshot("golden"), "lacks the snapshot's ID")
 }
 
 // Only the owner's notices raise the lower bound for the new write's sequence above the evicted receipts.

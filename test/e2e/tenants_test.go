@@ -161,7 +161,7 @@ func TestFormerTenantLosesAccess(t *testing.T) {
 	}
 	volumeReader, err := dialAs(oldDirectory, uri)
 	requireSuccess(t, err)
-	snapshotReader, err := dialAs(oldDirectory, uri+"+nightly")
+	snapshotReader, err := dialAs(oldDirectory, strings.TrimSpace(c.runCommand("snapshot", "uri", "acme-db", "nightly")))
 	requireSuccess(t, err)
 
 	c.runCommandLine("volume update acme-db --tenant globex")

@@ -2928,8 +2928,24 @@
   test: TestRelayReachesOnlyItsExport
   edits:
     - file: internal/nbd/relay.go
-      old: " && name != h.server.relay.QualifiedName:"
-      new: " && false:"
+      old: "!slices.Contains(h.server.relay.ExportNames, name):"
+      new: "name == \"unused\":"
+- name: proxy-accepts-empty-name-at-any-address
+  rule: The empty export name is accepted only on a socket that is named after the target
+  package: ./internal/attach
+  test: TestAtMostOneTargetAcceptsEmptyNameAtAnAddress
+  edits:
+    - file: internal/attach/export_names.go
+      old: "== t.Name"
+      new: "!= \"\""
+- name: new-snapshot-has-plain-name
+  rule: The export name of every new snapshot needs its ID
+  package: ./test/simulation
+  test: TestReconnectionByNameDoesNotReachALaterSnapshot
+  edits:
+    - file: internal/coordinator/admin_snapshots.go
+      old: "RequiresId:        true"
+      new: "RequiresId:        false"
 - name: changes-omit-zero-runs
   rule: A trim or a write-zeroes is a change
   package: ./internal/store

@@ -7,11 +7,10 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // checkReconnectionByName reuses a snapshot's name after otherNameCount other names. The reader uses
-// the export name first+hourly, which has no snapshot ID.
+// the shortest export name that selects the first snapshot.
 func checkReconnectionByName(t *testing.T, otherNameCount int) (checkError error) {
 	runScenario(t, 1, 10*time.Minute, func(c *scenario) {
 		requestID := uint64(1000)
@@ -51,12 +50,8 @@ func TestReconnectionByNameDoesNotReachALaterSnapshot(t *testing.T) {
 	}
 }
 
-func TestSnapshotNameIsRememberedThrough127OtherNames(t *testing.T) {
-	if err := checkReconnectionByName(t, 127); err != nil {
+func TestReconnectionDoesNotReachALaterSnapshotAfter128OtherNames(t *testing.T) {
+	if err := checkReconnectionByName(t, 128); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestSnapshotNameIsRememberedThrough128OtherNames(t *testing.T) {
-	knownissue.ExpectFailure(t, "A reader without a snapshot's ID can reconnect to another snapshot", checkReconnectionByName(t, 128))
 }

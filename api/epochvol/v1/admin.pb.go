@@ -3678,8 +3678,8 @@ type Snapshot struct {
 	IsReady bool `protobuf:"varint,8,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
 	// Changes when a name is deleted and created again.
 	Id uint64 `protobuf:"varint,9,opt,name=id,proto3" json:"id,omitempty"`
-	// An earlier snapshot had this name, so an export name without the ID is refused.
-	IsNameReused  bool `protobuf:"varint,10,opt,name=is_name_reused,json=isNameReused,proto3" json:"is_name_reused,omitempty"`
+	// An export name without the ID is refused. It is false only for a snapshot of an earlier release.
+	RequiresId    bool `protobuf:"varint,10,opt,name=requires_id,json=requiresId,proto3" json:"requires_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3777,9 +3777,9 @@ func (x *Snapshot) GetId() uint64 {
 	return 0
 }
 
-func (x *Snapshot) GetIsNameReused() bool {
+func (x *Snapshot) GetRequiresId() bool {
 	if x != nil {
-		return x.IsNameReused
+		return x.RequiresId
 	}
 	return false
 }
@@ -5803,7 +5803,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12.\n" +
 	"\x13requests_per_second\x18\x03 \x01(\x01R\x11requestsPerSecond\x12(\n" +
 	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\x120\n" +
-	"\x14mean_latency_seconds\x18\x05 \x01(\x01R\x12meanLatencySeconds\"\xa7\x02\n" +
+	"\x14mean_latency_seconds\x18\x05 \x01(\x01R\x12meanLatencySeconds\"\xa2\x02\n" +
 	"\bSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\tR\x06volume\x12\x14\n" +
@@ -5815,9 +5815,10 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"createTime\x12\x10\n" +
 	"\x03uri\x18\a \x01(\tR\x03uri\x12\x19\n" +
 	"\bis_ready\x18\b \x01(\bR\aisReady\x12\x0e\n" +
-	"\x02id\x18\t \x01(\x04R\x02id\x12$\n" +
-	"\x0eis_name_reused\x18\n" +
-	" \x01(\bR\fisNameReused\"b\n" +
+	"\x02id\x18\t \x01(\x04R\x02id\x12\x1f\n" +
+	"\vrequires_id\x18\n" +
+	" \x01(\bR\n" +
+	"requiresId\"b\n" +
 	"\x15CreateSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +

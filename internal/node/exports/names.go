@@ -43,7 +43,11 @@ func resolveName(name string, group *replication.GroupView) (replication.Target,
 	}
 	snapshotName, _, isQualified := strings.Cut(suffix, "@")
 	snapshot := record.FindSnapshot(snapshotName)
-	if snapshot != nil && (isQualified || snapshot.IsNameReused) && suffix != wire.QualifySnapshotName(snapshotName, snapshot.RequestId) {
+	if !isQualified && snapshot.GetRequiresId() {
+		return target, fmt.Errorf("%w: export name %q lacks the snapshot's ID; `epochvol snapshot uri` prints its URI",
+			nbd.ErrUnknownExport, name)
+	}
+	if isQualified && snapshot != nil && suffix != wire.QualifySnapshotName(snapshotName, snapshot.RequestId) {
 		return target, fmt.Errorf("%w: snapshot %s of volume %s was deleted and created again; `epochvol snapshot uri` prints its URI",
 			nbd.ErrUnknownExport, snapshotName, volume.Name)
 	}
