@@ -268,3 +268,8 @@ Four new exemptions of the simulation remain. Without them, 1 to 14 of 300 seeds
 
 Every new snapshot needs its ID, so `TestPlainNameDoesNotReachSnapshotOfRecreatedVolume` expects a refusal of the first plain name too, and other tests use the printed URI or expect the new refusal's text.
 `TestRelayReachesOnlyItsExport` expects a refusal of the empty name. The two tests of the list of recent names were deleted with the list.
+
+## Generations of an uncompared owner
+
+A lossless fork now begins a generation if the group has a reference copy and its content may change. The simulation's checks took `is_loss_possible` to mean a lossy fork. For such a report (`hasOnlyContentChanged`), they accept a node's loss or a mirror's promotion, and require no time bounds. A new check requires that it loses no acknowledged write.
+`TestDrainOfAbsentReferenceNodeUnblocksFailback` and `TestDrainReplacesReferenceMirrorOfGroupWithOneLocalCopy` drain with `force`, which abandoning a reference now needs.

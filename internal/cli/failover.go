@@ -55,7 +55,7 @@ func newFailoverListCommand(app *application) *cobra.Command {
 
 func formatLostWriteCount(report *epochvolv1.Failover) string {
 	switch {
-	case !report.GetIsLossPossible() || report.LostWriteCount != nil:
+	case !report.GetIsLossPossible() && !report.GetIsStandbyUncompared(), report.LostWriteCount != nil:
 		return formatInteger(report.GetLostWriteCount())
 	case report.MinLostWriteCount != nil:
 		return "at least " + formatInteger(report.GetMinLostWriteCount())
@@ -147,7 +147,11 @@ func newFailoverShowCommand(app *application) *cobra.Command {
 
 func (a *application) printFailover(report *epochvolv1.Failover) error {
 	state := report.GetState()
-	if state != failoverStateComplete && report.GetItemizationNote() == "" {
+	switch {
+	case state == failoverStateComplete || report.GetItemizationNote() != "":
+	case report.GetIsStandbyUncompared():
+		state += " (the promoted copy is compared with that of " + report.GetOldNode() + " when that node returns)"
+	default:
 		state += " (the lost writes are itemized when " + report.GetOldNode() + " returns)"
 	}
 	fields := [][2]string{
@@ -200,6 +204,8 @@ func describeLossBounds(report *epochvolv1.Failover) [][2]string {
 // describeLoss never states a count that the report does not establish.
 func describeLoss(report *epochvolv1.Failover) string {
 	switch {
+	case !report.GetIsLossPossible() && report.GetIsStandbyUncompared():
+		return "no acknowledged write, if the promoted copy is correct"
 	case !report.GetIsLossPossible():
 		return "no acknowledged write"
 	case report.GetLostWriteCount() > 0:

@@ -81,10 +81,13 @@ func newNodeDrainCommand(app *application) *cobra.Command {
 		Args: requireNames("node", 1, 1), ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	isCancelled := command.Flags().Bool("cancel", false, "stop draining, and let the node receive roles again")
+	isForced := command.Flags().Bool("force", false, "abandon copies that a promoted standby has not matched, although they may be the only correct ones")
+	command.MarkFlagsMutuallyExclusive("cancel", "force")
 	wait := addWaitFlags(command)
 	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		name := arguments[0]
-		if _, err := admin.DrainNode(ctx, &epochvolv1.DrainNodeRequest{Name: name, IsCancelled: *isCancelled}); err != nil {
+		request := &epochvolv1.DrainNodeRequest{Name: name, IsCancelled: *isCancelled, Force: *isForced}
+		if _, err := admin.DrainNode(ctx, request); err != nil {
 			return fmt.Errorf("drain node %s: %w", name, err)
 		}
 		if *isCancelled {

@@ -94,12 +94,16 @@ func (c *Coordinator) DrainNode(task *eventloop.Task, request *epochvolv1.DrainN
 		if err == nil && !request.IsCancelled {
 			guard, err = requireOtherNode(n)
 		}
+		var transactions []quorum.Transaction
+		if err == nil && !request.IsCancelled {
+			transactions, err = c.abandonReferenceCopies(n, request.Force)
+		}
 		if err != nil {
 			return nil, err
 		}
 		next := proto.CloneOf(n.record)
 		next.IsDraining = !request.IsCancelled
-		return []quorum.Transaction{joinTransactions(guard, createPut(quorum.TableNodes.GetKey(next.Name), n.revision, next))}, nil
+		return append(transactions, joinTransactions(guard, createPut(quorum.TableNodes.GetKey(next.Name), n.revision, next))), nil
 	})
 }
 

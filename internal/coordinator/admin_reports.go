@@ -15,7 +15,8 @@ import (
 
 // isReportComplete reports whether the old owner's list holds every lost write, and has been copied.
 func (c *Coordinator) isReportComplete(g *group, report *wire.FailoverReport) bool {
-	return report.IsComplete && !report.IsBackupPending && c.findItemizationNote(g, report) == ""
+	hasWholeList := report.IsComplete && c.findItemizationNote(g, report) == ""
+	return hasWholeList && !report.IsBackupPending && isPromotedCopyProven(report)
 }
 
 // countOpenFailovers adds each of the group's failovers that ListFailovers describes as open.
@@ -27,7 +28,7 @@ func (c *Coordinator) countOpenFailovers(response *epochvolv1.GetStatusResponse,
 				continue
 			}
 			response.OpenFailoverCount++
-			if hasNote {
+			if hasNote || isComparisonFinal(report) {
 				response.PermanentlyOpenFailoverCount++
 			}
 		}
@@ -53,6 +54,7 @@ func (c *Coordinator) describeFailover(g *group, volume *wire.VolumeRecord, repo
 		SealedTime:                wire.ConvertTime(report.SealedUnixNanoseconds),
 		FetchedTime:               wire.ConvertTime(report.FetchedUnixNanoseconds),
 	}
+	describeComparison(failover, report)
 	loss := findVolumeLoss(report, volume.Id)
 	if c.isReportComplete(g, report) && loss != nil {
 		failover.State = "complete"

@@ -24,7 +24,7 @@ var protectionNames = map[wire.Protection]string{
 }
 
 // getProtection returns the state that the owner reports, unless a follower that it relies on has lost its store since,
-// or a failover could not seal one.
+// a failover could not seal one, or the standby has not been compared since its region failed.
 func (c *Coordinator) getProtection(g *group, status *wire.GroupStatus) wire.Protection {
 	standby := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
 	hasStandbyStore := func(follower *wire.Follower) bool {
@@ -42,6 +42,9 @@ func (c *Coordinator) getProtection(g *group, status *wire.GroupStatus) wire.Pro
 		return isRemote(follower) && (n == nil || n.wasPolled && !n.isReachable(c.getTime()))
 	}
 	if status.GetProtection() == wire.Protection_PROTECTION_PROTECTED && slices.ContainsFunc(g.record.Followers, isBlockingFailover) {
+		return wire.Protection_PROTECTION_DEGRADED
+	}
+	if status.GetProtection() == wire.Protection_PROTECTION_PROTECTED && standby != nil && c.needsComparison(g.record, standby) {
 		return wire.Protection_PROTECTION_DEGRADED
 	}
 	return status.GetProtection()

@@ -170,7 +170,10 @@ func (c *Coordinator) copyLoss(entry *wire.IncidentGroup, g *group, report *wire
 	}
 	entry.IsLossPossible, entry.IsLossKnown = report.IsLossPossible, c.isReportComplete(g, report)
 	entry.LostWriteCount, entry.LostBytes = max(report.LostWriteCount, minWriteCount), report.LostBytes
-	entry.SurvivedBeforeUnixNanoseconds = report.SurvivedBeforeUnixNanoseconds
+	entry.SurvivedBeforeUnixNanoseconds = 0
+	if isPromotedCopyProven(report) {
+		entry.SurvivedBeforeUnixNanoseconds = report.SurvivedBeforeUnixNanoseconds
+	}
 	entry.AcknowledgedUntilUnixNanoseconds = report.AcknowledgedUntilUnixNanoseconds
 }
 

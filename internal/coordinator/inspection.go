@@ -139,16 +139,22 @@ func (c *Coordinator) verifyStandbys(task *eventloop.Task, owner *node, groups [
 		request.GroupIds = append(request.GroupIds, g.record.Id)
 		standby, mirror := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY), g.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
 		standbyVerification, mirrorVerification := c.describeVerification(standby), c.describeVerification(mirror)
-		version := g.record.Version
+		record := g.record
 		applyResults = append(applyResults, func(result *wire.GroupResult) {
-			if len(result.Differences) > 0 {
-				g.mismatch = comparisonScope{version: version, hasStandby: !result.IsStandbyOmitted, hasMirror: result.MirrorNode != ""}
+			scope := comparisonScope{
+				epoch: record.Epoch, version: record.Version,
+				hasStandby: !result.IsStandbyOmitted, hasMirror: result.MirrorNode != "",
 			}
 			if !result.IsStandbyOmitted && result.OwnerDigest == result.StandbyDigest && isCopyIdentical(result, standby.GetMember().GetNode()) {
 				g.verifiedStandby = standbyVerification
+				scope.isReferenceIdentical = isReferenceCopy(record, standby)
 			}
 			if result.MirrorNode == mirror.GetMember().GetNode() && isCopyIdentical(result, result.MirrorNode) {
 				g.verifiedMirror = mirrorVerification
+				scope.isReferenceIdentical = scope.isReferenceIdentical || isReferenceCopy(record, mirror)
+			}
+			if len(result.Differences) > 0 {
+				g.mismatch = scope
 			}
 		})
 	}
@@ -195,6 +201,9 @@ func (c *Coordinator) planVerifiedStandby(g *group, edit *recordEdit) {
 	c.dropLostReferenceCopy(edit)
 	c.clearUnverifiedCopy(edit, standby, g.verifiedStandby)
 	c.clearUnverifiedCopy(edit, edit.record.FindCountedFollower(wire.Role_ROLE_MIRROR), g.verifiedMirror)
+	if n := c.findStore(edit.record.ReferenceCopy); n != nil && n.record.IsDraining {
+		g.blockedReason = describeReferenceDrainWait(edit.record) // The drain began before the failover.
+	}
 	if !edit.isChanged {
 		g.verifiedStandby, g.verifiedMirror = nil, nil
 	}

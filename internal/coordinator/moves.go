@@ -99,7 +99,7 @@ func (c *Coordinator) planTarget(edit *recordEdit, owner *node) {
 // findMove returns the move that g needs and that can start now, or nil.
 func (c *Coordinator) findMove(g *group, now time.Duration) *move {
 	m := c.findReadyMove(g, now)
-	if m != nil && slices.Contains(g.record.UnverifiedNodes, m.destination.record.Name) {
+	if m != nil && isMoveAwaitingComparison(g.record, m.destination.record.Name) {
 		return nil
 	}
 	return m

@@ -184,7 +184,8 @@ func (c *Coordinator) findRecoveryCause(g *group, now time.Duration) recoveryCau
 		return causeNodeLoss
 	case owner.isReachable(now) && owner.record.Incarnation != record.OwnerIncarnation, c.getStatus(g, now).GetIsSealed():
 		return causeRestart
-	case owner.isReachable(now) && slices.ContainsFunc(record.UnprovenRestarts, c.isRestartRefuted):
+	case owner.isReachable(now) && slices.ContainsFunc(record.UnprovenRestarts, c.isRestartRefuted),
+		c.isMismatchRestartDue(g, now):
 		return causeRestart
 	}
 	return causeNone

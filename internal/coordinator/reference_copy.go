@@ -1,12 +1,15 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -42,23 +45,25 @@ func (c *Coordinator) usesUncomparedCopy(r *recovery) bool {
 	}
 	fetchesWholeCopy := candidate.Role == wire.Role_ROLE_WITNESS || r.candidate.getCompleteEnd() == 0
 	return slices.ContainsFunc(r.record.Followers, func(follower *wire.Follower) bool {
-		return (follower == candidate || fetchesWholeCopy) && c.needsComparison(r.record, follower)
+		isUncompared := c.needsComparison(r.record, follower) || isReferenceCopy(r.record, follower)
+		return (follower == candidate || fetchesWholeCopy) && isUncompared
 	})
 }
 
 // noteReferenceCopy updates the reference in next, which begins the epoch of the candidate of r.
 func (c *Coordinator) noteReferenceCopy(r *recovery, next *wire.GroupRecord) {
 	if next.ReferenceCopy == nil {
-		if c.usesUncomparedCopy(r) {
-			next.ReferenceCopy = r.record.Owner
+		if !c.usesUncomparedCopy(r) {
+			return
 		}
-		return
+		next.ReferenceCopy = r.record.Owner
 	}
+	c.reportUncomparedOwner(r, next)
 	if proto.Equal(next.Owner, r.record.Owner) {
 		return
 	}
 	if proto.Equal(next.Owner, next.ReferenceCopy) {
-		next.ReferenceCopy = nil
+		clearReferenceCopy(next, wire.CopyComparison_COPY_COMPARISON_IMPOSSIBLE)
 	}
 	// Any follower may have been filled from an owner whose blocks differ from the new one's.
 	var names []string
@@ -68,6 +73,12 @@ func (c *Coordinator) noteReferenceCopy(r *recovery, next *wire.GroupRecord) {
 		}
 	}
 	next.UnverifiedNodes = slices.Sorted(slices.Values(names))
+}
+
+// clearReferenceCopy removes the reference of record, and gives result to the reports that await it.
+func clearReferenceCopy(record *wire.GroupRecord, result wire.CopyComparison) {
+	record.ReferenceCopy, record.HasCopyMismatch = nil, false
+	settlePendingReports(record, result)
 }
 
 // findReferenceCopy returns the follower with the reference, or nil.
@@ -93,7 +104,7 @@ func (c *Coordinator) describeReferenceWait(record *wire.GroupRecord, standby *n
 		return ""
 	}
 	return fmt.Sprintf("the move waits for node %s, which may have the only correct copy. "+
-		"Start that node if it is down, or drain it to give up its copy", n.record.Name)
+		"Start that node if it is down. `epochvol node drain %[1]s --force` abandons its copy", n.record.Name)
 }
 
 // planReferenceReturn makes the reference the mirror or the standby, since only those are compared.
@@ -122,21 +133,58 @@ func (c *Coordinator) planReferenceReturn(status *wire.GroupStatus, edit *record
 	}
 }
 
-// dropLostReferenceCopy removes a reference whose store is lost, or that the operator has drained.
+// dropLostReferenceCopy removes a reference whose store is lost.
 func (c *Coordinator) dropLostReferenceCopy(edit *recordEdit) {
-	if edit.record.ReferenceCopy == nil {
-		return
-	}
-	follower, n := findReferenceCopy(edit.record), c.findStore(edit.record.ReferenceCopy)
-	if follower == nil || n == nil || n.record.IsDraining && (follower.State == wire.FollowerState_FOLLOWER_STATE_RETIRED || !storesReplica(follower)) {
-		edit.editRecord().ReferenceCopy = nil
+	record := edit.record
+	if record.ReferenceCopy != nil && (findReferenceCopy(record) == nil || c.findStore(record.ReferenceCopy) == nil) {
+		clearReferenceCopy(edit.editRecord(), wire.CopyComparison_COPY_COMPARISON_IMPOSSIBLE)
 	}
 }
 
-// comparisonScope has the record's version at the start of a comparison, and the copies that it included.
+// listReferenceGroups returns the groups whose reference is on n.
+func (c *Coordinator) listReferenceGroups(n *node) (groups []*group) {
+	for _, g := range n.groups {
+		if c.findStore(g.record.ReferenceCopy) == n {
+			groups = append(groups, g)
+		}
+	}
+	slices.SortFunc(groups, func(a, b *group) int { return cmp.Compare(a.record.Id, b.record.Id) })
+	return groups
+}
+
+// describeReferenceDrainWait returns why a drain cannot remove the reference of record.
+func describeReferenceDrainWait(record *wire.GroupRecord) string {
+	return fmt.Sprintf("node %s may have the only correct copy of volume %s, whose owner has not matched it. "+
+		"The copies are compared while that node is up and not draining. `epochvol node drain %[1]s --force` abandons its copy",
+		record.ReferenceCopy.Node, record.Volumes[0].Name)
+}
+
+// abandonReferenceCopies returns the transactions that let a drain of n discard its references.
+// It fails if n has one and isForced is false.
+func (c *Coordinator) abandonReferenceCopies(n *node, isForced bool) (transactions []quorum.Transaction, err error) {
+	for _, g := range c.listReferenceGroups(n) {
+		if !isForced {
+			return nil, createError(connect.CodeFailedPrecondition, "%s", describeReferenceDrainWait(g.record))
+		}
+		next := proto.CloneOf(g.record)
+		// Until the drain has replaced the copy, a failover can still promote it.
+		if !isUnverified(next, findReferenceCopy(next)) {
+			next.UnverifiedNodes = append(next.UnverifiedNodes, n.record.Name)
+			slices.Sort(next.UnverifiedNodes)
+		}
+		clearReferenceCopy(next, wire.CopyComparison_COPY_COMPARISON_IMPOSSIBLE)
+		transactions = append(transactions, createGroupPut(next))
+	}
+	return transactions, nil
+}
+
+// comparisonScope has the record's epoch and version at the start of a comparison,
+// and the copies that it included.
 type comparisonScope struct {
-	version               uint64
+	epoch, version        uint64
 	hasStandby, hasMirror bool
+	// isReferenceIdentical means that the reference has matched, so another follower is the wrong one.
+	isReferenceIdentical bool
 }
 
 func (g *group) hasUnresolvedMismatch() bool {
@@ -169,7 +217,7 @@ func (g *group) wouldRepeatMismatch() bool {
 
 func (c *Coordinator) describeUnresolvedMismatches(response *epochvolv1.GetStatusResponse) {
 	for _, g := range c.listGroups() {
-		if record := g.record; g.hasUnresolvedMismatch() {
+		if record := g.record; record.HasCopyMismatch || g.hasUnresolvedMismatch() {
 			response.Warnings = append(response.Warnings, fmt.Sprintf(
 				"the copies of volume %s differ, and all are kept: node %s took over from node %s before its copy was compared. "+
 					"`epochvol volume verify %[1]s` shows the differences",

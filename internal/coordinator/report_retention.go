@@ -9,14 +9,18 @@ import (
 // maxReportCount reports are kept for each group, with their lost writes, and the newest if it is lossless.
 const maxReportCount = 16
 
+func isProvenLossless(report *wire.FailoverReport) bool {
+	return !report.IsLossPossible && isPromotedCopyProven(report)
+}
+
 // getRetentionPriority orders reports by what their eviction would lose.
 func getRetentionPriority(report *wire.FailoverReport) int {
 	switch {
-	case !report.IsLossPossible:
+	case isProvenLossless(report):
 		return 0
 	case isItemizable(report):
 		return 3
-	case report.LostWriteCount == 0 && report.ItemizationNote == "":
+	case report.LostWriteCount == 0 && report.ItemizationNote == "" && isPromotedCopyProven(report):
 		return 1
 	}
 	return 2
@@ -28,7 +32,7 @@ func pruneReports(reports []*wire.FailoverReport) []*wire.FailoverReport {
 	for len(reports) > maxReportCount {
 		older, newest := reports[:len(reports)-1], reports[len(reports)-1]
 		evicted := slices.MinFunc(older, func(a, b *wire.FailoverReport) int { return getRetentionPriority(a) - getRetentionPriority(b) })
-		if evicted.IsLossPossible && !newest.IsLossPossible {
+		if !isProvenLossless(evicted) && isProvenLossless(newest) {
 			break
 		}
 		reports = slices.DeleteFunc(reports, func(report *wire.FailoverReport) bool { return report == evicted })

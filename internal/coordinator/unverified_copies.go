@@ -37,6 +37,13 @@ func awaitsComparison(record *wire.GroupRecord, follower *wire.Follower) bool {
 	return isUnverified(record, follower) || isReferenceCopy(record, follower)
 }
 
+// isMoveAwaitingComparison reports whether no planned move may lead to the follower on node yet.
+// After a mismatch, a reference that was never in a failed region is taken for the correct copy.
+func isMoveAwaitingComparison(record *wire.GroupRecord, node string) bool {
+	follower := record.FindFollower(node)
+	return isUnverified(record, follower) || isReferenceCopy(record, follower) && !record.HasCopyMismatch
+}
+
 // isUnverified accepts a nil follower.
 func isUnverified(record *wire.GroupRecord, follower *wire.Follower) bool {
 	return follower != nil && slices.Contains(record.UnverifiedNodes, follower.Member.Node)
@@ -59,7 +66,7 @@ func (c *Coordinator) clearUnverifiedCopy(edit *recordEdit, follower *wire.Follo
 	if awaitsComparison(edit.record, follower) && isVerificationValid(verification, c.describeVerification(follower)) {
 		record := edit.editRecord()
 		if isReferenceCopy(record, follower) {
-			record.ReferenceCopy = nil
+			clearReferenceCopy(record, wire.CopyComparison_COPY_COMPARISON_MATCHED)
 		}
 		record.UnverifiedNodes = slices.DeleteFunc(record.UnverifiedNodes, func(name string) bool { return name == follower.Member.Node })
 	}

@@ -19,6 +19,18 @@
 
 **Why the promotion cannot be avoided.** Take two runs in which the owner's region is lost for good before the comparison. In the first, the standby's copy is correct. In the second it differs, although each block matches its own checksum. The witness has only recent writes and the quorum has no data, so every surviving process has the same evidence in both runs. The two-minute recovery requires the promotion in the first run, so it also happens in the second. A digest that travels with the log would distinguish the runs. But each write would have to look up the block that it overwrites, and no surviving node could repair the copy, so the volume would only be down instead. That was not built.
 
+**The content changed under one generation.** That argument justifies the promotion, but not what followed it. After a node's failure, the divergent standby served the volume, which then returned to the former owner. Its content changed twice in generation 1, and the report was complete and lossless. `coordinator/report_comparison.go` has the rules that [the guarantees](../../docs/guarantees.md#failover-to-an-uncompared-standby) list.
+
+| Option | Result |
+|---|---|
+| Begin a generation at every promotion of an uncompared standby | Rejected. The copy is nearly always correct, and every guest would have to restart |
+| Store the open state as an `itemization_note` | Rejected. A note ends the itemization, so a region's loss would never list its writes |
+| Commit the mismatch first, and begin its epoch in a second transaction | Not needed. One transaction does both, and an election before it only repeats the comparison |
+| Reuse `addLateReport` | It replaces the reason and discards the itemization. The epoch of the mismatch has its own report instead, so each generation has one |
+| Begin a generation only at a recovery to the reference | Too narrow, by reading. The former mirror has the same blocks, and its promotion would even match the reference. Every follower with a copy is now listed as uncompared |
+
+A drain used to abandon the reference without a word. It now needs `--force`, which removes the reference in the group's own record. A drain that began before the failover therefore waits too.
+
 **Cost.** Between a failback and the mirror's comparison, a takeover waits for `node_timeout` and leaves the region.
 
-**Tests.** `test/simulation/uncompared_copies_test.go`. Four scenarios failed before the fix. `TestElectionDuringComparisonOfDivergentStandby` closes a gap in the tests, and passed before too.
+**Tests.** `test/simulation/uncompared_copies_test.go`. Four scenarios failed before the fix. `TestElectionDuringComparisonOfDivergentStandby` closes a gap in the tests, and passed before too. `report_comparison_test.go` covers the reports and generations.

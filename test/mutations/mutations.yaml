@@ -736,10 +736,66 @@
   test: TestHandoverWaitsForComparisonOfReturnedMirror
   edits:
     - file: internal/coordinator/moves.go
-      old: "if m != nil && slices.Contains("
-      new: "if false && slices.Contains("
+      old: "if m != nil && isMoveAwaitingComparison("
+      new: "if false && isMoveAwaitingComparison("
     - file: internal/coordinator/mirror_copies.go
       old: " && !isUnverified(g.record, mirror)"
+      new: ""
+- name: uncompared-report-complete
+  rule: A report stays open until the promoted copy has matched
+  test: TestMatchCompletesTheReportAndPermitsTheReturn
+  edits:
+    - file: internal/coordinator/admin_reports.go
+      old: " && isPromotedCopyProven(report)"
+      new: ""
+- name: mismatch-keeps-generation
+  rule: A mismatch with an uncompared owner begins a generation
+  test: TestEachChangeOfDivergentContentBeginsAGeneration
+  edits:
+    - file: internal/coordinator/report_comparison.go
+      old: "if isMismatchNew || mayChangeContent {"
+      new: "if mayChangeContent {"
+- name: reference-promotion-keeps-generation
+  rule: A recovery to an unmatched reference begins a generation
+  test: TestFailoverToUnmatchedReferenceBeginsAGeneration
+  edits:
+    - file: internal/coordinator/report_comparison.go
+      old: "if isMismatchNew || mayChangeContent {"
+      new: "if isMismatchNew {"
+- name: return-before-comparison
+  rule: A planned return to the reference waits for the comparison
+  test: TestMatchCompletesTheReportAndPermitsTheReturn
+  edits:
+    - file: internal/coordinator/unverified_copies.go
+      old: " || isReferenceCopy(record, follower) && !record.HasCopyMismatch"
+      new: ""
+- name: drain-abandons-reference
+  rule: Only a forced drain abandons a reference copy
+  test: TestReportStaysOpenWithoutItsReference
+  edits:
+    - file: internal/coordinator/reference_copy.go
+      old: "if !isForced {"
+      new: "if false {"
+- name: uncompared-standby-protects
+  rule: A volume is degraded until its returned standby has matched
+  test: TestUncomparedStandbyIsDegraded
+  edits:
+    - file: internal/coordinator/admin_status.go
+      old: "standby != nil && c.needsComparison("
+      new: "false && c.needsComparison("
+- name: shorter-owner-list-kept
+  rule: The mirror's list replaces a restored owner's shorter one
+  test: TestMirrorsListReplacesShorterListOfRestoredOwner
+  edits:
+    - file: internal/coordinator/mirror_archive.go
+      old: "err == nil && archive.WriteCount > report.LostWriteCount"
+      new: "false"
+- name: absent-mirror-released
+  rule: An absent mirror keeps its list while a restarted owner's is empty
+  test: TestMirrorsListReplacesShorterListOfRestoredOwner
+  edits:
+    - file: internal/coordinator/mirror_archive.go
+      old: " && !c.isEmptyListUnproven(report)"
       new: ""
 - name: uncompared-owner-resets-copies
   rule: An owner that took over before its comparison discards no other copy

@@ -85,7 +85,9 @@ func (s *simulation) observeGroup(t *term, id uint64, event quorum.Event) {
 	s.recordLostStores(g, record, previous.ListNodes())
 	if g.record = record; record.Epoch != previous.Epoch {
 		s.checkNewEpoch(g, previous)
-		s.checkReportBounds(t, s.findEpoch(g, previous.Epoch), previous.Followers)
+		if old := s.findEpoch(g, previous.Epoch); !old.hasOnlyContentChanged(previous) {
+			s.checkReportBounds(t, old, previous.Followers)
+		}
 		s.triggerFault()
 	}
 	s.observeFloor(g.getCurrentEpoch(), record.Floor)
@@ -138,7 +140,9 @@ func (s *simulation) checkNewEpoch(g *groupModel, previous *wire.GroupRecord) {
 		s.reportFailure("the guarantees of %s are void without a forced promotion", old)
 	case report != nil && (report.Fork != fork || report.OldEpoch != old.number || !proto.Equal(report.OldOwner, previous.Owner) || !proto.Equal(report.NewOwner, record.Owner)):
 		s.reportFailure("the report of %s differs from the record: %v", old, report)
-	case report.GetReason() == "node_loss" && report.IsLossPossible:
+	case len(lost) > 0 && old.hasOnlyContentChanged(previous) && !s.faults.hasHiddenOwnerRestore:
+		s.reportFailure("%s lost acknowledged sequence %d at fork %d, and its report lists no write", old, lost[0].sequence, fork)
+	case report.GetReason() == "node_loss" && report.IsLossPossible && !old.hasOnlyContentChanged(previous):
 		s.reportFailure("the loss of one node ended %s with a possible loss of writes", old)
 	case record.Floor < fork && record.Owner.Region != previous.Owner.Region:
 		s.reportFailure("%s starts in another region with floor %d, below its fork %d", e, record.Floor, fork)

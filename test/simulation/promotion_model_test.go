@@ -96,7 +96,8 @@ func (s *simulation) checkRecoveryWithinRegion(old *epochModel, previous *wire.G
 	if mirror.GetState() != wire.FollowerState_FOLLOWER_STATE_COUNTED {
 		s.countPath("uncounted copy promoted")
 	}
-	if !proto.Equal(record.Owner, mirror.GetMember()) || old.report.GetIsLossPossible() {
+	isForkLossless := !old.report.GetIsLossPossible() || old.hasOnlyContentChanged(previous)
+	if !proto.Equal(record.Owner, mirror.GetMember()) || !isForkLossless {
 		s.reportFailure("%s is no lossless promotion of a local copy: %v", old.next, old.report)
 	}
 	if i := s.findNode(record.Owner.Node).instance; i != nil && i.isOwner(old.next) {

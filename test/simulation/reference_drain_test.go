@@ -23,7 +23,7 @@ func TestDrainReplacesReferenceMirrorOfGroupWithOneLocalCopy(t *testing.T) {
 		c.connectToOwner()
 		c.writeBlocks(0, 1) // The owner's copy now agrees with the model.
 		c.blockComparisons()
-		c.drainNode(c.owner)
+		c.forceDrain(c.owner)
 		c.waitUntilTrue("the drained node has no role", func() bool { return c.group.record.FindFollower(c.owner.name) == nil })
 		c.network.isCallLost = nil
 		c.requireCorrectCopies()

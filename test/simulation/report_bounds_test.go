@@ -81,3 +81,9 @@ func (e *epochModel) getFlushedSequence(volumeID uint32) uint64 {
 	inherited := min(e.previous.getFlushedSequence(volumeID), e.getFork())
 	return max(e.flushedSequences[volumeID], inherited)
 }
+
+// hasOnlyContentChanged reports whether e ended at a lossless fork, and only the reference copy of
+// lastRecord has begun a generation. Its report then bounds no lost write.
+func (e *epochModel) hasOnlyContentChanged(lastRecord *wire.GroupRecord) bool {
+	return lastRecord.ReferenceCopy != nil && e.report.GetIsLossPossible() && e.report.IsComplete
+}

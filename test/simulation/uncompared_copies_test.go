@@ -225,7 +225,7 @@ func TestDrainOfAbsentReferenceNodeUnblocksFailback(t *testing.T) {
 		c.requestFailbackWithoutFormerOwner()
 		c.connectToOwner()
 		c.writeBlocks(0, 1) // The owner's copy now agrees with the model.
-		c.drainNode(c.owner)
+		c.forceDrain(c.owner)
 		c.waitUntilEpoch(3)
 	})
 }

@@ -13,7 +13,7 @@ let requestNumber = 0;
 document.getElementById("report-close").onclick = () => dialog.close();
 
 export function describeLoss(failover) {
-  if (!failover.isLossPossible) return "none";
+  if (!failover.isLossPossible) return failover.isStandbyUncompared ? UNKNOWN : "none";
   if (failover.lostWriteCount !== undefined) return `${formatCount(failover.lostWriteCount)} (${formatBytes(failover.lostBytes)})`;
   return failover.minLostWriteCount ? `at least ${formatCount(failover.minLostWriteCount)}` : UNKNOWN;
 }
@@ -76,6 +76,9 @@ async function showLostWrites(afterSequences) {
   const number = ++requestNumber;
   const show = (...children) => number === requestNumber && lostWritesElement.replaceChildren(...children);
   const { volume, newEpoch, state, isLossPossible, lastSurvivingSequence, minLostWriteCount, hasSavedWrites } = shownFailover;
+  if (!isLossPossible && shownFailover.isStandbyUncompared) {
+    return show("No acknowledged write is missing if the promoted copy is correct. It has not been compared.");
+  }
   if (!isLossPossible) return show("No acknowledged write is missing.");
   if (state !== "complete" && !minLostWriteCount && !hasSavedWrites) {
     return show(`Every write after sequence ${formatCount(lastSurvivingSequence)} is lost. Neither the old owner nor a client has listed one.`);
