@@ -273,3 +273,4 @@ Every new snapshot needs its ID, so `TestPlainNameDoesNotReachSnapshotOfRecreate
 
 A lossless fork now begins a generation if the group has a reference copy and its content may change. The simulation's checks took `is_loss_possible` to mean a lossy fork. For such a report (`hasOnlyContentChanged`), they accept a node's loss or a mirror's promotion, and require no time bounds. A new check requires that it loses no acknowledged write.
 `TestDrainOfAbsentReferenceNodeUnblocksFailback` and `TestDrainReplacesReferenceMirrorOfGroupWithOneLocalCopy` drain with `force`, which abandoning a reference now needs.
+`checkCompletedReport` accepts too low a count in a scenario that sets `hasHiddenOwnerRestore`, which no random seed does. The only evidence of that restore is on an absent mirror, and the scenario checks the list after its return.

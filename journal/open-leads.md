@@ -12,7 +12,6 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 | Slow links | After the links fell to 2 MB/s and a remote node was isolated, one volume answered no write for 46 s behind a write of 32 MiB | Unknown |
 | Returns | Once, all volumes were `protected` with synchronized mirrors only 42 s after their region was `active` | Unknown |
 | Reports | `failover show` timed out once, with a corrupt lost write and a paused holder | `readArchivePage` also calls unreachable holders |
-| Tenants | From the code only: a tenant change clears the mark of a lossless report. That matters if the tenant changes back, and the report then becomes that of a loss | `markTenantChange` |
 | Transfers | From the code only: a recovery that fetches a large record may wait behind background transfers from the same source | `hasTurn` has no priorities |
 | Memory | Under a cap of 1 GiB, with the cluster and fio on three cores, one run of 8 s with 24 connections and large requests took 102 s | The backoff of a stock client's TCP after a pause has dropped input |
 | Removals | With 4,037 lossy reports, `node remove` of a dead node took 14.7 s instead of 0.6 s. More reports could exceed its timeout | `verifyRemainingArchives` starts again with each retry |

@@ -98,7 +98,11 @@ func (c *Coordinator) repairArchives(task *eventloop.Task, _ *node, groups []*gr
 			member := c.findDueAbsentHolder(g, report, c.getTime())
 			source, holders := c.findStore(member), c.listReachableArchiveNodes(report, c.getTime())
 			canRelease := source == nil || c.findAwaitedHolder(report, c.getTime()) == nil
-			if err := c.repairHolders(task, g, report, source); err != nil {
+			err := c.repairHolders(task, g, report, source)
+			if err == nil {
+				err = c.adoptLongerArchive(task, g, report, member)
+			}
+			if err != nil {
 				g.archiveMoveError = err
 				continue
 			}

@@ -9,7 +9,8 @@ import "github.com/epochvol/epochvol/internal/wire"
 func markTenantChange(next *wire.GroupRecord) {
 	next.LastFormerTenantSequence = wire.UnknownSequence
 	for _, report := range next.Reports {
-		report.HasFormerTenantWrites = report.IsLossPossible
+		// A lossless report keeps its mark, since a mismatch can make it that of a loss.
+		report.HasFormerTenantWrites = report.HasFormerTenantWrites || report.IsLossPossible
 	}
 }
 

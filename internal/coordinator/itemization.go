@@ -106,7 +106,7 @@ func (c *Coordinator) completeReports(task *eventloop.Task, n *node, groups []*g
 			if c.canAdoptMirrorArchive(report, c.getTime()) {
 				c.adoptMirrorArchive(task, groups[index], report)
 			} else if c.canReleaseMirrorArchive(report) {
-				report.RetainsMirrorArchive = false
+				c.releaseMirrorArchives(task, groups[index], report)
 			}
 		}
 	})

@@ -10,7 +10,8 @@ import (
 )
 
 // The old owner's mirror also saves the writes that a failover cuts, until two nodes have the old
-// owner's list. If that list is lost first, the report takes the mirror's. A mirror confirms writes
+// owner's list. If that list is lost first, the report takes the mirror's. So it does if the old
+// owner's is known to lack writes, as after a restore, and is shorter. A mirror confirms writes
 // from its memory, so its list may lack some, and the report keeps a note. If it has none, the
 // region's uncounted copies follow: the owner before a mirror's promotion has what that mirror inherited.
 
@@ -29,10 +30,20 @@ func (c *Coordinator) isOwnerListLost(report *wire.FailoverReport) bool {
 	return report.ItemizationNote != "" && len(c.listArchiveNodes(report)) == 0
 }
 
-// canReleaseMirrorArchive reports whether the mirror's list is lost, or will never be used.
+// canReleaseMirrorArchive reports whether the mirror's list is lost, or will never replace a lost one.
 func (c *Coordinator) canReleaseMirrorArchive(report *wire.FailoverReport) bool {
 	hasOwnerList := report.IsComplete && !report.IsBackupPending && !c.isOwnerListLost(report)
-	return hasOwnerList || len(c.listRetainingMirrors(report)) == 0
+	return hasOwnerList && !c.isEmptyListUnproven(report) || len(c.listRetainingMirrors(report)) == 0
+}
+
+// isEmptyListUnproven reports whether a restarted old owner has listed no write, and its absent
+// mirror may yet show that its disk was restored. With a longer list, that mirror is an absent holder.
+func (c *Coordinator) isEmptyListUnproven(report *wire.FailoverReport) bool {
+	if report.LostWriteCount > 0 || report.OwnerCut == nil || report.OwnerCut.StartPosition == nil {
+		return false
+	}
+	mirror := c.findStore(report.OldMirror)
+	return mirror != nil && !mirror.isReachable(c.getTime()) && !mirror.record.IsDraining
 }
 
 // needsMirrorArchive reports whether the mirror's list is the only one, and the report has not taken it yet.
@@ -69,34 +80,81 @@ func (c *Coordinator) isMirrorArchiveDue(report *wire.FailoverReport, now time.D
 	return c.canAdoptMirrorArchive(report, now) || report.RetainsMirrorArchive && c.canReleaseMirrorArchive(report)
 }
 
+// fetchArchiveSummary returns the range and the counts of the report's lost writes on n.
+func (c *Coordinator) fetchArchiveSummary(
+	task *eventloop.Task, n *node, g *group, report *wire.FailoverReport,
+) (*wire.ArchivePage, error) {
+	request := &wire.ArchiveRequest{Queries: []*wire.ArchiveQuery{{GroupId: g.record.Id, NewEpoch: report.NewEpoch}}}
+	response, err := c.callNode(task, n, &wire.NodeRequest{Kind: &wire.NodeRequest_Archive{Archive: request}}, pollTimeout)
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Archives) != 1 || !response.Archives[0].IsReady {
+		return nil, fmt.Errorf("node %s has not adopted epoch %d yet", n.record.Name, report.NewEpoch)
+	}
+	return response.Archives[0], nil
+}
+
 // adoptMirrorArchive makes the first retaining mirror the holder of the report's lost writes, if it has any.
 // Otherwise the next one is due. A failed call changes nothing.
 func (c *Coordinator) adoptMirrorArchive(task *eventloop.Task, g *group, report *wire.FailoverReport) {
-	request := &wire.ArchiveRequest{Queries: []*wire.ArchiveQuery{{GroupId: g.record.Id, NewEpoch: report.NewEpoch}}}
 	mirrors := c.listRetainingMirrors(report)
-	mirror := c.findStore(mirrors[0])
-	response, err := c.callNode(task, mirror, &wire.NodeRequest{Kind: &wire.NodeRequest_Archive{Archive: request}}, pollTimeout)
-	if err != nil || len(response.Archives) != 1 || !response.Archives[0].IsReady {
+	archive, err := c.fetchArchiveSummary(task, c.findStore(mirrors[0]), g, report)
+	if err != nil {
 		return
 	}
-	releaseAbsentHolder(report, mirror.record.Name)
-	archive := response.Archives[0]
+	releaseAbsentHolder(report, mirrors[0].Node)
 	if archive.WriteCount == 0 && len(mirrors) > 1 {
 		report.OldMirror, report.FallbackMirrors, report.AbsentMirrorHasCopy = mirrors[1], mirrors[2:], false
 		return
 	}
 	report.OldMirror, report.FallbackMirrors, report.RetainsMirrorArchive = mirrors[0], mirrors[1:], false
-	if archive.WriteCount == 0 {
-		return
+	if archive.WriteCount > 0 {
+		applyMirrorArchive(report, archive)
 	}
-	report.OwnerWriteCounts = map[uint32]uint64{}
+}
+
+// releaseMirrorArchives lets the retaining mirrors free their lists, once the report has the longest.
+func (c *Coordinator) releaseMirrorArchives(task *eventloop.Task, g *group, report *wire.FailoverReport) {
+	for _, mirror := range report.ListRetainingMirrors() {
+		// An absent holder is asked before its own release.
+		if !report.HasAbsentHolder(mirror.Node) && c.adoptLongerArchive(task, g, report, mirror) != nil {
+			return
+		}
+	}
+	report.RetainsMirrorArchive = false
+}
+
+// adoptLongerArchive precedes the release of the lost writes on member, which may be nil. If the
+// report's list is known to lack writes, and member is a mirror with more, it becomes the holder.
+func (c *Coordinator) adoptLongerArchive(
+	task *eventloop.Task, g *group, report *wire.FailoverReport, member *wire.Member,
+) error {
+	isMember := func(mirror *wire.Member) bool { return mirror.Node == member.GetNode() }
+	n, mirrors := c.findStore(member), slices.Clone(report.ListMirrors())
+	if n == nil || !slices.ContainsFunc(mirrors, isMember) || c.findItemizationNote(g, report) == "" {
+		return nil
+	}
+	archive, err := c.fetchArchiveSummary(task, n, g, report)
+	if err == nil && archive.WriteCount > report.LostWriteCount {
+		report.OldMirror, report.FallbackMirrors = member, slices.DeleteFunc(mirrors, isMember)
+		applyMirrorArchive(report, archive)
+	}
+	return err
+}
+
+// applyMirrorArchive replaces the report's list with archive, which report.OldMirror holds.
+func applyMirrorArchive(report *wire.FailoverReport, archive *wire.ArchivePage) {
+	if report.OwnerWriteCounts == nil {
+		report.OwnerWriteCounts = map[uint32]uint64{}
+	}
 	for _, loss := range report.VolumeLosses {
-		report.OwnerWriteCounts[loss.VolumeId] = loss.WriteCount
+		report.OwnerWriteCounts[loss.VolumeId] = max(report.OwnerWriteCounts[loss.VolumeId], loss.WriteCount)
 	}
 	report.ArchiveHolder, report.ArchiveBackup, report.IsBackupPending = report.OldMirror, nil, true
 	report.LostWriteCount, report.LostBytes, report.VolumeLosses = archive.WriteCount, archive.ByteCount, archive.VolumeLosses
 	report.LastKnownSequence = max(report.LastKnownSequence, archive.Range.GetEnd())
-	report.ItemizationNote = fmt.Sprintf("node %s cannot list its lost writes, and its mirror %s had the sequences %d to %d: "+
+	report.ItemizationNote = fmt.Sprintf("node %s cannot list all its lost writes, and its mirror %s had the sequences %d to %d: "+
 		"only the clients know any other write after sequence %d",
 		report.OldOwner.Node, report.OldMirror.Node, archive.Range.GetStart()+1, archive.Range.GetEnd(), report.Fork)
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -56,5 +58,34 @@ func TestUpgradeKeepsTheFormerTenantMarkOfALosslessReport(t *testing.T) {
 	c.planReportTenant(&edit, 0)
 	if report := edit.record.Reports[0]; report.Tenant == nil || !report.HasFormerTenantWrites {
 		t.Errorf("the report is {%v}, expected a tenant and has_former_tenant_writes", report)
+	}
+}
+
+// The fork of the lossless report precedes writes of a first tenant. The second tenant then leaves and returns.
+func TestLosslessReportKeepsFormerTenantMarkUntilItReportsALoss(t *testing.T) {
+	for name, reportLoss := range map[string]func(*wire.GroupRecord){
+		"refuted restart": func(record *wire.GroupRecord) { addLateReport(record, record.UnprovenRestarts[0].Report) },
+		"mismatch": func(record *wire.GroupRecord) {
+			settlePendingReports(record, wire.CopyComparison_COPY_COMPARISON_MISMATCHED)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			report := &wire.FailoverReport{
+				NewEpoch: 2, Fork: 5, OldOwner: &wire.Member{}, CopyComparison: wire.CopyComparison_COPY_COMPARISON_PENDING,
+			}
+			record := &wire.GroupRecord{
+				LastFormerTenantSequence: 7, Reports: []*wire.FailoverReport{report},
+				UnprovenRestarts: []*wire.UnprovenRestart{{Report: report}},
+			}
+			cutFormerTenantSequence(record, report)
+			for range 2 {
+				record = proto.CloneOf(record)
+				markTenantChange(record)
+			}
+			reportLoss(record)
+			if actual := record.FindReport(2); !actual.IsLossPossible || !actual.HasFormerTenantWrites {
+				t.Errorf("the report is {%v}, expected a loss with has_former_tenant_writes", actual)
+			}
+		})
 	}
 }

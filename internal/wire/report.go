@@ -29,7 +29,7 @@ func (r *FailoverReport) ListRetainingMirrors() []*Member {
 	if !r.GetRetainsMirrorArchive() {
 		return nil
 	}
-	return r.listMirrors()
+	return r.ListMirrors()
 }
 
 // ListAbsentMirrors returns those of OldMirror and FallbackMirrors that are absent holders.
@@ -37,10 +37,11 @@ func (r *FailoverReport) ListAbsentMirrors() []*Member {
 	if len(r.GetAbsentHolders()) == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(r.listMirrors()), func(mirror *Member) bool { return !r.HasAbsentHolder(mirror.Node) })
+	return slices.DeleteFunc(slices.Clone(r.ListMirrors()), func(mirror *Member) bool { return !r.HasAbsentHolder(mirror.Node) })
 }
 
-func (r *FailoverReport) listMirrors() []*Member {
+// ListMirrors returns OldMirror, if there is one, and then FallbackMirrors.
+func (r *FailoverReport) ListMirrors() []*Member {
 	if r.OldMirror == nil {
 		return r.FallbackMirrors
 	}

@@ -12,6 +12,16 @@
 
 **What nothing can list.** A write that was only on the owner's disk and in the mirror's memory leaves no trace after a power loss and the loss of that disk. The survivors are the same whether or not it happened. Only a reply that waits for another region would change that, which is the synchronous mode. `TestLostWritesAreListedWithoutAnyCopy` is expected to fail.
 
-**Not done.** If a restored owner returns with a shorter list than its mirror's, the report keeps the owner's, with its note. The downtime of a holder does not count while its whole region is `failed`.
+**A restored owner's shorter list.** At first, the report kept any list of the old owner, and the mirror then freed its longer one. Now each mirror is asked just before its release, and its list is adopted if the report has a note and that list has more writes. Without a note the owner's list stays, since a mirror can be ahead of an intact owner by writes that were never acknowledged.
+
+| Option | Result |
+|---|---|
+| Ask as soon as the note appears | Rejected by reading. A mirror whose list is not longer must still be kept until the owner's list has a copy, so the record would need a mark for "asked" |
+| Ask at the release | Chosen. It needs no new field, and copies the short list once in vain |
+| Merge both lists | Not built. An archive is one run of sequences on one store |
+
+A mirror that returns late may have the only evidence of the restore. The copy of the owner's list already keeps it as an absent holder. An empty list has no copy, so the mirror of a restarted owner with an empty list is retained until it answers or is drained. `TestMirrorsListReplacesShorterListOfRestoredOwner` covers both.
+
+**Not done.** The downtime of a holder does not count while its whole region is `failed`.
 
 **Tests.** In `test/simulation/archive_holder_test.go`: the three scenarios that use `listLostWritesThroughMirror`, and `TestDeadNodesCopyOfLostWritesIsReplaced`. All failed before the fix.

@@ -222,3 +222,42 @@ func TestDrainOfOldMirrorWaitsWhileOldOwnerIsDown(t *testing.T) {
 		}
 	})
 }
+
+func TestMirrorsListReplacesShorterListOfRestoredOwner(t *testing.T) {
+	t.Parallel()
+	blocks := []uint64{2, 3}
+	for _, mirrorDelay := range []time.Duration{0, 20 * time.Second, 100 * time.Second} {
+		for backupWriteCount := range blocks {
+			t.Run(fmt.Sprintf("mirror after %s, %d writes in the backup", mirrorDelay, backupWriteCount), func(t *testing.T) {
+				runScenario(t, 2, 3*time.Second, func(c *scenario) {
+					mirror := c.waitForMirrorCopy()
+					c.isolateRegion(east, untilEnd)
+					c.writeBlocks(blocks[:backupWriteCount]...)
+					backup := c.owner.disk.Clone()
+					c.writeBlocks(blocks[backupWriteCount:]...)
+					c.task.SleepFor(time.Second)
+					c.failHomeRegion()
+					c.requireLostWriteCount(1, 2)
+					c.restoreBackup(c.owner, backup)
+					for _, n := range c.nodes[c.nodesPerRegion:] {
+						c.restartNode(n) // Otherwise the partition's end would deliver the old owner's last messages.
+					}
+					c.endAllFaults()
+					c.faults.hasHiddenOwnerRestore = mirrorDelay > c.timeouts.NodeTimeout
+					mirror.cutPower()
+					c.beginOutage(mirror, mirrorDelay)
+					c.task.SleepFor(mirrorDelay)
+					c.waitUntilTrue("two nodes have the mirror's list", func() bool {
+						report := c.group.record.FindReport(2)
+						return report.LostWriteCount == 2 && report.ArchiveBackup != nil
+					})
+					c.waitUntilRepaired()
+					c.requireOpenReportWithNote()
+					c.restoreBackup(mirror, vfs.NewMemory())
+					c.waitUntilRepaired()
+					c.requireListedSequences(3, 4)
+				})
+			})
+		}
+	}
+}
