@@ -141,25 +141,70 @@ func (c *Coordinator) describeLeaseWait(record *wire.GroupRecord) string {
 		"Start %s", onlyRegion.name, strings.Join(append(names, "any other node outside that region"), " or "))
 }
 
-// advisePromotion blocks r. The reason is advice only if every replica that r lacks is known to be lost,
-// and the new owner could serve.
+// advisePromotion blocks r, with advice as the reason if checkPromotionAdvisable passes.
 func (c *Coordinator) advisePromotion(r *recovery, advice string) error {
+	if err := c.checkPromotionAdvisable(r); err != nil {
+		return err
+	}
+	return &blockedError{advice}
+}
+
+// checkPromotionAdvisable returns a blockedError unless every replica that r lacks is known to be
+// lost, and the new owner could serve.
+func (c *Coordinator) checkPromotionAdvisable(r *recovery) error {
 	if _, awaited := c.listAbsentNodes(r); len(awaited) > 0 {
 		return &blockedError{"recovery waits for an answer from node " + strings.Join(awaited, " and ")}
 	}
 	if reason := c.describeLeaseWait(r.record); reason != "" {
 		return &blockedError{"recovery waits, because " + reason}
 	}
-	return &blockedError{advice}
+	return nil
 }
 
+// unpreviewedError blocks a recovery before its seals, so the outcome of a forced one is unknown.
+type unpreviewedError struct{ error }
+
+func (e unpreviewedError) Unwrap() error { return e.error }
+
+// createForceError blocks r, which would void guarantees. It advises a forced promotion
+// only if the replicas' answers show that the volume would keep data.
 func (c *Coordinator) createForceError(r *recovery, guarantees []string) error {
-	wait := "recovery waits"
+	wait, remedy := "recovery waits", "Restore the volume from a backup"
 	if absent, _ := c.listAbsentNodes(r); len(absent) > 0 {
 		wait += " for the absent replicas on " + strings.Join(absent, " and ")
+		remedy = "Start the absent nodes with their disks, or restore the volume from a backup"
 	}
-	return c.advisePromotion(r, fmt.Sprintf("%s, because otherwise %s. "+
-		"If no absent node can return, `%s --force` accepts that", wait, strings.Join(guarantees, "; "), promoteCommand))
+	reason := fmt.Sprintf("%s, because otherwise %s", wait, strings.Join(guarantees, "; "))
+	switch {
+	case !r.hasSentSeals:
+		if err := c.checkPromotionAdvisable(r); err != nil {
+			return err
+		}
+		return unpreviewedError{&blockedError{reason}}
+	case r.choice.fork == 0 && r.choice.lastKnownSequence > 0:
+		return c.advisePromotion(r, fmt.Sprintf("%s, because no reachable node has a full copy, "+
+			"and a forced promotion would serve an empty volume. %s", wait, remedy))
+	}
+	return c.advisePromotion(r, fmt.Sprintf("%s. If no absent node can return, `%s --force` accepts that", reason, promoteCommand))
+}
+
+// previewBlockedRecoveries replaces each unpreviewedError with the advice that a preview supports.
+// A preview seals nothing, so an owner that still works is not stopped.
+func (c *Coordinator) previewBlockedRecoveries(task *eventloop.Task, recoveries []*recovery) {
+	var blocked, previews []*recovery
+	for _, r := range recoveries {
+		if _, isUnpreviewed := errors.AsType[unpreviewedError](r.err); isUnpreviewed {
+			blocked = append(blocked, r)
+			previews = append(previews, &recovery{group: r.group, record: r.record, cause: causePromote, isPreview: true})
+		}
+	}
+	c.sendSeals(task, previews)
+	for index, preview := range previews {
+		preview.choice = chooseFork(preview.record, blocked[index].floor, preview.replicas)
+		if guarantees := preview.choice.listVoidGuarantees(); preview.err == nil && len(guarantees) > 0 {
+			blocked[index].err = c.createForceError(preview, guarantees)
+		}
+	}
 }
 
 func (c *Coordinator) createNodeWaitError(r *recovery) error {

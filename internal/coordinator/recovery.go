@@ -100,6 +100,7 @@ func (c *Coordinator) recoverGroups(task *eventloop.Task, recoveries []*recovery
 	batches.runBatches(task, func(task *eventloop.Task, n *node, items []*recovery) {
 		finish := func(ended []*recovery) {
 			c.commitEpochs(task, ended)
+			c.previewBlockedRecoveries(task, ended)
 			c.finishRecoveries(ended)
 		}
 		if n == nil {

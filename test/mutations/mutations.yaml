@@ -797,6 +797,13 @@
     - file: internal/coordinator/mirror_archive.go
       old: " && !c.isEmptyListUnproven(report)"
       new: ""
+- name: advice-empties-volume
+  rule: No message advises a promotion that would serve an empty volume
+  test: TestForcedPromotionIsNotAdvisedIfItWouldEmptyTheVolume
+  edits:
+    - file: internal/coordinator/advice.go
+      old: "case r.choice.fork == 0 && r.choice.lastKnownSequence > 0:"
+      new: "case false:"
 - name: uncompared-owner-resets-copies
   rule: An owner that took over before its comparison discards no other copy
   test: TestUncomparedOwnerDiscardsNoCopyAfterSecondRegionFailure

@@ -100,6 +100,23 @@ func TestForcedPromotionIsAdvisedOnlyWhileWitnessIsTimedOut(t *testing.T) {
 	})
 }
 
+// The standby has the only full remote copy, and the witness has only the later writes.
+func TestForcedPromotionIsNotAdvisedIfItWouldEmptyTheVolume(t *testing.T) {
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		c.commitLocalCopies(1)
+		c.connectToOwner()
+		c.stopNode(c.standby)
+		c.writeBlocks(2, 3)
+		c.task.SleepFor(lossWindow)
+		c.cutRegionPower(east, untilEnd)
+		c.requireNoPromotionAdvice(2 * c.timeouts.NodeTimeout)
+		c.waitUntilBlockedReason("would serve an empty volume")
+		if epoch := c.witness.instance.getReplica(c.group).SealedEpoch; epoch != 0 {
+			c.reportFailure("the witness has sealed epoch %d, expected only a preview", epoch)
+		}
+	})
+}
+
 // A controller whose disk hangs receives no update, and does not learn that it has a successor.
 func TestStaleCoordinatorDoesNotAdviseQuorumRebuild(t *testing.T) {
 	runScenario(t, 1, time.Minute, func(c *scenario) {
