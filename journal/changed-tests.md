@@ -274,3 +274,7 @@ Every new snapshot needs its ID, so `TestPlainNameDoesNotReachSnapshotOfRecreate
 A lossless fork now begins a generation if the group has a reference copy and its content may change. The simulation's checks took `is_loss_possible` to mean a lossy fork. For such a report (`hasOnlyContentChanged`), they accept a node's loss or a mirror's promotion, and require no time bounds. A new check requires that it loses no acknowledged write.
 `TestDrainOfAbsentReferenceNodeUnblocksFailback` and `TestDrainReplacesReferenceMirrorOfGroupWithOneLocalCopy` drain with `force`, which abandoning a reference now needs.
 `checkCompletedReport` accepts too low a count in a scenario that sets `hasHiddenOwnerRestore`, which no random seed does. The only evidence of that restore is on an absent mirror, and the scenario checks the list after its return.
+
+## Advice to force a promotion
+
+`TestBlockedReasonNamesAbsentOwnerAfterStandbyIsEmptied` waited for advice to force a promotion that would have emptied the volume. It waits for the warning that replaces the advice, and checks the same node name.
