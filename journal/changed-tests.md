@@ -278,3 +278,7 @@ A lossless fork now begins a generation if the group has a reference copy and it
 ## Advice to force a promotion
 
 `TestBlockedReasonNamesAbsentOwnerAfterStandbyIsEmptied` waited for advice to force a promotion that would have emptied the volume. It waits for the warning that replaces the advice, and checks the same node name.
+
+## `TestDrillCountsTheWritesOfAWipedWitness`
+
+An emptied witness now [backfills the hole](remote-prefix.md) that its lost disk left, so the two writes that the drill must count as lost came back. The test now also blocks the owner's bulk sessions. Its assertions are unchanged.

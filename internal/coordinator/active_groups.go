@@ -35,7 +35,7 @@ func (c *Coordinator) trackSteadyNodes(now time.Duration) {
 
 func isStatusSteady(status *wire.GroupStatus, record *wire.GroupRecord) bool {
 	isStandbySteady := status.IsStandbyComplete && status.IsStandbyCurrent &&
-		!status.IsStandbyOutOfSpace && status.MissingBytes == 0
+		!status.IsStandbyOutOfSpace && status.MissingBytes == 0 && !status.IsResetPending && !status.HasRemoteHole
 	isMirrorSteady := !status.IsMirrorUnresponsive && !status.MirrorBackfill.GetIsOutOfSpace()
 	return status.IsServing && status.Version == record.Version && !hasUnverifiedCopy(status, record) &&
 		isStandbySteady && isMirrorSteady && len(status.ConfirmedSnapshots) == 0
@@ -48,7 +48,8 @@ func (c *Coordinator) isSteady(g *group, now time.Duration) bool {
 		record.VacatedNode != "" || record.PreferredOwner != ""
 	hasTask := g.isMoveQueued || g.isInspecting || record.ReferenceCopy != nil || record.IsStandbyUnproven ||
 		g.verifiedStandby != nil || g.verifiedMirror != nil || len(record.UnprovenRestarts) > 0
-	return !isMoving && !hasTask && isStatusSteady(g.status, record) &&
+	isPrefixSettled := record.IsRemotePrefixWhole || !c.hasFormatVersion(4)
+	return !isMoving && !hasTask && isPrefixSettled && isStatusSteady(g.status, record) &&
 		c.areMembersSteady(record) && c.isInLatestReport(g) && c.areReportsSteady(g, now)
 }
 

@@ -227,6 +227,7 @@ func (c *Coordinator) placeGroup(request *epochvolv1.CreateVolumesRequest, p *pl
 	}
 	p.addMissingFollowers(&edit, owner, nil)
 	edit.record.LocalCopies = request.LocalCopies
+	edit.record.IsRemotePrefixWhole = c.hasFormatVersion(4)
 	c.planMirrorCopies(&edit, nil, p.now)
 	return edit.record, nil
 }

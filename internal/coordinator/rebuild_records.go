@@ -36,6 +36,8 @@ type rebuiltGroup struct {
 	record *wire.GroupRecord
 	// holder is the most up-to-date node that stores the group. It decides clashes of names.
 	holder *wire.NodeMetadata
+	// hasOwnerRecord means that the rebuild has read the record on the owner's store.
+	hasOwnerRecord bool
 }
 
 func compareHolders(a, b *wire.NodeMetadata) int {
@@ -60,6 +62,8 @@ func newRebuildPlan(nodes []*node, dumps []nodeDump, emptyQuorumID uint64) *rebu
 		record.Version, record.MinNextEpoch = record.Version+rebuildMargin, max(record.Epoch, record.MinNextEpoch)+rebuildMargin
 		// A replica can hold the pin of a snapshot, or the blocks of a member, that the rebuild has forgotten.
 		record.LastSnapshotId += rebuildMargin
+		// An unreachable owner may have reset a remote copy under a later record.
+		record.IsRemotePrefixWhole = record.IsRemotePrefixWhole && g.hasOwnerRecord
 		if record.Name != "" {
 			record.LastVolumeId += volumeIDMargin
 		}
@@ -98,7 +102,9 @@ func selectNewestRecords(dumps []nodeDump) []*rebuiltGroup {
 	for _, dump := range dumps {
 		for _, replica := range dump.Replicas {
 			if replica.Record != nil {
-				raiseCounters(groups[replica.Record.Id].record, replica.Record)
+				g := groups[replica.Record.Id]
+				raiseCounters(g.record, replica.Record)
+				g.hasOwnerRecord = g.hasOwnerRecord || dump.Node.StoreId == g.record.Owner.StoreId
 			}
 		}
 		// The floors were only in the lost quorum, but each owner that still serves knows its own.

@@ -124,6 +124,9 @@ func (o *owner) isIdle(now time.Duration) bool {
 
 // isIdle reports whether the stream of an owner with an empty log has nothing to send or release.
 func (s *stream) isIdle() bool {
+	if s.isDivergent() {
+		return false
+	}
 	if s == s.owner.witness {
 		return s.isStarted && !s.isStopped && !s.isActive && s.end == 0
 	}

@@ -22,6 +22,8 @@ func TestReplyIsImmediateOnlyIfNothingHoldsIt(t *testing.T) {
 		o := s.owner
 		o.group = &group{metadata: &wire.ReplicaMetadata{}}
 		o.engine.scheduler = eventloop.NewScheduler(eventloop.NewRunner(&clock.Clock{}))
+		o.engine.identity = &wire.NodeMetadata{FormatVersion: wire.FormatVersion}
+		o.appliedRecord = &wire.GroupRecord{IsRemotePrefixWhole: true}
 		o.standby, o.isForkConfirmed, o.confirmed = s, true, 1
 		s.peer.leaseExpiry = math.MaxInt64
 		holdReply(o)

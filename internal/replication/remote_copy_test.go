@@ -12,12 +12,14 @@ func TestAbsentOldOwnerProvesNoCopyAfterForcedPromotion(t *testing.T) {
 	record := o.group.metadata.Record
 	oldOwner := record.Followers[0].Member
 	oldOwner.Region, o.confirmed = "east", 5
-	record.Reports = []*wire.FailoverReport{{OldOwner: oldOwner, Fork: 5}}
-	if !o.isRemoteCopyProven(0) {
+	record.Reports = []*wire.FailoverReport{{OldOwner: oldOwner, Fork: 5, MinOwnerEnd: 5}}
+	o.engine.getPeer(oldOwner.Node).record = &wire.NodeRecord{StoreId: oldOwner.StoreId}
+	o.standby.hasConfirmation = false
+	if !o.isRemoteCopyProven() {
 		t.Error("the old owner's copy does not count after an ordinary failover")
 	}
 	record.Reports[0].VoidGuarantees = []string{"confirmed writes may be lost"}
-	if o.isRemoteCopyProven(0) {
+	if o.isRemoteCopyProven() {
 		t.Error("the old owner's copy counts after a forced promotion")
 	}
 }

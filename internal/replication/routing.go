@@ -58,6 +58,7 @@ func (o *owner) updateStreams(now time.Duration) {
 		if s != witness && !s.isActive {
 			s.setActive(true)
 		}
+		s.sendDueReset()
 		// An inactive stream carries no data, and a full witness needs it to release its ranges.
 		if s.isStopped && (!s.isActive || s.isMirror() || s.needsRestart(now)) && now-s.stopTime >= flow.StallTimeout {
 			s.isStopped, s.retriedEnd = false, s.end

@@ -43,7 +43,9 @@ func (o *owner) upgradePendingWrites(catalog *wire.ExportCatalog) {
 // after the update returned, since the owner learns of that only with its next lease.
 func (o *owner) upgradeHeldFlushes(catalog *wire.ExportCatalog) {
 	for index, held := range o.heldReplies {
-		isAsynchronousFlush := held.request.Command == blockio.CommandFlush && held.requiredSequence == 0
+		// A held FUA write is a resent one, whose first attempt is acknowledged or inherited.
+		isResentFUA := held.request.IsFUA && held.request.Command.IsModification()
+		isAsynchronousFlush := (held.request.Command == blockio.CommandFlush || isResentFUA) && held.requiredSequence == 0
 		if isAsynchronousFlush && catalog.FindVolume(held.request.VolumeID).GetIsSynchronous() {
 			o.heldReplies[index].requiredSequence = o.acknowledged
 		}

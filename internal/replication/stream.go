@@ -56,6 +56,8 @@ type stream struct {
 	nextBackfillRequestTime time.Duration
 	// A reply with less than minReceivedBytes precedes the last release, so its confirmation is obsolete.
 	minReceivedBytes uint64
+	// minResetVersion is the first version of the record that permits the follower's reset, or 0.
+	minResetVersion uint64
 
 	// The follower's last confirmation in this epoch.
 	hasConfirmation  bool
@@ -121,7 +123,7 @@ func (s *stream) isCurrent(now time.Duration) bool {
 
 // getCompleteEnd returns the end of the follower's range that starts at 0.
 func (s *stream) getCompleteEnd() store.Sequence {
-	if len(s.rangeBounds) == 0 || s.rangeBounds[0] != 0 {
+	if len(s.rangeBounds) == 0 || s.rangeBounds[0] != 0 || s.isDivergent() {
 		return 0
 	}
 	return store.Sequence(s.rangeBounds[1])
@@ -133,7 +135,7 @@ func (s *stream) isComplete() bool {
 
 // listRanges accepts a nil stream.
 func (s *stream) listRanges() (ranges []*wire.SequenceRange) {
-	for index := 0; s != nil && index < len(s.rangeBounds); index += 2 {
+	for index := 0; s != nil && !s.isDivergent() && index < len(s.rangeBounds); index += 2 {
 		ranges = append(ranges, &wire.SequenceRange{Start: s.rangeBounds[index], End: s.rangeBounds[index+1]})
 	}
 	return ranges
@@ -244,6 +246,9 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 			}
 			s.forgetRanges()
 		}
+		if command.IsReset && s.isDivergent() {
+			s.finishReset()
+		}
 		appendCommand(command)
 	}
 	s.commands = nil
@@ -301,8 +306,8 @@ func (e *Engine) findStream(p *peer, groupID, epoch, followerNumber uint64) *str
 	return nil
 }
 
-// forgetRanges counts the witness as empty from the batch that releases its ranges on.
-// If it became the standby meanwhile, its old ranges would otherwise justify the release of the only other copy.
+// forgetRanges counts the follower as empty from the batch that releases or resets its ranges on.
+// If a witness became the standby meanwhile, its old ranges would otherwise justify the release of the only other copy.
 func (s *stream) forgetRanges() {
 	s.rangeBounds, s.end, s.minReceivedBytes = append(s.rangeBounds[:0], 0, 0), 0, s.peer.sender.flow.GetSentBytes()+1
 }

@@ -148,6 +148,6 @@ func (f transferFollower) IsClosed() bool                          { return f.is
 
 func (f transferFollower) ResetReplica() {
 	if !f.isAwaitedForRepair() {
-		f.sendCommand(&wire.StreamCommand{IsReset: true})
+		f.requestReset()
 	}
 }

@@ -14,7 +14,7 @@
 
 **Tests.** `TestCopyOfOldOwnerCountsAfterDrainOfNewOwner` failed without the fix. `TestCopyOfOldOwnerDoesNotCoverLostWitness` checks that a real hole is still `exposed`.
 
-**Open.** If the owner restarts while the standby is away, no report proves the standby's end, and a later suspension still gives `exposed` (`TestCopyOfUnheardStandbyCountsAfterDrain`, an expected failure). Storing the end when the standby times out would miss a restart before that timeout, so it was not built. Storing the fork as `retained_end` was rejected too: snapshots treat that field as proof of a remote copy, and the fork is only an assumption. Using the assumption for the state alone would change the label, and snapshots would still wait.
+**An unheard standby.** If the owner restarts while the standby is away, no report proves the standby's end. [`is_remote_prefix_whole`](../remote-prefix.md) covers that (`TestCopyOfUnheardStandbyCountsAfterDrain`). Storing the end when the standby times out would miss a restart before that timeout, so it was not built. Storing the fork as `retained_end` was rejected too: snapshots treat that field as proof of a remote copy, and the fork is only an assumption. Using the assumption for the state alone would change the label, and snapshots would still wait.
 
 ## The witness's drain
 

@@ -8,6 +8,6 @@
 
 **Fix.** The suspension stores the standby's confirmed end in the record, as `retained_end`. A fork below it clears it. The coordinator overrides the owner only if no standby's store exists.
 
-**Rejected.** Assuming that an unheard standby is complete would show `degraded` for a volume without a remote copy. A standby that its owner had never heard, or that was suspended before the upgrade, thus still gives `exposed`.
+**Rejected.** Assuming that an unheard standby is complete would show `degraded` for a volume without a remote copy. A standby that its owner has never heard counts only while the record has [`is_remote_prefix_whole`](../remote-prefix.md).
 
 **Tests.** `TestCopyOfSuspendedStandbyCountsInTheNextEpoch` and `TestCopyOfSuspendedStandbyCountsDuringItsDrain` failed without the fix.

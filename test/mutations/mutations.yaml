@@ -348,8 +348,8 @@
   test: TestReplyIsImmediateOnlyIfNothingHoldsIt
   edits:
     - file: internal/replication/owner.go
-      old: "requiredSequence <= o.confirmed && o.canServe(now) {"
-      new: "requiredSequence <= o.confirmed {"
+      old: "check.isReplicated(requiredSequence, volume) && o.canServe(now) {"
+      new: "check.isReplicated(requiredSequence, volume) {"
 - name: lease-from-receipt
   rule: A lease counts from the sending of its request
   test: TestGrantThatWaitedThroughPauseGivesNoLease
@@ -2505,6 +2505,48 @@
   edits:
     - file: internal/replication/settings.go
       old: "entry.needsConfirmation = true"
+      new: ""
+- name: flush-trusts-confirmed
+  rule: A synchronous flush needs a whole copy in other regions
+  test: TestFlushWaitsForFirstCopyOfEmptiedStandby
+  edits:
+    - file: internal/replication/remote_hole.go
+      old: "return min(o.confirmed, o.getKnownPrefixEnd())"
+      new: "return o.confirmed"
+- name: prefix-flag-survives-lost-store
+  rule: The record that drops a lost remote store clears is_remote_prefix_whole
+  test: TestFlushWaitsForWriteThatOnlyEmptiedWitnessConfirmed
+  edits:
+    - file: internal/coordinator/remote_hole.go
+      old: " || c.hasLostRemoteStore(previous, previous.Owner.Region)"
+      new: ""
+- name: prefix-flag-in-earlier-format
+  rule: No record has is_remote_prefix_whole while an earlier controller could fail to clear it
+  test: TestFlushWaitsForHoleThatPrecedesTheUpgrade
+  edits:
+    - file: internal/coordinator/remote_hole.go
+      old: "if !c.hasFormatVersion(4) {"
+      new: "if false {"
+- name: reset-precedes-record
+  rule: The record clears is_remote_prefix_whole before a remote copy is reset
+  test: TestRecordPrecedesResetOfDivergentStandby
+  edits:
+    - file: internal/replication/replica_reset.go
+      old: "if s.isMirror() || s.owner"
+      new: "if true || s.owner"
+- name: asynchronous-volume-waits-for-hole
+  rule: An update to asynchronous mode ends the wait for a remote copy
+  test: TestUpdateToAsynchronousModeEndsWaitForRemoteCopy
+  edits:
+    - file: internal/replication/remote_hole.go
+      old: " || !o.group.getCatalog().FindVolume(uint32(volume)).GetIsSynchronous()"
+      new: ""
+- name: flushes-share-backfill-rate
+  rule: A copy that flushes wait for precedes other first copies
+  test: TestSynchronousGroupIsCopiedFirst
+  edits:
+    - file: internal/replication/transfer/backfill.go
+      old: "\tm.prioritizeFlushes(now)\n"
       new: ""
 - name: flush-claim-ignores-earlier-mode
   rule: A report does not guarantee a lost asynchronous flush

@@ -26,6 +26,8 @@ type backfillState struct {
 	insertDone   eventloop.Signal
 	// Until unpinnedPriorityDeadline, only replicas with unpinned ranges scan their holes.
 	unpinnedPriorityDeadline time.Duration
+	// hasAwaitedScan means that synchronous flushes wait for a scan that can make progress.
+	hasAwaitedScan bool
 	// fetchReservedBytes is the sum of the groups' fetchReservation.
 	fetchReservedBytes int64
 	// The backfills of mirrors stay within the region, and have their own limits.
@@ -138,6 +140,7 @@ func (m *Manager) AdvanceBackfills() {
 		g.backfill.isListed = len(g.getHoles()) > 0
 		return !g.backfill.isListed
 	})
+	m.prioritizeFlushes(now)
 	next := 0
 	takeGroup := func() *Group {
 		for ; next < len(m.backfill.groups); next++ {
@@ -172,6 +175,9 @@ func (g *Group) findUnscannedHole() *wire.Hole {
 	}
 	if g.getRecord().FindFollower(g.manager.options.NodeName).GetAwaitedNode() != "" {
 		return nil // That node is expected to return with the older blocks.
+	}
+	if g.mustYieldToFlushes() {
+		return nil
 	}
 	return g.getHoles()[index]
 }
