@@ -70,7 +70,7 @@ func dialAttachment(t *testing.T, uri string) *nbd.Client {
 }
 
 func TestAttachIsTransparentWithinGeneration(t *testing.T) {
-	f := startAttachFixture(t, 1, "--listen", "unix:"+filepath.Join(t.TempDir(), "s"))
+	f := startAttachFixture(t, 1, "--listen", "unix:"+filepath.Join(t.TempDir(), "db"))
 	uri, err := nbd.ParseURI(nbdtest.ReceiveValue(t, f.lines))
 	if err != nil || uri.ExportName != "db@1" {
 		t.Fatalf("attach printed %v with error %v, expected the export db@1", uri, err)
