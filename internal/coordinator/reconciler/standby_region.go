@@ -1,0 +1,149 @@
+package reconciler
+
+import "github.com/epochvol/epochvol/internal/replicaset"
+
+// The standby changes its region by an exchange of roles: the old standby becomes the witness, and
+// keeps its copy until the new one is complete.
+//
+// A standby that replaces an unreachable one is optional until that one returns or is lost.
+// Meanwhile every retired remote replica stays, and the new standby's node may evict its copy.
+
+// chooseStandbyRegion returns t with the standby in the region where it belongs.
+func (p *planner) chooseStandbyRegion(t remoteTarget) remoteTarget {
+	if standby := t.standby.Holder; standby != nil && standby.ReplacedNode != "" {
+		switch former := p.findFormerStandby(standby); {
+		case former != nil && p.prefersFormerStandby(standby, former):
+			return p.restoreStandby(t, former)
+		case !IsUnreachable(former, p.cluster):
+			standby.ReplacedNode = ""
+		}
+	}
+	if destination := p.chooseStandbyInWitnessRegion(t); destination != nil {
+		return p.exchangeRoles(t, destination)
+	}
+	if reference := p.findUsableReference(); reference != nil && p.canMoveStandbyTo(t, reference) {
+		return p.restoreStandby(t, reference) // Of the remote replicas, only the standby is compared.
+	}
+	return t
+}
+
+// exchangeRoles returns the target with standby, and with the standby of t as the witness.
+func (p *planner) exchangeRoles(t remoteTarget, standby *replicaset.Assignment) remoteTarget {
+	exchanged := remoteTarget{standby: Slot{Holder: standby}, suspended: t.suspended}
+	if t.standby.Holder != nil {
+		exchanged.witness.Holder = p.createAssignment(t.standby.Holder.Node, replicaset.Witness)
+	}
+	return exchanged
+}
+
+// restoreStandby makes former the standby, unless its removal has to finish first.
+func (p *planner) restoreStandby(t remoteTarget, former *replicaset.Replica) remoteTarget {
+	if former.Status != replicaset.Retired && t.witness.findAssignment(former.Node) == nil {
+		return t
+	}
+	return p.exchangeRoles(t, p.createAssignment(former.Node, replicaset.Standby))
+}
+
+// findFormerStandby returns the replica that the optional standby replaces. It returns nil if that
+// cannot get its role back, or if a move needs the optional copy.
+func (p *planner) findFormerStandby(standby *replicaset.Assignment) *replicaset.Replica {
+	former := p.Replicas.FindByNode(standby.ReplacedNode)
+	if former == nil || former.IsLost || p.cluster.GetNode(former.Node).IsLeaving {
+		return nil
+	}
+	if p.Policy.MoveRegion == standby.Region {
+		return nil
+	}
+	return former
+}
+
+// prefersFormerStandby reports whether the rebuild on the optional standby is to be undone.
+func (p *planner) prefersFormerStandby(standby *replicaset.Assignment, former *replicaset.Replica) bool {
+	isBetter := p.Backfill.IsFormerStandbyAhead() || former.IsAuthoritative() || former.Region == p.Policy.StandbyRegion
+	return p.findReplica(standby).GetProgress().IsEvicted || isBetter && !IsUnreachable(former, p.cluster)
+}
+
+// IsUnreachable reports whether replica, which may be nil, keeps its data out of the owner's reach.
+func IsUnreachable(replica *replicaset.Replica, cluster ClusterView) bool {
+	if replica == nil || replica.IsLost {
+		return false
+	}
+	node := cluster.GetNode(replica.Node)
+	if node.IsLeaving {
+		return false
+	}
+	// The owner contacts only the replicas that it counts.
+	return !node.isAvailable() || replica.Status == replicaset.Counted && !cluster.IsReachedByOwner(replica.Node)
+}
+
+// chooseStandbyInWitnessRegion returns the new standby if the role moves to the witness's region
+// now, or nil.
+func (p *planner) chooseStandbyInWitnessRegion(t remoteTarget) *replicaset.Assignment {
+	witness, node := p.findReplica(t.witness.Holder), p.getNode(t.witness.Holder)
+	if !node.isUp() || node.RegionState != RegionActive || node.IsFull {
+		return nil
+	}
+	isOverdue := p.IsStandbyOverdue && !p.canRebuildInRegion(t)
+	if !isOverdue && p.Policy.MoveRegion != node.Region && !p.canRevertMove(t) && !p.canReturnStandby(t) {
+		return nil
+	}
+	name := node.Node
+	canHoldCopy := witness.Progress.IsComplete || p.IsMeasured && p.cluster.CanStoreCopy(name, replicaset.Standby)
+	if !canHoldCopy {
+		name = p.chooseCopyNode(node.Region, node.Node)
+	}
+	destination := p.createAssignment(name, replicaset.Standby)
+	former := p.findReplica(t.standby.Holder)
+	if name != "" && isOverdue && p.IsDegraded && IsUnreachable(former, p.cluster) {
+		destination.ReplacedNode = former.Node
+	}
+	return destination
+}
+
+// canRebuildInRegion reports whether the standby's node is down, and another node of its region has
+// a learner or free space for the copy.
+func (p *planner) canRebuildInRegion(t remoteTarget) bool {
+	hasLearner := p.Replicas.FindByRole(replicaset.Standby, replicaset.Learner) != nil
+	return p.Replicas.FindLast(func(r *replicaset.Replica) bool {
+		isStandby := r.Role == replicaset.Standby && (t.standby.Holder == nil || t.standby.Holder.Node == r.Node)
+		isDown := isStandby && !r.IsLost && !p.cluster.GetNode(r.Node).isUp()
+		return isDown && (hasLearner || p.cluster.FindCopyNode(r.Region) != "")
+	}) != nil
+}
+
+// canRevertMove reports whether the standby, which may be suspended, is the destination of an
+// abandoned move, and the witness still has its complete copy.
+func (p *planner) canRevertMove(t remoteTarget) bool {
+	if !p.findReplica(t.witness.Holder).GetProgress().IsComplete {
+		return false
+	}
+	node := p.getNode(t.getListedStandby())
+	// The first plan after the failure clears MoveRegion, even if the witness cannot take the role then.
+	isFirstCopyInterrupted := p.IsStandbyUnproven && node.RegionState == RegionFailed
+	return isFirstCopyInterrupted || node.RegionState != RegionActive && node.Region == p.Policy.MoveRegion
+}
+
+// canReturnStandby reports whether the witness is in the chosen region of the standby, and can take
+// that role now. A running substitute first completes its copy, so that a region which repeatedly
+// fails as the standby cannot leave the group without a current copy.
+func (p *planner) canReturnStandby(t remoteTarget) bool {
+	witness := p.findReplica(t.witness.Holder)
+	if witness.Region != p.Policy.StandbyRegion || IsUnreachable(witness, p.cluster) {
+		return false
+	}
+	hasReference := p.Replicas.FindLast((*replicaset.Replica).IsAuthoritative) != nil
+	isComplete := p.findReplica(t.standby.Holder).GetProgress().IsComplete
+	return !p.getNode(t.standby.Holder).isUp() || isComplete && !hasReference
+}
+
+// canMoveStandbyTo reports whether replica is reachable in another remote region, and nothing more
+// urgent concerns the standby.
+func (p *planner) canMoveStandbyTo(t remoteTarget, replica *replicaset.Replica) bool {
+	standby := t.standby.Holder
+	if !p.findReplica(standby).IsCaughtUp() || replica.Region == standby.Region || replica.Region == p.Owner.Region {
+		return false
+	}
+	hasLearner := p.Replicas.FindByRole(replicaset.Standby, replicaset.Learner) != nil
+	isChanging := hasLearner || standby.ReplacedNode != "" || p.Policy.MoveRegion != ""
+	return !isChanging && !IsUnreachable(replica, p.cluster)
+}

@@ -1,0 +1,256 @@
+package reconciler
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/replicaset"
+)
+
+// transitionTest changes the state of newFixture, and lists the plans that follow. Between two plans
+// the owner reads the record, and every transfer finishes.
+type transitionTest struct {
+	name          string
+	change        func(*fixture)
+	expectedPlans []string
+}
+
+func runTransitionTests(t *testing.T, tests []transitionTest) {
+	t.Helper()
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			f := newFixture()
+			test.change(f)
+			var actualPlans []string
+			for range test.expectedPlans {
+				actualPlans = append(actualPlans, f.describePlan())
+				f.reportProgress()
+			}
+			if !slices.Equal(actualPlans, test.expectedPlans) {
+				t.Errorf("the plans are\n%q, expected\n%q", actualPlans, test.expectedPlans)
+			}
+		})
+	}
+}
+
+func TestStandbyNodeTransitions(t *testing.T) {
+	t.Parallel()
+	addInterimStandby := func(f *fixture) {
+		f.addReplica("west-2", replicaset.Standby, replicaset.Learner, replicaset.LogOnly).AwaitedNode = "west-1"
+	}
+	runTransitionTests(t, []transitionTest{
+		{"no fault", func(*fixture) {}, []string{"steady"}},
+		{"drain", func(f *fixture) { f.drainNode("west-1") }, []string{
+			"add-learner west-2 standby", "count west-2, stop-counting west-1",
+			"retire west-1, floor", "remove west-1", "steady",
+		}},
+		{"drain without space", func(f *fixture) {
+			f.drainNode("west-1")
+			f.fillRegion("west")
+		}, []string{"blocked west-1"}},
+		{"cancelled drain", func(f *fixture) {
+			f.addReplica("west-2", replicaset.Standby, replicaset.Learner, replicaset.Full)
+		}, []string{"retire west-2", "remove west-2", "steady"}},
+		{"short absence", func(f *fixture) { f.stopNode("west-1", NodeDown) }, []string{"wait"}},
+		{"timeout of an idle group", func(f *fixture) { f.stopNode("west-1", NodeTimedOut) }, []string{
+			"suspend west-1", "retire west-1, floor", "wait",
+		}},
+		{"timeout of a busy group", func(f *fixture) {
+			f.stopNode("west-1", NodeTimedOut)
+			f.WriteBytesPerSecond = 1e6
+		}, []string{"add-learner west-2 interim-standby, suspend west-1", "retire west-1, floor", "wait"}},
+		{"timeout with a retired copy", func(f *fixture) {
+			f.stopNode("west-1", NodeTimedOut)
+			f.addReplica("west-3", replicaset.Mirror, replicaset.Retired, replicaset.Full)
+		}, []string{"add-counted west-3 standby, suspend west-1"}},
+		{"timeout without a witness", func(f *fixture) {
+			f.stopNode("west-1", NodeTimedOut)
+			f.isCutOff["north-1"] = true
+		}, []string{"add-counted west-2 standby, stop-counting west-1"}},
+		{"awaited node returns", addInterimStandby, []string{"retire west-2", "remove west-2", "steady"}},
+		{"awaited node expires", func(f *fixture) {
+			addInterimStandby(f)
+			f.stopNode("west-1", NodeExpired)
+		}, []string{"count west-2, stop-counting west-1", "retire west-1, floor", "remove west-1", "steady"}},
+		{"suspended standby returns", func(f *fixture) {
+			f.addReplica("west-1", replicaset.Standby, replicaset.Retired, replicaset.Full)
+		}, []string{"add-counted west-1 standby", "steady"}},
+		{"old disk may overtake a first copy", func(f *fixture) {
+			f.addReplica("west-3", replicaset.Standby, replicaset.Retired, replicaset.Full)
+			f.getReplica("west-1").Progress.IsComplete, f.Backfill.MissingBytes = false, 1
+		}, []string{"add-learner west-3 standby"}},
+		{"paused first copy", func(f *fixture) {
+			f.getReplica("west-1").Progress.IsComplete, f.Backfill.MissingBytes = false, 1
+			f.nodes["west-1"].IsCopyPaused = true
+		}, []string{"blocked west-1"}},
+		{"lost store", func(f *fixture) { f.replaceDisk("west-1") }, []string{
+			"stop-counting west-1", "retire west-1, add-counted west-1 standby, floor", "steady",
+		}},
+		{"reference in the standby's region", func(f *fixture) {
+			f.addReplica("west-3", replicaset.Mirror, replicaset.Retired, replicaset.Full).Integrity = replicaset.Authoritative
+		}, []string{"add-learner west-3 standby", "count west-3, stop-counting west-1"}},
+	})
+}
+
+// addOptionalStandby makes north-1 the standby in place of west-1.
+func addOptionalStandby(f *fixture) {
+	f.addReplica("west-1", replicaset.Witness, replicaset.Counted, replicaset.LogOnly)
+	f.addReplica("north-1", replicaset.Standby, replicaset.Counted, replicaset.Full).ReplacedNode = "west-1"
+}
+
+func TestStandbyRegionTransitions(t *testing.T) {
+	t.Parallel()
+	const exchange = "reassign north-1 standby, reassign west-1 witness"
+	const reversal = "reassign west-1 standby, reassign north-1 witness"
+	runTransitionTests(t, []transitionTest{
+		{"move", func(f *fixture) { f.Policy.MoveRegion = "north" }, []string{exchange, "wait"}},
+		{"move to a witness without space", func(f *fixture) {
+			f.Policy.MoveRegion, f.lacksSpace["north-1"] = "north", true
+		}, []string{"add-counted north-2 standby, reassign west-1 witness, stop-counting north-1"}},
+		{"move to a region without space", func(f *fixture) {
+			f.Policy.MoveRegion = "north"
+			f.fillRegion("north")
+		}, []string{"blocked north-1"}},
+		{"abandoned move", func(f *fixture) {
+			f.Policy.MoveRegion, f.getReplica("north-1").Progress.IsComplete = "west", true
+			f.failRegion("west")
+		}, []string{"reassign north-1 standby, suspend west-1"}},
+		{"chosen region", func(f *fixture) { f.Policy.StandbyRegion = "north" }, []string{exchange, "steady"}},
+		{"chosen region awaits the substitute's copy", func(f *fixture) {
+			f.Policy.StandbyRegion, f.getReplica("west-1").Progress.IsComplete = "north", false
+		}, []string{"wait", exchange}},
+		{"cut link", func(f *fixture) {
+			f.isCutOff["west-1"], f.IsStandbyOverdue, f.IsDegraded = true, true, true
+		}, []string{"reassign north-1 optional-standby, reassign west-1 witness"}},
+		{"link stays cut", func(f *fixture) {
+			addOptionalStandby(f)
+			f.isCutOff["west-1"] = true
+		}, []string{"wait", "wait"}},
+		{"former standby returns behind", addOptionalStandby, []string{"reassign north-1 standby", "steady"}},
+		{"former standby returns ahead", func(f *fixture) {
+			addOptionalStandby(f)
+			f.Backfill.MissingBytes = 1
+		}, []string{reversal}},
+		{"optional copy is evicted", func(f *fixture) {
+			addOptionalStandby(f)
+			f.isCutOff["west-1"], f.getReplica("north-1").Progress.IsEvicted = true, true
+		}, []string{reversal}},
+		{"witness is the reference", func(f *fixture) {
+			f.getReplica("north-1").Integrity = replicaset.Authoritative
+		}, []string{exchange, "steady"}},
+	})
+}
+
+func TestWitnessTransitions(t *testing.T) {
+	t.Parallel()
+	const replacement = "add-counted north-2 witness, stop-counting north-1"
+	loseLastGrantor := func(f *fixture) {
+		f.failRegion("west")
+		f.replaceDisk("north-1")
+		f.drainNode("north-2")
+		f.drainNode("north-3")
+		f.IsServing = false
+	}
+	runTransitionTests(t, []transitionTest{
+		{"absence", func(f *fixture) { f.stopNode("north-1", NodeDown) }, []string{
+			replacement, "retire north-1, floor", "remove north-1", "steady",
+		}},
+		{"absence with needed data", func(f *fixture) {
+			f.stopNode("north-1", NodeDown)
+			f.getReplica("north-1").Progress.IsReleased = false
+		}, []string{"wait"}},
+		{"drain while the owner has no lease", func(f *fixture) {
+			f.drainNode("north-1")
+			f.IsServing = false
+		}, []string{replacement, "wait"}},
+		{"only grantor is cut off", func(f *fixture) {
+			f.failRegion("west")
+			f.isCutOff["north-1"], f.IsServing, f.EpochAge = true, false, time.Minute
+		}, []string{replacement}},
+		{"failed region", func(f *fixture) { f.failRegion("north") }, []string{
+			"stop-counting north-1", "retire north-1, floor", "remove north-1", "wait",
+		}},
+		{"failed region of four", func(f *fixture) {
+			f.failRegion("north")
+			f.remoteRegions = append(f.remoteRegions, "south")
+		}, []string{"add-counted south-1 witness, stop-counting north-1"}},
+		{"only grantor loses its store", loseLastGrantor, []string{
+			"stop-counting north-1", "retire north-1, add-counted north-1 witness, floor=fork",
+		}},
+		{"the same with an unconfirmed fork", func(f *fixture) {
+			loseLastGrantor(f)
+			f.UnconfirmedFork = 7
+		}, []string{"stop-counting north-1", "blocked north-1"}},
+	})
+}
+
+func TestMirrorTransitions(t *testing.T) {
+	t.Parallel()
+	retireMirror := func(f *fixture) {
+		f.addReplica("east-2", replicaset.Mirror, replicaset.Retired, replicaset.Full)
+		f.addReplica("east-3", replicaset.Mirror, replicaset.Counted, replicaset.LogOnly)
+	}
+	runTransitionTests(t, []transitionTest{
+		{"failure", func(f *fixture) {
+			f.stopNode("east-2", NodeDown)
+			f.reportProgress()
+		}, []string{"add-counted east-3 mirror, retire east-2", "wait"}},
+		{"return", retireMirror, []string{"add-learner east-2 full-mirror", "count east-2, remove east-3", "steady"}},
+		{"absence for rebuild_delay", func(f *fixture) {
+			retireMirror(f)
+			f.stopNode("east-2", NodeExpired)
+			f.MirrorAbsence = f.Policy.RebuildDelay
+		}, []string{"reassign east-3 full-mirror", "remove east-2", "steady"}},
+		{"lost store", func(f *fixture) { f.replaceDisk("east-2") }, []string{
+			"remove east-2, add-counted east-2 full-mirror", "steady",
+		}},
+		{"drain", func(f *fixture) { f.drainNode("east-2") }, []string{
+			"add-learner east-3 full-mirror", "count east-3, remove east-2", "steady",
+		}},
+		{"drain without space", func(f *fixture) {
+			f.drainNode("east-2")
+			f.fillRegion("east")
+		}, []string{"reassign east-2 mirror", "add-counted east-3 mirror, remove east-2", "wait"}},
+		{"drain of a repair source", func(f *fixture) {
+			f.drainNode("east-2")
+			f.getReplica("east-2").IsRepairSource = true
+		}, []string{"add-learner east-3 full-mirror", "count east-3, retire east-2", "wait"}},
+		{"eviction", func(f *fixture) {
+			f.getReplica("east-2").Progress.IsEvicted, f.lacksSpace["east-2"] = true, true
+		}, []string{"reassign east-2 mirror", "wait"}},
+		{"one local copy", func(f *fixture) { f.Policy.MirrorContent = replicaset.LogOnly }, []string{
+			"reassign east-2 mirror", "steady",
+		}},
+		{"one local copy with a repair source", func(f *fixture) {
+			f.Policy.MirrorContent, f.getReplica("east-2").IsRepairSource = replicaset.LogOnly, true
+		}, []string{"wait"}},
+		{"mirrors are disabled", func(f *fixture) { f.Policy.HasMirror = false }, []string{"remove east-2", "steady"}},
+		{"mirror succeeds", func(f *fixture) { f.Policy.NeedsSuccessor = true }, []string{
+			"reassign east-2 successor", "wait",
+		}},
+		{"another node succeeds", func(f *fixture) {
+			f.Policy.NeedsSuccessor, f.lacksSpace["east-2"] = true, true
+		}, []string{"add-learner east-3 successor", "count east-3, remove east-2", "wait"}},
+		{"no node can succeed", func(f *fixture) {
+			f.Policy.NeedsSuccessor = true
+			f.fillRegion("east")
+		}, []string{"blocked east-1"}},
+		{"cancelled handover", func(f *fixture) {
+			f.addReplica("east-3", replicaset.Mirror, replicaset.Learner, replicaset.Full).IsSuccessor = true
+		}, []string{"remove east-3", "steady"}},
+	})
+}
+
+func TestEpochTargetOnlyFillsVacantSlots(t *testing.T) {
+	t.Parallel()
+	f := newFixture()
+	f.drainNode("west-1")
+	f.getReplica("north-1").Status = replicaset.Outgoing
+	f.getReplica("east-2").Status = replicaset.Retired
+	actual := strings.Join(describeActions(SelectActions(ComputeEpochTarget(&f.Group, f), f.Replicas)), ", ")
+	if expected := "add-counted north-2 witness, add-counted east-3 mirror"; actual != expected {
+		t.Errorf("the actions are %q, expected %q", actual, expected)
+	}
+}

@@ -1,0 +1,158 @@
+package replicaset
+
+import (
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+func createReplica(nodeName string, role Role, status Status, content Content) Replica {
+	return Replica{
+		Assignment: Assignment{Member: Member{Node: nodeName}, Role: role, Content: content},
+		Status:     status,
+		Progress:   Progress{IsReported: true},
+	}
+}
+
+func TestCanRemove(t *testing.T) {
+	t.Parallel()
+	// Each case changes a retired standby, or the complete standby that has replaced it.
+	for _, test := range []struct {
+		name     string
+		change   func(removed, standby *Replica)
+		expected bool
+	}{
+		{"covered", func(_, _ *Replica) {}, true},
+		{"counted", func(r, _ *Replica) { r.Status = Counted }, false},
+		{"outgoing", func(r, _ *Replica) { r.Status = Outgoing }, false},
+		{"outgoing and lost", func(r, _ *Replica) { r.Status, r.IsLost = Outgoing, true }, false},
+		{"learner", func(r, _ *Replica) { r.Status = Learner }, false},
+		{"retired by this transaction", func(r, _ *Replica) { r.Progress = Progress{} }, false},
+		{"reference", func(r, _ *Replica) { r.Integrity = Authoritative }, false},
+		{"repair source", func(r, _ *Replica) { r.IsRepairSource = true }, false},
+		{"lost reference", func(r, _ *Replica) { r.Integrity, r.IsLost = Authoritative, true }, true},
+		{"incomplete standby", func(_, s *Replica) { s.Progress.IsComplete = false }, false},
+		{"lagging standby", func(_, s *Replica) { s.Progress.IsProtecting = false }, false},
+		{"evictable standby", func(_, s *Replica) { s.Progress.IsEvictable = true }, false},
+		{"unverified standby", func(_, s *Replica) { s.Integrity = Unverified }, false},
+		{"outgoing standby", func(_, s *Replica) { s.Status = Outgoing }, false},
+		{"lost standby", func(_, s *Replica) { s.IsLost = true }, false},
+		{"mirror's copy without a standby", func(r, s *Replica) { r.Role, s.IsLost = Mirror, true }, true},
+		{"mirror's tail without a standby", func(r, s *Replica) { r.Role, r.Content, s.IsLost = Mirror, LogOnly, true }, false},
+	} {
+		set := Set{Replicas: []Replica{
+			createReplica("a", Standby, Retired, Full), createReplica("b", Standby, Counted, Full),
+		}}
+		removed, standby := &set.Replicas[0], &set.Replicas[1]
+		standby.Progress.IsComplete, standby.Progress.IsProtecting = true, true
+		test.change(removed, standby)
+		if actual := set.CanRemove(removed); actual != test.expected {
+			t.Errorf("%s: CanRemove returned %t, expected %t", test.name, actual, test.expected)
+		}
+	}
+}
+
+func TestApplyActions(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		kind                        ActionKind
+		replacedNode                string
+		expectedStatus              Status
+		expectedNumber, expectedEnd uint64
+	}{
+		{AddLearner, "", Learner, 4, 0},
+		{AddCounted, "", Counted, 4, 0},
+		{Count, "", Counted, 2, 0},
+		{Reassign, "b", Counted, 2, 0},
+		{StopCounting, "", Outgoing, 2, 0},
+		{Suspend, "", Outgoing, 2, 70},
+		{Suspend, "b", Outgoing, 2, 0},
+		{Retire, "", Retired, 2, 0},
+	} {
+		original := createReplica("a", Standby, Counted, Full)
+		original.Number, original.Integrity, original.Progress.AbsentEnd = 2, Unverified, 70
+		set := Set{Replicas: []Replica{original}, LastNumber: 3}
+		action := Action{Kind: test.kind, Assignment: original.Assignment}
+		action.ReplacedNode = test.replacedNode
+		expected := []Replica{{
+			Assignment: action.Assignment, Status: test.expectedStatus, Integrity: Unverified,
+			Number: test.expectedNumber, RetainedEnd: test.expectedEnd,
+		}}
+		if actual := set.ApplyActions(action).Replicas; !slices.Equal(actual, expected) {
+			t.Errorf("%s: the replicas are %+v, expected %+v", test.kind, actual, expected)
+		}
+		if set.Replicas[0] != original {
+			t.Errorf("%s modified its receiver: %+v", test.kind, set)
+		}
+	}
+}
+
+func createRecord() *wire.GroupRecord {
+	record := &wire.GroupRecord{LastFollowerNumber: 9, Followers: []*wire.Follower{
+		{Role: Standby, ReplacedNode: "f"},
+		{Role: Standby, State: Learner, AwaitedNode: "a"},
+		{Role: Witness, IsFullWitness: true},
+		{Role: Mirror, HoldsCopy: true},
+		{Role: Mirror, State: Learner, HoldsCopy: true, IsSuccessor: true},
+		{Role: Standby, State: Retired, RetainedEnd: 7},
+	}}
+	for index, follower := range record.Followers {
+		follower.Number = uint64(index + 1)
+		follower.Member = &wire.Member{Node: string(rune('a' + index)), Region: "west", StoreId: 10 + follower.Number}
+	}
+	return record
+}
+
+// EncodeFollowers would erase a field of wire.Follower that Replica lacks.
+func TestConversionKeepsEveryFieldOfAFollower(t *testing.T) {
+	t.Parallel()
+	record, actual := createRecord(), &wire.GroupRecord{}
+	fields := record.Followers[0].ProtoReflect().Descriptor().Fields()
+	for index := range fields.Len() {
+		field := fields.Get(index)
+		if !slices.ContainsFunc(record.Followers, func(f *wire.Follower) bool { return f.ProtoReflect().Has(field) }) {
+			t.Errorf("createRecord sets field %s in no follower", field.Name())
+		}
+	}
+	DecodeRecord(record, nil, func(*wire.Member) bool { return false }).EncodeFollowers(actual)
+	if !proto.Equal(actual, record) {
+		t.Errorf("the record is {%v}, expected {%v}", actual, record)
+	}
+}
+
+func TestReportDescribesOnlyItsOwnReplica(t *testing.T) {
+	t.Parallel()
+	damage := &wire.Damage{AwaitedNodes: []string{"a", "d", "e"}}
+	outOfSpace := &wire.BackfillProgress{IsOutOfSpace: true}
+	isComplete := func(r Replica) bool { return r.Progress.IsComplete }
+	isRepairSource := func(r Replica) bool { return r.IsRepairSource }
+	for _, test := range []struct {
+		status        *wire.GroupStatus
+		lostNode      string
+		isMatch       func(Replica) bool
+		expectedNodes []string
+	}{
+		{&wire.GroupStatus{IsStandbyComplete: true}, "", isComplete, []string{"a"}},
+		{&wire.GroupStatus{IsStandbyComplete: true}, "a", isComplete, nil},
+		{&wire.GroupStatus{IsLearnerReady: true}, "", isComplete, []string{"b"}},
+		{&wire.GroupStatus{IsWitnessComplete: true}, "", isComplete, []string{"c"}},
+		{&wire.GroupStatus{IsMirrorComplete: true}, "", isComplete, []string{"d"}},
+		{&wire.GroupStatus{IsMirrorLearnerReady: true}, "", isComplete, []string{"e"}},
+		{&wire.GroupStatus{Damage: damage}, "a", isRepairSource, []string{"d", "e"}},
+		{&wire.GroupStatus{Damage: damage, MirrorBackfill: outOfSpace}, "", isRepairSource, []string{"a", "d"}},
+	} {
+		var actualNodes []string
+		isLost := func(member *wire.Member) bool { return member.Node == test.lostNode }
+		for _, replica := range DecodeRecord(createRecord(), test.status, isLost).Replicas {
+			if test.isMatch(replica) {
+				actualNodes = append(actualNodes, replica.Node)
+			}
+		}
+		if !slices.Equal(actualNodes, test.expectedNodes) {
+			t.Errorf("status {%v} describes nodes %v, expected %v", test.status, actualNodes, test.expectedNodes)
+		}
+	}
+}
