@@ -27,6 +27,12 @@ func (c *Coordinator) isAway(record *wire.GroupRecord, follower *wire.Follower, 
 	})
 }
 
+// mayHoldOnlyRemoteRange reports whether an optional copy must become permanent,
+// because it may have sequences that no other remote store has.
+func (c *Coordinator) mayHoldOnlyRemoteRange(record *wire.GroupRecord) bool {
+	return c.hasLostRemoteStore(record, record.Owner.Region) || c.hasFormatVersion(4) && !record.IsRemotePrefixWhole
+}
+
 // hasOptionalCopy stays true until the standby has confirmed that it will evict nothing.
 func hasOptionalCopy(record *wire.GroupRecord, status *wire.GroupStatus) bool {
 	standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY)
@@ -43,6 +49,7 @@ func (c *Coordinator) planOptionalCopy(g *group, status *wire.GroupStatus, edit 
 	former := edit.record.FindFollower(standby.ReplacedNode)
 	n := c.findStore(former.GetMember())
 	isNeeded := n == nil || isLeaving(edit.record, n) || edit.record.TargetRegion == standby.Member.Region
+	isNeeded = isNeeded || c.mayHoldOnlyRemoteRange(g.record)
 	isAway := c.isAway(edit.record, former, p)
 	isFormerUseful := isFormerStandbyAhead(status) || isReferenceCopy(edit.record, former)
 	switch {

@@ -14,6 +14,7 @@ import (
 //
 // Its confirmations say that it is optional. Until one no longer does, the owner releases no
 // witness and the coordinator drops no retired follower, so those still hold the dropped prefix.
+// Once any remote store has lost data, the copy is no longer optional.
 
 type optionalCopies struct {
 	// optionalGroups is in the order in which the copies began. A tick removes the obsolete entries.
@@ -46,7 +47,26 @@ func (g *group) hasOptionalData() bool {
 }
 
 func (g *group) isCopyEvictable() bool {
-	return g.hasOptionalData() && !g.isSealed() && store.Sequence(g.metadata.OptionalCopy.End) <= g.horizon
+	if !g.hasOptionalData() || g.isSealed() || g.mayBeLastCopy() {
+		return false
+	}
+	return store.Sequence(g.metadata.OptionalCopy.End) <= g.horizon
+}
+
+// mayBeLastCopy reports whether the owner is silent, or a store that the eviction relies on is lost.
+// The coordinator makes a copy permanent only after an owner's report, so it may not have done so yet.
+func (g *group) mayBeLastCopy() bool {
+	e, record := g.engine, g.metadata.Record
+	if record == nil {
+		return true // The group is unlisted, so no other replica is known.
+	}
+	if e.isStoreLost(record.Owner) || e.getPeer(record.Owner.Node).getSilence(e.getTime()) > LossWindow {
+		return true
+	}
+	return slices.ContainsFunc(record.Followers, func(follower *wire.Follower) bool {
+		isOtherRemote := follower.Member.Region != record.Owner.Region && follower.Member.Node != e.options.NodeName
+		return isOtherRemote && e.isStoreLost(follower.Member)
+	})
 }
 
 // findEvictableCopy returns the newest optional copy, which is the least likely to be complete, or nil.

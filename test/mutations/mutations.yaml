@@ -797,6 +797,27 @@
     - file: internal/coordinator/mirror_archive.go
       old: " && !c.isEmptyListUnproven(report)"
       new: ""
+- name: last-remote-range-evicted
+  rule: An optional copy becomes permanent once a remote store is lost
+  test: TestRebuiltCopyIsKeptOnceItHasTheOnlyRemoteCopyOfARange
+  edits:
+    - file: internal/coordinator/optional_copies.go
+      old: "\tisNeeded = isNeeded || c.mayHoldOnlyRemoteRange(g.record)\n"
+      new: ""
+- name: silent-owners-copy-evicted
+  rule: A node evicts no optional copy while its owner is silent
+  test: TestRebuiltCopyIsKeptWhileItsOwnerIsSilent
+  edits:
+    - file: internal/replication/eviction.go
+      old: " || g.mayBeLastCopy()"
+      new: ""
+- name: eviction-shown-as-exposed
+  rule: An unheard standby does not expose a group whose remote prefix is whole
+  test: TestEvictedCopyLeavesTheVolumeDegraded
+  edits:
+    - file: internal/replication/status.go
+      old: "(o.standby == nil || !o.standby.hasConfirmation) && "
+      new: "o.standby == nil && "
 - name: advice-empties-volume
   rule: No message advises a promotion that would serve an empty volume
   test: TestForcedPromotionIsNotAdvisedIfItWouldEmptyTheVolume

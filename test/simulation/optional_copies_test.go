@@ -14,15 +14,24 @@ import (
 
 // rebuildOnWitness leaves the witness's node about 80% full, of which 30% is the rebuilt copy.
 func (c *scenario) rebuildOnWitness(outage time.Duration) {
+	c.useLargeGroup(30)
+	c.rebuildGroupOnWitness(outage)
+}
+
+// rebuildGroupOnWitness is rebuildOnWitness for the present group, whose owner may be in north.
+func (c *scenario) rebuildGroupOnWitness(outage time.Duration) {
 	c.cluster.Timeouts.RebuildDelay = 10 * time.Second
-	volumes := c.useLargeGroup(30)
+	volumes := c.group.record.Volumes
 	c.applyToVolumes(c.group, nbd.CommandWrite, volumes)
 	c.task.SleepFor(lossWindow)
 	// The filler overshoots by up to 8%, and no copy starts that would exceed capacity.CopyStartLimit.
 	c.fillNodeUntil(c.witness, 47)
 	c.cutRegionPower(north, outage)
 	c.waitUntilRegionState(north, wire.RegionState_REGION_STATE_FAILED)
-	c.applyToVolumes(c.group, nbd.CommandWrite, volumes[:1])
+	if !isOwnedByEast(c.group) {
+		c.waitUntilTrue("east serves the group", func() bool { return isOwnedByEast(c.group) && c.getListedVolume().GetIsServing() })
+	}
+	c.applyToVolumes(c.group, nbd.CommandWrite, c.group.record.Volumes[:1])
 	c.waitUntilTrue("the copy is rebuilt", func() bool { return c.hasWholeLog(c.witness) })
 	c.task.SleepFor(lossWindow)
 }
