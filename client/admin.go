@@ -31,11 +31,6 @@ func GenerateID() uint64 {
 // CreateVolumes records the volumes; WaitUntilServing waits until they are served.
 // A zero request.RequestId is replaced, in a copy of request, with a random value.
 func (c *Client) CreateVolumes(ctx context.Context, request *epochvolv1.CreateVolumesRequest) (*epochvolv1.CreateVolumesResponse, error) {
-	if request.MaxIops != nil || request.MaxBandwidthBytes != nil || request.LocalCopies == 1 {
-		if err := c.checkUpgraded(ctx, "limits and a single local copy"); err != nil {
-			return nil, err
-		}
-	}
 	return callHedged(ctx, c, adminService.CreateVolumes, assignRequestID(request))
 }
 
@@ -75,11 +70,6 @@ func (c *Client) VerifyVolume(ctx context.Context, request *epochvolv1.VerifyVol
 // MoveVolumes starts lossless changes of owner; WaitUntilMoved waits until they finish.
 // A zero request.RequestId is replaced, in a copy of request, with a random value.
 func (c *Client) MoveVolumes(ctx context.Context, request *epochvolv1.MoveVolumesRequest) (*epochvolv1.MoveVolumesResponse, error) {
-	if request.GetTenantFailback() != nil {
-		if err := c.checkUpgraded(ctx, "the failback of a tenant"); err != nil {
-			return nil, err
-		}
-	}
 	return callHedged(ctx, c, adminService.MoveVolumes, assignRequestID(request))
 }
 

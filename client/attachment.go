@@ -25,9 +25,6 @@ var (
 	// ErrFenced ends a Device whose attachment was taken over or released. Its unanswered writes
 	// have taken effect before that, or never will.
 	ErrFenced = nbd.ErrFenced
-
-	errNotUpgraded = errors.New("exclusive attachments and takeovers need every node and controller " +
-		"to run this release: finish the upgrade, or attach with --shared")
 )
 
 // AttachOptions configures AttachDevice. The zero value attaches exclusively.
@@ -77,9 +74,6 @@ func (c *Client) AttachDevice(ctx context.Context, name string, options AttachOp
 	// After `aborted`, another client's change has come first.
 	for connect.CodeOf(err) == connect.CodeAborted && time.Now().Before(deadline) {
 		attached, err = c.addAttachment(ctx, name, options, deadline)
-	}
-	if errors.Is(err, errNotUpgraded) && options.IsShared && !options.IsTakeover {
-		return c.openDevice(ctx, name, attachment{isForwarding: options.IsForwarding})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("attach volume %q: %w", name, err)
@@ -145,9 +139,6 @@ func createFencedError(volume *epochvolv1.Volume) error {
 }
 
 func createAttachRequest(volume *epochvolv1.Volume, options AttachOptions) (*epochvolv1.AttachmentChange, error) {
-	if volume.AttachmentVersion == nil {
-		return nil, errNotUpgraded
-	}
 	own, err := createAttachment(options)
 	if err != nil {
 		return nil, err

@@ -94,9 +94,7 @@ func TestResumptionIsRefusedAfterTakeoverOnSameHost(t *testing.T) {
 
 func TestSharedAttachmentFromBeforeUpgradeIsResumed(t *testing.T) {
 	f, _ := startAttachmentFixture(t)
-	f.controller.EditVolume("db", func(volume *epochvolv1.Volume) { volume.AttachmentVersion = nil })
-	unrecorded := f.attachAndSuspend(t, AttachOptions{IsShared: true})
-	f.controller.EditVolume("db", func(volume *epochvolv1.Volume) { volume.AttachmentVersion = new(uint64) })
+	unrecorded := AttachOptions{IsShared: true, IsResuming: true, ResumedID: unrecordedAttachmentID}
 	f.attachAndSuspend(t, f.attachAndSuspend(t, unrecorded))
 	f.attachAndSuspend(t, AttachOptions{IsTakeover: true})
 	_, err := f.client.AttachDevice(t.Context(), "db", unrecorded)

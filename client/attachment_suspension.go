@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -90,9 +89,6 @@ func (c *Client) ReleaseSuspendedAttachments(name string, options AttachOptions)
 	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 	defer cancel()
 	err = c.releaseSelected(ctx, name, func(volume *epochvolv1.Volume) ([]*epochvolv1.Attachment, error) {
-		if volume.AttachmentVersion == nil {
-			return nil, errNotUpgraded
-		}
 		keepHostName(volume, own, options.ResumedID)
 		abandoned, err := listAbandoned(volume, own)
 		if listed := findLineage(volume, options.ResumedID); err == nil && listed != nil && !slices.Contains(abandoned, listed) {
@@ -100,8 +96,5 @@ func (c *Client) ReleaseSuspendedAttachments(name string, options AttachOptions)
 		}
 		return slices.DeleteFunc(abandoned, isKept), err
 	})
-	if errors.Is(err, errNotUpgraded) {
-		return nil // The cluster records no attachment yet.
-	}
 	return convertReleaseError(name, err)
 }

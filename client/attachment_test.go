@@ -8,19 +8,6 @@ import (
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
 )
 
-func TestOnlySharedAttachmentWorksBeforeUpgrade(t *testing.T) {
-	f := startDeviceFixture(t)
-	f.controller.EditVolume("db", func(volume *epochvolv1.Volume) { volume.AttachmentVersion = nil })
-	for _, options := range []AttachOptions{{}, {IsShared: true, IsTakeover: true}} {
-		if _, err := f.client.AttachDevice(t.Context(), "db", options); !errors.Is(err, errNotUpgraded) {
-			t.Errorf("AttachDevice with %+v returned %v, expected errNotUpgraded", options, err)
-		}
-	}
-	device, err := f.client.AttachDevice(t.Context(), "db", AttachOptions{IsShared: true})
-	nbdtest.RequireSuccess(t, err)
-	nbdtest.RequireSuccess(t, device.Close())
-}
-
 // An owner that is cut off neither answers nor disconnects the old holder.
 func TestNewerListingFencesDevice(t *testing.T) {
 	f := startDeviceFixture(t)

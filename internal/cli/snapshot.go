@@ -42,8 +42,7 @@ func newSnapshotCreateCommand(app *application) *cobra.Command {
 			snapshots, err = admin.WaitUntilSnapshotReady(ctx, target, name, reportProgress)
 			return err
 		})
-		// A controller of format version 2 returns no ID.
-		isReplaced := err == nil && created.GetId() != 0 && snapshots[0].GetId() != created.GetId()
+		isReplaced := err == nil && snapshots[0].GetId() != created.GetId()
 		if isReplaced || connect.CodeOf(err) == connect.CodeNotFound {
 			return fmt.Errorf("snapshot %s of %s was removed before it was ready, by a deletion or by a failover "+
 				"that may have lost writes; see `epochvol failover list`", name, target)

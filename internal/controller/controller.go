@@ -83,6 +83,10 @@ func RunController(ctx context.Context, options Options) error {
 		return fmt.Errorf("open data directory: %w", err)
 	}
 	defer directoryLock.Close()
+	c.nodeClient = newNodeClient(c.Cluster, c.network)
+	if err := c.checkUpgradePath(ctx, quorum.ReadStoredFormatVersion(settings.DataDirectory)); err != nil {
+		return err
+	}
 	apiListener, err := c.network.OpenListener(settings.APIAddress, settings.ListenHost,
 		security.RoleController, security.RoleAdministrator, security.RoleTenant, security.RoleMonitor)
 	if err != nil {
@@ -100,10 +104,7 @@ func RunController(ctx context.Context, options Options) error {
 		Cluster: c.Cluster, Name: c.Name, Bootstrap: c.Bootstrap, Logger: c.Logger, Listener: quorumListener,
 		Registerer: registry,
 		// A failed call discards its client's idle connections, so the two services share none.
-		NewPeerClient: func(peer *wire.ControllerAddress) wireconnect.QuorumServiceClient {
-			httpClient := c.network.NewHTTPClient(security.GetControllerIdentity(peer.Name), peer.Region)
-			return wireconnect.NewQuorumServiceClient(httpClient, c.network.GetURL(peer.ApiAddress), newClientOptions())
-		},
+		NewPeerClient: c.newPeerClient,
 	}
 	if files, usesTLS := c.network.GetQuorumTLSFiles(); usesTLS {
 		memberOptions.PeerTLS = &quorum.PeerTLS{Credentials: c.network.GetCredentials(), Files: files}
@@ -118,7 +119,6 @@ func RunController(ctx context.Context, options Options) error {
 	if c.member, err = quorum.NewMember(memberOptions); err != nil {
 		return err
 	}
-	c.nodeClient = newNodeClient(c.Cluster, c.network)
 	c.router = newRouter(c.Cluster, settings.Region, c.nodeClient, c.member.IsPeerReachable, c.Logger)
 	c.metrics = newMetrics(c, registry)
 
@@ -132,6 +132,9 @@ func RunController(ctx context.Context, options Options) error {
 	group.Go(func() error { return c.network.ServeHTTP(apiContext, apiListener, c.newHandler(registry)) })
 	group.Go(func() error {
 		for leadership := c.member.WaitForLeadership(ctx); leadership != nil; leadership = c.member.WaitForLeadership(ctx) {
+			if err := c.checkUpgradePath(ctx, c.member.ReadFormatVersion(ctx)); err != nil {
+				return err
+			}
 			c.runTerm(leadership)
 		}
 		return nil
@@ -139,6 +142,11 @@ func RunController(ctx context.Context, options Options) error {
 	err = group.Wait()
 	c.Logger.Info("controller stopped")
 	return err
+}
+
+func (c *controller) newPeerClient(peer *wire.ControllerAddress) wireconnect.QuorumServiceClient {
+	httpClient := c.network.NewHTTPClient(security.GetControllerIdentity(peer.Name), peer.Region)
+	return wireconnect.NewQuorumServiceClient(httpClient, c.network.GetURL(peer.ApiAddress), newClientOptions())
 }
 
 func (c *controller) newHandler(registry *prometheus.Registry) http.Handler {

@@ -82,9 +82,6 @@ func (c *Coordinator) UpdateAttachments(
 		return nil, createError(connect.CodeInvalidArgument,
 			"the request has %d changes: it must have 1 to %d", changeCount, maxRequestNameCount)
 	}
-	if err := c.checkUpgraded("attachments"); err != nil {
-		return nil, err
-	}
 	pendingCount := c.attachmentQueue.tenantCounts[request.Tenant]
 	if request.Tenant != "" && pendingCount+changeCount > maxTenantAttachmentCount {
 		return nil, createError(connect.CodeUnavailable,

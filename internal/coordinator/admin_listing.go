@@ -110,10 +110,8 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 	described.IsUpdatePending = record.PendingUpdateVersion != 0
 	described.MirrorBackfill = addBackfill(nil, status.GetMirrorBackfill())
 	described.UsedBytes, described.CorruptBlockCount = g.getUsedBytes(volume), status.GetDamage().GetBlockCount()
-	if !c.isUpgrading() {
-		described.Attachments = convertAttachments(volume.Attachments)
-		described.AttachmentVersion = new(volume.AttachmentVersion)
-	}
+	described.Attachments = convertAttachments(volume.Attachments)
+	described.AttachmentVersion = new(volume.AttachmentVersion)
 	if volume.IsDeleting() {
 		described.IsServing, described.BlockedReason = false, describeFence(g, "deletion")
 	}

@@ -195,9 +195,6 @@ func createIncompleteReplicaError(n *node) error {
 }
 
 func (c *Coordinator) formatSnapshotURI(record *wire.GroupRecord, volume *wire.VolumeRecord, snapshot *wire.SnapshotRecord) string {
-	exportName := volume.GetSnapshotExportName(snapshot.Name)
-	if c.hasFormatVersion(3) { // A node of an earlier release knows only the plain name.
-		exportName = wire.QualifySnapshotName(exportName, snapshot.RequestId)
-	}
+	exportName := wire.QualifySnapshotName(volume.GetSnapshotExportName(snapshot.Name), snapshot.RequestId)
 	return c.formatURI(record.Owner.Node, exportName)
 }

@@ -42,15 +42,6 @@ func validateLimits(request limitRequest) error {
 	return nil
 }
 
-// checkUpgraded refuses a feature that a process of an earlier release would ignore.
-func (c *Coordinator) checkUpgraded(feature string) error {
-	if !c.isUpgrading() {
-		return nil
-	}
-	return createError(connect.CodeFailedPrecondition,
-		"%s need format version 2: finish the upgrade that `epochvol status` describes", feature)
-}
-
 func (c *Coordinator) findTenant(name string) (*wire.TenantRecord, error) {
 	if record := c.tenants[name].record; record != nil {
 		return record, nil
@@ -62,7 +53,7 @@ func (c *Coordinator) findTenant(name string) (*wire.TenantRecord, error) {
 func (c *Coordinator) CreateTenant(
 	task *eventloop.Task, request *epochvolv1.CreateTenantRequest,
 ) (*epochvolv1.CreateTenantResponse, error) {
-	err := cmp.Or(validateName("tenant", request.Name), validateLimits(request), c.checkUpgraded("tenants"))
+	err := cmp.Or(validateName("tenant", request.Name), validateLimits(request))
 	if err != nil {
 		return nil, err
 	}

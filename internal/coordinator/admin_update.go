@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
-
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
@@ -30,7 +28,7 @@ func validateUpdateRequest(request *epochvolv1.UpdateVolumeRequest) error {
 func (c *Coordinator) UpdateVolume(
 	task *eventloop.Task, request *epochvolv1.UpdateVolumeRequest,
 ) (*epochvolv1.UpdateVolumeResponse, error) {
-	if err := cmp.Or(validateUpdateRequest(request), c.checkUpgraded("volume updates")); err != nil {
+	if err := validateUpdateRequest(request); err != nil {
 		return nil, err
 	}
 	plan := func() (provisioningPlan, error) { return c.planUpdate(request) }

@@ -96,10 +96,6 @@ func (c *Coordinator) CreateVolumes(task *eventloop.Task, request *epochvolv1.Cr
 	if request.RequestId == 0 {
 		request.RequestId = c.generateID()
 	}
-	hasLimits := request.MaxIops != nil || request.MaxBandwidthBytes != nil
-	if err := c.checkUpgraded("limits"); err != nil && hasLimits {
-		return nil, err
-	}
 	plan := func() (provisioningPlan, error) { return c.planCreations(request) }
 	if err := c.applyProvisioning(task, request, request.Tenant, plan); err != nil {
 		return nil, err

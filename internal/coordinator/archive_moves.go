@@ -68,10 +68,7 @@ func (c *Coordinator) findArchiveSource(report *wire.FailoverReport, now time.Du
 
 // findMovableReport returns a report of record whose lost writes need another copy and have a source, or nil.
 func (c *Coordinator) findMovableReport(record *wire.GroupRecord, now time.Duration) *wire.FailoverReport {
-	requiredCount := 1
-	if c.hasFormatVersion(3) {
-		requiredCount = 2
-	}
+	const requiredCount = 2
 	for _, report := range slices.Backward(record.Reports) {
 		if len(c.listStayingArchiveNodes(report)) < requiredCount && c.findArchiveSource(report, now) != nil {
 			return report
@@ -84,7 +81,7 @@ func (c *Coordinator) findMovableReport(record *wire.GroupRecord, now time.Durat
 // It prefers a region without a holder.
 func (c *Coordinator) chooseArchiveDestination(g *group, now time.Duration) (destination *node) {
 	report := c.findMovableReport(g.record, now)
-	if c.isUpgrading() || report == nil {
+	if report == nil {
 		return nil
 	}
 	holders, source := c.listStayingArchiveNodes(report), c.findArchiveSource(report, now)
@@ -106,7 +103,7 @@ func (c *Coordinator) chooseArchiveDestination(g *group, now time.Duration) (des
 // addArchiveHolder records a new copy in place of an absent or lost one, and otherwise of a leaving one.
 func (c *Coordinator) addArchiveHolder(report *wire.FailoverReport, holder *wire.Member) {
 	first, second := c.findStore(report.FindArchiveHolder()), c.findStore(report.ArchiveBackup)
-	if !c.hasFormatVersion(3) || first == nil || second != nil && c.isArchiveNodeLeaving(first) {
+	if first == nil || second != nil && c.isArchiveNodeLeaving(first) {
 		report.ArchiveHolder = holder
 	} else {
 		report.ArchiveBackup, report.IsBackupPending = holder, false

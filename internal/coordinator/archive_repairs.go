@@ -15,9 +15,6 @@ import (
 
 // keepAbsentHolders precedes addArchiveHolder. It adds the stores that a copy has not asked.
 func (c *Coordinator) keepAbsentHolders(report *wire.FailoverReport, askedNames []string) {
-	if !c.hasFormatVersion(3) {
-		return
-	}
 	for _, n := range c.listArchiveStores(report) {
 		if slices.Contains(askedNames, n.record.Name) {
 			continue

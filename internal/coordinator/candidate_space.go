@@ -12,9 +12,6 @@ import (
 // The coordinator orders the attempts. Even a full standby is first: its fetch may free space, and as the only
 // follower of a promoted witness it would take no write.
 
-// spaceRefusalFormatVersion is the first version whose nodes refuse a fetch.
-const spaceRefusalFormatVersion = 3
-
 // spaceRefusals holds, by node name, when a fetch of the group's epoch last failed for lack of space.
 type spaceRefusals map[string]time.Duration
 
@@ -48,10 +45,7 @@ func (c *Coordinator) getRefusalTime(r *recovery, replica *sealedReplica) time.D
 
 // hasSpaceToFetch reports whether nothing suggests that replica lacks space as the candidate of r.
 func (c *Coordinator) hasSpaceToFetch(r *recovery, replica *sealedReplica) bool {
-	n := c.findStore(replica.member)
-	isAssumedFull := n != nil && n.status.GetIsFull() && n.status.MaxFormatVersion < spaceRefusalFormatVersion
-	isFull := isAssumedFull || c.getRefusalTime(r, replica) > 0
-	return !isFull || replica.getCompleteEnd() >= r.choice.fork
+	return c.getRefusalTime(r, replica) == 0 || replica.getCompleteEnd() >= r.choice.fork
 }
 
 // isBetterCandidate prefers the older refusal, then a node with space, and then the replica that has less to fetch.

@@ -28,7 +28,7 @@ func (c *Coordinator) planDetection(g *group, cause recoveryCause, now time.Dura
 	switch {
 	case cause != causeNone && cause != causeRestart:
 		g.detection = c.getDetection(g)
-		if g.record.Detection != nil || g.blockedReason == "" || c.isUpgrading() {
+		if g.record.Detection != nil || g.blockedReason == "" {
 			return nil
 		}
 	case c.getStatus(g, now).GetIsServing():

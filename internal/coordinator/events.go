@@ -19,7 +19,7 @@ const maxEventTextBytes = 4 << 10
 
 // GetEventLog returns the log, and the ID of the quorum to which its cursors refer.
 func (c *Coordinator) GetEventLog() (log *eventlog.Log, quorumID uint64, err error) {
-	return c.eventLog, c.cluster.GetQuorumId(), c.checkHistoryReady()
+	return c.eventLog, c.cluster.GetQuorumId(), c.checkReady()
 }
 
 // SetCaller names the sender of request for its administration event, until the result is called.
@@ -44,7 +44,7 @@ func (c *Coordinator) encodeVolumeEvent(
 func (c *Coordinator) addEvents(
 	transaction quorum.Transaction, events ...*wire.StoredEvent,
 ) quorum.Transaction {
-	if len(events) == 0 || c.isUpgrading() {
+	if len(events) == 0 {
 		return transaction
 	}
 	c.eventRecordCount++

@@ -26,7 +26,7 @@ func (c *Coordinator) isStandbyBlockingPromotion(
 // recordRetainedEnd tells later owners, which cannot hear a suspended standby, what it holds.
 // An optional copy does not count, since its node may evict it.
 func (c *Coordinator) recordRetainedEnd(follower *wire.Follower, status *wire.GroupStatus) {
-	if follower.Number == status.StandbyNumber && follower.ReplacedNode == "" && c.hasFormatVersion(3) {
+	if follower.Number == status.StandbyNumber && follower.ReplacedNode == "" {
 		follower.RetainedEnd = status.AbsentStandbyEnd
 	}
 }

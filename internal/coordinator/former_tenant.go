@@ -17,8 +17,7 @@ func markTenantChange(next *wire.GroupRecord) {
 // planFormerTenantSequence requires a status of the record's version, whose tenant the owner serves.
 func planFormerTenantSequence(edit *recordEdit, status *wire.GroupStatus) {
 	if edit.record.LastFormerTenantSequence == wire.UnknownSequence && status.IsServing {
-		// A node of format version 2 reports only Acknowledged.
-		edit.editRecord().LastFormerTenantSequence = max(status.Appended, status.Acknowledged)
+		edit.editRecord().LastFormerTenantSequence = status.Appended
 	}
 }
 
@@ -55,7 +54,7 @@ func (c *Coordinator) findReportTenant(record *wire.GroupRecord, report *wire.Fa
 
 // planReportTenant completes a report from before format version 3, while the events about it are still stored.
 func (c *Coordinator) planReportTenant(edit *recordEdit, index int) {
-	if edit.record.Reports[index].Tenant == nil && c.hasFormatVersion(3) {
+	if edit.record.Reports[index].Tenant == nil {
 		next := edit.editRecord().Reports[index]
 		next.HasFormerTenantWrites = next.HasFormerTenantWrites || c.mayHaveFormerTenantWrites(edit.record, next)
 		next.Tenant = new(c.findReportTenant(edit.record, next))

@@ -73,10 +73,6 @@ func (c *Coordinator) planSuccessor(g *group, edit *recordEdit, p *placementBatc
 	if !isNeeded || c.getGroupLoad(g).MeasuredCount == 0 || c.isReadyToMove(g, p.now) {
 		return
 	}
-	if c.isUpgrading() {
-		g.blockedReason = "a new owner waits until every controller and node is upgraded"
-		return
-	}
 	n := c.nodes[p.FindSuccessor(edit.record, owner.record.IsDraining || owner.isSlow())]
 	if n == nil && !p.hasAvailableNode(owner.region, edit.record) {
 		g.blockedReason = fmt.Sprintf("a new owner waits, because region %s has no other node "+

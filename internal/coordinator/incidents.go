@@ -60,7 +60,7 @@ func (c *Coordinator) assignIncident(g *group, report *wire.FailoverReport) uint
 	cause, owner := recoveryCause(report.Reason), report.OldOwner
 	c.copyChangedReports()
 	switch {
-	case cause.isPlanned() || c.isUpgrading():
+	case cause.isPlanned():
 	case c.regions[owner.Region].isFailed():
 		return c.openIncident(causeRegionLoss, owner.Region, "").Id
 	case cause != causePromote:
@@ -181,7 +181,7 @@ func (c *Coordinator) copyLoss(entry *wire.IncidentGroup, g *group, report *wire
 func (c *Coordinator) ListIncidents(
 	_ *eventloop.Task, request *epochvolv1.ListIncidentsRequest,
 ) (*epochvolv1.ListIncidentsResponse, error) {
-	if err := c.checkHistoryReady(); err != nil {
+	if err := c.checkReady(); err != nil {
 		return nil, err
 	}
 	c.updateIncidents(c.getTime())

@@ -33,7 +33,7 @@ func (c *Coordinator) planInterimStandby(g *group, status *wire.GroupStatus, edi
 		edit.addFollower(successor, role)
 		return
 	}
-	if !c.hasFormatVersion(3) || !c.expectsLargeBacklog(g, absent) {
+	if !c.expectsLargeBacklog(g, absent) {
 		return
 	}
 	if n := c.nodes[p.FindCopyNode(p.createRequest(owner, absent.region, role, edit.record))]; n != nil && canReuseCopy(edit.record, n, p) {

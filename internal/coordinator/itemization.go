@@ -93,7 +93,7 @@ func (c *Coordinator) completeReports(task *eventloop.Task, n *node, groups []*g
 		for index, report := range queriedReports {
 			if err == nil && index < len(response.Archives) && response.Archives[index].IsReady {
 				applyArchive(report, response.Archives[index])
-				report.IsBackupPending = report.LostWriteCount > 0 && c.hasFormatVersion(3)
+				report.IsBackupPending = report.LostWriteCount > 0
 			}
 		}
 	}

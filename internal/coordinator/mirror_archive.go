@@ -162,9 +162,6 @@ func applyMirrorArchive(report *wire.FailoverReport, archive *wire.ArchivePage) 
 // keepMirrorWrites makes the mirror of the old epoch keep the writes that only it may have besides
 // one other node. next begins the new epoch.
 func (c *Coordinator) keepMirrorWrites(r *recovery, next *wire.GroupRecord) {
-	if !c.hasFormatVersion(3) {
-		return
-	}
 	mirror := r.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
 	if r.report.IsLossPossible {
 		r.report.FallbackMirrors = listUncountedMirrorCopies(r.record)

@@ -47,7 +47,7 @@ func (c *Coordinator) reserveMirrorSpace(n *node, record *wire.GroupRecord, now 
 		}
 	}
 	owner := c.nodes[record.Owner.Node]
-	if c.isUpgrading() || !n.isUp(now) || isLeaving(record, n) || !c.fleet.PermitsMirror(owner.record, n.record) {
+	if !n.isUp(now) || isLeaving(record, n) || !c.fleet.PermitsMirror(owner.record, n.record) {
 		return false
 	}
 	assignedBytes := c.sumMirrorCopyBytes(n, now)

@@ -106,7 +106,7 @@ func (c *Coordinator) updateHealth(n *node, now time.Duration) {
 	}
 	isAllowed := verdict == health.Healthy || health.CanAddSlowNode(slowCount, len(n.region.nodes))
 	isSaturated := h.tracker.TakeSaturation()
-	if !isAllowed || h.isCommitting || c.isUpgrading() {
+	if !isAllowed || h.isCommitting {
 		return
 	}
 	// A node's own traffic can cause these three. The rule for disks already allows for it.

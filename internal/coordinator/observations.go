@@ -24,15 +24,9 @@ const (
 	maxObservationCount = 400
 )
 
-// checkHistoryReady refuses to list events and incidents during an upgrade. A controller of the
-// earlier release could still become active, and its failovers would be missing.
-func (c *Coordinator) checkHistoryReady() error {
-	return cmp.Or(c.checkReady(), c.checkUpgraded("events and incidents"))
-}
-
 func (c *Coordinator) runObserver(task *eventloop.Task) {
 	for {
-		if c.checkHistoryReady() == nil {
+		if c.checkReady() == nil {
 			c.recordObservations(task)
 		}
 		task.SleepFor(observationInterval)

@@ -45,8 +45,10 @@ func (c *Coordinator) runPlanner(task *eventloop.Task) {
 			c.observationStart = c.getTime() // No node counts as up meanwhile, which is not its downtime.
 		case c.cluster == nil:
 			c.initializeQuorum(task)
+		case c.needsConversion():
+			c.convertRecords(task)
 		case !c.hasFormatVersion(wire.FormatVersion) && len(c.listOutdatedProcesses(now)) == 0:
-			c.raiseFormatVersion(task)
+			c.commitFormatVersion(task, wire.FormatVersion)
 		default:
 			c.planChanges(maxPlanGroupCount)
 		}

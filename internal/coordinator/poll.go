@@ -143,7 +143,7 @@ func (c *Coordinator) hasChangesFor(n *node) bool {
 
 // needsFormatRaise reports whether the next assignment gives n the cluster's format version.
 func (c *Coordinator) needsFormatRaise(n *node) bool {
-	return n.status.HasEarlierFormat && c.hasFormatVersion(n.status.MaxFormatVersion)
+	return n.getFormatVersion() < min(c.getFormatVersion(), n.status.MaxFormatVersion)
 }
 
 func (c *Coordinator) createPollRequest(n *node, wasAnswered bool, now time.Duration) *wire.SynchronizeRequest {
@@ -229,8 +229,9 @@ func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
 		return nil
 	}
 	assignment := &wire.Assignment{QuorumId: c.cluster.QuorumId, QuorumGeneration: c.cluster.QuorumGeneration, Revision: c.revision, TermId: c.findTermID(c.revision)}
-	// A controller of an earlier format version deletes a group without a tombstone, also while a node is removed.
-	mayLackTombstones := !c.hasFormatVersion(3) || c.needsFormatRaise(n) && n.status.QuorumId == c.cluster.QuorumId
+	// Before format version 3, a deletion left no tombstone, and a rebuild kept those of restored groups.
+	hasUnreliableTombstones := n.getFormatVersion() < 3
+	mayLackTombstones := hasUnreliableTombstones && n.status.QuorumId == c.cluster.QuorumId
 	assignment.KeepsUnlistedGroups, assignment.AreDeletionsApplied = !mayLackTombstones, c.areDeletionsApplied()
 	ids := maps.Keys(n.groups)
 	if n.status.QuorumId == c.cluster.QuorumId && n.status.Revision >= c.snapshotRevision {
@@ -246,7 +247,7 @@ func (c *Coordinator) createAssignment(n *node) *wire.Assignment {
 	if n.status.QuorumId == 0 {
 		// The store that this one replaces may have had its region's only tombstone of a group.
 		assignment.DeletedGroupIds = slices.Sorted(maps.Keys(c.deletions.recordCounts))
-	} else if n.status.QuorumId != c.cluster.QuorumId || c.needsFormatRaise(n) {
+	} else if n.status.QuorumId != c.cluster.QuorumId || hasUnreliableTombstones {
 		assignment.ExistingGroupIds = slices.Sorted(maps.Keys(c.groups))
 	}
 	if assignment.BaseRevision < c.directoryRevision {

@@ -42,7 +42,7 @@ func (n *node) isStarting() bool {
 // createRegistration returns the identity for a process that has just started. An empty or old disk
 // gets a new store ID, so that no record counts it until it has caught up as a new follower.
 func (c *Coordinator) createRegistration(n *node) *wire.Registration {
-	if !n.isStarting() || n.isIdentityValid() || c.checkQuorum() != nil || c.isProbingNodes() {
+	if !n.isStarting() || n.isIdentityValid() || c.checkQuorum() != nil || c.isProbingNodes() || c.needsConversion() {
 		return nil
 	}
 	storeID := n.status.Found.GetStoreId()

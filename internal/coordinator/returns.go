@@ -43,7 +43,7 @@ func (n *node) isBackFromPlannedRestart() bool {
 func (c *Coordinator) noteDisplacement(r *recovery, next *wire.GroupRecord, now time.Duration) {
 	previous := r.record.Owner
 	switch {
-	case next.Owner.Node == previous.Node, c.isUpgrading():
+	case next.Owner.Node == previous.Node:
 	case next.Owner.Region != previous.Region:
 		if next.ReturnRegion == next.Owner.Region {
 			next.ReturnRegion = ""

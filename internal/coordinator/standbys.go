@@ -119,7 +119,7 @@ func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *record
 		return
 	}
 	isOptional := isOverdue && status.Protection == wire.Protection_PROTECTION_DEGRADED && c.isAway(edit.record, standby, p)
-	if isOptional && !c.isUpgrading() {
+	if isOptional {
 		edit.record.FindFollower(n.record.Name).ReplacedNode = standby.Member.Node
 	}
 	if standby != nil {

@@ -31,7 +31,7 @@ func (c *Coordinator) canStop(n *node, now time.Duration) bool {
 	if !n.isStopping() {
 		return false
 	}
-	if !n.isUp(now) || c.checkQuorum() != nil || c.isUpgrading() {
+	if !n.isUp(now) || c.checkQuorum() != nil {
 		return true
 	}
 	for _, g := range n.groups {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -14,23 +15,49 @@ import (
 )
 
 // A cluster keeps its format version until every process supports wire.FormatVersion, since any
-// controller can become the leader. Version 1 excludes what its processes would misread or leave
-// outdated: mirrors that hold a copy or are uncounted, optional standbys, moved lists of lost writes,
-// slow and stopping nodes, stored detections and automatic returns. Once the version has risen, an
-// earlier controller refuses the records and an earlier node refuses every request.
+// controller can become the leader. Once the version has risen, an earlier controller refuses the
+// records and an earlier node refuses every request.
+//
+// Records below wire.MinLiveFormatVersion come from a cluster that was stopped for its upgrade.
+// They get that version at once, also while a region is down.
 
 // maxListedProcessCount bounds the names in the warning about an upgrade.
 const maxListedProcessCount = 10
 
 func (c *Coordinator) getFormatVersion() uint32 {
-	return cmp.Or(c.cluster.GetFormatVersion(), wire.FormatVersion)
+	return max(cmp.Or(c.cluster.GetFormatVersion(), wire.FormatVersion), wire.MinLiveFormatVersion)
 }
 
 // hasFormatVersion reports whether every process supports what version has introduced.
 func (c *Coordinator) hasFormatVersion(version uint32) bool { return c.getFormatVersion() >= version }
 
-// isUpgrading reports whether the records must stay valid for a process of format version 1.
-func (c *Coordinator) isUpgrading() bool { return !c.hasFormatVersion(2) }
+// needsConversion reports whether the records are those of a release that cannot run beside this one.
+func (c *Coordinator) needsConversion() bool {
+	return c.cluster != nil && c.cluster.FormatVersion < wire.MinLiveFormatVersion
+}
+
+// convertRecords first ends every node's incarnation. A process of the earlier release that still runs
+// behind a partition then gets no session with an upgraded node.
+func (c *Coordinator) convertRecords(task *eventloop.Task) {
+	var transactions []quorum.Transaction
+	for _, n := range c.nodeList {
+		next := proto.CloneOf(n.record)
+		next.MinIncarnation = max(next.MinIncarnation, next.Incarnation+1)
+		transactions = append(transactions, createPut(quorum.TableNodes.GetKey(next.Name), n.revision, next))
+	}
+	if errors.Join(c.commitTransactions(task, transactions...)...) == nil {
+		c.commitFormatVersion(task, wire.MinLiveFormatVersion)
+	}
+}
+
+// getFormatVersion returns the version of the last assignment that n has applied. A node of version 3
+// only reports whether that is lower.
+func (n *node) getFormatVersion() uint32 {
+	if n.status.HasEarlierFormat {
+		return wire.MinFormatVersion
+	}
+	return cmp.Or(n.status.FormatVersion, wire.MinLiveFormatVersion)
+}
 
 // listOutdatedProcesses returns the processes that are not known to support wire.FormatVersion.
 // A node that has never registered has no role, and is omitted.
@@ -39,8 +66,7 @@ func (c *Coordinator) listOutdatedProcesses(now time.Duration) (names []string) 
 		names = c.options.ListOutdatedControllers()
 	}
 	for _, n := range c.nodeList {
-		// The node must first remove the groups that an earlier controller deleted without a tombstone.
-		isUpgraded := n.hasReplied(now) && n.status.MaxFormatVersion >= wire.FormatVersion && c.hasApplied(n, c.snapshotRevision)
+		isUpgraded := n.hasReplied(now) && n.status.MaxFormatVersion >= wire.FormatVersion
 		if n.record.StoreId != 0 && !isUpgraded {
 			names = append(names, n.record.Name)
 		}
@@ -48,13 +74,13 @@ func (c *Coordinator) listOutdatedProcesses(now time.Duration) (names []string) 
 	return names
 }
 
-func (c *Coordinator) raiseFormatVersion(task *eventloop.Task) {
+func (c *Coordinator) commitFormatVersion(task *eventloop.Task, version uint32) {
 	// The term is in the same record, so it is committed before the copy is made.
 	if c.commitTerm(task) != nil {
 		return
 	}
 	next := proto.CloneOf(c.cluster)
-	next.FormatVersion = wire.FormatVersion
+	next.FormatVersion = version
 	if c.commitTransactions(task, createPut(quorum.TableCluster.GetKey(""), c.clusterRevision, next))[0] == nil {
 		c.logger.Info("raised the cluster's format version", "format_version", next.FormatVersion)
 	}
@@ -68,14 +94,5 @@ func (c *Coordinator) listUpgradeWarnings(now time.Duration) []string {
 	warning := fmt.Sprintf(
 		"the upgrade to format version %d waits for processes that run an earlier release or are down: %d, including %s",
 		wire.FormatVersion, len(names), strings.Join(names[:min(len(names), maxListedProcessCount)], ", "))
-	if c.isUpgrading() {
-		warning += ". Until then no mirror gets a full copy, and no drain moves an owner"
-	}
-	warnings := []string{warning}
-	for _, n := range c.nodeList {
-		if text := describeOutdatedStandby(n); text != "" {
-			warnings = append(warnings, text)
-		}
-	}
-	return warnings
+	return []string{warning}
 }

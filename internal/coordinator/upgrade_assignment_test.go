@@ -15,12 +15,15 @@ func TestAssignmentThatRaisesFormatSettlesEarlierDeletions(t *testing.T) {
 	for _, test := range []struct {
 		hasEarlierFormat, isOfOtherQuorum, keepsUnlistedGroups bool
 		existingCount                                          int
+		formatVersion                                          uint32
 	}{
 		{keepsUnlistedGroups: true},
+		{formatVersion: 3, keepsUnlistedGroups: true},
 		{hasEarlierFormat: true, existingCount: 1},
 		{hasEarlierFormat: true, isOfOtherQuorum: true, keepsUnlistedGroups: true, existingCount: 1},
 	} {
 		n.status = &wire.NodeStatus{ProcessId: n.record.ProcessId, QuorumId: c.cluster.QuorumId, HasEarlierFormat: test.hasEarlierFormat}
+		n.status.FormatVersion, n.status.MaxFormatVersion = test.formatVersion, wire.FormatVersion
 		if test.isOfOtherQuorum {
 			n.status.QuorumId++
 		}

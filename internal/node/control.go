@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"time"
@@ -17,6 +18,11 @@ import (
 
 // probeTimeout bounds the wait of a health check, a scrape or a peer's handshake for the loop.
 const probeTimeout = 2 * time.Second
+
+func (p *process) openControlListener() (net.Listener, error) {
+	return p.network.OpenListener(p.settings.ControlAddress, p.settings.ListenHost,
+		security.RoleController, security.RoleAdministrator, security.RoleNode, security.RoleMonitor)
+}
 
 // newControlHandler serves the control address. Health needs no role beyond the listener's.
 func (i *instance) newControlHandler() http.Handler {

@@ -57,8 +57,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		return err
 	}
 	defer peerListener.Close()
-	controlListener, err := p.network.OpenListener(settings.ControlAddress, settings.ListenHost,
-		security.RoleController, security.RoleAdministrator, security.RoleNode, security.RoleMonitor)
+	controlListener, err := p.openControlListener()
 	if err != nil {
 		return err
 	}

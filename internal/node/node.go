@@ -62,6 +62,9 @@ func RunNode(ctx context.Context, options Options) error {
 		return err
 	}
 	defer p.directory.Close()
+	if err := p.waitUntilStoreMayOpen(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
 	p.slowdown = slowdown.StartInjector(ctx, p.Cluster, p.Name)
 
 	for {

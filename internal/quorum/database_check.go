@@ -26,6 +26,8 @@ type databaseSummary struct {
 	voterNames   []string
 	digest       revisionDigest
 	storedDigest []byte
+	// recordFormatVersion is that of the cluster's record, or 0.
+	recordFormatVersion uint32
 }
 
 // checkDatabase returns an error unless etcd can start from the database and a log that begins
@@ -99,6 +101,7 @@ func (s *databaseSummary) scanBucket(name []byte, bucket *bbolt.Bucket) error {
 func (s *databaseSummary) decodeEntry(bucketName, key, value []byte) error {
 	switch {
 	case bytes.Equal(bucketName, schema.Key.Name()):
+		s.recordFormatVersion = max(s.recordFormatVersion, decodeEntryFormatVersion(value))
 		return s.digest.addEntry(key, value)
 	case bytes.Equal(bucketName, schema.Meta.Name()) && bytes.Equal(key, storedDigestKey):
 		s.storedDigest = bytes.Clone(value)

@@ -73,6 +73,8 @@ func (e *Engine) checkRequest(request *wire.NodeRequest) error {
 		return fmt.Errorf("the request has format version %d, and node %s speaks version %d", request.FormatVersion, e.options.NodeName, wire.FormatVersion)
 	case request.ClusterId != e.options.ClusterID || request.NodeName != e.options.NodeName:
 		return fmt.Errorf("this is node %q of cluster %q, not node %q of cluster %q", e.options.NodeName, e.options.ClusterID, request.NodeName, request.ClusterId)
+	case request.FormatVersion < wire.MinLiveFormatVersion:
+		return wire.NewUpgradePathError(fmt.Sprintf("the controller uses format version %d", request.FormatVersion))
 	case request.GetDump() != nil && request.FormatVersion < e.identity.FormatVersion:
 		return fmt.Errorf("the records of node %s have format version %d, and the controller reads version %d",
 			e.options.NodeName, e.identity.FormatVersion, request.FormatVersion)

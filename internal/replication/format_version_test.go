@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/epochvol/epochvol/internal/wire"
@@ -40,5 +41,35 @@ func TestUpgradeVoidsTombstoneOfExistingGroup(t *testing.T) {
 	pollEngine(e, &wire.Assignment{QuorumId: 1, BaseRevision: 1, Revision: 2, ExistingGroupIds: []uint64{1}})
 	if actual := e.identity.DeletedGroupIds; !slices.Equal(actual, []uint64{2}) {
 		t.Errorf("the tombstones are %v, expected [2]", actual)
+	}
+}
+
+func TestRequestOfUnsupportedReleaseNamesUpgradePath(t *testing.T) {
+	e := startEngineOfVersion2(t)
+	var response *wire.NodeResponse
+	e.HandleRequest(&wire.NodeRequest{
+		FormatVersion: wire.MinLiveFormatVersion - 1, NodeName: e.options.NodeName,
+		Kind: &wire.NodeRequest_Synchronize{Synchronize: &wire.SynchronizeRequest{}},
+	}, func(result *wire.NodeResponse) { response = result })
+	if !strings.Contains(response.GetError(), "rolling upgrade to 91abe14") {
+		t.Errorf("the response is {%v}, expected a refusal with the upgrade path", response)
+	}
+}
+
+type discardingSession struct{ Session }
+
+func (*discardingSession) Close() {}
+
+func TestSessionToEndedIncarnationIsClosed(t *testing.T) {
+	e := startTestMirror(t).engine
+	for minIncarnation, expectsClose := range map[uint64]bool{1: false, 2: true} {
+		p := e.getPeer("outdated")
+		p.record, p.incarnation = &wire.NodeRecord{Name: p.name, Incarnation: 1, MinIncarnation: minIncarnation}, 1
+		l := &link{session: &discardingSession{}, peer: p, lane: LaneLog}
+		e.sessions[l.session] = l
+		e.HandleMessage(l.session, &Message{header: &wire.PeerMessage{Kind: &wire.PeerMessage_LogBatch{}}})
+		if l.isClosed != expectsClose {
+			t.Errorf("minIncarnation=%d: isClosed=%t, expected %t", minIncarnation, l.isClosed, expectsClose)
+		}
 	}
 }

@@ -23,8 +23,6 @@ const (
 	// A record with more than maxSmallRecordBytes is large. An unaligned write of 2 MiB is not.
 	maxSmallRecordBytes    = 2<<20 + store.BlockSizeBytes
 	maxSessionPartialBytes = blockio.MaxPayloadBytes
-	// endProofFormatVersion is the first cluster version whose followers all set SealResult.IsEndUnproven.
-	endProofFormatVersion = 3
 )
 
 // getWholeBytes returns the size of the record's data, even if only a part has arrived.
@@ -35,7 +33,7 @@ func isLargeRecord(record *store.Record) bool { return getWholeBytes(record) > m
 // listLargeTailRecords returns the large records of this epoch in a mirror's tail. A promotion may omit one that is not confirmed.
 func (g *group) listLargeTailRecords() (sequences []uint64) {
 	m := g.mirror
-	if m.largeRecordEpoch != g.getEpoch() || g.engine.identity.FormatVersion < endProofFormatVersion {
+	if m.largeRecordEpoch != g.getEpoch() {
 		return nil
 	}
 	fork := store.Sequence(g.metadata.Record.GetFork())

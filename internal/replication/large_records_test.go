@@ -133,17 +133,3 @@ func TestOwnerOfAReusedEpochDiscardsTheSavedUnansweredWrites(t *testing.T) {
 		t.Errorf("after a crash, end=%d and the seal lists sequences=%v as unanswered, expected 1 and none", m.end, sequences)
 	}
 }
-
-// A restored standby or witness of an earlier release does not report that its end is unproven.
-func TestMirrorListsNoLargeRecordDuringAnUpgrade(t *testing.T) {
-	m := startTestMirror(t)
-	m.mirror.largeRecordEpoch = m.getEpoch()
-	m.receiveWrites(1, 0)
-	m.mirror.getRecord(1).Checksums = make([]uint32, 2*maxSmallRecordBytes/store.BlockSizeBytes)
-	for formatVersion, expectedCount := range map[uint32]int{2: 0, 3: 1} {
-		m.engine.identity.FormatVersion = formatVersion
-		if sequences := m.describeMirror().LargeRecordSequences; len(sequences) != expectedCount {
-			t.Errorf("formatVersion=%d: sequences=%v, expected %d of them", formatVersion, sequences, expectedCount)
-		}
-	}
-}

@@ -186,6 +186,10 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 		return
 	}
 	p := l.peer
+	if p.incarnation < p.record.GetMinIncarnation() { // acceptSession covers only the sessions that the peer opens.
+		e.closeLink(l)
+		return
+	}
 	if header := message.header; header.StoreId != p.storeID || header.StorePosition > p.storePosition {
 		p.storeID, p.storePosition = header.StoreId, header.StorePosition
 	}

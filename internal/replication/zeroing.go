@@ -13,12 +13,8 @@ import (
 // and in the index. The owner first reduces its record to what it changes. What remains obeys the
 // same limits as a write, unless it frees as much as it takes.
 
-const (
-	// reducedZeroingFormatVersion is the first cluster version whose nodes know the kinds above KindMarker.
-	reducedZeroingFormatVersion = 3
-	// maxLookupBlockCount ends a batch of lookups, for which the group's later writes wait.
-	maxLookupBlockCount = 1 << 16
-)
+// maxLookupBlockCount ends a batch of lookups, for which the group's later writes wait.
+const maxLookupBlockCount = 1 << 16
 
 // zeroingState says what is known of the blocks that a zeroing covers whole.
 type zeroingState uint8
@@ -36,7 +32,7 @@ const (
 // It returns false if w must wait.
 func (o *owner) reduceZeroing(w *write) (isReduced bool) {
 	switch {
-	case w.zeroing == zeroingReduced || o.engine.identity.FormatVersion < reducedZeroingFormatVersion:
+	case w.zeroing == zeroingReduced:
 		return true
 	case w.zeroing == zeroingLookupRunning:
 		return false

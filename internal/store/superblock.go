@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/epochvol/epochvol/internal/store/codec"
 	"github.com/epochvol/epochvol/internal/store/index"
@@ -54,7 +56,7 @@ func (b superblock) encodeSlot() []byte {
 // decodeSuperblock returns the newest valid slot of a superblock file. Its generation is 0 if there is none.
 func decodeSuperblock(file *[superblockFileBytes]byte) (newest superblock, err error) {
 	for _, slot := range [][]byte{file[:BlockSizeBytes], file[BlockSizeBytes:]} {
-		if codec.ByteOrder.Uint32(slot) != ComputeChecksum(slot[4:]) || string(slot[4:12]) != superblockMagic {
+		if !isSlotIntact(slot) {
 			continue
 		}
 		if version := codec.ByteOrder.Uint32(slot[12:]); version < minFormatVersion || version > formatVersion {
@@ -66,6 +68,22 @@ func decodeSuperblock(file *[superblockFileBytes]byte) (newest superblock, err e
 		}
 	}
 	return newest, nil
+}
+
+// ReadFormatVersion returns the version of the closed store in directory, and changes nothing.
+// It returns 0 without a valid superblock. OpenStore then creates the store, or reports the damage.
+func ReadFormatVersion(directory string) (version uint32) {
+	file, _ := os.ReadFile(filepath.Join(directory, superblockFileName))
+	for slot := range slices.Chunk(file[:min(len(file), superblockFileBytes)], BlockSizeBytes) {
+		if len(slot) == BlockSizeBytes && isSlotIntact(slot) {
+			version = max(version, codec.ByteOrder.Uint32(slot[12:]))
+		}
+	}
+	return version
+}
+
+func isSlotIntact(slot []byte) bool {
+	return codec.ByteOrder.Uint32(slot) == ComputeChecksum(slot[4:]) && string(slot[4:12]) == superblockMagic
 }
 
 func hasValidSlot(file []byte) bool {

@@ -11,21 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// The quorum's records, the controller's requests and the nodes' metadata share one format version.
-// A cluster's version rises to FormatVersion once every process supports that.
-const (
-	MinFormatVersion = 1
-	FormatVersion    = 4
-)
-
-// PeerFormatVersion is the version of the messages between nodes.
-const PeerFormatVersion = 1
-
-// IsFormatSupported reports whether this release reads version.
-func IsFormatSupported(version uint32) bool {
-	return version >= MinFormatVersion && version <= FormatVersion
-}
-
 // MarshalMessage encodes message deterministically.
 func MarshalMessage(message proto.Message) []byte { return MarshalAppend(nil, message) }
 

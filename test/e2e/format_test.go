@@ -138,14 +138,27 @@ func TestStoredDataOfEveryFormatOpensWhole(t *testing.T) {
 	}
 }
 
+func (c *testCluster) checkFixtureWithoutWest() {
+	c.waitForVolumes("it is served", func(v *volume) bool { return v.IsServing })
+	c.runOnVolume("away", "read -P 6 0 4k", "read -P 8 4k 4k")
+	c.runOnVolume("log", "read -P 5 0 4k", "write -P 5 0 4k", "flush")
+	c.runCommand("volume", "update", "away", "--max-iops", "100000") // Format version 1 has no limits.
+}
+
 func checkFixture(t *testing.T, version int) {
 	path := fmt.Sprintf("testdata/formats-%d.tar.xz", version)
 	c, dataDirectory := startFixtureCluster(t)
 	executeProgram(nil, "tar", "--extract", "--no-same-owner", "--file", path, "--directory", dataDirectory).requireOutput(t)
-	c.runLocal("start", c.config.Regions...)
+	if version < wire.MinLiveFormatVersion {
+		c.checkRefusalBesideEarlierRelease(dataDirectory, uint32(version))
+	}
+	// The upgrade does not need west, which had failed when the fixture was written.
+	c.runLocal("start", "east", "north")
 	for _, node := range c.config.Nodes {
 		c.runCommand("node", "add", node.Name) // Records this run's addresses.
 	}
+	c.checkFixtureWithoutWest()
+	c.runLocal("start", "west")
 	c.waitUntilActive("west")
 	c.waitForVolumes("its standby is complete", hasCompleteStandby)
 

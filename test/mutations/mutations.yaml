@@ -2145,20 +2145,6 @@
     - file: internal/coordinator/upgrade.go
       old: "c.options.ListOutdatedControllers != nil"
       new: "false"
-- name: mirror-copy-during-upgrade
-  rule: No mirror holds a copy in format version 1
-  test: TestFormatVersionRisesOnceEveryProcessSupportsIt
-  edits:
-    - file: internal/coordinator/mirror_copies.go
-      old: "c.isUpgrading() || "
-      new: ""
-- name: successor-during-upgrade
-  rule: No mirror is a learner in format version 1
-  test: TestFormatVersionRisesOnceEveryProcessSupportsIt
-  edits:
-    - file: internal/coordinator/handover.go
-      old: "c.isUpgrading()"
-      new: "false"
 - name: temporary-mirror-copies-at-once
   rule: A temporary mirror holds only the tail until rebuild_delay
   test: TestRebootCopiesOnlyChangedBlocks

@@ -19,7 +19,7 @@ func (c *scenario) clearFormerTenantMarks() {
 	next := proto.CloneOf(c.group.record)
 	next.Version++
 	next.Revision, next.LastFormerTenantSequence = 0, 0
-	next.FindReport(2).HasFormerTenantWrites = false
+	next.FindReport(2).HasFormerTenantWrites, next.FindReport(2).Tenant = false, nil
 	change := quorum.Change{Key: quorum.GetGroupKey(next.Id), Value: wire.MarshalMessage(next)}
 	c.applyTransaction(c.quorum.leader, quorum.Transaction{Changes: []quorum.Change{change}})
 	c.task.SleepFor(time.Second)
@@ -41,7 +41,6 @@ func TestTenantsAccessToReportOfFormatVersion2(t *testing.T) {
 						c.requireCode(err, connect.CodePermissionDenied)
 					}
 				}
-				c.startUpgradeFrom(2)
 				c.blockRemoteLog()
 				c.writeBlocks(2, 3)
 				changeTenant("before the failover")
@@ -51,7 +50,6 @@ func TestTenantsAccessToReportOfFormatVersion2(t *testing.T) {
 				changeTenant("after the failover")
 				c.clearFormerTenantMarks()
 				checkAccess()
-				c.quorum.outdatedControllers = nil
 				c.task.SleepFor(10 * time.Second)
 				checkAccess()
 				c.checkQuorumRebuild(c.task)

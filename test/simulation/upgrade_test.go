@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
@@ -33,39 +32,39 @@ func (c *scenario) startUpgradeFrom(version uint32) {
 	c.applyTransaction(c.quorum.leader, quorum.Transaction{Changes: []quorum.Change{change}})
 }
 
-func TestVersion2FeaturesWorkDuringUpgrade(t *testing.T) {
+func (c *scenario) requireFormatVersion(expected uint32) {
+	if actual := c.readClusterRecord().FormatVersion; actual != expected {
+		c.reportFailure("the format version is %d, expected %d", actual, expected)
+	}
+}
+
+func TestStoppedClusterIsConvertedWithoutEveryProcess(t *testing.T) {
 	runScenario(t, 2, 5*time.Second, func(c *scenario) {
-		c.startUpgradeFrom(2)
-		c.waitUntilWarning("1, including old-controller")
+		c.writeBlocks(2, 3)
+		incarnation := c.quorum.nodes[c.witness.name].Incarnation
+		c.pauseProcess(c.witness.instance.process, 20*time.Second)
+		c.startUpgradeFrom(wire.MinFormatVersion)
+		c.task.SleepFor(5 * time.Second)
+		c.requireFormatVersion(wire.MinLiveFormatVersion)
+		c.waitUntilTrue("the process that has outlived the conversion ends", func() bool {
+			return c.quorum.nodes[c.witness.name].Incarnation > incarnation
+		})
 		update := &epochvolv1.UpdateVolumeRequest{Name: "first", Mode: "sync"}
 		c.requireSuccess(retryCommand(c, (*coordinator.Coordinator).UpdateVolume, update))
-		c.waitUntilMirrorComplete()
-		c.drainNode(c.owner)
-		c.waitUntilEpoch(2)
-		if actual := c.readClusterRecord().FormatVersion; actual != 2 {
-			c.reportFailure("the format version is %d, expected 2", actual)
-		}
-		c.quorum.outdatedControllers = nil
-		c.waitUntilTrue("the format version rises", func() bool { return c.readClusterRecord().FormatVersion == wire.FormatVersion })
+		c.requireFormatVersion(wire.MinLiveFormatVersion)
 	})
 }
 
 func TestFormatVersionRisesOnceEveryProcessSupportsIt(t *testing.T) {
 	runScenario(t, 2, 5*time.Second, func(c *scenario) {
-		c.startUpgradeFrom(wire.MinFormatVersion)
-		c.selectNewVolume(reusedBlockCount, wire.DefaultLocalCopies)
-		update := &epochvolv1.UpdateVolumeRequest{Name: "first", Mode: "sync"}
-		c.requireCode(retryCommand(c, (*coordinator.Coordinator).UpdateVolume, update), connect.CodeFailedPrecondition)
-		c.requireCode(c.updateAttachments(c.task, c.newTakeoverRequest(c.group, "first")), connect.CodeFailedPrecondition)
+		c.startUpgradeFrom(wire.MinLiveFormatVersion)
+		c.waitUntilMirrorComplete()
 		c.drainNode(c.owner)
+		c.waitUntilEpoch(2)
 		requireWaitingFor := func(name string) {
 			c.task.SleepFor(5 * time.Second)
 			c.waitUntilWarning("1, including " + name)
-			for _, follower := range c.group.record.Followers {
-				if follower.HoldsCopy || c.group.record.Epoch != 1 {
-					c.reportFailure("expected epoch 1 and no mirror's copy in format version 1: %v", c.group.record)
-				}
-			}
+			c.requireFormatVersion(wire.MinLiveFormatVersion)
 		}
 		requireWaitingFor("old-controller")
 
@@ -73,11 +72,7 @@ func TestFormatVersionRisesOnceEveryProcessSupportsIt(t *testing.T) {
 		c.task.SleepFor(4 * time.Second)
 		c.quorum.outdatedControllers = nil
 		requireWaitingFor(c.witness.name)
-
-		c.waitUntilEpoch(2)
-		if actual := c.readClusterRecord().FormatVersion; actual != wire.FormatVersion {
-			c.reportFailure("the format version is %d, expected %d", actual, wire.FormatVersion)
-		}
+		c.waitUntilTrue("the format version rises", func() bool { return c.readClusterRecord().FormatVersion == wire.FormatVersion })
 	})
 }
 
@@ -85,7 +80,7 @@ func TestNodeRefusesRebuildByEarlierRelease(t *testing.T) {
 	runScenario(t, 1, 5*time.Second, func(c *scenario) {
 		var response *wire.NodeResponse
 		c.owner.instance.engine.HandleRequest(&wire.NodeRequest{
-			FormatVersion: wire.MinFormatVersion, ClusterId: c.cluster.ClusterID, NodeName: c.owner.name,
+			FormatVersion: wire.MinLiveFormatVersion, ClusterId: c.cluster.ClusterID, NodeName: c.owner.name,
 			Kind: &wire.NodeRequest_Dump{Dump: &wire.DumpRequest{}},
 		}, func(result *wire.NodeResponse) { response = result })
 		if response.GetError() == "" {

@@ -112,11 +112,6 @@ func (c *comparison) checkSnapshotsExist() error {
 func (c *comparison) computeReplicaDigests(task *eventloop.Task, replicaIndex int) {
 	for _, state := range c.states {
 		err := c.computeStateDigest(task, replicaIndex, state)
-		if c.isOutdatedRefusal(state, err) {
-			err = c.computeOutdatedDigests(task, replicaIndex)
-			c.err = cmp.Or(c.err, err)
-			return
-		}
 		c.err = cmp.Or(c.err, err)
 	}
 }

@@ -136,8 +136,7 @@ func (g *Group) listFetchSpans(fetch *wire.GroupFetch) (spans []fetchSpan) {
 	return spans
 }
 
-// requestExtents adopts the pins of the snapshots through span.end. A source of an earlier release
-// returns maxBytes of versions with their data instead.
+// requestExtents adopts the pins of the snapshots through span.end.
 func (g *Group) requestExtents(task *eventloop.Task, span fetchSpan, cursor store.Cursor, maxBytes int) (*Result, error) {
 	hole := &wire.Hole{Start: uint64(span.sequences.Start), End: uint64(span.sequences.End)}
 	request := createScanRequest(hole, cursor, maxBytes)
@@ -204,7 +203,7 @@ func encodeExtents(extents []store.VersionExtent) (encoded []*wire.VersionExtent
 }
 
 func decodeExtents(result *Result) []store.VersionExtent {
-	extents := store.ListExtents(result.DecodedVersions)
+	var extents []store.VersionExtent
 	for _, extent := range result.Extents {
 		extents = append(extents, store.VersionExtent{
 			Volume: store.VolumeID(extent.Volume), Sequence: store.Sequence(extent.Sequence), HasData: extent.HasData,

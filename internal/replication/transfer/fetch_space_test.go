@@ -75,12 +75,3 @@ func TestCandidateRefusesRatherThanUnpins(t *testing.T) {
 		}
 	})
 }
-
-func TestFetchMeasuresNothingOnASourceWithoutExtents(t *testing.T) {
-	standby, fetch := prepareTrimmedFetch(t)
-	standby.other.ignoresListsExtents = true
-	standby.requireReservation(fetch)
-	if standby.requestCount > 2 {
-		t.Errorf("requestCount=%d, expected at most 2", standby.requestCount)
-	}
-}

@@ -76,8 +76,6 @@ type testNode struct {
 	failingRequestNumber int
 	// link carries the replies to this node. If it is nil, they arrive at once.
 	link *slowLink
-	// ignoresListsExtents makes the node answer as an earlier release.
-	ignoresListsExtents bool
 }
 
 // startNodePair returns an owner that has writeCount writes, and an empty standby.
@@ -176,7 +174,6 @@ func (n *testNode) SendRequest(request *wire.SourceRequest) {
 		n.CloseSession()
 		return
 	}
-	request.ListsExtents = request.ListsExtents && !n.other.ignoresListsExtents
 	n.other.manager.options.Scheduler.SpawnTask(func(task *eventloop.Task) {
 		result := n.other.source.ServeRequest(task, request, n.link.getQueuedBytes)
 		for _, version := range result.DecodedVersions {
