@@ -127,6 +127,12 @@ func (r *Replica) IsCaughtUp() bool { return r.GetProgress().IsComplete && r.Pro
 // IsAuthoritative reports whether the replica is the reference copy.
 func (r *Replica) IsAuthoritative() bool { return r != nil && r.Integrity == Authoritative }
 
+// IsPermanentRemoteCopy reports whether the replica is a standby or witness on an existing store,
+// and is to hold a full copy that is not optional.
+func (r *Replica) IsPermanentRemoteCopy() bool {
+	return r != nil && !r.IsLost && r.Role != Mirror && r.Content == Full && r.ReplacedNode == ""
+}
+
 // MayGrantLease reports whether the owner may be serving on a lease of the replica.
 func (r *Replica) MayGrantLease() bool {
 	return r != nil && r.Role != Mirror && (r.Status == Counted || r.Status == Outgoing)

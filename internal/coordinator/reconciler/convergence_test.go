@@ -25,6 +25,7 @@ func (f *fixture) applyRandomChange(random *rand.Rand) {
 		func() { f.Policy.MoveRegion, f.Policy.StandbyRegion = "", region },
 		func() { f.Policy.NeedsSuccessor = !f.Policy.NeedsSuccessor },
 		func() { f.Policy.MirrorContent = replicaset.Content(random.IntN(2)) },
+		func() { f.Policy.WitnessContent = replicaset.Content(random.IntN(2)) },
 		func() { f.IsStandbyOverdue, f.IsDegraded = true, true },
 		func() { f.WriteBytesPerSecond, f.MirrorAbsence = 1e6, f.Policy.RebuildDelay },
 	}

@@ -26,6 +26,8 @@ type Policy struct {
 	MirrorContent replicaset.Content
 	// MirrorCopyRegion is the region in which the copies of retired mirrors are kept, or empty.
 	MirrorCopyRegion string
+	// WitnessContent is Full for a group with two remote copies.
+	WitnessContent replicaset.Content
 	// MoveRegion is the region that a planned move leads to, or empty.
 	MoveRegion string
 	// StandbyRegion is the region that the operator has chosen for the standby, or empty.
@@ -56,6 +58,10 @@ type Group struct {
 	IsDegraded bool
 	// IsStandbyUnproven means that no owner has reported the standby as complete since it got its role.
 	IsStandbyUnproven bool
+	// HasRemoteHole means that synchronous flushes wait for a complete remote copy.
+	HasRemoteHole bool
+	// IsOptionalCopyNeeded means that an optional copy may hold sequences that no other remote store has.
+	IsOptionalCopyNeeded bool
 
 	// DataBytes and WriteBytesPerSecond are valid if IsMeasured is true.
 	IsMeasured                     bool
@@ -136,6 +142,8 @@ type Node struct {
 	IsFull, IsCopyPaused bool
 	// IsEvictingMirrors means that the node is too full to keep the copies of mirrors.
 	IsEvictingMirrors bool
+	// CanEvictWitnessCopy is false while the node may still be freeing the last evicted one.
+	CanEvictWitnessCopy bool
 }
 
 func (n Node) isUp() bool { return n.State >= NodeImpaired }

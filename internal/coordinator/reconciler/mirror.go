@@ -157,15 +157,14 @@ func (p *planner) canReplaceMirror(r *replicaset.Replica, slot Slot) bool {
 
 // chooseMirrorContent returns what the holder of slot should hold.
 func (p *planner) chooseMirrorContent(slot Slot) replicaset.Content {
-	holder, mirror := slot.Holder, p.findReplica(slot.Holder)
-	progress := mirror.GetProgress()
+	holder, progress := slot.Holder, p.findReplica(slot.Holder).GetProgress()
 	isStateKnown := p.IsServing && (progress.IsComplete || progress.IsCurrent)
 	switch {
 	case holder.IsSuccessor:
 		return replicaset.Full
 	case slot.Replacement == nil && isStateKnown && p.getNode(holder).IsLeaving:
 		return replicaset.LogOnly // The owner releases only a mirror without a copy.
-	case mirror.IsAuthoritative():
+	case p.Replicas.FindByNode(holder.Node).IsAuthoritative():
 		return holder.Content
 	case progress.IsEvicted || p.Policy.MirrorContent != replicaset.Full:
 		return replicaset.LogOnly

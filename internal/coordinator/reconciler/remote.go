@@ -1,14 +1,10 @@
 package reconciler
 
 import (
-	"time"
+	"cmp"
 
 	"github.com/epochvol/epochvol/internal/replicaset"
 )
-
-// WitnessTimeout is the downtime after which a witness without data is replaced or dropped.
-// A recovery must seal every counted remote follower, so it would block a failover.
-const WitnessTimeout = 3 * time.Second
 
 // remoteTarget is the part of a target outside the owner's region.
 type remoteTarget struct {
@@ -41,21 +37,26 @@ func (t remoteTarget) isStandbyRegion(region string) bool {
 }
 
 // computeRemoteTarget decides which of the present followers stay, then the standby's region, then
-// its node in that region, and then who fills the slots that are still vacant.
+// its node in that region, who fills the slots that are still vacant, and what the witness holds.
 func (p *planner) computeRemoteTarget() remoteTarget {
 	target := p.chooseStandbyRegion(p.selectIncumbents())
 	target.standby = p.chooseStandbyNode(target)
+	wasVacant := target.standby.Holder == nil
 	p.fillRemoteSlots(&target)
-	holder, learner := target.standby.Holder, target.standby.Replacement
-	isInterimSuperseded := holder != nil && learner != nil && learner.AwaitedNode != "" && learner.AwaitedNode != holder.Node
-	if learner == nil || isInterimSuperseded {
+	// A newly filled slot has no use for the interim standby of the suspended one.
+	if target.standby.Replacement == nil || wasVacant && target.standby.Holder != nil {
 		target.standby.Replacement = p.findReturningCopy(target)
 	}
+	target.witness.Holder = p.chooseWitnessCopy(target)
 	return target
 }
 
 func (p *planner) isRemoteTargetFinal(t remoteTarget) bool {
 	if !p.isSlotFinal(t.standby) || !p.isSlotFinal(t.witness) {
+		return false
+	}
+	isWitnessCopyFinal := p.hasCompleteWitness() && !p.getNode(t.witness.Holder).IsFull
+	if p.Policy.WitnessContent == replicaset.Full && !isWitnessCopyFinal {
 		return false
 	}
 	isRegionFinal := p.Policy.MoveRegion == "" && t.witness.Holder.Region != p.Policy.StandbyRegion
@@ -92,15 +93,18 @@ func (p *planner) hasReturned(suspended *replicaset.Replica) bool {
 	return node.isUp() && node.RegionState != RegionFailed
 }
 
-// isBlockingPromotion reports whether standby is absent while the mirror and the witness are current.
-// Without the owner, a recovery must seal every counted remote follower, so it is then suspended.
+// isBlockingPromotion reports whether standby is absent while the mirror or the witness could be
+// promoted. Without the owner, a recovery must seal every counted remote follower, so such a standby
+// is suspended.
 func (p *planner) isBlockingPromotion(standby *replicaset.Replica) bool {
 	node := p.cluster.GetNode(standby.Node)
-	if node.RegionState != RegionFailed && !p.isAwaited(node) {
+	mirror := p.Replicas.FindByRole(replicaset.Mirror, replicaset.Counted)
+	blocksMirror := mirror.GetProgress().IsComplete && (node.RegionState == RegionFailed || node.isTimedOut())
+	blocksWitness := p.hasCompleteWitness() && !node.isUp() && node.Downtime >= WitnessTimeout
+	if !blocksMirror && !blocksWitness || p.needsRebuild(node) {
 		return false
 	}
-	mirror := p.Replicas.FindByRole(replicaset.Mirror, replicaset.Counted)
-	return p.IsServing && p.HasLowLag && mirror.GetProgress().IsComplete && p.getCountedNode(replicaset.Witness).isUp()
+	return p.IsServing && p.HasLowLag && p.getCountedNode(replicaset.Witness).isUp()
 }
 
 // getCountedNode returns the node of the counted replica of role, or the zero value.
@@ -128,38 +132,6 @@ func (p *planner) findSuspendedStandby(t remoteTarget) *replicaset.Replica {
 		hasCopy := r.Role == replicaset.Standby && r.Content == replicaset.Full && !r.IsLost
 		isRegionFree := r.Region != p.Owner.Region && t.isStandbyRegion(r.Region)
 		return hasCopy && isRegionFree && !p.needsRebuild(p.cluster.GetNode(r.Node))
-	})
-}
-
-// mustReleaseWitness reports whether the counted witness gives up its slot.
-func (p *planner) mustReleaseWitness(witness *replicaset.Replica) bool {
-	node := p.cluster.GetNode(witness.Node)
-	needsReplacement := node.IsLeaving || p.isWitnessCutOff(node)
-	if !node.isUp() {
-		if witness.Progress.IsReleased && (node.RegionState == RegionFailed || node.Downtime >= WitnessTimeout) {
-			return true
-		}
-		// A witness that other nodes still reach blocks a failover too, if it cannot be sealed.
-		needsReplacement = needsReplacement || node.isTimedOut() || node.ReplyAge >= p.Policy.NodeTimeout
-	}
-	return needsReplacement && p.cluster.FindNode(node.Region, replicaset.Witness) != ""
-}
-
-// isWitnessCutOff reports whether the owner's only possible lease is that of witness, which has no
-// contact with the owner, while a replacement has.
-func (p *planner) isWitnessCutOff(witness Node) bool {
-	lacksLease := !p.IsServing && !p.IsSealed && p.EpochAge >= WitnessTimeout
-	if !lacksLease || p.getCountedNode(replicaset.Standby).isUp() {
-		return false
-	}
-	if !witness.isUp() || p.cluster.GetOwnerContactAge(witness.Node) < WitnessTimeout {
-		return false
-	}
-	// The placement may first choose other nodes that are cut off. Those stay in the set as retired
-	// replicas, so each is tried once.
-	return p.cluster.HasNode(witness.Region, func(n Node) bool {
-		return p.Replicas.FindByNode(n.Node) == nil && n.isUp() &&
-			p.cluster.GetOwnerContactAge(n.Node) < WitnessTimeout/2
 	})
 }
 
@@ -210,7 +182,11 @@ func (p *planner) findRemoteNode(region string, role replicaset.Role) string {
 	if previous != nil {
 		return previous.Node
 	}
-	return p.cluster.FindNode(region, role)
+	name := p.cluster.FindNode(region, role)
+	if name != "" && role == replicaset.Witness && p.Policy.WitnessContent == replicaset.Full {
+		return cmp.Or(p.cluster.FindCopyNode(region), name)
+	}
+	return name
 }
 
 // isAwaitingNewStore reports whether a node of region has returned with another store, and will

@@ -119,7 +119,7 @@ func (p *planner) chooseCopyNode(region, waitingNode string) string {
 	}
 	name := p.cluster.FindCopyNode(region)
 	if name == "" {
-		p.addSpaceReason(waitingNode, "standby", region)
+		p.addBlockedReason(waitingNode, "a new standby waits, because %s", p.describeMissingSpace(region))
 	}
 	return name
 }
@@ -129,6 +129,9 @@ func (p *planner) chooseSubstitute(absent Node) *replicaset.Assignment {
 	// The former mirror of a region that has returned needs only the changes, so it waits for nobody.
 	if retired := p.findResumableCopy(absent.Region); retired != nil {
 		return retired
+	}
+	if p.hasCompleteWitness() {
+		return nil // A failover would promote the witness.
 	}
 	bytesPerSecond := float64(p.WriteBytesPerSecond) * float64(p.cluster.CountGroups(absent.Node))
 	if bytesPerSecond*p.Policy.RebuildDelay.Seconds() <= maxAwaitedBacklogBytes {

@@ -45,13 +45,13 @@ func (p *planner) restoreStandby(t remoteTarget, former *replicaset.Replica) rem
 }
 
 // findFormerStandby returns the replica that the optional standby replaces. It returns nil if that
-// cannot get its role back, or if a move needs the optional copy.
+// cannot get its role back, or if the optional copy has to stay.
 func (p *planner) findFormerStandby(standby *replicaset.Assignment) *replicaset.Replica {
 	former := p.Replicas.FindByNode(standby.ReplacedNode)
 	if former == nil || former.IsLost || p.cluster.GetNode(former.Node).IsLeaving {
 		return nil
 	}
-	if p.Policy.MoveRegion == standby.Region {
+	if p.Policy.MoveRegion == standby.Region || p.IsOptionalCopyNeeded {
 		return nil
 	}
 	return former

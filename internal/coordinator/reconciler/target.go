@@ -57,7 +57,7 @@ func ComputeTarget(group *Group, cluster ClusterView) Target {
 	return Target{
 		Slots:          []Slot{remote.standby, remote.witness, mirror},
 		SuspendedNode:  remote.getSuspendedNode(),
-		RetainedNodes:  p.listReusableMirrors(mirror),
+		RetainedNodes:  append(p.listReusableMirrors(mirror), p.listReusableWitnessCopies(remote)...),
 		BlockedReasons: p.blockedReasons,
 		IsFinal:        p.isRemoteTargetFinal(remote) && p.isMirrorSlotFinal(mirror),
 	}
@@ -109,7 +109,9 @@ func (p *planner) createAssignment(name string, role replicaset.Role) *replicase
 		return nil
 	}
 	assignment := &replicaset.Assignment{Member: p.cluster.GetNode(name).Member, Role: role}
-	if role == replicaset.Standby {
+	// A store that becomes the witness keeps its copy, which its owner would otherwise release.
+	keepsCopy := p.Policy.WitnessContent == replicaset.Full && p.Replicas.FindByNode(name).IsPermanentRemoteCopy()
+	if role == replicaset.Standby || role == replicaset.Witness && keepsCopy {
 		assignment.Content = replicaset.Full
 	}
 	return assignment
@@ -164,9 +166,7 @@ func (p *planner) addBlockedReason(nodeName, format string, arguments ...any) {
 	p.blockedReasons = append(p.blockedReasons, reason)
 }
 
-// addSpaceReason records that the role called roleName cannot leave nodeName for a node of region.
-func (p *planner) addSpaceReason(nodeName, roleName, region string) {
-	p.addBlockedReason(nodeName, "a new %s waits, because no available node of region %s has room for its %s "+
-		"within %d%% of the node's capacity. %s",
-		roleName, region, humanize.IBytes(uint64(p.DataBytes)), capacity.CopyStartLimit, SpaceAdvice)
+func (p *planner) describeMissingSpace(region string) string {
+	return fmt.Sprintf("no available node of region %s has room for its %s within %d%% of the node's capacity. %s",
+		region, humanize.IBytes(uint64(p.DataBytes)), capacity.CopyStartLimit, SpaceAdvice)
 }

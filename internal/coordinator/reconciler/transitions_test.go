@@ -128,6 +128,10 @@ func TestStandbyRegionTransitions(t *testing.T) {
 			addOptionalStandby(f)
 			f.isCutOff["west-1"] = true
 		}, []string{"wait", "wait"}},
+		{"optional copy holds the only remote range", func(f *fixture) {
+			addOptionalStandby(f)
+			f.isCutOff["west-1"], f.IsOptionalCopyNeeded = true, true
+		}, []string{"reassign north-1 standby"}},
 		{"former standby returns behind", addOptionalStandby, []string{"reassign north-1 standby", "steady"}},
 		{"former standby returns ahead", func(f *fixture) {
 			addOptionalStandby(f)
@@ -186,6 +190,54 @@ func TestWitnessTransitions(t *testing.T) {
 	})
 }
 
+func TestFullWitnessTransitions(t *testing.T) {
+	t.Parallel()
+	addFullWitness := func(f *fixture) {
+		f.Policy.WitnessContent, f.getReplica("north-1").Content = replicaset.Full, replicaset.Full
+		f.reportProgress()
+	}
+	retireFullWitness := func(f *fixture) {
+		addFullWitness(f)
+		f.getReplica("north-1").Status = replicaset.Retired
+		f.addReplica("north-2", replicaset.Witness, replicaset.Counted, replicaset.LogOnly)
+		f.reportProgress()
+	}
+	runTransitionTests(t, []transitionTest{
+		{"second copy", func(f *fixture) { f.Policy.WitnessContent = replicaset.Full }, []string{
+			"reassign north-1 full-witness", "steady",
+		}},
+		{"witness without space", func(f *fixture) {
+			f.Policy.WitnessContent, f.lacksSpace["north-1"] = replicaset.Full, true
+		}, []string{"add-counted north-2 full-witness, stop-counting north-1"}},
+		{"region without space", func(f *fixture) {
+			f.Policy.WitnessContent = replicaset.Full
+			f.fillRegion("north")
+		}, []string{"blocked north-1"}},
+		{"absence", func(f *fixture) {
+			addFullWitness(f)
+			f.stopNode("north-1", NodeTimedOut)
+		}, []string{"add-counted north-2 witness, stop-counting north-1", "retire north-1, floor", "wait"}},
+		{"absence while flushes wait", func(f *fixture) {
+			retireFullWitness(f)
+			f.stopNode("north-1", NodeTimedOut)
+			f.HasRemoteHole = true
+		}, []string{"reassign north-2 full-witness", "remove north-1"}},
+		{"return", retireFullWitness, []string{"add-counted north-1 full-witness, stop-counting north-2"}},
+		{"eviction", func(f *fixture) {
+			addFullWitness(f)
+			f.nodes["north-1"].IsFull, f.nodes["north-1"].CanEvictWitnessCopy = true, true
+		}, []string{"reassign north-1 witness"}},
+		{"absent standby", func(f *fixture) {
+			addFullWitness(f)
+			f.stopNode("west-1", NodeDown)
+		}, []string{"suspend west-1"}},
+		{"exchange of roles", func(f *fixture) {
+			addFullWitness(f)
+			f.Policy.StandbyRegion = "north"
+		}, []string{"reassign north-1 standby, reassign west-1 full-witness", "steady"}},
+	})
+}
+
 func TestMirrorTransitions(t *testing.T) {
 	t.Parallel()
 	retireMirror := func(f *fixture) {
@@ -226,6 +278,11 @@ func TestMirrorTransitions(t *testing.T) {
 		{"one local copy with a repair source", func(f *fixture) {
 			f.Policy.MirrorContent, f.getReplica("east-2").IsRepairSource = replicaset.LogOnly, true
 		}, []string{"wait"}},
+		{"former standby is the reference", func(f *fixture) {
+			f.Policy.MirrorContent = replicaset.LogOnly
+			f.drainNode("east-3")
+			f.addReplica("east-2", replicaset.Standby, replicaset.Retired, replicaset.Full).Integrity = replicaset.Authoritative
+		}, []string{"add-counted east-2 full-mirror", "wait"}},
 		{"mirrors are disabled", func(f *fixture) { f.Policy.HasMirror = false }, []string{"remove east-2", "steady"}},
 		{"mirror succeeds", func(f *fixture) { f.Policy.NeedsSuccessor = true }, []string{
 			"reassign east-2 successor", "wait",
