@@ -48,6 +48,9 @@ type Options struct {
 	// ChecksIdleGroups makes each pass also plan the groups that it skips, and panic if one needs a
 	// change. It is for tests: it costs what skipping saves (journal/idle.md).
 	ChecksIdleGroups bool
+	// RecordComparison, unless it is nil, makes each plan also run the reconciler, and receives how
+	// the two results differ. It is for tests (journal/reconciler.md).
+	RecordComparison func(record *wire.GroupRecord, difference string)
 
 	// ReadRevision returns a revision that includes every transaction committed before the call.
 	ReadRevision func(done func(revision int64, err error))

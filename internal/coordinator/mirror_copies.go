@@ -37,9 +37,18 @@ func (c *Coordinator) planMirrorCopies(edit *recordEdit, status *wire.GroupStatu
 	}
 }
 
-// reserveMirrorSpace reports whether n stays within capacity.MirrorCopyStartLimit with a copy of
-// the group of record, and if so counts that copy for the rest of the plan.
+// reserveMirrorSpace is canStoreMirrorCopy, and counts a copy that fits for the rest of the plan.
 func (c *Coordinator) reserveMirrorSpace(n *node, record *wire.GroupRecord, now time.Duration) bool {
+	if !c.canStoreMirrorCopy(n, record, now) {
+		return false
+	}
+	c.mirrorSpace.assignedBytes[n] += c.fleet.GetGroupLoad(record.Id).DataBytes
+	return true
+}
+
+// canStoreMirrorCopy reports whether n stays within capacity.MirrorCopyStartLimit with a copy of
+// the group of record.
+func (c *Coordinator) canStoreMirrorCopy(n *node, record *wire.GroupRecord, now time.Duration) bool {
 	var sizeBytes int64
 	if g := c.groups[record.Id]; g != nil {
 		if sizeBytes = c.getGroupLoad(g).DataBytes; c.getGroupLoad(g).MeasuredCount == 0 {
@@ -54,11 +63,7 @@ func (c *Coordinator) reserveMirrorSpace(n *node, record *wire.GroupRecord, now 
 	otherBytes := max(int64(n.status.LiveBytes), c.fleet.GetAssignedBytes(n.record.Name))
 	mirrorBytes := max(int64(n.status.MirrorCopyBytes), assignedBytes+sizeBytes)
 	limit := capacity.GetMirrorCopyStartLimit(n.status.HasEvictedMirrorCopy)
-	if uint64(otherBytes+mirrorBytes) > limit.GetBytes(n.status.CapacityBytes) {
-		return false
-	}
-	c.mirrorSpace.assignedBytes[n] += sizeBytes
-	return true
+	return uint64(otherBytes+mirrorBytes) <= limit.GetBytes(n.status.CapacityBytes)
 }
 
 // sumMirrorCopyBytes returns the size of the mirror copies of n once they are complete.

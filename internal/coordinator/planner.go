@@ -134,7 +134,7 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			recoveries = append(recoveries, c.newRecovery(g, causeSlowOwner))
 			continue
 		}
-		if next := c.planRecord(g, status, pass, placement); next != nil {
+		if next := c.planAndCompareRecord(g, status, pass, placement); next != nil {
 			changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
 		} else if !g.isMoveQueued && c.findMove(g, now) != nil {
 			c.moves.waiting, g.isMoveQueued = append(c.moves.waiting, g), true

@@ -1,0 +1,120 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/coordinator/placement"
+	"github.com/epochvol/epochvol/internal/coordinator/reconciler"
+	"github.com/epochvol/epochvol/internal/replicaset"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// clusterView implements reconciler.ClusterView for the group of edit.
+type clusterView struct {
+	coordinator *Coordinator
+	now         time.Duration
+	edit        *recordEdit
+	// batch may be nil if the caller chooses no node.
+	batch *placementBatch
+}
+
+func (p *placementBatch) createView(edit *recordEdit) *clusterView {
+	return &clusterView{coordinator: p.coordinator, now: p.now, edit: edit, batch: p}
+}
+
+func (v *clusterView) getOwner() *node { return v.coordinator.nodes[v.edit.record.Owner.Node] }
+
+func (v *clusterView) GetNode(name string) reconciler.Node {
+	c, n := v.coordinator, v.coordinator.nodes[name]
+	if n == nil {
+		return reconciler.Node{}
+	}
+	described := reconciler.Node{
+		Member:            replicaset.DecodeMember(n.getMember()),
+		RegionState:       n.region.state,
+		Downtime:          c.getDowntime(n, v.now),
+		ReplyAge:          v.now - max(n.replyTime, c.observationStart),
+		IsReachable:       n.isReachable(v.now),
+		IsConnecting:      n.isConnecting(v.now),
+		IsLeaving:         isLeaving(v.edit.record, n),
+		IsDraining:        n.record.IsDraining,
+		IsStopping:        n.record.IsStopping(),
+		IsFull:            n.status.GetIsFull(),
+		IsCopyPaused:      n.status.GetIsFirstCopyPaused(),
+		IsEvictingMirrors: n.status.GetLiveBytes() > capacity.MirrorCopyLimit.GetBytes(n.status.GetCapacityBytes()),
+	}
+	switch timeouts := &c.options.Cluster.Timeouts; {
+	case n.isHealthy(v.now):
+		described.State = reconciler.NodeHealthy
+	case n.isUp(v.now):
+		described.State = reconciler.NodeImpaired
+	case described.Downtime < timeouts.NodeTimeout:
+		described.State = reconciler.NodeDown
+	case described.Downtime < timeouts.RebuildDelay:
+		described.State = reconciler.NodeTimedOut
+	default:
+		described.State = reconciler.NodeExpired
+	}
+	return described
+}
+
+func (v *clusterView) CountNodes(region string) int { return len(v.coordinator.regions[region].nodes) }
+
+func (v *clusterView) HasNode(region string, isMatch func(reconciler.Node) bool) bool {
+	return slices.ContainsFunc(v.coordinator.regions[region].nodes, func(n *node) bool {
+		return isMatch(v.GetNode(n.record.Name))
+	})
+}
+
+func (v *clusterView) ListRemoteRegions() []string {
+	return v.batch.ListOtherRegions(v.edit.record.Owner.Region)
+}
+
+func (v *clusterView) GetOwnerContactAge(name string) time.Duration {
+	return v.coordinator.nodes[name].getPeerSilence(v.edit.record.Owner.Node)
+}
+
+func (v *clusterView) IsReachedByOwner(name string) bool {
+	return slices.ContainsFunc(v.getOwner().status.GetContacts(), func(contact *wire.PeerContact) bool {
+		return contact.Node == name && time.Duration(contact.SilenceNanoseconds) < reconciler.WitnessTimeout
+	})
+}
+
+func (v *clusterView) CountGroups(name string) int { return len(v.coordinator.nodes[name].groups) }
+
+func (v *clusterView) createRequest(region string, role wire.Role) placement.Request {
+	return v.batch.createRequest(v.getOwner(), v.coordinator.regions[region], role, v.edit.record)
+}
+
+func (v *clusterView) FindNode(region string, role wire.Role) string {
+	return v.batch.FindNode(v.createRequest(region, role))
+}
+
+func (v *clusterView) FindCopyNode(region string) string {
+	return v.batch.FindCopyNode(v.createRequest(region, replicaset.Standby))
+}
+
+func (v *clusterView) FindMirrorDestination() string {
+	return v.batch.FindDestination(v.edit.record, v.edit.record.Owner.Node, replicaset.Mirror)
+}
+
+func (v *clusterView) FindSuccessor() string {
+	return v.batch.FindSuccessor(v.edit.record, v.getOwner().record.IsDraining || v.getOwner().isSlow())
+}
+
+func (v *clusterView) IsEligible(name string, role wire.Role) bool {
+	return v.batch.isEligible(v.coordinator.nodes[name], v.getOwner(), role, v.edit.record)
+}
+
+func (v *clusterView) CanMirror(name string) bool {
+	return v.batch.isEligible(v.coordinator.nodes[name], v.getOwner(), replicaset.Mirror, nil)
+}
+
+func (v *clusterView) CanStoreCopy(name string, role wire.Role) bool {
+	if role == replicaset.Mirror {
+		return v.coordinator.canStoreMirrorCopy(v.coordinator.nodes[name], v.edit.record, v.now)
+	}
+	return v.batch.CanStoreCopy(name, v.edit.record)
+}

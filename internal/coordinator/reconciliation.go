@@ -1,0 +1,136 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/epochvol/epochvol/internal/coordinator/reconciler"
+	"github.com/epochvol/epochvol/internal/replicaset"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// This file is the boundary of package reconciler: it describes a group to it, and stores its actions.
+
+// reconciliation is the outcome of reconcileFollowers, apart from the edited record.
+type reconciliation struct {
+	// previous is the replica set that actions were applied to.
+	previous       replicaset.Set
+	actions        []replicaset.Action
+	blockedReasons []reconciler.BlockedReason
+	isSteady       bool
+}
+
+// reconcileFollowers moves the followers in edit one step towards their target. status describes them.
+func (c *Coordinator) reconcileFollowers(
+	g *group, status *wire.GroupStatus, edit *recordEdit, p *placementBatch,
+) reconciliation {
+	view, input := p.createView(edit), c.describeReportedGroup(g, edit.record, status, p.now)
+	releases := reconciler.SelectReleases(input, view)
+	input.Replicas = edit.applyActions(input.Replicas, releases.Actions...)
+	if releases.Floor >= reconciler.FloorConfirmed {
+		edit.editRecord().Floor = g.floor
+	}
+	if releases.Floor >= reconciler.FloorFork {
+		edit.editRecord().Floor = max(g.floor, g.record.GetFork())
+	}
+	target := reconciler.ComputeTarget(input, view)
+	actions := reconciler.SelectActions(target, input.Replicas)
+	edit.applyActions(input.Replicas, actions...)
+	return reconciliation{
+		previous:       input.Replicas,
+		actions:        actions,
+		blockedReasons: append(releases.BlockedReasons, target.BlockedReasons...),
+		isSteady:       len(releases.Actions) == 0 && reconciler.IsSteady(target, input.Replicas),
+	}
+}
+
+// applyActions stores and returns the result of actions on replicas, the record's present followers.
+func (e *recordEdit) applyActions(replicas replicaset.Set, actions ...replicaset.Action) replicaset.Set {
+	if len(actions) > 0 {
+		replicas = replicas.ApplyActions(actions...)
+		replicas.EncodeFollowers(e.editRecord())
+	}
+	return replicas
+}
+
+// decodeReplicas returns the followers of record. status describes them, or is nil.
+func (c *Coordinator) decodeReplicas(record *wire.GroupRecord, status *wire.GroupStatus) replicaset.Set {
+	isLost := func(member *wire.Member) bool { return c.findStore(member) == nil }
+	return replicaset.DecodeRecord(record, status, isLost)
+}
+
+func (c *Coordinator) describePolicy(record *wire.GroupRecord) reconciler.Policy {
+	cluster, owner := c.options.Cluster, c.nodes[record.Owner.Node]
+	policy := reconciler.Policy{
+		HasMirror:      cluster.Replication.Mirror,
+		MoveRegion:     record.TargetRegion,
+		NeedsSuccessor: owner != nil && needsSuccessor(record, owner),
+		NodeTimeout:    cluster.Timeouts.NodeTimeout,
+		RebuildDelay:   cluster.Timeouts.RebuildDelay,
+	}
+	if record.NeedsMirrorCopy() {
+		policy.MirrorContent = replicaset.Full
+	}
+	if record.CountLocalCopies() > 1 {
+		policy.MirrorCopyRegion = record.HomeRegion
+	}
+	return policy
+}
+
+// describeRecord returns the reconciler's input for a record that no owner has reported on.
+func (c *Coordinator) describeRecord(record *wire.GroupRecord) *reconciler.Group {
+	return &reconciler.Group{
+		Policy:   c.describePolicy(record),
+		Owner:    replicaset.DecodeMember(record.Owner),
+		Replicas: c.decodeReplicas(record, nil),
+	}
+}
+
+// describeReportedGroup returns the reconciler's input for g. record has the followers of g.record.
+func (c *Coordinator) describeReportedGroup(
+	g *group, record *wire.GroupRecord, status *wire.GroupStatus, now time.Duration,
+) *reconciler.Group {
+	load, policy := c.getGroupLoad(g), c.describePolicy(record)
+	mirror := c.findStore(record.FindCountedFollower(replicaset.Mirror).GetMember())
+	input := &reconciler.Group{
+		Policy:              policy,
+		Owner:               replicaset.DecodeMember(record.Owner),
+		Replicas:            c.decodeReplicas(record, status),
+		IsServing:           status.IsServing,
+		IsSealed:            status.IsSealed,
+		HasLowLag:           time.Duration(status.LagNanoseconds) < maxMoveLag,
+		HasMirrorFailed:     status.IsMirrorUnresponsive && mirror != nil && c.isMirrorFaulty(g, mirror, now),
+		IsReadyToMove:       policy.NeedsSuccessor && c.isReadyToMove(g, now),
+		IsDegraded:          status.Protection == wire.Protection_PROTECTION_DEGRADED,
+		IsStandbyUnproven:   record.IsStandbyUnproven,
+		IsMeasured:          load.MeasuredCount > 0,
+		DataBytes:           load.DataBytes,
+		WriteBytesPerSecond: load.WriteBytesPerSecond,
+		Backfill:            describeFirstCopy(status),
+		EpochAge:            now - g.epochTime,
+		IsStandbyOverdue:    g.standbyFailTime != 0 && now-g.standbyFailTime >= policy.RebuildDelay,
+		MirrorAbsence:       g.getMirrorAbsence(now),
+	}
+	// A restarted owner takes the floor as confirmed. Without is_remote_prefix_whole, that answers no
+	// flush. An owner of format version 3 would, so it waits for a follower to confirm the fork.
+	if !c.hasFormatVersion(4) && g.floor < record.GetFork() {
+		input.UnconfirmedFork = record.GetFork()
+	}
+	return input
+}
+
+func describeFirstCopy(status *wire.GroupStatus) reconciler.Backfill {
+	return reconciler.Backfill{
+		MissingBytes:     status.MissingBytes,
+		TransferredBytes: status.Backfill.GetTransferredBytes(),
+		TotalBytes:       status.Backfill.GetEstimatedTotalBytes(),
+		GroupBytes:       status.Load.GetDataBytes(),
+	}
+}
+
+// getMirrorAbsence returns for how long an uncounted mirror of g has held a copy.
+func (g *group) getMirrorAbsence(now time.Duration) time.Duration {
+	if !hasUncountedMirrorCopy(g.record) {
+		return 0
+	}
+	return time.Duration(g.record.MirrorAbsenceNanoseconds) + now - g.mirrorAbsenceTime
+}
