@@ -41,6 +41,8 @@ type AttachOptions struct {
 	IsResuming bool
 	// ResumedID is Device.GetAttachmentID of any device that has had the attachment.
 	ResumedID uint64
+	// VolumeID, unless it is empty, refuses another volume of the same name with connect.CodeNotFound.
+	VolumeID string
 	// Host replaces the kernel's host name.
 	Host string
 }
@@ -92,6 +94,10 @@ func (c *Client) addAttachment(
 	volume, err := c.getVolumeInBatch(ctx, name)
 	if err != nil {
 		return attachment{}, err
+	}
+	if options.VolumeID != "" && options.VolumeID != volume.GetId() {
+		return attachment{}, connect.NewError(connect.CodeNotFound,
+			fmt.Errorf("the volume of this name has the ID %s, expected %s", volume.GetId(), options.VolumeID))
 	}
 	request, err := createAttachRequest(volume, options)
 	if err != nil {

@@ -223,6 +223,9 @@ func newDevice(c *Client, volume *epochvolv1.Volume) *Device {
 // GetName returns the volume's name.
 func (d *Device) GetName() string { return d.name }
 
+// GetVolumeID returns the ID that distinguishes the volume from others that have had its name.
+func (d *Device) GetVolumeID() string { return d.volumeID }
+
 // GetGeneration returns the generation that was opened.
 func (d *Device) GetGeneration() uint64 { return d.generation }
 

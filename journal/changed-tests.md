@@ -275,6 +275,10 @@ A lossless fork now begins a generation if the group has a reference copy and it
 `TestDrainOfAbsentReferenceNodeUnblocksFailback` and `TestDrainReplacesReferenceMirrorOfGroupWithOneLocalCopy` drain with `force`, which abandoning a reference now needs.
 `checkCompletedReport` accepts too low a count in a scenario that sets `hasHiddenOwnerRestore`, which no random seed does. The only evidence of that restore is on an absent mirror, and the scenario checks the list after its return.
 
+## The manual's takeover script
+
+The script in docs/hosts.md now uses `attachment add --device`, and the test machines have no nbd driver. `scripts/postgres-takeover` replaces that one line with the nbdfuse and loop commands that the manual had. Its workload and checks are unchanged, and `TestKernelDeviceFailsAndNeverReconnects` runs `--device --takeover` in a guest.
+
 ## Advice to force a promotion
 
 `TestBlockedReasonNamesAbsentOwnerAfterStandbyIsEmptied` waited for advice to force a promotion that would have emptied the volume. It waits for the warning that replaces the advice, and checks the same node name.

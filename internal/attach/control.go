@@ -32,9 +32,10 @@ type AddRequest struct {
 	IsShared   bool   `json:"is_shared"`
 	IsTakeover bool   `json:"is_takeover"`
 	Host       string `json:"host"`
+	VolumeID   string `json:"volume_id"`
 }
 
-// RemoveRequest names an attachment. IsForced removes it even if it has connections.
+// RemoveRequest names an attachment. IsForced removes it even if it is in use.
 type RemoveRequest struct {
 	Name     string `json:"name"`
 	IsForced bool   `json:"is_forced"`
@@ -90,6 +91,7 @@ func createHandler[Request, Response any](execute func(context.Context, Request)
 			err = json.NewEncoder(writer).Encode(response)
 		}
 		if err != nil {
+			writer.Header().Set(errorCodeHeader, getErrorCode(err))
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 		}
 	}
@@ -146,7 +148,7 @@ func callHost[Response any](ctx context.Context, directory, path string, request
 		return response, fmt.Errorf("read the response of the host in %s: %w", directory, err)
 	}
 	if httpResponse.StatusCode != http.StatusOK {
-		return response, errors.New(string(bytes.TrimSpace(body)))
+		return response, hostError{string(bytes.TrimSpace(body)), httpResponse.Header.Get(errorCodeHeader)}
 	}
 	err = json.Unmarshal(body, &response)
 	return response, err

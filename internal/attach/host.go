@@ -12,6 +12,7 @@ import (
 
 	"github.com/epochvol/epochvol/client"
 	"github.com/epochvol/epochvol/internal/clock"
+	"github.com/epochvol/epochvol/internal/device"
 )
 
 const (
@@ -25,8 +26,19 @@ type Status struct {
 	Name string `json:"name"`
 	// State is "serving", "attaching" or "failed".
 	State string `json:"state"`
-	// URI is empty unless State is "serving".
-	URI             string `json:"uri"`
+	// URI is empty for a device, and unless State is "serving".
+	URI string `json:"uri"`
+	// Device is /dev/nbdN, or empty if the kernel has no device for the attachment.
+	Device string `json:"device"`
+	// IsDevice, IsShared and IsReadOnly stay as they were added. A snapshot is read-only.
+	IsDevice   bool `json:"is_device"`
+	IsShared   bool `json:"is_shared"`
+	IsReadOnly bool `json:"is_read_only"`
+	// VolumeID and Generation are set for a volume that is "serving".
+	VolumeID   string `json:"volume_id"`
+	Generation uint64 `json:"generation"`
+	// SizeBytes is that of a device or a volume that is "serving".
+	SizeBytes       uint64 `json:"size_bytes"`
 	ConnectionCount int    `json:"connection_count"`
 	Error           string `json:"error"`
 }
@@ -61,6 +73,12 @@ func RunHost(ctx context.Context, opener *Opener, directory string, reportReady 
 	if err != nil {
 		return err
 	}
+	var devices map[uint64]*device.Device
+	if slices.ContainsFunc(records, func(saved record) bool { return saved.IsDevice }) {
+		if devices, err = device.ListDevices(); err != nil {
+			return err
+		}
+	}
 	listener, err := listenForControl(directory)
 	if err != nil {
 		return err
@@ -74,7 +92,7 @@ func RunHost(ctx context.Context, opener *Opener, directory string, reportReady 
 	}
 	h.mutex.Lock()
 	for _, saved := range records {
-		h.startEntry(saved, nil)
+		h.startEntry(&entry{record: saved, device: devices[saved.DeviceID]})
 	}
 	h.mutex.Unlock()
 	reportReady()
@@ -93,7 +111,7 @@ func (h *Host) reserveName(name string) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if _, isReserved := h.reservedNames[name]; isReserved {
-		return fmt.Errorf("another command is adding or removing %s", name)
+		return fmt.Errorf("%w %s", ErrChangeInProgress, name)
 	}
 	if h.entries[name] == nil && len(h.entries)+len(h.reservedNames) >= maxAttachmentCount {
 		return fmt.Errorf("this host is at its limit of %d attachments", maxAttachmentCount)
@@ -124,14 +142,24 @@ func (h *Host) addAttachment(ctx context.Context, request AddRequest) (Status, e
 		return Status{}, err
 	}
 	defer h.releaseName(request.Name)
+	if request.IsDevice { // This comes first, so that an unsupported device fences no other host.
+		if err := device.PrepareProcess(); err != nil {
+			return Status{}, err
+		}
+	}
 	if previous, status := h.findEntry(request.Name); previous != nil {
 		if status.State != stateFailed {
-			return Status{}, fmt.Errorf("%s is already attached on this host", request.Name)
+			return Status{}, fmt.Errorf("%s is %w", request.Name, ErrAlreadyAttached)
 		}
 		previous.cancel() // A failed snapshot still listens, to give its clients the reason.
 		<-previous.done
+		if err := previous.disconnectDevice(); err != nil {
+			return Status{}, err
+		}
 	}
-	options := client.AttachOptions{IsShared: request.IsShared, IsTakeover: request.IsTakeover, Host: request.Host}
+	options := client.AttachOptions{
+		IsShared: request.IsShared, IsTakeover: request.IsTakeover, Host: request.Host, VolumeID: request.VolumeID,
+	}
 	proxy, err := h.opener.OpenProxy(ctx, request.Target, options)
 	if err != nil {
 		return Status{}, err
@@ -140,14 +168,35 @@ func (h *Host) addAttachment(ctx context.Context, request AddRequest) (Status, e
 	if proxy.Device != nil {
 		added.AttachmentID = proxy.Device.GetAttachmentID()
 	}
+	if added.IsDevice {
+		added.DeviceID = client.GenerateID()
+	}
+	return h.addEntry(&entry{record: added, proxy: proxy})
+}
+
+// addEntry returns once e is saved and serving.
+func (h *Host) addEntry(e *entry) (Status, error) {
 	h.mutex.Lock()
-	e := h.startEntry(added, proxy)
+	h.entries[e.Name] = e
+	h.mutex.Unlock()
+	err := h.saveState()
+	h.mutex.Lock()
+	if err != nil {
+		delete(h.entries, e.Name)
+		h.mutex.Unlock()
+		return Status{}, errors.Join(err, e.proxy.Close(), h.saveState())
+	}
+	h.startEntry(e)
 	status := e.getStatus()
 	h.mutex.Unlock()
-	if err := h.saveState(); err != nil {
-		return Status{}, errors.Join(err, h.deleteEntry(e))
+	if !e.IsDevice {
+		return status, nil
 	}
-	return status, nil
+	result := <-e.firstResult
+	if result.err != nil {
+		return Status{}, errors.Join(result.err, h.deleteEntry(e))
+	}
+	return result.status, nil
 }
 
 func (h *Host) removeAttachment(ctx context.Context, request RemoveRequest) (Status, error) {
@@ -157,9 +206,15 @@ func (h *Host) removeAttachment(ctx context.Context, request RemoveRequest) (Sta
 	defer h.releaseName(request.Name)
 	e, status := h.findEntry(request.Name)
 	if e == nil {
-		return Status{}, fmt.Errorf("%s is not attached on this host", request.Name)
+		return Status{}, fmt.Errorf("%s is %w", request.Name, ErrNotAttached)
 	}
-	if checkUnused(status) != nil && !request.IsForced {
+	switch {
+	case request.IsForced:
+	case status.IsDevice && status.State == stateServing:
+		if err := e.disconnectUnusedDevice(ctx); err != nil {
+			return Status{}, err
+		}
+	case checkUnused(status) != nil:
 		clock.SleepFor(ctx, disconnectDelay)
 		_, status = h.findEntry(request.Name)
 		if err := checkUnused(status); err != nil {
@@ -171,10 +226,12 @@ func (h *Host) removeAttachment(ctx context.Context, request RemoveRequest) (Sta
 
 func checkUnused(status Status) error {
 	switch {
-	case status.ConnectionCount > 0:
-		return fmt.Errorf("%s is in use (NBD connections: %d); --force disconnects them", status.Name, status.ConnectionCount)
+	case status.ConnectionCount > 0, status.IsDevice && status.State == stateServing:
+		return fmt.Errorf("%s is %w (NBD connections: %d); --force disconnects them",
+			status.Name, ErrInUse, status.ConnectionCount)
 	case status.State == stateAttaching: // A waiting client is not yet accepted, or is between two attempts.
-		return fmt.Errorf("%s is attaching, and may be in use by clients that wait for it; --force removes it", status.Name)
+		return fmt.Errorf("%s is attaching, and may be %w by clients that wait for it; --force removes it",
+			status.Name, ErrInUse)
 	}
 	return nil
 }
@@ -192,8 +249,13 @@ func (h *Host) disconnectClients(_ context.Context, request disconnectRequest) (
 }
 
 func (h *Host) deleteEntry(e *entry) error {
+	e.isRemoved.Store(true)
 	e.cancel()
 	<-e.done
+	if err := e.disconnectDevice(); err != nil {
+		e.recordError(err, func() { e.Failure = err.Error() }) // The removal can be repeated.
+		return err
+	}
 	h.mutex.Lock()
 	delete(h.entries, e.Name)
 	h.mutex.Unlock()

@@ -22,8 +22,8 @@ const (
 	journalFileName   = "unconfirmed-writes.json"
 )
 
-// Version 1 lacks record.AttachmentID, and the file of unconfirmed writes.
-const stateVersion = 2
+// Version 1 lacks record.AttachmentID, and the file of unconfirmed writes. Version 2 lacks devices.
+const stateVersion = 3
 
 type stateFile struct {
 	Version     int      `json:"version"`
@@ -37,6 +37,8 @@ type record struct {
 	Host     string `json:"host,omitempty"`
 	// AttachmentID tells this attachment from the others of the host. It is 0 for a snapshot.
 	AttachmentID uint64 `json:"attachment_id,omitempty"`
+	// DeviceID is the device.Identity.ID of the kernel's device, in every boot. It is 0 without IsDevice.
+	DeviceID uint64 `json:"device_id,omitempty"`
 	// EndedGeneration has lost acknowledged writes, and must not be served again.
 	EndedGeneration uint64 `json:"ended_generation,omitempty"`
 	// Failure is why the attachment has ended permanently, or empty.

@@ -46,3 +46,10 @@ func TestJournalFileLoadsWhole(t *testing.T) {
 		t.Errorf("journals=%+v err=%v, expected %+v", actual, err, expected)
 	}
 }
+
+func TestStateFileWithDeviceLoadsWhole(t *testing.T) {
+	expected := []record{{Target: Target{Name: "db", IsDevice: true}, AttachmentID: 1<<63 + 1<<32, DeviceID: 1<<63 + 2}}
+	if actual, err := loadRecords("testdata/format-3"); err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("records=%+v err=%v, expected %+v", actual, err, expected)
+	}
+}

@@ -3,12 +3,14 @@ package attach
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/epochvol/epochvol/client"
 	"github.com/epochvol/epochvol/internal/clock"
+	"github.com/epochvol/epochvol/internal/device"
 )
 
 // The values of Status.State.
@@ -32,42 +34,65 @@ type entry struct {
 	done   chan struct{}
 	// proxy is nil unless the entry is serving.
 	proxy *Proxy
-	// lastError is why proxy is nil.
+	// lastError is why proxy is nil, or why the last check of device has failed.
 	lastError string
+	// device is nil unless the kernel has had one for this entry during this run.
+	device *device.Device
+	// deviceSizeBytes is 0 unless device is connected to proxy.
+	deviceSizeBytes uint64
+	firstResult     chan deviceResult
+	// isRemoved distinguishes a removal from the stop of the host, after cancel.
+	isRemoved atomic.Bool
 }
 
-// startEntry requires h.mutex. Without a proxy, the entry resumes its attachment.
-func (h *Host) startEntry(saved record, proxy *Proxy) *entry {
+// startEntry requires h.mutex. Without a proxy, the entry resumes its attachment. The state file must
+// have the entry's record, so that a crash leaves no device without one.
+func (h *Host) startEntry(e *entry) {
 	ctx, cancel := context.WithCancel(context.Background())
-	e := &entry{record: saved, host: h, cancel: cancel, done: make(chan struct{}), proxy: proxy}
+	e.host, e.cancel, e.done, e.firstResult = h, cancel, make(chan struct{}), make(chan deviceResult, 1)
 	h.entries[e.Name] = e
 	go e.runProxies(ctx)
-	return e
 }
 
 // getStatus requires Host.mutex.
 func (e *entry) getStatus() Status {
-	switch {
-	case e.Failure != "":
-		return Status{Name: e.Name, State: stateFailed, Error: e.Failure}
-	case e.proxy == nil:
-		return Status{Name: e.Name, State: stateAttaching, Error: e.lastError}
+	status := Status{Name: e.Name, IsDevice: e.IsDevice, IsShared: e.IsShared, IsReadOnly: e.isSnapshot()}
+	if e.device != nil && (e.Failure == "" || !e.device.IsRemoved()) {
+		status.Device = e.device.GetPath()
 	}
-	connectionCount := e.proxy.server.GetConnectionCount()
-	if e.proxy.snapshot != nil {
-		if err := e.proxy.snapshot.notFoundError.Load(); err != nil {
-			return Status{Name: e.Name, State: stateFailed, ConnectionCount: connectionCount, Error: (*err).Error()}
-		}
+	if e.Failure != "" {
+		status.State, status.Error = stateFailed, e.Failure
+		return status
 	}
-	return Status{Name: e.Name, State: stateServing, URI: e.proxy.URI, ConnectionCount: connectionCount}
+	status.State, status.Error = stateAttaching, e.lastError
+	if e.proxy == nil || e.IsDevice && e.deviceSizeBytes == 0 {
+		return status
+	}
+	status.ConnectionCount = e.proxy.server.GetConnectionCount()
+	if err := e.proxy.getSnapshotError(); err != nil {
+		status.State, status.Error = stateFailed, err.Error()
+		return status
+	}
+	status.State, status.URI = stateServing, e.proxy.URI
+	if volume := e.proxy.Device; volume != nil {
+		status.VolumeID, status.Generation = volume.GetVolumeID(), volume.GetGeneration()
+		status.SizeBytes = uint64(volume.GetSize())
+	}
+	if e.IsDevice {
+		status.URI, status.SizeBytes = "", e.deviceSizeBytes
+	}
+	return status
 }
 
 func (e *entry) runProxies(ctx context.Context) {
 	defer close(e.done)
+	if e.Failure != "" { // The previous run may have ended within recordFailure.
+		e.logError("disconnecting the device failed", e.disconnectDevice())
+	}
 	for e.Failure == "" && ctx.Err() == nil {
 		err := e.serveProxy(ctx)
 		switch {
-		case isPermanent(err):
+		case e.isPermanent(err):
 			e.recordFailure(err)
 		case errors.Is(err, client.ErrGenerationChanged):
 			// The device adds its lost writes to the failover's report by itself.
@@ -80,7 +105,10 @@ func (e *entry) runProxies(ctx context.Context) {
 }
 
 // isPermanent reports whether only an operator may attach the volume again after err.
-func isPermanent(err error) bool {
+func (e *entry) isPermanent(err error) bool {
+	if e.IsDevice && (errors.Is(err, client.ErrGenerationChanged) || errors.Is(err, device.ErrDisconnected)) {
+		return true
+	}
 	return errors.Is(err, client.ErrFenced) || errors.Is(err, client.ErrHeld) ||
 		errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, errSameGeneration) ||
 		connect.CodeOf(err) == connect.CodeNotFound
@@ -89,12 +117,20 @@ func isPermanent(err error) bool {
 // serveProxy returns nil only if ctx has ended.
 func (e *entry) serveProxy(ctx context.Context) error {
 	if e.proxy == nil {
+		if e.IsDevice {
+			if err := device.PrepareProcess(); err != nil {
+				return err
+			}
+		}
 		proxy, err := e.host.opener.OpenProxy(ctx, e.Target, e.getResumeOptions())
 		if err != nil {
 			return err
 		}
 		if proxy.Device != nil && proxy.Device.GetGeneration() <= e.EndedGeneration {
 			return errors.Join(errSameGeneration, proxy.Close())
+		}
+		if err := e.checkCachedGeneration(proxy); err != nil {
+			return errors.Join(err, proxy.Close())
 		}
 		if proxy.Device != nil {
 			e.saveAttachmentID(proxy.Device.GetAttachmentID())
@@ -103,17 +139,20 @@ func (e *entry) serveProxy(ctx context.Context) error {
 		e.proxy, e.lastError = proxy, ""
 		e.host.mutex.Unlock()
 	}
-	e.host.opener.logger.Info("serving", "attachment", e.Name, "uri", e.proxy.URI)
 	if e.proxy.snapshot != nil {
 		watchContext, cancel := context.WithCancel(ctx)
 		defer cancel()
 		go e.proxy.snapshot.watchSnapshot(watchContext, snapshotCheckInterval)
 	}
-	err := e.proxy.ServeClients(ctx)
 	if e.proxy.Device != nil {
-		e.host.followEndedDevice(e.proxy.Device)
+		defer e.host.followEndedDevice(e.proxy.Device)
 	}
-	return err
+	if e.IsDevice {
+		e.host.opener.logger.Info("serving a device", "attachment", e.Name)
+		return e.proxy.serveUntilEnded(ctx, e.serveDevice)
+	}
+	e.host.opener.logger.Info("serving", "attachment", e.Name, "uri", e.proxy.URI)
+	return e.proxy.ServeClients(ctx)
 }
 
 // saveAttachmentID has an effect only at the first resumption after an upgrade.
@@ -130,6 +169,7 @@ func (e *entry) saveAttachmentID(id uint64) {
 // recordFailure ends the entry permanently.
 func (e *entry) recordFailure(err error) {
 	e.recordError(err, func() { e.Failure = err.Error() })
+	e.logError("disconnecting the device failed", e.disconnectDevice())
 	// A fenced attachment is gone, or is a reservation that must stay for this host.
 	if !errors.Is(err, client.ErrFenced) {
 		e.logError("release failed", e.releaseVolume())
@@ -146,8 +186,9 @@ func (e *entry) recordError(err error, changeRecord func()) {
 	if changeRecord != nil {
 		changeRecord()
 	}
-	e.proxy, e.lastError = nil, err.Error()
+	e.proxy, e.deviceSizeBytes, e.lastError = nil, 0, err.Error()
 	e.host.mutex.Unlock()
+	e.reportResult(err)
 	if changeRecord != nil {
 		e.logError("saving the state failed", e.host.saveState())
 	}

@@ -48,11 +48,17 @@ func newAttachCommand(app *application) *cobra.Command {
 	return command
 }
 
-// addListenFlag makes command require one name and --listen, and returns the flag's value.
+// addListenFlag makes command require one name and --listen, and returns the flag's value. If command
+// has --device, that replaces --listen.
 func addListenFlag(command *cobra.Command) *string {
 	address := command.Flags().String("listen", "", "local `address`: HOST:PORT, unix:PATH or an absolute path")
 	command.Args = cobra.MatchAll(requireArguments(1), func(command *cobra.Command, _ []string) error {
-		if *address == "" {
+		switch isDevice, flagError := command.Flags().GetBool("device"); {
+		case isDevice && *address != "":
+			return fmt.Errorf("--device and --listen exclude each other; usage: %s", command.UseLine())
+		case !isDevice && *address == "" && flagError == nil:
+			return fmt.Errorf("missing --listen or --device; usage: %s", command.UseLine())
+		case !isDevice && *address == "":
 			return fmt.Errorf("missing --listen; usage: %s", command.UseLine())
 		}
 		return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/epochvol/epochvol/internal/attach"
+	"github.com/epochvol/epochvol/internal/device"
 )
 
 const (
@@ -34,7 +35,8 @@ func newAttachmentServeCommand(app *application, directory *string) *cobra.Comma
 		Use: "serve", Short: "Run the process that serves this host's attachments",
 		Long: "Serves the attachments of the previous run and those that are added, until it is interrupted.\n" +
 			"The volumes stay attached to this host while the process is stopped.",
-		Args: requireArguments(0),
+		Args:    requireArguments(0),
+		PreRunE: func(*cobra.Command, []string) error { return device.RestartAsIOFlusher() },
 		RunE: app.createProxyRunner(func(ctx context.Context, opener *attach.Opener, _ []string) error {
 			return attach.RunHost(ctx, opener, *directory, func() {
 				app.printLine("Serving the attachments of %s", *directory)
@@ -45,19 +47,26 @@ func newAttachmentServeCommand(app *application, directory *string) *cobra.Comma
 
 func newAttachmentAddCommand(app *application, directory *string) *cobra.Command {
 	command := &cobra.Command{
-		Use: "add NAME[+SNAPSHOT] --listen ADDRESS", Short: "Attach a volume or a snapshot, and print its local URI",
-		Example: "  epochvol attachment add db-1 --listen /run/epochvol/db-1.sock",
+		Use:   "add NAME[+SNAPSHOT] --device | --listen ADDRESS",
+		Short: "Attach a volume or a snapshot, and print its block device or its local URI",
+		Example: "  epochvol attachment add db-1 --device\n" +
+			"  epochvol attachment add db-2 --listen /run/epochvol/db-2.sock",
 	}
+	isDevice := command.Flags().Bool("device", false, "serve a block device of the kernel, /dev/nbdN")
 	address, options, isJSON := addListenFlag(command), addAttachFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, names []string) error {
 		status, err := attach.AddAttachment(command.Context(), *directory, attach.AddRequest{
-			Target:   attach.Target{Name: names[0], Address: *address},
+			Target:   attach.Target{Name: names[0], Address: *address, IsDevice: *isDevice},
 			IsShared: options.IsShared, IsTakeover: options.IsTakeover, Host: options.Host,
 		})
 		if err != nil {
 			return err
 		}
-		return app.printAttachmentURI(status.URI, *isJSON)
+		if *isJSON {
+			return app.printJSONWithIndent(status, "")
+		}
+		app.printLine("%s", cmp.Or(status.Device, status.URI))
+		return nil
 	}
 	return command
 }
@@ -75,9 +84,9 @@ func newAttachmentListCommand(app *application, directory *string) *cobra.Comman
 		}
 		rows := make([][]string, len(statuses))
 		for index, s := range statuses {
-			rows[index] = []string{s.Name, s.State, strconv.Itoa(s.ConnectionCount), s.URI, s.Error}
+			rows[index] = []string{s.Name, s.State, strconv.Itoa(s.ConnectionCount), cmp.Or(s.Device, s.URI), s.Error}
 		}
-		return app.printTable([]string{"NAME", "STATE", "CONNECTIONS", "URI", "ERROR"}, rows)
+		return app.printTable([]string{"NAME", "STATE", "CONNECTIONS", "URI/DEVICE", "ERROR"}, rows)
 	}
 	return command
 }

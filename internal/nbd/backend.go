@@ -75,7 +75,7 @@ type ExportInfo struct {
 	// Epoch changes whenever another server may have served the volume. Clients do not receive it.
 	Epoch uint64
 	// Tenant and Volume name the accounts that the server charges. Clients do not receive them.
-	// Only Tenant may change while the export is open.
+	// While the export is open, only Tenant may change, and SizeBytes may grow.
 	Tenant, Volume string
 }
 

@@ -129,11 +129,12 @@ type clientHandshake struct {
 	uri     URI
 	options DialOptions
 
-	info            ExportInfo
-	hasSequences    bool
-	hasBlockStatus  bool
-	hasWriteNumbers bool
-	forwarding      forwardingInfo
+	info              ExportInfo
+	transmissionFlags uint16
+	hasSequences      bool
+	hasBlockStatus    bool
+	hasWriteNumbers   bool
+	forwarding        forwardingInfo
 }
 
 // beginOptions exchanges the greeting, and starts TLS if the URI requires it.
@@ -253,7 +254,8 @@ func (h *clientHandshake) selectExport() error {
 	h.forwarding = findForwardingInfo(replies)
 	for _, reply := range replies {
 		if len(reply) == 12 && byteOrder.Uint16(reply) == infoExport {
-			h.info = ExportInfo{SizeBytes: byteOrder.Uint64(reply[2:]), IsReadOnly: byteOrder.Uint16(reply[10:])&exportReadOnly != 0}
+			h.transmissionFlags = byteOrder.Uint16(reply[10:])
+			h.info = ExportInfo{SizeBytes: byteOrder.Uint64(reply[2:]), IsReadOnly: h.transmissionFlags&exportReadOnly != 0}
 			return nil
 		}
 	}

@@ -2778,6 +2778,46 @@
     - file: internal/attach/host.go
       old: "h.savedChangeCount = changeCount"
       new: "_ = changeCount"
+- name: device-resumes-another-generation
+  rule: A kernel device is never connected to another generation
+  package: ./internal/attach
+  test: TestKernelDeviceOfAnotherGenerationIsNotResumed
+  edits:
+    - file: internal/attach/host_device.go
+      old: "e.device.Identity.Generation == proxy.getGeneration()"
+      new: "e.device.Identity.Generation <= proxy.getGeneration()"
+- name: failed-device-stays-connected
+  rule: A failed attachment fails its device's waiting requests
+  package: ./test/e2e
+  test: TestKernelDeviceFailsAndNeverReconnects
+  edits:
+    - file: internal/attach/host_device.go
+      old: "return e.device.DisconnectNow()"
+      new: "return nil"
+- name: device-grows-without-owner
+  rule: A kernel device grows only after its owner has answered
+  package: ./internal/attach
+  test: TestKernelDeviceKeepsItsSizeWhileOwnerIsSilent
+  edits:
+    - file: internal/attach/kernel_client.go
+      old: "err := waitUntilOwnerAnswers(ctx, k.proxy.Device)"
+      new: "err := ctx.Err()"
+- name: device-ignores-discarded-socket
+  rule: A kernel device that has discarded its socket does not grow
+  package: ./internal/attach
+  test: TestDiscardedSocketIsReplacedBeforeKernelDeviceGrows
+  edits:
+    - file: internal/attach/kernel_export.go
+      old: "return readyCount == 0, err"
+      new: "return readyCount >= 0, err"
+- name: ended-volume-leaves-kernel-unanswered
+  rule: The kernel gets a reply to each request of an ended volume
+  package: ./internal/attach
+  test: TestKernelGetsEveryReplyAfterGenerationHasChanged
+  edits:
+    - file: internal/attach/kernel_export.go
+      old: "request.Err = client.ErrIO"
+      new: "_ = client.ErrIO"
 - name: growth-share-ignores-tenant
   rule: A tenant's volumes are refused by their growth together
   package: ./internal/replication

@@ -1,0 +1,129 @@
+package attach
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"os"
+	"time"
+
+	"github.com/epochvol/epochvol/client"
+	"github.com/epochvol/epochvol/internal/clock"
+	"github.com/epochvol/epochvol/internal/device"
+	"github.com/epochvol/epochvol/internal/nbd"
+)
+
+// kernelCheckInterval is the period of the checks of a kernel device's connection and size.
+const kernelCheckInterval = 250 * time.Millisecond
+
+var errSocketDiscarded = errors.New("the kernel has discarded the new socket")
+
+// kernelDevice is the part of device.Device that a kernelClient uses.
+type kernelDevice interface {
+	ReplaceSocket(device.Export) error
+	ReadSize() (uint64, error)
+	InitializeQueue(sizeBytes uint64) error
+	SetSize(sizeBytes uint64) error
+}
+
+// kernelClient keeps one kernel device connected to one proxy, at the size of its volume.
+type kernelClient struct {
+	proxy *Proxy
+	// device is nil until createDevice has succeeded, unless an earlier process has created it.
+	device       kernelDevice
+	createDevice func(device.Export) (kernelDevice, error)
+	// sizeBytes is the size that device has. It is 0 unless the last call of connectDevice succeeded.
+	sizeBytes uint64
+}
+
+// maintainDevice returns once ctx ends, or reportResult returns false for the result of a check.
+func (k *kernelClient) maintainDevice(ctx context.Context, reportResult func(error) (shouldContinue bool)) {
+	for delay := time.Duration(0); clock.SleepFor(ctx, delay); {
+		err := k.updateDevice(ctx)
+		if ctx.Err() != nil || !reportResult(err) {
+			return
+		}
+		delay = kernelCheckInterval
+		if err != nil {
+			delay = resumeRetryDelay
+		}
+	}
+}
+
+func (k *kernelClient) updateDevice(ctx context.Context) error {
+	if k.sizeBytes == 0 || k.proxy.server.GetConnectionCount() == 0 {
+		var err error
+		if k.sizeBytes, err = k.connectDevice(ctx); err != nil {
+			return cmp.Or(k.proxy.getSnapshotError(), err)
+		}
+	}
+	if k.proxy.Device == nil {
+		return k.proxy.getSnapshotError()
+	}
+	sizeBytes := uint64(k.proxy.Device.GetSize())
+	if sizeBytes <= k.sizeBytes {
+		return nil
+	}
+	// SetSize would block every netlink command of the machine for as long as requests stall.
+	if err := waitUntilOwnerAnswers(ctx, k.proxy.Device); err != nil || k.proxy.server.GetConnectionCount() == 0 {
+		return err
+	}
+	if err := k.device.SetSize(sizeBytes); err != nil {
+		return err
+	}
+	k.sizeBytes = sizeBytes
+	return nil
+}
+
+// connectDevice returns the size of the device, or 0 with an error.
+func (k *kernelClient) connectDevice(ctx context.Context) (uint64, error) {
+	var exportBytes uint64
+	isOpen, err := k.proxy.kernelListener.lendSocket(func(socket *os.File) (err error) {
+		exportBytes, err = k.passToKernel(ctx, socket)
+		return err
+	})
+	if !isOpen {
+		return 0, cmp.Or(err, errSocketDiscarded)
+	}
+	if sizeBytes, err := k.device.ReadSize(); err != nil || sizeBytes > 0 {
+		return sizeBytes, err
+	}
+	if err := k.device.InitializeQueue(exportBytes); err != nil {
+		return 0, err
+	}
+	return exportBytes, nil
+}
+
+func (k *kernelClient) passToKernel(ctx context.Context, socket *os.File) (exportBytes uint64, _ error) {
+	connection, err := net.FileConn(socket)
+	if err != nil {
+		return 0, err
+	}
+	defer connection.Close()
+	exportBytes, flags, err := nbd.NegotiateForKernel(ctx, connection, k.proxy.exportName)
+	if err != nil {
+		return 0, err
+	}
+	negotiated := device.Export{Socket: socket, TransmissionFlags: flags}
+	if k.device != nil {
+		return exportBytes, k.device.ReplaceSocket(negotiated)
+	}
+	k.device, err = k.createDevice(negotiated)
+	return exportBytes, err
+}
+
+// waitUntilOwnerAnswers includes a flush, which alone waits for another region. An error is an answer too.
+func waitUntilOwnerAnswers(ctx context.Context, volume *client.Device) error {
+	for _, request := range []*client.Request{{Command: client.CommandRead, Length: 1}, {Command: client.CommandFlush}} {
+		answered := make(chan struct{})
+		request.OnComplete = func(*client.Request) { close(answered) }
+		volume.SubmitRequest(request)
+		select {
+		case <-answered:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return volume.GetError()
+}

@@ -1,0 +1,213 @@
+package e2e_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/epochvol/epochvol/internal/attach"
+	"github.com/epochvol/epochvol/test/guest"
+)
+
+// Linux 6.12 is the kernel whose change of a device's size waits for the pending requests.
+func TestKernelDeviceOnlyPausesAndGrows(t *testing.T) {
+	c := startCluster(t, "--nodes-per-region", "2")
+	c.createVolume("db", "512MiB", "east", "--standby", "west")
+	h := c.startGuestHost(guest.Linux612)
+	path := h.addDevice("db")
+	h.RunScript(fmt.Sprintf("mkfs.ext4 -q %s; mount %[1]s /mnt", path))
+	h.expectOutput("cat /sys/block/"+filepath.Base(path)+"/queue/io_timeout", "2000")
+	writer := h.startWriter("/mnt/data")
+	waitForSize := func(sizeBytes int) {
+		t.Helper()
+		h.waitForSuccess(fmt.Sprintf("[ $(blockdev --getsize64 %s) = %d ]", path, sizeBytes))
+		h.RunScript(fmt.Sprintf("dd if=%s of=/dev/null iflag=direct bs=4096 skip=%d", path, sizeBytes/4096-1))
+	}
+
+	t.Log("The volume grows.")
+	c.runCommand("volume", "resize", "db", "--size", "640MiB")
+	waitForSize(640 << 20)
+	writer.expectProgress()
+
+	t.Log("The process is killed with a pending request, and the volume grows meanwhile.")
+	h.stopServiceWithPendingRequest(path)
+	c.runCommand("volume", "resize", "db", "--size", "768MiB")
+	h.controlService("kill --signal KILL")
+	waitForSize(768 << 20)
+	h.RunScript("resize2fs " + path + "; [ $(df --output=size -BM /mnt | tr -dc 0-9) -gt 700 ]")
+	writer.expectProgress()
+
+	t.Log("The binary is replaced and restarted, and then closes the connection.")
+	h.RunScript("cp /usr/bin/epochvol /usr/bin/epochvol.new; mv /usr/bin/epochvol.new /usr/bin/epochvol")
+	h.controlService("restart")
+	writer.expectProgress()
+	h.RunScript("epochvol attachment disconnect db")
+	writer.expectProgress()
+
+	t.Log("The mirror takes over.")
+	c.waitUntilRedundant()
+	ownerName := c.getVolume("db").GetNode()
+	c.runLocal("kill", ownerName)
+	writer.expectProgress()
+	c.runLocal("start", ownerName)
+
+	t.Log("The volume moves to another region, and back.")
+	c.waitUntilRedundant()
+	c.runCommand("volume", "switchover", "db")
+	writer.expectProgress()
+	c.runCommand("region", "failback", "east")
+	writer.expectProgress()
+
+	writer.stopWriter()
+	h.RunScript("umount /mnt; e2fsck -fn " + path + "; mount " + path + " /mnt")
+	writer.expectEveryCommit()
+	final := c.getVolume("db")
+	expected := attach.Status{
+		Name: "db", State: "serving", Device: path, IsDevice: true,
+		VolumeID: final.GetId(), Generation: 1, SizeBytes: 768 << 20, ConnectionCount: 1,
+	}
+	if actual := h.waitForState("db", "serving", ""); actual != expected || final.GetRegion() != "east" {
+		t.Errorf("the status is %+v in region %s, expected %+v in east", actual, final.GetRegion(), expected)
+	}
+}
+
+func TestKernelDeviceFailsAndNeverReconnects(t *testing.T) {
+	c := startCluster(t, "--nodes-per-region", "1")
+	c.createVolume("db", "512MiB", "east", "--standby", "west", "--mode", "sync")
+	h, otherHost := c.startGuestHost(guest.Linux61), c.startHost()
+	path := h.addDevice("db")
+	h.RunScript("mkfs.ext4 -q " + path + "; mount " + path + " /mnt")
+	loseRegion := func() {
+		c.waitUntilActive("east")
+		before := c.waitForVolume("db", "has a complete standby", hasCompleteStandby)
+		c.runLocal("kill", before.GetRegion())
+		c.waitForVolume("db", "has failed over", func(v *volume) bool { return v.GetGeneration() > before.GetGeneration() })
+		c.runLocal("start", before.GetRegion())
+	}
+	takeOver := func() { otherHost.addAttachment("db", "--takeover") }
+	takeOverAndRelease := func() {
+		takeOver()
+		otherHost.tryCommand("remove", "db").requireOutput(t)
+	}
+	for index, step := range []struct {
+		injectFault      func()
+		isServiceStopped bool
+		expectedError    string
+	}{
+		{loseRegion, false, "went from generation 1 to 2"},
+		{takeOverAndRelease, true, "fenced"},
+		{takeOver, false, "fenced"},
+		{loseRegion, true, "went from generation 2 to 3 while no process served"},
+	} {
+		t.Logf("expectedError=%q isServiceStopped=%t", step.expectedError, step.isServiceStopped)
+		writer := h.startWriter(fmt.Sprint("/mnt/data-", index))
+		if step.isServiceStopped {
+			h.stopServiceWithPendingRequest(path)
+			h.RunScript("systemctl kill --signal KILL epochvol-attach; systemctl stop epochvol-attach")
+		}
+		step.injectFault()
+		h.controlService("start")
+		if status := h.waitForState("db", "failed", step.expectedError); status.Device != path {
+			t.Errorf("the status is %+v, expected the device %s, which is still mounted", status, path)
+		}
+		writer.expectResult("failed")
+
+		h.controlService("restart")
+		h.waitForState("db", "failed", step.expectedError)
+		failedPath := path
+		path = h.addDevice("db --takeover")
+		h.expectError("dd if="+failedPath+" of=/dev/null iflag=direct count=1", "Input/output error")
+		h.RunScript("umount /mnt; udevadm settle; mount /dev/disk/by-id/epochvol-db /mnt")
+		writer.expectEveryCommit()
+	}
+}
+
+func TestKernelDeviceAdministration(t *testing.T) {
+	c := startCluster(t, "--nodes-per-region", "1")
+	c.createVolume("db", "512MiB", "east")
+	h := c.startGuestHost(guest.Linux61)
+
+	t.Log("A process without the capabilities says so.")
+	h.RunScript(`setpriv --bounding-set -sys_admin,-ipc_lock \
+		epochvol attachment serve --dir /run/other --config /etc/epochvol/cluster.yaml >/dev/console 2>&1 &`)
+	h.waitForSuccess("epochvol attachment list --dir /run/other")
+	h.expectError("epochvol attachment add db --device --dir /run/other", "lacks CAP_SYS_ADMIN, CAP_IPC_LOCK")
+
+	t.Log("A device that is open or mounted is not removed.")
+	path := h.addDevice("db")
+	h.expectError("epochvol attachment add db --device", "already attached")
+	h.expectError("epochvol attachment remove db <"+path, path+" is mounted or open")
+	h.RunScript("mkfs.ext4 -q " + path + "; mount " + path + " /mnt; seq 100000 >/mnt/data; sync")
+	h.expectError("epochvol attachment remove db", path+" is mounted or open")
+
+	t.Log("A snapshot is read-only, and its reader only pauses in a move and a restart.")
+	h.RunScript("fsfreeze --freeze /mnt")
+	c.runCommand("snapshot", "create", "db", "nightly")
+	h.RunScript("fsfreeze --unfreeze /mnt; echo changed >/mnt/data; sync")
+	snapshotPath := h.addDevice("db+nightly")
+	h.expectOutput("blockdev --getro "+snapshotPath, "1")
+	h.RunScript(`mkdir /snapshot; mount -o ro /dev/disk/by-id/epochvol-db+nightly /snapshot; seq 100000 >/run/expected
+		(while dd if=/snapshot/data iflag=direct bs=64k status=none | cmp - /run/expected; do touch /run/read; done
+		touch /run/failed) 2>/dev/console &`)
+	c.waitUntilProtected()
+	c.runCommand("volume", "switchover", "db")
+	const expectReads = "for _ in 1 2; do rm -f /run/read; until [ -e /run/read ]; do [ ! -e /run/failed ]; sleep 0.2; done; done"
+	h.RunScript(expectReads)
+	h.controlService("restart")
+	h.RunScript(expectReads)
+	c.runCommand("snapshot", "delete", "db", "nightly", "--yes")
+	h.waitForState("db+nightly", "failed", "nightly")
+	h.waitForSuccess("[ -e /run/failed ]")
+	h.RunScript("umount /snapshot; epochvol attachment remove db+nightly")
+
+	t.Log("A reboot writes the dirty pages, and mounts the device from fstab.")
+	h.RunScript(`umount /mnt; echo '/dev/disk/by-id/epochvol-db /srv/db ext4 _netdev,nofail,x-systemd.device-timeout=0' >/etc/fstab
+		systemctl enable epochvol-attach; systemctl start srv-db.mount; echo unsynced >/srv/db/last`)
+	h.RebootSystem()
+	h.waitForSuccess("mountpoint /srv/db")
+	h.expectOutput("cat /srv/db/last", "unsynced")
+
+	t.Log("A forced removal fails the I/O. No removal leaves a device, a link or an attachment.")
+	h.RunScript("epochvol attachment remove db --force")
+	h.expectError("dd if=/srv/db/last iflag=direct", "Input/output error")
+	h.RunScript("umount /srv/db; rm /etc/fstab; systemctl daemon-reload")
+	h.RunScript("epochvol attachment add db --device; epochvol attachment remove db; udevadm settle")
+	h.expectOutput("find /sys/block/nbd*/ /dev -name backend -o -name 'epochvol-*'; epochvol attachment list --json", "[]")
+	if attachments := c.getVolume("db").GetAttachments(); len(attachments) > 0 {
+		t.Errorf("the volume has the attachments %v, expected none", attachments)
+	}
+
+	t.Log("Without the driver, a takeover fails before it fences the holder.")
+	otherHost := c.startHost()
+	uri := otherHost.addAttachment("db")
+	h.RunScript("rmmod nbd; rm /lib/modules/*/kernel/drivers/block/nbd.ko*")
+	h.expectError("epochvol attachment add db --device --takeover", "run `modprobe nbd`")
+	writeText(t, c.dialExport(uri), "not fenced")
+}
+
+func TestKernelDeviceSurvivesMemoryPressureWithXFSOnLUKS(t *testing.T) {
+	c := startCluster(t, "--nodes-per-region", "1", "--capacity", "2GiB")
+	c.createVolume("db", "1GiB", "east")
+	h := c.startGuestHost(guest.Linux61)
+	h.RunScript(fmt.Sprintf(`echo secret >/run/key
+		cryptsetup luksFormat -q --pbkdf pbkdf2 --pbkdf-force-iterations 1000 --sector-size 4096 --offset 2048 %s /run/key
+		cryptsetup open --key-file /run/key %[1]s db; mkfs.xfs -q /dev/mapper/db; mount /dev/mapper/db /mnt`,
+		h.addDevice("db")))
+
+	processID := h.RunScript("systemctl show --value -p MainPID epochvol-attach")
+	const ioFlusherFlags = 0x80000 | 0x100000 // PF_MEMALLOC_NOIO and PF_LOCAL_THROTTLE.
+	h.expectOutput(fmt.Sprintf(`cd /proc/%s; cat oom_score_adj
+		for flags in $(cut -d ' ' -f 9 task/*/stat); do echo $((flags & %d)); done | sort -u
+		awk '/^Size:/ { size = $2 } /^Rss:/ { print size - $2 } /^VmFlags:/ { print / lo /; exit }' smaps`,
+		processID, ioFlusherFlags), fmt.Sprintf("-1000\n%d\n0\n1", ioFlusherFlags))
+
+	// tmpfs takes all but 48 MiB. Then one process after another allocates until the OOM killer ends it.
+	h.RunScript(`mkdir /ballast; mount -t tmpfs -o size=100% tmpfs /ballast; head -c 1M /dev/urandom >/run/block
+		fallocate -l $(awk '/^MemAvailable:/ { print $2 - 49152 }' /proc/meminfo)K /ballast/file
+		(for _ in $(seq 96); do echo /run/block; done | xargs cat >/mnt/data && sync /mnt/data; echo $? >/run/result) &
+		until [ -s /run/result ]; do choom -n 1000 -- dd if=/dev/zero of=/dev/null bs=300M count=1 || sleep 1; done
+		umount /ballast; grep -q '^oom_kill [1-9]' /proc/vmstat`)
+	h.expectOutput("cat /run/result; systemctl show --value -p MainPID epochvol-attach", "0\n"+processID)
+	h.RunScript(`umount /mnt; mount /dev/mapper/db /mnt
+		[ "$(for _ in $(seq 96); do echo /run/block; done | xargs cat | md5sum)" = "$(md5sum </mnt/data)" ]`)
+}
