@@ -41,5 +41,32 @@ func newNodeCommand(app *application) *cobra.Command {
 	command.Flags().StringVar(&options.Name, "name", "", "`name` of the node in the configuration")
 	command.Flags().Var(&options.Compression, "compression", "compression between regions: auto (while the link is saturated), off or always")
 	command.AddCommand(newNodeListCommand(app), newNodeAddCommand(app), newNodeDrainCommand(app), newNodeRemoveCommand(app))
+	command.AddCommand(newNodeConvertCommand(app))
 	return command
+}
+
+func newNodeConvertCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "convert NAME",
+		Short: "Turn copy-on-write off for a stopped node's store on Btrfs",
+		Long: "Run it on the node's host. It rewrites one file at a time, so it needs free space for one segment.\n" +
+			"It can be interrupted and repeated.",
+		Args: requireNames("node", 1, 1), ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(command *cobra.Command, names []string) error {
+			cluster, err := app.loadConfig()
+			if err != nil {
+				return err
+			}
+			settings, err := cluster.FindNode(names[0])
+			if err != nil {
+				return err
+			}
+			fileCount, err := node.ConvertStore(command.Context(), settings.DataDirectory)
+			if err != nil {
+				return fmt.Errorf("convert node %s, after %d files: %w", names[0], fileCount, err)
+			}
+			fmt.Fprintf(app.stderr, "Rewrote %d files. The store of %s overwrites in place.\n", fileCount, names[0])
+			return nil
+		},
+	}
 }

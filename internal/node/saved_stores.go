@@ -67,5 +67,6 @@ func (p *process) openStore() (*store.Store, error) {
 		p.Logger.Warn("saved stores occupy the disk; delete them or move them to another disk once every "+
 			"volume is protected, and restart the node", "saved_stores", savedNames)
 	}
+	p.warnOfCopyOnWrite()
 	return store.OpenStore(options)
 }

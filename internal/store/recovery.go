@@ -126,6 +126,10 @@ func (s *Store) openFiles() (staleOffsets []int64, err error) {
 		return nil, err
 	}
 	numbers := segment.ParseNumbers(names)
+	// The limits assume that an overwrite takes no space. A store that has data opens regardless.
+	if err := filesystem.DisableCopyOnWrite(directory); err != nil && len(numbers) == 0 {
+		return nil, err
+	}
 	if s.superblockFile, err = filesystem.OpenFile(filepath.Join(directory, superblockFileName)); err != nil {
 		return nil, err
 	}

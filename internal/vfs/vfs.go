@@ -22,6 +22,9 @@ type Filesystem interface {
 	// LockDirectory durably creates directory if it does not exist, and locks it until the
 	// result is closed. It returns an error that wraps ErrLocked if the lock is held.
 	LockDirectory(directory string) (io.Closer, error)
+	// DisableCopyOnWrite makes the files that are created in directory overwrite their data in
+	// place. It returns an error that wraps ErrCopyOnWrite if the filesystem cannot do that.
+	DisableCopyOnWrite(directory string) error
 	// ListDirectory returns the sorted names of the files in directory.
 	ListDirectory(directory string) ([]string, error)
 	// SyncDirectory makes the earlier creations and removals of files in directory durable.
