@@ -39,8 +39,8 @@ func appendReply(batch *outputBatch, request *serverRequest, features negotiated
 		output = appendChunkHeader(output, chunkFlagDone, chunkError, header.cookie, 6)
 		output = byteOrder.AppendUint16(byteOrder.AppendUint32(output, errno), 0)
 	case isStructured && header.command == CommandRead:
-		output = appendChunkHeader(output, chunkFlagDone, chunkOffsetData, header.cookie, 8+header.length)
-		output = byteOrder.AppendUint64(output, header.offset)
+		appendReadChunks(batch, header, request.Data)
+		return
 	case isStructured:
 		output = appendBlockStatus(output, request)
 	case features.hasSequences && (errno == 0 || request.replyPart != replyWhole) && header.command.IsModification():
