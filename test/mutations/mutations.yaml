@@ -3090,6 +3090,22 @@
     - file: internal/attach/export_names.go
       old: "== t.Name"
       new: "!= \"\""
+- name: store-is-created-with-copy-on-write
+  rule: No store is created where overwrites take new space
+  package: ./internal/store
+  test: TestOnlyExistingStoreOpensWithCopyOnWrite
+  edits:
+    - file: internal/store/recovery.go
+      old: "err != nil && len(numbers) == 0 {"
+      new: "err != nil && false {"
+- name: read-reply-sends-data-as-hole
+  rule: A hole chunk covers only zeros
+  package: ./internal/nbd
+  test: TestStructuredReadSendsBlocksOfZerosAsHoles
+  edits:
+    - file: internal/nbd/server_read_reply.go
+      old: "bytes.Equal(block, zeroBlock[:]) != isHole"
+      new: "(block[0] == 0) != isHole"
 - name: new-snapshot-has-plain-name
   rule: The export name of every new snapshot needs its ID
   package: ./test/simulation
