@@ -49,6 +49,8 @@ type Handle struct {
 	lastInheritedNumber uint64
 	// notifySequence is nil without WatchSequences.
 	notifySequence func(sequence uint64)
+	// noticeSequence is the last argument of notifySequence.
+	noticeSequence store.Sequence
 
 	// owner serves a live volume. It is nil for a read-only handle of pinnedSequence.
 	owner          *owner
