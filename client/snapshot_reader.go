@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -23,7 +24,8 @@ type SnapshotReader struct {
 }
 
 // OpenSnapshot connects to the owner of the volume. baseName is the earlier snapshot with which
-// VisitChanges compares, or empty for a volume of zeros. ctx bounds only the opening.
+// VisitChanges compares, or empty for a volume of zeros. ctx bounds only the opening, which waits
+// through a failover: for DefaultOwnerTimeout, unless ctx has a deadline.
 func (c *Client) OpenSnapshot(ctx context.Context, volumeName, name, baseName string) (*SnapshotReader, error) {
 	connection, err := c.dialSnapshot(ctx, volumeName, name, baseName)
 	if err != nil {
@@ -37,15 +39,22 @@ func (c *Client) OpenSnapshot(ctx context.Context, volumeName, name, baseName st
 	return &SnapshotReader{client: c, volumeName: volumeName, connection: connection, hasBase: baseName != ""}, nil
 }
 
-// dialSnapshot tries again if the volume has moved since the lookup.
+// dialSnapshot tries again if the volume has moved since the lookup, or its owner is unavailable.
 func (c *Client) dialSnapshot(ctx context.Context, volumeName, name, baseName string) (*nbd.Client, error) {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, DefaultOwnerTimeout)
+		defer cancel()
+	}
 	var lastError error
 	for lastURI := ""; ; {
 		snapshot, nodeName, err := c.LocateSnapshot(ctx, volumeName, name)
-		if err != nil {
+		switch {
+		case err != nil && ctx.Err() != nil:
+			return nil, cmp.Or(lastError, err)
+		case err != nil:
 			return nil, err
-		}
-		if lastError != nil && snapshot.GetUri() == lastURI {
+		case lastError != nil && snapshot.GetUri() == lastURI && !nbd.AwaitRedial(ctx, lastError):
 			return nil, lastError
 		}
 		dialContext, cancel := c.createOwnerContext(ctx, volumeName, snapshot.GetUri())

@@ -15,7 +15,11 @@ import (
 	"github.com/epochvol/epochvol/internal/network"
 )
 
-const snapshotCheckInterval = 30 * time.Second
+const (
+	snapshotCheckInterval = 30 * time.Second
+	// The NBD server gives up on the owner after nine tenths of snapshotHandshakeTimeout.
+	snapshotHandshakeTimeout = client.DefaultOwnerTimeout * 10 / 9
+)
 
 // snapshotSource locates one snapshot of one volume.
 type snapshotSource struct {

@@ -2768,8 +2768,8 @@
   test: TestRelayFollowsExportThatMovesDuringHandshake
   edits:
     - file: internal/nbd/relay.go
-      old: "h.dialUpstream(ctx) == nil"
-      new: "false"
+      old: "h.dialUpstream(ctx, failure) != nil"
+      new: "failure != nil"
 - name: client-host-saves-each-change
   rule: Concurrent changes of a host share one write
   package: ./internal/attach
