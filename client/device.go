@@ -89,7 +89,7 @@ type Device struct {
 	epoch          uint64
 	// maxIOPS and maxBandwidthBytes are those of the last listing.
 	maxIOPS, maxBandwidthBytes uint64
-	// sizeBytes is the size that the newest connection serves.
+	// sizeBytes is the largest size that a controller or an owner has reported.
 	sizeBytes uint64
 	// connection is nil between connections.
 	connection *nbd.Client

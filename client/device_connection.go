@@ -98,13 +98,19 @@ func (d *Device) dialOwner(ctx context.Context, uri, ownerName string, connectio
 		err = errors.New("the server does not support the session option and block status")
 	case info.IsReadOnly:
 		err = errors.New("the export is read-only")
-	case info.SizeBytes < uint64(d.GetSize()):
-		err = fmt.Errorf("the export has sizeBytes=%d, expected at least %d", info.SizeBytes, d.GetSize())
+	case info.SizeBytes < d.getExportSize():
+		err = fmt.Errorf("the export has sizeBytes=%d, expected at least %d", info.SizeBytes, d.getExportSize())
 	default:
 		return connection, nil
 	}
 	_ = connection.Close()
 	return nil, fmt.Errorf("connect to %s: %w", uri, err)
+}
+
+func (d *Device) getExportSize() uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.window.exportSizeBytes
 }
 
 // prepareConnection checks the clients whose writes are resent, which saves the owner's probe.
@@ -124,10 +130,12 @@ func (d *Device) prepareConnection(ctx context.Context, connection *nbd.Client) 
 func (d *Device) useConnection(ctx context.Context, connection *nbd.Client) {
 	d.mutex.Lock()
 	if ctx.Err() == nil {
+		d.window.exportSizeBytes = connection.GetInfo().SizeBytes
+		d.sizeBytes = max(d.sizeBytes, d.window.exportSizeBytes)
 		if !isClosed(d.connected) {
 			close(d.connected)
 		}
-		d.connection, d.sizeBytes, d.lastReplyTime = connection, connection.GetInfo().SizeBytes, time.Now()
+		d.connection, d.lastReplyTime = connection, time.Now()
 		d.window.firstUnsent, d.blockedWriteNumber, d.isReplacingConnection = d.pending.Front(), 0, false
 		d.sendRequests()
 	}
@@ -261,7 +269,8 @@ func (d *Device) applyVolume(volume *epochvolv1.Volume) {
 		}
 		hasMoved := volume.GetEpoch() != d.epoch || volume.GetUri() != d.uri
 		// A server fixes a connection's size in the handshake.
-		hasGrown := d.connection != nil && volume.GetIsServing() && volume.GetSizeBytes() > d.sizeBytes
+		hasGrown := d.connection != nil && volume.GetIsServing() && volume.GetSizeBytes() > d.window.exportSizeBytes
+		d.sizeBytes = max(d.sizeBytes, volume.GetSizeBytes())
 		// After a redirect, the connection already belongs to the next epoch.
 		isRedirected := d.connection != nil && volume.GetEpoch() == d.epoch+1 &&
 			volume.GetUri() != d.uri && volume.GetUri() == d.connection.GetURI()

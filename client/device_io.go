@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"time"
-
-	"github.com/epochvol/epochvol/internal/clock"
 )
 
 const (
@@ -106,20 +104,16 @@ func (d *Device) executeRequest(request *Request) error {
 	return request.Err
 }
 
-// RefreshSize asks the cluster for the volume's size, and waits until the device serves it.
-// It returns GetSize, even with an error.
+// RefreshSize asks the cluster for the volume's size. It does not wait for an owner, and returns
+// GetSize, even with an error.
 func (d *Device) RefreshSize(ctx context.Context) (int64, error) {
 	volume, err := d.client.GetVolume(ctx, d.name)
 	if err == nil {
 		d.applyVolume(volume)
+		err = d.GetError()
 	}
-	for err == nil {
-		if err = d.GetError(); err == nil && uint64(d.GetSize()) >= volume.GetSizeBytes() {
-			return d.GetSize(), nil
-		}
-		if !clock.SleepFor(ctx, initialPollInterval) {
-			err = context.Cause(ctx)
-		}
+	if err != nil {
+		err = fmt.Errorf("refresh size of volume %q: %w", d.name, err)
 	}
-	return d.GetSize(), fmt.Errorf("refresh size of volume %q: %w", d.name, err)
+	return d.GetSize(), err
 }

@@ -21,6 +21,9 @@ type writeWindow struct {
 	firstUnsent *list.Element
 	// knownSequence is in the log, so a write that has not been sent yet gets a higher one.
 	knownSequence uint64
+	// exportSizeBytes is the size that the newest connection serves. After a resize, a request beyond
+	// it waits for the next connection.
+	exportSizeBytes uint64
 }
 
 // addRequest is called once request is the last pending one.
@@ -58,12 +61,16 @@ func (w *writeWindow) observeSequence(sequence uint64) {
 	w.knownSequence = max(w.knownSequence, sequence)
 }
 
-// takeUnsent returns the next request to send, or nil if there is none or the window is full.
+// takeUnsent returns the next request to send, or nil if there is none or it must wait.
 func (w *writeWindow) takeUnsent() *deviceRequest {
 	if w.firstUnsent == nil {
 		return nil
 	}
 	request := w.firstUnsent.Value.(*deviceRequest)
+	endOffset := request.attempt.Offset + uint64(request.attempt.Length)
+	if request.attempt.Command != nbd.CommandPrepay && endOffset > w.exportSizeBytes {
+		return nil
+	}
 	if number := request.attempt.WriteNumber; number != 0 {
 		oldestNumber := w.oldestWrite.attempt.WriteNumber
 		if number-oldestNumber >= maxWriteWindowCount {

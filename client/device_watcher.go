@@ -192,7 +192,7 @@ func (d *Device) needsListing(includesBusy bool) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	isBusy := d.pending.Len() > 0 || len(d.journal.records) > 0
-	return d.connection == nil || includesBusy && isBusy
+	return d.connection == nil || d.window.exportSizeBytes < d.sizeBytes || includesBusy && isBusy
 }
 
 // applyEvent follows the event of the next epoch at once. The forks of several epochs need a listing.

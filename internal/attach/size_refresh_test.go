@@ -1,14 +1,12 @@
 package attach
 
 import (
-	"fmt"
 	"testing"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/client"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func TestNewConnectionHasNewSizeWhileOwnerIsSilent(t *testing.T) {
@@ -21,7 +19,6 @@ func TestNewConnectionHasNewSizeWhileOwnerIsSilent(t *testing.T) {
 	nbdtest.RequireSuccess(t, err)
 	defer guest.Close()
 	if actual := guest.GetInfo().SizeBytes; actual != sizeBytes {
-		err = fmt.Errorf("the export has %d bytes, expected %d", actual, sizeBytes)
+		t.Fatalf("the export has %d bytes, expected %d", actual, sizeBytes)
 	}
-	knownissue.ExpectFailure(t, "A proxy shows the old size while the owner is unreachable", err)
 }
