@@ -22,9 +22,10 @@ func TestRequestBeyondOwnersSizeWaitsUntilOwnerHasGrown(t *testing.T) {
 			OnComplete: func(request *Request) { completed <- request },
 		})
 	}
-	countHandshakes := func() int { return len(f.owner.backend.GetClients()) }
-	initialCount := countHandshakes()
-	nbdtest.WaitUntil(t, "the owner offered the old size again", func() bool { return countHandshakes() >= initialCount+2 })
+	nbdtest.WaitUntil(t, "the owner offered the old size twice more", func() bool {
+		clients := f.owner.backend.GetClients()
+		return len(clients) == 1 && clients[0].ConnectionNumber >= 3
+	})
 	if len(completed) > 0 {
 		t.Fatalf("a write completed with %v before the owner had grown", (<-completed).Err)
 	}

@@ -3106,6 +3106,22 @@
     - file: internal/nbd/server_read_reply.go
       old: "bytes.Equal(block, zeroBlock[:]) != isHole"
       new: "(block[0] == 0) != isHole"
+- name: device-sends-request-beyond-export
+  rule: A request beyond the connection's size waits for the next connection
+  package: ./client
+  test: TestRequestBeyondOwnersSizeWaitsUntilOwnerHasGrown
+  edits:
+    - file: client/device_resend.go
+      old: "endOffset > w.exportSizeBytes"
+      new: "endOffset > 2*w.exportSizeBytes"
+- name: tick-sends-no-sequence-notice
+  rule: An idle device learns the newest sequence within a tick
+  package: ./test/simulation
+  test: TestIdleConnectionGetsNoticeOfNewestSequence
+  edits:
+    - file: internal/replication/idle.go
+      old: "o.sendSequenceNotices()"
+      new: ""
 - name: new-snapshot-has-plain-name
   rule: The export name of every new snapshot needs its ID
   package: ./test/simulation
