@@ -95,7 +95,7 @@ func TestAttachIsTransparentWithinGeneration(t *testing.T) {
 }
 
 func TestAttachRefusesEveryNameOfAnEarlierGeneration(t *testing.T) {
-	f := startAttachFixture(t, 2, "--listen", "127.0.0.1:0")
+	f := startAttachFixture(t, 2, "--listen", "unix:"+filepath.Join(t.TempDir(), "db"))
 	uri, err := nbd.ParseURI(nbdtest.ReceiveValue(t, f.lines))
 	nbdtest.RequireSuccess(t, err)
 	dialAttachment(t, uri.String())
