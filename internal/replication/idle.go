@@ -84,7 +84,6 @@ func (e *Engine) advanceOwnerPass(ownerCount int, now time.Duration) (hasMore bo
 			e.deactivateIdleOwners(now)
 		} else if o := e.activeOwners[pass.nextIndex]; !o.isFenced {
 			o.runTick(now)
-			o.sendSequenceNotices()
 			o.needsTick = false
 		}
 		pass.nextIndex++

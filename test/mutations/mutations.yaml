@@ -3119,7 +3119,7 @@
   package: ./test/simulation
   test: TestIdleConnectionGetsNoticeOfNewestSequence
   edits:
-    - file: internal/replication/idle.go
+    - file: internal/replication/owner.go
       old: "o.sendSequenceNotices()"
       new: ""
 - name: new-snapshot-has-plain-name
