@@ -286,3 +286,12 @@ The script in docs/hosts.md now uses `attachment add --device`, and the test mac
 ## `TestDrillCountsTheWritesOfAWipedWitness`
 
 An emptied witness now [backfills the hole](remote-prefix.md) that its lost disk left, so the two writes that the drill must count as lost came back. The test now also blocks the owner's bulk sessions. Its assertions are unchanged.
+
+## Tail offers
+
+`blockRemoteLog` keeps unconfirmed writes in their region. A stopped owner now has a second path for them, so that fault also loses the tail offers. `TestReportListsWritesOfEarlierEpoch` uses it instead of its own filter. No assertion changed.
+`checkShipped` is stricter: it no longer exempts sealed or ended epochs.
+
+## A draining node that becomes the reference copy
+
+Its drain waits for `node drain --force`, by design. The simulation's operator did not give that command, so seed 159 never settled once the tail offers had changed its timing. `forceReferenceDrains` gives it after `operatorDelay`, and only for such a node. The checks are unchanged.

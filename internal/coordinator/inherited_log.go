@@ -11,6 +11,9 @@ import (
 func (c *Coordinator) describeInheritedLog(r *recovery, next *wire.GroupRecord, owner *node) *wire.InheritedLog {
 	choice := &r.choice
 	log := &wire.InheritedLog{Epoch: next.Epoch, RemoteEnd: min(choice.lastKnownSequence, choice.fork)}
+	for _, replica := range r.replicas {
+		log.RemoteEnd = max(log.RemoteEnd, min(replica.TimelyTailEnd, choice.fork))
+	}
 	if min(log.RemoteEnd, next.Floor) >= choice.fork {
 		return nil
 	}
@@ -24,7 +27,8 @@ func (c *Coordinator) describeInheritedLog(r *recovery, next *wire.GroupRecord, 
 		log.PreviousUnixNanoseconds = controllerTime - *correction
 	}
 	isForkRemote := slices.ContainsFunc(r.replicas, func(replica *sealedReplica) bool {
-		return replica.member.Region != r.record.Owner.Region && replica.getEnd()-replica.FetchedRecordCount >= choice.fork
+		timelyEnd := max(replica.getEnd()-replica.FetchedRecordCount, replica.TimelyTailEnd)
+		return replica.member.Region != r.record.Owner.Region && timelyEnd >= choice.fork
 	})
 	isForkFetched := next.Owner.Region != r.record.Owner.Region && !isForkRemote
 	// In a planned move, the old owner has counted its breaches, and its last writes may have no reply.

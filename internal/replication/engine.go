@@ -8,7 +8,7 @@
 //
 // The relay (relay_witness.go) bounds what a failover must fetch.
 // A failover passes through suspicion.go (before the detection), seal.go, transfer/fetch.go, group.go (the new record)
-// and fork_confirmation.go.
+// and fork_confirmation.go. Meanwhile, tail_offer.go keeps the loss window.
 package replication
 
 import (
@@ -90,6 +90,8 @@ type Engine struct {
 	roleIndex *roleIndex
 	// fencedWrites holds what fenced owners left unconfirmed, until their groups adopt the next epoch.
 	fencedWrites []unconfirmedWrite
+	// tailOffers holds the unconfirmed logs of the epochs that no owner serves any more.
+	tailOffers []*tailOffer
 	// sealedOwnerEpochs holds the seals that lease grants delivered, also for unknown groups and epochs.
 	sealedOwnerEpochs map[store.GroupID]store.Epoch
 	// sealedCatalogs holds the newest catalog of each group that a lease grant has carried.
@@ -248,6 +250,7 @@ func (e *Engine) runTick() {
 	if e.IsReady() {
 		e.updateRegionBacklogs(now)
 		e.updateRegionShares()
+		e.sendTailOffers(now)
 		for _, p := range e.peerList {
 			p.runTick(now)
 		}

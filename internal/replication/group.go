@@ -80,6 +80,7 @@ func (e *Engine) loadGroup(id store.GroupID) error {
 	}
 	g.reloadRanges()
 	g.loadGrowth()
+	g.offerStoredTail()
 	g.transfer.ResumeRepairs()
 	return nil // A start mutates nothing, or it could advance the position of a restored store until that looks current.
 }

@@ -206,6 +206,10 @@ func (e *Engine) HandleMessage(session Session, message *Message) {
 		e.applyForkReply(l, kind.ForkReply)
 	case *wire.PeerMessage_FinalReplyMark:
 		e.applyFinalReplyMark(kind.FinalReplyMark)
+	case *wire.PeerMessage_TailOffer:
+		e.acceptTailOffer(l, kind.TailOffer)
+	case *wire.PeerMessage_TailReply:
+		e.applyTailReply(kind.TailReply)
 	case *wire.PeerMessage_LogBatch:
 		if l.receiver != nil {
 			l.receiver.receiveBatch(message)

@@ -59,6 +59,9 @@ func (g *group) sealEpoch() {
 	g.changeCount++
 	g.stopOwner()
 	g.closeInvalidHandles()
+	if g.mirror != nil {
+		g.offerMirrorTail()
+	}
 	// A mirror tells the owner too, or a recovery that sealed nothing else would leave the group without one.
 	if record.Owner.Node != e.options.NodeName {
 		g.addPendingSeal(nil)
@@ -76,7 +79,7 @@ func (g *group) describeReplica(now time.Duration) *wire.SealResult {
 		HasUnpinnedRanges:         g.engine.store.HasUnpinnedRanges(g.id),
 		LeaseRemainingNanoseconds: int64(max(0, g.leaseExpiry-now)), Times: g.describeSealTimes(now),
 		OwnerConfirmed: g.endProof.ownerConfirmed, IsEndUnproven: !g.endProof.isProven, DataBytes: g.size.dataBytes,
-		LargeRecordSequences: g.listOwnedLargeRecords(),
+		LargeRecordSequences: g.listOwnedLargeRecords(), TimelyTailEnd: uint64(g.transfer.GetTimelyTailEnd()),
 	}
 	if result.HasUnpinnedRanges {
 		result.SnapshotSequence = uint64(g.findLastHeldSnapshot())

@@ -20,8 +20,9 @@ func (e *Engine) newTransferManager() *transfer.Manager {
 // transferNode implements transfer.Node.
 type transferNode struct{ engine *Engine }
 
-func (n transferNode) AwaitDurable(task *eventloop.Task) { n.engine.awaitDurable(task) }
-func (n transferNode) CheckStoreError(err error) error   { return n.engine.checkStoreError(err) }
+func (n transferNode) AwaitDurable(task *eventloop.Task)  { n.engine.awaitDurable(task) }
+func (n transferNode) AwaitLogSpace(task *eventloop.Task) { n.engine.awaitSpace(task) }
+func (n transferNode) CheckStoreError(err error) error    { return n.engine.checkStoreError(err) }
 
 func (n transferNode) AwaitReadTurn(task *eventloop.Task, costBytes int) {
 	n.engine.awaitReadTurn(task, costBytes)

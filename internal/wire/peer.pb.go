@@ -448,10 +448,10 @@ type GroupTail struct {
 	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Start   uint64                 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
 	End     uint64                 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
-	// The time until the oldest record exceeds the loss window, or 0 if that is unknown.
-	RemainingNanoseconds int64 `protobuf:"varint,5,opt,name=remaining_nanoseconds,json=remainingNanoseconds,proto3" json:"remaining_nanoseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// When the oldest record exceeds the loss window, on the follower's clock, or 0 if unknown.
+	DeadlineNanoseconds int64 `protobuf:"varint,5,opt,name=deadline_nanoseconds,json=deadlineNanoseconds,proto3" json:"deadline_nanoseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GroupTail) Reset() {
@@ -512,9 +512,9 @@ func (x *GroupTail) GetEnd() uint64 {
 	return 0
 }
 
-func (x *GroupTail) GetRemainingNanoseconds() int64 {
+func (x *GroupTail) GetDeadlineNanoseconds() int64 {
 	if x != nil {
-		return x.RemainingNanoseconds
+		return x.DeadlineNanoseconds
 	}
 	return 0
 }
@@ -2604,13 +2604,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x0estore_position\x18\t \x01(\x04R\rstorePositionB\x06\n" +
 	"\x04kind\":\n" +
 	"\bTailList\x12.\n" +
-	"\x05tails\x18\x01 \x03(\v2\x18.epochvol.wire.GroupTailR\x05tails\"\x99\x01\n" +
+	"\x05tails\x18\x01 \x03(\v2\x18.epochvol.wire.GroupTailR\x05tails\"\x97\x01\n" +
 	"\tGroupTail\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x04R\x05start\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\x04R\x03end\x123\n" +
-	"\x15remaining_nanoseconds\x18\x05 \x01(\x03R\x14remainingNanoseconds\"\xc2\x01\n" +
+	"\x03end\x18\x04 \x01(\x04R\x03end\x121\n" +
+	"\x14deadline_nanoseconds\x18\x05 \x01(\x03R\x13deadlineNanoseconds\"\xc2\x01\n" +
 	"\x05Hello\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +

@@ -476,6 +476,48 @@
     - file: internal/replication/transfer/fetch.go
       old: "return g.replica.AddPin(end, math.MaxInt64)"
       new: "return &Pin{Sequence: end, Expiry: math.MaxInt64}, nil"
+- name: stopped-owner-keeps-tail
+  rule: A stopped owner offers its unconfirmed writes to the remote followers
+  test: TestSealsKeepNoWriteFromAReachableRegion
+  edits:
+    - file: internal/replication/owner.go
+      old: "o.offerOwnerTail()"
+      new: ""
+- name: sealed-mirror-keeps-tail
+  rule: A sealed mirror offers its unconfirmed writes to the remote followers
+  test: TestSealedMirrorSuppliesTheTailOfAPausedOwner
+  edits:
+    - file: internal/replication/seal.go
+      old: "g.offerMirrorTail()"
+      new: ""
+- name: restarted-owner-keeps-tail
+  rule: A restarted owner offers its unconfirmed writes before its recovery
+  test: TestRestartedOwnerSuppliesItsTailWithoutARecovery
+  edits:
+    - file: internal/replication/group.go
+      old: "g.offerStoredTail()"
+      new: ""
+- name: unsealed-follower-takes-tail
+  rule: Only a sealed follower stores a mirror's tail of its own epoch
+  test: TestUnsealedFollowerRefusesTheTailOfAMirror
+  edits:
+    - file: internal/replication/tail_offer.go
+      old: "record.Epoch == tail.Epoch && g.isSealed()"
+      new: "record.Epoch == tail.Epoch"
+- name: tail-of-previous-epoch-refused
+  rule: A follower takes the tail from a new owner that lacks its record
+  test: TestSealsKeepNoWriteFromAReachableRegion
+  edits:
+    - file: internal/replication/tail_offer.go
+      old: "if isPreviousEpoch &&"
+      new: "if false && isPreviousEpoch &&"
+- name: late-tail-counts-as-timely
+  rule: A tail that arrives after the loss window is a breach
+  test: TestTailThatArrivesLateCountsAsABreach
+  edits:
+    - file: internal/replication/transfer/tail_fetch.go
+      old: "if m.getTime() < deadline {"
+      new: "if m.getTime() != deadline {"
 - name: mirror-seal-not-delivered
   rule: A mirror's seal reaches the owner
   test: TestMirrorSealedAloneEndsTheEpoch

@@ -48,6 +48,7 @@ func (s *simulation) checkLiveness(task *eventloop.Task) {
 		}
 		if s.now-startTime > operatorDelay {
 			s.forceBlockedGroups(task)
+			s.forceReferenceDrains(task)
 		}
 		return s.checkRepaired(task)
 	})
@@ -303,4 +304,14 @@ func (s *simulation) checkStores() error {
 		}
 	}
 	return nil
+}
+
+// forceReferenceDrains follows the advice for a node that became a reference copy while it drained.
+func (s *simulation) forceReferenceDrains(task *eventloop.Task) {
+	for _, g := range s.listLiveGroups() {
+		if name := g.record.ReferenceCopy.GetNode(); s.quorum.nodes[name].GetIsDraining() {
+			request := &epochvolv1.DrainNodeRequest{Name: name, Force: true}
+			_, _ = callAdmin(s, task, (*coordinator.Coordinator).DrainNode, request) // The caller repeats it.
+		}
+	}
 }

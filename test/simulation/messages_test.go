@@ -14,6 +14,15 @@ import (
 
 // The model learns of confirmations, seals and fetches from the messages that each process sends.
 
+func (s *simulation) decodeHeader(data []byte) *wire.PeerMessage {
+	const prefixBytes = 8
+	header := &wire.PeerMessage{}
+	if err := proto.Unmarshal(data[prefixBytes:][:binary.LittleEndian.Uint32(data)], header); err != nil {
+		s.reportFailure("decode the header of a peer message: %v", err)
+	}
+	return header
+}
+
 // inspectMessage records each confirmation that the process sends, and checks a sample of its log batches.
 func (i *instance) inspectMessage(from *endpoint, data []byte) {
 	s, isRemote := i.simulation, from.node.region != from.remote.node.region
@@ -21,11 +30,7 @@ func (i *instance) inspectMessage(from *endpoint, data []byte) {
 	if from.lane == replication.LaneLease && from.isOpener || from.lane == replication.LaneLog && from.isOpener && !isStoreSuspect && isRemote && !s.hasChance(2) {
 		return
 	}
-	const prefixBytes = 8
-	header := &wire.PeerMessage{}
-	if err := proto.Unmarshal(data[prefixBytes:][:binary.LittleEndian.Uint32(data)], header); err != nil {
-		s.reportFailure("decode a message of node %s: %v", i.name, err)
-	}
+	header := s.decodeHeader(data)
 	i.checkStreamStarts(header.GetLogBatch())
 	fragmentErr := header.GetLogBatch().VisitFragments(func(record wire.Fragment) error {
 		e := s.findEpoch(s.findGroup(record.GroupID), record.Epoch)
@@ -56,6 +61,7 @@ func (i *instance) inspectMessage(from *endpoint, data []byte) {
 		i.sampleDurability(e, end, "confirmed")
 	})
 	i.observeForkReply(header.GetForkReply(), isRemote)
+	i.observeTailReply(header.GetTailReply())
 	i.observeRelayReport(header.GetRelayReport())
 	i.observeSourceRequest(header.GetSourceRequest(), from.remote.node)
 	if err := errors.Join(fragmentErr, confirmationErr); err != nil {

@@ -26,6 +26,8 @@ type networkState struct {
 	// A scenario may set these, to hold back single sessions and to lose single calls.
 	isSessionBlocked func(from *endpoint) bool
 	isCallLost       func(to *node, request *wire.NodeRequest) bool
+	// areTailOffersLost applies while isSessionBlocked is set.
+	areTailOffersLost bool
 	// assignmentTime is added to the transfer of each complete assignment, and to its call's timeout.
 	assignmentTime time.Duration
 	// wanBytesPerSecond, unless it is 0, is the rate between regions. Unlike a slow link it is no fault, so the loss window applies.
@@ -136,7 +138,9 @@ func (e *endpoint) SendMessage(vector *pool.Vector) {
 	}
 	data := slices.Concat(vector.Slices...)
 	e.instance.inspectMessage(e, data)
-	e.sendPacket(data)
+	if !e.node.simulation.isLostTailOffer(data) {
+		e.sendPacket(data)
+	}
 }
 
 func (e *endpoint) AddStripe() { e.hasAddedStripe, e.remote.hasAddedStripe = true, true }

@@ -66,10 +66,12 @@ func (c *scenario) restartWithoutPeerPositions(nodes ...*node) {
 	}
 }
 
+// blockRemoteLog keeps unconfirmed writes in their region, also after their owner has stopped.
 func (c *scenario) blockRemoteLog() {
 	c.blockSessions(func(from *endpoint) bool {
 		return from.lane == replication.LaneLog && from.remote.node.region != from.node.region
 	})
+	c.network.areTailOffersLost = true
 }
 
 func (c *scenario) requireEpochAfter(delay time.Duration, expected uint64) {

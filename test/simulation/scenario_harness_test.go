@@ -138,7 +138,7 @@ func (c *scenario) restartNode(n *node) {
 // blockSessions holds back the selected traffic between nodes, until the next call.
 func (c *scenario) blockSessions(isBlocked func(from *endpoint) bool) {
 	c.markRegionImpaired(east, untilEnd)
-	c.network.isSessionBlocked = isBlocked
+	c.network.isSessionBlocked, c.network.areTailOffersLost = isBlocked, false
 }
 
 func (c *scenario) restartWithCapacity(capacityBytes uint64) {

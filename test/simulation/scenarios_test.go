@@ -148,7 +148,7 @@ func TestMirrorSealedAloneEndsTheEpoch(t *testing.T) {
 
 func TestReportListsWritesOfEarlierEpoch(t *testing.T) {
 	runScenario(t, 1, 5*time.Second, func(c *scenario) {
-		c.blockSessions(func(from *endpoint) bool { return from.lane == replication.LaneLog })
+		c.blockRemoteLog()
 		c.writeBlocks(2, 3)
 		c.restartNode(c.owner)
 		c.waitUntilEpoch(2)

@@ -38,7 +38,7 @@ var requiredPaths = []string{
 	"recovery to the same owner", "lossless failover through a mirror", "volumes writable during a region loss", "seal with an unexpired lease",
 	"failover lost acknowledged writes", "report itemized", "report cannot be itemized", "lost write listed", "outdated export name refused",
 	"forced promotion voided a guarantee", "fetch", "backfill transferred data", "hole closed", "witness released",
-	"fork confirmed on the lease session",
+	"fork confirmed on the lease session", "offered tail stored",
 	"standby and witness exchange roles", "follower becomes FOLLOWER_STATE_RETIRED", "follower becomes FOLLOWER_STATE_COUNTED", "resynchronization checked",
 	"ambiguous transaction committed", "stale coordinator committed", "transaction conflict", "leader change",
 	"power loss inside a disk operation", "store failure", "disk restored", "new store ID", "write refused for lack of space",

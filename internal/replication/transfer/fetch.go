@@ -299,8 +299,8 @@ func (g *Group) addFetchedRecords(task *eventloop.Task, start store.Sequence, re
 			g.replica.AppendRecord(record)
 		}
 		return nil
-	case end > g.replica.GetState().Horizon: // The owner's stream has moved the replica's end meanwhile.
-		return ErrReplicaChanged
+	case end > g.replica.GetState().Horizon:
+		return nil // A stream or a tail has moved the replica's end, and the fetch continues from there.
 	}
 	pin, err := g.pinRangeEnd(end)
 	if err != nil {

@@ -23,6 +23,7 @@ type fetchJob struct {
 	// Jobs start in the order of their ranks.
 	rank     uint64
 	runFetch func(*eventloop.Task, *FetchQueue) error
+	source   *Source
 	isDone   bool
 	err      error
 	// relayedRecords is the reply that a relay was still receiving when this recovery's job began.
@@ -63,6 +64,7 @@ func (q *FetchQueue) getRequestBytesFrom(source *Source) int {
 
 // addJob starts job after the present callback, so that all jobs of one message are sorted first.
 func (q *FetchQueue) addJob(job *fetchJob) {
+	job.source = q.source
 	if len(q.waiting) == 0 {
 		q.source.manager.options.Scheduler.PostCallback(q.startJobs)
 	}

@@ -15,6 +15,8 @@ type Node interface {
 	GetSource(nodeName string) *Source
 	// AwaitDurable returns once every earlier mutation of the store is committed.
 	AwaitDurable(task *eventloop.Task)
+	// AwaitLogSpace returns once the store accepts more unconfirmed log, which may use the reserve.
+	AwaitLogSpace(task *eventloop.Task)
 	// AwaitReadTurn returns once the share of background work permits a read of costBytes.
 	AwaitReadTurn(task *eventloop.Task, costBytes int)
 	// CheckStoreError stops the node if err means that the store is unusable, and returns err.

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -112,6 +113,11 @@ func (c *Source) RunTick(now time.Duration) {
 	}
 }
 
+// isStalled reports whether a call has received nothing for the duration of a whole window.
+func (c *Source) isStalled(now time.Duration) bool {
+	return len(c.calls) > 0 && now-c.progressTime > fetchWindowTime
+}
+
 // ResetIdleTime notes other traffic on the session. It does not extend the timeout of a call.
 func (c *Source) ResetIdleTime() {
 	if len(c.calls) == 0 {
@@ -149,7 +155,7 @@ func (c *Source) ApplyReply(now time.Duration, reply *Result) {
 	}
 }
 
-// CallSource sends request for the group's epoch to node. It returns ErrReplicaChanged
+// CallSource sends request to node, by default for the group's epoch. It returns ErrReplicaChanged
 // if the reply no longer applies to this replica.
 func (g *Group) CallSource(task *eventloop.Task, node string, request *wire.SourceRequest) (*Result, error) {
 	changeCount := g.getChangeCount()
@@ -175,7 +181,8 @@ func (g *Group) awaitReply(task *eventloop.Task, node string, request *wire.Sour
 		}
 		call.hedge, call.startTime, call.maxBytes = hedge, g.manager.getTime(), request.MaxBytes
 	}
-	request.RequestNumber, request.GroupId, request.Epoch = call.number, uint64(g.id), uint64(g.getEpoch())
+	request.RequestNumber, request.GroupId = call.number, uint64(g.id)
+	request.Epoch = cmp.Or(request.Epoch, uint64(g.getEpoch()))
 	task.AwaitCallback(func(wake func()) {
 		call.wake = wake
 		c.calls = append(c.calls, call)

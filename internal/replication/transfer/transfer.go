@@ -86,6 +86,7 @@ type Group struct {
 	backfill        groupBackfill
 	witnessBackfill witnessBackfill
 	fetch           groupFetch
+	tail            tailFetch
 	repairWait      repairWait
 	damage          groupDamage
 }
