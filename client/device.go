@@ -95,10 +95,14 @@ type Device struct {
 	connection *nbd.Client
 	// lastConnection is that of the last successful handshake.
 	lastConnection *nbd.Client
-	// blockedWriteNumber is that of the write that the owner holds on connection and that cannot be confirmed, or 0.
-	blockedWriteNumber uint64
-	// isReplacingConnection means that replaceConnection has started for connection.
-	isReplacingConnection bool
+	// connectionCount is the last nbd.DialOptions.ConnectionNumber.
+	connectionCount uint64
+	// No request is sent while connection has unanswered confirmations.
+	unansweredConfirmationCount int
+	// replacement receives the result of dialReplacement. It is nil unless that has started for connection.
+	replacement chan *nbd.Client
+	// attemptContext ends with cancelAttempt.
+	attemptContext context.Context
 	// ownClient is the client of the requests from SubmitRequest.
 	ownClient ForwardedClient
 	// cancelAttempt ends the present connection, handshake or retry delay.
@@ -126,9 +130,9 @@ type deviceRequest struct {
 	element    *list.Element
 	submitTime time.Time
 	// minSequence is the lowest sequence that a write can have. It is 0 until the write is first sent.
-	minSequence  uint64
-	client       *ForwardedClient
-	isFirstWrite bool
+	minSequence                 uint64
+	client                      *ForwardedClient
+	isFirstAccess, isFirstWrite bool
 }
 
 // OpenDevice connects to the volume name. If a failover or a move is under way, it waits for the new
@@ -305,6 +309,9 @@ func (d *Device) enqueueRequest(request *Request, client *ForwardedClient) error
 	if d.pending.Len() == MaxPendingRequestCount {
 		return ErrQueueFull
 	}
+	if nbd.AccessesData(request.Command) && !client.hasAccessedData {
+		pending.isFirstAccess, client.hasAccessedData = true, true
+	}
 	if request.Command.IsModification() && !client.hasWritten {
 		pending.isFirstWrite, client.hasWritten = true, true
 	}
@@ -368,6 +375,14 @@ func (r *deviceRequest) handleReply(attempt *Request) {
 		d.cancelAttempt()
 		d.mutex.Unlock()
 		return
+	}
+	if errors.Is(attempt.Err, nbd.ErrSkipped) {
+		d.window.firstUnsent = r.element
+		d.mutex.Unlock()
+		return
+	}
+	if errors.Is(attempt.Err, nbd.ErrDiscarded) {
+		attempt.Err = ErrDeviceClosed
 	}
 	d.removeRequest(r)
 	if attempt.Command.IsModification() {

@@ -36,10 +36,10 @@ func getReconnectDelay(outage time.Duration) time.Duration {
 // followOwner connects to the last known URI, again and again, until the device ends. It never
 // waits for a controller. The URI names the generation, so no owner of another generation accepts it.
 func (d *Device) followOwner() {
-	for connectionNumber := uint64(1); ; connectionNumber++ {
+	for {
 		ctx, cancel := context.WithCancel(context.Background())
 		d.mutex.Lock()
-		d.cancelAttempt = cancel
+		d.attemptContext, d.cancelAttempt = ctx, cancel
 		uri, ownerName, failure := d.uri, d.ownerName, d.failure
 		d.mutex.Unlock()
 		d.completeCanceledRequests()
@@ -50,10 +50,12 @@ func (d *Device) followOwner() {
 		}
 
 		startTime := time.Now()
-		connection, err := d.dialOwner(ctx, uri, ownerName, connectionNumber)
+		connection, err := d.dialOwner(ctx, uri, ownerName, false)
 		if err == nil {
-			d.prepareConnection(ctx, connection)
-			d.useConnection(ctx, connection)
+			for ; connection != nil; connection = d.awaitReplacement() {
+				d.prepareConnection(ctx, connection)
+				d.useConnection(ctx, connection)
+			}
 			// An owner that accepts connections only to end them is not redialed without a delay.
 			time.Sleep(minReconnectDelay - time.Since(startTime))
 		} else {
@@ -75,7 +77,11 @@ func (d *Device) followOwner() {
 	}
 }
 
-func (d *Device) dialOwner(ctx context.Context, uri, ownerName string, connectionNumber uint64) (*nbd.Client, error) {
+func (d *Device) dialOwner(ctx context.Context, uri, ownerName string, isReplacement bool) (*nbd.Client, error) {
+	d.mutex.Lock()
+	d.connectionCount++
+	connectionNumber := d.connectionCount
+	d.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	connection, err := nbd.DialOwner(ctx, uri, ownerName, d.client.network.GetNBDClientTLSConfig, nbd.DialOptions{
@@ -84,7 +90,7 @@ func (d *Device) dialOwner(ctx context.Context, uri, ownerName string, connectio
 		MinExcludingVersion: d.openedVersion + 1,
 		ConnectionNumber:    connectionNumber,
 		UseWriteNumbers:     true,
-		MinResentSequence:   d.getMinResentSequence(),
+		MinResentSequence:   d.getMinResentSequence(isReplacement),
 		UseForwarding:       d.attachment.isForwarding,
 		UseNotices:          true,
 		UseBlockStatus:      true,
@@ -121,8 +127,8 @@ func (d *Device) prepareConnection(ctx context.Context, connection *nbd.Client) 
 	d.mutex.Unlock()
 	if d.attachment.isForwarding {
 		confirmClients(ctx, connection, clients, nil)
-		d.completeCanceledRequests()
 	}
+	d.completeCanceledRequests()
 }
 
 // useConnection sends the pending requests and then the new ones, until the connection or ctx ends.
@@ -136,7 +142,7 @@ func (d *Device) useConnection(ctx context.Context, connection *nbd.Client) {
 			close(d.connected)
 		}
 		d.connection, d.lastReplyTime = connection, time.Now()
-		d.window.firstUnsent, d.blockedWriteNumber, d.isReplacingConnection = d.pending.Front(), 0, false
+		d.window.firstUnsent, d.unansweredConfirmationCount = d.pending.Front(), 0
 		d.sendRequests()
 	}
 	d.mutex.Unlock()

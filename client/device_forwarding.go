@@ -8,9 +8,10 @@ import (
 	"github.com/epochvol/epochvol/internal/nbd"
 )
 
-// The invariant: if a client has closed, none of its writes takes effect after a write of a client that
-// connected since. The owner enforces it, at the moment at which it executes a write. A proxy only tells
-// the owner when each write's client was last known to be open, and checks again if the owner asks.
+// The invariant: if a client has closed, none of its writes takes effect after a read or write of a
+// client that connected since. The owner enforces it, at the moment at which it executes a write.
+// A proxy only tells the owner when each write's client was last known to be open, and checks again
+// if the owner asks.
 // See docs/nbd.md, "Writes of a closed client".
 
 // ForwardedClient submits the requests of one client of a proxy. Its Device needs AttachOptions.IsForwarding.
@@ -19,8 +20,8 @@ type ForwardedClient struct {
 	confirmOpen func(isRequired bool) (isConfirmed bool, _ error)
 
 	// Device.mutex guards these.
-	confirmedPosition      nbd.OrderPosition
-	hasWritten, isCanceled bool
+	confirmedPosition                       nbd.OrderPosition
+	hasAccessedData, hasWritten, isCanceled bool
 	// hasDeclinedCheck means that the client permits few more checks until one of its writes is answered.
 	hasDeclinedCheck bool
 }
@@ -47,53 +48,60 @@ func (c *ForwardedClient) CancelWrites() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	c.isCanceled = true
-	// An owner of an earlier release asks for no confirmation, so only the end of the connection stops a write.
-	if d.connection != nil && !d.connection.HasForwarding() && d.listWritingClients(1)[c] {
-		d.cancelAttempt()
-	}
 	d.sendRequests()
 }
 
-// shouldReplaceConnection waits until a canceled request is the oldest or is blocked. An earlier replacement would
+// shouldReplaceConnection waits until a canceled request is the oldest. An earlier replacement would
 // restart the transfers of other clients, which could then starve. It requires d.mutex.
 func (d *Device) shouldReplaceConnection() bool {
 	oldest := d.pending.Front()
 	isOldestCanceled := oldest != nil && oldest.Value.(*deviceRequest).isCanceled()
-	return (isOldestCanceled || d.blockedWriteNumber != 0) && !d.wouldResendingConsumeCheck()
+	return isOldestCanceled && !d.wouldResendingConsumeCheck()
 }
 
-// replaceConnection ends connection once its owner accepts another. Until then the owner executes the canceled
-// requests that no later writer precedes, and the other clients keep their service.
-func (d *Device) replaceConnection(connection *nbd.Client, ownerName string) {
-	for isDue := true; isDue; time.Sleep(maxReconnectDelay) {
-		ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
-		trial, err := nbd.DialOwner(ctx, connection.GetURI(), ownerName, d.client.network.GetNBDClientTLSConfig,
-			nbd.DialOptions{AttachmentID: d.attachment.id})
-		cancel()
-		if err == nil {
-			_ = trial.Close()
+// dialReplacement cancels the requests that wait for the owner's limits, which a confirmation cannot
+// do unless the owner asks for one. The owner ends connection when it accepts the next. Until then the
+// other clients keep their service. result is closed without a value if no replacement is needed any more.
+func (d *Device) dialReplacement(ctx context.Context, connection *nbd.Client, result chan<- *nbd.Client) {
+	defer close(result)
+	for isDue := true; isDue; {
+		if next, err := d.dialOwner(ctx, connection.GetURI(), d.GetOwnerName(), true); err == nil {
+			_ = connection.Close()
+			result <- next
+			return
+		}
+		select {
+		case <-time.After(maxReconnectDelay):
+		case <-connection.GetClosedChannel():
+			return
 		}
 		d.mutex.Lock()
-		isDue = d.connection == connection && d.shouldReplaceConnection()
-		if isDue && err == nil {
-			d.cancelAttempt()
-			isDue = false
-		} else if d.connection == connection {
-			d.isReplacingConnection = isDue
+		isDue = d.shouldReplaceConnection()
+		if !isDue {
+			d.replacement = nil
 		}
 		d.mutex.Unlock()
 	}
+}
+
+// awaitReplacement is called after the end of a connection. It returns the next one, or nil.
+func (d *Device) awaitReplacement() *nbd.Client {
+	d.mutex.Lock()
+	replacement := d.replacement
+	d.replacement = nil
+	d.mutex.Unlock()
+	if replacement == nil {
+		return nil
+	}
+	return <-replacement
 }
 
 // wouldResendingConsumeCheck reports whether the connection can still answer a write of an open client
 // that has declined a check. The next connection could require one. It requires d.mutex.
 func (d *Device) wouldResendingConsumeCheck() bool {
 	for request := range d.iterateWrites(1) {
-		if d.blockedWriteNumber != 0 && request.attempt.WriteNumber >= d.blockedWriteNumber {
-			break
-		}
 		if request.client.hasDeclinedCheck && !request.client.isCanceled {
-			return d.connection.HasForwarding()
+			return true
 		}
 	}
 	return false
@@ -163,10 +171,10 @@ func confirmClients(
 }
 
 // confirmPosition keeps the writes of a closed client, which may have sent NBD_CMD_DISC, unless
-// the owner has reported a later writer or cannot report one.
+// the owner has reported a later client.
 func (c *ForwardedClient) confirmPosition(position nbd.OrderPosition, isRequired bool) {
 	isConfirmed, err := c.confirmOpen(isRequired)
-	if err != nil && (isRequired || position.OrderID == 0) {
+	if err != nil && isRequired {
 		c.CancelWrites()
 	}
 	c.device.mutex.Lock()
@@ -179,7 +187,7 @@ func (c *ForwardedClient) confirmPosition(position nbd.OrderPosition, isRequired
 	}
 }
 
-// answerProbe confirms the write with writeNumber and as many of the next as it can, or has connection replaced.
+// answerProbe confirms or discards the write with writeNumber, and as many of the next as it can.
 func (d *Device) answerProbe(ctx context.Context, connection *nbd.Client, writeNumber uint64) {
 	var probedClient *ForwardedClient
 	d.mutex.Lock()
@@ -192,19 +200,28 @@ func (d *Device) answerProbe(ctx context.Context, connection *nbd.Client, writeN
 	position := confirmClients(ctx, connection, clients, probedClient)
 
 	var lastWriteNumber uint64
+	var discardedNumbers []uint64
 	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	for request := range d.iterateWrites(writeNumber) {
-		if !request.client.confirmedPosition.IsAtLeast(position) {
+		isDecided := request.client.isCanceled || request.client.confirmedPosition.IsAtLeast(position)
+		if !isDecided || request.attempt.WriteNumber-writeNumber >= maxWriteWindowCount {
 			break
 		}
 		lastWriteNumber = request.attempt.WriteNumber
+		if request.client.isCanceled {
+			discardedNumbers = append(discardedNumbers, lastWriteNumber)
+		}
 	}
-	if lastWriteNumber == 0 && d.connection == connection {
-		d.blockedWriteNumber = writeNumber
+	if d.connection != connection || lastWriteNumber == 0 || !connection.CanConfirmWrites() {
+		_ = connection.Close()
+		return
+	}
+	d.unansweredConfirmationCount++
+	connection.ConfirmWrites(lastWriteNumber, discardedNumbers, func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.unansweredConfirmationCount--
 		d.sendRequests()
-	}
-	d.mutex.Unlock()
-	if lastWriteNumber != 0 {
-		_ = connection.ConfirmWrites(ctx, lastWriteNumber) // The end of ctx also ends connection.
-	}
+	})
 }

@@ -91,28 +91,33 @@ func (d *Device) sendRequests() {
 		return
 	}
 	d.window.observeSequence(d.connection.GetNoticeSequence())
-	if d.shouldReplaceConnection() {
-		if d.blockedWriteNumber != 0 || d.attachment.isForwarding && !d.connection.HasForwarding() {
-			d.cancelAttempt()
-			return
-		}
-		if !d.isReplacingConnection {
-			d.isReplacingConnection = true
-			go d.replaceConnection(d.connection, d.ownerName)
-		}
+	if d.replacement == nil && d.shouldReplaceConnection() {
+		d.replacement = make(chan *nbd.Client, 1)
+		go d.dialReplacement(d.attemptContext, d.connection, d.replacement)
+	}
+	if d.unansweredConfirmationCount > 0 {
+		return
 	}
 	for request := d.window.takeUnsent(); request != nil; request = d.window.takeUnsent() {
-		origin := nbd.WriteOrigin{ConfirmedPosition: request.client.confirmedPosition, IsFirstWrite: request.isFirstWrite}
+		origin := nbd.WriteOrigin{
+			ConfirmedPosition: request.client.confirmedPosition,
+			IsFirstAccess:     request.isFirstAccess,
+			IsFirstWrite:      request.isFirstWrite,
+		}
 		d.connection.ForwardRequest(&request.attempt, origin)
 	}
 }
 
 // getMinResentSequence returns nbd.DialOptions.MinResentSequence for the next connection.
-func (d *Device) getMinResentSequence() uint64 {
+func (d *Device) getMinResentSequence(isReplacement bool) uint64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.window.oldestWrite == nil {
+	switch oldest := d.window.oldestWrite; {
+	case oldest != nil && oldest.minSequence != 0:
+		return oldest.minSequence
+	case isReplacement: // The present connection can send writes during the handshake.
+		return d.window.knownSequence + 1
+	default:
 		return 0
 	}
-	return d.window.oldestWrite.minSequence
 }

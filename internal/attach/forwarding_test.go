@@ -250,41 +250,14 @@ func TestRemoteClientSurvivesEightChangesOfOwner(t *testing.T) {
 		writeDuringFaults(t, (*gatedOwner).moveVolume))
 }
 
-// Such an owner asks for no confirmation, so the proxy must not wait for the other client's resent write.
-func TestProxyDisconnectsAtOnceFromOwnerWithoutForwarding(t *testing.T) {
+func TestSharedAttachmentKeepsOrderAndProgressAtOwnerOfPreviousVersion(t *testing.T) {
 	owner := startGatedOwner(t)
-	owner.refusesForwarding.Store(true)
-	closed, live := dialConcurrentWriters(t, startSharedProxy(t, owner.controller, false).URI)
-	held := owner.volume.HoldRequests()
-	for _, guest := range []*nbd.Client{live, closed} {
-		submitZeroes(guest, 0, 1)
-		nbdtest.ReceiveValue(t, held)
-	}
-	owner.disconnectProxies()
-	liveNumber := nbdtest.ReceiveValue(t, held).WriteNumber
-	nbdtest.ReceiveValue(t, held)
-	nbdtest.RequireSuccess(t, closed.Close())
-	if actual := nbdtest.ReceiveValue(t, held).WriteNumber; actual != liveNumber {
-		t.Errorf("the proxy resent write %d, expected %d", actual, liveNumber)
-	}
-	submitZeroes(live, 4096, 1)
-	if actual := nbdtest.ReceiveValue(t, held).Offset; actual != 4096 {
-		t.Errorf("the next write has offset=%d, expected the live client's 4096", actual)
-	}
-}
-
-func TestClosedClientDoesNotOverwriteSuccessorAtOwnerWithoutForwarding(t *testing.T) {
-	owner := startGatedOwner(t)
-	owner.refusesForwarding.Store(true)
-	knownissue.ExpectFailure(t, "A closed client can overwrite its successor at a node of an earlier release",
-		checkSuccessorOfClosedClient(t, owner, startSharedProxy(t, owner.controller, false)))
-}
-
-// Like a shared attachment of an earlier release, an exclusive one sends no forwarding option. This owner excludes no client.
-func TestClosedClientDoesNotOverwriteSuccessorThroughProxyWithoutForwarding(t *testing.T) {
-	owner := startGatedOwner(t)
-	knownissue.ExpectFailure(t, "A closed client can overwrite its successor through a shared attachment of an earlier release",
-		checkSuccessorOfClosedClient(t, owner, startProxy(t, owner.controller, client.AttachOptions{}, false)))
+	owner.hasPreviousVersion.Store(true)
+	proxy := startSharedProxy(t, owner.controller, false)
+	nbdtest.RequireSuccess(t, checkSuccessorOfClosedClient(t, owner, proxy))
+	guest := dialWriter(t, proxy.URI)
+	dialWriter(t, owner.getURI())
+	requireWrite(t, guest)
 }
 
 func TestSharedAttachmentConfirmsWritesWhileOwnerRefusesConnections(t *testing.T) {
@@ -316,8 +289,7 @@ func requireWrite(t *testing.T, guest *nbd.Client) {
 }
 
 // closeWriterAtRefusingOwner closes a client with an unanswered write, and returns another client of its proxy.
-func closeWriterAtRefusingOwner(t *testing.T, hasLaterWriter bool) *nbd.Client {
-	owner := startGatedOwner(t)
+func closeWriterAtRefusingOwner(t *testing.T, owner *gatedOwner, hasLaterWriter bool) *nbd.Client {
 	guest, writer := dialConcurrentWriters(t, startSharedProxy(t, owner.controller, false).URI)
 	owner.closeGate()
 	submitZeroes(writer, 0, 1)
@@ -334,15 +306,40 @@ func closeWriterAtRefusingOwner(t *testing.T, hasLaterWriter bool) *nbd.Client {
 }
 
 func TestClosedWriterDoesNotEndConnectionThatCannotBeReplaced(t *testing.T) {
-	requireWrite(t, closeWriterAtRefusingOwner(t, false))
+	requireWrite(t, closeWriterAtRefusingOwner(t, startGatedOwner(t), false))
 }
 
 func TestSharedAttachmentDiscardsWriteWhileOwnerRefusesConnections(t *testing.T) {
-	guest := closeWriterAtRefusingOwner(t, true)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	knownissue.ExpectFailure(t, "A shared attachment can stall while its node refuses new connections",
-		guest.WriteData(ctx, []byte("data"), 0))
+	owner := startGatedOwner(t)
+	requireWrite(t, closeWriterAtRefusingOwner(t, owner, true))
+	if actual := owner.countZeroes(); actual != 0 {
+		t.Errorf("the owner executed %d writes of the closed client, expected 0", actual)
+	}
+}
+
+func TestFullConnectionConfirmsWritesWhileOwnerRefusesConnections(t *testing.T) {
+	const writeBytes = 20 << 20 // Two exceed the limit of the proxy's connection.
+	owner := startGatedOwner(t)
+	proxy := startSharedProxy(t, owner.controller, false)
+	first, second := dialConcurrentWriters(t, proxy.URI)
+	owner.closeGate()
+	submitZeroes(first, 2*writeBytes, 1)
+	owner.waitUntilHeld()
+	results := make(chan error, 2)
+	for index, guest := range []*nbd.Client{first, second} {
+		guest.SubmitRequest(&nbd.Request{
+			Command: nbd.CommandWrite, Offset: uint64(index) * writeBytes, Length: writeBytes,
+			Data: slices.Repeat([]byte{1}, writeBytes), OnComplete: func(request *nbd.Request) { results <- request.Err },
+		})
+	}
+	nbdtest.WaitUntil(t, "the proxy had both writes", func() bool { return proxy.server.GetPooledBytes() > 2*writeBytes })
+	dialWriter(t, owner.getURI())
+	owner.refusesConnections.Store(true)
+	owner.openGate()
+	nbdtest.RequireSuccess(t, errors.Join(nbdtest.ReceiveValue(t, results), nbdtest.ReceiveValue(t, results)))
+	if offset := slices.Index(owner.volume.GetContent(0, 2*writeBytes), 0); offset >= 0 {
+		t.Errorf("offset=%d was not written", offset)
+	}
 }
 
 // checkSuccessorOfClosedClient returns an error if a write of a closed client of proxy follows a direct successor's.

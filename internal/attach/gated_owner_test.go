@@ -23,7 +23,7 @@ type gatedOwner struct {
 	volume     *nbdtest.Volume
 	uris       [2]string
 
-	refusesForwarding, refusesConnections, hasRefusedConnection atomic.Bool
+	hasPreviousVersion, refusesConnections, hasRefusedConnection atomic.Bool
 	// ignoresConnections leaves each new connection unanswered until the test ends.
 	ignoresConnections atomic.Bool
 
@@ -52,13 +52,13 @@ type gatedExport struct {
 	epoch uint64
 }
 
-// gatedListener makes its server refuse the forwarding option while refusesForwarding is true.
+// gatedListener makes its server refuse version 3 of the forwarding option while hasPreviousVersion is true.
 type gatedListener struct {
 	*net.TCPListener
 	owner *gatedOwner
 }
 
-type legacySocket struct{ *net.TCPConn }
+type previousVersionSocket struct{ *net.TCPConn }
 
 func (l gatedListener) Accept() (net.Conn, error) {
 	socket, err := l.AcceptTCP()
@@ -70,15 +70,15 @@ func (l gatedListener) Accept() (net.Conn, error) {
 		l.owner.hasRefusedConnection.Store(true)
 		socket, err = l.AcceptTCP()
 	}
-	if l.owner.refusesForwarding.Load() {
-		return legacySocket{socket}, err
+	if l.owner.hasPreviousVersion.Load() {
+		return previousVersionSocket{socket}, err
 	}
 	return socket, err
 }
 
-func (s legacySocket) Read(buffer []byte) (int, error) {
+func (s previousVersionSocket) Read(buffer []byte) (int, error) {
 	byteCount, err := s.TCPConn.Read(buffer)
-	if string(buffer[:byteCount]) == "\x00\x00\x00\x02" { // No other option has this version.
+	if string(buffer[:byteCount]) == "\x00\x00\x00\x03" { // No other option has this version.
 		buffer[0] = 1
 	}
 	return byteCount, err

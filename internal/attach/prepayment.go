@@ -14,8 +14,6 @@ const (
 	maxQueueDuration = 500 * time.Millisecond
 	// prepaidRequestTimeout bounds the delay that one slow client adds to another's prepayment.
 	prepaidRequestTimeout = time.Second
-	// peerPollInterval is the period of the checks of a client whose connection is not read.
-	peerPollInterval = 500 * time.Millisecond
 )
 
 // requestQueue describes the unanswered requests of one device.
@@ -48,7 +46,7 @@ func (e *export) ThrottleRequest(command nbd.Command, length uint32, resume func
 	if command == nbd.CommandFlush || !wouldWaitLong || !e.budget.IsMemoryScarce() {
 		return false
 	}
-	go e.prepayRequest(command, chargedBytes, resume)
+	go e.prepayRequest(chargedBytes, resume)
 	return true
 }
 
@@ -57,8 +55,8 @@ func exceedsQueueDuration(amount int64, maxPerSecond uint64) bool {
 }
 
 // prepayRequest ignores the prepayment's result: the owner charges a request that has not been paid for.
-func (e *export) prepayRequest(command nbd.Command, chargedBytes uint32, resume func()) {
-	if !e.awaitSignal(command, e.queue.prepaymentToken) {
+func (e *export) prepayRequest(chargedBytes uint32, resume func()) {
+	if !e.awaitSignal(e.queue.prepaymentToken) {
 		resume()
 		return
 	}
@@ -66,7 +64,7 @@ func (e *export) prepayRequest(command nbd.Command, chargedBytes uint32, resume 
 	answered, submitted := make(chan struct{}), make(chan struct{})
 	payer := e.device.AddForwardedClient(e.peer.ConfirmOpen)
 	payer.SubmitRequest(&nbd.Request{Command: nbd.CommandPrepay, Length: chargedBytes, OnComplete: func(*nbd.Request) { close(answered) }})
-	if !e.awaitSignal(command, answered) {
+	if !e.awaitSignal(answered) {
 		payer.CancelWrites()
 	}
 	e.submitted.Store(&submitted)
@@ -78,19 +76,14 @@ func (e *export) prepayRequest(command nbd.Command, chargedBytes uint32, resume 
 	}
 }
 
-// awaitSignal returns false once the request with command may never be submitted. Only the rest
-// of a closed client's input shows whether its modification is complete and precedes NBD_CMD_DISC.
-func (e *export) awaitSignal(command nbd.Command, signal <-chan struct{}) bool {
-	for !command.IsModification() || !e.peer.IsKnownClosed() {
-		select {
-		case <-signal:
-			return true
-		case <-e.closed:
-			return false
-		case <-time.After(peerPollInterval):
-		}
+// awaitSignal returns false if the connection ends first.
+func (e *export) awaitSignal(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	case <-e.closed:
+		return false
 	}
-	return false
 }
 
 func (e *export) signalSubmission() {

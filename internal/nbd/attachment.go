@@ -48,11 +48,7 @@ func (h *serverHandshake) handleAttachment(data []byte) {
 func (h *clientHandshake) negotiateAttachment() error {
 	data := byteOrder.AppendUint32(nil, attachmentOptionVersion)
 	data = byteOrder.AppendUint64(data, h.options.AttachmentID)
-	_, refusal, err := h.exchangeOption(optionAttachment, data)
-	if refusal != nil {
-		return fmt.Errorf("the server does not support attachments: %w", refusal)
-	}
-	return err
+	return h.requireOption("attachment", optionAttachment, data)
 }
 
 func (h *serverHandshake) handleExclusion(data []byte) {
@@ -61,9 +57,7 @@ func (h *serverHandshake) handleExclusion(data []byte) {
 	}
 }
 
-// negotiateExclusion accepts the refusal of a node that has not been upgraded yet.
 func (h *clientHandshake) negotiateExclusion() error {
 	data := byteOrder.AppendUint32(nil, exclusionOptionVersion)
-	_, _, err := h.exchangeOption(optionExclusion, byteOrder.AppendUint64(data, h.options.MinExcludingVersion))
-	return err
+	return h.requireOption("exclusion", optionExclusion, byteOrder.AppendUint64(data, h.options.MinExcludingVersion))
 }

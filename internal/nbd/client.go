@@ -69,14 +69,14 @@ func startClient(socket net.Conn, handshake *clientHandshake) *Client {
 		hasSequences:    handshake.hasSequences,
 		hasBlockStatus:  handshake.hasBlockStatus,
 		hasBitmap:       handshake.options.BitmapName != "",
-		hasWriteNumbers: handshake.hasWriteNumbers,
+		hasWriteNumbers: handshake.options.UseWriteNumbers,
 		closed:          make(chan struct{}),
 		unsent:          new(outputBatch),
 		sending:         new(outputBatch),
 	}
-	client.forwarding.forwardingInfo = handshake.forwarding
-	if client.HasForwarding() {
-		client.forwarding.options, client.forwarding.probes = handshake.options, make(chan uint64, 1)
+	if handshake.forwardingVersion != 0 {
+		client.forwarding.version, client.forwarding.position = handshake.forwardingVersion, handshake.orderPosition
+		client.forwarding.probes = make(chan uint64, 1)
 	}
 	client.reader, client.writer = socketio.GetHandlers(socket)
 	go client.runConnection()

@@ -18,7 +18,8 @@ const (
 	maxOptionReplyCount = 64
 )
 
-// DialOptions configures DialExport. The zero value is valid for a plaintext URI.
+// DialOptions configures DialExport. The zero value is valid for a plaintext URI. The server must
+// accept each private option that is selected here, except for the session option.
 type DialOptions struct {
 	// AdoptConnection, unless nil, gives the socket to a polling loop. That makes thousands of
 	// connections cheap, and OnComplete then shares a thread with all of them.
@@ -28,10 +29,10 @@ type DialOptions struct {
 	// SessionID and ConnectionNumber become the server's ClientInfo. SessionID 0 replaces no connection.
 	SessionID, ConnectionNumber uint64
 	// UseWriteNumbers negotiates the resend option, with which the server gets MinResentSequence in its
-	// ClientInfo and each request's WriteNumber. A server that refuses the option gets neither.
+	// ClientInfo and each request's WriteNumber.
 	UseWriteNumbers   bool
 	MinResentSequence uint64
-	// AttachmentID becomes the server's ClientInfo. Unless it is 0, the server must accept that option.
+	// AttachmentID becomes the server's ClientInfo.
 	AttachmentID uint64
 	// MinExcludingVersion becomes the server's ClientInfo if AttachmentID is 0.
 	MinExcludingVersion uint64
@@ -133,8 +134,9 @@ type clientHandshake struct {
 	transmissionFlags uint16
 	hasSequences      bool
 	hasBlockStatus    bool
-	hasWriteNumbers   bool
-	forwarding        forwardingInfo
+
+	forwardingVersion uint32
+	orderPosition     OrderPosition
 }
 
 // beginOptions exchanges the greeting, and starts TLS if the URI requires it.
@@ -224,9 +226,7 @@ func (h *clientHandshake) startTLS() error {
 func (h *clientHandshake) negotiateWriteNumbers() error {
 	data := byteOrder.AppendUint32(nil, resendOptionVersion)
 	data = byteOrder.AppendUint64(data, h.options.MinResentSequence)
-	_, refusal, err := h.exchangeOption(optionResend, data)
-	h.hasWriteNumbers = refusal == nil
-	return err
+	return h.requireOption("resend", optionResend, data)
 }
 
 func (h *clientHandshake) negotiateBlockStatus() error {
@@ -251,7 +251,7 @@ func (h *clientHandshake) selectExport() error {
 	if refusal != nil {
 		return refusal
 	}
-	h.forwarding = findForwardingInfo(replies)
+	h.orderPosition = findOrderPosition(replies)
 	for _, reply := range replies {
 		if len(reply) == 12 && byteOrder.Uint16(reply) == infoExport {
 			h.transmissionFlags = byteOrder.Uint16(reply[10:])
@@ -260,6 +260,15 @@ func (h *clientHandshake) selectExport() error {
 		}
 	}
 	return fmt.Errorf("%w: the reply to NBD_OPT_GO has no NBD_INFO_EXPORT", ErrProtocol)
+}
+
+// requireOption fails if the server refuses a private option.
+func (h *clientHandshake) requireOption(name string, option uint32, data []byte) error {
+	_, refusal, err := h.exchangeOption(option, data)
+	if refusal != nil {
+		return fmt.Errorf("the server does not support the %s option, so upgrade it if it is a node: %w", name, refusal)
+	}
+	return err
 }
 
 // exchangeOption sends one option, and returns the payloads of the replies that precede the

@@ -97,7 +97,7 @@ func (r *replyReader) decodeHeader() (err error) {
 	}
 	r.reply = partialReply{err: decodeError(byteOrder.Uint32(r.header[4:]))}
 	switch {
-	case magic == magicSequenceReply && r.request.Command.IsModification():
+	case magic == magicSequenceReply && (r.request.Command.IsModification() || r.request.Command == commandConfirm):
 		r.expectBytes(r.header[simpleReplyBytes:sequenceReplyBytes], (*replyReader).decodeSequence)
 	case magic != magicSimpleReply:
 		return fmt.Errorf("%w: reply to %s has magic=%#x", ErrProtocol, r.request.Command, magic)

@@ -92,3 +92,18 @@ func (s *Server) HasDroppedInput(address net.Addr) bool {
 func (s *Server) IsWindowClosed(address net.Addr) bool {
 	return s.checkSocket(address, func(socket net.Conn) bool { return network.IsPeerWindowClosed(socket, scanInterval) })
 }
+
+// GetSocketBytes returns the socket memory that is charged.
+func (s *Server) GetSocketBytes() int64 { return s.budget.getSocketBytes() }
+
+// HasWait reports whether the oldest wait of a connection has stage, and has lasted for a second.
+func (s *Server) HasWait(stage string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c := range s.watched {
+		if wait, _ := c.findSlowWait(s.scanCount.Load()); wait.stage == stage {
+			return true
+		}
+	}
+	return false
+}

@@ -29,6 +29,14 @@ func startFixture(t testing.TB, options nbd.ServerOptions) fixture {
 	return fixture{nbdtest.StartServer(t, options), backend, backend.AddVolume("disk", nbdtest.NewVolume(volumeBytes))}
 }
 
+// startRemoteFixture starts a server that must probe its clients, as if they were on another machine.
+func startRemoteFixture(t testing.TB, options nbd.ServerOptions) fixture {
+	backend := nbdtest.NewBackend()
+	options.Backend = backend
+	server := nbdtest.StartServerOnListener(t, nbdtest.OpenRemoteListener(t), options)
+	return fixture{server, backend, backend.AddVolume("disk", nbdtest.NewVolume(volumeBytes))}
+}
+
 func (f fixture) dialExport(t testing.TB, name string, options nbd.DialOptions) *nbd.Client {
 	t.Helper()
 	client, err := nbd.DialExport(t.Context(), f.GetURI(name), options)

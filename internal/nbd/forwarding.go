@@ -13,19 +13,13 @@ import (
 )
 
 // The private forwarding option extends a writeOrder to the clients of a proxy, whose own open socket
-// says nothing about them. Each client counts as a connection: its first write gets an acceptNumber, and
-// each write's header has its client's confirmedNumber. The probe of a write is an order notice. The proxy
-// answers it on its own connection, which may be full of requests, and on a new one, which may not be accepted.
+// says nothing about them. Each client counts as a connection: its first request gets an acceptNumber,
+// and each write's header has its client's confirmedNumber. The probe of a write is an order notice,
+// which the proxy answers with a confirmation.
 const (
 	optionForwarding        = 0x45505646 // "EPVF"
 	forwardingOptionBytes   = 4          // version(4)
-	forwardingOptionVersion = 2
-
-	optionConfirmation        = 0x45505643 // "EPVC"
-	confirmationOptionBytes   = 28         // version(4) connectionKey(8) probeNumber(8) lastWriteNumber(8)
-	confirmationOptionVersion = 1
-	// commandConfirm has probeNumber as its cookie, lastWriteNumber as its offset, and no reply.
-	commandConfirm Command = 0x4543 // "EC"
+	forwardingOptionVersion = 3
 
 	infoForwarding      = 0x4546 // "EF"
 	forwardingInfoBytes = 26     // type(2) connectionKey(8) orderID(8) acceptCount(8)
@@ -36,19 +30,24 @@ const (
 
 	// orderRetention keeps a proxy's confirmed numbers valid between its connections.
 	orderRetention = 10 * time.Minute
-	// proxyPollInterval is the period of the checks of a probed proxy's socket.
-	proxyPollInterval = 100 * time.Millisecond
+	// proxyPollInterval is the period at which a probe checks the proxy's socket, and ends a pause.
+	proxyPollInterval = 20 * time.Millisecond
 )
 
 // forwardingState is the server's state of a proxy's connection.
 type forwardingState struct {
-	sessionID, connectionKey uint64
-	// connection.confirmedNumber applies up to the write with lastConfirmedWriteNumber.
-	lastConfirmedWriteNumber uint64
-	// confirmations has the lastWriteNumber of each probe's first confirmation.
-	confirmations      chan uint64
-	answeredProbeCount atomic.Uint64
-	isNoticeDue        atomic.Bool
+	// previous is nil unless the proxy has previousForwardingVersion.
+	previous *previousForwardingState
+	// confirmedNumber applies to the writes that lastConfirmation covers. Both belong to the goroutine
+	// that submits.
+	lastConfirmation confirmation
+	confirmedNumber  uint64
+	confirmations    chan confirmation
+	// isConfirmationDue is true from the sending of a probe until the receipt of its commandConfirm.
+	isConfirmationDue atomic.Bool
+	// interruptPause ends the last requestDecoder.awaitAdmission.
+	interruptPause atomic.Pointer[context.CancelFunc]
+	isNoticeDue    atomic.Bool
 	// probedWriteNumber is 0 unless the next notice is a probe.
 	probedWriteNumber atomic.Uint64
 }
@@ -62,22 +61,31 @@ func generateKey() uint64 {
 func (h *serverHandshake) handleForwarding(data []byte) {
 	if h.client.SessionID == 0 || !h.features.hasWriteNumbers {
 		h.refuseOption(replyErrorUnsupported, "the forwarding option must follow the session and resend options")
-	} else if h.answerPrivateOption("forwarding", data, forwardingOptionVersion, forwardingOptionBytes) {
-		h.features.hasForwarding = true
+		return
+	}
+	version, previous := uint32(forwardingOptionVersion), (*previousForwardingState)(nil)
+	if len(data) == forwardingOptionBytes && byteOrder.Uint32(data) == previousForwardingVersion {
+		version, previous = previousForwardingVersion, &previousForwardingState{connectionKey: generateKey()}
+	}
+	if h.answerPrivateOption("forwarding", data, version, forwardingOptionBytes) {
+		h.features.hasForwarding, h.forwarding.previous = true, previous
 	}
 }
 
 // beginForwarding adds the forwarding information to the reply to GO.
 func (h *serverHandshake) beginForwarding() {
 	state := &h.forwarding
-	state.sessionID, state.connectionKey = h.client.SessionID, generateKey()
-	state.confirmations = make(chan uint64, 1)
-	h.server.confirmations.Store(state.connectionKey, state)
+	state.confirmations = make(chan confirmation, 1)
+	var connectionKey uint64
+	if state.previous != nil {
+		connectionKey = state.previous.connectionKey
+		h.server.confirmations.Store(connectionKey, state)
+	}
 	h.order.mutex.Lock()
 	h.order.proxies[h.connection] = struct{}{}
 	h.order.mutex.Unlock()
 
-	info := byteOrder.AppendUint64(byteOrder.AppendUint16(nil, infoForwarding), state.connectionKey)
+	info := byteOrder.AppendUint64(byteOrder.AppendUint16(nil, infoForwarding), connectionKey)
 	info = byteOrder.AppendUint64(byteOrder.AppendUint64(info, h.orderID), h.server.acceptCount.Load())
 	h.appendOptionReply(replyInfo, info)
 }
@@ -85,11 +93,14 @@ func (h *serverHandshake) beginForwarding() {
 // leaveWriteOrder is called once if c has an export.
 func (c *connection) leaveWriteOrder() {
 	server, volume := c.server, c.info.Volume
+	c.order.members.removeConnection(c)
 	if !c.features.hasForwarding {
 		server.releaseWriteOrder(volume)
 		return
 	}
-	server.confirmations.Delete(c.forwarding.connectionKey)
+	if c.forwarding.previous != nil {
+		server.confirmations.Delete(c.forwarding.previous.connectionKey)
+	}
 	c.order.mutex.Lock()
 	delete(c.order.proxies, c)
 	previous := c.order.retentionTimer
@@ -97,26 +108,6 @@ func (c *connection) leaveWriteOrder() {
 	c.order.mutex.Unlock()
 	if previous != nil && previous.Stop() {
 		server.releaseWriteOrder(volume)
-	}
-}
-
-func (h *serverHandshake) handleConfirmation(data []byte) {
-	if !h.answerPrivateOption("confirmation", data, confirmationOptionVersion, confirmationOptionBytes) {
-		return
-	}
-	if state, isOpen := h.server.confirmations.Load(byteOrder.Uint64(data[4:])); isOpen {
-		state.(*forwardingState).acceptConfirmation(byteOrder.Uint64(data[12:]), byteOrder.Uint64(data[20:]))
-	}
-}
-
-// acceptConfirmation ignores a repeated confirmation, which must not answer a later probe.
-func (s *forwardingState) acceptConfirmation(probeNumber, lastWriteNumber uint64) {
-	if !s.answeredProbeCount.CompareAndSwap(probeNumber-1, probeNumber) {
-		return
-	}
-	select {
-	case s.confirmations <- lastWriteNumber:
-	default:
 	}
 }
 
@@ -134,12 +125,15 @@ func (s *replySender) appendOrderNotice() {
 	}
 	notice := c.newServerRequest(requestHeader{command: CommandWrite, cookie: orderNoticeCookie}, budgetUsage{})
 	notice.Epoch = c.forwarding.probedWriteNumber.Swap(0)
+	if notice.Epoch != 0 && c.forwarding.previous == nil {
+		c.forwarding.isConfirmationDue.Store(true)
+	}
 	notice.Sequence = c.server.acceptCount.Load()
 	s.requests = append(s.requests, notice)
 }
 
-// probeProxy returns once the proxy has confirmed that the client of request is open. A proxy can be
-// paused, unlike a peer's TCP, so the probe delays new writers only for a time that doubles with probeIndex.
+// probeProxy returns once the proxy has answered a probe for request. A proxy can be
+// paused, unlike a peer's TCP, so the probe delays new clients only for a time that doubles with probeIndex.
 func (c *connection) probeProxy(request *serverRequest, probeIndex int) error {
 	c.forwarding.probedWriteNumber.Store(request.header.writeNumber)
 	c.scheduleOrderNotice()
@@ -148,7 +142,7 @@ func (c *connection) probeProxy(request *serverRequest, probeIndex int) error {
 	defer cancel()
 	for expiry.Err() == nil || network.HasRecentTraffic(c.socket, timeout) {
 		select {
-		case c.forwarding.lastConfirmedWriteNumber = <-c.forwarding.confirmations:
+		case c.forwarding.lastConfirmation = <-c.forwarding.confirmations:
 			return nil
 		case <-c.stopContext.Done():
 			return context.Cause(c.stopContext)
@@ -157,6 +151,10 @@ func (c *connection) probeProxy(request *serverRequest, probeIndex int) error {
 		case <-time.After(proxyPollInterval):
 			if err := network.CheckPeerOpen(c.socket); err != nil {
 				return err
+			}
+			interruptPause := c.forwarding.interruptPause.Load()
+			if interruptPause != nil && c.forwarding.isConfirmationDue.Load() {
+				(*interruptPause)()
 			}
 		}
 	}

@@ -1,16 +1,10 @@
 package nbd
 
 import (
-	"context"
+	"cmp"
 	"slices"
 	"sync/atomic"
-	"time"
-
-	"github.com/epochvol/epochvol/internal/clock"
-	"github.com/epochvol/epochvol/internal/socketio"
 )
-
-const confirmationRetryDelay = 500 * time.Millisecond
 
 // OrderPosition is a moment in the order of a volume's connections at one owner. The zero value is none.
 type OrderPosition struct {
@@ -25,45 +19,47 @@ func (p OrderPosition) IsAtLeast(other OrderPosition) bool {
 	return p.OrderID == other.OrderID && p.AcceptCount >= other.AcceptCount
 }
 
-// WriteOrigin describes the client for which a proxy sends a write, trim or write-zeroes.
+// WriteOrigin describes the client for which a proxy sends a request.
 type WriteOrigin struct {
 	// ConfirmedPosition was received before a moment at which the client was open.
 	ConfirmedPosition OrderPosition
-	IsFirstWrite      bool
-}
-
-// forwardingInfo is from the reply to GO. It is zero without the forwarding option.
-type forwardingInfo struct {
-	connectionKey uint64
-	position      OrderPosition
+	// IsFirstAccess marks the client's first request for which AccessesData is true. A server with
+	// previousForwardingVersion gets IsFirstWrite instead.
+	IsFirstAccess, IsFirstWrite bool
 }
 
 // clientForwarding is the proxy's end of the forwarding option.
 type clientForwarding struct {
-	forwardingInfo
-	options            DialOptions
-	noticeAcceptCount  atomic.Uint64
-	probes             chan uint64
-	receivedProbeCount atomic.Uint64
+	// version is 0 without the option.
+	version uint32
+	// position is from the reply to GO.
+	position          OrderPosition
+	noticeAcceptCount atomic.Uint64
+	probes            chan uint64
 }
 
-// negotiateForwarding accepts the refusal of a node that has not been upgraded yet.
 func (h *clientHandshake) negotiateForwarding() error {
-	_, _, err := h.exchangeOption(optionForwarding, byteOrder.AppendUint32(nil, forwardingOptionVersion))
-	return err
+	h.forwardingVersion = forwardingOptionVersion
+	_, refusal, err := h.exchangeOption(optionForwarding, byteOrder.AppendUint32(nil, h.forwardingVersion))
+	if refusal == nil {
+		return err
+	}
+	h.forwardingVersion = previousForwardingVersion
+	return h.requireOption("forwarding", optionForwarding, byteOrder.AppendUint32(nil, h.forwardingVersion))
 }
 
-func findForwardingInfo(replies [][]byte) forwardingInfo {
+func findOrderPosition(replies [][]byte) OrderPosition {
 	for _, reply := range replies {
 		if len(reply) == forwardingInfoBytes && byteOrder.Uint16(reply) == infoForwarding {
-			return forwardingInfo{byteOrder.Uint64(reply[2:]), OrderPosition{byteOrder.Uint64(reply[10:]), byteOrder.Uint64(reply[18:])}}
+			return OrderPosition{byteOrder.Uint64(reply[10:]), byteOrder.Uint64(reply[18:])}
 		}
 	}
-	return forwardingInfo{}
+	return OrderPosition{}
 }
 
-// HasForwarding reports whether the server has accepted DialOptions.UseForwarding.
-func (c *Client) HasForwarding() bool { return c.forwarding.position.OrderID != 0 }
+// CanConfirmWrites returns false for a server with previousForwardingVersion. A proxy answers its
+// probe with a new connection, on which the writes have their new WriteOrigin.ConfirmedPosition.
+func (c *Client) CanConfirmWrites() bool { return c.forwarding.version == forwardingOptionVersion }
 
 // GetOrderPosition returns the last position that the server has sent.
 func (c *Client) GetOrderPosition() OrderPosition {
@@ -75,62 +71,48 @@ func (c *Client) GetOrderPosition() OrderPosition {
 // GetProbeChannel returns a channel with the number of each write that waits for ConfirmWrites.
 func (c *Client) GetProbeChannel() <-chan uint64 { return c.forwarding.probes }
 
-// ConfirmWrites answers a probe. The clients of the writes from the probed one up to lastWriteNumber
-// must have been open after its receipt. It fails only if ctx ends.
-func (c *Client) ConfirmWrites(ctx context.Context, lastWriteNumber uint64) error {
-	probeNumber := c.forwarding.receivedProbeCount.Load()
-	c.sendConfirmationCommand(probeNumber, lastWriteNumber)
-	// The server does not read a connection that is full of requests.
-	for c.hasPendingWrite(lastWriteNumber) && c.sendConfirmationOption(ctx, probeNumber, lastWriteNumber) != nil {
-		if !clock.SleepFor(ctx, confirmationRetryDelay) {
-			return context.Cause(ctx)
-		}
-	}
-	return nil
-}
-
-func (c *Client) hasPendingWrite(lastWriteNumber uint64) bool {
+// ConfirmWrites answers a probe, without blocking. The clients of the writes from the probed one up to
+// lastWriteNumber must have been open after its receipt, except for those with discardedNumbers.
+//
+// The caller must submit no request until onReply is called, which the end of the connection prevents.
+// Before that call, the newest requests can complete with ErrSkipped, in reverse order. The caller must
+// resend those first, in their original order.
+func (c *Client) ConfirmWrites(lastWriteNumber uint64, discardedNumbers []uint64, onReply func()) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return slices.ContainsFunc(c.slots, func(slot requestSlot) bool {
-		return slot.request != nil && slot.request.WriteNumber != 0 && slot.request.WriteNumber <= lastWriteNumber
-	})
-}
-
-func (c *Client) sendConfirmationCommand(probeNumber, lastWriteNumber uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if c.closeError == nil {
-		c.appendHeader(requestHeader{command: commandConfirm, cookie: probeNumber, offset: lastWriteNumber}, WriteOrigin{})
-		c.writer.SendWakeup()
+		for _, writeNumber := range discardedNumbers {
+			c.appendHeader(requestHeader{command: commandDiscard, offset: writeNumber}, WriteOrigin{})
+		}
 	}
+	c.mutex.Unlock()
+	c.SubmitRequest(&Request{Command: commandConfirm, Offset: lastWriteNumber, OnComplete: func(reply *Request) {
+		if reply.Err == nil {
+			c.completeSkippedRequests(reply.Sequence)
+			onReply()
+		}
+	}})
+	c.writer.SendWakeup()
 }
 
-func (c *Client) sendConfirmationOption(ctx context.Context, probeNumber, lastWriteNumber uint64) error {
-	data := byteOrder.AppendUint32(nil, confirmationOptionVersion)
-	data = byteOrder.AppendUint64(byteOrder.AppendUint64(data, c.forwarding.connectionKey), probeNumber)
-	data = byteOrder.AppendUint64(data, lastWriteNumber)
-	handshake, err := dialServer(ctx, c.GetURI(), c.forwarding.options, func(h *clientHandshake) error {
-		if err := h.beginOptions(); err != nil {
-			return err
-		}
-		_, refusal, err := h.exchangeOption(optionConfirmation, data)
-		if refusal != nil {
-			return refusal
-		}
-		return err
-	})
-	if err != nil {
-		return err
+func (c *Client) completeSkippedRequests(skippedCount uint64) {
+	if skippedCount == 0 {
+		return
 	}
-	return socketio.GetSocket(handshake.stream).Close()
+	c.mutex.Lock()
+	pending := slices.DeleteFunc(slices.Clone(c.slots), func(slot requestSlot) bool {
+		return slot.request == nil || slot.request.Command == commandConfirm
+	})
+	c.mutex.Unlock()
+	slices.SortFunc(pending, func(a, b requestSlot) int { return cmp.Compare(b.cookie, a.cookie) })
+	for _, slot := range pending[:min(skippedCount, uint64(len(pending)))] {
+		c.completeRequest(slot.cookie, slot.request, ErrSkipped)
+	}
 }
 
 func (r *replyReader) decodeOrderNotice() error {
 	forwarding := &r.client.forwarding
 	forwarding.noticeAcceptCount.Store(byteOrder.Uint64(r.header[24:]))
 	if writeNumber := byteOrder.Uint64(r.header[16:]); writeNumber != 0 {
-		forwarding.receivedProbeCount.Add(1)
 		select {
 		case forwarding.probes <- writeNumber:
 		default: // A server sends one probe at a time.
@@ -142,11 +124,13 @@ func (r *replyReader) decodeOrderNotice() error {
 
 // appendHeader requires c.mutex.
 func (c *Client) appendHeader(header requestHeader, origin WriteOrigin) {
-	if c.HasForwarding() && origin.IsFirstWrite {
-		header.flags |= flagFirstWrite
+	version := c.forwarding.version
+	if version == forwardingOptionVersion && origin.IsFirstAccess ||
+		version == previousForwardingVersion && origin.IsFirstWrite {
+		header.flags |= flagFirstOfClient
 	}
 	c.unsent.headers = appendRequestHeader(c.unsent.headers, header, c.hasWriteNumbers)
-	if !c.HasForwarding() {
+	if version == 0 {
 		return
 	}
 	if origin.ConfirmedPosition.OrderID == c.forwarding.position.OrderID {

@@ -102,6 +102,13 @@ func (f fixture) dialProxy(t *testing.T, exportName string) (*nbd.Client, <-chan
 	return proxy, results
 }
 
+func confirmWrites(t *testing.T, proxy *nbd.Client, lastWriteNumber uint64, discardedNumbers ...uint64) {
+	t.Helper()
+	answered := make(chan struct{})
+	proxy.ConfirmWrites(lastWriteNumber, discardedNumbers, func() { close(answered) })
+	nbdtest.ReceiveValue(t, answered)
+}
+
 func TestReservationOfIdleProxyExpires(t *testing.T) {
 	f := startFixture(t, nbd.ServerOptions{Limits: nbd.Limits{TransferTimeout: time.Hour}})
 	proxy, results := f.dialProxy(t, "disk")
@@ -109,11 +116,11 @@ func TestReservationOfIdleProxyExpires(t *testing.T) {
 	for range 2 {
 		writer := f.dialExport(t, "disk", nbd.DialOptions{})
 		nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, submitWrites(writer, 1, []byte("new"))).Err)
-		nbdtest.RequireSuccess(t, proxy.ConfirmWrites(t.Context(), 1))
+		confirmWrites(t, proxy, 1)
 		nbdtest.ReceiveValue(t, proxy.GetProbeChannel())
 		f.expectContent(t, "new")
 	}
-	nbdtest.RequireSuccess(t, proxy.ConfirmWrites(t.Context(), 1))
+	confirmWrites(t, proxy, 1)
 	nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, results))
 }
 
@@ -124,7 +131,7 @@ func TestReservationOfProxyThatWaitsForMemoryExpires(t *testing.T) {
 	f.backend.AddVolume("shared", nbdtest.NewVolume(nbd.MaxPayloadBytes))
 	proxy, _ := f.dialProxy(t, "shared")
 	f.expectWrites(t, "shared", 1, 1)
-	nbdtest.RequireSuccess(t, proxy.ConfirmWrites(t.Context(), 1))
+	confirmWrites(t, proxy, 1)
 	nbdtest.ReceiveValue(t, proxy.GetProbeChannel())
 	data, replies := make([]byte, nbd.MaxPayloadBytes), make(chan error, writerCount)
 	for range writerCount {
@@ -136,4 +143,67 @@ func TestReservationOfProxyThatWaitsForMemoryExpires(t *testing.T) {
 	for range writerCount {
 		nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, replies))
 	}
+}
+
+// submitNumberedWrite returns the channel of the result of a proxy's write at offset 0.
+func submitNumberedWrite(proxy *nbd.Client, writeNumber uint64, data string) <-chan error {
+	result := make(chan error, 1)
+	proxy.SubmitRequest(&nbd.Request{
+		Command: nbd.CommandWrite, Length: uint32(len(data)), Data: []byte(data),
+		WriteNumber: writeNumber, OldestUnanswered: 1, OnComplete: func(request *nbd.Request) { result <- request.Err },
+	})
+	return result
+}
+
+func TestConfirmationIsReadBehindRequestsWithoutMemory(t *testing.T) {
+	f := startFixture(t, singleRequestOptions)
+	proxy, trimResult := f.dialProxy(t, "disk")
+	second, third := submitNumberedWrite(proxy, 2, "two"), submitNumberedWrite(proxy, 3, "three")
+	confirmWrites(t, proxy, 3, 3)
+	nbdtest.RequireError(t, nbdtest.ReceiveValue(t, second), nbd.ErrSkipped)
+	nbdtest.RequireError(t, nbdtest.ReceiveValue(t, third), nbd.ErrSkipped)
+	nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, trimResult))
+
+	// The confirmation also applies to the resent writes.
+	nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, submitNumberedWrite(proxy, 2, "two")))
+	nbdtest.RequireError(t, nbdtest.ReceiveValue(t, submitNumberedWrite(proxy, 3, "three")), nbd.ErrDiscarded)
+	f.expectContent(t, "two")
+}
+
+// The limits have been charged for the skipped write, so a larger one must not take its turn.
+func TestProxyMustResendTheFirstSkippedRequest(t *testing.T) {
+	f := startFixture(t, singleRequestOptions)
+	proxy, _ := f.dialProxy(t, "disk")
+	submitNumberedWrite(proxy, 2, "two")
+	confirmWrites(t, proxy, 2)
+	nbdtest.RequireError(t, nbdtest.ReceiveValue(t, submitNumberedWrite(proxy, 2, "larger")), nbd.ErrDisconnected)
+}
+
+func TestConfirmationWithoutProbeEndsTheConnection(t *testing.T) {
+	proxy, _ := startFixture(t, nbd.ServerOptions{}).dialProxy(t, "disk")
+	confirmWrites(t, proxy, 1)
+	proxy.ConfirmWrites(1, nil, func() { t.Error("the server answered the second confirmation") })
+	nbdtest.ReceiveValue(t, proxy.GetClosedChannel())
+}
+
+func TestProxyOfPreviousVersionConfirmsOnSecondConnection(t *testing.T) {
+	const session, resend, forwarding, confirmation = 0x45505653, 0x4550564e, 0x45505646, 0x45505643
+	const optionGo, replyAck, replyInfo, replyMagic = 7, 1, 3, "EPVR"
+	f := startFixture(t, nbd.ServerOptions{})
+	proxy := f.dialRaw(t)
+	proxy.sendFields(encodeOption(session, uint32(1), uint64(1), uint64(1)), encodeOption(resend, uint32(1), uint64(0)),
+		encodeOption(forwarding, uint32(2)), encodeOption(optionGo, uint32(4), "disk", uint16(0)))
+	for _, option := range []uint32{session, resend, forwarding} {
+		proxy.expectOptionReply(option, replyAck)
+	}
+	proxy.expectOptionReply(optionGo, replyInfo)
+	proxy.expectOptionReply(optionGo, replyInfo)
+	connectionKey := proxy.receiveBytes(20 + 26)[22:30]
+	proxy.expectOptionReply(optionGo, replyAck)
+
+	proxy.sendFields(encodeRequest(0, 1, 0, 3), uint64(1), uint64(1), uint64(0), "one")
+	proxy.expectFields(replyMagic, uint32(0), uint64(1), uint64(1), uint64(1))
+	f.dialRaw(t).sendFields(encodeOption(confirmation, uint32(1), connectionKey, uint64(1), uint64(1)))
+	proxy.expectFields(replyMagic, uint32(0), uint64(77))
+	f.expectContent(t, "one")
 }

@@ -110,8 +110,8 @@ const (
 	flagNoHole     uint16 = 1 << 1
 	flagRequestOne uint16 = 1 << 3
 	flagFastZero   uint16 = 1 << 4
-	// flagFirstWrite needs the private forwarding option.
-	flagFirstWrite uint16 = 1 << 15
+	// flagFirstOfClient needs the private forwarding option.
+	flagFirstOfClient uint16 = 1 << 15
 )
 
 const (
@@ -138,6 +138,8 @@ const (
 	errnoInvalid      uint32 = 22
 	errnoNoSpace      uint32 = 28
 	errnoShutdown     uint32 = 108
+	// errnoCanceled needs the private forwarding option.
+	errnoCanceled uint32 = 125
 )
 
 var (
@@ -157,6 +159,8 @@ func encodeError(err error) uint32 {
 		return errnoInvalid
 	case errors.Is(err, ErrNoSpace):
 		return errnoNoSpace
+	case errors.Is(err, ErrDiscarded):
+		return errnoCanceled
 	default:
 		return errnoIO
 	}
@@ -174,6 +178,8 @@ func decodeError(errno uint32) error {
 		return ErrNoSpace
 	case errnoShutdown:
 		return ErrUnavailable
+	case errnoCanceled:
+		return ErrDiscarded
 	case errnoIO:
 		return ErrIO
 	default:

@@ -19,10 +19,8 @@ type SequenceWatcher interface {
 	WatchSequences(notify func(sequence uint64))
 }
 
-// negotiateNotices accepts the refusal of a node that has not been upgraded yet.
 func (h *clientHandshake) negotiateNotices() error {
-	_, _, err := h.exchangeOption(optionNotices, byteOrder.AppendUint32(nil, noticesOptionVersion))
-	return err
+	return h.requireOption("notice", optionNotices, byteOrder.AppendUint32(nil, noticesOptionVersion))
 }
 
 // GetNoticeSequence returns the sequence of the last notice, or 0.

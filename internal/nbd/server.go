@@ -97,7 +97,7 @@ type Server struct {
 	listingSemaphores sync.Map
 	// acceptCount is the acceptNumber of the newest connection, or client of a proxy.
 	acceptCount atomic.Uint64
-	// confirmations has the *forwardingState of each connectionKey.
+	// confirmations has the *forwardingState of each connectionKey with previousForwardingVersion.
 	confirmations sync.Map
 
 	mutex           sync.Mutex
@@ -106,7 +106,8 @@ type Server struct {
 	handshakes list.List
 	watched    map[*connection]struct{}
 	// orders has an entry for each ExportInfo.Volume with a connection.
-	orders map[string]*writeOrder
+	orders   map[string]*writeOrder
+	sessions map[sessionKey]*sessionAccount
 }
 
 // NewServer returns a server that is not yet listening.
@@ -126,6 +127,7 @@ func NewServer(options ServerOptions) *Server {
 		warnings:  rate.Sometimes{First: 10, Interval: warningInterval},
 		watched:   map[*connection]struct{}{},
 		orders:    map[string]*writeOrder{},
+		sessions:  map[sessionKey]*sessionAccount{},
 
 		reportSocketBytes: options.ReportSocketBytes,
 	}
@@ -212,8 +214,15 @@ func (s *Server) addConnection(c *connection) error {
 }
 
 // admitConnection charges c to the tenant of its export, after which no new connection replaces it.
-func (s *Server) admitConnection(c *connection, info ExportInfo) (err error) {
-	if c.budget, err = s.budget.openAccount(info); err != nil {
+func (s *Server) admitConnection(c *connection, info ExportInfo) error {
+	budget, err := s.budget.openAccount(info)
+	return s.finishAdmission(c, budget, err)
+}
+
+// finishAdmission takes the results of openAccount.
+func (s *Server) finishAdmission(c *connection, budget *connectionBudget, err error) error {
+	c.budget = budget
+	if err != nil {
 		s.logWarning("NBD connection refused", c.socket.RemoteAddr(), err)
 		return err
 	}
@@ -230,5 +239,6 @@ func (s *Server) removeConnection(c *connection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.connectionCount--
+	s.removeSession(c)
 	s.handshakes.Remove(c.handshakeElement)
 }

@@ -134,14 +134,7 @@ func newServerBudget(limits *Limits) *serverBudget {
 func (s *serverBudget) openAccount(info ExportInfo) (*connectionBudget, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	key := volumeKey{info.Tenant, info.Volume}
-	volume := s.volumes[key]
-	if volume == nil {
-		volume = &volumeAccount{key: key, waiters: s.waiters.OpenFlow(info.Tenant)}
-		s.volumes[key] = volume
-		s.joinTenant(volume, info.Tenant)
-	}
-	b := &connectionBudget{server: s, volume: volume, released: make(chan struct{}, 1)}
+	b := s.createAccount(info)
 	if !b.isWithinShare(resourceConnections, 1) {
 		b.deleteUnusedAccounts()
 		return nil, fmt.Errorf("%w: tenant %q has %d connections, which is its share of the server's %d",
@@ -149,6 +142,26 @@ func (s *serverBudget) openAccount(info ExportInfo) (*connectionBudget, error) {
 	}
 	b.addAmount(resourceConnections, 1)
 	return b, nil
+}
+
+func (s *serverBudget) openAccountBeyondShare(info ExportInfo) *connectionBudget {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	b := s.createAccount(info)
+	b.addAmount(resourceConnections, 1)
+	return b
+}
+
+// createAccount requires s.mutex.
+func (s *serverBudget) createAccount(info ExportInfo) *connectionBudget {
+	key := volumeKey{info.Tenant, info.Volume}
+	volume := s.volumes[key]
+	if volume == nil {
+		volume = &volumeAccount{key: key, waiters: s.waiters.OpenFlow(info.Tenant)}
+		s.volumes[key] = volume
+		s.joinTenant(volume, info.Tenant)
+	}
+	return &connectionBudget{server: s, volume: volume, released: make(chan struct{}, 1)}
 }
 
 func (b *connectionBudget) getTenant() *tenantAccount { return b.volume.tenant.Load() }

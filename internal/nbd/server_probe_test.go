@@ -28,7 +28,7 @@ func (c rawClient) setReachable(isReachable bool) {
 }
 
 func TestProbeOfUnreachableClientDelaysNoLaterConnection(t *testing.T) {
-	f := startFixture(t, nbd.ServerOptions{Limits: nbd.Limits{TransferTimeout: time.Hour}})
+	f := startRemoteFixture(t, nbd.ServerOptions{Limits: nbd.Limits{TransferTimeout: time.Hour}})
 	first := f.dialRawExport(t, "disk")
 	nbdtest.RequireSuccess(t, f.dialExport(t, "disk", nbd.DialOptions{}).WriteData(t.Context(), []byte("two"), 0))
 	first.setReachable(false)
@@ -49,7 +49,7 @@ func TestProbeOfUnreachableClientDelaysNoLaterConnection(t *testing.T) {
 // The unread reply closes the client's window, so the client acknowledges no probe until it has sent its batch.
 func TestClientSendsWholeBatchWhileItsProbeIsUnacknowledged(t *testing.T) {
 	const requestBytes, readCount, writeCount = 1 << 20, 8, 16
-	f := startFixture(t, nbd.ServerOptions{})
+	f := startRemoteFixture(t, nbd.ServerOptions{})
 	first := f.dialRawExport(t, "disk")
 	nbdtest.RequireSuccess(t, f.dialExport(t, "disk", nbd.DialOptions{}).WriteData(t.Context(), []byte("two"), 0))
 	held := f.volume.HoldRequests()
@@ -73,7 +73,7 @@ func TestClientSendsWholeBatchWhileItsProbeIsUnacknowledged(t *testing.T) {
 
 func TestUnansweredWritesDoNotExhaustTheProbes(t *testing.T) {
 	const writeCount, firstOffset = 10, 4096
-	f, isReleased := startFixture(t, nbd.ServerOptions{}), make(chan struct{})
+	f, isReleased := startRemoteFixture(t, nbd.ServerOptions{}), make(chan struct{})
 	f.volume.SetInterceptor(func(request *nbd.Request) {
 		go func() {
 			if request.Offset == firstOffset {

@@ -43,7 +43,8 @@ func appendReply(batch *outputBatch, request *serverRequest, features negotiated
 		return
 	case isStructured:
 		output = appendBlockStatus(output, request)
-	case features.hasSequences && (errno == 0 || request.replyPart != replyWhole) && header.command.IsModification():
+	case header.command == commandConfirm && errno == 0,
+		features.hasSequences && (errno == 0 || request.replyPart != replyWhole) && header.command.IsModification():
 		output = appendReplyHeader(output, magicSequenceReply, errno, header.cookie)
 		output = byteOrder.AppendUint64(byteOrder.AppendUint64(output, request.Epoch), request.Sequence)
 	default:

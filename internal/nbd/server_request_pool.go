@@ -14,9 +14,11 @@ type serverRequest struct {
 	replyPart   replyPart
 	// probeIndex is the index in the reply of the last byte that a probe sends.
 	probeIndex uint8
-	// writerNumber is the acceptNumber of the request's client, or 0 for a proxy's client that has written before.
-	writerNumber uint64
-	wait         requestWait
+	// clientNumber is the acceptNumber of the request's client. It is 0 for a proxy's client unless
+	// isFirstOfClient marks the client's first request for which AccessesData is true.
+	clientNumber    uint64
+	isFirstOfClient bool
+	wait            requestWait
 	// onComplete is enqueueReply, bound once for all uses of the object.
 	onComplete func(*Request)
 }
@@ -38,11 +40,6 @@ func (c *connection) newServerRequest(header requestHeader, usage budgetUsage) *
 		WriteNumber:      header.writeNumber,
 		OldestUnanswered: header.oldestUnanswered,
 		OnComplete:       r.onComplete,
-	}
-	if !c.features.hasForwarding {
-		r.writerNumber = c.acceptNumber
-	} else if header.flags&flagFirstWrite != 0 {
-		r.writerNumber = c.server.acceptCount.Add(1)
 	}
 	if header.command == CommandBlockStatus {
 		c.features.contexts.prepareRequest(&r.Request)

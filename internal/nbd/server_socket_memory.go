@@ -47,6 +47,8 @@ type socketMemory struct {
 	unpausedScanCount int
 	// earlierDropCount is the segments that the kernel had dropped before the buffer was shrunk.
 	earlierDropCount uint32
+	// readAheadBytes is the size of the readAheadBuffer, which then holds all undecoded input.
+	readAheadBytes int
 	// admittedBytes is the input for which admitRetransmission has sized the buffer in this pause, or 0.
 	admittedBytes int
 	// isBulk means that maxBulkUnsentBytes is charged, and hasBulkBatch that it was used since the last scan.
@@ -115,7 +117,7 @@ func (m *socketMemory) beginPause(undecodedBytes int) {
 	defer m.mutex.Unlock()
 	m.isPaused, m.unpausedScanCount = true, 0
 	m.budget.addPausedCount(1)
-	if m.socket == nil {
+	if m.socket == nil || m.readAheadBytes > 0 {
 		return
 	}
 	sizeBytes, _ := network.GetReceiveBuffer(m.socket)
@@ -139,7 +141,7 @@ func (m *socketMemory) endPause() {
 	defer m.mutex.Unlock()
 	m.isPaused = false
 	m.budget.addPausedCount(-1)
-	m.budget.setInputBytes(0)
+	m.budget.setInputBytes(m.readAheadBytes)
 	if m.socket == nil {
 		return
 	}
@@ -148,6 +150,14 @@ func (m *socketMemory) endPause() {
 		m.budget.releaseResource(resourceRetransmissionBytes)
 	}
 	m.extendInputDueTime()
+}
+
+// chargeReadAhead replaces the charge for the connection's input. A sizeBytes of 0 releases it.
+func (m *socketMemory) chargeReadAhead(sizeBytes int) (isWithinShare bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.readAheadBytes = sizeBytes
+	return m.budget.setInputBytes(sizeBytes) || sizeBytes <= network.InitialNBDReceiveBytes
 }
 
 func (m *socketMemory) extendInputDueTime() {

@@ -64,10 +64,13 @@ func TestClosedClientsWriteDoesNotFollowLaterConnectionsWrite(t *testing.T) {
 	for name, test := range map[string]struct {
 		network     string
 		repeatCount int
+		isRemote    bool
 	}{
-		"FIN has arrived":           {"tcp", 1},
-		"FIN is behind unsent data": {"tcp", 40000},
-		"Unix":                      {"unix", 1},
+		"FIN has arrived":                 {"tcp", 1, true},
+		"FIN is behind unsent data":       {"tcp", 40000, true},
+		"local FIN has arrived":           {"tcp", 1, false},
+		"local FIN is behind unsent data": {"tcp", 40000, false},
+		"Unix":                            {"unix", 1, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			uri := nbd.URI{Address: "127.0.0.1:0", ExportName: "disk", IsUnix: test.network == "unix"}
@@ -77,6 +80,10 @@ func TestClosedClientsWriteDoesNotFollowLaterConnectionsWrite(t *testing.T) {
 			}
 			listener, err := net.Listen(test.network, uri.Address)
 			nbdtest.RequireSuccess(t, err)
+			if test.isRemote {
+				nbdtest.RequireSuccess(t, listener.Close())
+				listener = nbdtest.OpenRemoteListener(t)
+			}
 			uri.Address = listener.Addr().String()
 			volumes := nbdtest.NewBackend()
 			backend := &throttledBackend{Backend: volumes, resumes: make(chan func(), 1)}
@@ -117,7 +124,7 @@ func TestClosedClientsWriteDoesNotFollowLaterConnectionsWrite(t *testing.T) {
 }
 
 func TestHalfClosedClientFinishesWritesAfterLaterConnectionsWrite(t *testing.T) {
-	f := startFixture(t, singleRequestOptions)
+	f := startRemoteFixture(t, singleRequestOptions)
 	first := f.dialRawExport(t, "disk")
 	flush := f.sendBehindHeldFlush(t, first.socket, encodeFields(encodeRequest(0, 1, 0, 3), "one", encodeRequest(0, 2, 0, 0)))
 	nbdtest.RequireSuccess(t, first.socket.CloseWrite())
@@ -131,7 +138,7 @@ func TestHalfClosedClientFinishesWritesAfterLaterConnectionsWrite(t *testing.T) 
 
 func TestProbedWriteGetsItsResult(t *testing.T) {
 	for _, options := range []nbd.DialOptions{{}, {SessionID: 1}} {
-		f := startFixture(t, nbd.ServerOptions{})
+		f := startRemoteFixture(t, nbd.ServerOptions{})
 		first := f.dialExport(t, "disk", options)
 		for _, expected := range []error{nil, nbd.ErrNoSpace, nil} {
 			f.volume.SetInterceptor(f.volume.ExecuteRequest)
@@ -144,7 +151,7 @@ func TestProbedWriteGetsItsResult(t *testing.T) {
 
 func TestPipelinedWritesCompleteWhileLaterConnectionsWrite(t *testing.T) {
 	const connectionCount, writeCount = 20, 200
-	f := startFixture(t, nbd.ServerOptions{})
+	f := startRemoteFixture(t, nbd.ServerOptions{})
 	var clients []*nbd.Client
 	var completions []<-chan *nbd.Request
 	for range connectionCount {

@@ -26,11 +26,12 @@ const (
 
 // The stages in which the server itself holds a request.
 const (
-	stageRequestLimits  = "request_limits"
-	stageReceivePayload = "receive_payload"
-	stageWriteOrder     = "write_order"
-	stageExport         = "export"
-	stageSendReply      = "send_reply"
+	stageClosedPredecessor = "closed_predecessor"
+	stageRequestLimits     = "request_limits"
+	stageReceivePayload    = "receive_payload"
+	stageWriteOrder        = "write_order"
+	stageExport            = "export"
+	stageSendReply         = "send_reply"
 )
 
 // StageFinder is an optional interface of an Export.
@@ -49,6 +50,8 @@ type requestWait struct {
 	header         requestHeader
 	// request is nil unless stage is stageExport.
 	request *Request
+	// write is nil unless the reads of another connection may wait for the request.
+	write *unansweredWrite
 }
 
 // beginWait appends wait to the list. If it is there already, it only changes its stage.
@@ -118,6 +121,7 @@ func (s *Server) runScans(ctx context.Context) {
 		s.closeStalledConnections(connections)
 		for _, c := range connections {
 			c.enforceTransferTimeout()
+			c.checkPausedPeer()
 			c.updateTenant()
 			c.socketMemory.restoreBuffers()
 		}

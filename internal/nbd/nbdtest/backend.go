@@ -121,6 +121,11 @@ func StartServer(t testing.TB, options nbd.ServerOptions) *Server {
 	if err != nil {
 		t.Fatalf("listen on loopback: %v", err)
 	}
+	return StartServerOnListener(t, listener, options)
+}
+
+// StartServerOnListener is StartServer for a given TCP listener.
+func StartServerOnListener(t testing.TB, listener net.Listener, options nbd.ServerOptions) *Server {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	}

@@ -34,4 +34,6 @@ func (l *remoteListener) Accept() (net.Conn, error) {
 	return remoteSocket{socket.(*net.TCPConn)}, nil
 }
 
-func (remoteSocket) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2), Port: 1} }
+func (s remoteSocket) RemoteAddr() net.Addr {
+	return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2), Port: s.TCPConn.RemoteAddr().(*net.TCPAddr).Port}
+}

@@ -1,14 +1,12 @@
 package attach
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/epochvol/epochvol/client"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 func TestOnlyOverlappingReadWaitsForEarlierClientsWrite(t *testing.T) {
@@ -52,22 +50,39 @@ func TestOnlyOverlappingReadWaitsForEarlierClientsWrite(t *testing.T) {
 }
 
 func TestClosedClientsQueuedWriteDoesNotFollowSuccessorsRead(t *testing.T) {
+	for _, route := range []string{"direct", "proxy"} {
+		for _, successorRoute := range []string{"direct", "second proxy"} {
+			t.Run(route+"/"+successorRoute, func(t *testing.T) { checkReadOfSuccessor(t, route, successorRoute) })
+		}
+	}
+}
+
+func checkReadOfSuccessor(t *testing.T, route, successorRoute string) {
 	owner := startGatedOwner(t)
+	proxy := startSharedProxy(t, owner.controller, false)
+	uris := map[string]string{"direct": owner.getURI(), "second proxy": startSharedProxy(t, owner.controller, false).URI}
 	first := dialWriter(t, owner.getURI())
 	owner.closeGate()
-	submitZeroes(first, 0, 1)
+	if route == "proxy" { // NBD_CMD_DISC keeps the proxy from canceling the write by itself.
+		socket := dialSocket(t, proxy)
+		sendInput(t, socket, encodeHeader(nbd.CommandWriteZeroes, 0, 4096)+encodeHeader(commandDisconnect, 0, 0))
+		nbdtest.RequireSuccess(t, socket.Close())
+	} else {
+		submitZeroes(first, 0, 1)
+	}
 	owner.waitUntilHeld()
 	nbdtest.RequireSuccess(t, first.Close())
 
-	second, err := nbd.DialExport(t.Context(), owner.getURI(), nbd.DialOptions{})
+	successor, err := nbd.DialExport(t.Context(), uris[successorRoute], nbd.DialOptions{})
 	nbdtest.RequireSuccess(t, err)
-	defer second.Close()
 	data := make([]byte, 1)
-	nbdtest.RequireSuccess(t, second.ReadData(t.Context(), data, 0))
+	nbdtest.RequireSuccess(t, successor.ReadData(t.Context(), data, 0))
+	nbdtest.RequireSuccess(t, successor.Close())
 	owner.openGate()
-	nbdtest.WaitUntil(t, "the owner released the closed client", func() bool { return len(owner.backend.GetClients()) == 1 })
+	nbdtest.WaitUntil(t, "only the two proxies were connected", func() bool {
+		return len(owner.backend.GetClients()) == 2 && proxy.server.GetConnectionCount() == 0
+	})
 	if owner.volume.GetContent(0, 1)[0] != data[0] {
-		err = errors.New("offset 0 changed after its only client had read it")
+		t.Error("offset 0 changed after its only client had read it")
 	}
-	knownissue.ExpectFailure(t, "A closed client's queued write can appear after its successor's read", err)
 }
