@@ -22,11 +22,7 @@ func (c *Client) LocateSnapshot(ctx context.Context, volumeName, name string) (*
 		if err != nil {
 			return nil, "", err
 		}
-		snapshots, err := c.GetSnapshot(ctx, volumeName, name)
-		if connect.CodeOf(err) == connect.CodeFailedPrecondition {
-			// A group has the same name. The first call has no prefix, which a controller of format version 2 would not know.
-			snapshots, err = c.GetSnapshot(ctx, epochvolv1.VolumeTargetPrefix+volumeName, name)
-		}
+		snapshots, err := c.GetSnapshot(ctx, epochvolv1.VolumeTargetPrefix+volumeName, name)
 		if err != nil {
 			return nil, "", err
 		}

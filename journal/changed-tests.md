@@ -295,3 +295,12 @@ An emptied witness now [backfills the hole](remote-prefix.md) that its lost disk
 ## A draining node that becomes the reference copy
 
 Its drain waits for `node drain --force`, by design. The simulation's operator did not give that command, so seed 159 never settled once the tail offers had changed its timing. `forceReferenceDrains` gives it after `operatorDelay`, and only for such a node. The checks are unchanged.
+
+## Closed clients
+
+- The kernel now confirms a local TCP client, so the tests of probes and of the write order use a listener whose clients appear remote. Their assertions are unchanged.
+- `TestDisconnectKeepsLimitedWrites` and `TestReconnectionKeepsUnreadWrites` relied on the reconnection that canceled a prepayment before a `DISC`. That prepayment now stays.
+  The first test resumes it, and the second causes the reconnection itself.
+- `TestLimitedWriteOfClosedClientHoldsNoMemory` waited 20 s for the memory to be taken. It now checks the memory while the limit delays each of two writes.
+  `TestFailedReplyKeepsUnreadWrites` likewise waits until the proxy has read the `DISC`, instead of 20 s.
+- Three tests of owners and proxies without the forwarding option are deleted with that support.

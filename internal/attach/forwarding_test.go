@@ -342,6 +342,24 @@ func TestFullConnectionConfirmsWritesWhileOwnerRefusesConnections(t *testing.T) 
 	}
 }
 
+func TestSkippedWriteIsChargedOnce(t *testing.T) {
+	owner := startGatedOwner(t)
+	guest, results := dialWriter(t, startSharedProxy(t, owner.controller, false).URI), make(chan error, 2)
+	owner.closeGate()
+	for range 2 {
+		guest.SubmitRequest(&nbd.Request{
+			Command: nbd.CommandWriteZeroes, Length: 4096, OnComplete: func(request *nbd.Request) { results <- request.Err },
+		})
+	}
+	owner.waitUntilHeld()
+	dialWriter(t, owner.getURI())
+	// The first write needs a confirmation, which is behind the second at the gate.
+	for range 2 {
+		owner.admitHeldRequest()
+		nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, results))
+	}
+}
+
 // checkSuccessorOfClosedClient returns an error if a write of a closed client of proxy follows a direct successor's.
 func checkSuccessorOfClosedClient(t *testing.T, owner *gatedOwner, proxy *Proxy) error {
 	closed := dialWriter(t, proxy.URI)

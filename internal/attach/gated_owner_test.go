@@ -188,6 +188,15 @@ func (o *gatedOwner) waitUntilHeld() {
 	})
 }
 
+// admitHeldRequest lets one request pass the closed gate.
+func (o *gatedOwner) admitHeldRequest() {
+	o.waitUntilHeld()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.resumes[0]()
+	o.resumes = o.resumes[1:]
+}
+
 func (o *gatedOwner) listExecutions() []execution {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

@@ -8,7 +8,7 @@ import (
 
 // maxCheckedPredecessorCount bounds the system calls for a new connection. The writeOrder does not
 // depend on these checks: they only keep the writes before an NBD_CMD_DISC from being discarded.
-const maxCheckedPredecessorCount = 64
+const maxCheckedPredecessorCount = 16
 
 // connectionList has the connections of one volume, oldest first, until their requests have completed.
 type connectionList struct {

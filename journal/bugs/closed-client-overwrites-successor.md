@@ -112,10 +112,7 @@ on a second connection. The proxy reconnects only to drop a closed client's writ
 
 **Test.** `TestRandomClientsOfSharedAttachmentsKeepOrderAndProgress` checks the invariant and progress. It failed for each of five faults that were put into the mechanism.
 
-## Owners of an earlier release (open)
+## Owners of a044907
 
-**Found by** an independent test of the clients. The proxy kept its connection until the reserved requests were answered, also at an owner that checks nothing.
-It now ends such a connection as soon as it notices a close. Test: `TestProxyDisconnectsAtOnceFromOwnerWithoutForwarding`.
-
-No proxy can close the rest of the gap, because that owner executes what it has received without asking. On nodes of a044907, 24 of 238 successors were overwritten in the run above,
-which includes direct clients. `TestClosedClientDoesNotOverwriteSuccessorAtOwnerWithoutForwarding` is expected to fail.
+Such an owner executes what it has received without asking, so no proxy can protect a successor. 24 of 238 were overwritten in the run above.
+A proxy now refuses an owner without the forwarding option.

@@ -12,7 +12,9 @@ it ended the connection, which canceled the prepayment. The write beside the 128
 An independent test of the attempt found two regressions that were worse than the delay: [writes before a `DISC` were dropped](prepayment-drops-writes-before-disc.md),
 and [a killed pipelining client blocked a shared attachment](killed-pipelining-client-blocks-attachment.md) for 62 s.
 
-**Open.** The write beside the 128 volumes takes 190 s again, in one run. After the killed fio, a write takes 6 to 16 s in four runs, and 0.01 s in one run with a shared attachment.
-The length of the input does not show whether it ends with a `DISC`. A fix must parse that input without holding the host's memory, and keep it after a reply has failed.
+Without that attempt, the write beside the 128 volumes took 190 s again. The length of the input does not show whether it ends with a `DISC`.
 
-**Test.** `TestLimitedWriteOfClosedClientHoldsNoMemory` is marked as expected to fail.
+**Fix.** The server now [parses a closed client's input](failed-reply-discards-unread-writes.md). Without a `DISC` the connection ends, which cancels its prepayment.
+With one, each write is prepaid like an open client's. The prepayment no longer polls its client. The run with 128 volumes was not repeated.
+
+**Tests.** `TestLimitedWriteOfClosedClientHoldsNoMemory` and `TestLimitedWriteOfKilledClientHoldsNoMemory`.

@@ -10,18 +10,24 @@ but a rebooted guest would see its disk change.
 
 **Fix.** A read or block status waits for the unanswered writes that overlap it and preceded its connection.
 The rule does not ask whether their client has closed, since the server may not have noticed that.
-The owner applies it to the writes that have sequences (`findOverlappingWrite`). A proxy's connection outlives its clients,
-so the proxy applies it to the writes that it has received (`internal/attach/unanswered_writes.go`).
+The owner applies it to the writes that have sequences (`findOverlappingWrite`).
 
-**Cost.** Such a read waits as long as the write does, even if the writer is still connected. A proxy makes two more allocations for each write.
+**Cost.** Such a read waits as long as the write does, even if the writer is still connected.
 
 **Tests.** `TestOnlyOverlappingReadWaitsForClosedClientsWrite` and `TestOnlyOverlappingReadWaitsForEarlierClientsWrite` fail without the fix.
 On real processes the block changed in 0 of 4 rounds, in both modes.
 
-## Queued writes (open)
+## Queued writes
 
-A write can still be in the closed client's socket, wait for a sequence, or be in another shared attachment's queue.
-It is [ordered before the successor's writes](closed-client-overwrites-successor.md), but not before its reads.
-The server does not know the range of a write that it has not read. It would have to probe every writer after each new reader,
-which delays a write by about 50 ms and uses up the probes of a shared attachment's remote clients. That was not built.
-`TestClosedClientsQueuedWriteDoesNotFollowSuccessorsRead` is expected to fail.
+A write could still be in the closed client's socket, wait for a sequence, or be in another shared attachment's queue. Two rules of the NBD server cover those.
+
+1. **A client's first read counts like its first write** in [the write order](closed-client-overwrites-successor.md). A proxy flags it, which is version 3 of the forwarding option.
+   A prototype let readers ignore the reservation of a write's last probe. New readers could then use up all probes, and disconnect a healthy writer.
+2. **A read waits for the overlapping writes that the export held at its client's first request.** The first rule misses a write that is submitted and has no sequence,
+   and the owner's rule misses a reader behind a proxy's old connection. The server finds those writes in the lists of its slow-request log, so a write costs nothing more.
+   This replaced a list in the proxy, which made two allocations for each write.
+
+Each new reader would cost each earlier TCP writer a probe of about 50 ms. For a client in the server's network namespace, `sock_diag` now replaces the probe.
+
+**Tests.** `TestClosedClientsQueuedWriteDoesNotFollowSuccessorsRead`, `TestClosedRemoteClientsUnreadWriteDoesNotFollowSuccessorsRead`,
+`TestSuccessorsReadWaitsForAWriteThatTheExportHolds` and `TestNewReadersDoNotDisconnectARemoteWriter`.

@@ -18,11 +18,15 @@ and up to 288 of 2,000 writes of 512 bytes through `attach`. A half-close lost n
 
 A shared attachment has a second trigger. The reconnection that cancels a prepayment checks each writing client, and `ConfirmOpen` ends a closed one, even if its input is still being read.
 Before it controlled this race, `TestDisconnectKeepsLimitedWrites` failed in two of four series of ten runs on overloaded cores. An instrumented build showed this trigger in 1 of 468 shared cases, and in 0 of 468 exclusive ones.
-That test's mock owner now blocks the reconnection until the proxy has read the `DISC`. The race has not been seen on a local cluster.
+The race was not seen on a local cluster.
 
-**Not fixed.** The server would have to execute a closed client's input after a failed reply, before it knows whether a `DISC` follows. Every killed client's buffered requests would then use the volume's limits,
-which [blocked an attachment for 62 s](killed-pipelining-client-blocks-attachment.md) in a related attempt. It also affects the order of a closed client's writes and its successor's, and was not attempted.
+**Rejected.** Executing a closed client's input before knowing whether a `DISC` follows charges every killed client's requests to the limits.
+That [blocked an attachment for 62 s](killed-pipelining-client-blocks-attachment.md).
 
-**Test.** `TestFailedReplyKeepsUnreadWrites` and `TestReconnectionKeepsUnreadWrites` are marked as expected to fail. The latter forces the second trigger: a read's prepayment keeps a write unread until the reconnection.
-It kept its writes in one run of a build whose `ConfirmOpen` does not end the connection. That change's other effects are untested.
-Both tests and `TestDisconnectKeepsLimitedWrites` kept their results in 300 runs under the race detector on overloaded cores.
+**Fix.** A closed client's input is finite. The server stops replying, reads the rest at once, and keeps its modifications only if it finds a `DISC`.
+That buffer is charged to the tenant's socket memory. A new connection waits for the predecessors that are known to be closed, or its first read would discard their writes.
+It asks the kernel about the 16 newest only, so that opening many connections does not take quadratic time in system calls.
+
+MEASUREMENTS
+
+**Tests.** `TestFailedReplyKeepsUnreadWrites`, `TestReconnectionKeepsUnreadWrites` and `TestSuccessorReadsTheWritesBeforeAClosedClientsDisconnection`.

@@ -6,8 +6,13 @@
 
 **Cause.** Only a reconnection cancels them, and the node refuses the trial connection that precedes it.
 
-**Not fixed.** The refusal is the same at the limit, where a reconnection could succeed, and above it, where it cannot. Another client can also take the freed connection.
-Reconnecting anyway would replace a bounded delay with an unbounded stall. A fix needs a change of the protocol: a connection that takes over
-its session's account before the earlier one ends, or a command that discards writes. Both affect the order of resent writes, and neither was attempted.
+| Option | Result |
+|---|---|
+| Reconnect without the trial | Another client can take the freed connection, and a bounded delay becomes an unbounded stall |
+| A command that cancels | It is behind the request that waits for the limit, so the node does not read it |
+| Spare connections for reconnections | Any client can claim to reconnect, and a tenant above its share still has none |
+| The new connection takes the account of the one that it ends | Chosen |
 
-**Test.** `TestPrepaymentsOfClosedClientsAreCanceledAtConnectionLimit` is marked as expected to fail.
+**Fix.** The device opens its session's next connection while the present one still works, instead of a trial. Beyond the tenant's share, the node admits that connection once the old one is released.
+
+**Test.** `TestPrepaymentsOfClosedClientsAreCanceledAtConnectionLimit`.

@@ -4,5 +4,4 @@
 
 **Cause.** That proxy sends a closed client's writes on its own open connection, and says nothing about their clients.
 
-**Open.** A node cannot distinguish them from a live client's writes, and refusing such proxies would break the rolling upgrade.
-`TestClosedClientDoesNotOverwriteSuccessorThroughProxyWithoutForwarding` is marked as expected to fail.
+**Outcome.** A node cannot distinguish them from a live client's writes. Running beside a044907 is no longer supported.

@@ -11,5 +11,20 @@ Before it reconnects to cancel writes, the proxy opens a trial connection, which
 
 **Test.** `TestSharedAttachmentConfirmsWritesWhileOwnerRefusesConnections` and `TestClosedWriterDoesNotEndConnectionThatCannotBeReplaced` time out without the fix. Both of the tester's scripts pass.
 
-**Open.** Only a reconnection discards a closed client's write that follows a later writer. `TestSharedAttachmentDiscardsWriteWhileOwnerRefusesConnections` is marked as expected to fail.
-A command that discards writes was not attempted. The owner also reads no confirmation from a connection that is full of requests.
+## Confirmations without a second connection
+
+Two stalls remained. Only a reconnection discarded a closed client's write, and the owner read no confirmation from a connection that was full of requests.
+In version 3 of the option, a confirmation names the writes to discard. These options were compared, by reasoning, for getting it read:
+
+| Option | Problem |
+|---|---|
+| The proxy stays below the connection's limits | The tenant's share of the memory can be lower at any time, and a volume's limit also stops the reading |
+| The owner reads ahead | That needs the memory which is lacking |
+| The owner refuses the write, and the proxy resends it | Each new client restarts the write's transfer, which [starved slow writes](new-writers-starve-shared-attachment.md) before |
+| The owner keeps the write, and skips the requests between it and the confirmation | Chosen. It needs no memory, and each confirmation executes at least one write. The skipped requests are sent twice |
+
+The proxy no longer opens a connection to confirm, nor [a trial connection](no-cancellation-at-connection-limit.md). Nodes accept the former from proxies of 91abe14.
+
+FIO
+
+**Tests.** `TestSharedAttachmentDiscardsWriteWhileOwnerRefusesConnections`, `TestFullConnectionConfirmsWritesWhileOwnerRefusesConnections` and `TestConfirmationIsReadBehindRequestsWithoutMemory`.

@@ -13,5 +13,5 @@
 **Fix.** [Confirmations](closed-client-overwrites-successor.md#confirmations-replace-the-reconnections) let the owner decide. A closed client's write is discarded only if a later client has written,
 and a failed reply after `DISC` cancels nothing. On real processes, all eight writes of 12 of 12 such clients took effect. Test: `TestSharedAttachmentFinishesWriteBeforeDisconnection`.
 
-**Open.** The next owner does not know whether a successor wrote at the previous one, so the writes are discarded there, as those of a direct client are. Keeping them would need the writers in the replicated log.
+**Inherent.** The next owner does not know whether a successor wrote at the previous one, so the writes are discarded there, as those of a direct client are. Replicating the writers would not suffice, because a successor's read at the lost owner leaves no trace.
 `TestSharedAttachmentFinishesWriteBeforeDisconnectionAtNextOwner` is marked as expected to fail.

@@ -3375,6 +3375,86 @@
     - file: internal/nbd/server_write_order.go
       old: "if o.needsProbe(c, request) {"
       new: "if false {"
+- name: first-read-is-not-ordered
+  rule: A closed client's write does not follow a later connection's read
+  package: ./internal/nbd
+  test: TestClosedRemoteClientsUnreadWriteDoesNotFollowSuccessorsRead
+  edits:
+    - file: internal/nbd/server_write_order.go
+      old: " && !request.isFirstOfClient {"
+      new: " {"
+- name: first-read-ignores-reservation
+  rule: A new reader does not invalidate a write's last probe
+  package: ./internal/nbd
+  test: TestNewReadersDoNotDisconnectARemoteWriter
+  edits:
+    - file: internal/nbd/server_write_order.go
+      old: "number < request.clientNumber {"
+      new: "number < request.clientNumber && request.Command.IsModification() {"
+- name: proxy-flags-only-first-write
+  rule: A proxy reports its client's first read
+  package: ./internal/attach
+  test: TestClosedClientsQueuedWriteDoesNotFollowSuccessorsRead
+  edits:
+    - file: client/device.go
+      old: "nbd.AccessesData(request.Command) &&"
+      new: "request.Command.IsModification() &&"
+- name: read-overtakes-held-write
+  rule: A read waits for an earlier connection's overlapping write
+  package: ./internal/nbd
+  test: TestSuccessorsReadWaitsForAWriteThatTheExportHolds
+  edits:
+    - file: internal/nbd/server_write_order.go
+      old: "c.loadEarlierWrites()"
+      new: ""
+- name: read-overtakes-resent-write
+  rule: A read also waits for the next attempt of an earlier write
+  package: ./internal/nbd
+  test: TestSuccessorsReadWaitsForAWriteThatTheExportHolds
+  edits:
+    - file: internal/nbd/server_predecessors.go
+      old: "if mayBeResent {"
+      new: "if false {"
+- name: successor-overtakes-disconnection
+  rule: A new connection waits for the writes before a closed client's DISC
+  package: ./internal/nbd
+  test: TestSuccessorReadsTheWritesBeforeAClosedClientsDisconnection
+  edits:
+    - file: internal/nbd/server_connection.go
+      old: "c.awaitClosedPredecessors()"
+      new: ""
+- name: read-ahead-is-unbounded
+  rule: A closed client's input is charged to its tenant
+  package: ./internal/nbd
+  test: TestReadAheadIsBoundedByTheTenantsSocketMemory
+  edits:
+    - file: internal/nbd/server_closed_peer.go
+      old: "!b.memory.chargeReadAhead(cap(b.data))"
+      new: "false"
+- name: confirmation-covers-discarded-write
+  rule: A write that a proxy discards is not executed
+  package: ./internal/nbd
+  test: TestConfirmationIsReadBehindRequestsWithoutMemory
+  edits:
+    - file: internal/nbd/forwarding_confirmation.go
+      old: " && !c.discardedNumbers[writeNumber]"
+      new: ""
+- name: device-drops-skipped-request
+  rule: A device resends the requests that the owner has skipped
+  package: ./internal/attach
+  test: TestFullConnectionConfirmsWritesWhileOwnerRefusesConnections
+  edits:
+    - file: client/device.go
+      old: "d.window.firstUnsent = r.element"
+      new: ""
+- name: replacement-loads-no-receipts
+  rule: A connection that replaces a working one expects resent writes
+  package: ./internal/attach
+  test: TestReplacementConnectionExpectsResentWrites
+  edits:
+    - file: client/device_resend.go
+      old: "case isReplacement:"
+      new: "case false:"
 - name: reused-epoch-keeps-unanswered-writes
   rule: A new owner discards the unanswered writes that a former owner of its epoch has listed
   package: ./internal/replication

@@ -190,7 +190,9 @@ func (c *Controller) ListVolumes(_ context.Context, request *epochvolv1.ListVolu
 			response.UnavailableNames = append(response.UnavailableNames, name)
 			continue
 		}
-		// Like an earlier release, the mock omits no other name.
+		if c.volumes[name] == nil && request.OmitsUnknownNames {
+			continue
+		}
 		if c.volumes[name] == nil {
 			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("volume %q does not exist", name))
 		}
