@@ -298,7 +298,7 @@ Its drain waits for `node drain --force`, by design. The simulation's operator d
 
 ## Closed clients
 
-- The kernel now confirms a local TCP client, so the tests of probes and of the write order use a listener whose clients appear remote. Their assertions are unchanged.
+- The kernel now confirms a local TCP client, so the tests of probes and of the write order use a listener whose clients appear remote. So does `TestAbruptCloseClosesExportWithPendingRequests`, whose closed clients must keep their requests. The assertions are unchanged.
 - `TestDisconnectKeepsLimitedWrites` and `TestReconnectionKeepsUnreadWrites` relied on the reconnection that canceled a prepayment before a `DISC`. That prepayment now stays.
   The first test resumes it, and the second causes the reconnection itself.
 - `TestLimitedWriteOfClosedClientHoldsNoMemory` waited 20 s for the memory to be taken. It now checks the memory while the limit delays each of two writes.

@@ -130,7 +130,7 @@ func TestDisconnectCommandFinishesOutstandingRequests(t *testing.T) {
 }
 
 func TestAbruptCloseClosesExportWithPendingRequests(t *testing.T) {
-	f := startFixture(t, nbd.ServerOptions{})
+	f := startRemoteFixture(t, nbd.ServerOptions{}) // A local client's close could discard its request.
 	held := f.volume.HoldRequests()
 	// Some of these closes share a poller event with their request.
 	const clientCount = 50

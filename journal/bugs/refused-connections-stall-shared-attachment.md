@@ -25,6 +25,7 @@ In version 3 of the option, a confirmation names the writes to discard. These op
 
 The proxy no longer opens a connection to confirm, nor [a trial connection](no-cancellation-at-connection-limit.md). Nodes accept the former from proxies of 91abe14.
 
-FIO
+Three fio jobs wrote through a shared attachment at a limit of 20 MiB/s, beside about four new clients a second. In one run each, both versions and both mixed pairs
+reached 18 MiB/s, and a new client waited at most 0.08 s.
 
 **Tests.** `TestSharedAttachmentDiscardsWriteWhileOwnerRefusesConnections`, `TestFullConnectionConfirmsWritesWhileOwnerRefusesConnections` and `TestConfirmationIsReadBehindRequestsWithoutMemory`.

@@ -215,6 +215,7 @@ func (c *Controller) ListSnapshots(
 ) (*epochvolv1.ListSnapshotsResponse, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	snapshot := &epochvolv1.Snapshot{Id: 1, Name: "nightly", Volume: request.Target, Uri: c.volumes[request.Target].GetUri()}
+	volumeName := epochvolv1.GetTargetName(request.Target)
+	snapshot := &epochvolv1.Snapshot{Id: 1, Name: "nightly", Volume: volumeName, Uri: c.volumes[volumeName].GetUri()}
 	return &epochvolv1.ListSnapshotsResponse{Snapshots: []*epochvolv1.Snapshot{snapshot}}, nil
 }
