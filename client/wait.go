@@ -98,6 +98,8 @@ func describePendingVolume(volume *epochvolv1.Volume) string {
 		return fmt.Sprintf("%s is moving to %s", volume.GetName(), volume.GetTargetRegion())
 	case volume.GetIsServing() && isMirrorPending(volume):
 		return fmt.Sprintf("%s waits for its mirror %s", volume.GetName(), volume.GetMirrorNode())
+	case volume.GetIsServing() && isStandbyPending(volume):
+		return fmt.Sprintf("%s waits for its standby's copy", volume.GetName())
 	}
 	return fmt.Sprintf("%s is not yet served by %s", volume.GetName(), volume.GetNode())
 }

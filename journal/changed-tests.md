@@ -304,3 +304,8 @@ Its drain waits for `node drain --force`, by design. The simulation's operator d
 - `TestLimitedWriteOfClosedClientHoldsNoMemory` waited 20 s for the memory to be taken. It now checks the memory while the limit delays each of two writes.
   `TestFailedReplyKeepsUnreadWrites` likewise waits until the proxy has read the `DISC`, instead of 20 s.
 - Three tests of owners and proxies without the forwarding option are deleted with that support.
+
+## The chosen standby region
+
+A standby now returns to its chosen region, so a former owner keeps its copy only after a switchover to that region. `TestSnapshotReaderOfFormerOwnerSharesTheLimits` therefore moves to north instead of west, and still shows its known issue.
+That return also reverts the move of `TestAbandonedMoveRestoresProtectionDuringDrainOfFormerStandby`, which is now an assertion. Its expected failure remains, on a volume without a chosen region.

@@ -65,6 +65,7 @@ func startMockAdminCluster(t *testing.T) *mockAdminCluster {
 		t.Fatal(err)
 	}
 	answerCall[epochvolv1.GetStatusRequest](mock, &epochvolv1.GetStatusResponse{})
+	answerCall[epochvolv1.ListSnapshotsRequest](mock, &epochvolv1.ListSnapshotsResponse{})
 	return mock
 }
 

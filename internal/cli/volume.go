@@ -117,6 +117,7 @@ func newVolumeShowCommand(app *application) *cobra.Command {
 			{"Blocked", volume.GetBlockedReason()},
 			{"Moving to", volume.GetTargetRegion()},
 			{"Home region", volume.GetHomeRegion()},
+			{"Chosen standby region", volume.GetChosenStandbyRegion()},
 			{"Owner", formatPlacement(volume.GetNode(), volume.GetRegion())},
 			{"Standby", formatPlacement(volume.GetStandbyNode(), volume.GetStandbyRegion())},
 			{"Witness", volume.GetWitnessNode()},

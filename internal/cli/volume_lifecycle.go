@@ -152,7 +152,7 @@ func checkVolumeNamesUnused(ctx context.Context, admin *client.Client, names []s
 
 func newVolumeDeleteCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
-		Use: "delete NAME...", Short: "Delete volumes and their data",
+		Use: "delete NAME...", Short: "Delete volumes, with their data and snapshots",
 		Args: requireNames("volume", 1, math.MaxInt), ValidArgsFunction: app.completeVolumeNames,
 	}
 	count := command.Flags().Int("count", 0, "delete `N` volumes, NAME-1 ... NAME-N")
@@ -175,6 +175,13 @@ func newVolumeDeleteCommand(app *application) *cobra.Command {
 			}
 		}
 		summary := fmt.Sprintf("%s (%s)", formatQuantity(len(names), "volume"), summarizeNames(names, len(names)))
+		snapshotNames, err := listSnapshotNames(ctx, admin, names)
+		if err != nil {
+			return fmt.Errorf("delete volumes: list their snapshots: %w", err)
+		}
+		if count := len(snapshotNames); count > 0 {
+			summary += fmt.Sprintf(" and %s (%s)", formatQuantity(count, "snapshot"), summarizeNames(snapshotNames, count))
+		}
 		if err := app.requestConfirmation(ctx, *isPreconfirmed, "Permanently delete "+summary+" in every region?"); err != nil {
 			return err
 		}
@@ -196,6 +203,22 @@ func newVolumeDeleteCommand(app *application) *cobra.Command {
 		return nil
 	})
 	return command
+}
+
+// listSnapshotNames returns VOLUME+SNAPSHOT for each snapshot of the volumes called volumeNames.
+func listSnapshotNames(ctx context.Context, admin *client.Client, volumeNames []string) (names []string, err error) {
+	request := &epochvolv1.ListSnapshotsRequest{}
+	if len(volumeNames) == 1 {
+		request.Target = epochvolv1.VolumeTargetPrefix + volumeNames[0]
+	}
+	response, err := admin.ListSnapshots(ctx, request)
+	sortedNames := slices.Sorted(slices.Values(volumeNames))
+	for _, snapshot := range response.GetSnapshots() {
+		if _, isNamed := slices.BinarySearch(sortedNames, snapshot.GetVolume()); isNamed {
+			names = append(names, snapshot.GetVolume()+"+"+snapshot.GetName())
+		}
+	}
+	return names, err
 }
 
 func newVolumeResizeCommand(app *application) *cobra.Command {

@@ -147,7 +147,10 @@ func TestDeleteRequiresConfirmation(t *testing.T) {
 	mock := startMockAdminCluster(t)
 	mock.answerVolumeStates(&epochvolv1.Volume{Name: "a"})
 	answerCall[epochvolv1.DeleteVolumesRequest](mock, &epochvolv1.DeleteVolumesResponse{})
-	mock.expectFailure("volume delete a b", "2 volumes (a, b)", "pass --yes")
+	answerCall[epochvolv1.ListSnapshotsRequest](mock, &epochvolv1.ListSnapshotsResponse{Snapshots: []*epochvolv1.Snapshot{
+		{Volume: "a", Name: "daily"}, {Volume: "b", Name: "hourly"}, {Volume: "other", Name: "daily"},
+	}})
+	mock.expectFailure("volume delete a b", "2 volumes (a, b) and 2 snapshots (a+daily, b+hourly)", "pass --yes")
 	for _, answer := range []string{"\n", "n\n", "yesterday\n"} {
 		mock.runCommand("volume delete a b", answer, 1, "nothing was changed")
 	}

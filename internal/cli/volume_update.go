@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -19,9 +20,9 @@ func validateMode(mode string) error {
 
 func newVolumeUpdateCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
-		Use: "update NAME", Short: "Change a volume's mode, home region, tenant, local copies or limits",
+		Use: "update NAME", Short: "Change a volume's mode, regions, tenant, local copies or limits",
 		Long: "Changes a volume while it is in use, and returns once the change holds.\n" +
-			"The volumes of a consistency group share their tenant, home region and local copies.\n" +
+			"The volumes of a consistency group share their tenant, regions and local copies.\n" +
 			"To change all volumes of a group, name the group or pass --whole-group.",
 		Example: "  epochvol volume update db --mode sync --max-iops 5000\n" +
 			"  epochvol volume update db --home west",
@@ -30,12 +31,13 @@ func newVolumeUpdateCommand(app *application) *cobra.Command {
 	request, flags := &epochvolv1.UpdateVolumeRequest{}, command.Flags()
 	flags.StringVar(&request.Mode, "mode", "", "async, or sync for flushes that survive the loss of a region")
 	app.addRegionFlag(command, &request.HomeRegion, "home", "new home region, to which the volume moves without loss")
+	app.addRegionFlag(command, &request.StandbyRegion, "standby", "new standby region, to which the volume is copied")
 	tenant := flags.String("tenant", "", `new tenant, or "" for none; the old tenant's connections are closed`)
 	addLocalCopiesFlag(command, &request.LocalCopies)
 	flags.Lookup("local-copies").Usage = "keep `N` full copies in the home region: 1, or 2 with the mirror's"
 	flags.BoolVar(&request.IsWholeGroup, "whole-group", false, "change every volume of the volume's consistency group")
 	limits, wait := addLimitFlags(command, true), addWaitFlags(command)
-	command.MarkFlagsOneRequired("mode", "home", "tenant", "local-copies", "max-iops", "max-bandwidth")
+	command.MarkFlagsOneRequired("mode", "home", "standby", "tenant", "local-copies", "max-iops", "max-bandwidth")
 
 	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		if err := validateMode(request.Mode); err != nil && flags.Changed("mode") {
@@ -74,6 +76,12 @@ func (a *application) waitForUpdate(ctx context.Context, admin *client.Client, w
 			return err
 		}
 	}
+	if request.StandbyRegion != "" {
+		volumes, err = a.waitForVolumes(ctx, wait.timeout, "wait for the standby", names, admin.WaitUntilStandbyMoved)
+		if err != nil {
+			return err
+		}
+	}
 	if request.LocalCopies != 0 {
 		volumes, err = a.waitForVolumes(ctx, wait.timeout, "wait for the mirror", names, admin.WaitUntilMirrored)
 		if err != nil {
@@ -87,7 +95,26 @@ func (a *application) waitForUpdate(ctx context.Context, admin *client.Client, w
 		if request.LocalCopies > 1 && !volume.GetIsMirrorComplete() {
 			a.printWarnings([]string{volume.GetName() + " gets its second copy once it has a mirror in its home region"})
 		}
+		if request.StandbyRegion != "" && request.StandbyRegion != volume.GetChosenStandbyRegion() {
+			return fmt.Errorf("another update has changed the standby region of volume %s to %s",
+				volume.GetName(), volume.GetChosenStandbyRegion())
+		}
 		a.printLine("Updated %s, in %s at %s", volume.GetName(), volume.GetRegion(), volume.GetUri())
 	}
+	if request.HomeRegion != "" || request.StandbyRegion != "" {
+		a.printNotice("%s", describeStandbyRegion(volumes[0]))
+	}
 	return nil
+}
+
+func describeStandbyRegion(volume *epochvolv1.Volume) string {
+	description := "The standby is in " + cmp.Or(volume.GetStandbyRegion(), "no region")
+	switch chosen := volume.GetChosenStandbyRegion(); chosen {
+	case "", volume.GetStandbyRegion():
+		return description
+	case volume.GetRegion():
+		return fmt.Sprintf("%s, and will be in %s after the volume's failback", description, chosen)
+	default:
+		return fmt.Sprintf("%s, and returns to %s in the background", description, chosen)
+	}
 }

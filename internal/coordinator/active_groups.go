@@ -70,6 +70,9 @@ func (c *Coordinator) areMembersSteady(record *wire.GroupRecord) bool {
 		if n == nil || !n.isSteady || !isCounted || follower.IsSuccessor || follower.ReplacedNode != "" {
 			return false
 		}
+		if follower.Role == wire.Role_ROLE_WITNESS && n.region.name == record.GetTargetStandbyRegion() {
+			return false
+		}
 		if follower.Role == wire.Role_ROLE_MIRROR && follower.HoldsCopy != record.NeedsMirrorCopy() {
 			return false
 		}

@@ -103,6 +103,7 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 		LastSequence: max(status.GetAcknowledged(), g.floor), ConfirmedSequence: g.floor,
 		BackfilledBytes: status.GetBackfill().GetTotalTransferredBytes(), Backfill: addBackfill(nil, status.GetBackfill()),
 	}
+	described.ChosenStandbyRegion = record.ChosenStandbyRegion
 	described.IsMirrorSynchronized = described.MirrorNode != "" && status.GetIsMirrorSynchronized()
 	described.LocalCopies, described.IsMirrorComplete = record.CountLocalCopies(), c.isMirrorComplete(g, status, now)
 	described.MaxIops, described.HasOwnMaxIops = volume.MaxIops, volume.HasOwnMaxIops

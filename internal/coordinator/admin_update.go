@@ -75,7 +75,7 @@ func (c *Coordinator) planUpdate(request *epochvolv1.UpdateVolumeRequest) (plan 
 	volumes := selectUpdatedVolumes(request, next)
 	if len(volumes) < len(next.Volumes) && !proto.Equal(next, g.record) {
 		return plan, createError(connect.CodeFailedPrecondition,
-			"the %d volumes of group %s share their tenant, home region and local copies: "+
+			"the %d volumes of group %s share their tenant, regions and local copies: "+
 				"pass --whole-group to change all of them", len(next.Volumes), next.Name)
 	}
 	var events []*wire.StoredEvent
@@ -107,8 +107,8 @@ func (c *Coordinator) updateGroupSettings(request *epochvolv1.UpdateVolumeReques
 	if request.LocalCopies != 0 && request.LocalCopies != next.CountLocalCopies() {
 		next.LocalCopies = request.LocalCopies
 	}
-	if request.HomeRegion == "" {
-		return nil
+	if err := c.updateStandbyRegion(request, next); err != nil || request.HomeRegion == "" {
+		return err
 	}
 	if next.TargetRegion, err = c.chooseTargetRegion(next, request.HomeRegion, false); err != nil {
 		return err
@@ -125,10 +125,16 @@ func (c *Coordinator) updateGroupSettings(request *epochvolv1.UpdateVolumeReques
 // settleHomeRegion ends a change of the home region whose move has arrived or was superseded.
 func settleHomeRegion(next *wire.GroupRecord) {
 	if next.NextHomeRegion == next.Owner.Region {
+		if next.ChosenStandbyRegion == next.NextHomeRegion {
+			next.ChosenStandbyRegion = next.HomeRegion // The two regions exchange their roles.
+		}
 		next.HomeRegion = next.NextHomeRegion
 	}
 	if next.NextHomeRegion != next.TargetRegion {
 		next.NextHomeRegion = ""
+	}
+	if next.NextHomeRegion == "" && next.ChosenStandbyRegion == next.HomeRegion {
+		next.ChosenStandbyRegion = "" // That choice depended on the superseded move.
 	}
 }
 

@@ -142,10 +142,7 @@ func (c *Coordinator) planCreation(
 	var next *wire.GroupRecord
 	if g := c.findByName(quorum.TableGroupNames, request.Group); g != nil {
 		next = proto.CloneOf(g.record)
-		standbyRegion := next.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetRegion()
-		if standbyRegion == next.HomeRegion {
-			standbyRegion = next.Owner.Region // The two exchange their roles while the group is away.
-		}
+		standbyRegion := c.getConfiguredStandbyRegion(next)
 		if request.Region != next.HomeRegion || request.Tenant != next.Tenant || request.StandbyRegion != "" && request.StandbyRegion != standbyRegion {
 			return transaction, createError(connect.CodeFailedPrecondition, "group %s has home region %s, standby region %s and tenant %q, and its volumes must have the same",
 				next.Name, next.HomeRegion, standbyRegion, next.Tenant)
@@ -211,7 +208,8 @@ func (c *Coordinator) placeGroup(request *epochvolv1.CreateVolumesRequest, p *pl
 	}
 	edit := recordEdit{isChanged: true, record: &wire.GroupRecord{
 		Id: id, Name: request.Group, Tenant: request.Tenant, HomeRegion: home.name,
-		Epoch: 1, Owner: owner.getMember(), OwnerIncarnation: owner.record.Incarnation, History: []*wire.EpochEntry{{Epoch: 1}},
+		ChosenStandbyRegion: request.StandbyRegion,
+		Epoch:               1, Owner: owner.getMember(), OwnerIncarnation: owner.record.Incarnation, History: []*wire.EpochEntry{{Epoch: 1}},
 	}}
 	for _, r := range standbyRegions {
 		if r.isActive() && len(edit.record.Followers) == 0 {

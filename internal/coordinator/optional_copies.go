@@ -39,8 +39,9 @@ func hasOptionalCopy(record *wire.GroupRecord, status *wire.GroupStatus) bool {
 	return standby.GetReplacedNode() != "" || status.OptionalCopy != nil
 }
 
-// planOptionalCopy undoes a rebuild whose copy is evicted, or lacks more than the returning former
-// standby. It makes a copy permanent once that is no longer away or a move needs the copy.
+// planOptionalCopy undoes a rebuild whose copy is evicted, or whose former standby returns and
+// lacks less or is in the chosen region. It makes a copy permanent once the former standby is no
+// longer away or a move needs the copy.
 func (c *Coordinator) planOptionalCopy(g *group, status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
 	standby := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY)
 	if standby.GetReplacedNode() == "" {
@@ -51,7 +52,8 @@ func (c *Coordinator) planOptionalCopy(g *group, status *wire.GroupStatus, edit 
 	isNeeded := n == nil || isLeaving(edit.record, n) || edit.record.TargetRegion == standby.Member.Region
 	isNeeded = isNeeded || c.mayHoldOnlyRemoteRange(g.record)
 	isAway := c.isAway(edit.record, former, p)
-	isFormerUseful := isFormerStandbyAhead(status) || isReferenceCopy(edit.record, former)
+	isFormerUseful := isFormerStandbyAhead(status) || isReferenceCopy(edit.record, former) ||
+		former.GetMember().GetRegion() == edit.record.GetTargetStandbyRegion()
 	switch {
 	case !isNeeded && (status.OptionalCopy.GetIsEvicted() || !isAway && isFormerUseful):
 		edit.restoreStandby(standby, former)

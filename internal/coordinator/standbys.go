@@ -93,8 +93,9 @@ func (c *Coordinator) chooseCopyNode(g *group, r *region, p *placementBatch) *no
 	return n
 }
 
-// planRoles moves the standby to the witness's region if a move leads there, if the standby has been unusable for
-// rebuild_delay, or if the witness still has the copy that it had before a move that is now abandoned.
+// planRoles moves the standby to the witness's region if a move leads there, if that is the chosen
+// region, if the standby has been unusable for rebuild_delay, or if the witness still has the copy
+// that it had before a move that is now abandoned.
 // The old standby becomes the witness, and keeps its copy until the new one is complete.
 func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
 	standby, witness := edit.record.FindCountedFollower(wire.Role_ROLE_STANDBY), edit.record.FindCountedFollower(wire.Role_ROLE_WITNESS)
@@ -105,7 +106,8 @@ func (c *Coordinator) planRoles(g *group, status *wire.GroupStatus, edit *record
 	isOverdue := g.standbyFailTime != 0 && p.now-g.standbyFailTime >= c.options.Cluster.Timeouts.RebuildDelay &&
 		!c.canRebuildStandbyInRegion(edit.record, p)
 	isReverted := c.canRevertMove(g.record, status)
-	if !isOverdue && !isReverted && edit.record.TargetRegion != n.region.name {
+	isReturning := c.canReturnStandby(edit.record, status, witness, p)
+	if !isOverdue && !isReverted && !isReturning && edit.record.TargetRegion != n.region.name {
 		return
 	}
 	if status.IsWitnessComplete || c.getGroupLoad(g).MeasuredCount > 0 && p.CanStoreCopy(n.record.Name, g.record) {

@@ -54,6 +54,19 @@ func (r *GroupRecord) NeedsMirrorCopy() bool {
 	return r.CountLocalCopies() > 1 && r.Owner.Region == r.HomeRegion
 }
 
+// GetTargetStandbyRegion returns the region in which the standby belongs now: the chosen one, or
+// the home region while the owner is in the chosen one. The result is empty if no region is chosen,
+// or if a pending move decides where the standby is.
+func (r *GroupRecord) GetTargetStandbyRegion() string {
+	switch {
+	case r.TargetRegion != "" || r.ReturnRegion != "":
+		return ""
+	case r.ChosenStandbyRegion == r.Owner.Region:
+		return r.HomeRegion
+	}
+	return r.ChosenStandbyRegion
+}
+
 // FindVolume returns the volume called name, or nil.
 func (r *GroupRecord) FindVolume(name string) *VolumeRecord {
 	return findItem(r.GetVolumes(), func(v *VolumeRecord) bool { return v.Name == name })

@@ -3463,3 +3463,11 @@
     - file: internal/replication/owner.go
       old: "if len(g.listOwnedLargeRecords()) > 0 {"
       new: "if false {"
+- name: standby-stays-outside-chosen-region
+  rule: The standby returns to its chosen region
+  package: ./test/simulation
+  test: TestUpdatePlacesStandby
+  edits:
+    - file: internal/coordinator/standby_region.go
+      old: "if witness.Member.Region != record.GetTargetStandbyRegion() ||"
+      new: "if true ||"

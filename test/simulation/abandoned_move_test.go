@@ -70,6 +70,14 @@ func TestAbandonedMoveRestoresStandbyAfterRestart(t *testing.T) {
 func TestAbandonedMoveRestoresProtectionDuringDrainOfFormerStandby(t *testing.T) {
 	runScenario(t, 2, 3*time.Second, func(c *scenario) {
 		c.failMoveDestination(func() { c.drainNode(c.standby) })
+		c.requireProtection("protected")
+	})
+}
+
+func TestAbandonedMoveWithoutChosenRegionRestoresProtectionDuringDrain(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.selectVolumeWithoutChosenRegion()
+		c.failMoveDestination(func() { c.drainNode(c.standby) })
 		var err error
 		if actual := c.fetchProtection(); actual != "protected" {
 			err = fmt.Errorf("the volume is %s, expected protected", actual)

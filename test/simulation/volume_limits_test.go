@@ -121,7 +121,7 @@ func TestSnapshotReaderOfFormerOwnerSharesTheLimits(t *testing.T) {
 		const maxIOPS, seconds = 100, 4
 		c.setLimits(maxIOPS, 0)
 		reader := c.connectToNewSnapshot()
-		c.switchOverToRegion(west)
+		c.switchOverToRegion(north)
 		count := c.startLimitedLoad(4096)
 		offerRequests(reader, nbd.CommandRead, 4096, count)
 		*count = 0

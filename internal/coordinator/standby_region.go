@@ -1,0 +1,58 @@
+package coordinator
+
+import (
+	"cmp"
+
+	"connectrpc.com/connect"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A move or an outage can put the standby outside the region that the operator has chosen.
+// It returns once that region can hold the copy.
+
+// updateStandbyRegion sets next.ChosenStandbyRegion. next must still have the home region from
+// before request.
+func (c *Coordinator) updateStandbyRegion(request *epochvolv1.UpdateVolumeRequest, next *wire.GroupRecord) error {
+	homeRegion := cmp.Or(request.HomeRegion, next.NextHomeRegion, next.HomeRegion)
+	if request.StandbyRegion == "" {
+		// A move makes the old owner the standby, so only a chosen region outlasts it.
+		standbyRegion := c.getConfiguredStandbyRegion(next)
+		if request.HomeRegion != "" && homeRegion != next.HomeRegion && homeRegion != standbyRegion {
+			next.ChosenStandbyRegion = standbyRegion
+		}
+		return nil
+	}
+	if request.StandbyRegion == homeRegion {
+		return createError(connect.CodeInvalidArgument,
+			"the standby region must differ from the home region %q", homeRegion)
+	}
+	next.ChosenStandbyRegion = request.StandbyRegion
+	_, err := c.findActiveRegion(request.StandbyRegion)
+	return err
+}
+
+// getConfiguredStandbyRegion returns the standby's region for the time when the group is at home.
+// The result is empty if the group has neither a chosen region nor a standby.
+func (c *Coordinator) getConfiguredStandbyRegion(record *wire.GroupRecord) string {
+	standbyRegion := cmp.Or(record.ChosenStandbyRegion, c.findListedStandby(record).GetRegion())
+	if standbyRegion == record.HomeRegion {
+		return record.Owner.Region // The two exchange their roles while the group is away.
+	}
+	return standbyRegion
+}
+
+// canReturnStandby reports whether witness is in the region where the standby belongs, and can take
+// that role now. A running substitute first completes its copy, so that a region which repeatedly
+// fails as the standby cannot leave the group without a current copy. status must describe record.
+func (c *Coordinator) canReturnStandby(
+	record *wire.GroupRecord, status *wire.GroupStatus, witness *wire.Follower, p *placementBatch,
+) bool {
+	if witness.Member.Region != record.GetTargetStandbyRegion() || c.isAway(record, witness, p) {
+		return false
+	}
+	standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY)
+	return !c.findStore(standby.GetMember()).isUp(p.now) ||
+		standby.Number == status.StandbyNumber && status.IsStandbyComplete && record.ReferenceCopy == nil
+}
