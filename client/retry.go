@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	// hedgeDelay is how long the preferred controller is the only recipient of a call.
+	// hedgeDelay is how long the preferred controller may be silent before the others get the call too.
+	// The active controller reports progress while it executes a call, so its load causes no hedging.
 	hedgeDelay = 300 * time.Millisecond
 	// minimumRetryDelay separates the attempts at one controller. Jitter adds up to the same amount.
 	minimumRetryDelay = 50 * time.Millisecond
@@ -74,7 +75,8 @@ func classifyAttempt(err error) attemptOutcome {
 }
 
 // callHedged returns the first answer of any controller. It starts with the preferred one, and
-// includes the others after hedgeDelay or the first failure. Each controller has at most one attempt in flight.
+// includes the others after hedgeDelay without progress, or after the first failure.
+// Each controller has at most one attempt in flight.
 func callHedged[Request, Response any](ctx context.Context, c *Client, method adminMethod[Request, Response], request *Request) (*Response, error) {
 	return callHedgedWithDelays(ctx, c, callDelays{hedge: hedgeDelay, retry: minimumRetryDelay}, method, request)
 }
@@ -100,8 +102,9 @@ func callHedgedWithDelays[Request, Response any](
 		return callContext.Err() == nil && (hasDeadline || time.Since(startTime) < c.retryTimeout)
 	}
 	// The hedge delay ends with this context.
-	hedgeContext, startHedging := context.WithTimeout(callContext, delays.hedge)
+	hedgeContext, startHedging := network.WithProgressTimeout(callContext, delays.hedge)
 	defer startHedging()
+	observedContext := network.WithProgressObserver(callContext, func() { network.ReportProgress(hedgeContext) })
 
 	var (
 		workers     sync.WaitGroup
@@ -118,7 +121,7 @@ func callHedgedWithDelays[Request, Response any](
 				<-hedgeContext.Done()
 			}
 			for attemptTimeout := initialAttemptTimeout; canStartAttempt(); {
-				attemptContext, cancelAttempt := network.WithProgressTimeout(callContext, attemptTimeout)
+				attemptContext, cancelAttempt := network.WithProgressTimeout(observedContext, attemptTimeout)
 				attemptResponse, err := method(controller.service, attemptContext, request)
 				cancelAttempt()
 				outcome := classifyAttempt(err)

@@ -253,3 +253,21 @@ func TestWaitUntilMovedOmitsDeletedVolume(t *testing.T) {
 		t.Fatalf("err=%v, expected not_found", err)
 	}
 }
+
+func TestCallThatReportsProgressIsNotHedged(t *testing.T) {
+	t.Parallel()
+	delays := callDelays{hedge: initialAttemptTimeout, retry: minimumRetryDelay}
+	var callCount atomic.Int32
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		callCount.Add(1)
+		for startTime := time.Now(); time.Since(startTime) < delays.hedge*3/2; time.Sleep(20 * time.Millisecond) {
+			writer.WriteHeader(http.StatusProcessing)
+		}
+		newMockAdminHandler(answerStatus).ServeHTTP(writer, request)
+	})
+	c := newMockAdminClient(t, time.Minute, handler, handler, handler)
+	_, err := callHedgedWithDelays(t.Context(), c, delays, adminService.GetStatus, &epochvolv1.GetStatusRequest{})
+	if err != nil || callCount.Load() != 1 {
+		t.Fatalf("err=%v after %d calls, expected an answer to one call", err, callCount.Load())
+	}
+}

@@ -83,6 +83,8 @@ type Coordinator struct {
 	uploads          uploadQueue
 	recoveryCount    uint64
 
+	isEvictingRequests bool
+
 	mirrorSpace mirrorSpace
 	// ledgers is keyed by tenant.
 	ledgers         map[string]*quotaLedger

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -53,18 +52,32 @@ func (t requestTable) applyEvent(event quorum.Event) error {
 
 func (t requestTable) hasOutcome(key string) bool { return t[key].record != nil }
 
-// planEvictions returns the transactions that delete the oldest outcomes, or none if none is due.
+// planEvictions returns the transactions that delete all but the last retainedRequestCount outcomes.
 func (t requestTable) planEvictions() (transactions []quorum.Transaction) {
-	if len(t) < retainedRequestCount+requestEvictionCount {
-		return nil
+	entries := make([]quorum.Condition, 0, len(t))
+	for key, outcome := range t {
+		entries = append(entries, quorum.Condition{Key: key, Revision: outcome.revision})
 	}
-	keys := slices.SortedFunc(maps.Keys(t), func(a, b string) int {
-		return cmp.Or(cmp.Compare(t[a].revision, t[b].revision), cmp.Compare(a, b))
+	slices.SortFunc(entries, func(a, b quorum.Condition) int {
+		return cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Key, b.Key))
 	})
-	for _, key := range keys[:len(keys)-retainedRequestCount] {
-		transactions = append(transactions, createDelete(key, t[key].revision))
+	for _, entry := range entries[:max(0, len(entries)-retainedRequestCount)] {
+		transactions = append(transactions, createDelete(entry.Key, entry.Revision))
 	}
 	return transactions
+}
+
+// startRequestEviction deletes the oldest outcomes in the background, if that is due. At most one
+// eviction runs, so concurrent requests share its cost. A later request repeats one that fails.
+func (c *Coordinator) startRequestEviction() {
+	if c.isEvictingRequests || len(c.requests) < retainedRequestCount+requestEvictionCount {
+		return
+	}
+	c.isEvictingRequests = true
+	c.SpawnTask(func(task *eventloop.Task) {
+		c.commitTransactions(task, c.requests.planEvictions()...)
+		c.isEvictingRequests = false
+	})
 }
 
 // computeRequestDigest covers the whole request, so that another command with the same ID is no copy of it.
@@ -99,15 +112,15 @@ func (c *Coordinator) executeOnce(task *eventloop.Task, request identifiedReques
 		}
 	}
 	err := c.applyChanges(task, func() ([]quorum.Transaction, error) {
-		transactions := c.requests.planEvictions()
-		if !c.requests.hasOutcome(key) {
-			transactions = append(transactions, c.createOutcomePut(request, outcome))
+		if c.requests.hasOutcome(key) {
+			return nil, nil
 		}
-		return transactions, nil
+		return []quorum.Transaction{c.createOutcomePut(request, outcome)}, nil
 	})
 	if err != nil {
 		return err
 	}
+	c.startRequestEviction()
 	// A concurrent copy may have recorded its outcome first.
 	if recorded := c.requests[key].record; recorded.GetErrorCode() != 0 {
 		return connect.NewError(connect.Code(recorded.ErrorCode), errors.New(recorded.ErrorMessage))

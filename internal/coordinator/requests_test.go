@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -11,16 +12,49 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-func TestOldestRequestOutcomesAreEvicted(t *testing.T) {
+func getOutcomeKey(index int) string { return quorum.TableRequests.GetKey(strconv.Itoa(index)) }
+
+// newModelWithFullRequestTable returns a model whose next request makes an eviction due.
+func newModelWithFullRequestTable(t *testing.T) *fleetModel {
 	m := newFleetModel(t, 2)
-	getKey := func(index int) string { return quorum.TableRequests.GetKey(strconv.Itoa(index)) }
 	var transactions []quorum.Transaction
 	for index := range retainedRequestCount + requestEvictionCount - 1 {
-		transactions = append(transactions, createPut(getKey(index), 0, &wire.RequestRecord{}))
+		transactions = append(transactions, createPut(getOutcomeKey(index), 0, &wire.RequestRecord{}))
 	}
 	m.commitTransactions(transactions, func([]quorum.Outcome) {})
 	m.runFor(time.Second)
+	return m
+}
 
+func TestConcurrentRequestsShareOneEviction(t *testing.T) {
+	const requestCount = 100
+	m := newModelWithFullRequestTable(t)
+	deletionCount, commit := 0, m.coordinator.options.Commit
+	m.coordinator.options.Commit = func(transactions []quorum.Transaction, done func([]quorum.Outcome)) {
+		for _, transaction := range transactions {
+			if transaction.Changes[0].IsDelete {
+				deletionCount++
+			}
+		}
+		commit(transactions, done)
+	}
+	for index := range uint64(requestCount) {
+		request := &epochvolv1.CreateTenantRequest{RequestId: index + 1, Name: fmt.Sprint("tenant", index)}
+		m.coordinator.SpawnTask(func(task *eventloop.Task) {
+			if _, err := m.coordinator.CreateTenant(task, request); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	m.runFor(5 * time.Second)
+	if deletionCount < requestEvictionCount || deletionCount >= requestEvictionCount+requestCount {
+		t.Errorf("%d deletions were proposed, expected %d and at most one for each further request",
+			deletionCount, requestEvictionCount)
+	}
+}
+
+func TestOldestRequestOutcomesAreEvicted(t *testing.T) {
+	m := newModelWithFullRequestTable(t)
 	request := &epochvolv1.DrainNodeRequest{RequestId: 1, Name: formatModelNode("east", 0)}
 	m.coordinator.SpawnTask(func(task *eventloop.Task) {
 		if _, err := m.coordinator.DrainNode(task, request); err != nil {
@@ -34,7 +68,8 @@ func TestOldestRequestOutcomesAreEvicted(t *testing.T) {
 		t.Errorf("the table has %d outcomes, expected %d", len(table), retainedRequestCount)
 	}
 	for key, isExpected := range map[string]bool{
-		getKey(requestEvictionCount - 1): false, getKey(requestEvictionCount): true, getRequestKey(request): true,
+		getOutcomeKey(requestEvictionCount - 1): false, getOutcomeKey(requestEvictionCount): true,
+		getRequestKey(request): true,
 	} {
 		if table.hasOutcome(key) != isExpected {
 			t.Errorf("hasOutcome(%q) is %t, expected %t", key, !isExpected, isExpected)

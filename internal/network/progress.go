@@ -47,6 +47,14 @@ func WithProgressTimeout(parent context.Context, timeout time.Duration) (context
 	}
 }
 
+// WithProgressObserver returns a context whose progress reports also call onProgress.
+func WithProgressObserver(parent context.Context, onProgress func()) context.Context {
+	return context.WithValue(parent, progressKey{}, func() {
+		onProgress()
+		ReportProgress(parent)
+	})
+}
+
 // progressBody calls onProgress for each progressStepBytes that are read, except at the end of the body.
 type progressBody struct {
 	io.ReadCloser

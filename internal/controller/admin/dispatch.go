@@ -31,6 +31,7 @@ func dispatchCall[Request, Response any](ctx context.Context, s *service, reques
 	remoteMethod func(epochvolv1connect.AdminServiceClient, context.Context, *Request) (*Response, error),
 ) (*Response, error) {
 	if t := s.Controller.FindActiveTerm(); t != nil {
+		go s.reportExecution(ctx)
 		var response *Response
 		var err error
 		if !t.RunTask(ctx, func(active *coordinator.Coordinator, task *eventloop.Task) {
@@ -86,6 +87,7 @@ func dispatchListing[Request, Response any](
 	if s.Controller.FindActiveTerm() == nil {
 		return dispatchCall(ctx, s, request, localMethod, remoteMethod)
 	}
+	go s.reportExecution(ctx) // This covers the wait for the pacer.
 	if waitError := pacer.runListing(ctx, expectedCount, func() int {
 		response, err = dispatchCall(ctx, s, request, localMethod, remoteMethod)
 		return countItems(response)
