@@ -83,7 +83,7 @@ func (a *application) createProxyRunner(
 			return err
 		}
 		defer clusterClient.Close()
-		opener, err := attach.NewOpener(cluster, clusterClient, slog.New(slog.NewTextHandler(a.stderr, nil)))
+		opener, err := attach.NewOpener(cluster, clusterClient, startLogger(a, slog.NewTextHandler))
 		if err != nil {
 			return err
 		}

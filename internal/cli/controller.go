@@ -21,8 +21,8 @@ func newControllerCommand(app *application) *cobra.Command {
 			if options.Cluster, err = app.loadConfig(); err != nil {
 				return err
 			}
-			options.Logger = slog.New(slog.NewJSONHandler(app.stderr, nil)).With("controller", options.Name)
-			slog.SetDefault(options.Logger)
+			options.Logger = startLogger(app, slog.NewJSONHandler, "controller", options.Name)
+			options.FlushLog = app.flushLog
 			return controller.RunController(command.Context(), options)
 		},
 	}

@@ -23,8 +23,7 @@ func newNodeCommand(app *application) *cobra.Command {
 			if options.Cluster, err = app.loadConfig(); err != nil {
 				return err
 			}
-			options.Logger = slog.New(slog.NewJSONHandler(app.stderr, nil)).With("node", options.Name)
-			slog.SetDefault(options.Logger)
+			options.Logger = startLogger(app, slog.NewJSONHandler, "node", options.Name)
 			options.IndexMemoryBytes, err = node.ChooseIndexMemory(options.Cluster, options.Name)
 			if err != nil {
 				return fmt.Errorf("run node %s: %w", options.Name, err)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/epochvol/epochvol/client"
 	"github.com/epochvol/epochvol/internal/buildinfo"
+	"github.com/epochvol/epochvol/internal/logqueue"
 )
 
 const configEnvironmentVariable = "EPOCHVOL_CONFIG"
@@ -27,6 +28,8 @@ type application struct {
 	stdin  io.Reader
 	stdout io.Writer
 	stderr io.Writer
+	// logQueue is stderr once startLogger has run, and nil before.
+	logQueue *logqueue.Writer
 
 	configPath string
 	// retryTimeout bounds the retries of one administration call.
@@ -40,6 +43,7 @@ func RunCommandLine(ctx context.Context, arguments []string, stdin io.Reader, st
 }
 
 func (a *application) executeCommand(ctx context.Context, arguments []string) int {
+	defer a.flushLog()
 	output := &errorRecordingWriter{writer: a.stdout}
 	a.stdout = output
 	root := newRootCommand(a)

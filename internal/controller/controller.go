@@ -41,6 +41,8 @@ type Options struct {
 	// Bootstrap is quorum.Options.Bootstrap.
 	Bootstrap bool
 	Logger    *slog.Logger
+	// FlushLog is quorum.Options.FlushLog.
+	FlushLog func()
 }
 
 type controller struct {
@@ -102,7 +104,7 @@ func RunController(ctx context.Context, options Options) error {
 	registry := processmetrics.NewRegistry(c.network.GetCredentials())
 	memberOptions := quorum.Options{
 		Cluster: c.Cluster, Name: c.Name, Bootstrap: c.Bootstrap, Logger: c.Logger, Listener: quorumListener,
-		Registerer: registry,
+		Registerer: registry, FlushLog: c.FlushLog,
 		// A failed call discards its client's idle connections, so the two services share none.
 		NewPeerClient: c.newPeerClient,
 	}
@@ -137,6 +139,13 @@ func RunController(ctx context.Context, options Options) error {
 			}
 			c.runTerm(leadership)
 		}
+		return nil
+	})
+	group.Go(func() error {
+		watchdog{
+			isLeader:         func() bool { return c.member.GetLeaderName() == c.Name },
+			probeCoordinator: c.probeCoordinator, resignLeadership: c.member.ResignLeadership, logger: c.Logger,
+		}.runProbes(ctx)
 		return nil
 	})
 	err = group.Wait()

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -38,7 +39,7 @@ func TestMain(m *testing.M) {
 	if len(os.Args) != 5 || os.Args[1] != childArgument {
 		os.Exit(m.Run())
 	}
-	logger := slog.New(slog.NewTextHandler(os.Stderr, nil)).With("controller", os.Args[3])
+	logger := slog.New(slog.NewTextHandler(os.Stderr, newBlockingLogOptions(os.Args[3]))).With("controller", os.Args[3])
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	cluster, err := config.LoadFile(os.Args[2])
 	if err == nil {
@@ -52,11 +53,16 @@ func TestMain(m *testing.M) {
 }
 
 // countingNode counts the calls that it refuses. Its empty status shows that the cluster is new.
-type countingNode struct{ callCount atomic.Int64 }
+type countingNode struct {
+	callCount atomic.Int64
+	// errorText replaces the default refusal.
+	errorText atomic.Pointer[string]
+}
 
 func (n *countingNode) Call(context.Context, *wire.NodeRequest) (*wire.NodeResponse, error) {
 	n.callCount.Add(1)
-	return &wire.NodeResponse{Error: "this node only counts calls", Status: &wire.NodeStatus{}}, nil
+	errorText := cmp.Or(n.errorText.Load(), new("this node only counts calls"))
+	return &wire.NodeResponse{Error: *errorText, Status: &wire.NodeStatus{}}, nil
 }
 
 // testCluster is three controller processes and three counting nodes behind an emulated WAN. Indexes select a region.

@@ -25,15 +25,17 @@ type term struct {
 func (c *controller) runTerm(leadership *quorum.Leadership) {
 	ctx, cancel := context.WithCancel(context.Background())
 	t := &term{leadership: leadership, loop: eventloop.NewRunner(c.clock)}
-	var workers sync.WaitGroup
-	workers.Go(func() {
+	// Nothing waits for the loop, so a blocked one cannot prevent the next term. Once ctx is done,
+	// its coordinator can neither commit nor call a node.
+	go func() {
 		t.loop.RunCallbacks(ctx)
 		// No callback runs any more, so this goroutine is still the loop.
 		if t.coordinator != nil {
 			t.coordinator.StopTasks()
 		}
-	})
-	workers.Go(func() {
+	}()
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
 		c.member.WatchRecords(ctx, func(update quorum.Update) {
 			isApplied := t.runOnLoop(ctx, func() {
 				if t.coordinator == nil {
@@ -49,7 +51,7 @@ func (c *controller) runTerm(leadership *quorum.Leadership) {
 	})
 	<-leadership.Done()
 	cancel()
-	workers.Wait()
+	watcher.Wait()
 	c.activeTerm.Store(nil)
 	c.Logger.Info("controller is no longer active")
 }

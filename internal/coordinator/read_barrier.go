@@ -20,6 +20,9 @@ func ExecuteCommand[Request, Response any](
 	return method(c, task, request)
 }
 
+// CheckProgress returns nil if a command could start now.
+func (c *Coordinator) CheckProgress(task *eventloop.Task) error { return c.awaitCurrentCache(task) }
+
 // awaitCurrentCache waits until the cache has every change that was committed before the call.
 func (c *Coordinator) awaitCurrentCache(task *eventloop.Task) (err error) {
 	var revision int64

@@ -36,6 +36,13 @@ func (m *Member) WaitForLeadership(ctx context.Context) *Leadership {
 	return nil
 }
 
+// ResignLeadership offers the leadership to the healthy voters, if this member has it.
+func (m *Member) ResignLeadership() {
+	if server := m.server.Load(); server != nil {
+		transferLeadership(server, m.getHealthyVoters(server))
+	}
+}
+
 // waitForLeaderChange waits for at most leaderPollInterval, and returns false if ctx is done. s may be nil.
 func (s *runningServer) waitForLeaderChange(ctx context.Context) bool {
 	var changed <-chan struct{}

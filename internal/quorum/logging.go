@@ -20,10 +20,13 @@ var ignoredMessages = []string{
 }
 
 // newEtcdLogger passes etcd's warnings and errors to logger, each message at most once a minute.
-func newEtcdLogger(logger *slog.Logger, directory dataDirectory) *zap.Logger {
+func newEtcdLogger(logger *slog.Logger, directory dataDirectory, flushLog func()) *zap.Logger {
 	panicHook := zap.WithPanicHook(crashHook(func(message string) { panic(message) }))
 	fatalHook := zap.WithFatalHook(crashHook(func(message string) {
 		directory.recordStartFailure(message)
+		if flushLog != nil {
+			flushLog()
+		}
 		os.Exit(1)
 	}))
 	core := zapcore.NewSamplerWithOptions(slogCore{LevelEnabler: zapcore.WarnLevel, logger: logger}, time.Minute, 1, 0)

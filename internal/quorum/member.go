@@ -42,6 +42,8 @@ type Options struct {
 	// Bootstrap permits forming a new quorum if every controller has it and an empty directory.
 	Bootstrap bool
 	Logger    *slog.Logger
+	// FlushLog, if it is not nil, is called before etcd ends the process.
+	FlushLog func()
 	// Listener accepts etcd's peer traffic, and terminates TLS if PeerTLS is set. RunMember closes it.
 	Listener net.Listener
 	// PeerTLS configures the connections that etcd opens. Nil selects plaintext.

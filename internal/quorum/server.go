@@ -68,7 +68,7 @@ func (m *Member) startServer(plan startPlan, peerTransport *peerTransport) (*run
 	if plan.learnerID != 0 {
 		clientTLS = peerTransport.learnerTLS
 	}
-	logger := newEtcdLogger(m.options.Logger.With("component", "etcd"), m.directory)
+	logger := newEtcdLogger(m.options.Logger.With("component", "etcd"), m.directory, m.options.FlushLog)
 	server, err := etcdserver.NewServer(serverconfig.ServerConfig{
 		Name:                m.options.Name,
 		DataDir:             m.directory.path,

@@ -17,7 +17,7 @@ func TestOnlyCrashThatIndicatesDamageIsCounted(t *testing.T) {
 	c.checkError(os.Mkdir(filepath.Dir(directory.getCrashLogPath()), 0o700))
 	formatPanic := func(cause error) (output string) {
 		defer func() { output = fmt.Sprint("panic: ", recover()) }()
-		newEtcdLogger(slog.New(slog.DiscardHandler), directory).Panic("failed to open database", zap.Error(cause))
+		newEtcdLogger(slog.New(slog.DiscardHandler), directory, nil).Panic("failed to open database", zap.Error(cause))
 		return ""
 	}
 	for output, expected := range map[string]int{

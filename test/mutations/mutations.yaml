@@ -3471,3 +3471,27 @@
     - file: internal/coordinator/standby_region.go
       old: "if witness.Member.Region != record.GetTargetStandbyRegion() ||"
       new: "if true ||"
+- name: stalled-coordinator-keeps-leadership
+  rule: A leader whose coordinator makes no progress resigns
+  package: ./internal/controller
+  test: TestLeaderWithBlockedCoordinatorResigns
+  edits:
+    - file: internal/controller/watchdog.go
+      old: "w.resignLeadership()"
+      new: ""
+- name: each-request-evicts-outcomes
+  rule: At most one eviction of request outcomes runs
+  package: ./internal/coordinator
+  test: TestConcurrentRequestsShareOneEviction
+  edits:
+    - file: internal/coordinator/requests.go
+      old: "c.isEvictingRequests = true"
+      new: ""
+- name: progress-does-not-delay-hedging
+  rule: A client sends no copy of a call that makes progress
+  package: ./client
+  test: TestCallThatReportsProgressIsNotHedged
+  edits:
+    - file: client/retry.go
+      old: "network.ReportProgress(hedgeContext)"
+      new: ""
