@@ -309,3 +309,8 @@ Its drain waits for `node drain --force`, by design. The simulation's operator d
 
 A standby now returns to its chosen region, so a former owner keeps its copy only after a switchover to that region. `TestSnapshotReaderOfFormerOwnerSharesTheLimits` therefore moves to north instead of west, and still shows its known issue.
 That return also reverts the move of `TestAbandonedMoveRestoresProtectionDuringDrainOfFormerStandby`, which is now an assertion. Its expected failure remains, on a volume without a chosen region.
+
+## Renaming a controller
+
+An edit that renames a voter is now refused. `TestConfigurationThatRenamesTwoVoters`, `TestOmittedLeaderWithOutdatedAddressIsReplaced`, `TestOldConfigurationRecoversFromStoppingBothOmittedVoters` and the expected failure `TestVoterWithNewAddressStartsWhileOnlyLeaderIsRenamed` went with the feature. `TestConfigurationThatOmitsAVoterMayChangeNoOtherController` checks the refusal, and the return to the old file.
+`TestRenamedControllerLeavesNoVoterBehind` became `TestControllerIsRemovedAndAddedUnderAnotherName`. `TestRunningLeaderIsRemovedFromTheConfiguration` and `TestAddressesOfOmittedVotersSurviveSecondRestart` now omit voters instead of renaming them.

@@ -35,7 +35,8 @@ type quorumMemberRow struct {
 
 func newQuorumCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "quorum", Short: "Inspect and repair the controllers' quorum"}
-	command.AddCommand(newQuorumStatusCommand(app), newQuorumReplaceCommand(app), newQuorumRebuildCommand(app))
+	command.AddCommand(newQuorumStatusCommand(app), newQuorumReplaceCommand(app), newQuorumRemoveCommand(app),
+		newQuorumRebuildCommand(app))
 	return command
 }
 
@@ -161,6 +162,37 @@ func (a *application) printQuorumMembers(rows []quorumMemberRow) error {
 		cells = append(cells, []string{row.Name, row.Region, row.State, memberID, term, appliedIndex, databaseSize, row.Detail})
 	}
 	return a.printTable([]string{"NAME", "REGION", "STATE", "MEMBER ID", "TERM", "APPLIED INDEX", "DATABASE", "DETAIL"}, cells)
+}
+
+func newQuorumRemoveCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "remove NAME",
+		Short: "Remove a stopped controller's member, before another name takes its place",
+		Long: "Removes the member of controller NAME, which must be stopped. It needs a healthy majority of\n" +
+			"the other controllers. The configuration may then list another controller instead. Until that\n" +
+			"one has joined, or NAME has started again, the quorum has one voter less.",
+		Args: requireArguments(1),
+	}
+	timeout := command.Flags().Duration("timeout", time.Minute, "how long to wait for the removal")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		cluster, operator, err := app.openQuorumOperator()
+		if err != nil {
+			return err
+		}
+		name := arguments[0]
+		if _, err := cluster.FindController(name); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
+		defer cancel()
+		if err := operator.RemoveMember(ctx, name); err != nil {
+			return err
+		}
+		app.printLine("%s was removed. Replace it in cluster.yaml, restart the other controllers, "+
+			"and start its successor", name)
+		return nil
+	}
+	return command
 }
 
 func newQuorumReplaceCommand(app *application) *cobra.Command {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/wire"
@@ -116,11 +115,7 @@ func (v joinView) decideWithoutLeader() joinDecision {
 		}
 	}
 	majorityCount := computeMajority(v.countVoters())
-	omittedNames := slices.DeleteFunc(slices.Clone(log.VoterNames), func(name string) bool { return mayListController(v.local, name) })
 	switch {
-	case usableCount < majorityCount && len(omittedNames) > 0 && len(log.VoterNames)-len(omittedNames) < majorityCount:
-		return joinDecision{reason: fmt.Sprintf("the configuration omits the voters %s, and the others are no majority: "+
-			"list them again, and remove or rename one controller in each edit", strings.Join(omittedNames, ", "))}
 	case usableCount < majorityCount:
 		return joinDecision{reason: fmt.Sprintf("%d of %d controllers have a usable log; waiting for %d", usableCount, v.controllerCount, majorityCount)}
 	case len(v.peers)+1 < v.controllerCount && v.majorityDuration < absentPeerDelay:

@@ -109,7 +109,9 @@ func NewMember(options Options) (*Member, error) {
 		return nil, err
 	}
 	m.observedIndexes = observations.ObservedIndexes
-	m.selectPeers(observations.Controllers)
+	if err := m.selectPeers(observations.Controllers); err != nil {
+		return nil, err
+	}
 	// A directory that has observed a quorum is not empty, even if its log is gone.
 	if options.Bootstrap && !m.directory.hasLog() && len(m.observedIndexes) == 0 {
 		m.bootstrapProcessID = rand.Uint64() | 1

@@ -25,6 +25,8 @@ const (
 	barrierKey = "/barrier"
 )
 
+var errControllerRunning = errors.New("its controller is running, and would join again: stop it first")
+
 // GetMemberState implements wireconnect.QuorumServiceHandler.
 func (m *Member) GetMemberState(context.Context, *wire.GetMemberStateRequest) (*wire.MemberState, error) {
 	return m.GetState(), nil
@@ -62,6 +64,22 @@ func (m *Member) ReplaceMember(ctx context.Context, request *wire.ReplaceMemberR
 	return &wire.ReplaceMemberResponse{}, m.changeMembership(ctx, request.Name, request.ListedMemberId,
 		func(ctx context.Context, server *runningServer) error {
 			return m.replaceWithLearner(ctx, server, controller, request.ListedMemberId)
+		})
+}
+
+// RemoveMember implements wireconnect.QuorumServiceHandler.
+func (m *Member) RemoveMember(
+	ctx context.Context, request *wire.RemoveMemberRequest,
+) (*wire.RemoveMemberResponse, error) {
+	return &wire.RemoveMemberResponse{}, m.changeMembership(ctx, request.Name, request.ListedMemberId,
+		func(ctx context.Context, server *runningServer) error {
+			if request.Name == m.options.Name || m.IsPeerReachable(request.Name) {
+				return connect.NewError(connect.CodeFailedPrecondition, errControllerRunning)
+			}
+			if request.ListedMemberId == 0 {
+				return nil
+			}
+			return m.removeMember(ctx, server, request.Name)
 		})
 }
 

@@ -2,111 +2,73 @@ package quorum
 
 import (
 	"fmt"
-	"maps"
-	"net"
+	"log/slog"
 	"strings"
 	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
 )
 
-// startClusterAndRenameTwoVoters returns once member 0 has stored the addresses of the first configuration.
-func startClusterAndRenameTwoVoters(t *testing.T) *testCluster {
+// startObservedCluster returns once member 0 has stored the addresses of the first configuration.
+func startObservedCluster(t *testing.T) *testCluster {
 	c := startTestCluster(t)
 	c.putKey(0, "a")
 	c.waitUntilObserved(0, 1)
-	for _, index := range []int{1, 2} {
-		c.editController(index).Name += "-renamed"
-	}
 	return c
 }
 
-func (c *testCluster) restartWithEmptyDirectory(index int) {
-	c.stopMembers(index)
-	c.wipeDirectory(index)
-	c.startMembers(false, index)
-}
-
-func TestConfigurationThatRenamesTwoVoters(t *testing.T) {
-	t.Parallel()
-	for _, isRenamedFirst := range []bool{false, true} {
-		t.Run(fmt.Sprint("isRenamedFirst=", isRenamedFirst), func(t *testing.T) {
-			t.Parallel()
-			c := startClusterAndRenameTwoVoters(t)
-			if isRenamedFirst {
-				c.restartWithEmptyDirectory(1)
-			}
-			c.stopMembers(0)
-			c.startMembers(false, 0)
-			c.checkKeys(0, "a")
-			if !isRenamedFirst {
-				c.restartWithEmptyDirectory(1)
-			}
-			c.waitUntilReady(1)
-			c.restartWithEmptyDirectory(2)
-			c.waitUntilReady(2)
-			if memberCount := c.countMembers(2); memberCount != 3 {
-				t.Fatalf("the quorum has %d members, expected 3", memberCount)
-			}
-			c.stopMembers(0)
-			c.putKey(1, "b")
-			c.checkKeys(2, "a", "b")
-		})
-	}
-}
-
-func TestOmittedLeaderWithOutdatedAddressIsReplaced(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t)
-	leaderIndex := c.findLeader()
-	keptIndex, renamedIndex := (leaderIndex+1)%3, (leaderIndex+2)%3
-	c.putKey(keptIndex, "a")
-	c.waitUntilObserved(keptIndex, leaderIndex)
-	c.editController(leaderIndex).Name += "-renamed"
-	c.editController(renamedIndex).Name += "-renamed"
-	kept := c.editController(keptIndex)
-	host, _, _ := net.SplitHostPort(kept.APIAddress)
-	listener := c.openListener(host + ":0")
-	kept.APIAddress = listener.Addr().String()
-	c.checkError(listener.Close())
-	c.operator = maps.Clone(c.operator)
-	delete(c.operator, kept.Name)
-
-	c.stopMembers(keptIndex)
-	c.startMembers(false, keptIndex)
-	c.checkKeys(keptIndex, "a")
-	c.restartWithEmptyDirectory(renamedIndex)
-	c.waitUntilReady(renamedIndex)
-	c.restartWithEmptyDirectory(leaderIndex)
-	c.waitUntilReady(leaderIndex)
-	c.checkKeys(leaderIndex, "a")
-}
-
-func TestOldConfigurationRecoversFromStoppingBothOmittedVoters(t *testing.T) {
-	t.Parallel()
-	c := startClusterAndRenameTwoVoters(t)
-	oldConfig := c.members[0].options.Cluster
-	c.stopMembers(0, 1, 2)
+// startWithoutOtherVoters starts member 0 with a configuration that lists no majority of the voters.
+func (c *testCluster) startWithoutOtherVoters() {
+	oldConfig := c.config
+	c.editController(0)
+	c.config.Controllers = c.config.Controllers[:1]
 	c.startMembers(false, 0)
-	c.waitUntil("member 0 names the omitted voters", func() bool {
-		return strings.Contains(fmt.Sprint(c.members[0].CheckReady()), "omits the voters")
-	})
-	c.stopMembers(0)
 	c.config = oldConfig
-	c.startMembers(false, 0, 1, 2)
+}
+
+func TestConfigurationThatOmitsAVoterMayChangeNoOtherController(t *testing.T) {
+	t.Parallel()
+	c := startObservedCluster(t)
+	c.stopMembers(0)
+	oldConfig := c.config
+	for name, editConfig := range map[string]func(){
+		"new name": func() { c.editController(2).Name = "renamed" },
+		"new address": func() {
+			c.editController(1).APIAddress = oldConfig.Controllers[2].APIAddress
+			c.config.Controllers = c.config.Controllers[:2]
+		},
+	} {
+		editConfig()
+		options := c.members[1].options
+		options.Cluster, options.Name = c.config, c.config.Controllers[0].Name
+		options.Logger, options.Registerer = slog.New(slog.DiscardHandler), prometheus.NewRegistry()
+		if _, err := NewMember(options); !strings.Contains(fmt.Sprint(err), "quorum remove controller-2") {
+			t.Errorf("%s: NewMember returned %v, expected a refusal that names the removal", name, err)
+		}
+		c.config = oldConfig
+	}
+	c.startMembers(false, 0)
 	c.checkKeys(0, "a")
+}
+
+func TestConfigurationThatOmitsAMajorityOfVoters(t *testing.T) {
+	t.Parallel()
+	c := startObservedCluster(t)
+	c.stopMembers(0)
+	c.startWithoutOtherVoters()
+	c.checkKeys(0, "a")
+	c.waitUntil("one member remains", func() bool { return c.countMembers(0) == 1 })
 }
 
 func TestAddressesOfOmittedVotersSurviveSecondRestart(t *testing.T) {
 	t.Parallel()
-	c := startClusterAndRenameTwoVoters(t)
-	for range 2 {
-		c.stopMembers(0)
-		c.startMembers(false, 0)
-		c.checkKeys(0, "a")
-		c.waitUntilObserved(0, 1)
-	}
-	if memberCount := c.countMembers(0); memberCount != 3 {
-		t.Errorf("the quorum has %d members, expected the 3 running ones", memberCount)
-	}
+	c := startObservedCluster(t)
+	c.stopMembers(0, 1, 2)
+	c.startWithoutOtherVoters()
+	c.stopMembers(0)
+	c.startWithoutOtherVoters()
+	c.startMembers(false, 1, 2)
+	c.checkKeys(0, "a")
 }
 
 func TestStoppedUnconfiguredVoterIsRemovedWhileAnotherMemberIsDown(t *testing.T) {

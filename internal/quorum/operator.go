@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,4 +84,34 @@ func (o Operator) ReplaceMember(ctx context.Context, name string) (isPromoted bo
 		}
 	}
 	return false, fmt.Errorf("replace member %s: %w", name, lastError)
+}
+
+// RemoveMember removes the member of the named controller, which must be stopped. It retries until
+// ctx is done or no answering controller lists that member.
+func (o Operator) RemoveMember(ctx context.Context, name string) error {
+	lastError := ErrNoLeader
+	for ok := true; ok; ok = clock.SleepFor(ctx, operatorRetryDelay) {
+		states, _ := o.FetchStates(ctx)
+		if states[name] != nil {
+			lastError = errControllerRunning
+			break
+		}
+		answers := slices.Collect(maps.Values(states))
+		leader := FindLeader(answers)
+		if leader == nil {
+			continue
+		}
+		request := &wire.RemoveMemberRequest{Name: name, ListedMemberId: FindMember(leader.Raft.Members, name).GetId()}
+		callContext, cancel := context.WithTimeout(ctx, membershipTimeout+peerPollTimeout)
+		_, err := o[leader.Name].RemoveMember(callContext, request)
+		cancel()
+		listsMember := func(state *wire.MemberState) bool { return FindMember(state.Raft.GetMembers(), name) != nil }
+		if err == nil && !slices.ContainsFunc(answers, listsMember) {
+			return nil
+		}
+		if ctx.Err() == nil {
+			lastError = cmp.Or(err, errors.New("a controller has not applied the committed removal yet"))
+		}
+	}
+	return fmt.Errorf("remove member %s: %w", name, lastError)
 }

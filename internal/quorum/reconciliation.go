@@ -39,19 +39,6 @@ func (m *Member) isListedByAllPeers(name string) bool {
 	return !slices.ContainsFunc(m.getPeerStates(), func(peer *wire.MemberState) bool { return !mayListController(peer, name) })
 }
 
-// replaceOmittedLeader requests the leadership from a leader that the configuration omits. That leader does not
-// transfer it if it runs an earlier release, or if its own configuration has an outdated address of this controller.
-func (m *Member) replaceOmittedLeader(ctx context.Context, server *runningServer) {
-	leader := FindLeader(m.getPeerStates())
-	if leader == nil || leader.Raft.MemberId != uint64(server.Leader()) || m.isConfigured(leader.Name) {
-		return
-	}
-	if m.isListedByAllPeers(m.options.Name) && m.CheckReady() == nil {
-		m.logger.Info("the configuration omits the leader; requesting the leadership", "leader", leader.Name)
-		server.raftNode.TransferLeadership(ctx, leader.Raft.MemberId, uint64(server.MemberID()))
-	}
-}
-
 // transferToListedVoter passes leadership on if a peer's configuration lacks this controller.
 // That peer could neither ask it for admission nor forward a call to it.
 func (m *Member) transferToListedVoter(server *runningServer) {

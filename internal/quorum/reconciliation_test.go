@@ -1,6 +1,8 @@
 package quorum
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"net"
 	"slices"
@@ -66,21 +68,33 @@ func (c *testCluster) renameController(index int) {
 func TestRunningLeaderIsRemovedFromTheConfiguration(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t)
-	leaderIndex := c.findLeader()
-	c.renameController(leaderIndex)
-	followerIndexes := []int{(leaderIndex + 1) % 3, (leaderIndex + 2) % 3}
-	for _, index := range followerIndexes {
+	c.waitUntil("member 2 is the leader", func() bool {
+		transferLeadership(c.members[c.findLeader()].server.Load(), []uint64{c.getMemberID(2)})
+		return c.findLeader() == 2
+	})
+	c.editController(2)
+	c.config.Controllers = c.config.Controllers[:2]
+	for index := range 2 {
 		c.stopMembers(index)
 		c.startMembers(false, index)
 		c.waitUntilReady(index)
 	}
-	c.waitUntil("two members remain", func() bool { return len(c.members[followerIndexes[0]].GetState().GetRaft().GetMembers()) == 2 })
+	c.waitUntil("two members remain", func() bool { return c.countMembers(0) == 2 })
 }
 
-func TestRenamedControllerLeavesNoVoterBehind(t *testing.T) {
+func TestControllerIsRemovedAndAddedUnderAnotherName(t *testing.T) {
 	t.Parallel()
-	c := startTestCluster(t)
+	c := startObservedCluster(t)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	name := c.config.Controllers[2].Name
+	if err := c.operator.RemoveMember(ctx, name); !errors.Is(err, errControllerRunning) {
+		t.Fatalf("the removal of a running controller returned %v, expected %v", err, errControllerRunning)
+	}
 	c.stopMembers(2)
+	for range 2 {
+		c.checkError(c.operator.RemoveMember(ctx, name))
+	}
 	c.wipeDirectory(2)
 	c.renameController(2)
 	for index := range c.members {

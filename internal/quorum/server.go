@@ -32,8 +32,6 @@ const (
 	// databaseCommitInterval bounds only what a restart replays, since Raft's log is durable.
 	// etcd's default wakes an idle process ten times a second.
 	databaseCommitInterval = time.Second
-	// minReclaimableBytes is the least free space for which the database is defragmented.
-	minReclaimableBytes = 128 << 20
 	// retainedEntryCount is the number of log entries between snapshots, and the number kept in
 	// memory after one. It is below etcd's default because one entry holds many transactions.
 	retainedEntryCount  = 1000
@@ -159,24 +157,12 @@ func (m *Member) maintainServer(ctx context.Context, server *runningServer) {
 			m.requestReplacement(ctx, server)
 		} else {
 			m.replaceOutdatedLeader(ctx, server)
-			m.replaceOmittedLeader(ctx, server)
 		}
 		if server.isLeader() {
 			m.promoteLearners(ctx, server)
 			m.removeUnconfiguredMembers(ctx, server)
 			m.transferToListedVoter(server)
 		}
-		// Free pages are reused, so only a lasting decrease of the data leaves this many.
-		totalBytes, usedBytes := server.Backend().Size(), server.Backend().SizeInUse()
-		if totalBytes-usedBytes < max(minReclaimableBytes, usedBytes) {
-			continue
-		}
-		startTime := time.Now()
-		if err := server.Defragment(); err != nil {
-			m.logger.Error("defragmenting the database failed", "error", err)
-			clock.SleepFor(ctx, historyRetention)
-			continue
-		}
-		m.logger.Info("defragmented the database", "old_bytes", totalBytes, "bytes", server.Backend().Size(), "seconds", time.Since(startTime).Seconds())
+		m.reclaimSpace(ctx, server)
 	}
 }

@@ -732,6 +732,95 @@ func (*ReplaceMemberResponse) Descriptor() ([]byte, []int) {
 	return file_quorum_proto_rawDescGZIP(), []int{9}
 }
 
+type RemoveMemberRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in AdmitMemberRequest.
+	ListedMemberId uint64 `protobuf:"fixed64,2,opt,name=listed_member_id,json=listedMemberId,proto3" json:"listed_member_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RemoveMemberRequest) Reset() {
+	*x = RemoveMemberRequest{}
+	mi := &file_quorum_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveMemberRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveMemberRequest) ProtoMessage() {}
+
+func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorum_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
+func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
+	return file_quorum_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RemoveMemberRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RemoveMemberRequest) GetListedMemberId() uint64 {
+	if x != nil {
+		return x.ListedMemberId
+	}
+	return 0
+}
+
+type RemoveMemberResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveMemberResponse) Reset() {
+	*x = RemoveMemberResponse{}
+	mi := &file_quorum_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveMemberResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveMemberResponse) ProtoMessage() {}
+
+func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorum_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
+func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
+	return file_quorum_proto_rawDescGZIP(), []int{11}
+}
+
 type GetRecordDigestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -740,7 +829,7 @@ type GetRecordDigestRequest struct {
 
 func (x *GetRecordDigestRequest) Reset() {
 	*x = GetRecordDigestRequest{}
-	mi := &file_quorum_proto_msgTypes[10]
+	mi := &file_quorum_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +841,7 @@ func (x *GetRecordDigestRequest) String() string {
 func (*GetRecordDigestRequest) ProtoMessage() {}
 
 func (x *GetRecordDigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorum_proto_msgTypes[10]
+	mi := &file_quorum_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +854,7 @@ func (x *GetRecordDigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordDigestRequest.ProtoReflect.Descriptor instead.
 func (*GetRecordDigestRequest) Descriptor() ([]byte, []int) {
-	return file_quorum_proto_rawDescGZIP(), []int{10}
+	return file_quorum_proto_rawDescGZIP(), []int{12}
 }
 
 type RecordDigest struct {
@@ -780,7 +869,7 @@ type RecordDigest struct {
 
 func (x *RecordDigest) Reset() {
 	*x = RecordDigest{}
-	mi := &file_quorum_proto_msgTypes[11]
+	mi := &file_quorum_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +881,7 @@ func (x *RecordDigest) String() string {
 func (*RecordDigest) ProtoMessage() {}
 
 func (x *RecordDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorum_proto_msgTypes[11]
+	mi := &file_quorum_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +894,7 @@ func (x *RecordDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordDigest.ProtoReflect.Descriptor instead.
 func (*RecordDigest) Descriptor() ([]byte, []int) {
-	return file_quorum_proto_rawDescGZIP(), []int{11}
+	return file_quorum_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecordDigest) GetRaftClusterId() uint64 {
@@ -844,7 +933,7 @@ type ObservationFile struct {
 
 func (x *ObservationFile) Reset() {
 	*x = ObservationFile{}
-	mi := &file_quorum_proto_msgTypes[12]
+	mi := &file_quorum_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +945,7 @@ func (x *ObservationFile) String() string {
 func (*ObservationFile) ProtoMessage() {}
 
 func (x *ObservationFile) ProtoReflect() protoreflect.Message {
-	mi := &file_quorum_proto_msgTypes[12]
+	mi := &file_quorum_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +958,7 @@ func (x *ObservationFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObservationFile.ProtoReflect.Descriptor instead.
 func (*ObservationFile) Descriptor() ([]byte, []int) {
-	return file_quorum_proto_rawDescGZIP(), []int{12}
+	return file_quorum_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ObservationFile) GetFormatVersion() uint32 {
@@ -918,7 +1007,7 @@ type ControllerAddress struct {
 
 func (x *ControllerAddress) Reset() {
 	*x = ControllerAddress{}
-	mi := &file_quorum_proto_msgTypes[13]
+	mi := &file_quorum_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1019,7 @@ func (x *ControllerAddress) String() string {
 func (*ControllerAddress) ProtoMessage() {}
 
 func (x *ControllerAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_quorum_proto_msgTypes[13]
+	mi := &file_quorum_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1032,7 @@ func (x *ControllerAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerAddress.ProtoReflect.Descriptor instead.
 func (*ControllerAddress) Descriptor() ([]byte, []int) {
-	return file_quorum_proto_rawDescGZIP(), []int{13}
+	return file_quorum_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ControllerAddress) GetName() string {
@@ -1035,7 +1124,11 @@ const file_quorum_proto_rawDesc = "" +
 	"\x14ReplaceMemberRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x10listed_member_id\x18\x02 \x01(\x06R\x0elistedMemberId\"\x17\n" +
-	"\x15ReplaceMemberResponse\"\x18\n" +
+	"\x15ReplaceMemberResponse\"S\n" +
+	"\x13RemoveMemberRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
+	"\x10listed_member_id\x18\x02 \x01(\x06R\x0elistedMemberId\"\x16\n" +
+	"\x14RemoveMemberResponse\"\x18\n" +
 	"\x16GetRecordDigestRequest\"j\n" +
 	"\fRecordDigest\x12&\n" +
 	"\x0fraft_cluster_id\x18\x01 \x01(\x06R\rraftClusterId\x12\x1a\n" +
@@ -1055,11 +1148,12 @@ const file_quorum_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1f\n" +
 	"\vapi_address\x18\x03 \x01(\tR\n" +
-	"apiAddress2\xec\x02\n" +
+	"apiAddress2\xc5\x03\n" +
 	"\rQuorumService\x12R\n" +
 	"\x0eGetMemberState\x12$.epochvol.wire.GetMemberStateRequest\x1a\x1a.epochvol.wire.MemberState\x12T\n" +
 	"\vAdmitMember\x12!.epochvol.wire.AdmitMemberRequest\x1a\".epochvol.wire.AdmitMemberResponse\x12Z\n" +
-	"\rReplaceMember\x12#.epochvol.wire.ReplaceMemberRequest\x1a$.epochvol.wire.ReplaceMemberResponse\x12U\n" +
+	"\rReplaceMember\x12#.epochvol.wire.ReplaceMemberRequest\x1a$.epochvol.wire.ReplaceMemberResponse\x12W\n" +
+	"\fRemoveMember\x12\".epochvol.wire.RemoveMemberRequest\x1a#.epochvol.wire.RemoveMemberResponse\x12U\n" +
 	"\x0fGetRecordDigest\x12%.epochvol.wire.GetRecordDigestRequest\x1a\x1b.epochvol.wire.RecordDigestB,Z*github.com/epochvol/epochvol/internal/wireb\x06proto3"
 
 var (
@@ -1074,7 +1168,7 @@ func file_quorum_proto_rawDescGZIP() []byte {
 	return file_quorum_proto_rawDescData
 }
 
-var file_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_quorum_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_quorum_proto_goTypes = []any{
 	(*GetMemberStateRequest)(nil),  // 0: epochvol.wire.GetMemberStateRequest
 	(*MemberState)(nil),            // 1: epochvol.wire.MemberState
@@ -1086,33 +1180,37 @@ var file_quorum_proto_goTypes = []any{
 	(*AdmitMemberResponse)(nil),    // 7: epochvol.wire.AdmitMemberResponse
 	(*ReplaceMemberRequest)(nil),   // 8: epochvol.wire.ReplaceMemberRequest
 	(*ReplaceMemberResponse)(nil),  // 9: epochvol.wire.ReplaceMemberResponse
-	(*GetRecordDigestRequest)(nil), // 10: epochvol.wire.GetRecordDigestRequest
-	(*RecordDigest)(nil),           // 11: epochvol.wire.RecordDigest
-	(*ObservationFile)(nil),        // 12: epochvol.wire.ObservationFile
-	(*ControllerAddress)(nil),      // 13: epochvol.wire.ControllerAddress
-	nil,                            // 14: epochvol.wire.MemberState.ObservedIndexesEntry
-	nil,                            // 15: epochvol.wire.ObservationFile.ObservedIndexesEntry
+	(*RemoveMemberRequest)(nil),    // 10: epochvol.wire.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),   // 11: epochvol.wire.RemoveMemberResponse
+	(*GetRecordDigestRequest)(nil), // 12: epochvol.wire.GetRecordDigestRequest
+	(*RecordDigest)(nil),           // 13: epochvol.wire.RecordDigest
+	(*ObservationFile)(nil),        // 14: epochvol.wire.ObservationFile
+	(*ControllerAddress)(nil),      // 15: epochvol.wire.ControllerAddress
+	nil,                            // 16: epochvol.wire.MemberState.ObservedIndexesEntry
+	nil,                            // 17: epochvol.wire.ObservationFile.ObservedIndexesEntry
 }
 var file_quorum_proto_depIdxs = []int32{
 	2,  // 0: epochvol.wire.MemberState.log:type_name -> epochvol.wire.LogPosition
 	3,  // 1: epochvol.wire.MemberState.raft:type_name -> epochvol.wire.RaftState
-	14, // 2: epochvol.wire.MemberState.observed_indexes:type_name -> epochvol.wire.MemberState.ObservedIndexesEntry
+	16, // 2: epochvol.wire.MemberState.observed_indexes:type_name -> epochvol.wire.MemberState.ObservedIndexesEntry
 	5,  // 3: epochvol.wire.MemberState.bootstrap:type_name -> epochvol.wire.Bootstrap
 	4,  // 4: epochvol.wire.RaftState.members:type_name -> epochvol.wire.RaftMember
 	2,  // 5: epochvol.wire.AdmitMemberRequest.log:type_name -> epochvol.wire.LogPosition
 	4,  // 6: epochvol.wire.AdmitMemberResponse.members:type_name -> epochvol.wire.RaftMember
-	15, // 7: epochvol.wire.ObservationFile.observed_indexes:type_name -> epochvol.wire.ObservationFile.ObservedIndexesEntry
-	13, // 8: epochvol.wire.ObservationFile.controllers:type_name -> epochvol.wire.ControllerAddress
+	17, // 7: epochvol.wire.ObservationFile.observed_indexes:type_name -> epochvol.wire.ObservationFile.ObservedIndexesEntry
+	15, // 8: epochvol.wire.ObservationFile.controllers:type_name -> epochvol.wire.ControllerAddress
 	0,  // 9: epochvol.wire.QuorumService.GetMemberState:input_type -> epochvol.wire.GetMemberStateRequest
 	6,  // 10: epochvol.wire.QuorumService.AdmitMember:input_type -> epochvol.wire.AdmitMemberRequest
 	8,  // 11: epochvol.wire.QuorumService.ReplaceMember:input_type -> epochvol.wire.ReplaceMemberRequest
-	10, // 12: epochvol.wire.QuorumService.GetRecordDigest:input_type -> epochvol.wire.GetRecordDigestRequest
-	1,  // 13: epochvol.wire.QuorumService.GetMemberState:output_type -> epochvol.wire.MemberState
-	7,  // 14: epochvol.wire.QuorumService.AdmitMember:output_type -> epochvol.wire.AdmitMemberResponse
-	9,  // 15: epochvol.wire.QuorumService.ReplaceMember:output_type -> epochvol.wire.ReplaceMemberResponse
-	11, // 16: epochvol.wire.QuorumService.GetRecordDigest:output_type -> epochvol.wire.RecordDigest
-	13, // [13:17] is the sub-list for method output_type
-	9,  // [9:13] is the sub-list for method input_type
+	10, // 12: epochvol.wire.QuorumService.RemoveMember:input_type -> epochvol.wire.RemoveMemberRequest
+	12, // 13: epochvol.wire.QuorumService.GetRecordDigest:input_type -> epochvol.wire.GetRecordDigestRequest
+	1,  // 14: epochvol.wire.QuorumService.GetMemberState:output_type -> epochvol.wire.MemberState
+	7,  // 15: epochvol.wire.QuorumService.AdmitMember:output_type -> epochvol.wire.AdmitMemberResponse
+	9,  // 16: epochvol.wire.QuorumService.ReplaceMember:output_type -> epochvol.wire.ReplaceMemberResponse
+	11, // 17: epochvol.wire.QuorumService.RemoveMember:output_type -> epochvol.wire.RemoveMemberResponse
+	13, // 18: epochvol.wire.QuorumService.GetRecordDigest:output_type -> epochvol.wire.RecordDigest
+	14, // [14:19] is the sub-list for method output_type
+	9,  // [9:14] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -1129,7 +1227,7 @@ func file_quorum_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorum_proto_rawDesc), len(file_quorum_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

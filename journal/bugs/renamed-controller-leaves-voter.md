@@ -13,3 +13,5 @@
 **Test.** `TestRenamedControllerLeavesNoVoterBehind`, `TestRunningLeaderIsRemovedFromTheConfiguration`, `TestQuorumStatusListsUnconfiguredMembers`.
 
 **Regression.** An independent test of this fix grew three controllers to nine while only one of the three had the new file. When that one stopped, the next leader removed six healthy voters, since it polls only the controllers of its own file. The leader now removes nothing until every member in its configuration answers, so an unreachable member delays the removal. `TestRemovalWaitsForTheConfigurationOfEveryMember` shows it.
+
+Renaming by an edit [was later removed](renamed-leader-keeps-voter-waiting.md), with the tests that depended on it.

@@ -13,3 +13,5 @@
 **What no fix covers.** If both old controllers are stopped before a new one votes, the majority is gone. A controller that has never run this release with the old file has no stored address. Its reason for waiting names the omitted voters in both cases.
 
 **Tests.** `TestConfigurationThatRenamesTwoVoters` failed before the fix, and `TestAddressesOfOmittedVotersSurviveSecondRestart` covers a restart. `TestOldConfigurationRecoversFromStoppingBothOmittedVoters` checks the reason for waiting, and the recovery with the old file. The same edit also passed on a local cluster.
+
+Renaming by an edit [was later removed](renamed-leader-keeps-voter-waiting.md), with the tests that depended on it.

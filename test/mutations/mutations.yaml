@@ -3495,3 +3495,19 @@
     - file: client/retry.go
       old: "network.ReportProgress(hedgeContext)"
       new: ""
+- name: edit-renames-a-voter
+  rule: A configuration that omits a voter changes no other controller
+  package: ./internal/quorum
+  test: TestConfigurationThatOmitsAVoterMayChangeNoOtherController
+  edits:
+    - file: internal/quorum/omitted_voters.go
+      old: "if !slices.ContainsFunc(stored, isUnchanged) {"
+      new: "if false && !slices.ContainsFunc(stored, isUnchanged) {"
+- name: space-alarm-stays
+  rule: The leader clears the space alarm of a database that is below its quota
+  package: ./internal/quorum
+  test: TestSpaceAlarmIsClearedBelowTheQuota
+  edits:
+    - file: internal/quorum/database_space.go
+      old: "if server.isLeader() &&"
+      new: "if false &&"

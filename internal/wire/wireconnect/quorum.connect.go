@@ -44,6 +44,9 @@ const (
 	// QuorumServiceReplaceMemberProcedure is the fully-qualified name of the QuorumService's
 	// ReplaceMember RPC.
 	QuorumServiceReplaceMemberProcedure = "/epochvol.wire.QuorumService/ReplaceMember"
+	// QuorumServiceRemoveMemberProcedure is the fully-qualified name of the QuorumService's
+	// RemoveMember RPC.
+	QuorumServiceRemoveMemberProcedure = "/epochvol.wire.QuorumService/RemoveMember"
 	// QuorumServiceGetRecordDigestProcedure is the fully-qualified name of the QuorumService's
 	// GetRecordDigest RPC.
 	QuorumServiceGetRecordDigestProcedure = "/epochvol.wire.QuorumService/GetRecordDigest"
@@ -56,6 +59,8 @@ type QuorumServiceClient interface {
 	AdmitMember(context.Context, *wire.AdmitMemberRequest) (*wire.AdmitMemberResponse, error)
 	// Leader only. Removes a member and adds it as a learner, which the leader promotes once it has caught up.
 	ReplaceMember(context.Context, *wire.ReplaceMemberRequest) (*wire.ReplaceMemberResponse, error)
+	// Leader only. Removes the member of a stopped controller. An absent member is no error.
+	RemoveMember(context.Context, *wire.RemoveMemberRequest) (*wire.RemoveMemberResponse, error)
 	// Reads every record linearizably. Fails with DATA_LOSS if the member is corrupt. Earlier releases lack this call.
 	GetRecordDigest(context.Context, *wire.GetRecordDigestRequest) (*wire.RecordDigest, error)
 }
@@ -89,6 +94,12 @@ func NewQuorumServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(quorumServiceMethods.ByName("ReplaceMember")),
 			connect.WithClientOptions(opts...),
 		),
+		removeMember: connect.NewClient[wire.RemoveMemberRequest, wire.RemoveMemberResponse](
+			httpClient,
+			baseURL+QuorumServiceRemoveMemberProcedure,
+			connect.WithSchema(quorumServiceMethods.ByName("RemoveMember")),
+			connect.WithClientOptions(opts...),
+		),
 		getRecordDigest: connect.NewClient[wire.GetRecordDigestRequest, wire.RecordDigest](
 			httpClient,
 			baseURL+QuorumServiceGetRecordDigestProcedure,
@@ -103,6 +114,7 @@ type quorumServiceClient struct {
 	getMemberState  *connect.Client[wire.GetMemberStateRequest, wire.MemberState]
 	admitMember     *connect.Client[wire.AdmitMemberRequest, wire.AdmitMemberResponse]
 	replaceMember   *connect.Client[wire.ReplaceMemberRequest, wire.ReplaceMemberResponse]
+	removeMember    *connect.Client[wire.RemoveMemberRequest, wire.RemoveMemberResponse]
 	getRecordDigest *connect.Client[wire.GetRecordDigestRequest, wire.RecordDigest]
 }
 
@@ -133,6 +145,15 @@ func (c *quorumServiceClient) ReplaceMember(ctx context.Context, req *wire.Repla
 	return nil, err
 }
 
+// RemoveMember calls epochvol.wire.QuorumService.RemoveMember.
+func (c *quorumServiceClient) RemoveMember(ctx context.Context, req *wire.RemoveMemberRequest) (*wire.RemoveMemberResponse, error) {
+	response, err := c.removeMember.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetRecordDigest calls epochvol.wire.QuorumService.GetRecordDigest.
 func (c *quorumServiceClient) GetRecordDigest(ctx context.Context, req *wire.GetRecordDigestRequest) (*wire.RecordDigest, error) {
 	response, err := c.getRecordDigest.CallUnary(ctx, connect.NewRequest(req))
@@ -149,6 +170,8 @@ type QuorumServiceHandler interface {
 	AdmitMember(context.Context, *wire.AdmitMemberRequest) (*wire.AdmitMemberResponse, error)
 	// Leader only. Removes a member and adds it as a learner, which the leader promotes once it has caught up.
 	ReplaceMember(context.Context, *wire.ReplaceMemberRequest) (*wire.ReplaceMemberResponse, error)
+	// Leader only. Removes the member of a stopped controller. An absent member is no error.
+	RemoveMember(context.Context, *wire.RemoveMemberRequest) (*wire.RemoveMemberResponse, error)
 	// Reads every record linearizably. Fails with DATA_LOSS if the member is corrupt. Earlier releases lack this call.
 	GetRecordDigest(context.Context, *wire.GetRecordDigestRequest) (*wire.RecordDigest, error)
 }
@@ -178,6 +201,12 @@ func NewQuorumServiceHandler(svc QuorumServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(quorumServiceMethods.ByName("ReplaceMember")),
 		connect.WithHandlerOptions(opts...),
 	)
+	quorumServiceRemoveMemberHandler := connect.NewUnaryHandlerSimple(
+		QuorumServiceRemoveMemberProcedure,
+		svc.RemoveMember,
+		connect.WithSchema(quorumServiceMethods.ByName("RemoveMember")),
+		connect.WithHandlerOptions(opts...),
+	)
 	quorumServiceGetRecordDigestHandler := connect.NewUnaryHandlerSimple(
 		QuorumServiceGetRecordDigestProcedure,
 		svc.GetRecordDigest,
@@ -192,6 +221,8 @@ func NewQuorumServiceHandler(svc QuorumServiceHandler, opts ...connect.HandlerOp
 			quorumServiceAdmitMemberHandler.ServeHTTP(w, r)
 		case QuorumServiceReplaceMemberProcedure:
 			quorumServiceReplaceMemberHandler.ServeHTTP(w, r)
+		case QuorumServiceRemoveMemberProcedure:
+			quorumServiceRemoveMemberHandler.ServeHTTP(w, r)
 		case QuorumServiceGetRecordDigestProcedure:
 			quorumServiceGetRecordDigestHandler.ServeHTTP(w, r)
 		default:
@@ -213,6 +244,10 @@ func (UnimplementedQuorumServiceHandler) AdmitMember(context.Context, *wire.Admi
 
 func (UnimplementedQuorumServiceHandler) ReplaceMember(context.Context, *wire.ReplaceMemberRequest) (*wire.ReplaceMemberResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("epochvol.wire.QuorumService.ReplaceMember is not implemented"))
+}
+
+func (UnimplementedQuorumServiceHandler) RemoveMember(context.Context, *wire.RemoveMemberRequest) (*wire.RemoveMemberResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("epochvol.wire.QuorumService.RemoveMember is not implemented"))
 }
 
 func (UnimplementedQuorumServiceHandler) GetRecordDigest(context.Context, *wire.GetRecordDigestRequest) (*wire.RecordDigest, error) {
