@@ -12,6 +12,9 @@ import (
 
 // isLeaving reports whether the group of record must give up its role on n.
 func isLeaving(record *wire.GroupRecord, n *node) bool {
+	if n.record.Name == record.ReferenceCopy.GetNode() {
+		return false // Only a standby or a mirror is compared, and the drain waits for that comparison.
+	}
 	return n.record.IsDraining || record.VacatedNode == n.record.Name
 }
 

@@ -155,7 +155,7 @@ func (c *Coordinator) listReferenceGroups(n *node) (groups []*group) {
 // describeReferenceDrainWait returns why a drain cannot remove the reference of record.
 func describeReferenceDrainWait(record *wire.GroupRecord) string {
 	return fmt.Sprintf("node %s may have the only correct copy of volume %s, whose owner has not matched it. "+
-		"The copies are compared while that node is up and not draining. `epochvol node drain %[1]s --force` abandons its copy",
+		"Start that node, and cancel its drain if no comparison follows. `epochvol node drain %[1]s --force` abandons its copy",
 		record.ReferenceCopy.Node, record.Volumes[0].Name)
 }
 

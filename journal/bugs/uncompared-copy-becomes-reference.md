@@ -29,7 +29,7 @@
 | Reuse `addLateReport` | It replaces the reason and discards the itemization. The epoch of the mismatch has its own report instead, so each generation has one |
 | Begin a generation only at a recovery to the reference | Too narrow, by reading. The former mirror has the same blocks, and its promotion would even match the reference. Every follower with a copy is now listed as uncompared |
 
-A drain used to abandon the reference without a word. It now needs `--force`, which removes the reference in the group's own record. A drain that began before the failover therefore waits too.
+A drain used to abandon the reference without a word. It now needs `--force`, which removes the reference in the group's own record. A drain that began before the failover therefore waits too. Its node keeps its role meanwhile: at first the drain replaced it, so it was never compared, and only `--force` ended the drain.
 
 **Cost.** Between a failback and the mirror's comparison, a takeover waits for `node_timeout` and leaves the region.
 

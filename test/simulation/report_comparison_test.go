@@ -212,3 +212,21 @@ func TestEarlierDrainKeepsTheReferenceCopy(t *testing.T) {
 		c.forceDrain(c.owner)
 	})
 }
+
+func TestEarlierDrainContinuesOnceTheReferenceHasMatched(t *testing.T) {
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.callFaultPercent = 0
+		c.commitLocalCopies(1)
+		c.returnStandbyUncompared()
+		c.stopNode(c.owner)
+		c.drainNode(c.owner)
+		c.waitUntilEpoch(2)
+		c.task.SleepFor(20 * time.Second)
+		c.endAllFaults()
+		c.network.isCallLost = nil
+		c.waitUntilTrue("the drained node has no role", func() bool { return c.group.record.FindFollower(c.owner.name) == nil })
+		if report := c.fetchReport(2); report.State != "complete" {
+			c.reportFailure("the report is {%v}, expected a complete one", report)
+		}
+	})
+}
