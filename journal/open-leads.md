@@ -17,7 +17,6 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 | Removals | With 4,037 lossy reports, `node remove` of a dead node took 14.7 s instead of 0.6 s. More reports could exceed its timeout | `verifyRemainingArchives` starts again with each retry |
 | Drains | A waiting `node drain` did not notice `--cancel`, and timed out | `waitUntilRolesRemoved` |
 | Drills | Deleting the volume that a drill named ended the drill of its whole group | Unknown |
-| Clients | A race build of `attach --shared` under TLS reported two races, and fio's verification passed. The one partial trace shows a payload that is encrypted and later overwritten. By reading, the node's reply orders the two | `callKernel` makes raw system calls, which the detector does not take for synchronization |
 
 Reviews found these tests less strict than they once were:
 

@@ -167,6 +167,7 @@ func (s *Socket) readAvailable(buffer []byte) (int, error) {
 	if err == nil && byteCount == 0 {
 		return 0, io.EOF
 	}
+	s.annotateRead()
 	s.readBytes += byteCount
 	s.readerEntry.stepBytes.Add(int64(byteCount))
 	return byteCount, err
@@ -238,6 +239,7 @@ func (s *Socket) writeAvailable(buffers net.Buffers) (unsent net.Buffers, _ erro
 			s.writer.SendWakeup()
 			return buffers, socketio.ErrWouldBlock
 		}
+		s.annotateWrite()
 		byteCount, err := s.callKernel("write", unix.SYS_WRITEV, unsafe.Pointer(&vectors[0]), len(vectors))
 		if errors.Is(err, socketio.ErrWouldBlock) && !s.isWriteBlocked.Swap(true) {
 			continue // The event may have come before the flag was set.
