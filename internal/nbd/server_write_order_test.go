@@ -116,15 +116,17 @@ func TestClosedClientsWriteDoesNotFollowLaterConnectionsWrite(t *testing.T) {
 			resume()
 			f.waitForConnectionCount(t, 1)
 			f.expectContent(t, "new")
-			if actual := f.GetPooledBytes(); actual > 2<<10 {
-				t.Errorf("requests hold %d bytes after the discarded write", actual)
-			}
+			nbdtest.WaitUntil(t, "the discarded write released its memory", func() bool { return f.GetPooledBytes() == 0 })
 		})
 	}
 }
 
 func TestHalfClosedClientFinishesWritesAfterLaterConnectionsWrite(t *testing.T) {
-	f := startRemoteFixture(t, singleRequestOptions)
+	checkHalfClosedClient(t, startFixture(t, singleRequestOptions))
+	checkHalfClosedClient(t, startRemoteFixture(t, singleRequestOptions))
+}
+
+func checkHalfClosedClient(t *testing.T, f fixture) {
 	first := f.dialRawExport(t, "disk")
 	flush := f.sendBehindHeldFlush(t, first.socket, encodeFields(encodeRequest(0, 1, 0, 3), "one", encodeRequest(0, 2, 0, 0)))
 	nbdtest.RequireSuccess(t, first.socket.CloseWrite())
