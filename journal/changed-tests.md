@@ -315,3 +315,8 @@ That return also reverts the move of `TestAbandonedMoveRestoresProtectionDuringD
 
 An edit that renames a voter is now refused. `TestConfigurationThatRenamesTwoVoters`, `TestOmittedLeaderWithOutdatedAddressIsReplaced`, `TestOldConfigurationRecoversFromStoppingBothOmittedVoters` and the expected failure `TestVoterWithNewAddressStartsWhileOnlyLeaderIsRenamed` went with the feature. `TestConfigurationThatOmitsAVoterMayChangeNoOtherController` checks the refusal, and the return to the old file.
 `TestRenamedControllerLeavesNoVoterBehind` became `TestControllerIsRemovedAndAddedUnderAnotherName`. `TestRunningLeaderIsRemovedFromTheConfiguration` and `TestAddressesOfOmittedVotersSurviveSecondRestart` now omit voters instead of renaming them.
+
+## Hole chunks and the empty export name
+
+`TestIncrementalBackupOfPostgres` required the proxy to send at least the changed bytes. A changed block of zeros is now a hole chunk, so the lower bound is the data that the increment stores.
+Its upper bound and its comparison of the images are unchanged. Two tests of `attach` that use the empty export name now listen on a socket called `db`, since no other address accepts that name.
