@@ -62,7 +62,7 @@ func (c *Client) ResizeVolume(ctx context.Context, request *epochvolv1.ResizeVol
 	return callHedged(ctx, c, adminService.ResizeVolume, assignRequestID(request))
 }
 
-// VerifyVolume compares the volume and its snapshots on the owner, the standby and a complete mirror.
+// VerifyVolume compares the volume and its snapshots on the owner, the standby, and a complete mirror and witness.
 func (c *Client) VerifyVolume(ctx context.Context, request *epochvolv1.VerifyVolumeRequest) (*epochvolv1.VerifyVolumeResponse, error) {
 	return callMonitored(ctx, c, adminService.VerifyVolume, request)
 }

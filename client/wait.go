@@ -68,6 +68,7 @@ func (c *Client) waitForVolumes(ctx context.Context, names []string, reportProgr
 			pendingNames = append(pendingNames, volume.GetName())
 			progress.TransferredBytes += volume.GetBackfill().GetTransferredBytes()
 			progress.TransferredBytes += volume.GetMirrorBackfill().GetTransferredBytes()
+			progress.TransferredBytes += volume.GetWitnessBackfill().GetTransferredBytes()
 			if exampleVolume == nil || (exampleVolume.GetBlockedReason() == "" && volume.GetBlockedReason() != "") {
 				exampleVolume = volume
 			}
@@ -96,6 +97,8 @@ func describePendingVolume(volume *epochvolv1.Volume) string {
 		return fmt.Sprintf("%s is blocked: %s", volume.GetName(), volume.GetBlockedReason())
 	case volume.GetTargetRegion() != "":
 		return fmt.Sprintf("%s is moving to %s", volume.GetName(), volume.GetTargetRegion())
+	case volume.GetIsServing() && isWitnessPending(volume):
+		return fmt.Sprintf("%s waits for the copy on its witness %s", volume.GetName(), volume.GetWitnessNode())
 	case volume.GetIsServing() && isMirrorPending(volume):
 		return fmt.Sprintf("%s waits for its mirror %s", volume.GetName(), volume.GetMirrorNode())
 	case volume.GetIsServing() && isStandbyPending(volume):

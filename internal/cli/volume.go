@@ -120,9 +120,10 @@ func newVolumeShowCommand(app *application) *cobra.Command {
 			{"Chosen standby region", volume.GetChosenStandbyRegion()},
 			{"Owner", formatPlacement(volume.GetNode(), volume.GetRegion())},
 			{"Standby", formatPlacement(volume.GetStandbyNode(), volume.GetStandbyRegion())},
-			{"Witness", volume.GetWitnessNode()},
+			{"Witness", formatWitness(volume)},
 			{"Mirror", formatMirror(volume)},
 			{"Local copies", formatInteger(volume.GetLocalCopies())},
+			{"Remote copies", formatInteger(max(volume.GetRemoteCopies(), 1))},
 			{"Protection", volume.GetProtection()},
 			{"Corrupt blocks", formatInteger(volume.GetCorruptBlockCount())},
 			{"Lag", formatOptionalSeconds(volume.LagSeconds)},
@@ -170,8 +171,10 @@ func newVolumeVerifyCommand(app *application) *cobra.Command {
 		}
 		if !*isJSON {
 			nodes := result.GetOwnerNode()
-			if result.GetMirrorNode() != "" {
-				nodes += ", " + result.GetMirrorNode()
+			for _, node := range []string{result.GetMirrorNode(), result.GetWitnessNode()} {
+				if node != "" {
+					nodes += ", " + node
+				}
 			}
 			app.printLine("%s is identical on %s and %s at sequence %d (%s, %s, digest %016x)", name, nodes,
 				result.GetStandbyNode(), result.GetSequence(), formatQuantity(result.GetBlockCount(), "block"),

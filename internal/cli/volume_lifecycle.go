@@ -81,6 +81,7 @@ func newVolumeCreateCommand(app *application) *cobra.Command {
 	flags.Var(nameFlag{"group", &request.Group}, "group", "consistency group, whose volumes fail over to one common point")
 	flags.Var(nameFlag{"tenant", &request.Tenant}, "tenant", "tenant whose certificate may open the volume")
 	addLocalCopiesFlag(command, &request.LocalCopies)
+	addRemoteCopiesFlag(command, &request.RemoteCopies)
 	limits := addLimitFlags(command, true)
 	count := flags.Int("count", 0, "create `N` volumes, NAME-1 ... NAME-N")
 	isJSON, wait := addJSONFlag(command), addWaitFlags(command)
@@ -122,6 +123,9 @@ func newVolumeCreateCommand(app *application) *cobra.Command {
 		}
 		volumes, err := app.waitForVolumes(ctx, wait.timeout, "wait until served", names, admin.WaitUntilServing)
 		if err != nil {
+			return err
+		}
+		if err := checkRemoteCopiesSupported(request.RemoteCopies, volumes); err != nil {
 			return err
 		}
 		if *isJSON {

@@ -20,9 +20,9 @@ func validateMode(mode string) error {
 
 func newVolumeUpdateCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
-		Use: "update NAME", Short: "Change a volume's mode, regions, tenant, local copies or limits",
+		Use: "update NAME", Short: "Change a volume's mode, regions, tenant, copies or limits",
 		Long: "Changes a volume while it is in use, and returns once the change holds.\n" +
-			"The volumes of a consistency group share their tenant, regions and local copies.\n" +
+			"The volumes of a consistency group share their tenant, regions and numbers of copies.\n" +
 			"To change all volumes of a group, name the group or pass --whole-group.",
 		Example: "  epochvol volume update db --mode sync --max-iops 5000\n" +
 			"  epochvol volume update db --home west",
@@ -35,9 +35,11 @@ func newVolumeUpdateCommand(app *application) *cobra.Command {
 	tenant := flags.String("tenant", "", `new tenant, or "" for none; the old tenant's connections are closed`)
 	addLocalCopiesFlag(command, &request.LocalCopies)
 	flags.Lookup("local-copies").Usage = "keep `N` full copies in the home region: 1, or 2 with the mirror's"
+	addRemoteCopiesFlag(command, &request.RemoteCopies)
 	flags.BoolVar(&request.IsWholeGroup, "whole-group", false, "change every volume of the volume's consistency group")
 	limits, wait := addLimitFlags(command, true), addWaitFlags(command)
-	command.MarkFlagsOneRequired("mode", "home", "standby", "tenant", "local-copies", "max-iops", "max-bandwidth")
+	command.MarkFlagsOneRequired("mode", "home", "standby", "tenant", "local-copies", "remote-copies",
+		"max-iops", "max-bandwidth")
 
 	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, arguments []string) error {
 		if err := validateMode(request.Mode); err != nil && flags.Changed("mode") {
@@ -54,8 +56,8 @@ func newVolumeUpdateCommand(app *application) *cobra.Command {
 			return fmt.Errorf("update volume %s: %w", request.Name, err)
 		}
 		app.printWarnings(response.GetWarnings())
-		if wait.isDisabled {
-			return nil
+		if err := checkRemoteCopiesSupported(request.RemoteCopies, response.GetVolumes()); err != nil || wait.isDisabled {
+			return err
 		}
 		return app.waitForUpdate(ctx, admin, wait, request, response.GetVolumes())
 	})
@@ -88,6 +90,12 @@ func (a *application) waitForUpdate(ctx context.Context, admin *client.Client, w
 			return err
 		}
 	}
+	if request.RemoteCopies > 1 {
+		volumes, err = a.waitForVolumes(ctx, wait.timeout, "wait for the witness", names, admin.WaitUntilWitnessComplete)
+		if err != nil {
+			return err
+		}
+	}
 	if len(volumes) == 0 {
 		return fmt.Errorf("volume %s was deleted during the update", request.Name)
 	}
@@ -98,6 +106,10 @@ func (a *application) waitForUpdate(ctx context.Context, admin *client.Client, w
 		if request.StandbyRegion != "" && request.StandbyRegion != volume.GetChosenStandbyRegion() {
 			return fmt.Errorf("another update has changed the standby region of volume %s to %s",
 				volume.GetName(), volume.GetChosenStandbyRegion())
+		}
+		startsCopy := request.RemoteCopies > 1 || request.Mode == "sync" && volume.GetRemoteCopies() > 1
+		if startsCopy && !volume.GetIsWitnessComplete() {
+			a.printWarnings([]string{volume.GetName() + " is degraded until its witness has the second remote copy"})
 		}
 		a.printLine("Updated %s, in %s at %s", volume.GetName(), volume.GetRegion(), volume.GetUri())
 	}

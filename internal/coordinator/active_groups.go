@@ -25,7 +25,7 @@ func (c *Coordinator) trackSteadyNodes(now time.Duration) {
 	for _, n := range c.nodeList {
 		isLeaving := n.record.IsDraining || n.record.IsStopping() || n.isStopping() || n.isSlow()
 		hasReport := now-n.report.time < replyTimeout
-		isSteady := n.isUp(now) && n.region.isActive() && hasReport && !isLeaving
+		isSteady := n.isUp(now) && n.region.isActive() && hasReport && !isLeaving && !n.status.IsFull
 		if n.isSteady && !isSteady {
 			maps.Copy(c.activeGroups, n.groups)
 		}
@@ -37,8 +37,10 @@ func isStatusSteady(status *wire.GroupStatus, record *wire.GroupRecord) bool {
 	isStandbySteady := status.IsStandbyComplete && status.IsStandbyCurrent &&
 		!status.IsStandbyOutOfSpace && status.MissingBytes == 0 && !status.IsResetPending && !status.HasRemoteHole
 	isMirrorSteady := !status.IsMirrorUnresponsive && !status.MirrorBackfill.GetIsOutOfSpace()
+	isWitnessSteady := !record.NeedsWitnessCopy() ||
+		status.IsWitnessComplete && status.IsWitnessCurrent && !isUnverified(record, record.FindFullWitness())
 	return status.IsServing && status.Version == record.Version && !hasUnverifiedCopy(status, record) &&
-		isStandbySteady && isMirrorSteady && len(status.ConfirmedSnapshots) == 0
+		isStandbySteady && isWitnessSteady && isMirrorSteady && len(status.ConfirmedSnapshots) == 0
 }
 
 // isSteady requires that the group has a status.
@@ -47,7 +49,7 @@ func (c *Coordinator) isSteady(g *group, now time.Duration) bool {
 	isMoving := record.TargetRegion != "" || record.ReturnRegion != "" ||
 		record.VacatedNode != "" || record.PreferredOwner != ""
 	hasTask := g.isMoveQueued || g.isInspecting || record.ReferenceCopy != nil || record.IsStandbyUnproven ||
-		g.verifiedStandby != nil || g.verifiedMirror != nil || len(record.UnprovenRestarts) > 0
+		g.verifiedStandby != nil || g.verifiedMirror != nil || g.verifiedWitness != nil || len(record.UnprovenRestarts) > 0
 	isPrefixSettled := record.IsRemotePrefixWhole || !c.hasFormatVersion(4)
 	return !isMoving && !hasTask && isPrefixSettled && isStatusSteady(g.status, record) &&
 		c.areMembersSteady(record) && c.isInLatestReport(g) && c.areReportsSteady(g, now)

@@ -106,6 +106,8 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 	described.ChosenStandbyRegion = record.ChosenStandbyRegion
 	described.IsMirrorSynchronized = described.MirrorNode != "" && status.GetIsMirrorSynchronized()
 	described.LocalCopies, described.IsMirrorComplete = record.CountLocalCopies(), c.isMirrorComplete(g, status, now)
+	described.RemoteCopies, described.IsWitnessComplete = record.CountRemoteCopies(), c.hasCompleteWitness(record, status)
+	described.WitnessBackfill = addBackfill(nil, status.GetWitnessBackfill())
 	described.MaxIops, described.HasOwnMaxIops = volume.MaxIops, volume.HasOwnMaxIops
 	described.MaxBandwidthBytes, described.HasOwnMaxBandwidth = volume.MaxBandwidthBytes, volume.HasOwnMaxBandwidth
 	described.IsUpdatePending = record.PendingUpdateVersion != 0

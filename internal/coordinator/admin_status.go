@@ -32,6 +32,9 @@ func (c *Coordinator) getProtection(g *group, status *wire.GroupStatus) wire.Pro
 		return isRelevant && follower.Member.Region != g.record.Owner.Region && c.findStore(follower.Member) != nil
 	}
 	if status != nil && !status.IsSealed && !slices.ContainsFunc(g.record.Followers, hasStandbyStore) {
+		if c.hasCompleteWitness(g.record, status) {
+			return wire.Protection_PROTECTION_DEGRADED
+		}
 		return wire.Protection_PROTECTION_EXPOSED
 	}
 	if standby != nil && status.GetStandbyNumber() != standby.Number {
@@ -45,6 +48,9 @@ func (c *Coordinator) getProtection(g *group, status *wire.GroupStatus) wire.Pro
 		return wire.Protection_PROTECTION_DEGRADED
 	}
 	if status.GetProtection() == wire.Protection_PROTECTION_PROTECTED && standby != nil && c.needsComparison(g.record, standby) {
+		return wire.Protection_PROTECTION_DEGRADED
+	}
+	if status.GetProtection() == wire.Protection_PROTECTION_PROTECTED && !c.hasAllRemoteCopies(g.record, status) {
 		return wire.Protection_PROTECTION_DEGRADED
 	}
 	return status.GetProtection()
@@ -173,7 +179,7 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 
 // describeRetainedFollowers adds to blockedReasons each draining node whose retired replica g still needs.
 func (c *Coordinator) describeRetainedFollowers(g *group, status *wire.GroupStatus, blockedReasons map[string]string) {
-	if status.GetProtection() == wire.Protection_PROTECTION_PROTECTED {
+	if status.GetProtection() == wire.Protection_PROTECTION_PROTECTED && c.hasAllRemoteCopies(g.record, status) {
 		return
 	}
 	for _, follower := range g.record.Followers {

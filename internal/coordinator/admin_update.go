@@ -75,7 +75,7 @@ func (c *Coordinator) planUpdate(request *epochvolv1.UpdateVolumeRequest) (plan 
 	volumes := selectUpdatedVolumes(request, next)
 	if len(volumes) < len(next.Volumes) && !proto.Equal(next, g.record) {
 		return plan, createError(connect.CodeFailedPrecondition,
-			"the %d volumes of group %s share their tenant, regions and local copies: "+
+			"the %d volumes of group %s share their tenant, regions and numbers of copies: "+
 				"pass --whole-group to change all of them", len(next.Volumes), next.Name)
 	}
 	var events []*wire.StoredEvent
@@ -85,6 +85,9 @@ func (c *Coordinator) planUpdate(request *epochvolv1.UpdateVolumeRequest) (plan 
 		events = c.removeTenantAttachments(g.record, next, c.callers[request])
 	}
 	for _, volume := range volumes {
+		if request.Mode == modeSync && !volume.IsSynchronous {
+			c.applySynchronousDefault(next)
+		}
 		setMode(volume, request.Mode)
 		setOwnLimits(volume, request.MaxIops, request.MaxBandwidthBytes)
 		volume.HasOwnMaxIops = volume.HasOwnMaxIops && !request.ResetMaxIops
@@ -106,6 +109,9 @@ func (c *Coordinator) updateGroupSettings(request *epochvolv1.UpdateVolumeReques
 	}
 	if request.LocalCopies != 0 && request.LocalCopies != next.CountLocalCopies() {
 		next.LocalCopies = request.LocalCopies
+	}
+	if err := c.setRemoteCopies(next, request.RemoteCopies); err != nil {
+		return err
 	}
 	if err := c.updateStandbyRegion(request, next); err != nil || request.HomeRegion == "" {
 		return err

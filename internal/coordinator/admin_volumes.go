@@ -57,6 +57,7 @@ type settingsRequest interface {
 	limitRequest
 	GetMode() string
 	GetLocalCopies() uint32
+	GetRemoteCopies() uint32
 }
 
 func validateVolumeSettings(request settingsRequest) error {
@@ -66,6 +67,9 @@ func validateVolumeSettings(request settingsRequest) error {
 	}
 	if localCopies > wire.DefaultLocalCopies {
 		return createError(connect.CodeInvalidArgument, "invalid local_copies %d: it must be 1 or 2", localCopies)
+	}
+	if remoteCopies := request.GetRemoteCopies(); remoteCopies > wire.MaxRemoteCopies {
+		return createError(connect.CodeInvalidArgument, "invalid remote_copies %d: it must be 1 or 2", remoteCopies)
 	}
 	return validateLimits(request)
 }
@@ -151,6 +155,13 @@ func (c *Coordinator) planCreation(
 			return transaction, createError(connect.CodeFailedPrecondition,
 				"group %s has local_copies %d, and its volumes must have the same", next.Name, next.CountLocalCopies())
 		}
+		if request.RemoteCopies != 0 && request.RemoteCopies != next.CountRemoteCopies() {
+			return transaction, createError(connect.CodeFailedPrecondition,
+				"group %s has remote_copies %d, and its volumes must have the same", next.Name, next.CountRemoteCopies())
+		}
+		if err := c.applyCreatedRemoteCopies(request, next); err != nil {
+			return transaction, err
+		}
 	} else {
 		if next, err = c.placeGroup(request, p); err != nil {
 			return transaction, err
@@ -219,7 +230,11 @@ func (c *Coordinator) placeGroup(request *epochvolv1.CreateVolumesRequest, p *pl
 	if len(edit.record.Followers) == 0 {
 		return nil, createPlacementError(standbyRegions, p)
 	}
+	if err := c.applyCreatedRemoteCopies(request, edit.record); err != nil {
+		return nil, err
+	}
 	p.addMissingFollowers(&edit, owner, nil)
+	p.startFirstWitnessCopy(edit.record, owner)
 	edit.record.LocalCopies = request.LocalCopies
 	edit.record.IsRemotePrefixWhole = c.hasFormatVersion(4)
 	c.planMirrorCopies(&edit, nil, p.now)
@@ -357,7 +372,8 @@ func (c *Coordinator) VerifyVolume(task *eventloop.Task, request *epochvolv1.Ver
 	}
 	return &epochvolv1.VerifyVolumeResponse{
 		IsIdentical: result.OwnerDigest == result.StandbyDigest && len(result.Differences) == 0,
-		MirrorNode:  result.MirrorNode, SnapshotCount: result.SnapshotCount, Differences: differences,
+		MirrorNode:  result.MirrorNode, WitnessNode: result.WitnessNode,
+		SnapshotCount: result.SnapshotCount, Differences: differences,
 		Sequence: result.Sequence, BlockCount: result.BlockCount,
 		OwnerNode: record.Owner.Node, StandbyNode: record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetNode(),
 		OwnerDigest: result.OwnerDigest, StandbyDigest: result.StandbyDigest,

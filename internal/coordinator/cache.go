@@ -96,6 +96,8 @@ type node struct {
 	isRemoved bool
 	// isSteady means that, at the last plan, the node gave no group a reason to change.
 	isSteady bool
+	// No witness's copy is evicted from the node before nextWitnessEvictionTime.
+	nextWitnessEvictionTime time.Duration
 	// roleCounts includes the followers that are being removed.
 	roleCounts [roleCount]int
 	promotions promotionLimiter
@@ -136,7 +138,7 @@ type group struct {
 	// mirrorAbsenceTime is the start of the time that the record's MirrorAbsenceNanoseconds omits.
 	mirrorAbsenceTime time.Duration
 	// These are this coordinator's last successful verifications, which planRecord stores.
-	verifiedStandby, verifiedMirror *wire.VerifiedStandby
+	verifiedStandby, verifiedMirror, verifiedWitness *wire.VerifiedStandby
 	// mismatch is the last comparison that found a difference.
 	mismatch comparisonScope
 	// isInspecting is true while the standby is verified or lost writes are counted.

@@ -56,6 +56,9 @@ func (c *Coordinator) isBetterCandidate(r *recovery, replica, other *sealedRepli
 	if hasSpace := c.hasSpaceToFetch(r, replica); hasSpace != c.hasSpaceToFetch(r, other) {
 		return hasSpace
 	}
+	if order := cmp.Compare(c.rankRemoteCopy(r, replica), c.rankRemoteCopy(r, other)); order != 0 {
+		return order > 0
+	}
 	return replica.getCompleteEnd() > other.getCompleteEnd()
 }
 

@@ -11,12 +11,13 @@ import (
 // on a node that has timed out would block the promotion of the mirror. It is retired until it returns.
 
 // isStandbyBlockingPromotion reports whether the standby on n is absent in that way, and both the
-// mirror and the witness are current.
+// mirror and the witness are current. The same applies to the promotion of a full witness.
 func (c *Coordinator) isStandbyBlockingPromotion(
 	record *wire.GroupRecord, status *wire.GroupStatus, n *node, now time.Duration,
 ) bool {
 	isAbsent := n.region.isFailed() || c.isTimedOut(n, now) && !c.needsStandbyRebuild(record, n, now)
-	if !isAbsent || !status.IsMirrorComplete || !status.IsServing {
+	isBlocking := isAbsent && status.IsMirrorComplete || c.isStandbyBlockingFailover(record, status, n, now)
+	if !isBlocking || !status.IsServing {
 		return false
 	}
 	witness := c.findStore(record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember())

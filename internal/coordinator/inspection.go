@@ -52,7 +52,9 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 		}
 	}
 	if standby == nil || c.regions[standby.Member.Region].isActive() || c.isStandbyVerified(g, standby) {
-		if isIdle && hasUnverifiedCopy(c.getStatus(g, now), g.record) && c.planVerification(g, plan, now) {
+		status := c.getStatus(g, now)
+		isDue := hasUnverifiedCopy(status, g.record) || c.isWitnessComparisonDue(g.record, status)
+		if isIdle && isDue && c.planVerification(g, plan, now) {
 			return
 		}
 		// A repeated copy comes last, so that one that keeps failing does not keep a region resyncing.
@@ -75,7 +77,7 @@ func (c *Coordinator) planInspections(g *group, plan *inspectionPlan, now time.D
 // planVerification reports whether it has added g to the plan.
 func (c *Coordinator) planVerification(g *group, plan *inspectionPlan, now time.Duration) bool {
 	owner := c.nodes[g.record.Owner.Node]
-	canStart := g.verifiedStandby == nil && g.verifiedMirror == nil && c.canVerifyStandby(g, now) &&
+	canStart := g.verifiedStandby == nil && g.verifiedMirror == nil && g.verifiedWitness == nil && c.canVerifyStandby(g, now) &&
 		!g.wouldRepeatMismatch() && !owner.isVerifying && len(plan.verifications.items[owner]) < maxInspectionBatchSize
 	if canStart {
 		plan.verifications.addItem(owner, g)
@@ -140,10 +142,12 @@ func (c *Coordinator) verifyStandbys(task *eventloop.Task, owner *node, groups [
 		standby, mirror := g.record.FindCountedFollower(wire.Role_ROLE_STANDBY), g.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
 		standbyVerification, mirrorVerification := c.describeVerification(standby), c.describeVerification(mirror)
 		record := g.record
+		witness := record.FindFullWitness()
+		witnessVerification := c.describeVerification(witness)
 		applyResults = append(applyResults, func(result *wire.GroupResult) {
 			scope := comparisonScope{
 				epoch: record.Epoch, version: record.Version,
-				hasStandby: !result.IsStandbyOmitted, hasMirror: result.MirrorNode != "",
+				hasStandby: !result.IsStandbyOmitted, hasMirror: result.MirrorNode != "", hasWitness: result.WitnessNode != "",
 			}
 			if !result.IsStandbyOmitted && result.OwnerDigest == result.StandbyDigest && isCopyIdentical(result, standby.GetMember().GetNode()) {
 				g.verifiedStandby = standbyVerification
@@ -152,6 +156,10 @@ func (c *Coordinator) verifyStandbys(task *eventloop.Task, owner *node, groups [
 			if result.MirrorNode == mirror.GetMember().GetNode() && isCopyIdentical(result, result.MirrorNode) {
 				g.verifiedMirror = mirrorVerification
 				scope.isReferenceIdentical = scope.isReferenceIdentical || isReferenceCopy(record, mirror)
+			}
+			if result.WitnessNode == witness.GetMember().GetNode() && isCopyIdentical(result, result.WitnessNode) {
+				g.verifiedWitness = witnessVerification
+				scope.isReferenceIdentical = scope.isReferenceIdentical || isReferenceCopy(record, witness)
 			}
 			if len(result.Differences) > 0 {
 				g.mismatch = scope
@@ -197,14 +205,16 @@ func (c *Coordinator) planVerifiedStandby(g *group, edit *recordEdit) {
 	if isVerificationValid(g.verifiedStandby, c.describeVerification(standby)) && !proto.Equal(edit.record.VerifiedStandby, g.verifiedStandby) {
 		edit.editRecord().VerifiedStandby = g.verifiedStandby
 	}
+	c.markReturningWitnessCopy(edit)
 	c.markUnverifiedCopies(edit)
 	c.dropLostReferenceCopy(edit)
 	c.clearUnverifiedCopy(edit, standby, g.verifiedStandby)
 	c.clearUnverifiedCopy(edit, edit.record.FindCountedFollower(wire.Role_ROLE_MIRROR), g.verifiedMirror)
+	c.clearUnverifiedCopy(edit, edit.record.FindFullWitness(), g.verifiedWitness)
 	if n := c.findStore(edit.record.ReferenceCopy); n != nil && n.record.IsDraining {
 		g.blockedReason = describeReferenceDrainWait(edit.record) // The drain began before the failover.
 	}
 	if !edit.isChanged {
-		g.verifiedStandby, g.verifiedMirror = nil, nil
+		g.verifiedStandby, g.verifiedMirror, g.verifiedWitness = nil, nil, nil
 	}
 }

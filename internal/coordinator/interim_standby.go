@@ -36,6 +36,9 @@ func (c *Coordinator) planInterimStandby(g *group, status *wire.GroupStatus, edi
 	if !c.expectsLargeBacklog(g, absent) {
 		return
 	}
+	if c.hasCompleteWitness(g.record, status) {
+		return // A failover would promote the witness.
+	}
 	if n := c.nodes[p.FindCopyNode(p.createRequest(owner, absent.region, role, edit.record))]; n != nil && canReuseCopy(edit.record, n, p) {
 		p.countChoice(owner, n, role, edit.record)
 		edit.addLearner(n, role)

@@ -108,6 +108,9 @@ func (p *placementBatch) addMissingFollowers(edit *recordEdit, owner, preferred 
 				(role == wire.Role_ROLE_WITNESS || p.CanStoreCopy(preferred.record.Name, edit.record)) {
 				p.countChoice(owner, preferred, role, edit.record)
 				edit.addFollower(preferred, role)
+			} else if n := p.findWitnessCopyNode(owner, r, role, edit.record); n != nil {
+				p.countChoice(owner, n, role, edit.record)
+				edit.addFollower(n, role)
 			} else {
 				edit.addFollower(p.chooseNode(owner, r, role, edit.record), role)
 			}
@@ -117,6 +120,15 @@ func (p *placementBatch) addMissingFollowers(edit *recordEdit, owner, preferred 
 		len(owner.region.nodes) > 1 {
 		edit.addFollower(p.chooseNode(owner, owner.region, wire.Role_ROLE_MIRROR, edit.record), wire.Role_ROLE_MIRROR)
 	}
+}
+
+// findWitnessCopyNode returns the node of r with room for a witness's copy. It returns nil if role
+// is another, if record needs no such copy, or if r is to get no witness yet.
+func (p *placementBatch) findWitnessCopyNode(owner *node, r *region, role wire.Role, record *wire.GroupRecord) *node {
+	if role != wire.Role_ROLE_WITNESS || !record.NeedsWitnessCopy() || p.findNode(owner, r, role, record) == nil {
+		return nil
+	}
+	return p.coordinator.nodes[p.FindCopyNode(p.createRequest(owner, r, wire.Role_ROLE_STANDBY, record))]
 }
 
 // getOtherRemoteRole maps the standby's role to the witness's, and the reverse.

@@ -27,7 +27,7 @@ func (c *Coordinator) hasUnmeasuredSource(record *wire.GroupRecord, status *wire
 			return !c.findStore(follower.Member).isReachable(c.getTime())
 		}
 		isInterimStandby := follower.AwaitedNode != ""
-		if follower.Role == wire.Role_ROLE_MIRROR || isInterimStandby {
+		if follower.Role == wire.Role_ROLE_MIRROR || isInterimStandby || c.hasCompleteWitness(record, status) {
 			return false
 		}
 		return !status.GetIsStandbyComplete() || !status.GetIsStandbyCurrent()

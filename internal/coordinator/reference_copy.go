@@ -181,8 +181,8 @@ func (c *Coordinator) abandonReferenceCopies(n *node, isForced bool) (transactio
 // comparisonScope has the record's epoch and version at the start of a comparison,
 // and the copies that it included.
 type comparisonScope struct {
-	epoch, version        uint64
-	hasStandby, hasMirror bool
+	epoch, version                    uint64
+	hasStandby, hasMirror, hasWitness bool
 	// isReferenceIdentical means that the reference has matched, so another follower is the wrong one.
 	isReferenceIdentical bool
 }
@@ -212,7 +212,8 @@ func describeMismatch(record *wire.GroupRecord, follower *wire.Follower) string 
 func (g *group) wouldRepeatMismatch() bool {
 	addsStandby := !g.mismatch.hasStandby && g.status.GetIsStandbyComplete() && g.status.IsStandbyCurrent
 	addsMirror := !g.mismatch.hasMirror && isMirrorComparisonDue(g.status, g.record)
-	return g.hasUnresolvedMismatch() && !addsStandby && !addsMirror
+	addsWitness := !g.mismatch.hasWitness && g.status.GetIsWitnessComplete() && g.status.IsWitnessCurrent
+	return g.hasUnresolvedMismatch() && !addsStandby && !addsMirror && !addsWitness
 }
 
 func (c *Coordinator) describeUnresolvedMismatches(response *epochvolv1.GetStatusResponse) {

@@ -195,6 +195,7 @@ func (c testCluster) createAssignment() *wire.Assignment {
 		Id: 1, Version: 1, Revision: 1, Tenant: tenantIdentity.Name, HomeRegion: "east", Epoch: 1, History: []*wire.EpochEntry{{Epoch: 1}},
 		Owner: members[0], OwnerIncarnation: 1, Followers: []*wire.Follower{{Member: members[1], Number: 1}}, LastFollowerNumber: 1,
 		Volumes: []*wire.VolumeRecord{{Id: 1, Name: "data", SizeBytes: 1 << 30, Generation: 1, IsSynchronous: true}}, LastVolumeId: 1,
+		IsRemotePrefixWhole: true,
 	}}
 	for _, member := range members[2:] {
 		group := assignment.Groups[0]

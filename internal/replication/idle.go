@@ -18,6 +18,7 @@ type peerCondition struct {
 	record                 *wire.NodeRecord
 	leaseStoreID           uint64
 	hasLease, isResponsive bool
+	isFull                 bool
 }
 
 // activateOwner gives the owner ticks until it is idle again.
@@ -35,7 +36,9 @@ func (e *Engine) observePeers(now time.Duration) {
 	for _, p := range e.peerList {
 		condition := peerCondition{}
 		if p.streamCount > 0 {
-			condition = peerCondition{p.record, p.leaseStoreID, now < p.leaseExpiry, p.sender.isResponsive(now)}
+			condition = peerCondition{
+				p.record, p.leaseStoreID, now < p.leaseExpiry, p.sender.isResponsive(now), p.isFullForCopies(),
+			}
 		}
 		isChanged = isChanged || condition != p.condition
 		p.condition = condition
@@ -124,10 +127,10 @@ func (o *owner) isIdle(now time.Duration) bool {
 
 // isIdle reports whether the stream of an owner with an empty log has nothing to send or release.
 func (s *stream) isIdle() bool {
-	if s.isDivergent() {
+	if s.isDivergent() || s.isFullWitness() && !(s.needsLogForCopy() && s.hasCopy()) {
 		return false
 	}
-	if s == s.owner.witness {
+	if s == s.owner.witness && !s.isFullWitness() {
 		return s.isStarted && !s.isStopped && !s.isActive && s.end == 0
 	}
 	return s.isFlowing() && s.sentHorizon >= s.owner.getHorizon()

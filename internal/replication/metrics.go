@@ -87,7 +87,8 @@ func (e *Engine) GetMetrics() Metrics {
 		if !o.canServe(now) {
 			metrics.GroupWithoutLeaseCount++
 		}
-		if o.witness != nil && (o.witness.isActive || o.witness.end > 0 && !o.standby.isComplete()) {
+		isOnlyCopying := o.witness.isFullWitness() && o.standby.isComplete() && o.standby.isCurrent(now)
+		if o.witness != nil && !isOnlyCopying && (o.witness.isActive || o.witness.end > 0 && !o.standby.isComplete()) {
 			metrics.WitnessActiveGroupCount++
 		}
 	}

@@ -140,12 +140,12 @@ func (r *receiver) applyCommand(command *wire.StreamCommand) {
 	case command.Record != nil:
 		r.engine.adoptRecord(command.Record)
 	case command.ReleaseThrough != 0:
-		if g.membership.Role == wire.Role_ROLE_WITNESS && !g.inbound.isFlowing && g.end <= store.Sequence(command.ReleaseThrough) {
+		if g.membership.GetLoadRole() == wire.Role_ROLE_WITNESS && !g.inbound.isFlowing && g.end <= store.Sequence(command.ReleaseThrough) {
 			g.discardData()
 		}
 		g.scheduleConfirmation()
 	case command.WitnessBackfill != nil:
-		if g.membership.GetRole() == wire.Role_ROLE_WITNESS && g.inbound.isFlowing && !g.isReferenceCopy() {
+		if g.membership.GetLoadRole() == wire.Role_ROLE_WITNESS && g.inbound.isFlowing && !g.isReferenceCopy() {
 			g.transfer.StartWitnessBackfill(command.WitnessBackfill)
 		}
 	case command.IsReset && g.mirror != nil:
@@ -310,7 +310,7 @@ func (r *receiver) prepareReply() {
 			confirmation.RangeBounds = append(confirmation.RangeBounds, uint64(g.mirror.start), uint64(g.mirror.getEnd()))
 			confirmation.IsMirrorSynchronized = g.isMirrorSynchronized()
 			confirmation.IsMirrorComplete, confirmation.Backfill = g.isMirrorComplete(), g.getMirrorProgress()
-		case g.isStandby() && len(g.metadata.Holes) == 0:
+		case g.holdsRemoteCopy() && len(g.metadata.Holes) == 0:
 			confirmation.RangeBounds, confirmation.Backfill = append(confirmation.RangeBounds, 0, uint64(g.end)), g.transfer.GetBackfillProgress()
 		default:
 			for _, held := range g.getRanges() {

@@ -181,7 +181,7 @@ func (p *peer) sendRelayStatuses(groups []*group, now time.Duration) {
 // A retired witness keeps its ranges, since it cannot tell the owner.
 func (g *group) discardRelayedRanges() {
 	progress := g.getRelayProgress()
-	if progress.GetIsWitnessAwaited() || g.isReferenceCopy() {
+	if g.holdsRemoteCopy() || progress.GetIsWitnessAwaited() || g.isReferenceCopy() {
 		return
 	}
 	end := min(store.Sequence(progress.GetCompleteEnd()), g.horizon)

@@ -9,6 +9,7 @@ import (
 )
 
 // The standby, the mirror and the learner always receive the log. The witness receives it only while the standby lags, is slow or is incomplete.
+// A full witness receives it like the standby.
 
 // witnessLag is the age of an acknowledged write from which the witness receives the log too.
 const witnessLag = flow.BudgetTime + flow.SilenceTimeout
@@ -36,11 +37,13 @@ func (o *owner) updateStreams(now time.Duration) {
 		}
 		wasNeededRecently := now-o.witnessNeededTime < flow.StallTimeout
 		switch {
-		case isNeeded && !witness.isActive:
+		case (isNeeded || witness.needsLogForCopy()) && !witness.isActive:
 			witness.setActive(true)
+		case witness.needsLogForCopy():
 		case isNeeded || o.needsHedge(now):
 		case witness.isActive && standby.hasConfirmation && !wasNeededRecently:
 			witness.setActive(false)
+		case witness.isFullWitness():
 		case standby.backfill.GetOptionalCopy() != nil: // Its node may still evict it.
 		case witness.isAwaitedForRepair():
 		case witness.peer.name == o.appliedRecord.GetReferenceCopy().GetNode():
@@ -96,10 +99,11 @@ func (o *owner) findCopyingLearner() *stream {
 	return o.learner
 }
 
-// findSecondCopy returns the learner or the former standby if it receives the log, and otherwise nil.
+// findSecondCopy returns the learner, or else the former standby or full witness, if it receives
+// the log. Otherwise it returns nil.
 func (o *owner) findSecondCopy(now time.Duration) *stream {
 	s := o.findCopyingLearner()
-	if s == nil && o.hasFormerStandby() {
+	if s == nil && (o.hasFormerStandby() || o.witness.isFullWitness()) {
 		s = o.witness
 	}
 	if !s.isReceiving(now) || s.isSlow() {

@@ -63,7 +63,7 @@ func (e *Engine) measureClasses() {
 		s.usage = capacity.Usage{OwnerBytes: usage.LiveBytes}
 		for index, g := range followers {
 			s.usage.OwnerBytes -= min(s.usage.OwnerBytes, dataBytes[index])
-			if g.isStandby() {
+			if g.holdsRemoteCopy() {
 				s.usage.StandbyBytes += dataBytes[index]
 			} else if g.metadata.Record.FindFollower(e.options.NodeName).GetRole() != wire.Role_ROLE_MIRROR {
 				s.usage.WitnessBytes += dataBytes[index]
@@ -171,7 +171,7 @@ func (e *Engine) updateBackfillSpace(class capacity.Class) uint64 {
 
 func (g *group) getBackfillClass() capacity.Class {
 	switch holes := g.metadata.Holes; {
-	case g.metadata.OptionalCopy != nil, g.membership.GetRole() == wire.Role_ROLE_WITNESS && !g.transfer.IsWitnessShrinking():
+	case g.metadata.OptionalCopy != nil, g.membership.GetLoadRole() == wire.Role_ROLE_WITNESS && !g.transfer.IsWitnessShrinking():
 		return capacity.ClassOptionalCopy
 	// A mirror's copy is evicted long before its backfill would pause.
 	case g.mirror != nil, len(holes) > 0 && holes[0].Start == 0:

@@ -12,7 +12,7 @@ import (
 
 // reconcileHoles follows a change of the replica's ranges or role.
 func (g *group) reconcileHoles() {
-	g.transfer.ReconcileHoles(g.isStandby() || g.holdsMirrorCopy())
+	g.transfer.ReconcileHoles(g.holdsRemoteCopy() || g.holdsMirrorCopy())
 	g.reconcileOptionalCopy()
 }
 
@@ -114,7 +114,7 @@ func (r transferReplica) RemovePinsInside(span store.Range) {
 	r.closeInvalidHandles()
 }
 
-func (r transferReplica) PlanVerification(task *eventloop.Task, includesMirror bool) *transfer.VerificationPlan {
+func (r transferReplica) PlanVerification(task *eventloop.Task, coversAllCopies bool) *transfer.VerificationPlan {
 	e := r.engine
 	// A standby that answers and is behind, as after a burst, needs a moment to catch up.
 	isBehind := func(now time.Duration) bool {
@@ -133,8 +133,11 @@ func (r transferReplica) PlanVerification(task *eventloop.Task, includesMirror b
 	if !plan.IsStandbyOmitted {
 		plan.Followers = append(plan.Followers, transferFollower{o.standby})
 	}
-	if includesMirror && o.mirror.isCurrent(now) && o.mirror.isFlowing() && o.mirror.isMirrorComplete {
-		plan.Followers = append(plan.Followers, transferFollower{o.mirror})
+	if s := o.witness; coversAllCopies && s.isFullWitness() && s.hasCopy() && s.isFlowing() && s.isCurrent(now) {
+		plan.Followers, plan.WitnessNode = append(plan.Followers, transferFollower{s}), s.peer.name
+	}
+	if coversAllCopies && o.mirror.isCurrent(now) && o.mirror.isFlowing() && o.mirror.isMirrorComplete {
+		plan.Followers, plan.MirrorNode = append(plan.Followers, transferFollower{o.mirror}), o.mirror.peer.name
 	}
 	return plan
 }

@@ -2597,6 +2597,48 @@
     - file: internal/replication/transfer/backfill.go
       old: "\tm.prioritizeFlushes(now)\n"
       new: ""
+- name: full-witness-gets-no-log
+  rule: A full witness receives the log beside a current standby
+  test: TestLostRemoteDiskHoldsNoFlushWithTwoCopies
+  edits:
+    - file: internal/replication/full_witness.go
+      old: "return s.isFullWitness() && !s.peer.isFullForCopies()"
+      new: "return false"
+- name: absent-standby-blocks-full-witness
+  rule: An absent standby is suspended while the witness has a full copy
+  test: TestAbsentStandbyDoesNotBlockFailoverToFullWitness
+  edits:
+    - file: internal/coordinator/failed_regions.go
+      old: " || c.isStandbyBlockingFailover(record, status, n, now)"
+      new: ""
+- name: witness-copy-dropped-early
+  rule: A replaced witness keeps its copy until its successor is complete
+  test: TestDrainKeepsWitnessCopyUntilItsSuccessorIsComplete
+  edits:
+    - file: internal/coordinator/followers.go
+      old: "isReplaced && !c.isKeptForWitnessCopy(g.record, status, follower)"
+      new: "isReplaced && true"
+- name: returned-witness-copy-not-compared
+  rule: A witness copy from a failed region is compared
+  test: TestVerificationCoversFullWitness
+  edits:
+    - file: internal/replication/transfer_replica.go
+      old: "coversAllCopies && s.isFullWitness()"
+      new: "false && s.isFullWitness()"
+- name: failover-ignores-standby-region
+  rule: A failover prefers a standby that lacks only the tail
+  test: TestFailoverPrefersStandbyThatLacksOnlyTheTail
+  edits:
+    - file: internal/coordinator/remote_copies.go
+      old: "\t\treturn 2\n"
+      new: "\t\treturn 1\n"
+- name: witness-copy-not-awaited
+  rule: A rebooting witness causes no new copy
+  test: TestRebootedFullWitnessKeepsItsCopy
+  edits:
+    - file: internal/coordinator/full_witness.go
+      old: "case c.isWitnessCopyAwaited(formerNode, status, p.now), "
+      new: "case "
 - name: flush-claim-ignores-earlier-mode
   rule: A report does not guarantee a lost asynchronous flush
   test: TestReportDoesNotGuaranteeAsynchronousFlushes

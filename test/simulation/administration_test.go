@@ -153,7 +153,7 @@ func (s *simulation) createRandomVolumes(task *eventloop.Task) error {
 	name := fmt.Sprintf("v%d", s.random.IntN(5))
 	request := &epochvolv1.CreateVolumesRequest{
 		Names: []string{name}, SizeBytes: s.chooseVolumeSize(chooseItem(s, 8, 24)), Region: chooseItem(s, regionNames[0], chooseItem(s, regionNames...)), Mode: chooseItem(s, "async", "async", "sync"),
-		LocalCopies: chooseItem[uint32](s, 0, 1, 2),
+		LocalCopies: chooseItem[uint32](s, 0, 1, 2), RemoteCopies: chooseItem[uint32](s, 0, 0, 1, 1, 2),
 	}
 	if s.hasChance(25) {
 		request.Group, request.Names = fmt.Sprintf("g%x", s.random.Uint32()), append(request.Names, name+"-log")

@@ -183,6 +183,9 @@ func (e *epochModel) listLostWrites() (lost []*operation) {
 }
 
 func (s *simulation) countRecovery(old *epochModel) {
+	if old.record.FindFollower(old.next.record.Owner.Node).GetIsFullWitness() {
+		s.countPath("full witness promoted")
+	}
 	switch {
 	case old.report != nil:
 		s.countPath("failover: " + old.report.Reason)
@@ -232,6 +235,8 @@ func (s *simulation) checkFollowers(g *groupModel, previous *wire.GroupRecord) {
 				}
 			} else if before.Role != follower.Role {
 				s.countPath("standby and witness exchange roles")
+			} else if before.IsFullWitness != follower.IsFullWitness {
+				s.countPath(fmt.Sprint("is_full_witness becomes ", follower.IsFullWitness))
 			}
 		}
 	}

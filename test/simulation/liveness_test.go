@@ -280,7 +280,8 @@ func (s *simulation) checkStores() error {
 			replica, expected := n.instance.getReplica(g), []store.Range{{}}
 			isNamed := !g.isDeleted && slices.Contains(g.record.ListNodes(), n.name)
 			isMirror := n.name == g.record.FindCountedFollower(wire.Role_ROLE_MIRROR).GetMember().GetNode()
-			if isNamed && (isMirror && g.record.NeedsMirrorCopy() ||
+			isWitness := n.name == g.record.FindCountedFollower(wire.Role_ROLE_WITNESS).GetMember().GetNode()
+			if isNamed && (isMirror && g.record.NeedsMirrorCopy() || isWitness && g.record.NeedsWitnessCopy() ||
 				n.name == g.record.Owner.Node || n.name == g.record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetMember().GetNode()) {
 				expected[0].End = store.Sequence(len(g.getCurrentEpoch().log))
 				for _, snapshot := range g.record.Snapshots {

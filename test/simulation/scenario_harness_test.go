@@ -72,6 +72,7 @@ func (c *scenario) requireSuccess(err error) {
 func (c *scenario) createVolume(name string) error {
 	_, err := callAdmin(c.simulation, c.task, (*coordinator.Coordinator).CreateVolumes, &epochvolv1.CreateVolumesRequest{
 		RequestId: uint64(len(c.groups) + 1), Names: []string{name}, SizeBytes: 8 * store.BlockSizeBytes, Region: regionNames[east], StandbyRegion: regionNames[north], Mode: c.mode,
+		RemoteCopies: 1,
 	})
 	return err
 }

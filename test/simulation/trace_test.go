@@ -36,7 +36,11 @@ func describeRecord(record *wire.GroupRecord) string {
 	for _, follower := range record.Followers {
 		text += fmt.Sprintf(" %s=%s/%04x#%d(%s)", strings.TrimPrefix(follower.Role.String(), "ROLE_"), follower.Member.Node, uint16(follower.Member.StoreId),
 			follower.Number, strings.TrimPrefix(follower.State.String(), "FOLLOWER_STATE_"))
+		if follower.IsFullWitness {
+			text += "(full)"
+		}
 	}
+	text += fmt.Sprintf(" remote_copies=%d is_remote_prefix_whole=%t", record.RemoteCopies, record.IsRemotePrefixWhole)
 	for _, volume := range record.Volumes {
 		text += fmt.Sprintf(" volume%d=%s", volume.Id, volume.GetExportName())
 	}

@@ -136,6 +136,7 @@ func (s *simulation) updateRandomly(task *eventloop.Task, g *groupModel, name st
 			Tenant:      chooseItem(s, nil, new(""), new("acme"), new("acme"), new("globex")),
 			HomeRegion:  chooseItem(s, "", "", "", chooseItem(s, regionNames...)),
 			LocalCopies: chooseItem[uint32](s, 0, 0, 1, 2), MaxIops: chooseItem(s, nil, new(uint64(100_000))),
+			RemoteCopies: chooseItem[uint32](s, 0, 0, 1, 2),
 		}
 		s.triggerFault()
 		err = callWithCopies(s, task, (*coordinator.Coordinator).UpdateVolume, request)

@@ -38,7 +38,7 @@ func (b *Batch) getFill(n *candidate, added *wire.GroupRecord) float64 {
 		// The incoming bytes are too high until a standby's first confirmation,
 		// so they may delay a copy but move no replica.
 		liveBytes += b.sumIncomingBytes(n)
-		if entry := added.FindFollower(n.record.Name); entry != nil && entry.Role == wire.Role_ROLE_STANDBY {
+		if entry := added.FindFollower(n.record.Name); entry != nil && entry.GetLoadRole() == wire.Role_ROLE_STANDBY {
 			liveBytes = 0 // They may include this former standby's copy.
 		}
 	}

@@ -172,7 +172,7 @@ func (f *Fleet) indexGroup(g *group, change Load) {
 	indexNode(record.Owner.Node)
 	for _, follower := range record.Followers {
 		indexNode(follower.Member.Node)
-		pair := nodePair{record.Owner.Node, follower.Member.Node, follower.Role}
+		pair := nodePair{record.Owner.Node, follower.Member.Node, follower.GetLoadRole()}
 		f.pairCounts[pair] += int(change.GroupCount)
 		if f.pairCounts[pair] == 0 {
 			delete(f.pairCounts, pair)
@@ -199,11 +199,11 @@ func (f *Fleet) indexLoad(record *wire.GroupRecord, change Load) {
 	for _, follower := range record.Followers {
 		isCounted := follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED
 		isLearner := follower.State == wire.FollowerState_FOLLOWER_STATE_LEARNER
-		addToNode(follower.Member.Node, follower.Role, isCounted || isLearner)
+		addToNode(follower.Member.Node, follower.GetLoadRole(), isCounted || isLearner)
 		if follower.IsSuccessor {
 			addToNode(follower.Member.Node, RoleOwner, true)
 		}
-		if isCounted && follower.Role == wire.Role_ROLE_STANDBY {
+		if isCounted && follower.GetLoadRole() == wire.Role_ROLE_STANDBY {
 			regions := regionPair{record.Owner.Region, follower.Member.Region}
 			f.standbyLoads[regions] = f.standbyLoads[regions].AddLoad(change)
 		}
@@ -214,11 +214,12 @@ func (f *Fleet) indexLoad(record *wire.GroupRecord, change Load) {
 func RequiresCopy(role wire.Role) bool { return role == RoleOwner || role == wire.Role_ROLE_STANDBY }
 
 // FindRole returns the role of the node called name in record, and whether that role counts.
+// A full witness has the role of a standby.
 func FindRole(record *wire.GroupRecord, name string) (role wire.Role, isCounted bool) {
 	if record.Owner.Node == name {
 		return RoleOwner, true
 	}
 	follower := record.FindFollower(name)
 	isCounted = follower != nil && follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED
-	return follower.GetRole(), isCounted
+	return follower.GetLoadRole(), isCounted
 }

@@ -39,7 +39,8 @@ func (s *departureSearch) reviewGroups() {
 // reviewGroup corrects a shared failure domain at any time, and the balance only if nothing is degraded.
 func (s *departureSearch) reviewGroup(g *group, isFleetDegraded bool) {
 	status := s.observer.ObserveGroup(g.record.Id).Status
-	canBalance := !isFleetDegraded && !status.IsWitnessNeeded && status.IsStandbyCurrent &&
+	isWitnessSettled := !status.IsWitnessNeeded || status.IsWitnessCurrent && status.IsStandbyComplete
+	canBalance := !isFleetDegraded && isWitnessSettled && status.IsStandbyCurrent &&
 		status.Protection == wire.Protection_PROTECTION_PROTECTED
 	mirror := s.findAvailableFollower(g.record, wire.Role_ROLE_MIRROR)
 	if mirror != nil && mirror.departingMirrorCount+s.mirrorCounts[mirror] < MaxDepartureCount {
@@ -54,7 +55,8 @@ func (s *departureSearch) reviewGroup(g *group, isFleetDegraded bool) {
 		}
 	}
 	witness := s.findAvailableFollower(g.record, wire.Role_ROLE_WITNESS)
-	if witness != nil && canBalance && s.moveToPartner(g, witness, wire.Role_ROLE_WITNESS) {
+	isMovable := canBalance && !g.record.NeedsWitnessCopy() // A copy moves only for space.
+	if witness != nil && isMovable && s.moveToPartner(g, witness, wire.Role_ROLE_WITNESS) {
 		s.selected[g.record.Id] = witness.record.Name
 	}
 }

@@ -50,9 +50,7 @@ func (m *Manager) verifyGroup(task *eventloop.Task, g *Group, request *wire.Veri
 
 	c := comparison{group: g, pin: pin, followers: plan.Followers, readsData: request.ReadsData}
 	if request.CoversAllCopies {
-		if len(plan.Followers) > 1 || plan.IsStandbyOmitted {
-			result.MirrorNode = plan.Followers[len(plan.Followers)-1].GetNodeName()
-		}
+		result.WitnessNode, result.MirrorNode = plan.WitnessNode, plan.MirrorNode
 		c.addSnapshots(request.VolumeId)
 	}
 	c.addState(nil, pin.Sequence, request.VolumeId)

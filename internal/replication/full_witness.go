@@ -1,0 +1,38 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// A full witness holds the group's second remote copy. It receives the log while its node has space,
+// backfills its holes as a standby does, and is never released.
+
+// holdsRemoteCopy reports whether the replica is a standby or a full witness.
+func (g *group) holdsRemoteCopy() bool { return g.isStandby() || g.membership.GetIsFullWitness() }
+
+// isFullWitness accepts a nil stream.
+func (s *stream) isFullWitness() bool { return s != nil && s.follower.GetIsFullWitness() }
+
+// isFullForCopies is false until the peer has reported its space.
+func (p *peer) isFullForCopies() bool { return p.space != nil && p.space.FreeBytes == 0 }
+
+// needsLogForCopy reports whether the witness is to receive the log even if the standby is current.
+func (s *stream) needsLogForCopy() bool { return s.isFullWitness() && !s.peer.isFullForCopies() }
+
+// describeFullWitness requires that status has its protection and its fetch time.
+func (o *owner) describeFullWitness(status *wire.GroupStatus, now time.Duration) {
+	s := o.witness
+	if !s.isFullWitness() {
+		return
+	}
+	status.FullWitnessNumber, status.WitnessBackfill = s.followerNumber, s.backfill
+	status.IsWitnessCurrent = s.hasConfirmation && s.isActive && s.isCurrent(now)
+	if status.IsWitnessCurrent && s.hasCopy() {
+		status.FetchNanoseconds = 0 // A failover would promote the witness.
+	}
+	if status.Protection == wire.Protection_PROTECTION_PROTECTED && !s.hasConfirmation && s.isResponsive(now) {
+		status.Protection = wire.Protection_PROTECTION_UNKNOWN
+	}
+}
