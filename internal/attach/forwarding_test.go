@@ -329,10 +329,12 @@ func TestFullConnectionConfirmsWritesWhileOwnerRefusesConnections(t *testing.T) 
 	for index, guest := range []*nbd.Client{first, second} {
 		guest.SubmitRequest(&nbd.Request{
 			Command: nbd.CommandWrite, Offset: uint64(index) * writeBytes, Length: writeBytes,
-			Data: slices.Repeat([]byte{1}, writeBytes), OnComplete: func(request *nbd.Request) { results <- request.Err },
+			Data:       slices.Repeat([]byte{1}, writeBytes),
+			OnComplete: func(request *nbd.Request) { results <- request.Err },
 		})
 	}
-	nbdtest.WaitUntil(t, "the proxy had both writes", func() bool { return proxy.server.GetPooledBytes() > 2*writeBytes })
+	nbdtest.WaitUntil(t, "the proxy had both writes",
+		func() bool { return proxy.server.GetPooledBytes() > 2*writeBytes })
 	dialWriter(t, owner.getURI())
 	owner.refusesConnections.Store(true)
 	owner.openGate()
@@ -348,7 +350,8 @@ func TestSkippedWriteIsChargedOnce(t *testing.T) {
 	owner.closeGate()
 	for range 2 {
 		guest.SubmitRequest(&nbd.Request{
-			Command: nbd.CommandWriteZeroes, Length: 4096, OnComplete: func(request *nbd.Request) { results <- request.Err },
+			Command: nbd.CommandWriteZeroes, Length: 4096,
+			OnComplete: func(request *nbd.Request) { results <- request.Err },
 		})
 	}
 	owner.waitUntilHeld()

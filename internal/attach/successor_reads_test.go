@@ -60,7 +60,8 @@ func TestClosedClientsQueuedWriteDoesNotFollowSuccessorsRead(t *testing.T) {
 func checkReadOfSuccessor(t *testing.T, route, successorRoute string) {
 	owner := startGatedOwner(t)
 	proxy := startSharedProxy(t, owner.controller, false)
-	uris := map[string]string{"direct": owner.getURI(), "second proxy": startSharedProxy(t, owner.controller, false).URI}
+	secondProxy := startSharedProxy(t, owner.controller, false)
+	uris := map[string]string{"direct": owner.getURI(), "second proxy": secondProxy.URI}
 	first := dialWriter(t, owner.getURI())
 	owner.closeGate()
 	if route == "proxy" { // NBD_CMD_DISC keeps the proxy from canceling the write by itself.

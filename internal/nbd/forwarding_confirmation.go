@@ -80,7 +80,8 @@ func (d *requestDecoder) skipRequest(header requestHeader) {
 
 func (d *requestDecoder) addDiscardedNumber(writeNumber uint64) error {
 	if writeNumber == 0 || len(d.discardedNumbers) == receipt.WindowWriteCount {
-		return fmt.Errorf("%w: discard of writeNumber=%d follows %d others", ErrProtocol, writeNumber, len(d.discardedNumbers))
+		return fmt.Errorf("%w: discard of writeNumber=%d follows %d others",
+			ErrProtocol, writeNumber, len(d.discardedNumbers))
 	}
 	if d.discardedNumbers == nil {
 		d.discardedNumbers = map[uint64]bool{}

@@ -14,7 +14,9 @@ import (
 var disconnectRequest = encodeRequest(0, 2, 0, 0)
 
 // closeWhileThrottled sends requests, and closes while a limit delays the first of them until resume.
-func closeWhileThrottled(t *testing.T, listener net.Listener, limits nbd.Limits, requests ...any) (_ fixture, resume func()) {
+func closeWhileThrottled(
+	t *testing.T, listener net.Listener, limits nbd.Limits, requests ...any,
+) (_ fixture, resume func()) {
 	volumes := nbdtest.NewBackend()
 	backend := &throttledBackend{Backend: volumes, resumes: make(chan func(), 1)}
 	server := nbdtest.StartServerOnListener(t, listener, nbd.ServerOptions{Backend: backend, Limits: limits})

@@ -55,7 +55,8 @@ func (c *connection) submitQueuedRequests() {
 		header := request.header // A submitted request can be recycled.
 		if err := c.awaitSubmission(request); err != nil {
 			c.logFailure("NBD connection failed",
-				fmt.Errorf("discard %s of %q, which a later connection has accessed: %w", request.Command, c.exportName, err))
+				fmt.Errorf("discard %s of %q, which a later connection has accessed: %w",
+					request.Command, c.exportName, err))
 			if c.stopContext.Err() == nil {
 				c.abortConnection()
 			}

@@ -104,7 +104,9 @@ func (c *connection) appendUnansweredWrites(writes []*unansweredWrite) []*unansw
 		}
 		if wait.write == nil {
 			endOffset := wait.header.offset + uint64(wait.header.length)
-			wait.write = &unansweredWrite{offset: wait.header.offset, endOffset: endOffset, answered: make(chan struct{})}
+			wait.write = &unansweredWrite{
+				offset: wait.header.offset, endOffset: endOffset, answered: make(chan struct{}),
+			}
 		}
 		writes = append(writes, wait.write)
 	}

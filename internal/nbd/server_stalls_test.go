@@ -85,7 +85,8 @@ func TestPauseWithoutDroppedInputRestoresTheReceiveBuffer(t *testing.T) {
 	f := startSharedFixture(t, nbd.Limits{MaxSocketBytes: 1})
 	address := f.dialWithOpenWindow(t).socket.LocalAddr()
 	shrunkBytes := f.PauseDuringInputDelay(address, time.Hour)
-	nbdtest.WaitUntil(t, "the receive buffer grew", func() bool { return f.HasLargerReceiveBuffer(address, shrunkBytes) })
+	nbdtest.WaitUntil(t, "the receive buffer grew",
+		func() bool { return f.HasLargerReceiveBuffer(address, shrunkBytes) })
 }
 
 // The server's TCP takes a closed window from a segment that it drops, and ignores the updates that precede

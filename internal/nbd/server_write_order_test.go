@@ -116,7 +116,8 @@ func TestClosedClientsWriteDoesNotFollowLaterConnectionsWrite(t *testing.T) {
 			resume()
 			f.waitForConnectionCount(t, 1)
 			f.expectContent(t, "new")
-			nbdtest.WaitUntil(t, "the discarded write released its memory", func() bool { return f.GetPooledBytes() == 0 })
+			nbdtest.WaitUntil(t, "the discarded write released its memory",
+				func() bool { return f.GetPooledBytes() == 0 })
 		})
 	}
 }

@@ -16,7 +16,8 @@ func TestAcceptedNBDConnectionHasTheOutageTimeout(t *testing.T) {
 		listener, _, err := (&Network{cluster: &config.Cluster{}}).ListenNBD(address, "")
 		return listener, err
 	}
-	for name, listen := range map[string]func(string) (net.Listener, error){"node": listenAtNode, "proxy": ListenNBDProxy} {
+	listeners := map[string]func(string) (net.Listener, error){"node": listenAtNode, "proxy": ListenNBDProxy}
+	for name, listen := range listeners {
 		t.Run(name, func(t *testing.T) {
 			listener, err := listen("127.0.0.1:0")
 			if err != nil {

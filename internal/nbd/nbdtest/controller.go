@@ -141,7 +141,7 @@ func (c *Controller) RefuseListings() {
 	c.refusesListings = true
 }
 
-// RefuseEvents makes only ListEvents fail from now on, as it does during an upgrade.
+// RefuseEvents makes only ListEvents fail from now on.
 func (c *Controller) RefuseEvents() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -165,7 +165,7 @@ func (c *Controller) ListEvents(ctx context.Context, request *epochvolv1.ListEve
 		return nil, connect.NewError(connect.CodeUnavailable, errNoLeader)
 	}
 	if c.refusesEvents {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("finish the upgrade"))
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("the mock refuses to list events"))
 	}
 	return response, err
 }
