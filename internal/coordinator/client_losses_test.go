@@ -61,6 +61,9 @@ func (m *fleetModel) uploadLists(interval time.Duration, requests ...*epochvolv1
 }
 
 func TestUploadsOfWholeRegionAreBounded(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the model of a whole fleet takes about a minute")
+	}
 	t.Parallel()
 	const volumeCount, writeCount = 4000, 1000
 	m, requests := createLossRequests(t, volumeCount, writeCount)

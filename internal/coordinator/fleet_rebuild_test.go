@@ -85,6 +85,9 @@ func (m *fleetModel) measureNodeLoss(name string) (loss nodeLoss) {
 }
 
 func TestLostNodeIsRebuiltByManyNodes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the model of a whole fleet takes about a minute")
+	}
 	t.Parallel()
 	loss := newLoadedFleetModel(t, 16, 1332).measureNodeLoss(formatModelNode("east", 5))
 	expectSpread := func(role string, traffic copyTraffic, minNodeCount int, maxShare float64) {

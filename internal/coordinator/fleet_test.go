@@ -85,6 +85,9 @@ func (m *fleetModel) expectSpread(stage string, limit fleetSpread) {
 
 // The fleet has 48 nodes, 3,996 volumes and 300,000 blocks/s. No volume's load is known when its copies are placed.
 func TestFleetStaysEvenThroughFailoverAndFailback(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the model of a whole fleet takes about a minute")
+	}
 	t.Parallel()
 	m, random := newFleetModel(t, 16), rand.New(rand.NewPCG(3, 4))
 	for _, region := range m.coordinator.options.Cluster.Regions {

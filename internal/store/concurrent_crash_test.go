@@ -53,7 +53,7 @@ func checkRecentBlocks(s *Store, writtenBlocks []uint64, minCount, firstBlock ui
 
 // In a nearly full store, checkpoints release segments while collection copies out of them and the log reuses them.
 func TestCrashDuringConcurrentCollection(t *testing.T) {
-	runSeeds(t, max(*seedCount/4, 1), func(t *testing.T, seed uint64) {
+	runSeeds(t, max(getSeedCount()/4, 1), func(t *testing.T, seed uint64) {
 		filesystem, random := vfs.NewMemory(), rand.New(rand.NewPCG(seed, 1))
 		options := makeTestOptions(filesystem)
 		options.CapacityBytes, options.SegmentBytes, options.IndexMemoryBytes = 24<<20, log.MinSummarizedSegmentBytes>>(seed%2*2), 64<<10

@@ -120,7 +120,7 @@ func (h *history) checkHighFillSteps(t *testing.T, filler *fillerLoad, stepCount
 
 func TestNearlyFullStoreMatchesModel(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, *seedCount, func(t *testing.T, seed uint64) {
+	runSeeds(t, getSeedCount(), func(t *testing.T, seed uint64) {
 		h, filler := startHighFillHistory(t, seed)
 		hasMemoryForBitmaps := h.options.IndexMemoryBytes >= 64<<10
 		if !h.checkHighFillSteps(t, filler, 2000) && hasMemoryForBitmaps {

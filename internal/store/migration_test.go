@@ -82,7 +82,7 @@ func TestMigrationSurvivesPowerLossAtEveryOperation(t *testing.T) {
 			if migrateStore(filesystem) == 0 {
 				t.Fatal("OpenStore converted the whole index, expected it to leave that to RunIndexStep")
 			}
-			for crashIndex := 0; crashIndex < len(crashes); crashIndex += workloadDivisor {
+			for crashIndex := 0; crashIndex < len(crashes); crashIndex += int(getWorkloadDivisor()) {
 				migrateStore(crashes[crashIndex])
 			}
 			t.Logf("crashCount=%d", len(crashes))

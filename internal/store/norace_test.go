@@ -2,4 +2,4 @@
 
 package store
 
-const workloadDivisor = 1
+const isRaceBuild = false

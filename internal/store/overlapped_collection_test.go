@@ -33,9 +33,9 @@ func (l *overwriteLoad) runOverlappedSteps(t *testing.T, injectFault func(vfs.Op
 
 func TestOverlappedCollectionSurvivesPowerLoss(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, max(*seedCount/4, 2), func(t *testing.T, seed uint64) {
+	runSeeds(t, max(getSeedCount()/4, 2), func(t *testing.T, seed uint64) {
 		l, hadTwoVictims := startOverwriteLoad(t, seed), false
-		for range 12 / workloadDivisor {
+		for range 12 / getWorkloadDivisor() {
 			var crashed *vfs.Memory
 			operationCount := l.random.IntN(2000)
 			injectCrash := func(vfs.Operation) error {

@@ -2,5 +2,4 @@
 
 package store
 
-// workloadDivisor shortens the longest tests, which the race detector makes about 20 times slower.
-const workloadDivisor = 8
+const isRaceBuild = true

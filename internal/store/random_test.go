@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -14,7 +15,17 @@ import (
 	"github.com/epochvol/epochvol/internal/vfs"
 )
 
-var seedCount = flag.Uint64("seed-count", 8/workloadDivisor, "number of seeds of each randomized test")
+var seedCount = flag.Uint64("seed-count", 0, "number of seeds of each randomized test; the default is 8, or 1 with -race or -short")
+
+func getSeedCount() uint64 { return cmp.Or(*seedCount, 8/getWorkloadDivisor()) }
+
+// getWorkloadDivisor shortens the longest tests, which the race detector makes about 20 times slower.
+func getWorkloadDivisor() uint64 {
+	if isRaceBuild || testing.Short() {
+		return 8
+	}
+	return 1
+}
 
 // history runs random operations on a store and on the model, and can rebuild the model of any prefix.
 type history struct {
@@ -109,7 +120,7 @@ func runSeeds(t *testing.T, count uint64, run func(t *testing.T, seed uint64)) {
 
 func TestStoreMatchesModel(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, *seedCount, func(t *testing.T, seed uint64) {
+	runSeeds(t, getSeedCount(), func(t *testing.T, seed uint64) {
 		h := newHistory(seed)
 		h.store = openStore(t, h.options)
 		for range 3000 {
@@ -152,7 +163,7 @@ func newBusyHistory(seed uint64) *history {
 // and, for some of them, from a second crash before each operation of that recovery.
 func TestCrashAtEveryOperation(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, max(*seedCount/4, 1), func(t *testing.T, seed uint64) {
+	runSeeds(t, max(getSeedCount()/4, 1), func(t *testing.T, seed uint64) {
 		type crash struct {
 			filesystem  *vfs.Memory
 			minPosition Position
@@ -160,7 +171,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 		var crashes []crash
 		captureCrashes := func(filesystem *vfs.Memory, minPosition *Position) {
 			filesystem.SetFaultInjector(func(o vfs.Operation) error {
-				if o.Kind != vfs.OperationRead && o.Index%workloadDivisor == 0 {
+				if o.Kind != vfs.OperationRead && o.Index%getWorkloadDivisor() == 0 {
 					crashes = append(crashes, crash{filesystem.CloneAfterCrash(o.Index, []int{0, 50, 50, 90, 100}[o.Index%5]), *minPosition})
 				}
 				return nil
@@ -191,7 +202,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 // With any one operation failing, the store either continues correctly or fails for good, and
 // never loses a commit.
 func TestFailureOfAnyOperation(t *testing.T) {
-	runSeeds(t, *seedCount*12, func(t *testing.T, seed uint64) {
+	runSeeds(t, getSeedCount()*12, func(t *testing.T, seed uint64) {
 		h := newBusyHistory(seed)
 		h.store = openStore(t, h.options)
 		kinds := []vfs.OperationKind{vfs.OperationWrite, vfs.OperationSync, vfs.OperationAllocate, vfs.OperationSyncDirectory, vfs.OperationOpen, vfs.OperationRead}
@@ -251,7 +262,7 @@ func TestFailureOfAnyOperation(t *testing.T) {
 
 // A flipped bit anywhere is reported or is harmless. It never changes what a read returns.
 func TestFlippedBitNeverGivesWrongData(t *testing.T) {
-	runSeeds(t, max(*seedCount/4, 1), func(t *testing.T, seed uint64) {
+	runSeeds(t, max(getSeedCount()/4, 1), func(t *testing.T, seed uint64) {
 		h := newBusyHistory(seed)
 		h.store = openStore(t, h.options)
 		for range 400 {
@@ -262,7 +273,7 @@ func TestFlippedBitNeverGivesWrongData(t *testing.T) {
 		names, err := h.filesystem.ListDirectory(testDirectory)
 		requireNoError(t, err)
 		reportedCount := 0
-		for range 160 / workloadDivisor {
+		for range 160 / getWorkloadDivisor() {
 			flipped := h.filesystem.Clone()
 			offset := h.random.Int64N(16)*BlockSizeBytes + h.random.Int64N(1<<h.random.IntN(13))
 			if flipped.FlipBit(testDirectory+"/"+names[h.random.IntN(len(names))], offset, 0) != nil {

@@ -103,9 +103,9 @@ func TestSlotReuseBoundsCopies(t *testing.T) {
 
 func TestSlotReuseSurvivesPowerLoss(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, max(*seedCount/2, 2), func(t *testing.T, seed uint64) {
+	runSeeds(t, max(getSeedCount()/2, 2), func(t *testing.T, seed uint64) {
 		l := startOverwriteLoad(t, seed)
-		for range 12 / workloadDivisor {
+		for range 12 / getWorkloadDivisor() {
 			l.overwriteBlocks(t, 1024)
 			crashed := l.runUntilCrash(t, l.random.IntN(300))
 			options := l.store.options

@@ -46,7 +46,7 @@ func TestWritingTenTimesCapacityStaysFlat(t *testing.T) {
 			s := openStore(t, options)
 			blockCount := options.CapacityBytes * livePercent / 100 / BlockSizeBytes
 			fillStore(t, s, blockCount)
-			overwriteRandomly(t, s, blockCount, 10*options.CapacityBytes/BlockSizeBytes/workloadDivisor, func(usage Usage) {
+			overwriteRandomly(t, s, blockCount, 10*options.CapacityBytes/BlockSizeBytes/getWorkloadDivisor(), func(usage Usage) {
 				maxDiskBytes := min(options.CapacityBytes, 2*usage.LiveBytes+5*s.options.CheckpointIntervalBytes)
 				if filesystem.GetAllocatedBytes() != usage.DiskBytes || usage.DiskBytes > maxDiskBytes || usage.IndexMemoryBytes > 4*options.IndexMemoryBytes {
 					t.Fatalf("allocatedBytes=%d usage=%+v, expected at most %d bytes on disk", filesystem.GetAllocatedBytes(), usage, maxDiskBytes)
@@ -139,7 +139,7 @@ func TestIgnoringSpaceFullFailsWithoutLoss(t *testing.T) {
 func TestThrottledCallerWaitsForOneVictim(t *testing.T) {
 	filesystem := vfs.NewMemory()
 	options := makeTestOptions(filesystem)
-	options.CapacityBytes, options.SegmentBytes = 256<<20/min(workloadDivisor, 2), 1<<20
+	options.CapacityBytes, options.SegmentBytes = 256<<20/min(getWorkloadDivisor(), 2), 1<<20
 	s := openStore(t, options)
 	s.limits.maxDeficitBytes = s.limits.burstBytes // As in a store of 2 GiB or more.
 	blockCount := options.CapacityBytes * 60 / 100 / BlockSizeBytes

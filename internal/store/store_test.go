@@ -179,7 +179,8 @@ func TestDigestStepsDoNotDependOnHorizon(t *testing.T) {
 
 // Each block holds its number and the sequence that wrote it, so that a reader can check any state.
 func TestConcurrentUse(t *testing.T) {
-	const blockCount, writeCount = 1500, 12000 / min(workloadDivisor, 4)
+	const blockCount = 1500
+	writeCount := 12000 / min(getWorkloadDivisor(), 4)
 	options := makeTestOptions(vfs.NewMemory())
 	options.CapacityBytes, options.IndexMemoryBytes, options.LeafVersionCount = 16<<20, 32<<10, 8
 	s := openStore(t, options)

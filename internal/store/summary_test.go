@@ -54,7 +54,7 @@ func TestCollectionUsesSegmentSummary(t *testing.T) {
 
 // newBusyHistory's segments are too small for summaries.
 func TestSummarizedSegmentsMatchModel(t *testing.T) {
-	runSeeds(t, max(*seedCount/2, 1), func(t *testing.T, seed uint64) {
+	runSeeds(t, max(getSeedCount()/2, 1), func(t *testing.T, seed uint64) {
 		h := newBusyHistory(seed)
 		h.options.SegmentBytes, h.options.CapacityBytes, h.options.garbagePercent = log.MinSummarizedSegmentBytes, 32<<20, 1
 		h.store = openStore(t, h.options)

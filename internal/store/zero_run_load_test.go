@@ -71,7 +71,7 @@ func TestIndexCanFillTheUsableSpace(t *testing.T) {
 			t.Parallel()
 			filesystem := vfs.NewMemory()
 			options := makeTestOptions(filesystem)
-			options.CapacityBytes = 32 << 20 / min(workloadDivisor, 4)
+			options.CapacityBytes = 32 << 20 / min(getWorkloadDivisor(), 4)
 			s := openStore(t, options)
 			fillStore(t, s, s.GetUsableBytes()*test.dataPercent/100/BlockSizeBytes)
 			record := foldRecord(s, KindWrite, 0, 1)

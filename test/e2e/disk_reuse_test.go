@@ -12,8 +12,6 @@ func TestRebootCopiesOnlyChangedBlocks(t *testing.T) {
 		changedBytes, dataBytes = 2 * mebibyte, 40 * mebibyte
 		maxCopyFactor           = 1.2
 		nodeTimeout             = 6 * time.Second
-		// Each of the six remote nodes sends a started node one padded heartbeat at once, and the next after 20 s.
-		paddingBytes = 2 * 6 * 9216
 	)
 	for role, getNode := range map[string]func(*volume) string{
 		"owner": (*volume).GetNode, "mirror": (*volume).GetMirrorNode, "standby": (*volume).GetStandbyNode,
@@ -53,7 +51,7 @@ func TestRebootCopiesOnlyChangedBlocks(t *testing.T) {
 			if copyFactor < 1 || copyFactor > maxCopyFactor || otherBytes != 0 {
 				t.Errorf("copyFactor=%.3f otherBytes=%.0f, expected 1 to %g and 0", copyFactor, otherBytes, maxCopyFactor)
 			}
-			maxWANFactor := 0.1 + float64(paddingBytes)/changedBytes // Handshakes and heartbeats.
+			maxWANFactor := 0.1 // Handshakes and heartbeats.
 			if role == "standby" {
 				maxWANFactor = maxCopyFactor
 			}

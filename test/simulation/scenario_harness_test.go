@@ -33,13 +33,20 @@ type scenario struct {
 	mode                    string
 }
 
+func getScenarioSeedCount() uint64 {
+	if testing.Short() {
+		return 1
+	}
+	return 4
+}
+
 func runScenario(t *testing.T, nodesPerRegion int, regionTimeout time.Duration, script func(*scenario)) {
 	runScenarioInMode(t, "async", nodesPerRegion, regionTimeout, script)
 }
 
 func runScenarioInMode(t *testing.T, mode string, nodesPerRegion int, regionTimeout time.Duration, script func(*scenario)) {
 	t.Parallel()
-	for seed := range uint64(scenarioSeedCount) {
+	for seed := range getScenarioSeedCount() {
 		s := newSimulation(seed, getTraceWriter())
 		s.nodesPerRegion, s.hasMirror, s.maxDiskLatency = nodesPerRegion, true, 10*time.Millisecond
 		s.timeouts.RegionTimeout, s.timeouts.NodeTimeout, s.timeouts.RebuildDelay = regionTimeout, time.Minute, untilEnd
