@@ -110,6 +110,7 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 	described.WitnessBackfill = addBackfill(nil, status.GetWitnessBackfill())
 	described.MaxIops, described.HasOwnMaxIops = volume.MaxIops, volume.HasOwnMaxIops
 	described.MaxBandwidthBytes, described.HasOwnMaxBandwidth = volume.MaxBandwidthBytes, volume.HasOwnMaxBandwidth
+	described.SnapshotAndResizeCount = record.LastSnapshotId + volume.ResizeCount
 	described.IsUpdatePending = record.PendingUpdateVersion != 0
 	described.MirrorBackfill = addBackfill(nil, status.GetMirrorBackfill())
 	described.UsedBytes, described.CorruptBlockCount = g.getUsedBytes(volume), status.GetDamage().GetBlockCount()

@@ -339,7 +339,9 @@ func (c *Coordinator) planResize(request *epochvolv1.ResizeVolumeRequest) (plan 
 		return plan, createError(connect.CodeUnavailable, "volume %s cannot grow until another region has confirmed its pending snapshot", volume.Name)
 	}
 	next := proto.CloneOf(g.record)
-	next.FindVolume(request.Name).SizeBytes = request.SizeBytes
+	resized := next.FindVolume(request.Name)
+	resized.SizeBytes = request.SizeBytes
+	resized.ResizeCount++
 	plan.tenant, plan.addedBytes = next.Tenant, request.SizeBytes-volume.SizeBytes
 	event := c.encodeVolumeEvent(next, volume, &epochvolv1.Event{Type: epochvolv1.EventResize, SizeBytes: request.SizeBytes})
 	plan.transactions = []quorum.Transaction{c.addEvents(createGroupPut(next), event)}

@@ -257,6 +257,12 @@ var scenarios = []struct {
 		next.readSectors(0, first)
 		nextOther.readSectors(0, selectValue(isViolating, second, nil))
 	}},
+	{"fork exceeds the writes and the deleted snapshots", PromiseLossReport, Volume{}, func(s *script, isViolating bool) {
+		write := s.main.writeSectors(1, 0, 1)
+		s.observeOwnership("east", 1, 1).SnapshotAndResizeCount = 2
+		next, _ := s.failOver(s.main, selectValue[uint64](isViolating, 4, 3))
+		next.readSectors(0, write)
+	}},
 	{"new connection has the size before a resize", PromiseResize, Volume{}, func(s *script, isViolating bool) {
 		s.observeOwnership("east", 1, 1).ServedSizeBytes = 2 << 30
 		s.openConnection("v", "east", 1, 1).SizeBytes = selectValue[uint64](isViolating, 1<<30, 2<<30)

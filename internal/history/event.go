@@ -63,6 +63,8 @@ type Ownership struct {
 	Region     string `json:"region"`
 	Epoch      uint64 `json:"epoch"`
 	Generation uint64 `json:"generation"`
+	// SnapshotAndResizeCount includes those that the generator has not seen.
+	SnapshotAndResizeCount uint64 `json:"snapshot_and_resize_count,omitempty"`
 	// ServedSizeBytes is 0 unless the API reported that the size is served.
 	ServedSizeBytes uint64        `json:"served_size_bytes,omitempty"`
 	RequestTime     time.Duration `json:"request_time"`

@@ -67,13 +67,16 @@ func (r *replay) checkForkExists(report *Report, previous *era) {
 			highestSequence++
 		}
 	}
-	sizes := map[uint64]bool{}
+	sizes, listedCount := map[uint64]bool{}, uint64(0)
 	for _, ownership := range volume.ownerships {
+		listedCount = max(listedCount, ownership.SnapshotAndResizeCount)
 		if ownership.ServedSizeBytes > 0 {
 			sizes[ownership.ServedSizeBytes] = true
 		}
 	}
-	highestSequence += uint64(max(len(sizes)-1, 0) + len(volume.snapshots))
+	// A history of an earlier release has only the snapshots and sizes that its generator saw.
+	observedCount := uint64(max(len(sizes)-1, 0) + len(volume.snapshots))
+	highestSequence += max(listedCount, observedCount)
 	r.result.countCase(PromiseLossReport)
 	if report.LastSurvivingSequence > highestSequence {
 		r.result.addViolation(PromiseLossReport, volume, "newEpoch=%d has lastSurvivingSequence=%d, but the operations sent reach only sequence=%d",

@@ -156,6 +156,7 @@ func (r *Run) recordOwnership(listing *epochvolv1.Volume, requestTime, replyTime
 	if listing.GetIsServing() {
 		current.ServedSizeBytes = listing.GetSizeBytes()
 	}
+	current.SnapshotAndResizeCount = listing.GetSnapshotAndResizeCount()
 	current.IsModeChanged = isSynchronous(listing) != r.volumesByName[current.Volume].isInitiallySynchronous
 	last, isKnown := r.lastOwnerships[current.Volume]
 	current.RequestTime, current.ReplyTime = last.RequestTime, last.ReplyTime

@@ -72,12 +72,15 @@ func (o *owner) describeLoad() *wire.GroupLoad {
 
 // startLoadMeasurement measures every served group for the next status.
 func (e *Engine) startLoadMeasurement(now time.Duration) {
-	if now < e.nextLoadTime || len(e.owners) == 0 {
+	if now < e.nextLoadTime {
+		return
+	}
+	owners := slices.DeleteFunc(slices.Clone(e.owners), func(o *owner) bool { return o.isFenced || o.isLoading })
+	e.rankVolumes(owners, now)
+	if len(e.owners) == 0 {
 		return
 	}
 	e.nextLoadTime = math.MaxInt64
-	owners := slices.DeleteFunc(slices.Clone(e.owners), func(o *owner) bool { return o.isFenced || o.isLoading })
-	e.rankVolumes(owners, now)
 	groups, loads := make([]*group, len(owners)), make([]groupLoad, len(owners))
 	for index, o := range owners {
 		groups[index] = o.group

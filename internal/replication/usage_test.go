@@ -37,3 +37,13 @@ func TestTenantMetricsAreBoundedAndDoNotAllocate(t *testing.T) {
 		t.Errorf("the new tenant wrote %d bytes, expected 512", actual)
 	}
 }
+
+func TestRankingIsEmptyAfterTheLastVolumeHasLeft(t *testing.T) {
+	e := &Engine{}
+	e.usage.busiestVolumes = []*wire.VolumeActivity{{Name: "moved", RequestsPerSecond: 200}}
+	e.usage.slowestVolumes = e.usage.busiestVolumes
+	e.startLoadMeasurement(time.Second)
+	if len(e.usage.busiestVolumes)+len(e.usage.slowestVolumes) > 0 {
+		t.Errorf("busiest=%v slowest=%v, expected none", e.usage.busiestVolumes, e.usage.slowestVolumes)
+	}
+}

@@ -11,3 +11,16 @@
 **Tests.** `TestHistoryOfRunInterruptedAfterFailoverPasses`, `TestFlushIsJudgedByTheModeOfItsTime` and, for the earlier format, `TestHistoryOfFormatVersion1IsChecked`.
 
 Each regression test failed without its fix.
+
+## Snapshots and resizes that the generator never saw
+
+The checker bounds a fork by the operations sent, plus the snapshots that it read and the sizes that it saw. A snapshot that was deleted during the run, or two resizes between two polls, gave a false `loss_report` violation.
+
+| Option | Result |
+|---|---|
+| Drop the bound | A report could then name any fork |
+| Count the administration events | The event log is bounded, so a long run could miss some |
+| Use the record's version | It also counts every change of a follower, so the bound is loose |
+| List `snapshot_and_resize_count` with each volume | Chosen: the generator polls the listing anyway |
+
+The scenario "fork exceeds the writes and the deleted snapshots" fails without the count.

@@ -105,8 +105,10 @@ type Volume struct {
 	IsUpdatePending bool `protobuf:"varint,70,opt,name=is_update_pending,json=isUpdatePending,proto3" json:"is_update_pending,omitempty"`
 	// The corrupt blocks that no replica has repaired yet, in the group's copy that has the most.
 	CorruptBlockCount uint64 `protobuf:"varint,90,opt,name=corrupt_block_count,json=corruptBlockCount,proto3" json:"corrupt_block_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The volume's resizes and its group's snapshots, deleted ones included. Each takes one sequence.
+	SnapshotAndResizeCount uint64 `protobuf:"varint,261,opt,name=snapshot_and_resize_count,json=snapshotAndResizeCount,proto3" json:"snapshot_and_resize_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -450,6 +452,13 @@ func (x *Volume) GetIsUpdatePending() bool {
 func (x *Volume) GetCorruptBlockCount() uint64 {
 	if x != nil {
 		return x.CorruptBlockCount
+	}
+	return 0
+}
+
+func (x *Volume) GetSnapshotAndResizeCount() uint64 {
+	if x != nil {
+		return x.SnapshotAndResizeCount
 	}
 	return 0
 }
@@ -5447,7 +5456,7 @@ var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
 
 const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa3\x0e\n" +
+	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdf\x0e\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uri\x18\x02 \x01(\tR\x03uri\x12\x16\n" +
@@ -5504,7 +5513,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\vattachments\x18( \x03(\v2\x17.epochvol.v1.AttachmentR\vattachments\x122\n" +
 	"\x12attachment_version\x18) \x01(\x04H\x03R\x11attachmentVersion\x88\x01\x01\x12*\n" +
 	"\x11is_update_pending\x18F \x01(\bR\x0fisUpdatePending\x12.\n" +
-	"\x13corrupt_block_count\x18Z \x01(\x04R\x11corruptBlockCountB\x0e\n" +
+	"\x13corrupt_block_count\x18Z \x01(\x04R\x11corruptBlockCount\x12:\n" +
+	"\x19snapshot_and_resize_count\x18\x85\x02 \x01(\x04R\x16snapshotAndResizeCountB\x0e\n" +
 	"\f_lag_secondsB\x1d\n" +
 	"\x1b_estimated_recovery_secondsB\r\n" +
 	"\v_used_bytesB\x15\n" +
