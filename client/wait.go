@@ -139,20 +139,7 @@ func (c *Client) listKnownVolumes(ctx context.Context, names []string) (*epochvo
 	if len(names) == 0 {
 		return &epochvolv1.ListVolumesResponse{}, nil
 	}
-	response, err := c.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: names, OmitsUnknownNames: true})
-	if connect.CodeOf(err) != connect.CodeNotFound {
-		return response, err
-	}
-	// A controller of an earlier release ignores OmitsUnknownNames.
-	if response, err = c.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{}); err != nil {
-		return nil, err
-	}
-	sortedNames := slices.Sorted(slices.Values(names))
-	response.Volumes = slices.DeleteFunc(response.GetVolumes(), func(volume *epochvolv1.Volume) bool {
-		_, isNamed := slices.BinarySearch(sortedNames, volume.GetName())
-		return !isNamed
-	})
-	return response, nil
+	return c.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{Names: names, OmitsUnknownNames: true})
 }
 
 // WaitUntilSnapshotReady waits until a remote follower holds the snapshot name of the volume or

@@ -332,9 +332,11 @@ func TestFullConnectionConfirmsWritesWhileOwnerRefusesConnections(t *testing.T) 
 			Data:       slices.Repeat([]byte{1}, writeBytes),
 			OnComplete: func(request *nbd.Request) { results <- request.Err },
 		})
+		guest.SubmitRequest(&nbd.Request{Command: nbd.CommandFlush, OnComplete: func(*nbd.Request) {}})
 	}
-	nbdtest.WaitUntil(t, "the proxy had both writes",
-		func() bool { return proxy.server.GetPooledBytes() > 2*writeBytes })
+	const overheadBytes = 5 << 10 // The proxy reads a flush only after it has forwarded the write before it.
+	nbdtest.WaitUntil(t, "the proxy had forwarded both writes",
+		func() bool { return proxy.server.GetPooledBytes() == 2*writeBytes+overheadBytes })
 	dialWriter(t, owner.getURI())
 	owner.refusesConnections.Store(true)
 	owner.openGate()

@@ -124,6 +124,25 @@ func TestReservationOfIdleProxyExpires(t *testing.T) {
 	nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, results))
 }
 
+func TestNewReaderWaitsForTheReservationOfAProxy(t *testing.T) {
+	t.Parallel()
+	const reservationDuration = 2 * time.Second
+	f := startFixture(t, nbd.ServerOptions{})
+	readOnce := func() {
+		reader := f.dialExport(t, "disk", nbd.DialOptions{})
+		nbdtest.RequireSuccess(t, reader.ReadData(t.Context(), make([]byte, 1), 0))
+	}
+	proxy, _ := f.dialProxy(t, "disk")
+	readOnce()
+	startTime := time.Now()
+	confirmWrites(t, proxy, 1)
+	nbdtest.ReceiveValue(t, proxy.GetProbeChannel())
+	readOnce()
+	if actual := time.Since(startTime); actual < reservationDuration {
+		t.Errorf("a reader invalidated the second probe after %s, expected at least %s", actual, reservationDuration)
+	}
+}
+
 // The new writers hold the volume's memory while they wait for the proxy's reservation.
 func TestReservationOfProxyThatWaitsForMemoryExpires(t *testing.T) {
 	const writerCount = 3

@@ -22,7 +22,7 @@ On real processes the block changed in 0 of 4 rounds, in both modes.
 A write could still be in the closed client's socket, wait for a sequence, or be in another shared attachment's queue. Two rules of the NBD server cover those.
 
 1. **A client's first read counts like its first write** in [the write order](closed-client-overwrites-successor.md). A proxy flags it, which is version 3 of the forwarding option.
-   A prototype let readers ignore the reservation of a write's last probe. New readers could then use up all probes, and disconnect a healthy writer.
+   A prototype let readers ignore the reservation of a write's last probe. By reasoning, new readers could then use up all probes, and disconnect a healthy writer.
 2. **A read waits for the overlapping writes that the export held at its client's first request.** The first rule misses a write that is submitted and has no sequence,
    and the owner's rule misses a reader behind a proxy's old connection. The server finds those writes in the lists of its slow-request log, so a write costs nothing more.
    This replaced a list in the proxy, which made two allocations for each write.
@@ -30,4 +30,4 @@ A write could still be in the closed client's socket, wait for a sequence, or be
 Each new reader would cost each earlier TCP writer a probe of about 50 ms. For a client in the server's network namespace, `sock_diag` now replaces the probe.
 
 **Tests.** `TestClosedClientsQueuedWriteDoesNotFollowSuccessorsRead`, `TestClosedRemoteClientsUnreadWriteDoesNotFollowSuccessorsRead`,
-`TestSuccessorsReadWaitsForAWriteThatTheExportHolds` and `TestNewReadersDoNotDisconnectARemoteWriter`.
+`TestSuccessorsReadWaitsForAWriteThatTheExportHolds` and `TestNewReaderWaitsForTheReservationOfAProxy`.

@@ -3428,7 +3428,7 @@
 - name: first-read-ignores-reservation
   rule: A new reader does not invalidate a write's last probe
   package: ./internal/nbd
-  test: TestNewReadersDoNotDisconnectARemoteWriter
+  test: TestNewReaderWaitsForTheReservationOfAProxy
   edits:
     - file: internal/nbd/server_write_order.go
       old: "number < request.clientNumber {"
@@ -3484,7 +3484,7 @@
 - name: device-drops-skipped-request
   rule: A device resends the requests that the owner has skipped
   package: ./internal/attach
-  test: TestFullConnectionConfirmsWritesWhileOwnerRefusesConnections
+  test: TestSkippedWriteIsChargedOnce
   edits:
     - file: client/device.go
       old: "d.window.firstUnsent = r.element"
