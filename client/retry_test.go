@@ -240,10 +240,11 @@ func TestLongCallStopsAtRetryTimeout(t *testing.T) {
 
 func TestWaitUntilMovedOmitsDeletedVolume(t *testing.T) {
 	c := newMockAdminClient(t, time.Minute, newMockAdminHandler(func(_ context.Context, request any) (connect.AnyResponse, error) {
-		if slices.Contains(request.(*epochvolv1.ListVolumesRequest).GetNames(), "deleted") {
+		listing := request.(*epochvolv1.ListVolumesRequest)
+		if slices.Contains(listing.GetNames(), "deleted") && !listing.GetOmitsUnknownNames() {
 			return nil, connect.NewError(connect.CodeNotFound, errors.New("no such volume"))
 		}
-		return connect.NewResponse(&epochvolv1.ListVolumesResponse{Volumes: []*epochvolv1.Volume{{Name: "moved", IsServing: true}, {Name: "unrelated"}}}), nil
+		return connect.NewResponse(&epochvolv1.ListVolumesResponse{Volumes: []*epochvolv1.Volume{{Name: "moved", IsServing: true}}}), nil
 	}))
 	names := []string{"deleted", "moved"}
 	if volumes, err := c.WaitUntilMoved(t.Context(), names, nil); err != nil || len(volumes) != 1 || volumes[0].GetName() != "moved" {

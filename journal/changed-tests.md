@@ -304,7 +304,7 @@ Its drain waits for `node drain --force`, by design. The simulation's operator d
 - `TestLimitedWriteOfClosedClientHoldsNoMemory` waited 20 s for the memory to be taken. It now checks the memory while the limit delays each of two writes.
   `TestFailedReplyKeepsUnreadWrites` likewise waits until the proxy has read the `DISC`, instead of 20 s.
 - `TestClosedClientsWriteDoesNotFollowLaterConnectionsWrite` read the memory once, which could precede the release of the successor's own write. It now waits until no byte is held.
-- Three tests of owners and proxies without the forwarding option are deleted with that support.
+- Three tests of owners and proxies without the forwarding option are deleted with that support. The mock controllers, including that of `TestWaitUntilMovedOmitsDeletedVolume`, now obey `omits_unknown_names`.
 
 ## The chosen standby region
 
