@@ -1,0 +1,131 @@
+# Journal
+
+Each entry records one design decision: the problem, every option with its numbers, and the wrong guesses.
+An entry describes the code of its time. The [manual](../README.md#documentation) describes the present product.
+
+[bugs/](bugs) has one entry for each bug, named after its symptom.
+
+## Replication and the loss window
+
+- [Fencing](fencing.md)
+- [Holding the loss window](admission.md)
+- [One admission rule](flow.md)
+- [Latency under packet loss, beside bulk load and through a silent standby](link-states.md)
+- [A budget from the sustained load](load-budget.md)
+- [A budget from the peak rate](peak-budget.md)
+- [The loss window on real TCP](loss-window-on-real-tcp.md)
+- [One limit for a node's backlog](node-backlog-limit.md)
+- [The loss window on slow, overloaded links](slow-links.md)
+- [Stalled stripes and the loss window](stalled-stripes.md)
+- [Striped sessions between nodes](transport.md)
+- [Compression between regions](compression.md)
+- [Bounding the recovery time](relay.md)
+- [A synchronous flush waits for a whole remote copy](remote-prefix.md)
+- [A second remote copy](remote-copies.md)
+- [Resent writes](resent-writes.md)
+
+## Failover and placement
+
+- [The last volume after a region's loss](recovery-time.md)
+- [Failover reports without the old owner](failover-reports.md)
+- [An owner that is restored after its region's crash](restored-owner.md)
+- [The mirror: its tail in memory or on disk, and its cost](mirror.md)
+- [The mirror's full copy](full-mirror.md)
+- [Promoting the mirror](mirror-promotion.md)
+- [Planned work as handovers to the mirror](handover.md)
+- [Reusing a disk that returns](disk-reuse.md)
+- [Placement, rebalancing and the pace of moves](placement.md)
+- [Failure domains, and how far a node's copies spread](failure-domains.md)
+- [Slow nodes](slow-nodes.md)
+- [Successive failures and overload](successive-failures.md)
+- [Copies on full nodes, unreachable successors and busy peers](lost-copies.md)
+
+## Store and space
+
+- [The store's index, log and garbage collection](store.md)
+- [The store at its real size: only a log, or a journal with home locations](store-design.md)
+- [The index: a B+tree of our own against Pebble](index.md)
+- [The index as a buffered tree](buffered-tree.md)
+- [Cheaper lookups, and the gaps in overlapped collection](index-lookups.md)
+- [Work that still grew with the index](index-sized-work.md)
+- [Garbage collection and checkpoints](garbage-collection.md)
+- [Overlapped collection, and the last costs that grew with the index](overlapped-collection.md)
+- [Descriptors and the number of segments](segment-descriptors.md)
+- [A failed read is not corruption](read-errors.md)
+- [Scrubs and verifications of large stores](scrub-and-verification.md)
+- [Who gets the space of a filling node](capacity.md)
+- [Whose writes a filling node refuses](growth-order.md)
+
+## Control plane and operations
+
+- [One event loop, and a controller that calls the nodes](control-plane.md)
+- [The embedded quorum member](quorum.md)
+- [Rebuilding the quorum, and what the operational tests found](operations.md)
+- [Deletions and the order of administrative commands](deletion.md)
+- [Events and incidents](events.md)
+- [Quotas and online updates](tenants.md)
+- [Fair shares](fair-shares.md)
+- [The monitor role and the metrics reference](monitor-role.md)
+- [A dialer checks its server's name](server-names.md)
+- [A status page that outlives its controller](status-page.md)
+- [Advice in messages, and a manual that is tested](advice.md)
+- [Upgrading from d70e919](upgrade.md)
+- [Mixed operation only with the previous release](mixed-operation.md)
+
+## Clients and hosts
+
+- [The NBD server's socket I/O and backpressure](nbd-server.md)
+- [Memory for clients, and volume limits](client-memory.md)
+- [Exclusive attachments](exclusive-attachments.md)
+- [One process for a host's attachments](host-attachments.md)
+- [Changed blocks between snapshots](changed-blocks.md)
+
+## Speed
+
+- [Where the write path's time goes](throughput.md)
+- [One run-to-completion loop, and commits from it](event-loop.md)
+- [The engine's cost for each block, and its long steps](engine-steps.md)
+- [Where a commit's 3.5 ms went](wakeups.md)
+- [The commit tail](commit-tail.md)
+- [What remains of the commit tail](commit-submission.md)
+- [Goroutines for each connection, or one poller](socket-io.md)
+- [Buffer and object pools](buffer-pools.md)
+- [The cost of an idle cluster](idle.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [Runs up to the release d70e919](measurements.md)
+- [Protected throughput at 39b7786](protected-throughput.md)
+- [The cost of a second local copy](local-copies-cost.md)
+- [Measuring the store at its real size](real-size.md)
+- [The fleet on separate machines](fleet.md)
+- [The fleet under the real-size condition](fleet-real-size.md)
+- [Saturated machines, and the owners after a failback](saturated-machines.md)
+- [Node failures on separate machines](node-failures-on-separate-machines.md)
+- [Node faults, measured at the client](node-faults-at-the-client.md)
+- [Node faults again: stalls, a delayed mirror, and power loss](node-fault-stalls.md)
+- [PostgreSQL through a region loss](postgresql.md)
+
+## Tests
+
+- [The seeded simulation](simulation.md)
+- [The history checker](checker.md)
+- [End-to-end tests: what they found](end-to-end.md)
+- [Pacing the load generator](load-generator.md)
+- [Emulating the WAN and the clocks on one machine](wan-emulation.md)
+- [Mutations](mutations.md)
+- [Parallelism of the test suite](test-parallelism.md)
+- [Review of the tests that changed after d70e919](changed-tests.md)
+
+## Reviews
+
+- [Leads that nobody has confirmed](open-leads.md)
+- [The independent check](independent-check.md)
+- [Review of the first version](review.md)
+- [Second review: a first run, the store, and the manual](style-review.md)
+- [Review of the buffered tree, the migration and the reuse of slots](buffered-tree-review.md)
+- [Review of the full mirror's parts in combination](full-mirror-review.md)
+- [Review of tenants, attachments and events](tenants-and-attachments-review.md)
+- [Caveats: which were defects](caveats.md)
+- [Two seeds, two suspicions and a test that depended on load](late-suspicions.md)
