@@ -43,7 +43,7 @@ func isStandbyPending(volume *epochvolv1.Volume) bool {
 	if region == volume.GetRegion() {
 		region = volume.GetHomeRegion()
 	}
-	isComplete := volume.GetProtection() == "protected" && volume.GetBackfill() == nil
+	isComplete := volume.GetProtection() == "protected" && volume.GetIsStandbyComplete()
 	return region != "" && (region != volume.GetStandbyRegion() || !isComplete)
 }
 

@@ -104,6 +104,8 @@ func (c *Coordinator) describeVolume(g *group, volume *wire.VolumeRecord, now ti
 		BackfilledBytes: status.GetBackfill().GetTotalTransferredBytes(), Backfill: addBackfill(nil, status.GetBackfill()),
 	}
 	described.ChosenStandbyRegion = record.ChosenStandbyRegion
+	described.IsStandbyComplete = status.GetIsStandbyComplete() &&
+		status.StandbyNumber == record.FindCountedFollower(wire.Role_ROLE_STANDBY).GetNumber()
 	described.IsMirrorSynchronized = described.MirrorNode != "" && status.GetIsMirrorSynchronized()
 	described.LocalCopies, described.IsMirrorComplete = record.CountLocalCopies(), c.isMirrorComplete(g, status, now)
 	described.RemoteCopies, described.IsWitnessComplete = record.CountRemoteCopies(), c.hasCompleteWitness(record, status)

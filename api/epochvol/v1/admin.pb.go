@@ -49,6 +49,8 @@ type Volume struct {
 	// The region to which the standby returns after a substitution. While the volume is served from
 	// that region, the standby belongs in home_region. Empty: the standby may be in any region.
 	ChosenStandbyRegion string `protobuf:"bytes,260,opt,name=chosen_standby_region,json=chosenStandbyRegion,proto3" json:"chosen_standby_region,omitempty"`
+	// The owner reports that standby_node holds a full copy.
+	IsStandbyComplete bool `protobuf:"varint,269,opt,name=is_standby_complete,json=isStandbyComplete,proto3" json:"is_standby_complete,omitempty"`
 	// Empty unless the volume was created in a consistency group.
 	Group                string `protobuf:"bytes,13,opt,name=group,proto3" json:"group,omitempty"`
 	Tenant               string `protobuf:"bytes,14,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -230,6 +232,13 @@ func (x *Volume) GetChosenStandbyRegion() string {
 		return x.ChosenStandbyRegion
 	}
 	return ""
+}
+
+func (x *Volume) GetIsStandbyComplete() bool {
+	if x != nil {
+		return x.IsStandbyComplete
+	}
+	return false
 }
 
 func (x *Volume) GetGroup() string {
@@ -5456,7 +5465,7 @@ var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
 
 const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdf\x0e\n" +
+	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x90\x0f\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uri\x18\x02 \x01(\tR\x03uri\x12\x16\n" +
@@ -5478,7 +5487,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"lagSeconds\x88\x01\x01\x12\x1f\n" +
 	"\vhome_region\x18\f \x01(\tR\n" +
 	"homeRegion\x123\n" +
-	"\x15chosen_standby_region\x18\x84\x02 \x01(\tR\x13chosenStandbyRegion\x12\x14\n" +
+	"\x15chosen_standby_region\x18\x84\x02 \x01(\tR\x13chosenStandbyRegion\x12/\n" +
+	"\x13is_standby_complete\x18\x8d\x02 \x01(\bR\x11isStandbyComplete\x12\x14\n" +
 	"\x05group\x18\r \x01(\tR\x05group\x12\x16\n" +
 	"\x06tenant\x18\x0e \x01(\tR\x06tenant\x12!\n" +
 	"\fstandby_node\x18\x0f \x01(\tR\vstandbyNode\x12!\n" +
