@@ -320,3 +320,7 @@ An edit that renames a voter is now refused. `TestConfigurationThatRenamesTwoVot
 
 `TestIncrementalBackupOfPostgres` required the proxy to send at least the changed bytes. A changed block of zeros is now a hole chunk, so the lower bound is the data that the increment stores.
 Its upper bound and its comparison of the images are unchanged. Two tests of `attach` that use the empty export name now listen on a socket called `db`, since no other address accepts that name.
+
+## Mirrors after a burst
+
+`TestMirrorKeepsItsCopyThroughABurstAboveItsDiskRate` was expected to fail, and required a complete copy from a disk that stores nothing, which bounded memory rules out. The tests in `mirror_burst_test.go` and `TestMirrorTakesOverAfterItsOwnerIsKilledInABurst` replace it. The mutation `sealed-mirror-drops-tail` follows its rule to `canDropMirrorBacklog`.

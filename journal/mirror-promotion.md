@@ -69,7 +69,7 @@ A seal cannot be undone, so a silent owner is replaced only if all of these hold
 - Every remote follower still hears the mirror, which keeps its sessions to them open. The loss of a whole region therefore promotes no mirror.
 - The mirror says that it is synchronized, and it or another node of the region has a copy.
 
-While a returned node catches up, the mirror holds only the tail. The returned node's copy is then promoted, if it lacks at most 131,072 writes (`coordinator/local_copies.go`). It first fetches them from the remote followers and the mirror, which adds to the outage. The same applies to a mirror whose copy has a hole.
+While a returned node catches up, the mirror holds only the tail. The returned node's copy is then promoted (`coordinator/local_copies.go`). It first fetches what it lacks from the remote followers and the mirror, which adds to the outage. The same applies to a mirror whose copy has a hole.
 
 A planned change keeps a synchronized mirror. Writes wait for the mirror's replacement as they do for the mirror, and after a handover the old owner is synchronized from the start of the epoch.
 

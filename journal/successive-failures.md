@@ -15,7 +15,7 @@ In the last two the group had no synchronized mirror, so it would have waited fo
 
 **The design's swap, which clears `synchronized`, is replaced.** Two options were rejected on paper. A joint state in the record needs another transaction and another field. Waiting only for a learner that was reported ready needs a rule for when the owner may stop. Always waiting deletes a field. Its price is that a failed learner makes writes wait for another region until the record retires it, as a failed mirror does. A successor that the controller reaches and the owner does not is never retired, so that wait lasts as long as the partition.
 
-**The fetch is bounded in sequences,** because a seal reports no bytes. The limit of 131,072 is 512 MiB of 4 KiB writes, and was not tuned. The missing writes cross the WAN. With large writes the fetch can reach its timeout of 30 s, and the standby is then promoted as before.
+**The fetch was first bounded at 131,072 sequences,** because a seal reports no bytes. It now [precedes the seals](bugs/mirrors-after-a-burst.md), and needs no bound.
 
 Reading the code found two ways in which a move gave up a complete copy. A leaving mirror that had not yet answered a new owner was taken to be incomplete, and rebalancing chose a destination without room for the copy. Both now wait.
 

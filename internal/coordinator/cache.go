@@ -130,6 +130,8 @@ type group struct {
 	blockedReason string
 	// promotionRetryTime delays only the promotion of the mirror, and no other recovery.
 	promotionRetryTime time.Duration
+	// unfinishedFetchTime is when a local copy's fetch was last left unfinished, or 0.
+	unfinishedFetchTime time.Duration
 	// completedCandidate is the store that a recovery of this epoch has completed and that waits for its region, or nil.
 	completedCandidate *wire.Member
 	spaceRefusals      spaceRefusals
@@ -421,7 +423,7 @@ func (c *Coordinator) applyGroup(name string, event quorum.Event) error {
 		}
 		g.floor, g.status, g.standbyFailTime, g.mirrorFailTime = 0, nil, 0, 0
 		g.blockedReason, g.completedCandidate, g.detection = "", nil, nil
-		g.spaceRefusals = nil
+		g.spaceRefusals, g.unfinishedFetchTime = nil, 0
 	}
 	if !slices.EqualFunc(record.Volumes, g.record.GetVolumes(), func(a, b *wire.VolumeRecord) bool { return proto.Equal(a, b) }) {
 		g.volumesVersion = record.Version

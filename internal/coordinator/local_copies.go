@@ -13,9 +13,6 @@ import (
 // and is promoted. So does a counted mirror with a hole, which a restart or a slow disk leaves.
 // The synchronized mirror's tail still proves that nothing is lost.
 
-// maxMissingSequenceCount bounds that fetch: 512 MiB of 4 KiB writes, if none overwrites another.
-const maxMissingSequenceCount = 1 << 17
-
 // listLocalCopies returns the followers that might replace a silent owner, in the order of preference.
 func (c *Coordinator) listLocalCopies(record *wire.GroupRecord, now time.Duration) (copies []*wire.Follower) {
 	counted := record.FindCountedFollower(wire.Role_ROLE_MIRROR)
@@ -32,18 +29,12 @@ func (c *Coordinator) listLocalCopies(record *wire.GroupRecord, now time.Duratio
 	return copies
 }
 
-// canTakeOver reports whether localCopy, which replica describes, needs at most a short fetch to reach fork.
-func canTakeOver(localCopy *wire.Follower, replica *wire.SealResult, fork uint64) bool {
+// canTakeOver reports whether localCopy, which replica describes, is complete or is worth a fetch.
+// A counted mirror in its first copy would fetch the whole group from another region.
+func canTakeOver(localCopy *wire.Follower, replica *wire.SealResult) bool {
 	isCounted := localCopy.State == wire.FollowerState_FOLLOWER_STATE_COUNTED
 	isFirstCopy := isCounted && wire.GetChainEnd(replica.Ranges) == 0
-	if replica.IsMirrorComplete || isFirstCopy {
-		return replica.IsMirrorComplete
-	}
-	var heldCount uint64
-	for _, held := range replica.Ranges {
-		heldCount += held.End - held.Start
-	}
-	return fork <= heldCount+maxMissingSequenceCount
+	return replica.IsMirrorComplete || !isFirstCopy
 }
 
 // copySearch finds the local copy to promote, from what the replicas would answer to a seal.
@@ -55,13 +46,21 @@ type copySearch struct {
 	results map[string]*wire.SealResult
 }
 
+// getResults returns the answers of the first copy and of the counted mirror. Each may be nil.
+func (s *copySearch) getResults() (replica, mirror *wire.SealResult) {
+	counted := s.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+	return s.results[s.copies[0].Member.Node], s.results[counted.Member.Node]
+}
+
 func (s *copySearch) isFirstCopyPromotable() bool {
-	mirror := s.results[s.record.FindCountedFollower(wire.Role_ROLE_MIRROR).Member.Node]
-	replica, tail := s.results[s.copies[0].Member.Node], mirror.GetRanges()
-	if len(tail) == 0 || len(replica.GetRanges()) == 0 || !mirror.IsMirrorSynchronized {
-		return false
-	}
-	return canTakeOver(s.copies[0], replica, tail[len(tail)-1].End)
+	replica, mirror := s.getResults()
+	return len(replica.GetRanges()) > 0 && mirror.GetIsMirrorSynchronized() && canTakeOver(s.copies[0], replica)
+}
+
+// lacksConfirmedWrites reports whether the first copy needs more than the counted mirror's tail.
+func (s *copySearch) lacksConfirmedWrites() bool {
+	replica, mirror := s.getResults()
+	return wire.GetChainEnd(replica.Ranges) < max(replica.Horizon, mirror.Horizon)
 }
 
 // runCopySearches rejects the first copy of each search until that is promotable or none remains.

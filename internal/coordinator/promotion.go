@@ -86,10 +86,14 @@ func (c *Coordinator) findPromotableMirror(r *recovery) *sealedReplica {
 	if !r.choice.isLossless || needsComparison || c.findCopyHolder(r.localCopy, c.getTime()) == nil {
 		return nil
 	}
-	if mirror := r.findMirror(); mirror != nil && canTakeOver(r.localCopy, mirror.SealResult, r.choice.fork) {
-		return mirror
+	mirror := r.findMirror()
+	if mirror == nil || !canTakeOver(r.localCopy, mirror.SealResult) {
+		return nil
 	}
-	return nil
+	if !mirror.IsMirrorComplete && r.group.hasUnfinishedLocalFetch(c.getTime()) {
+		return nil
+	}
+	return mirror
 }
 
 func (r *recovery) findMirror() *sealedReplica {

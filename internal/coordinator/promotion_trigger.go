@@ -152,15 +152,28 @@ func (c *Coordinator) promoteMirrors(task *eventloop.Task, groups []*group) {
 	}
 	c.runCopySearches(task, searches)
 	now := c.getTime()
-	var recoveries []*recovery
+	var ready, behind []*recovery
 	for index, g := range groups {
 		g.isBusy = false
 		g.promotionRetryTime = now + retryInterval
 		if search := searches[index]; g.record == search.record && len(search.copies) > 0 {
 			r := c.newRecovery(g, causeSilentOwner)
 			r.report.Reason, r.localCopy = string(causeNodeLoss), search.copies[0]
-			recoveries = append(recoveries, r)
+			if search.lacksConfirmedWrites() && c.hasFormatVersion(prefetchFormatVersion) {
+				behind = append(behind, r)
+			} else {
+				ready = append(ready, r)
+			}
 		}
+	}
+	c.startPrefetches(behind)
+	c.promoteLocalCopies(task, ready)
+}
+
+// promoteLocalCopies runs recoveries, whose local copies need no prefetch.
+func (c *Coordinator) promoteLocalCopies(task *eventloop.Task, recoveries []*recovery) {
+	for _, r := range recoveries {
+		r.group.unfinishedFetchTime = 0
 	}
 	c.recoverGroups(task, recoveries)
 	for _, r := range recoveries {

@@ -71,6 +71,7 @@ func (e *Engine) startCommit(now time.Duration) {
 	e.addPositionsToCommit()
 	c.follower.recordCommitStart(len(c.owners) > 0, now)
 	owners, receivers, callbacks := c.owners, c.receivers, c.callbacks
+	mirrorBytes := c.mirrorBytes
 	c.resetForStart(now)
 	for _, o := range owners {
 		o.isAwaitingCommit, o.committing = false, o.appended
@@ -89,6 +90,7 @@ func (e *Engine) startCommit(now time.Duration) {
 		}
 		c.isRunning, c.durablePosition = false, e.getReportedPosition(position)
 		c.endTime = e.getTime()
+		e.mirrors.noteCommit(mirrorBytes, c.endTime-now)
 		e.metrics.CommitDurations.addDuration(c.endTime - now)
 		for _, o := range owners {
 			o.finishCommit()

@@ -10,8 +10,8 @@ import (
 )
 
 // A mirror's full copy is an ordinary replica in its store, which takes its records from the tail.
-// While the store is slow, the tail keeps them. If memory is short too, the tail drops the confirmed
-// ones: the copy then keeps its prefix, and later begins a new range and backfills the hole.
+// While the store is slow, the tail keeps them. If memory is short too, the largest tail drops its
+// confirmed ones: its copy then keeps its prefix, later begins a new range, and backfills the hole.
 //
 // A crash keeps a prefix of the store's mutations. So a horizon or a closed hole is never durable
 // without the records that justify it, provided that those were appended first.
@@ -23,12 +23,20 @@ const (
 	mirrorResumeDelay = 2 * time.Second
 	// A copy with maxMirrorRangeCount ranges is cut to the first before it begins another.
 	maxMirrorRangeCount = 64
+	// The mirrors' part of a commit grows to store all tails in backlogCommitCount commits, up to
+	// maxBacklogCommitBytes. It at most doubles, and only after a commit within
+	// maxBacklogCommitTime, since one large commit would make a slow disk appear hung.
+	backlogCommitCount    = 8
+	maxBacklogCommitBytes = 16 << 20
+	maxBacklogCommitTime  = diskStallTimeout / 16
 )
 
 // mirrorState is what the mirrors of a node share.
 type mirrorState struct {
 	// tailBytes is the weight of all tails.
 	tailBytes uint64
+	// growthLimitBytes is what the last commit permits as the mirrors' part of the next.
+	growthLimitBytes int
 	// waiting are the groups whose tail may have records for the store.
 	waiting                     fairqueue.Queue[*group]
 	isAwaitingSpace, isTimerSet bool
@@ -97,16 +105,38 @@ func (g *group) trimMirrorTail() {
 	e, m := g.engine, g.mirror
 	g.raiseHorizon(m.horizon)
 	newStart := m.horizon
-	if g.holdsMirrorCopy() && m.start <= g.end && g.end < min(m.horizon, m.getEnd()) {
-		if e.mirrors.tailBytes < e.options.MaxRetainedBytes/2 {
-			newStart = g.end
-		} else {
-			g.mirrorCopy.resumeTime = e.getTime() + mirrorResumeDelay
-			e.metrics.MirrorFallbackCount++
-			g.scheduleConfirmation()
-		}
+	if g.hasMirrorBacklog() {
+		newStart = g.end
 	}
 	m.dropThrough(newStart)
+	for e.mirrors.tailBytes >= e.options.MaxRetainedBytes/2 && g.canDropMirrorBacklog() {
+		largest := g
+		for _, other := range e.mirrors.active {
+			if other.canDropMirrorBacklog() && other.mirror.weight > largest.mirror.weight {
+				largest = other
+			}
+		}
+		largest.dropMirrorBacklog()
+	}
+}
+
+// hasMirrorBacklog reports whether the tail keeps confirmed records only because the copy lacks them.
+func (g *group) hasMirrorBacklog() bool {
+	m := g.mirror
+	return g.holdsMirrorCopy() && m.start <= g.end && g.end < min(m.horizon, m.getEnd())
+}
+
+func (g *group) canDropMirrorBacklog() bool {
+	return g.hasMirrorBacklog() && !g.isSealed() && g.mirror.weight > g.engine.getGuaranteedLogBytes()
+}
+
+// dropMirrorBacklog frees the tail's confirmed records, which leaves a hole in the copy.
+func (g *group) dropMirrorBacklog() {
+	e := g.engine
+	g.mirrorCopy.resumeTime = e.getTime() + mirrorResumeDelay
+	e.metrics.MirrorFallbackCount++
+	g.scheduleConfirmation()
+	g.mirror.dropThrough(g.mirror.horizon)
 }
 
 func (g *group) canExtendMirrorCopy() bool {
@@ -116,10 +146,20 @@ func (g *group) canExtendMirrorCopy() bool {
 
 // getMaxMirrorCommitBytes bounds the mirrors' part of a commit, for which the node's writers wait.
 func (e *Engine) getMaxMirrorCommitBytes() int {
+	limitBytes := maxCommitBytes
 	if e.hasWriters() {
-		return maxSharedCommitBytes
+		limitBytes = maxSharedCommitBytes
 	}
-	return maxCommitBytes
+	s := &e.mirrors
+	return max(limitBytes, min(int(s.tailBytes/backlogCommitCount), s.growthLimitBytes))
+}
+
+// noteCommit follows a commit that has stored mirrorBytes of the tails in duration.
+func (s *mirrorState) noteCommit(mirrorBytes int, duration time.Duration) {
+	s.growthLimitBytes = 0
+	if duration < maxBacklogCommitTime {
+		s.growthLimitBytes = min(2*mirrorBytes, maxBacklogCommitBytes)
+	}
 }
 
 // storeMirrorRecords appends records of the waiting groups, as far as the next commit has room.

@@ -36,10 +36,14 @@ type testMirror struct {
 	loop   stoppedLoop
 	disk   *vfs.Memory
 	record *wire.GroupRecord
+
+	capacityBytes uint64
 }
 
-func startTestMirror(t *testing.T) *testMirror {
-	m := &testMirror{t: t, disk: vfs.NewMemory(), record: &wire.GroupRecord{
+func startTestMirror(t *testing.T) *testMirror { return startTestMirrorWithCapacity(t, 64<<20) }
+
+func startTestMirrorWithCapacity(t *testing.T, capacityBytes uint64) *testMirror {
+	m := &testMirror{t: t, capacityBytes: capacityBytes, disk: vfs.NewMemory(), record: &wire.GroupRecord{
 		Id: uint64(testMirrorGroup), Epoch: 1, History: []*wire.EpochEntry{{Epoch: 1}},
 		Owner: &wire.Member{Node: "owner"}, Volumes: []*wire.VolumeRecord{{Id: 1}}, LastVolumeId: 1,
 		Followers: []*wire.Follower{{
@@ -61,7 +65,7 @@ func (m *testMirror) requireSuccess(err error) {
 func (m *testMirror) restartAfterPowerLoss() {
 	m.disk = m.disk.CloneAfterCrash(0, 0)
 	opened, err := store.OpenStore(store.Options{
-		Filesystem: m.disk, Directory: "/store", CapacityBytes: 64 << 20, SegmentBytes: 256 << 10,
+		Filesystem: m.disk, Directory: "/store", CapacityBytes: m.capacityBytes, SegmentBytes: 256 << 10,
 	})
 	m.requireSuccess(err)
 	engine, err := NewEngine(Options{

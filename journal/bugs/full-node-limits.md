@@ -23,18 +23,4 @@ caught up within 60 s without the change, and did not with it. A full witness ne
 the newest range backwards, as a recovery does. That was not built.
 
 ## A write burst leaves mirrors without a full copy
-`TestMirrorKeepsItsCopyThroughABurstAboveItsDiskRate`. The attempt kept every record that the copy lacks. The tail reached its limit and the mirror stopped at
-sequence 3,057 of 8,192 in `TestMirrorWithHungDiskKeepsItsPrefixAndBoundsItsMemory`. It then lacks the newest writes too, and every reply waits for another region.
-
-If writes outrun a mirror's disk, bounded memory leaves two choices: drop confirmed records, or hold the writers to that disk's rate.
-With the second, a hung mirror stops volumes whose owner is healthy. The dropped records are on the owner and in another region.
-
-A second attempt held the writers only while the mirror's disk made progress. The mirror reported a backlog in its replies, and the owner then gave no sequence for 100 ms.
-One volume wrote for 4 s on a shared machine:
-
-| Mirror's disk | Copy stayed complete, without / with it | MiB/s without | MiB/s with it |
-|---|---|---|---|
-| 100 IOPS | 0 / 2 of 3 runs | 9, 136, 221 | 57, 64, 65 |
-| 20 IOPS | 0 / 0 of 2 runs | 75, 160 | 14, 43 |
-
-So clients of a healthy owner waited for the mirror's disk, and the mirror still became incomplete or was retired as slow in three of five runs. It was not kept.
+This has [its own entry](mirrors-after-a-burst.md).

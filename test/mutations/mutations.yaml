@@ -251,11 +251,18 @@
 - name: sealed-mirror-drops-tail
   rule: A sealed mirror does not drop records for memory
   package: ./internal/replication
-  test: TestSealedMirrorShortOfMemoryKeepsItsTail
+  test: TestSealedMirrorKeepsTheLargestBacklog
   edits:
-    - file: internal/replication/idle.go
-      old: "g.mirror != nil && !g.isSealed() {"
-      new: "g.mirror != nil {"
+    - file: internal/replication/mirror_copy.go
+      old: "g.hasMirrorBacklog() && !g.isSealed()"
+      new: "g.hasMirrorBacklog()"
+- name: prefetch-keeps-tail
+  rule: A takeover that waits for its fetch still sends the unconfirmed writes to another region
+  test: TestUnconfirmedWriteLeavesTheRegionWhileTheMirrorFetches
+  edits:
+    - file: internal/coordinator/prefetch.go
+      old: "c.sendSeals(task, exposed)"
+      new: "_ = exposed"
 - name: seal-claims-unstored-tail
   rule: A seal reports a stored tail only if all of it fitted in the store
   package: ./internal/replication
@@ -2452,6 +2459,36 @@
     - file: internal/replication/stream.go
       old: "(!s.isMirror() || s.follower.HoldsCopy)"
       new: "!s.isMirror()"
+- name: takeover-seals-before-fetch
+  rule: A local copy fetches its confirmed writes before the takeover seals anything
+  test: TestStarvedOwnerResumesWhileItsMirrorFetches
+  edits:
+    - file: internal/coordinator/promotion_trigger.go
+      old: "if search.lacksConfirmedWrites() &&"
+      new: "if false &&"
+- name: unfinished-copy-promoted
+  rule: The standby takes over if the local copy's fetch exceeds node_timeout
+  test: TestStandbyTakesOverIfTheMirrorsFetchExceedsTheNodeTimeout
+  edits:
+    - file: internal/coordinator/promotion.go
+      old: "r.group.hasUnfinishedLocalFetch(c.getTime())"
+      new: "false"
+- name: any-mirror-backlog-dropped
+  rule: A node that is short of memory drops the largest backlog of its mirrors
+  package: ./internal/replication
+  test: TestMirrorShortOfMemoryDropsOnlyTheLargestBacklog
+  edits:
+    - file: internal/replication/mirror_copy.go
+      old: "largest.dropMirrorBacklog()"
+      new: "g.dropMirrorBacklog()"
+- name: mirror-commit-share-fixed
+  rule: The mirrors' part of a commit grows with their tails
+  package: ./internal/replication
+  test: TestMirrorKeepsItsCopyThroughABurstThatItsDiskCanStore
+  edits:
+    - file: internal/replication/mirror_copy.go
+      old: "duration < maxBacklogCommitTime"
+      new: "false"
 - name: mirror-with-hole-not-promoted
   rule: A counted mirror with a small hole fetches it and is promoted
   test: TestMirrorWithSmallHoleIsPromoted

@@ -31,6 +31,7 @@ type settings struct {
 	hasMirror           bool
 	timeouts            config.Timeouts
 	backfillRate        uint64
+	maxRetainedBytes    uint64
 	scrubRate           uint64
 	capacityBytes       uint64
 	checkpointBytes     uint64

@@ -18,11 +18,17 @@ const (
 	// and then up to maxFetchReplyDelay for any.
 	fetchReplyDelay    = 250 * time.Millisecond
 	maxFetchReplyDelay = 10 * time.Second
+	// A prefetch answers sooner, since its groups can have no other recovery meanwhile.
+	maxPrefetchReplyDelay = 750 * time.Millisecond
+	// A prefetch ends prefetchLifetime after its last request, so that it does not compete with the
+	// paced backfill of an owner that has resumed.
+	prefetchLifetime = 5 * time.Second
 )
 
-// groupFetch is the state of a replica's fetches, for a recovery and for the relay.
+// groupFetch is the state of a replica's fetches: for a recovery, before one, and for the relay.
 type groupFetch struct {
-	recoveryJob, relayJob *fetchJob
+	recoveryJob, prefetchJob, relayJob *fetchJob
+	prefetchExpiry                     time.Duration
 	// isRunning means that one of them is changing the replica.
 	isRunning bool
 	// isStopping means that it ends before its next request.
@@ -46,7 +52,11 @@ func (m *Manager) FetchGroups(task *eventloop.Task, request *wire.FetchRequest) 
 	task.WaitUntil(m.options.StateChanged, fetchReplyDelay, func() bool {
 		return !slices.ContainsFunc(jobs, (*fetchJob).isPending)
 	})
-	task.WaitUntil(m.options.StateChanged, maxFetchReplyDelay, func() bool {
+	maxDelay := maxFetchReplyDelay
+	if slices.ContainsFunc(request.Groups, (*wire.GroupFetch).GetIsPrefetch) {
+		maxDelay = maxPrefetchReplyDelay
+	}
+	task.WaitUntil(m.options.StateChanged, maxDelay, func() bool {
 		return slices.ContainsFunc(jobs, func(job *fetchJob) bool { return !job.isPending() })
 	})
 	results := make([]*wire.GroupResult, len(jobs))
@@ -57,10 +67,10 @@ func (m *Manager) FetchGroups(task *eventloop.Task, request *wire.FetchRequest) 
 	return &wire.NodeResponse{Results: results}
 }
 
-// findCandidate returns the sealed replica that fetch refers to, or nil.
+// findCandidate returns the replica that fetch refers to, or nil. Only a prefetch needs no seal.
 func (m *Manager) findCandidate(fetch *wire.GroupFetch) *Group {
 	g := m.node.FindGroup(store.GroupID(fetch.GroupId))
-	if g == nil || g.getEpoch() != store.Epoch(fetch.Epoch) || !g.replica.GetState().IsSealed {
+	if g == nil || g.getEpoch() != store.Epoch(fetch.Epoch) || !g.replica.GetState().IsSealed && !fetch.IsPrefetch {
 		return nil
 	}
 	return g
@@ -76,8 +86,12 @@ func (m *Manager) startRecoveryFetch(fetch *wire.GroupFetch) *fetchJob {
 	if g == nil || g.getCompleteEnd() >= store.Sequence(fetch.Fork) {
 		return nil
 	}
-	if g.fetch.recoveryJob.isPending() {
-		return g.fetch.recoveryJob
+	currentJob := &g.fetch.recoveryJob
+	if fetch.IsPrefetch { // A seal ends it, so the recovery must not share its job.
+		currentJob, g.fetch.prefetchExpiry = &g.fetch.prefetchJob, m.getTime()+prefetchLifetime
+	}
+	if (*currentJob).isPending() {
+		return *currentJob
 	}
 	source, _, err := selectSource(fetch, g.getCompleteEnd())
 	if err != nil {
@@ -106,7 +120,7 @@ func (m *Manager) startRecoveryFetch(fetch *wire.GroupFetch) *fetchJob {
 		}
 		return err
 	}
-	g.fetch.recoveryJob = job
+	*currentJob = job
 	m.node.GetSource(source.Node).recoveryFetches.addJob(job)
 	return job
 }
@@ -157,6 +171,12 @@ func (g *Group) IsRelayPending() bool { return g.fetch.relayJob.isPending() }
 // IsFetching reports whether a relay or a recovery's fetch is changing the replica.
 func (g *Group) IsFetching() bool { return g.fetch.isRunning }
 
+// mustStopFetch reports whether the running fetch is to end before its next request.
+func (g *Group) mustStopFetch() bool {
+	isPrefetching := g.fetch.prefetchJob.isPending() && !g.fetch.recoveryJob.isPending()
+	return g.fetch.isStopping || isPrefetching && g.manager.getTime() >= g.fetch.prefetchExpiry
+}
+
 // fetchThroughFork ends when ReplicaState.ChangeCount changes. A stream and a backfill may run beside it.
 func (g *Group) fetchThroughFork(task *eventloop.Task, fetch *wire.GroupFetch, queue *FetchQueue) error {
 	g.fetch.isRunning = true
@@ -168,7 +188,7 @@ func (g *Group) fetchThroughFork(task *eventloop.Task, fetch *wire.GroupFetch, q
 		}
 	}
 	for g.getCompleteEnd() < store.Sequence(fetch.Fork) {
-		if g.fetch.isStopping {
+		if g.mustStopFetch() {
 			return ErrReplicaChanged
 		}
 		err := g.fetchNextRange(task, fetch, queue)
@@ -187,7 +207,7 @@ func (g *Group) fetchNextRange(task *eventloop.Task, fetch *wire.GroupFetch, que
 	if start >= store.Sequence(fetch.Fork) {
 		return g.fetchUnpinnedRange(task, fetch, queue)
 	}
-	start = g.skipPartlyScannedHoles(fetch, start)
+	start = g.skipResumableHoles(fetch, start)
 	g.replica.BeginRange(start)
 	source, end, err := g.selectRequiredSource(fetch, start)
 	if err != nil {

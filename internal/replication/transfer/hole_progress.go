@@ -76,25 +76,28 @@ func (g *Group) GetReceivedHoleBytes() (byteCount uint64) {
 
 func isPartlyScanned(hole *wire.Hole) bool { return hole.RequiredEnd > 0 }
 
-// findPartlyScannedHole returns nil unless a hole with saved progress begins at start.
-func (g *Group) findPartlyScannedHole(start store.Sequence) *wire.Hole {
+// findResumableHole returns the hole at start if it is to be fetched by itself, and otherwise nil.
+// That applies to a hole with saved progress, and to a mirror's only hole, after which the mirror
+// may hold far more than it lacks.
+func (g *Group) findResumableHole(start store.Sequence) *wire.Hole {
 	holes := g.getHoles()
 	index, isFound := slices.BinarySearchFunc(holes, uint64(start), func(hole *wire.Hole, start uint64) int {
 		return cmp.Compare(hole.Start, start)
 	})
-	if !isFound || !isPartlyScanned(holes[index]) {
+	isOnlyMirrorHole := len(holes) == 1 && g.replica.GetState().IsMirror
+	if !isFound || !isOnlyMirrorHole && !isPartlyScanned(holes[index]) {
 		return nil
 	}
 	return holes[index]
 }
 
-// skipPartlyScannedHoles returns where to fetch before the hole at start. The progress of a hole is
+// skipResumableHoles returns where to fetch before the hole at start. The progress of a hole is
 // valid only once the next range has each write that may have hidden a version from the scan.
-func (g *Group) skipPartlyScannedHoles(fetch *wire.GroupFetch, start store.Sequence) store.Sequence {
+func (g *Group) skipResumableHoles(fetch *wire.GroupFetch, start store.Sequence) store.Sequence {
 	if slices.ContainsFunc(fetch.Sources, (*wire.FetchSource).GetHasUnpinnedRanges) {
 		return start // Those need the order of getFetchStart.
 	}
-	for hole := g.findPartlyScannedHole(start); hole != nil; hole = g.findPartlyScannedHole(start) {
+	for hole := g.findResumableHole(start); hole != nil; hole = g.findResumableHole(start) {
 		next := g.findRange(store.Sequence(hole.End)).End
 		if _, _, err := selectSource(fetch, next); err != nil {
 			break
