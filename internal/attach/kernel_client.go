@@ -33,7 +33,10 @@ type kernelClient struct {
 	// device is nil until createDevice has succeeded, unless an earlier process has created it.
 	device       kernelDevice
 	createDevice func(device.Export) (kernelDevice, error)
-	// sizeBytes is the size that device has. It is 0 unless the last call of connectDevice succeeded.
+	// hasSocket means that device has kept the socket of the last handshake, whose size was exportBytes.
+	hasSocket   bool
+	exportBytes uint64
+	// sizeBytes is the size of device, once that has a socket and is initialized, and otherwise 0.
 	sizeBytes uint64
 }
 
@@ -52,10 +55,14 @@ func (k *kernelClient) maintainDevice(ctx context.Context, reportResult func(err
 }
 
 func (k *kernelClient) updateDevice(ctx context.Context) error {
-	if k.sizeBytes == 0 || k.proxy.server.GetConnectionCount() == 0 {
-		var err error
-		if k.sizeBytes, err = k.connectDevice(ctx); err != nil {
-			return cmp.Or(k.proxy.getSnapshotError(), err)
+	if !k.hasSocket || k.proxy.server.GetConnectionCount() == 0 {
+		if err := k.connectDevice(ctx); err != nil {
+			return err
+		}
+	}
+	if k.sizeBytes == 0 {
+		if err := k.initializeDevice(); err != nil {
+			return err
 		}
 	}
 	if k.proxy.Device == nil {
@@ -76,23 +83,28 @@ func (k *kernelClient) updateDevice(ctx context.Context) error {
 	return nil
 }
 
-// connectDevice returns the size of the device, or 0 with an error.
-func (k *kernelClient) connectDevice(ctx context.Context) (uint64, error) {
-	var exportBytes uint64
-	isOpen, err := k.proxy.kernelListener.lendSocket(func(socket *os.File) (err error) {
-		exportBytes, err = k.passToKernel(ctx, socket)
+func (k *kernelClient) connectDevice(ctx context.Context) (err error) {
+	k.sizeBytes = 0
+	k.hasSocket, err = k.proxy.kernelListener.lendSocket(func(socket *os.File) (err error) {
+		k.exportBytes, err = k.passToKernel(ctx, socket)
 		return err
 	})
-	if !isOpen {
-		return 0, cmp.Or(err, errSocketDiscarded)
+	if !k.hasSocket {
+		return cmp.Or(k.proxy.getSnapshotError(), err, errSocketDiscarded)
 	}
-	if sizeBytes, err := k.device.ReadSize(); err != nil || sizeBytes > 0 {
-		return sizeBytes, err
+	return nil
+}
+
+// initializeDevice also completes a device whose creator was killed.
+func (k *kernelClient) initializeDevice() error {
+	sizeBytes, err := k.device.ReadSize()
+	if err == nil && sizeBytes == 0 {
+		sizeBytes, err = k.exportBytes, k.device.InitializeQueue(k.exportBytes)
 	}
-	if err := k.device.InitializeQueue(exportBytes); err != nil {
-		return 0, err
+	if err == nil {
+		k.sizeBytes = sizeBytes
 	}
-	return exportBytes, nil
+	return err
 }
 
 func (k *kernelClient) passToKernel(ctx context.Context, socket *os.File) (exportBytes uint64, _ error) {

@@ -24,6 +24,7 @@ type fakeKernel struct {
 	socket          net.Conn
 	sizeBytes       uint64
 	discardsSockets bool
+	sizeError       error
 }
 
 func (k *fakeKernel) ReplaceSocket(export device.Export) (err error) {
@@ -37,8 +38,10 @@ func (k *fakeKernel) ReadSize() (uint64, error)              { return k.sizeByte
 func (k *fakeKernel) InitializeQueue(sizeBytes uint64) error { return k.SetSize(sizeBytes) }
 
 func (k *fakeKernel) SetSize(sizeBytes uint64) error {
-	k.sizeBytes = sizeBytes
-	return nil
+	if k.sizeError == nil {
+		k.sizeBytes = sizeBytes
+	}
+	return k.sizeError
 }
 
 // expectTrimReply sends a trim of one block, and expects a simple reply with that error.
@@ -129,6 +132,20 @@ func TestDiscardedSocketIsReplacedBeforeKernelDeviceGrows(t *testing.T) {
 		t.Errorf("sizeBytes=%d, expected 2 GiB", kernel.sizeBytes)
 	}
 	kernel.expectTrimReply(0, 0)
+}
+
+func TestFailedInitializationOfKernelDeviceIsRepeatedOnItsSocket(t *testing.T) {
+	k, kernel := startKernelClient(t, startGatedOwner(t))
+	nbdtest.RequireSuccess(t, kernel.socket.Close())
+	k = &kernelClient{proxy: k.proxy, device: kernel}
+	kernel.sizeBytes, kernel.sizeError = 0, syscall.EROFS
+	if err := k.updateDevice(t.Context()); !errors.Is(err, syscall.EROFS) {
+		t.Fatalf("the error is %v, expected EROFS", err)
+	}
+	kernel.discardsSockets, kernel.sizeError = true, nil
+	if err := k.updateDevice(t.Context()); err != nil || kernel.sizeBytes != 1<<30 {
+		t.Errorf("err=%v sizeBytes=%d, expected no error and 1 GiB", err, kernel.sizeBytes)
+	}
 }
 
 func TestKernelGetsEveryReplyAfterGenerationHasChanged(t *testing.T) {
