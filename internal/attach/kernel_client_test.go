@@ -103,9 +103,9 @@ func TestKernelDeviceGrowsOnItsOpenConnection(t *testing.T) {
 func TestKernelDeviceKeepsItsSizeWhileOwnerIsSilent(t *testing.T) {
 	owner := startGatedOwner(t)
 	k, kernel := startKernelClient(t, owner)
-	growVolume(t, owner, k.proxy.Device, 2<<30)
 	owner.refusesConnections.Store(true)
 	owner.disconnectProxies()
+	growVolume(t, owner, k.proxy.Device, 2<<30)
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	if err := k.updateDevice(ctx); !errors.Is(err, context.DeadlineExceeded) || kernel.sizeBytes != 1<<30 {
