@@ -9,3 +9,5 @@ the log and the client's state are the same in both. The first needs no resend a
 The client could end with `ErrOutcomeUnknown` instead. That would fail every busy guest at each restart of a rolling upgrade from d70e919, so it was not built.
 
 **Test.** `TestWriteThatWasFirstSentWithoutItsNumberTakesEffectOnce` makes a node refuse the option once. The only write gets sequence 2, which is an expected failure.
+
+**Closed** by [the end of mixed operation](../mixed-operation.md): no node of d70e919 runs beside this release. The expected-failure test is deleted.
