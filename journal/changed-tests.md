@@ -324,3 +324,7 @@ Its upper bound and its comparison of the images are unchanged. Two tests of `at
 ## Mirrors after a burst
 
 `TestMirrorKeepsItsCopyThroughABurstAboveItsDiskRate` was expected to fail, and required a complete copy from a disk that stores nothing, which bounded memory rules out. The tests in `mirror_burst_test.go` and `TestMirrorTakesOverAfterItsOwnerIsKilledInABurst` replace it. The mutation `sealed-mirror-drops-tail` follows its rule to `canDropMirrorBacklog`.
+
+## Two remote copies by default
+
+A synchronous volume now defaults to two remote copies. The simulation's scenario volume and that of `TestWitnessCoversAndThenReplacesAFullStandby` ask for one, so that they test what they did before. `checkStores` expects a whole copy on the witness of a group with two.

@@ -22,6 +22,8 @@ Without the flag, a synchronous flush or FUA write needs such a chain through it
 
 The reset needs a later version because the owner may already have reported a whole chain under the present one, and the transaction that sets the flag may be in flight.
 
+The first version took a deleted volume for an asynchronous one, so a deletion made its waiting flushes succeed. One random seed found that. Such requests now end with their connection.
+
 ## Options
 
 - **Prove what each unheard follower holds.** Tried twice; see [the bug](bugs/raised-floor-confirms-unreplicated-write.md). A new owner cannot know it, so flushes stalled whenever a standby was merely absent.

@@ -171,7 +171,7 @@ func TestWitnessCoversAndThenReplacesAFullStandby(t *testing.T) {
 	requirePrograms(t, "qemu-io")
 	c := startCluster(t, "--nodes-per-region", "1", "--capacity", "256MiB", "--rebuild-delay", "10s")
 	c.resizeNode("west-1", 32<<20)
-	c.createVolume("db", "1GiB", "east", "--standby", "west", "--mode", "sync")
+	c.createVolume("db", "1GiB", "east", "--standby", "west", "--mode", "sync", "--remote-copies", "1")
 	// The warning ends with the replacement, which on a slow machine precedes the last write.
 	connection, writeResult := c.dialExport(c.getURI("db")), make(chan error, 1)
 	go func() {

@@ -2676,6 +2676,13 @@
     - file: internal/coordinator/full_witness.go
       old: "case c.isWitnessCopyAwaited(formerNode, status, p.now), "
       new: "case "
+- name: deletion-answers-waiting-flush
+  rule: The deletion of a volume does not make its waiting flush succeed
+  test: TestDeletionDoesNotAnswerRequestsThatWaitForRemoteCopy
+  edits:
+    - file: internal/replication/remote_hole.go
+      old: "if requiredSequence > c.end &&"
+      new: "if false &&"
 - name: flush-claim-ignores-earlier-mode
   rule: A report does not guarantee a lost asynchronous flush
   test: TestReportDoesNotGuaranteeAsynchronousFlushes

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/store"
@@ -152,6 +153,23 @@ func TestUpdateToAsynchronousModeEndsWaitForRemoteCopy(t *testing.T) {
 		c.waitUntilTrue("no reason is shown", func() bool { return c.getListedVolume().GetBlockedReason() == "" })
 		c.updateVolume(&epochvolv1.UpdateVolumeRequest{Mode: "sync"})
 		c.requireWaitingFlush()
+	})
+}
+
+func TestDeletionDoesNotAnswerRequestsThatWaitForRemoteCopy(t *testing.T) {
+	runScenarioInMode(t, "sync", 1, untilEnd, func(c *scenario) {
+		c.emptyStandby()
+		waiting := []*operation{
+			c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandFlush}),
+			c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Length: sectorBytes, IsFUA: true}),
+		}
+		deletion := &epochvolv1.DeleteVolumesRequest{RequestId: 1, Names: []string{"first"}}
+		requireCommand(c, (*coordinator.Coordinator).DeleteVolumes, deletion)
+		for _, request := range waiting {
+			if c.awaitOperation(c.task, request) == nil {
+				c.reportFailure("%s succeeded without a remote copy", request)
+			}
+		}
 	})
 }
 
