@@ -250,7 +250,9 @@ func (e *Engine) runTick() {
 	if e.IsReady() {
 		e.updateRegionBacklogs(now)
 		e.updateRegionShares()
+		e.offerTailsOfSilentOwners(now)
 		e.sendTailOffers(now)
+		e.transfers.ExpireTailBuffers(now)
 		for _, p := range e.peerList {
 			p.runTick(now)
 		}

@@ -27,6 +27,9 @@ type peer struct {
 	// Until keepSessionsDeadline, the lease session and the log session stay open without a stream.
 	keepSessionsDeadline time.Duration
 
+	// areTailsOffered means that this node has offered the tails of the peer during its present silence.
+	areTailsOffered bool
+
 	leaseState
 	grantState
 	sender sender

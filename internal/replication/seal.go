@@ -55,6 +55,7 @@ func (g *group) sealEpoch() {
 	e, record := g.engine, g.metadata.Record
 	g.metadata.SealedEpoch = record.Epoch
 	g.metadata.SealedEnd = uint64(g.end)
+	g.transfer.StoreTailBuffer()
 	g.inbound = inboundStream{}
 	g.changeCount++
 	g.stopOwner()

@@ -15,11 +15,16 @@ import (
 //
 // A follower stores a tail as it stores a recovery's fetch. It confirms nothing, and the next
 // epoch cuts what the fork does not include.
+//
+// A restarted owner opens no session until a controller has registered it. So the mirror of a silent
+// owner offers its tail too. That owner may resume, so the follower only buffers it until a seal.
 
 const (
 	// An ordinary move ends within tailOfferDelay, and so sends no record twice.
 	tailOfferDelay    = 300 * time.Millisecond
 	tailOfferInterval = offerTickCount * tickInterval
+	// An owner that has missed two lease requests counts as silent for its mirrors.
+	tailSilenceTimeout = 500 * time.Millisecond
 )
 
 // tailOffer is a tail that no remote follower is known to hold.
@@ -78,6 +83,30 @@ func (g *group) offerMirrorTail() {
 	g.offerTail(cutBeforeFirst(span, g.listLargeTailRecords()), deadline)
 }
 
+// offerTailsOfSilentOwners visits the mirrors of a peer once for each silence.
+func (e *Engine) offerTailsOfSilentOwners(now time.Duration) {
+	for _, p := range e.peerList {
+		isSilent := !p.isRemote() && p.getSilence(now) > tailSilenceTimeout
+		if isSilent && !p.areTailsOffered {
+			for _, g := range e.getRoleIndex().mirrors {
+				if g.mirror != nil && !g.isSealed() && g.metadata.Record.Owner.Node == p.name {
+					g.offerMirrorTail()
+				}
+			}
+		}
+		p.areTailsOffered = isSilent
+	}
+}
+
+// isObsolete reports whether the epoch has ended, or its owner ships the tail again.
+func (o *tailOffer) isObsolete() bool {
+	g := o.group
+	if g.getEpoch() != o.epoch || g.owner != nil {
+		return true
+	}
+	return g.mirror != nil && !g.isSealed() && !g.engine.getPeer(g.metadata.Record.Owner.Node).areTailsOffered
+}
+
 // cutBeforeFirst ends span before the first of unansweredSequences. No later write has a reply.
 func cutBeforeFirst(span store.Range, unansweredSequences []uint64) store.Range {
 	if len(unansweredSequences) > 0 {
@@ -88,9 +117,7 @@ func cutBeforeFirst(span store.Range, unansweredSequences []uint64) store.Range 
 
 // sendTailOffers uses the lease sessions, which are open and have no queue.
 func (e *Engine) sendTailOffers(now time.Duration) {
-	e.tailOffers = slices.DeleteFunc(e.tailOffers, func(offer *tailOffer) bool {
-		return offer.group.getEpoch() != offer.epoch || offer.group.owner != nil
-	})
+	e.tailOffers = slices.DeleteFunc(e.tailOffers, (*tailOffer).isObsolete)
 	if len(e.tailOffers) == 0 {
 		return
 	}
@@ -151,12 +178,11 @@ func (g *group) isStoppedOwner(l *link, tail *wire.GroupTail) bool {
 	return record.Epoch == tail.Epoch && record.Owner.Node == l.peer.name
 }
 
-// getAcceptedTailEnd returns the last record of tail that the replica may store, or 0. An unsealed
-// replica would confirm it, and so takes only what its own owner has inherited. That owner offers
-// the tail of the previous epoch until it receives its record.
+// getAcceptedTailEnd returns the last record of tail that the replica takes, or 0. A new owner
+// offers the tail of the previous epoch until it receives its record.
 func (g *group) getAcceptedTailEnd(l *link, tail *wire.GroupTail) store.Sequence {
 	record := g.metadata.Record
-	if record.Epoch == tail.Epoch && g.isSealed() {
+	if record.Epoch == tail.Epoch {
 		return store.Sequence(tail.End)
 	}
 	history := record.History

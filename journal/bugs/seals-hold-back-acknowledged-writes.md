@@ -19,7 +19,7 @@ The simulation could not see it, because its check of the window exempted each s
 | Holder | Follower's rule |
 |---|---|
 | A stopped or restarted owner | It seals the epoch by itself, since nobody serves that any more |
-| A sealed mirror | It must be sealed. The mirror can be ahead of the owner's disk, and an unsealed follower would confirm such a record |
+| A mirror that is sealed, or whose owner is silent for 500 ms | It keeps the records in memory until it is sealed. The mirror can be ahead of the owner's disk, and an unsealed follower would confirm such a record |
 | A new owner that has not received its record | It takes the previous epoch's records through the fork |
 
 Both followers fetch at once, because the holder cannot know in time which link works. A follower reads from a second holder only if the first has delivered nothing for 500 ms.
@@ -28,7 +28,9 @@ An offer carries the time at which its oldest write is 5 s old, on the follower'
 
 **Wrong guesses.** One job for each group seemed enough, but the offers of two stalled holders then replaced each other's job without limit. The first offer carried a remaining time, which a delayed message would have extended.
 
-**Limit.** The delay and the offer take up to about 0.6 s of the window. A move that coincides with the deepest permitted fall of bandwidth can exceed it by that much. The tail of a dead owner stays on its mirror until a recovery seals that, and the window counts from the owner's failure.
+**Limit.** The delay and the offer take up to about 0.6 s of the window. A move that coincides with the deepest permitted fall of bandwidth can exceed it by that much. A restarted owner opens no session before a controller has registered its incarnation. Without a running mirror its tail therefore waits for a controller, and `TestOwnerWithoutMirrorSuppliesItsTailWithoutAController` is expected to fail.
+
+**The first fix was incomplete.** Only a sealed mirror offered its tail. An independent test restarted an owner while the controllers were paused, and lost writes of 13 s. Sealing a follower on a mirror's offer was rejected, since a paused owner could then not resume without the quorum. Storing the records unsealed was rejected, since confirmations, the relay and drills would each have to omit them. A buffer in memory needs neither, and survives the loss of the home region.
 
 **Tests.** `TestSealsKeepNoWriteFromAReachableRegion` combines four changes of owner with five patterns of lost calls. Without the offers, 18 of its 20 cases lose the write, and 1 of 1,500 random seeds fails.
 On real processes, the reproduction lost writes of 5.5 to 5.9 s in 5 of 5 runs of 91abe14, and no write in 10 runs with the fix. Three clusters shared four cores.

@@ -508,9 +508,16 @@
   rule: Only a sealed follower stores a mirror's tail of its own epoch
   test: TestUnsealedFollowerRefusesTheTailOfAMirror
   edits:
-    - file: internal/replication/tail_offer.go
-      old: "record.Epoch == tail.Epoch && g.isSealed()"
-      new: "record.Epoch == tail.Epoch"
+    - file: internal/replication/transfer/tail_fetch.go
+      old: "return g.bufferTailRecords(result.DecodedRecords)"
+      new: "return g.storeTailRecords(result.DecodedRecords)"
+- name: silent-owners-mirror-keeps-tail
+  rule: The mirror of a silent owner offers its unconfirmed writes without a controller
+  test: TestMirrorSuppliesTheTailOfAnOwnerThatRestartsWithoutAController
+  edits:
+    - file: internal/replication/engine.go
+      old: "e.offerTailsOfSilentOwners(now)"
+      new: ""
 - name: tail-of-previous-epoch-refused
   rule: A follower takes the tail from a new owner that lacks its record
   test: TestSealsKeepNoWriteFromAReachableRegion

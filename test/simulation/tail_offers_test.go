@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/wire"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // hasLeftRegion reports whether another region has stored the write o, or a recovery has given it up.
@@ -88,15 +90,20 @@ func (c *scenario) writeUnconfirmed(unreachable *node) *operation {
 	return write
 }
 
-// requireWriteSurvives loses the home region lossWindow after the acknowledgement of write.
 func (c *scenario) requireWriteSurvives(write *operation) {
+	c.requireSuccess(c.checkWriteSurvives(write))
+}
+
+// checkWriteSurvives loses the home region lossWindow after the acknowledgement of write.
+func (c *scenario) checkWriteSurvives(write *operation) error {
 	c.task.SleepFor(write.acknowledgeTime + lossWindow - c.now)
 	c.cutRegionPower(east, untilEnd)
 	c.network.isCallLost = nil
 	c.waitUntilTrue("the failover", func() bool { return !isOwnedByEast(c.group) })
 	if fork := c.group.record.GetFork(); fork < write.sequence {
-		c.reportFailure("the fork is %d, expected at least sequence %d", fork, write.sequence)
+		return fmt.Errorf("the fork is %d, expected at least sequence %d", fork, write.sequence)
 	}
+	return nil
 }
 
 func TestSealsKeepNoWriteFromAReachableRegion(t *testing.T) {
@@ -173,5 +180,26 @@ func TestRestartedOwnerSuppliesItsTailWithoutARecovery(t *testing.T) {
 		write := c.writeUnconfirmed(c.standby)
 		c.restartNode(c.owner)
 		c.requireWriteSurvives(write)
+	})
+}
+
+func (c *scenario) restartOwnerWithoutController() (unconfirmedWrite *operation) {
+	c.network.isCallLost = func(*node, *wire.NodeRequest) bool { return true }
+	unconfirmedWrite = c.writeUnconfirmed(c.standby)
+	c.restartNode(c.owner)
+	return unconfirmedWrite
+}
+
+func TestMirrorSuppliesTheTailOfAnOwnerThatRestartsWithoutAController(t *testing.T) {
+	runScenario(t, 2, 10*time.Second, func(c *scenario) {
+		c.waitUntilMirrorComplete()
+		c.requireWriteSurvives(c.restartOwnerWithoutController())
+	})
+}
+
+func TestOwnerWithoutMirrorSuppliesItsTailWithoutAController(t *testing.T) {
+	runScenario(t, 1, 10*time.Second, func(c *scenario) {
+		err := c.checkWriteSurvives(c.restartOwnerWithoutController())
+		knownissue.ExpectFailure(t, "A crashed owner without a mirror sends its last writes only once a controller answers", err)
 	})
 }

@@ -13,16 +13,18 @@ import (
 // It runs beside a recovery's fetch, which reaches those records last.
 type tailFetch struct {
 	// jobs has at most one pending job for each source.
-	jobs []*fetchJob
+	jobs   []*fetchJob
+	buffer tailBuffer
 	// The records through timelyEnd have arrived within the loss window, in timelyEpoch.
 	timelyEpoch store.Epoch
 	timelyEnd   store.Sequence
 }
 
-// StartTailFetch appends the records of tail from node, unless another source is delivering them.
+// StartTailFetch fetches the records of tail from node, unless another source is delivering them.
 func (g *Group) StartTailFetch(node string, tail *wire.GroupTail) {
 	m := g.manager
 	now, source := m.getTime(), m.node.GetSource(node)
+	g.tail.buffer.offerTime = now
 	isSupplying := func(job *fetchJob) bool {
 		return job.isPending() && (job.source == source || !job.source.isStalled(now))
 	}
@@ -34,13 +36,13 @@ func (g *Group) StartTailFetch(node string, tail *wire.GroupTail) {
 	changeCount, deadline := g.getChangeCount(), time.Duration(tail.DeadlineNanoseconds)
 	// The rank of 0 precedes every recovery's fetch.
 	job := &fetchJob{runFetch: func(task *eventloop.Task, queue *FetchQueue) error {
-		for g.getChangeCount() == changeCount && uint64(g.replica.GetState().End) < tail.End {
+		for g.getChangeCount() == changeCount && uint64(g.getTailEnd()) < tail.End {
 			if err := g.appendTailRecords(task, node, tail, queue); err != nil {
 				m.options.Logger.Debug("the fetch of a tail ended early", "group", g.id, "error", err)
 				return err
 			}
 			if m.getTime() < deadline {
-				g.tail.timelyEpoch, g.tail.timelyEnd = g.getEpoch(), g.replica.GetState().End
+				g.tail.timelyEpoch, g.tail.timelyEnd = g.getEpoch(), g.getTailEnd()
 			}
 		}
 		return nil
@@ -54,13 +56,13 @@ func (g *Group) GetTimelyTailEnd() store.Sequence {
 	if g.tail.timelyEpoch != g.getEpoch() {
 		return 0
 	}
-	return g.tail.timelyEnd
+	return min(g.tail.timelyEnd, g.replica.GetState().End)
 }
 
 // appendTailRecords stores one reply. The replica changes only once that has arrived.
 func (g *Group) appendTailRecords(task *eventloop.Task, node string, tail *wire.GroupTail, queue *FetchQueue) error {
-	replicaStore, changeCount := g.manager.store, g.getChangeCount()
-	start := max(g.replica.GetState().End, store.Sequence(tail.Start))
+	changeCount := g.getChangeCount()
+	start := max(g.getTailEnd(), store.Sequence(tail.Start))
 	result, err := g.CallSource(task, node, &wire.SourceRequest{
 		Operation: wire.SourceOperation_SOURCE_OPERATION_RECORDS, Epoch: tail.Epoch,
 		After: uint64(start), Through: tail.End, MaxBytes: uint32(queue.GetRequestBytes()),
@@ -74,7 +76,19 @@ func (g *Group) appendTailRecords(task *eventloop.Task, node string, tail *wire.
 	if g.manager.node.AwaitLogSpace(task); g.getChangeCount() != changeCount {
 		return ErrReplicaChanged
 	}
-	for _, record := range result.DecodedRecords {
+	if start > max(g.getTailEnd(), store.Sequence(tail.Start)) {
+		return ErrReplicaChanged // The buffer was dropped, and start is not confirmed.
+	}
+	if !g.replica.GetState().IsSealed && store.Epoch(tail.Epoch) == g.getEpoch() {
+		return g.bufferTailRecords(result.DecodedRecords)
+	}
+	return g.storeTailRecords(result.DecodedRecords)
+}
+
+// storeTailRecords requires consecutive records that follow the replica's end or a confirmed sequence.
+func (g *Group) storeTailRecords(records []*store.Record) error {
+	replicaStore := g.manager.store
+	for _, record := range records {
 		if record.Sequence <= g.replica.GetState().End {
 			continue // Another fetch has stored it meanwhile.
 		}
@@ -82,7 +96,7 @@ func (g *Group) appendTailRecords(task *eventloop.Task, node string, tail *wire.
 		if !replicaStore.IsWithinHardLimit() || !replicaStore.CanFit(uint64(len(record.Data))) {
 			return errStoreFull
 		}
-		g.replica.BeginRange(start)
+		g.replica.BeginRange(record.Sequence - 1)
 		g.replica.AppendRecord(record)
 	}
 	return nil

@@ -65,6 +65,9 @@ type Manager struct {
 	metrics  Metrics
 
 	partialRecords []*partialRecord
+	// tailBufferGroups may have a tailBuffer, and tailBufferBytes is the data of all of them.
+	tailBufferGroups []*Group
+	tailBufferBytes  int
 }
 
 // NewManager starts no work. The caller runs AdvanceBackfills periodically.
