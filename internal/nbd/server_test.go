@@ -152,6 +152,27 @@ func TestAbruptCloseClosesExportWithPendingRequests(t *testing.T) {
 	}
 }
 
+// Without a successor, the request of a closed local client is not discarded either.
+func TestAbruptCloseOfLocalClientClosesExportWithPendingRequest(t *testing.T) {
+	f := startFixture(t, nbd.ServerOptions{})
+	held := f.volume.HoldRequests()
+	for range 50 {
+		client := f.dialRawExport(t, "disk")
+		client.sendFields(encodeRequest(0, 0, 0, 1<<20))
+		nbdtest.RequireSuccess(t, client.socket.Close())
+		request := nbdtest.ReceiveValue(t, held)
+		nbdtest.WaitUntil(t, "the export was closed", func() bool { return len(f.backend.GetClients()) == 0 })
+		if actual := f.GetConnectionCount(); actual != 1 {
+			t.Fatalf("connection count is %d, expected 1 while the request is pending", actual)
+		}
+		f.volume.ExecuteRequest(request)
+		f.waitForConnectionCount(t, 0)
+	}
+	if actual := f.GetPooledBytes(); actual != 0 {
+		t.Fatalf("%d pooled bytes remain", actual)
+	}
+}
+
 func TestMalformedExportResultBecomesEIO(t *testing.T) {
 	f := startFixture(t, nbd.ServerOptions{})
 	f.volume.SetInterceptor(func(request *nbd.Request) { request.CompleteRequest(nil) })

@@ -153,8 +153,12 @@ func TestProbedWriteGetsItsResult(t *testing.T) {
 }
 
 func TestPipelinedWritesCompleteWhileLaterConnectionsWrite(t *testing.T) {
+	checkPipelinedWrites(t, startFixture(t, nbd.ServerOptions{}))
+	checkPipelinedWrites(t, startRemoteFixture(t, nbd.ServerOptions{}))
+}
+
+func checkPipelinedWrites(t *testing.T, f fixture) {
 	const connectionCount, writeCount = 20, 200
-	f := startRemoteFixture(t, nbd.ServerOptions{})
 	var clients []*nbd.Client
 	var completions []<-chan *nbd.Request
 	for range connectionCount {

@@ -243,7 +243,9 @@ func TestMirrorsListReplacesShorterListOfRestoredOwner(t *testing.T) {
 						c.restartNode(n) // Otherwise the partition's end would deliver the old owner's last messages.
 					}
 					c.endAllFaults()
-					c.faults.hasHiddenOwnerRestore = mirrorDelay > c.timeouts.NodeTimeout
+					if mirrorDelay > c.timeouts.NodeTimeout {
+						c.faults.hiddenLostWriteCount = len(blocks) - backupWriteCount
+					}
 					mirror.cutPower()
 					c.beginOutage(mirror, mirrorDelay)
 					c.task.SleepFor(mirrorDelay)

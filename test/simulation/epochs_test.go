@@ -301,10 +301,8 @@ func (s *simulation) checkCompletedReport(old *epochModel, report *wire.Failover
 	}
 	s.countPath("report itemized")
 	lost := slices.DeleteFunc(old.listLostWrites(), func(o *operation) bool { return old.group.isVolumeDeleted(o.connection.volume) })
-	if s.faults.hasHiddenOwnerRestore {
-		lost = nil
-	}
-	if count := report.LostWriteCount; count < uint64(len(lost)) || count > uint64(len(old.log))-report.Fork {
+	minCount := uint64(len(lost) - s.faults.hiddenLostWriteCount)
+	if count := report.LostWriteCount; count < minCount || count > uint64(len(old.log))-report.Fork {
 		s.reportFailure("the report of %s counts %d lost writes; %d were acknowledged after fork %d, and the log ends at %d", old, count, len(lost), report.Fork, len(old.log))
 	}
 }

@@ -33,6 +33,8 @@ type faultState struct {
 	hasHiddenRestore bool
 	// hasHiddenOwnerRestore is the same for an owner. The scenario then checks the report itself.
 	hasHiddenOwnerRestore bool
+	// hiddenLostWriteCount is the number of lost writes that only an absent mirror can list.
+	hiddenLostWriteCount int
 	// lostBlocks are corrupt, and no running node had a good copy when one was needed.
 	lostBlocks []store.CorruptionError
 }
