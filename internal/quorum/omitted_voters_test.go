@@ -67,6 +67,9 @@ func TestAddressesOfOmittedVotersSurviveSecondRestart(t *testing.T) {
 	c.startWithoutOtherVoters()
 	c.stopMembers(0)
 	c.startWithoutOtherVoters()
+	if actual := len(c.members[0].peers); actual != 2 {
+		t.Fatalf("member 0 calls %d peers, expected the 2 omitted voters", actual)
+	}
 	c.startMembers(false, 1, 2)
 	c.checkKeys(0, "a")
 }

@@ -177,6 +177,10 @@ func checkFixture(t *testing.T, version int) {
 	c.runOnVolume("recreated", "read -P 9 0 1M")
 	c.runOnReadOnlyExport(c.getSnapshotURI("data", "first"),
 		"read -P 1 0 512", "read -P 2 512 1k", "read -P 1 1536 64000", "read -P 0 64k 64k", "read -P 1 128k 128k", "read -P 0 256k 768k")
+	if version <= 3 { // These releases accepted the snapshot's name without its ID.
+		plainURI, _, _ := strings.Cut(c.getSnapshotURI("data", "first"), "@")
+		c.runOnReadOnlyExport(plainURI, "read -P 2 512 1k")
+	}
 	c.verifyVolumes()
 	if version >= 2 {
 		c.checkVersion2Records()

@@ -308,9 +308,14 @@ func (s *simulation) checkStores() error {
 }
 
 // forceReferenceDrains follows the advice for a node that became a reference copy while it drained.
+// A counted standby or mirror must be compared without the operator.
 func (s *simulation) forceReferenceDrains(task *eventloop.Task) {
 	for _, g := range s.listLiveGroups() {
-		if name := g.record.ReferenceCopy.GetNode(); s.quorum.nodes[name].GetIsDraining() {
+		name := g.record.ReferenceCopy.GetNode()
+		follower := g.record.FindFollower(name)
+		isComparable := follower != nil && follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED &&
+			follower.Role != wire.Role_ROLE_WITNESS
+		if s.quorum.nodes[name].GetIsDraining() && !isComparable {
 			request := &epochvolv1.DrainNodeRequest{Name: name, Force: true}
 			_, _ = callAdmin(s, task, (*coordinator.Coordinator).DrainNode, request) // The caller repeats it.
 		}
