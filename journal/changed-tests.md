@@ -328,3 +328,30 @@ Its upper bound and its comparison of the images are unchanged. Two tests of `at
 ## Two remote copies by default
 
 A synchronous volume now defaults to two remote copies. The simulation's scenario volume and that of `TestWitnessCoversAndThenReplacesAFullStandby` ask for one, so that they test what they did before. `checkStores` expects a whole copy on the witness of a group with two.
+
+## Review of all changes since 91abe14
+
+The reviewer wrote none of them, and read the diff of each test, script and mutation that was changed or deleted. No repair exposed a bug in the product.
+
+| Change | As strict as before? | Repair |
+|---|---|---|
+| `TestAddressesOfOmittedVotersSurviveSecondRestart` omits voters | **No.** It passed when the member saved none of their addresses | It requires both peers after the second start, and catches `omitted-addresses-not-saved` |
+| `TestSnapshotIsComparedWithOutdatedStandby` is deleted | **No.** It also compared the snapshots of a current standby, at three horizons | That half is `TestComparisonCoversSnapshotsAtEveryHorizon` |
+| `checkCompletedReport` accepts any low count with `hasHiddenOwnerRestore` | **No.** Two older scenarios set that flag too, and the new one got three other exemptions with it | `hiddenLostWriteCount` lowers the bound by exactly the writes that the backup lacks |
+| `forceReferenceDrains` | **No.** It would hide a draining reference that is still counted and never compared | It forces only a node that is no counted standby or mirror |
+| The tests of abrupt closes and pipelined writes use remote clients | **No.** Local clients now take another path, which lost both checks | Both cover local clients again |
+| Plain snapshot names are refused | **No.** An earlier release's snapshot keeps its plain name, and the fixtures' test did not use it | It opens that name in fixtures 1 to 3 |
+| `hasOnlyContentChanged` | Yes. Only a lossless fork's report is complete at its commit, and a new check forbids a lost write there | None |
+| `blockRemoteLog` loses tail offers, and the wiped witness's drill blocks its backfill | Yes. Both only restore a precondition, and `checkShipped` lost two exemptions | None |
+| Scenarios and the test of a full standby ask for one remote copy | Yes. That is the layout that they had | None |
+| The mirror's burst, the snapshot reader's region, the forced drains, and the prepayments | Yes. They keep their assertions, or turn expected failures into assertions | None |
+| The tests of mixed operation with d70e919 and a044907, of renamed voters and of remembered snapshot names are deleted | They went with their features. The refusals that replace those have tests and mutations | None |
+| `TestTenantsAccessToReportOfFormatVersion2` no longer lowers the cluster's version | Yes. It writes the same record, and no running cluster has that version now | None |
+| `scripts/postgres-takeover` replaces one line of the manual's script | No. PostgreSQL's takeover does not run on the documented `--device` | None: it needs the nbd driver |
+| `.ci/run`, `scripts/test` and `-short` | Each step's failure still fails the run, and CI does not pass `-short`. The simulation, which has one thread, no longer runs under the race detector | None |
+
+### Random faults on unpinned ranges
+
+`TestRandomFaultsOnFullNodes -seeds 3000` failed at 91abe14 too, because no seed reached "ranges unpinned". The default run does not require that path.
+By the code, the cause is 3f58d176: a standby now unpins only if its catch-up then fits with 512 KiB to spare, and a random volume has at most 96 KiB. That was not bisected.
+`TestRandomFaultsOnUnpinnedStandby` starts its random faults once a large group's standby has unpinned. 245 of 300 seeds check a replica in that state, and every run requires the path.

@@ -12,4 +12,4 @@
 
 **Tests.** `TestNextTenantCannotListEarlierReport`, `TestNextTenantCannotListLaterReportWithEarlierWrites` and `TestTenantSeesOnlyItsOwnVolumes` failed without the fix. The original case passes on real processes.
 
-**A refuted lead.** `markTenantChange` cleared the mark of a lossless report, which a refuted restart can later make that of a loss. That exposed nothing: `addLateReport` replaces the report with the copy in `unproven_restarts`, which kept its mark. A mismatch of the copies changes a report in place, so the mark is now never cleared. `TestLosslessReportKeepsFormerTenantMarkUntilItReportsALoss` covers both, and only the second case failed before.
+**A refuted lead.** `markTenantChange` cleared the mark of a lossless report, which a refuted restart can later make that of a loss. That exposed nothing: `addLateReport` replaces the report with the copy in `unproven_restarts`, which kept its mark. A mismatch of the copies changes a report in place, so the mark is now never cleared. `TestLosslessReportKeepsFormerTenantMarkUntilItReportsALoss` covers both. It was first run without the fix in a later review: the mismatch case fails, and the refuted restart passes.
