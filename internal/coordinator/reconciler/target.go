@@ -63,25 +63,6 @@ func ComputeTarget(group *Group, cluster ClusterView) Target {
 	}
 }
 
-// ComputeEpochTarget returns the target of an epoch that no owner has reported on yet.
-// It keeps every replica as it is, and only fills the vacant slots.
-func ComputeEpochTarget(group *Group, cluster ClusterView) Target {
-	p := &planner{Group: group, cluster: cluster}
-	remote := remoteTarget{
-		standby: p.getPresentSlot(replicaset.Standby),
-		witness: p.getPresentSlot(replicaset.Witness),
-	}
-	remote.suspended = p.findSuspendedStandby(remote)
-	p.fillRemoteSlots(&remote)
-	mirror := p.getPresentSlot(replicaset.Mirror)
-	p.fillMirrorSlot(&mirror)
-	target := Target{Slots: []Slot{remote.standby, remote.witness, mirror}}
-	for _, replica := range group.Replicas.Replicas {
-		target.RetainedNodes = append(target.RetainedNodes, replica.Node)
-	}
-	return target
-}
-
 // getPresentSlot returns the slot that would leave the replicas of role unchanged.
 func (p *planner) getPresentSlot(role replicaset.Role) (slot Slot) {
 	if counted := p.Replicas.FindByRole(role, replicaset.Counted); counted != nil {

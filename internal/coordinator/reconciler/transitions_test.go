@@ -311,3 +311,18 @@ func TestEpochTargetOnlyFillsVacantSlots(t *testing.T) {
 		t.Errorf("the actions are %q, expected %q", actual, expected)
 	}
 }
+
+func TestFailoverMakesTheFormerOwnerTheStandby(t *testing.T) {
+	t.Parallel()
+	for witnessContent, expectedWitness := range map[replicaset.Content]string{
+		replicaset.LogOnly: "witness", replicaset.Full: "full-witness",
+	} {
+		f := newFixture()
+		f.Owner, f.Policy.WitnessContent = f.nodes["north-1"].Member, witnessContent
+		actual := strings.Join(describeActions(SelectFailoverActions(&f.Group, f, "east-1")), ", ")
+		expected := "reassign west-1 " + expectedWitness + ", remove north-1, retire east-2, add-counted east-1 standby"
+		if actual != expected {
+			t.Errorf("the actions are %q, expected %q", actual, expected)
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package reconciler
+
+import "github.com/epochvol/epochvol/internal/replicaset"
+
+// SelectFailoverActions reassigns the followers after a remote one has become group.Owner. The former
+// owner becomes the standby, whose copy needs only what changes from now on. The follower in the third
+// region is the witness, and every other copy stays as a source. The recovery has ended all leases,
+// so a remote replica retires in one step.
+func SelectFailoverActions(group *Group, cluster ClusterView, formerOwnerNode string) (actions []replicaset.Action) {
+	p := &planner{Group: group, cluster: cluster}
+	for _, r := range group.Replicas.Replicas {
+		action := replicaset.Action{Kind: replicaset.Retire, Assignment: r.Assignment}
+		isTailMirror := r.Role == replicaset.Mirror && r.Content == replicaset.LogOnly && !r.IsAuthoritative()
+		isCountedRemote := r.Role != replicaset.Mirror && r.Status == replicaset.Counted && !r.IsLost
+		switch {
+		case r.Node == group.Owner.Node || isTailMirror:
+			action.Kind = replicaset.Remove
+		case isCountedRemote && r.Region != group.Owner.Region:
+			action.Kind, action.Assignment = replicaset.Reassign, *p.createAssignment(r.Node, replicaset.Witness)
+		}
+		actions = append(actions, action)
+	}
+	if cluster.GetNode(formerOwnerNode).State != NodeRemoved {
+		standby := p.createAssignment(formerOwnerNode, replicaset.Standby)
+		actions = append(actions, replicaset.Action{Kind: replicaset.AddCounted, Assignment: *standby})
+	}
+	return actions
+}
+
+// ComputeEpochTarget returns the target of an epoch that no owner has reported on yet.
+// It keeps every replica as it is, and only fills the vacant slots.
+func ComputeEpochTarget(group *Group, cluster ClusterView) Target {
+	p := &planner{Group: group, cluster: cluster}
+	remote := remoteTarget{
+		standby: p.getPresentSlot(replicaset.Standby),
+		witness: p.getPresentSlot(replicaset.Witness),
+	}
+	remote.suspended = p.findSuspendedStandby(remote)
+	p.fillRemoteSlots(&remote)
+	mirror := p.getPresentSlot(replicaset.Mirror)
+	p.fillMirrorSlot(&mirror)
+	target := Target{Slots: []Slot{remote.standby, remote.witness, mirror}}
+	for _, replica := range group.Replicas.Replicas {
+		target.RetainedNodes = append(target.RetainedNodes, replica.Node)
+	}
+	return target
+}
