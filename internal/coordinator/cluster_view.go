@@ -32,18 +32,19 @@ func (v *clusterView) GetNode(name string) reconciler.Node {
 		return reconciler.Node{}
 	}
 	described := reconciler.Node{
-		Member:            replicaset.DecodeMember(n.getMember()),
-		RegionState:       n.region.state,
-		Downtime:          c.getDowntime(n, v.now),
-		ReplyAge:          v.now - max(n.replyTime, c.observationStart),
-		IsReachable:       n.isReachable(v.now),
-		IsConnecting:      n.isConnecting(v.now),
-		IsLeaving:         isLeaving(v.edit.record, n),
-		IsDraining:        n.record.IsDraining,
-		IsStopping:        n.record.IsStopping(),
-		IsFull:            n.status.GetIsFull(),
-		IsCopyPaused:      n.status.GetIsFirstCopyPaused(),
-		IsEvictingMirrors: n.status.GetLiveBytes() > capacity.MirrorCopyLimit.GetBytes(n.status.GetCapacityBytes()),
+		Member:              replicaset.DecodeMember(n.getMember()),
+		RegionState:         n.region.state,
+		Downtime:            c.getDowntime(n, v.now),
+		ReplyAge:            v.now - max(n.replyTime, c.observationStart),
+		IsReachable:         n.isReachable(v.now),
+		IsConnecting:        n.isConnecting(v.now),
+		IsLeaving:           isLeaving(v.edit.record, n),
+		IsDraining:          n.record.IsDraining,
+		IsStopping:          n.record.IsStopping(),
+		IsFull:              n.status.GetIsFull(),
+		IsCopyPaused:        n.status.GetIsFirstCopyPaused(),
+		CanEvictWitnessCopy: v.now >= n.nextWitnessEvictionTime,
+		IsEvictingMirrors:   n.status.GetLiveBytes() > capacity.MirrorCopyLimit.GetBytes(n.status.GetCapacityBytes()),
 	}
 	switch timeouts := &c.options.Cluster.Timeouts; {
 	case n.isHealthy(v.now):

@@ -63,12 +63,16 @@ func (c *Coordinator) describePolicy(record *wire.GroupRecord) reconciler.Policy
 	policy := reconciler.Policy{
 		HasMirror:      cluster.Replication.Mirror,
 		MoveRegion:     record.TargetRegion,
+		StandbyRegion:  record.GetTargetStandbyRegion(),
 		NeedsSuccessor: owner != nil && needsSuccessor(record, owner),
 		NodeTimeout:    cluster.Timeouts.NodeTimeout,
 		RebuildDelay:   cluster.Timeouts.RebuildDelay,
 	}
 	if record.NeedsMirrorCopy() {
 		policy.MirrorContent = replicaset.Full
+	}
+	if record.NeedsWitnessCopy() {
+		policy.WitnessContent = replicaset.Full
 	}
 	if record.CountLocalCopies() > 1 {
 		policy.MirrorCopyRegion = record.HomeRegion
@@ -92,23 +96,25 @@ func (c *Coordinator) describeReportedGroup(
 	load, policy := c.getGroupLoad(g), c.describePolicy(record)
 	mirror := c.findStore(record.FindCountedFollower(replicaset.Mirror).GetMember())
 	input := &reconciler.Group{
-		Policy:              policy,
-		Owner:               replicaset.DecodeMember(record.Owner),
-		Replicas:            c.decodeReplicas(record, status),
-		IsServing:           status.IsServing,
-		IsSealed:            status.IsSealed,
-		HasLowLag:           time.Duration(status.LagNanoseconds) < maxMoveLag,
-		HasMirrorFailed:     status.IsMirrorUnresponsive && mirror != nil && c.isMirrorFaulty(g, mirror, now),
-		IsReadyToMove:       policy.NeedsSuccessor && c.isReadyToMove(g, now),
-		IsDegraded:          status.Protection == wire.Protection_PROTECTION_DEGRADED,
-		IsStandbyUnproven:   record.IsStandbyUnproven,
-		IsMeasured:          load.MeasuredCount > 0,
-		DataBytes:           load.DataBytes,
-		WriteBytesPerSecond: load.WriteBytesPerSecond,
-		Backfill:            describeFirstCopy(status),
-		EpochAge:            now - g.epochTime,
-		IsStandbyOverdue:    g.standbyFailTime != 0 && now-g.standbyFailTime >= policy.RebuildDelay,
-		MirrorAbsence:       g.getMirrorAbsence(now),
+		Policy:               policy,
+		Owner:                replicaset.DecodeMember(record.Owner),
+		Replicas:             c.decodeReplicas(record, status),
+		IsServing:            status.IsServing,
+		IsSealed:             status.IsSealed,
+		HasLowLag:            time.Duration(status.LagNanoseconds) < maxMoveLag,
+		HasMirrorFailed:      status.IsMirrorUnresponsive && mirror != nil && c.isMirrorFaulty(g, mirror, now),
+		IsReadyToMove:        policy.NeedsSuccessor && c.isReadyToMove(g, now),
+		IsDegraded:           status.Protection == wire.Protection_PROTECTION_DEGRADED,
+		IsStandbyUnproven:    record.IsStandbyUnproven,
+		HasRemoteHole:        status.HasRemoteHole,
+		IsOptionalCopyNeeded: c.mayHoldOnlyRemoteRange(record),
+		IsMeasured:           load.MeasuredCount > 0,
+		DataBytes:            load.DataBytes,
+		WriteBytesPerSecond:  load.WriteBytesPerSecond,
+		Backfill:             describeFirstCopy(status),
+		EpochAge:             now - g.epochTime,
+		IsStandbyOverdue:     g.standbyFailTime != 0 && now-g.standbyFailTime >= policy.RebuildDelay,
+		MirrorAbsence:        g.getMirrorAbsence(now),
 	}
 	// A restarted owner takes the floor as confirmed. Without is_remote_prefix_whole, that answers no
 	// flush. An owner of format version 3 would, so it waits for a follower to confirm the fork.
