@@ -52,7 +52,7 @@ func (c *Coordinator) isSteady(g *group, now time.Duration) bool {
 		g.verifiedStandby != nil || g.verifiedMirror != nil || g.verifiedWitness != nil || len(record.UnprovenRestarts) > 0
 	isPrefixSettled := record.IsRemotePrefixWhole || !c.hasFormatVersion(4)
 	return !isMoving && !hasTask && isPrefixSettled && isStatusSteady(g.status, record) &&
-		c.areMembersSteady(record) && c.isInLatestReport(g) && c.areReportsSteady(g, now)
+		g.areFollowersSteady && c.areMembersSteady(record) && c.isInLatestReport(g) && c.areReportsSteady(g, now)
 }
 
 // isInLatestReport requires that the owner's store exists. A status that its owner's reports omit is about to expire.
@@ -60,30 +60,14 @@ func (c *Coordinator) isInLatestReport(g *group) bool {
 	return g.statusTime >= c.findStore(g.record.Owner).report.time
 }
 
-// areMembersSteady reports whether the record names exactly the replicas that it needs, on steady nodes.
+// areMembersSteady reports whether the owner and the followers of record are on steady nodes.
 func (c *Coordinator) areMembersSteady(record *wire.GroupRecord) bool {
-	owner := c.findStore(record.Owner)
-	if owner == nil || !owner.isSteady {
-		return false
+	isSteady := func(member *wire.Member) bool {
+		n := c.findStore(member)
+		return n != nil && n.isSteady
 	}
-	for _, follower := range record.Followers {
-		n := c.findStore(follower.Member)
-		isCounted := follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED
-		if n == nil || !n.isSteady || !isCounted || follower.IsSuccessor || follower.ReplacedNode != "" {
-			return false
-		}
-		if follower.Role == wire.Role_ROLE_WITNESS && n.region.name == record.GetTargetStandbyRegion() {
-			return false
-		}
-		if follower.Role == wire.Role_ROLE_MIRROR && follower.HoldsCopy != record.NeedsMirrorCopy() {
-			return false
-		}
-	}
-	expectedCount := 2
-	if c.options.Cluster.Replication.Mirror && len(owner.region.nodes) > 1 {
-		expectedCount++
-	}
-	return len(record.Followers) == expectedCount
+	isUnsteady := func(follower *wire.Follower) bool { return !isSteady(follower.Member) }
+	return isSteady(record.Owner) && !slices.ContainsFunc(record.Followers, isUnsteady)
 }
 
 func (c *Coordinator) areReportsSteady(g *group, now time.Duration) bool {

@@ -8,6 +8,7 @@ import (
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/capacity"
+	"github.com/epochvol/epochvol/internal/coordinator/reconciler"
 )
 
 // describeMirrorCopies counts the incomplete mirrors, and warns of each region that is too small for
@@ -42,7 +43,7 @@ func (c *Coordinator) describeMirrorCopies(response *epochvolv1.GetStatusRespons
 				"region %s is too small for two local copies: its owners, standbys and mirrors need %s, "+
 					"and a mirror gets its copy only within %d%% of the region's %s. %s",
 				r.name, humanize.IBytes(requiredBytes), capacity.MirrorCopyStartLimit,
-				humanize.IBytes(capacityBytes), spaceAdvice))
+				humanize.IBytes(capacityBytes), reconciler.SpaceAdvice))
 		}
 	}
 }

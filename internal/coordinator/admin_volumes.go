@@ -233,11 +233,9 @@ func (c *Coordinator) placeGroup(request *epochvolv1.CreateVolumesRequest, p *pl
 	if err := c.applyCreatedRemoteCopies(request, edit.record); err != nil {
 		return nil, err
 	}
-	p.addMissingFollowers(&edit, owner, nil)
-	p.startFirstWitnessCopy(edit.record, owner)
 	edit.record.LocalCopies = request.LocalCopies
 	edit.record.IsRemotePrefixWhole = c.hasFormatVersion(4)
-	c.planMirrorCopies(&edit, nil, p.now)
+	p.addFirstFollowers(&edit)
 	return edit.record, nil
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// Rebalancing is a drain of single groups: the record names the node that its group vacates, and followers.go
+// Rebalancing is a drain of single groups: the record names the node that its group vacates, and the reconciler
 // and handover.go treat that node as draining. The old copy stays until the new one is complete.
 
 // isLeaving reports whether the group of record must give up its role on n.

@@ -14,6 +14,7 @@ import (
 	"github.com/epochvol/epochvol/internal/coordinator/eventlog"
 	"github.com/epochvol/epochvol/internal/coordinator/incidents"
 	"github.com/epochvol/epochvol/internal/coordinator/placement"
+	"github.com/epochvol/epochvol/internal/coordinator/reconciler"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/quorum"
 	"github.com/epochvol/epochvol/internal/wire"
@@ -128,6 +129,9 @@ type group struct {
 	isMoveQueued  bool
 	retryTime     time.Duration
 	blockedReason string
+	// blockedNodes and areFollowersSteady are results of the last reconcileFollowers.
+	blockedNodes       []reconciler.BlockedReason
+	areFollowersSteady bool
 	// promotionRetryTime delays only the promotion of the mirror, and no other recovery.
 	promotionRetryTime time.Duration
 	// unfinishedFetchTime is when a local copy's fetch was last left unfinished, or 0.

@@ -5,9 +5,9 @@
 //
 // A failover passes through poll.go (what the nodes observe), regions.go (failure detection), planner.go
 // (which groups), recovery.go (seal, fetch, commit), fork.go (what survives) and epoch.go (the new record).
-// The package placement chooses nodes. Its choices enter the records in placement.go (new followers),
-// balance.go (replicas that leave a node), followers.go and standbys.go (their replacement) and
-// moves.go (the pace of planned moves).
+// The package placement chooses nodes. The package reconciler decides how a group's followers change,
+// and reconciliation.go stores its actions. balance.go selects the replicas that leave a node, and
+// moves.go paces the planned moves.
 package coordinator
 
 import (
@@ -48,9 +48,6 @@ type Options struct {
 	// ChecksIdleGroups makes each pass also plan the groups that it skips, and panic if one needs a
 	// change. It is for tests: it costs what skipping saves (journal/idle.md).
 	ChecksIdleGroups bool
-	// RecordComparison, unless it is nil, makes each plan also run the reconciler, and receives how
-	// the two results differ. It is for tests (journal/reconciler.md).
-	RecordComparison func(record *wire.GroupRecord, difference string)
 
 	// ReadRevision returns a revision that includes every transaction committed before the call.
 	ReadRevision func(done func(revision int64, err error))

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -23,28 +22,6 @@ func (c *Coordinator) isRepairSource(status *wire.GroupStatus, follower *wire.Fo
 
 func storesReplica(follower *wire.Follower) bool {
 	return follower.Role != wire.Role_ROLE_MIRROR || follower.HoldsCopy
-}
-
-// keepRepairSources is the last step of a plan that changes followers. It undoes each change that
-// would discard a repair source. A dropped one stays as a retired follower.
-func (c *Coordinator) keepRepairSources(g *group, status *wire.GroupStatus, edit *recordEdit) {
-	if !edit.isChanged || status.Damage == nil {
-		return
-	}
-	for index, previous := range g.record.Followers {
-		switch next := edit.record.FindFollower(previous.Member.Node); {
-		case !c.isRepairSource(status, previous):
-		case next == nil:
-			kept := proto.CloneOf(previous)
-			kept.State, kept.IsSuccessor = wire.FollowerState_FOLLOWER_STATE_RETIRED, false
-			edit.record.Followers = slices.Insert(edit.record.Followers, min(index, len(edit.record.Followers)), kept)
-		case !storesReplica(next) && !status.MirrorBackfill.GetIsOutOfSpace():
-			next.HoldsCopy = true
-		}
-	}
-	if proto.Equal(edit.record, g.record) {
-		*edit = recordEdit{record: g.record}
-	}
 }
 
 // listDamageWarnings describes the first group that has corrupt blocks.

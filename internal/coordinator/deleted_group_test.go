@@ -33,7 +33,7 @@ func TestRecoveryOfDeletedGroupEndsInConflict(t *testing.T) {
 
 	r := c.newRecovery(g, causeHandover)
 	edit := recordEdit{record: g.record}
-	edit.editFollower(standby).State = wire.FollowerState_FOLLOWER_STATE_RETIRED
+	edit.editRecord().FindFollower(standby.Member.Node).State = wire.FollowerState_FOLLOWER_STATE_RETIRED
 	r.record = edit.record
 	runModelCommand(m, func(c *Coordinator, task *eventloop.Task, request *epochvolv1.DeleteVolumesRequest) (any, error) {
 		c.sealReplicas(task, []*recovery{r})

@@ -102,3 +102,10 @@ func (c *Coordinator) previewFirstCopies(task *eventloop.Task, searches []*copyS
 		}
 	})
 }
+
+// isMirrorComplete reports whether the counted mirror holds a full copy that needs no comparison. status may be nil.
+func (c *Coordinator) isMirrorComplete(g *group, status *wire.GroupStatus, now time.Duration) bool {
+	mirror := g.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
+	return status.GetIsMirrorComplete() && mirror.GetHoldsCopy() && !isUnverified(g.record, mirror) &&
+		c.findStore(mirror.Member).isUp(now)
+}

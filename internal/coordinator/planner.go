@@ -134,7 +134,7 @@ func (c *Coordinator) planGroups(groups []*group, pass *planPass, now time.Durat
 			recoveries = append(recoveries, c.newRecovery(g, causeSlowOwner))
 			continue
 		}
-		if next := c.planAndCompareRecord(g, status, pass, placement); next != nil {
+		if next := c.planRecord(g, status, pass, placement); next != nil {
 			changed, transactions = append(changed, g), append(transactions, createGroupPut(next))
 		} else if !g.isMoveQueued && c.findMove(g, now) != nil {
 			c.moves.waiting, g.isMoveQueued = append(c.moves.waiting, g), true
@@ -199,4 +199,36 @@ func (c *Coordinator) isCutOffFromFollowers(g *group, owner *node, now time.Dura
 	timeout := c.options.Cluster.Timeouts.NodeTimeout
 	return owner.record.Incarnation == g.record.OwnerIncarnation &&
 		now-max(g.epochTime, owner.region.changeTime) >= timeout && c.hasOwnerFailed(g, timeout, now)
+}
+
+// planRecord returns the next record of a group whose owner is reachable, or nil if it needs no change.
+func (c *Coordinator) planRecord(g *group, status *wire.GroupStatus, pass *planPass, p *placementBatch) *wire.GroupRecord {
+	// The owner's report describes the followers of the version that it has read.
+	if status.Version != g.record.Version {
+		return nil
+	}
+	edit := recordEdit{record: g.record}
+	c.planVacating(&edit, c.nodes[pass.departures[g.record.Id]], p)
+	c.reconcileFollowers(g, status, &edit, p)
+	c.planSuccessorContact(g, &edit, p)
+
+	// The remaining steps update other fields, and change no follower.
+	c.planTarget(&edit, c.nodes[g.record.Owner.Node])
+	planHomeRegion(&edit)
+	planLastAsyncSequences(&edit, status)
+	planFormerTenantSequence(&edit, status)
+	c.planIncidentTimes(&edit)
+	c.planTenantDefaults(&edit)
+	c.planRegionReturn(&edit, p.now)
+	planUnprovenStandby(g.record, status, &edit)
+	c.planRemotePrefix(g.record, status, &edit)
+	c.planUnprovenRestarts(g, &edit, p.now)
+	c.planVerifiedStandby(g, &edit)
+	c.planPreferredOwner(&edit, pass.hotGroups[g.record.Id])
+	planSnapshots(&edit, status, g.floor)
+	g.blockedReason = joinReasons(describeFlushWait(g.record, status), g.blockedReason)
+	if !edit.isChanged {
+		return nil
+	}
+	return edit.record
 }

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/epochvol/epochvol/internal/eventloop"
+	"github.com/epochvol/epochvol/internal/replicaset"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -116,7 +117,7 @@ func (r *recovery) getPromotionFloor() uint64 {
 // replaceMirror gives the old owner the role of the promoted mirror. Every remote follower stays,
 // also a lost one: it may have confirmed a synchronous flush that the floor does not cover yet.
 func (r *recovery) replaceMirror(edit *recordEdit, owner *node, p *placementBatch) {
-	edit.dropFollower(owner.record.Name)
+	edit.applyAction(replicaset.Remove, replicaset.DecodeAssignment(edit.record.FindFollower(owner.record.Name)))
 	edit.record.MirrorAbsenceNanoseconds = 0 // The old owner gets the whole rebuild_delay.
 	if oldOwner := p.coordinator.nodes[r.record.Owner.Node]; oldOwner != nil {
 		edit.addFollower(oldOwner, wire.Role_ROLE_MIRROR)
@@ -126,7 +127,7 @@ func (r *recovery) replaceMirror(edit *recordEdit, owner *node, p *placementBatc
 			follower.State = wire.FollowerState_FOLLOWER_STATE_RETIRED
 		}
 	}
-	p.addMissingFollowers(edit, owner, nil)
+	p.addMissingFollowers(edit)
 }
 
 // fenceOldOwners asks the old owners that are not sealed to stop in memory, and returns the recoveries

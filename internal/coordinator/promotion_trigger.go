@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/coordinator/placement"
 	"github.com/epochvol/epochvol/internal/eventloop"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -183,6 +184,13 @@ func (c *Coordinator) promoteLocalCopies(task *eventloop.Task, recoveries []*rec
 		}
 	}
 }
+
+// A mirror that its owner cannot use has failed after mirrorTimeout, or after mirrorSilenceTimeout if
+// it answers no poll either. Until then writes wait for a remote follower.
+const (
+	mirrorTimeout        = 2 * time.Second
+	mirrorSilenceTimeout = placement.MirrorSilenceTimeout
+)
 
 // isMirrorFaulty reports whether the mirror on n is the reason that the owner cannot use it. An
 // owner that no other region hears is itself cut off, and its mirror is about to be promoted.

@@ -1,28 +1,17 @@
 package coordinator
 
 import (
-	"time"
+	"slices"
 
 	"github.com/epochvol/epochvol/internal/coordinator/reconciler"
 	"github.com/epochvol/epochvol/internal/replicaset"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
-// This file is the boundary of package reconciler: it describes a group to it, and stores its actions.
-
-// reconciliation is the outcome of reconcileFollowers, apart from the edited record.
-type reconciliation struct {
-	// previous is the replica set that actions were applied to.
-	previous       replicaset.Set
-	actions        []replicaset.Action
-	blockedReasons []reconciler.BlockedReason
-	isSteady       bool
-}
+// This file runs package reconciler, and stores its actions in records.
 
 // reconcileFollowers moves the followers in edit one step towards their target. status describes them.
-func (c *Coordinator) reconcileFollowers(
-	g *group, status *wire.GroupStatus, edit *recordEdit, p *placementBatch,
-) reconciliation {
+func (c *Coordinator) reconcileFollowers(g *group, status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
 	view, input := p.createView(edit), c.describeReportedGroup(g, edit.record, status, p.now)
 	releases := reconciler.SelectReleases(input, view)
 	input.Replicas = edit.applyActions(input.Replicas, releases.Actions...)
@@ -33,110 +22,88 @@ func (c *Coordinator) reconcileFollowers(
 		edit.editRecord().Floor = max(g.floor, g.record.GetFork())
 	}
 	target := reconciler.ComputeTarget(input, view)
-	actions := reconciler.SelectActions(target, input.Replicas)
-	edit.applyActions(input.Replicas, actions...)
-	return reconciliation{
-		previous:       input.Replicas,
-		actions:        actions,
-		blockedReasons: append(releases.BlockedReasons, target.BlockedReasons...),
-		isSteady:       len(releases.Actions) == 0 && reconciler.IsSteady(target, input.Replicas),
+	p.approachTarget(edit, input.Replicas, target)
+	raiseFloorForNewStandby(g, edit)
+	c.recordWitnessEviction(g.record, edit.record, p.now)
+	c.saveMirrorAbsence(g, edit, p.now)
+
+	g.resetFollowerTimers(edit.record)
+	g.areFollowersSteady = len(releases.Actions) == 0 && reconciler.IsSteady(target, input.Replicas)
+	g.blockedNodes = slices.Concat(releases.BlockedReasons, target.BlockedReasons)
+	if successor := edit.record.FindSuccessor(); g.hasFailedComparison(successor) {
+		g.blockedNodes = append(g.blockedNodes, reconciler.BlockedReason{
+			Node:    edit.record.Owner.Node,
+			Message: "a new owner waits, because " + describeMismatch(edit.record, successor),
+		})
+	}
+	if count := len(g.blockedNodes); count > 0 {
+		g.blockedReason = g.blockedNodes[count-1].Message
 	}
 }
 
-// applyActions stores and returns the result of actions on replicas, the record's present followers.
-func (e *recordEdit) applyActions(replicas replicaset.Set, actions ...replicaset.Action) replicaset.Set {
-	if len(actions) > 0 {
-		replicas = replicas.ApplyActions(actions...)
-		replicas.EncodeFollowers(e.editRecord())
-	}
-	return replicas
+// addFirstFollowers completes the followers of a group that is being created.
+func (p *placementBatch) addFirstFollowers(edit *recordEdit) {
+	input := p.coordinator.describeRecord(edit.record)
+	input.IsMeasured = true // The group is empty.
+	p.approachTarget(edit, input.Replicas, reconciler.ComputeTarget(input, p.createView(edit)))
 }
 
-// decodeReplicas returns the followers of record. status describes them, or is nil.
-func (c *Coordinator) decodeReplicas(record *wire.GroupRecord, status *wire.GroupStatus) replicaset.Set {
-	isLost := func(member *wire.Member) bool { return c.findStore(member) == nil }
-	return replicaset.DecodeRecord(record, status, isLost)
+// addMissingFollowers fills the vacant roles in the first record of an epoch.
+func (p *placementBatch) addMissingFollowers(edit *recordEdit) {
+	input := p.coordinator.describeRecord(edit.record)
+	p.approachTarget(edit, input.Replicas, reconciler.ComputeEpochTarget(input, p.createView(edit)))
 }
 
-func (c *Coordinator) describePolicy(record *wire.GroupRecord) reconciler.Policy {
-	cluster, owner := c.options.Cluster, c.nodes[record.Owner.Node]
-	policy := reconciler.Policy{
-		HasMirror:      cluster.Replication.Mirror,
-		MoveRegion:     record.TargetRegion,
-		StandbyRegion:  record.GetTargetStandbyRegion(),
-		NeedsSuccessor: owner != nil && needsSuccessor(record, owner),
-		NodeTimeout:    cluster.Timeouts.NodeTimeout,
-		RebuildDelay:   cluster.Timeouts.RebuildDelay,
-	}
-	if record.NeedsMirrorCopy() {
-		policy.MirrorContent = replicaset.Full
-	}
-	if record.NeedsWitnessCopy() {
-		policy.WitnessContent = replicaset.Full
-	}
-	if record.CountLocalCopies() > 1 {
-		policy.MirrorCopyRegion = record.HomeRegion
-	}
-	return policy
-}
-
-// describeRecord returns the reconciler's input for a record that no owner has reported on.
-func (c *Coordinator) describeRecord(record *wire.GroupRecord) *reconciler.Group {
-	return &reconciler.Group{
-		Policy:   c.describePolicy(record),
-		Owner:    replicaset.DecodeMember(record.Owner),
-		Replicas: c.decodeReplicas(record, nil),
+// approachTarget stores the next step from replicas to target, and counts the load that it adds to nodes.
+func (p *placementBatch) approachTarget(edit *recordEdit, replicas replicaset.Set, target reconciler.Target) {
+	actions := reconciler.SelectActions(target, replicas)
+	next := edit.applyActions(replicas, actions...)
+	for _, action := range actions {
+		if replica := next.FindByNode(action.Node); replica.ReceivesLog() {
+			p.countAddedLoad(edit.record, replicas.FindByNode(action.Node), replica.Assignment)
+		}
 	}
 }
 
-// describeReportedGroup returns the reconciler's input for g. record has the followers of g.record.
-func (c *Coordinator) describeReportedGroup(
-	g *group, record *wire.GroupRecord, status *wire.GroupStatus, now time.Duration,
-) *reconciler.Group {
-	load, policy := c.getGroupLoad(g), c.describePolicy(record)
-	mirror := c.findStore(record.FindCountedFollower(replicaset.Mirror).GetMember())
-	input := &reconciler.Group{
-		Policy:               policy,
-		Owner:                replicaset.DecodeMember(record.Owner),
-		Replicas:             c.decodeReplicas(record, status),
-		IsServing:            status.IsServing,
-		IsSealed:             status.IsSealed,
-		HasLowLag:            time.Duration(status.LagNanoseconds) < maxMoveLag,
-		HasMirrorFailed:      status.IsMirrorUnresponsive && mirror != nil && c.isMirrorFaulty(g, mirror, now),
-		IsReadyToMove:        policy.NeedsSuccessor && c.isReadyToMove(g, now),
-		IsDegraded:           status.Protection == wire.Protection_PROTECTION_DEGRADED,
-		IsStandbyUnproven:    record.IsStandbyUnproven,
-		HasRemoteHole:        status.HasRemoteHole,
-		IsOptionalCopyNeeded: c.mayHoldOnlyRemoteRange(record),
-		IsMeasured:           load.MeasuredCount > 0,
-		DataBytes:            load.DataBytes,
-		WriteBytesPerSecond:  load.WriteBytesPerSecond,
-		Backfill:             describeFirstCopy(status),
-		EpochAge:             now - g.epochTime,
-		IsStandbyOverdue:     g.standbyFailTime != 0 && now-g.standbyFailTime >= policy.RebuildDelay,
-		MirrorAbsence:        g.getMirrorAbsence(now),
+// countAddedLoad counts what next needs beyond previous, the replica that its node had, or nil.
+func (p *placementBatch) countAddedLoad(record *wire.GroupRecord, previous *replicaset.Replica, next replicaset.Assignment) {
+	c := p.coordinator
+	owner, n := c.nodes[record.Owner.Node], c.nodes[next.Node]
+	if previous == nil || previous.IsLost {
+		previous = &replicaset.Replica{Status: replicaset.Retired}
 	}
-	// A restarted owner takes the floor as confirmed. Without is_remote_prefix_whole, that answers no
-	// flush. An owner of format version 3 would, so it waits for a follower to confirm the fork.
-	if !c.hasFormatVersion(4) && g.floor < record.GetFork() {
-		input.UnconfirmedFork = record.GetFork()
+	isNewCopy := next.Content == replicaset.Full && previous.Content != replicaset.Full
+	switch {
+	case next.IsSuccessor && !previous.IsSuccessor:
+		p.CountSuccessor(next.Node, record)
+	case isNewCopy && next.Role != replicaset.Mirror:
+		p.countChoice(owner, n, replicaset.Standby, record)
+	case previous.Status == replicaset.Retired && (isNewCopy || next.Content == replicaset.LogOnly):
+		p.countChoice(owner, n, next.Role, record)
 	}
-	return input
-}
-
-func describeFirstCopy(status *wire.GroupStatus) reconciler.Backfill {
-	return reconciler.Backfill{
-		MissingBytes:     status.MissingBytes,
-		TransferredBytes: status.Backfill.GetTransferredBytes(),
-		TotalBytes:       status.Backfill.GetEstimatedTotalBytes(),
-		GroupBytes:       status.Load.GetDataBytes(),
+	if isNewCopy && next.Role == replicaset.Mirror && !next.IsSuccessor {
+		c.reserveMirrorSpace(n, record, p.now)
 	}
 }
 
-// getMirrorAbsence returns for how long an uncounted mirror of g has held a copy.
-func (g *group) getMirrorAbsence(now time.Duration) time.Duration {
-	if !hasUncountedMirrorCopy(g.record) {
-		return 0
+// raiseFloorForNewStandby lets a new standby tell from the record that its replica is empty or old,
+// even before the owner reaches it. It opens no drill until it holds the floor.
+func raiseFloorForNewStandby(g *group, edit *recordEdit) {
+	const role = wire.Role_ROLE_STANDBY
+	if edit.record.FindCountedFollower(role).GetNumber() != g.record.FindCountedFollower(role).GetNumber() {
+		edit.record.Floor = max(edit.record.Floor, g.floor)
 	}
-	return time.Duration(g.record.MirrorAbsenceNanoseconds) + now - g.mirrorAbsenceTime
+}
+
+// resetFollowerTimers discards the failure time of each role that next gives to another follower.
+func (g *group) resetFollowerTimers(next *wire.GroupRecord) {
+	// The time continues while the standby is suspended.
+	standby := next.FindCountedFollower(replicaset.Standby)
+	if standby != nil && standby.Number != g.record.FindCountedFollower(replicaset.Standby).GetNumber() {
+		g.standbyFailTime = 0
+	}
+	mirror := next.FindCountedFollower(replicaset.Mirror)
+	if mirror.GetNumber() != g.record.FindCountedFollower(replicaset.Mirror).GetNumber() {
+		g.mirrorFailTime = 0
+	}
 }

@@ -17,8 +17,8 @@ import (
 // then does not show which copy is wrong, so the record names the former owner's copy as the
 // reference, and no comparison discards a copy until the reference has matched or is the owner again.
 //
-// Keeping that copy depends on no role or region: dropFollower only retires it, and its node frees none
-// of its blocks. planReferenceReturn gives it the role in which a copy of its region is compared.
+// Keeping that copy depends on no role or region: replicaset.CanRemove refuses it, and its node frees
+// none of its blocks. The reconciler gives it the role in which a copy of its region is compared.
 
 // planUncomparedCandidate returns the record that lists a completed candidate as unverified, or nil.
 // The candidate's region waits for that record, which outlasts the region's state and an election.
@@ -105,32 +105,6 @@ func (c *Coordinator) describeReferenceWait(record *wire.GroupRecord, standby *n
 	}
 	return fmt.Sprintf("the move waits for node %s, which may have the only correct copy. "+
 		"Start that node if it is down. `epochvol node drain %[1]s --force` abandons its copy", n.record.Name)
-}
-
-// planReferenceReturn makes the reference the mirror or the standby, since only those are compared.
-func (c *Coordinator) planReferenceReturn(status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
-	record, reference := edit.record, findReferenceCopy(edit.record)
-	n, owner := c.findStore(reference.GetMember()), c.nodes[record.Owner.Node]
-	if n == nil || !canReuseCopy(record, n, p) {
-		return
-	}
-	isRetired := reference.State == wire.FollowerState_FOLLOWER_STATE_RETIRED
-	switch standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY); {
-	case n.region == owner.region:
-		isMirrorChanging := record.FindLearner(wire.Role_ROLE_MIRROR) != nil || record.FindSuccessor() != nil
-		if isRetired && !isMirrorChanging && p.isEligible(n, owner, wire.Role_ROLE_MIRROR, nil) {
-			edit.addMirrorCopy(n)
-		}
-	case record.FindLearner(wire.Role_ROLE_STANDBY) != nil:
-	case isStandbyRegion(record, n.region.name):
-		if isRetired {
-			edit.addLearner(n, wire.Role_ROLE_STANDBY)
-		}
-	case standby == nil || standby.ReplacedNode != "" || record.TargetRegion != "":
-		// planOptionalCopy or the move chooses the standby's region.
-	case standby.Number == status.StandbyNumber && status.IsStandbyComplete && status.IsStandbyCurrent && !c.isAway(record, reference, p):
-		edit.restoreStandby(standby, reference)
-	}
 }
 
 // dropLostReferenceCopy removes a reference whose store is lost.

@@ -74,7 +74,7 @@ func (p *placementBatch) carryPreferredOwner(edit *recordEdit, previousRegion st
 		return
 	}
 	next.PreferredOwner = preferred.record.Name
-	// A node that the record still names as a retired mirror returns through planMirrorReturn.
+	// A node that the record still names as a retired mirror returns through the reconciler.
 	if p.isEligible(preferred, owner, wire.Role_ROLE_MIRROR, next) {
 		p.countChoice(owner, preferred, wire.Role_ROLE_MIRROR, next)
 		edit.addFollower(preferred, wire.Role_ROLE_MIRROR)

@@ -18,7 +18,7 @@ func (c *Coordinator) planSlowMirror(record *wire.GroupRecord) *wire.GroupRecord
 		return nil
 	}
 	edit := recordEdit{record: record}
-	edit.editFollower(mirror).State = wire.FollowerState_FOLLOWER_STATE_RETIRED
+	edit.retireMirror(mirror)
 	return edit.record
 }
 

@@ -42,17 +42,3 @@ func (c *Coordinator) getConfiguredStandbyRegion(record *wire.GroupRecord) strin
 	}
 	return standbyRegion
 }
-
-// canReturnStandby reports whether witness is in the region where the standby belongs, and can take
-// that role now. A running substitute first completes its copy, so that a region which repeatedly
-// fails as the standby cannot leave the group without a current copy. status must describe record.
-func (c *Coordinator) canReturnStandby(
-	record *wire.GroupRecord, status *wire.GroupStatus, witness *wire.Follower, p *placementBatch,
-) bool {
-	if witness.Member.Region != record.GetTargetStandbyRegion() || c.isAway(record, witness, p) {
-		return false
-	}
-	standby := record.FindCountedFollower(wire.Role_ROLE_STANDBY)
-	return !c.findStore(standby.GetMember()).isUp(p.now) ||
-		standby.Number == status.StandbyNumber && status.IsStandbyComplete && record.ReferenceCopy == nil
-}

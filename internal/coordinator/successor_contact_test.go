@@ -7,6 +7,7 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/config"
 	"github.com/epochvol/epochvol/internal/coordinator/placement"
+	"github.com/epochvol/epochvol/internal/replicaset"
 )
 
 // The only other node that is up shares the owner's failure domain, so they exchange no heartbeats.
@@ -24,12 +25,15 @@ func TestUnreachableSuccessorThatIsNoPartnerIsRetriedLater(t *testing.T) {
 	g := c.listGroups()[0]
 	findSuccessor := func() *node { return c.nodes[c.newPlacement(m.now).FindSuccessor(g.record, true)] }
 	successor, edit := findSuccessor(), recordEdit{record: g.record}
-	edit.addSuccessor(successor)
+	edit.applyAction(replicaset.AddLearner, replicaset.Assignment{
+		Member: replicaset.DecodeMember(successor.getMember()),
+		Role:   replicaset.Mirror, Content: replicaset.Full, IsSuccessor: true,
+	})
 	g.isBusy = true // The planner skips the group.
 	for _, isExpected := range []bool{true, false} {
 		c.planSuccessorContact(g, &edit, c.newPlacement(m.now))
-		if actual := c.canSucceed(edit.record, edit.record.FindSuccessor()); actual != isExpected {
-			t.Fatalf("canSucceed is %t, expected %t", actual, isExpected)
+		if actual := edit.record.FindLearner(replicaset.Mirror).GetIsSuccessor(); actual != isExpected {
+			t.Fatalf("the successor is a learner: %t, expected %t", actual, isExpected)
 		}
 		m.runFor(mirrorTimeout)
 	}

@@ -13,7 +13,7 @@ func DecodeRecord(record *wire.GroupRecord, status *wire.GroupStatus, isLost fun
 	for index, follower := range record.Followers {
 		replica := &set.Replicas[index]
 		*replica = Replica{
-			Assignment:  decodeAssignment(follower),
+			Assignment:  DecodeAssignment(follower),
 			Status:      follower.State,
 			Integrity:   decodeIntegrity(record, follower.Member.Node),
 			Number:      follower.Number,
@@ -55,7 +55,8 @@ func DecodeMember(member *wire.Member) Member {
 	return Member{Node: member.Node, Region: member.Region, StoreID: member.StoreId}
 }
 
-func decodeAssignment(follower *wire.Follower) Assignment {
+// DecodeAssignment converts the member, the role and the modifiers of a stored follower.
+func DecodeAssignment(follower *wire.Follower) Assignment {
 	assignment := Assignment{
 		Member:       DecodeMember(follower.Member),
 		Role:         follower.Role,

@@ -133,6 +133,9 @@ func (r *Replica) IsPermanentRemoteCopy() bool {
 	return r != nil && !r.IsLost && r.Role != Mirror && r.Content == Full && r.ReplacedNode == ""
 }
 
+// ReceivesLog reports whether the owner may send its log to the replica.
+func (r *Replica) ReceivesLog() bool { return r != nil && (r.Status == Counted || r.Status == Learner) }
+
 // MayGrantLease reports whether the owner may be serving on a lease of the replica.
 func (r *Replica) MayGrantLease() bool {
 	return r != nil && r.Role != Mirror && (r.Status == Counted || r.Status == Outgoing)

@@ -64,16 +64,24 @@
   rule: The owner has stopped counting a follower before the record retires it
   test: TestSeeds
   edits:
-    - file: internal/coordinator/followers.go
-      old: "e.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_REMOVING"
-      new: "e.editFollower(follower).State = wire.FollowerState_FOLLOWER_STATE_RETIRED"
+    - file: internal/replicaset/action.go
+      old: "case StopCounting:\n\t\tr.Status = Outgoing"
+      new: "case StopCounting:\n\t\tr.Status = Retired"
 - name: retired-follower-dropped
   rule: A removed follower stays named until its replacement is complete
   test: TestSeeds
   edits:
-    - file: internal/coordinator/followers.go
-      old: "if n == nil || isReplaced &&"
-      new: "if n == nil || (true || isReplaced) &&"
+    - file: internal/replicaset/set.go
+      old: "slices.ContainsFunc(s.Replicas, coversRemoteRanges)"
+      new: "(true || slices.ContainsFunc(s.Replicas, coversRemoteRanges))"
+- name: unverified-standby-covers-ranges
+  rule: A retired replica stays until the standby that replaces it has been compared
+  package: ./internal/replicaset
+  test: TestCanRemove
+  edits:
+    - file: internal/replicaset/set.go
+      old: " && r.Integrity != Unverified"
+      new: ""
 - name: retired-follower-discards
   rule: A removed follower keeps its ranges
   test: TestSeeds
@@ -273,12 +281,12 @@
       new: "IsMirrorTailStored = true"
 - name: learner-in-witness-region
   rule: A learner becomes the standby only in the standby's region
-  package: ./internal/coordinator
+  package: ./internal/coordinator/reconciler
   test: TestLearnerIsRetiredWhenTheStandbyChangesRegion
   edits:
-    - file: internal/coordinator/standbys.go
-      old: "!isStandbyRegion(edit.record, learner.Member.Region)"
-      new: "false"
+    - file: internal/coordinator/reconciler/standby_node.go
+      old: " || !t.isStandbyRegion(learner.Region)"
+      new: ""
 - name: sealed-mirror-follows-record
   rule: A sealed mirror does not drop its copy for a change of the record
   package: ./internal/replication
@@ -448,9 +456,9 @@
   rule: A leaving mirror stays until no acknowledged write depends on it
   test: TestLeavingMirrorStaysUntilItsWritesAreConfirmed
   edits:
-    - file: internal/coordinator/followers.go
-      old: "n) && status.IsMirrorReleased"
-      new: "n)"
+    - file: internal/coordinator/reconciler/mirror.go
+      old: "(node.IsStopping || node.IsLeaving)"
+      new: "node.IsStopping || node.IsLeaving"
 - name: serve-before-fork-confirmed
   rule: A new owner answers nothing until a remote follower has confirmed the fork
   test: TestSeeds
@@ -794,7 +802,7 @@
     - file: internal/coordinator/moves.go
       old: "if m != nil && isMoveAwaitingComparison("
       new: "if false && isMoveAwaitingComparison("
-    - file: internal/coordinator/mirror_copies.go
+    - file: internal/coordinator/local_copies.go
       old: " && !isUnverified(g.record, mirror)"
       new: ""
 - name: uncompared-report-complete
@@ -857,8 +865,8 @@
   rule: An optional copy becomes permanent once a remote store is lost
   test: TestRebuiltCopyIsKeptOnceItHasTheOnlyRemoteCopyOfARange
   edits:
-    - file: internal/coordinator/optional_copies.go
-      old: "\tisNeeded = isNeeded || c.mayHoldOnlyRemoteRange(g.record)\n"
+    - file: internal/coordinator/reconciler/standby_region.go
+      old: " || p.IsOptionalCopyNeeded"
       new: ""
 - name: silent-owners-copy-evicted
   rule: A node evicts no optional copy while its owner is silent
@@ -892,9 +900,9 @@
   rule: The record keeps the reference copy in every role
   test: TestRegionFailoverKeepsTheReferenceCopyOfAnAbsentNode
   edits:
-    - file: internal/coordinator/followers.go
-      old: "!isReferenceCopy(e.record, follower) ||"
-      new: "true ||"
+    - file: internal/replicaset/set.go
+      old: "replica.IsAuthoritative() || "
+      new: ""
 - name: owner-releases-reference-copy
   rule: A witness with the reference copy is not released
   test: TestReferenceCopyIsNotReleasedAsAWitness
@@ -921,9 +929,9 @@
   rule: The record keeps a follower that may have the last good copy of a block
   test: TestDrainKeepsTheMirrorThatHasTheLastGoodCopy
   edits:
-    - file: internal/coordinator/followers.go
-      old: "c.keepRepairSources(g, status, &edit)"
-      new: ""
+    - file: internal/replicaset/record.go
+      old: "replica.IsRepairSource = "
+      new: "replica.IsRepairSource = false && "
 - name: cut-ignores-unloaded-nodes
   rule: A node that is loaded after a cut applies it
   package: ./internal/store
@@ -1565,9 +1573,9 @@
   rule: A group without a witness gets a new standby even if its copy does not fit
   test: TestStandbyWithoutRoomIsNamedIfNoWitnessRemains
   edits:
-    - file: internal/coordinator/standbys.go
-      old: "destination == nil && isGone(n) &&"
-      new: "false &&"
+    - file: internal/coordinator/reconciler/standby_node.go
+      old: "if name != \"\" || !standby.isTimedOut() ||"
+      new: "if true ||"
 - name: first-copy-resumes-at-once
   rule: A paused first copy resumes only when a whole reply fits
   test: TestPausedFirstCopyStaysPausedWhileNoReplyFits
@@ -1978,8 +1986,8 @@
   rule: The record keeps its retired followers while a copy is optional
   test: TestRebuiltCopyGivesItsSpaceToWrites
   edits:
-    - file: internal/coordinator/followers.go
-      old: " && !hasOptionalCopy(g.record, status)"
+    - file: internal/replicaset/set.go
+      old: " && !r.Progress.IsEvictable"
       new: ""
 
 # The recovery within the region.
@@ -2046,9 +2054,9 @@
   rule: No remote follower is retired before another has confirmed the fork
   test: TestRemoteFollowerStaysUntilForkIsConfirmed
   edits:
-    - file: internal/coordinator/followers.go
-      old: "case status.IsServing:"
-      new: "case !status.IsSealed:"
+    - file: internal/coordinator/reconciler/releases.go
+      old: "case p.IsServing:"
+      new: "case !p.IsSealed:"
 - name: fence-before-remote-seals
   rule: An owner is fenced in memory only once every remote follower is sealed
   test: TestSlowOwnerHandoverWaitsForNeitherDiskNorLease
@@ -2101,9 +2109,9 @@
   rule: A stopping mirror stays counted until no acknowledged write depends on it
   test: TestStoppingMirrorStaysUntilItsWritesAreConfirmed
   edits:
-    - file: internal/coordinator/followers.go
-      old: "n.record.IsStopping() && status.IsMirrorReleased"
-      new: "n.record.IsStopping()"
+    - file: internal/coordinator/reconciler/mirror.go
+      old: "(node.IsStopping || node.IsLeaving)"
+      new: "node.IsLeaving || node.IsStopping"
 - name: stop-without-handover
   rule: A node exits only once its roles have moved
   test: TestStoppingOwnerHandsOverFirst
@@ -2205,9 +2213,9 @@
   rule: A temporary mirror holds only the tail until rebuild_delay
   test: TestRebootCopiesOnlyChangedBlocks
   edits:
-    - file: internal/coordinator/mirror_reuse.go
+    - file: internal/coordinator/reconciler/mirror.go
       old: "return hasCopy && "
-      new: "return false && "
+      new: "return false && hasCopy && "
 - name: stopping-mirror-leaves-failed-owner
   rule: A stopping mirror stays for the recovery of its failed owner
   test: TestStoppingMirrorStaysUntilItsWritesAreConfirmed
@@ -2652,16 +2660,16 @@
   rule: An absent standby is suspended while the witness has a full copy
   test: TestAbsentStandbyDoesNotBlockFailoverToFullWitness
   edits:
-    - file: internal/coordinator/failed_regions.go
-      old: " || c.isStandbyBlockingFailover(record, status, n, now)"
-      new: ""
+    - file: internal/coordinator/reconciler/remote.go
+      old: "blocksWitness := "
+      new: "blocksWitness := false && "
 - name: witness-copy-dropped-early
   rule: A replaced witness keeps its copy until its successor is complete
   test: TestDrainKeepsWitnessCopyUntilItsSuccessorIsComplete
   edits:
-    - file: internal/coordinator/followers.go
-      old: "isReplaced && !c.isKeptForWitnessCopy(g.record, status, follower)"
-      new: "isReplaced && true"
+    - file: internal/coordinator/reconciler/witness.go
+      old: "if isInWitnessRegion && "
+      new: "if false && isInWitnessRegion && "
 - name: returned-witness-copy-not-compared
   rule: A witness copy from a failed region is compared
   test: TestVerificationCoversFullWitness
@@ -2680,9 +2688,9 @@
   rule: A rebooting witness causes no new copy
   test: TestRebootedFullWitnessKeepsItsCopy
   edits:
-    - file: internal/coordinator/full_witness.go
-      old: "case c.isWitnessCopyAwaited(formerNode, status, p.now), "
-      new: "case "
+    - file: internal/coordinator/reconciler/witness.go
+      old: "case !node.isUp() && node.Downtime <"
+      new: "case false && node.Downtime <"
 - name: deletion-answers-waiting-flush
   rule: The deletion of a volume does not make its waiting flush succeed
   test: TestDeletionDoesNotAnswerRequestsThatWaitForRemoteCopy
@@ -3348,9 +3356,9 @@
   rule: A region stays resyncing while its former standby would get its role back on its return
   test: TestRegionWaitsForFormerStandbyThatItsOwnerHasNotReached
   edits:
-    - file: internal/coordinator/optional_copies.go
-      old: " && !isFormerStandbyPreferred(status)"
-      new: ""
+    - file: internal/coordinator/reconciler/standby_region.go
+      old: "return isPreferred || "
+      new: "return false && isPreferred || "
 - name: volume-change-resets-detection
   rule: A change of a volume keeps the first detection of its group's failure
   test: TestVolumeChangeKeepsFirstDetection
@@ -3561,8 +3569,8 @@
   package: ./test/simulation
   test: TestUpdatePlacesStandby
   edits:
-    - file: internal/coordinator/standby_region.go
-      old: "if witness.Member.Region != record.GetTargetStandbyRegion() ||"
+    - file: internal/coordinator/reconciler/standby_region.go
+      old: "if witness.Region != p.Policy.StandbyRegion ||"
       new: "if true ||"
 - name: stalled-coordinator-keeps-leadership
   rule: A leader whose coordinator makes no progress resigns

@@ -132,7 +132,7 @@ func (s *simulation) electLeader(staleTime time.Duration) {
 		Loop: t, Logger: slog.New(logHandler{t.process}), Cluster: s.cluster, ControllerName: t.name, NBDScheme: "nbd",
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Commit: t.commitTransactions, CallNode: t.callNode,
 		ReadRevision: t.readRevision, ListOutdatedControllers: func() []string { return q.outdatedControllers },
-		ChecksIdleGroups: true, RecordComparison: s.createComparisonRecorder(),
+		ChecksIdleGroups: true,
 	})
 	q.leader, q.terms = t, append(slices.DeleteFunc(q.terms, func(other *term) bool { return other.isDead }), t)
 	t.deliverUpdate(true)

@@ -67,7 +67,6 @@ func TestMain(m *testing.M) {
 	ballast := make([]byte, (runtime.GOMAXPROCS(0)+2)*48<<20)
 	exitCode := m.Run()
 	runtime.KeepAlive(ballast)
-	printPlannerDifferences()
 	os.Exit(exitCode)
 }
 

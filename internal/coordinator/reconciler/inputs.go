@@ -83,9 +83,9 @@ type Backfill struct {
 	GroupBytes uint64
 }
 
-// IsFormerStandbyAhead reports whether a former standby lacks less than the copy that replaces it.
+// isFormerStandbyAhead reports whether a former standby lacks less than the copy that replaces it.
 // The data outside the backfill is what the former standby has missed.
-func (b Backfill) IsFormerStandbyAhead() bool {
+func (b Backfill) isFormerStandbyAhead() bool {
 	if b.MissingBytes == 0 || b.TransferredBytes == 0 {
 		return b.MissingBytes > 0
 	}

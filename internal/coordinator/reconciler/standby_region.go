@@ -14,7 +14,7 @@ func (p *planner) chooseStandbyRegion(t remoteTarget) remoteTarget {
 		switch former := p.findFormerStandby(standby); {
 		case former != nil && p.prefersFormerStandby(standby, former):
 			return p.restoreStandby(t, former)
-		case !IsUnreachable(former, p.cluster):
+		case !p.isUnreachable(former):
 			standby.ReplacedNode = ""
 		}
 	}
@@ -59,21 +59,30 @@ func (p *planner) findFormerStandby(standby *replicaset.Assignment) *replicaset.
 
 // prefersFormerStandby reports whether the rebuild on the optional standby is to be undone.
 func (p *planner) prefersFormerStandby(standby *replicaset.Assignment, former *replicaset.Replica) bool {
-	isBetter := p.Backfill.IsFormerStandbyAhead() || former.IsAuthoritative() || former.Region == p.Policy.StandbyRegion
-	return p.findReplica(standby).GetProgress().IsEvicted || isBetter && !IsUnreachable(former, p.cluster)
+	isBetter := p.Backfill.isFormerStandbyAhead() || former.IsAuthoritative() || former.Region == p.Policy.StandbyRegion
+	return p.findReplica(standby).GetProgress().IsEvicted || isBetter && !p.isUnreachable(former)
 }
 
-// IsUnreachable reports whether replica, which may be nil, keeps its data out of the owner's reach.
-func IsUnreachable(replica *replicaset.Replica, cluster ClusterView) bool {
+// IsFormerStandbyExpected reports whether the replica that an optional standby replaces has returned,
+// or would get its role back if it did. group must have a counted standby.
+func IsFormerStandbyExpected(group *Group, cluster ClusterView) bool {
+	p := &planner{Group: group, cluster: cluster}
+	standby := p.Replicas.FindByRole(replicaset.Standby, replicaset.Counted)
+	isPreferred := standby.Progress.IsEvicted || p.Backfill.isFormerStandbyAhead()
+	return isPreferred || !p.isUnreachable(p.Replicas.FindByNode(standby.ReplacedNode))
+}
+
+// isUnreachable reports whether replica, which may be nil, keeps its data out of the owner's reach.
+func (p *planner) isUnreachable(replica *replicaset.Replica) bool {
 	if replica == nil || replica.IsLost {
 		return false
 	}
-	node := cluster.GetNode(replica.Node)
+	node := p.cluster.GetNode(replica.Node)
 	if node.IsLeaving {
 		return false
 	}
 	// The owner contacts only the replicas that it counts.
-	return !node.isAvailable() || replica.Status == replicaset.Counted && !cluster.IsReachedByOwner(replica.Node)
+	return !node.isAvailable() || replica.Status == replicaset.Counted && !p.cluster.IsReachedByOwner(replica.Node)
 }
 
 // chooseStandbyInWitnessRegion returns the new standby if the role moves to the witness's region
@@ -94,7 +103,7 @@ func (p *planner) chooseStandbyInWitnessRegion(t remoteTarget) *replicaset.Assig
 	}
 	destination := p.createAssignment(name, replicaset.Standby)
 	former := p.findReplica(t.standby.Holder)
-	if name != "" && isOverdue && p.IsDegraded && IsUnreachable(former, p.cluster) {
+	if name != "" && isOverdue && p.IsDegraded && p.isUnreachable(former) {
 		destination.ReplacedNode = former.Node
 	}
 	return destination
@@ -128,7 +137,7 @@ func (p *planner) canRevertMove(t remoteTarget) bool {
 // fails as the standby cannot leave the group without a current copy.
 func (p *planner) canReturnStandby(t remoteTarget) bool {
 	witness := p.findReplica(t.witness.Holder)
-	if witness.Region != p.Policy.StandbyRegion || IsUnreachable(witness, p.cluster) {
+	if witness.Region != p.Policy.StandbyRegion || p.isUnreachable(witness) {
 		return false
 	}
 	hasReference := p.Replicas.FindLast((*replicaset.Replica).IsAuthoritative) != nil
@@ -145,5 +154,5 @@ func (p *planner) canMoveStandbyTo(t remoteTarget, replica *replicaset.Replica) 
 	}
 	hasLearner := p.Replicas.FindByRole(replicaset.Standby, replicaset.Learner) != nil
 	isChanging := hasLearner || standby.ReplacedNode != "" || p.Policy.MoveRegion != ""
-	return !isChanging && !IsUnreachable(replica, p.cluster)
+	return !isChanging && !p.isUnreachable(replica)
 }

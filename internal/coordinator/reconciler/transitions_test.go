@@ -326,3 +326,16 @@ func TestFailoverMakesTheFormerOwnerTheStandby(t *testing.T) {
 		}
 	}
 }
+
+// The same plan exchanges the roles, so the ready learner is then in the witness's region.
+func TestLearnerIsRetiredWhenTheStandbyChangesRegion(t *testing.T) {
+	t.Parallel()
+	f := newFixture()
+	f.addReplica("west-2", replicaset.Standby, replicaset.Learner, replicaset.Full)
+	f.reportProgress()
+	f.Policy.MoveRegion = "north"
+	const expected = "reassign north-1 standby, reassign west-1 witness, retire west-2"
+	if actual := f.describePlan(); actual != expected {
+		t.Errorf("the plan is %q, expected %q", actual, expected)
+	}
+}

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/epochvol/epochvol/internal/capacity"
@@ -14,36 +13,10 @@ type mirrorSpace struct {
 	assignedBytes map[*node]int64
 }
 
-// planMirrorCopies decides whether the mirror and its learner hold a full copy.
-// status is nil for a group that is being created.
-func (c *Coordinator) planMirrorCopies(edit *recordEdit, status *wire.GroupStatus, now time.Duration) {
-	record := edit.record
-	learner := record.FindLearner(wire.Role_ROLE_MIRROR)
-	counted := record.FindCountedFollower(wire.Role_ROLE_MIRROR)
-	isAwaitingCopy := c.trackMirrorAbsence(edit, now)
-	for _, mirror := range [...]*wire.Follower{learner, counted} {
-		n := c.findStore(mirror.GetMember())
-		isEvicted := mirror == cmp.Or(learner, counted) && status.GetMirrorBackfill().GetIsOutOfSpace()
-		switch {
-		case n == nil || mirror.IsSuccessor || isReferenceCopy(record, mirror):
-		case mirror.HoldsCopy:
-			if isEvicted || !record.NeedsMirrorCopy() {
-				edit.editFollower(mirror).HoldsCopy = false
-			}
-		case mirror == counted && isAwaitingCopy:
-		case record.NeedsMirrorCopy() && !isEvicted && c.reserveMirrorSpace(n, record, now):
-			edit.editFollower(mirror).HoldsCopy = true
-		}
-	}
-}
-
-// reserveMirrorSpace is canStoreMirrorCopy, and counts a copy that fits for the rest of the plan.
-func (c *Coordinator) reserveMirrorSpace(n *node, record *wire.GroupRecord, now time.Duration) bool {
-	if !c.canStoreMirrorCopy(n, record, now) {
-		return false
-	}
-	c.mirrorSpace.assignedBytes[n] += c.fleet.GetGroupLoad(record.Id).DataBytes
-	return true
+// reserveMirrorSpace counts a copy of the group of record on n for the rest of the plan.
+func (c *Coordinator) reserveMirrorSpace(n *node, record *wire.GroupRecord, now time.Duration) {
+	assignedBytes := c.sumMirrorCopyBytes(n, now)
+	c.mirrorSpace.assignedBytes[n] = assignedBytes + c.fleet.GetGroupLoad(record.Id).DataBytes
 }
 
 // canStoreMirrorCopy reports whether n stays within capacity.MirrorCopyStartLimit with a copy of
@@ -82,11 +55,4 @@ func (c *Coordinator) sumMirrorCopyBytes(n *node, now time.Duration) int64 {
 	}
 	c.mirrorSpace.assignedBytes[n] = sum
 	return sum
-}
-
-// isMirrorComplete reports whether the counted mirror holds a full copy that needs no comparison. status may be nil.
-func (c *Coordinator) isMirrorComplete(g *group, status *wire.GroupStatus, now time.Duration) bool {
-	mirror := g.record.FindCountedFollower(wire.Role_ROLE_MIRROR)
-	return status.GetIsMirrorComplete() && mirror.GetHoldsCopy() && !isUnverified(g.record, mirror) &&
-		c.findStore(mirror.Member).isUp(now)
 }

@@ -1,0 +1,75 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/coordinator/reconciler"
+	"github.com/epochvol/epochvol/internal/replicaset"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// The reconciler decides how long a group waits for an absent follower. This file measures that
+// time, and answers for the rest of the coordinator which follower is awaited.
+
+// absenceCheckpointCount is how often the record gets the elapsed time during one rebuild_delay.
+const absenceCheckpointCount = 10
+
+func hasUncountedMirrorCopy(record *wire.GroupRecord) bool {
+	return slices.ContainsFunc(record.GetFollowers(), func(follower *wire.Follower) bool {
+		return follower.HoldsCopy && follower.State != wire.FollowerState_FOLLOWER_STATE_COUNTED
+	})
+}
+
+// getMirrorAbsence returns for how long an uncounted mirror of g has held a copy.
+func (g *group) getMirrorAbsence(now time.Duration) time.Duration {
+	if !hasUncountedMirrorCopy(g.record) {
+		return 0
+	}
+	return time.Duration(g.record.MirrorAbsenceNanoseconds) + now - g.mirrorAbsenceTime
+}
+
+// saveMirrorAbsence stores getMirrorAbsence in the record, since a later coordinator has another clock.
+func (c *Coordinator) saveMirrorAbsence(g *group, edit *recordEdit, now time.Duration) {
+	saved, delay := time.Duration(edit.record.MirrorAbsenceNanoseconds), c.options.Cluster.Timeouts.RebuildDelay
+	var elapsed time.Duration
+	if hasUncountedMirrorCopy(edit.record) {
+		elapsed = g.getMirrorAbsence(now)
+	}
+	isCheckpointDue := saved < delay && elapsed-saved >= delay/absenceCheckpointCount
+	if isCheckpointDue || elapsed < saved {
+		edit.editRecord().MirrorAbsenceNanoseconds = int64(elapsed)
+	}
+}
+
+// findListedStandby returns the counted standby, or else the suspended one, or else nil.
+func (c *Coordinator) findListedStandby(record *wire.GroupRecord) *wire.Member {
+	if standby := record.FindCountedFollower(replicaset.Standby); standby != nil {
+		return standby.Member
+	}
+	view := &clusterView{coordinator: c, now: c.getTime(), edit: &recordEdit{record: record}}
+	if suspended := reconciler.FindSuspendedStandby(c.describeRecord(record), view); suspended != nil {
+		return record.FindFollower(suspended.Node).Member
+	}
+	return nil
+}
+
+// findReturningStandbyRegion returns the region of a former standby that has returned, or that would
+// get its role back if it did, until the reconciler has decided. That region must not become active
+// meanwhile. The result is nil if there is no such standby, or if its region is active.
+func (c *Coordinator) findReturningStandbyRegion(g *group, p *placementBatch) *region {
+	formerName := g.record.FindCountedFollower(replicaset.Standby).GetReplacedNode()
+	n := c.findStore(g.record.FindFollower(formerName).GetMember())
+	if n == nil || n.region.isActive() {
+		return nil
+	}
+	status := c.getStatus(g, p.now)
+	if status == nil {
+		return nil
+	}
+	input := c.describeReportedGroup(g, g.record, status, p.now)
+	if !reconciler.IsFormerStandbyExpected(input, p.createView(&recordEdit{record: g.record})) {
+		return nil
+	}
+	return n.region
+}

@@ -1,0 +1,92 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/epochvol/epochvol/internal/coordinator/reconciler"
+	"github.com/epochvol/epochvol/internal/replicaset"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+// This file describes a group to package reconciler, and cluster_view.go describes the nodes.
+
+// decodeReplicas returns the followers of record. status describes them, or is nil.
+func (c *Coordinator) decodeReplicas(record *wire.GroupRecord, status *wire.GroupStatus) replicaset.Set {
+	isLost := func(member *wire.Member) bool { return c.findStore(member) == nil }
+	return replicaset.DecodeRecord(record, status, isLost)
+}
+
+func (c *Coordinator) describePolicy(record *wire.GroupRecord) reconciler.Policy {
+	cluster, owner := c.options.Cluster, c.nodes[record.Owner.Node]
+	policy := reconciler.Policy{
+		HasMirror:      cluster.Replication.Mirror,
+		MoveRegion:     record.TargetRegion,
+		StandbyRegion:  record.GetTargetStandbyRegion(),
+		NeedsSuccessor: owner != nil && needsSuccessor(record, owner),
+		NodeTimeout:    cluster.Timeouts.NodeTimeout,
+		RebuildDelay:   cluster.Timeouts.RebuildDelay,
+	}
+	if record.NeedsMirrorCopy() {
+		policy.MirrorContent = replicaset.Full
+	}
+	if record.NeedsWitnessCopy() {
+		policy.WitnessContent = replicaset.Full
+	}
+	if record.CountLocalCopies() > 1 {
+		policy.MirrorCopyRegion = record.HomeRegion
+	}
+	return policy
+}
+
+// describeRecord returns the reconciler's input for a record that no owner has reported on.
+func (c *Coordinator) describeRecord(record *wire.GroupRecord) *reconciler.Group {
+	return &reconciler.Group{
+		Policy:   c.describePolicy(record),
+		Owner:    replicaset.DecodeMember(record.Owner),
+		Replicas: c.decodeReplicas(record, nil),
+	}
+}
+
+// describeReportedGroup returns the reconciler's input for g. record has the followers of g.record.
+func (c *Coordinator) describeReportedGroup(
+	g *group, record *wire.GroupRecord, status *wire.GroupStatus, now time.Duration,
+) *reconciler.Group {
+	load, policy := c.getGroupLoad(g), c.describePolicy(record)
+	mirror := c.findStore(record.FindCountedFollower(replicaset.Mirror).GetMember())
+	input := &reconciler.Group{
+		Policy:               policy,
+		Owner:                replicaset.DecodeMember(record.Owner),
+		Replicas:             c.decodeReplicas(record, status),
+		IsServing:            status.IsServing,
+		IsSealed:             status.IsSealed,
+		HasLowLag:            time.Duration(status.LagNanoseconds) < maxMoveLag,
+		HasMirrorFailed:      status.IsMirrorUnresponsive && mirror != nil && c.isMirrorFaulty(g, mirror, now),
+		IsReadyToMove:        policy.NeedsSuccessor && c.isReadyToMove(g, now),
+		IsDegraded:           status.Protection == wire.Protection_PROTECTION_DEGRADED,
+		IsStandbyUnproven:    record.IsStandbyUnproven,
+		HasRemoteHole:        status.HasRemoteHole,
+		IsOptionalCopyNeeded: c.mayHoldOnlyRemoteRange(record),
+		IsMeasured:           load.MeasuredCount > 0,
+		DataBytes:            load.DataBytes,
+		WriteBytesPerSecond:  load.WriteBytesPerSecond,
+		Backfill:             describeFirstCopy(status),
+		EpochAge:             now - g.epochTime,
+		IsStandbyOverdue:     g.standbyFailTime != 0 && now-g.standbyFailTime >= policy.RebuildDelay,
+		MirrorAbsence:        g.getMirrorAbsence(now),
+	}
+	// A restarted owner takes the floor as confirmed. Without is_remote_prefix_whole, that answers no
+	// flush. An owner of format version 3 would, so it waits for a follower to confirm the fork.
+	if !c.hasFormatVersion(4) && g.floor < record.GetFork() {
+		input.UnconfirmedFork = record.GetFork()
+	}
+	return input
+}
+
+func describeFirstCopy(status *wire.GroupStatus) reconciler.Backfill {
+	return reconciler.Backfill{
+		MissingBytes:     status.MissingBytes,
+		TransferredBytes: status.Backfill.GetTransferredBytes(),
+		TotalBytes:       status.Backfill.GetEstimatedTotalBytes(),
+		GroupBytes:       status.Load.GetDataBytes(),
+	}
+}
