@@ -131,7 +131,7 @@ func (c *Coordinator) ListLostWrites(task *eventloop.Task, request *epochvolv1.L
 	response := &epochvolv1.ListLostWritesResponse{}
 	loss := findVolumeLoss(report, volume.Id)
 	if (loss == nil || loss.WriteCount > 0) && !c.isArchiveLostBeforeBackup(report) {
-		page, err := c.readArchivePage(task, g, report, c.listArchiveNodes(report), request)
+		page, err := c.readPageFromHolders(task, g, report, request)
 		if err != nil {
 			return nil, err
 		}
@@ -154,6 +154,21 @@ func (c *Coordinator) ListLostWrites(task *eventloop.Task, request *epochvolv1.L
 	slices.SortStableFunc(writes, func(a, b *epochvolv1.LostWrite) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	response.LostWrites = slices.CompactFunc(writes, func(a, b *epochvolv1.LostWrite) bool { return a.Sequence == b.Sequence })
 	return response, nil
+}
+
+// readPageFromHolders is readArchivePage from the report's holders. A holder that is replaced during
+// the read deletes its copy, so a failed or corrupt result is then read again from the new holders.
+func (c *Coordinator) readPageFromHolders(
+	task *eventloop.Task, g *group, report *wire.FailoverReport, request *epochvolv1.ListLostWritesRequest,
+) (*wire.ArchivePage, error) {
+	holders := c.listArchiveNodes(report)
+	page, err := c.readArchivePage(task, g, report, holders, request)
+	isIntact := err == nil && len(page.CorruptSequences) == 0
+	latest := g.record.FindReport(report.NewEpoch)
+	if isIntact || latest == nil || slices.Equal(holders, c.listArchiveNodes(latest)) {
+		return page, err
+	}
+	return c.readArchivePage(task, g, latest, c.listArchiveNodes(latest), request)
 }
 
 // readArchivePage asks sources for the report's lost writes in turn, until the page has no corrupt write.
