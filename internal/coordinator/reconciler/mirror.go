@@ -83,11 +83,16 @@ func (p *planner) canContinueMirrorLearner(slot Slot) bool {
 		return false
 	}
 	// The replacement of a returning mirror may have finished first.
-	return learner.IsCaughtUp() || !p.isMirrorComplete(slot) || p.getNode(slot.Holder).IsLeaving
+	return learner.IsCaughtUp() || !p.isMirrorSufficient(slot)
 }
 
 func (p *planner) isMirrorComplete(slot Slot) bool {
 	return p.findReplica(slot.Holder).GetProgress().IsComplete
+}
+
+// isMirrorSufficient reports whether the holder of slot is complete, and can stay on its node.
+func (p *planner) isMirrorSufficient(slot Slot) bool {
+	return p.isMirrorComplete(slot) && !p.getNode(slot.Holder).IsLeaving
 }
 
 func (p *planner) fillMirrorSlot(slot *Slot) {
@@ -151,7 +156,7 @@ func (p *planner) canReplaceMirror(r *replicaset.Replica, slot Slot) bool {
 		return false
 	}
 	node := p.cluster.GetNode(r.Node)
-	isRedundant := p.isMirrorComplete(slot) && p.Policy.MirrorContent == replicaset.Full
+	isRedundant := p.isMirrorSufficient(slot) && p.Policy.MirrorContent == replicaset.Full
 	return !isRedundant && !node.IsLeaving && !node.IsEvictingMirrors
 }
 

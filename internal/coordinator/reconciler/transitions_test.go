@@ -265,6 +265,10 @@ func TestMirrorTransitions(t *testing.T) {
 			f.drainNode("east-2")
 			f.fillRegion("east")
 		}, []string{"reassign east-2 mirror", "add-counted east-3 mirror, remove east-2", "wait"}},
+		{"drain beside a retired copy", func(f *fixture) {
+			f.drainNode("east-2")
+			f.addReplica("east-3", replicaset.Mirror, replicaset.Retired, replicaset.Full)
+		}, []string{"add-learner east-3 full-mirror", "count east-3, remove east-2", "steady"}},
 		{"drain of a repair source", func(f *fixture) {
 			f.drainNode("east-2")
 			f.getReplica("east-2").IsRepairSource = true

@@ -55,11 +55,11 @@ func (p *planner) chooseWitnessCopy(t remoteTarget) *replicaset.Assignment {
 			holder = p.createAssignment(name, replicaset.Witness)
 			holder.Content = replicaset.Full
 		}
-	case node.IsFull && witness != nil && p.findReplica(t.standby.Holder).IsCaughtUp():
+	case node.IsFull && witness.ReceivesLog() && p.findReplica(t.standby.Holder).IsCaughtUp():
 		if node.CanEvictWitnessCopy {
 			holder.Content = replicaset.LogOnly
 		}
-	case node.IsCopyPaused && !witness.GetProgress().IsComplete && len(p.blockedReasons) == 0:
+	case node.IsCopyPaused && !witness.GetProgress().IsComplete && !p.hasUrgentWait():
 		p.addBlockedReason(node.Node, "the second remote copy waits, because node %s needs its remaining space "+
 			"for writes. %s", node.Node, SpaceAdvice)
 	}
@@ -96,12 +96,15 @@ func (p *planner) chooseWitnessCopyNode(t remoteTarget) string {
 		return ""
 	}
 	name := p.cluster.FindCopyNode(witness.Region)
-	if name == "" && len(p.blockedReasons) == 0 {
+	if name == "" && !p.hasUrgentWait() {
 		p.addBlockedReason(witness.Node, "the second remote copy waits, because %s, or set --remote-copies 1",
 			p.describeMissingSpace(witness.Region))
 	}
 	return name
 }
+
+// hasUrgentWait reports whether the group waits for more than its second remote copy.
+func (p *planner) hasUrgentWait() bool { return !p.IsServing || len(p.blockedReasons) > 0 }
 
 // hasCompleteWitness reports whether a failover could promote the witness with only a short fetch.
 func (p *planner) hasCompleteWitness() bool {
