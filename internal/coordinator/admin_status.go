@@ -141,7 +141,7 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 			blockedGroupCount++
 			for _, name := range record.ListNodes() {
 				if n := c.nodes[name]; n != nil && n.record.IsDraining {
-					blockedReasons[name] = g.blockedReason
+					blockedReasons[name] = cmp.Or(g.getDrainBlockedReason(name, status), blockedReasons[name])
 				}
 			}
 		}

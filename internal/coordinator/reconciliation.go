@@ -107,3 +107,20 @@ func (g *group) resetFollowerTimers(next *wire.GroupRecord) {
 		g.mirrorFailTime = 0
 	}
 }
+
+// getDrainBlockedReason returns why the drain of nodeName waits for g, or "". status may be nil.
+func (g *group) getDrainBlockedReason(nodeName string, status *wire.GroupStatus) string {
+	if !status.GetIsServing() {
+		return g.blockedReason // No follower leaves before the group is served.
+	}
+	for _, reason := range g.blockedNodes {
+		if reason.Node == nodeName {
+			return reason.Message
+		}
+	}
+	// A witness depends on the other roles only during the standby's first copy.
+	if g.record.FindCountedFollower(replicaset.Witness).GetMember().GetNode() == nodeName && !g.record.IsStandbyUnproven {
+		return ""
+	}
+	return g.blockedReason
+}

@@ -6,6 +6,6 @@
 
 **Cause.** A group has one blocked reason, which the status gives to each of its draining nodes. The witness's own wait has no reason.
 
-**Not fixed.** No fix was attempted. It needs a reason for each role, and the harm is a misleading message.
+**Fix.** Each blocked reason of [the reconciler](../reconciler.md) names its node, and a draining witness without a replacement has one. A drain prints its own node's reason first. A counted witness gets the group's reason only while the group is not served, or during the standby's first copy.
 
-**Test.** `TestBlockedDrainOfWitnessDoesNotNameUnrelatedMove` is expected to fail.
+**Test.** `TestBlockedDrainOfWitnessDoesNotNameUnrelatedMove` fails without the fix.

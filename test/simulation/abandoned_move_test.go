@@ -78,10 +78,23 @@ func TestAbandonedMoveWithoutChosenRegionRestoresProtectionDuringDrain(t *testin
 	runScenario(t, 2, 3*time.Second, func(c *scenario) {
 		c.selectVolumeWithoutChosenRegion()
 		c.failMoveDestination(func() { c.drainNode(c.standby) })
-		var err error
+		c.requireProtection("protected")
+	})
+}
+
+func TestAbandonedMoveRestoresProtectionAfterHandoverUnderLoad(t *testing.T) {
+	var err error // Only some seeds leave a hole in the former standby's copy.
+	runScenario(t, 2, 3*time.Second, func(c *scenario) {
+		c.selectVolumeWithoutChosenRegion()
+		c.failMoveDestination(func() {
+			c.startWriter(c.connection, 10*time.Millisecond, 5*time.Second)
+			c.task.SleepFor(time.Second)
+			c.drainNode(c.owner)
+			c.waitUntilEpoch(2)
+		})
 		if actual := c.fetchProtection(); actual != "protected" {
 			err = fmt.Errorf("the volume is %s, expected protected", actual)
 		}
-		knownissue.ExpectFailure(t, "An abandoned move is not always reverted", err)
 	})
+	knownissue.ExpectFailure(t, "An abandoned move is not always reverted", err)
 }

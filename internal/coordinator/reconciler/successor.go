@@ -20,8 +20,7 @@ func (p *planner) assignSuccessor(slot *Slot) {
 	case p.hasAvailableNode(p.Owner.Region):
 		p.addBlockedReason(p.Owner.Node, "a new owner waits, because %s", p.describeMissingSpace(p.Owner.Region))
 	default:
-		p.addBlockedReason(p.Owner.Node, "a new owner waits, because region %s has no other node "+
-			"that is up, healthy and not draining. Start or add a node", p.Owner.Region)
+		p.addBlockedReason(p.Owner.Node, "a new owner waits, because %s", describeMissingNode(p.Owner.Region))
 	}
 }
 

@@ -151,3 +151,7 @@ func (p *planner) describeMissingSpace(region string) string {
 	return fmt.Sprintf("no available node of region %s has room for its %s within %d%% of the node's capacity. %s",
 		region, humanize.IBytes(uint64(p.DataBytes)), capacity.CopyStartLimit, SpaceAdvice)
 }
+
+func describeMissingNode(region string) string {
+	return fmt.Sprintf("region %s has no other node that is up, healthy and not draining. Start or add a node", region)
+}

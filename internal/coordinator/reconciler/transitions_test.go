@@ -169,6 +169,15 @@ func TestWitnessTransitions(t *testing.T) {
 			f.drainNode("north-1")
 			f.IsServing = false
 		}, []string{replacement, "wait"}},
+		{"drain without another node", func(f *fixture) {
+			for _, name := range listNodeNames("north") {
+				f.drainNode(name)
+			}
+		}, []string{"blocked north-1"}},
+		{"drain during the standby's first copy", func(f *fixture) {
+			f.drainNode("north-1")
+			f.IsStandbyUnproven, f.getReplica("north-1").Progress.IsComplete = true, true
+		}, []string{"wait"}},
 		{"only grantor is cut off", func(f *fixture) {
 			f.failRegion("west")
 			f.isCutOff["north-1"], f.IsServing, f.EpochAge = true, false, time.Minute

@@ -16,7 +16,10 @@ const WitnessTimeout = 3 * time.Second
 // mustReleaseWitness reports whether the counted witness gives up its slot.
 func (p *planner) mustReleaseWitness(witness *replicaset.Replica) bool {
 	node := p.cluster.GetNode(witness.Node)
-	needsReplacement := node.IsLeaving || p.isWitnessCutOff(node)
+	// A former standby stays until its successor's first copy is complete, so that it can take the
+	// role back if the move is abandoned. Its node could not free the copy any sooner.
+	isFallback := witness.Progress.IsComplete && p.IsStandbyUnproven && node.isUp()
+	needsReplacement := node.IsLeaving && !isFallback || p.isWitnessCutOff(node)
 	if !node.isUp() {
 		if witness.Progress.IsReleased && (node.RegionState == RegionFailed || node.Downtime >= WitnessTimeout) {
 			return true
@@ -24,7 +27,14 @@ func (p *planner) mustReleaseWitness(witness *replicaset.Replica) bool {
 		// A witness that other nodes still reach blocks a failover too, if it cannot be sealed.
 		needsReplacement = needsReplacement || node.isTimedOut() || node.ReplyAge >= p.Policy.NodeTimeout
 	}
-	return needsReplacement && p.cluster.FindNode(node.Region, replicaset.Witness) != ""
+	if !needsReplacement {
+		return false
+	}
+	hasReplacement := p.cluster.FindNode(node.Region, replicaset.Witness) != ""
+	if !hasReplacement && node.IsDraining {
+		p.addBlockedReason(node.Node, "a new witness waits, because %s", describeMissingNode(node.Region))
+	}
+	return hasReplacement
 }
 
 // isWitnessCutOff reports whether the owner's only possible lease is that of witness, which has no
