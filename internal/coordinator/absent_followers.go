@@ -29,7 +29,8 @@ func (g *group) getMirrorAbsence(now time.Duration) time.Duration {
 	return time.Duration(g.record.MirrorAbsenceNanoseconds) + now - g.mirrorAbsenceTime
 }
 
-// saveMirrorAbsence stores getMirrorAbsence in the record, since a later coordinator has another clock.
+// saveMirrorAbsence stores getMirrorAbsence in the record, since a later coordinator has another
+// clock.
 func (c *Coordinator) saveMirrorAbsence(g *group, edit *recordEdit, now time.Duration) {
 	saved, delay := time.Duration(edit.record.MirrorAbsenceNanoseconds), c.options.Cluster.Timeouts.RebuildDelay
 	var elapsed time.Duration
@@ -54,9 +55,9 @@ func (c *Coordinator) findListedStandby(record *wire.GroupRecord) *wire.Member {
 	return nil
 }
 
-// findReturningStandbyRegion returns the region of a former standby that has returned, or that would
-// get its role back if it did, until the reconciler has decided. That region must not become active
-// meanwhile. The result is nil if there is no such standby, or if its region is active.
+// findReturningStandbyRegion returns the region of a former standby that has returned, or that
+// would get its role back if it did, until the reconciler has decided. That region must not become
+// active meanwhile. The result is nil if there is no such standby, or if its region is active.
 func (c *Coordinator) findReturningStandbyRegion(g *group, p *placementBatch) *region {
 	formerName := g.record.FindCountedFollower(replicaset.Standby).GetReplacedNode()
 	n := c.findStore(g.record.FindFollower(formerName).GetMember())

@@ -179,7 +179,8 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 
 // describeRetainedFollowers adds to blockedReasons each draining node whose retired replica g still needs.
 func (c *Coordinator) describeRetainedFollowers(g *group, status *wire.GroupStatus, blockedReasons map[string]string) {
-	if status.GetProtection() == wire.Protection_PROTECTION_PROTECTED && c.hasAllRemoteCopies(g.record, status) {
+	isProtected := status.GetProtection() == wire.Protection_PROTECTION_PROTECTED && c.hasAllRemoteCopies(g.record, status)
+	if isProtected && !isUnverified(g.record, g.record.FindCountedFollower(wire.Role_ROLE_STANDBY)) {
 		return
 	}
 	for _, follower := range g.record.Followers {

@@ -10,7 +10,8 @@ import (
 
 // This file runs package reconciler, and stores its actions in records.
 
-// reconcileFollowers moves the followers in edit one step towards their target. status describes them.
+// reconcileFollowers moves the followers in edit one step towards their target. status describes
+// them.
 func (c *Coordinator) reconcileFollowers(g *group, status *wire.GroupStatus, edit *recordEdit, p *placementBatch) {
 	view, input := p.createView(edit), c.describeReportedGroup(g, edit.record, status, p.now)
 	releases := reconciler.SelectReleases(input, view)
@@ -54,7 +55,8 @@ func (p *placementBatch) addMissingFollowers(edit *recordEdit) {
 	p.approachTarget(edit, input.Replicas, reconciler.ComputeEpochTarget(input, p.createView(edit)))
 }
 
-// approachTarget stores the next step from replicas to target, and counts the load that it adds to nodes.
+// approachTarget stores the next step from replicas to target, and counts the load that it adds to
+// nodes.
 func (p *placementBatch) approachTarget(edit *recordEdit, replicas replicaset.Set, target reconciler.Target) {
 	actions := reconciler.SelectActions(target, replicas)
 	next := edit.applyActions(replicas, actions...)
@@ -66,7 +68,9 @@ func (p *placementBatch) approachTarget(edit *recordEdit, replicas replicaset.Se
 }
 
 // countAddedLoad counts what next needs beyond previous, the replica that its node had, or nil.
-func (p *placementBatch) countAddedLoad(record *wire.GroupRecord, previous *replicaset.Replica, next replicaset.Assignment) {
+func (p *placementBatch) countAddedLoad(
+	record *wire.GroupRecord, previous *replicaset.Replica, next replicaset.Assignment,
+) {
 	c := p.coordinator
 	owner, n := c.nodes[record.Owner.Node], c.nodes[next.Node]
 	if previous == nil || previous.IsLost {

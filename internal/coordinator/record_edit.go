@@ -20,7 +20,8 @@ func (e *recordEdit) editRecord() *wire.GroupRecord {
 	return e.record
 }
 
-// applyActions stores and returns the result of actions on replicas, the record's present followers.
+// applyActions stores and returns the result of actions on replicas, the record's present
+// followers.
 func (e *recordEdit) applyActions(replicas replicaset.Set, actions ...replicaset.Action) replicaset.Set {
 	if len(actions) > 0 {
 		replicas = replicas.ApplyActions(actions...)

@@ -41,7 +41,7 @@ func TestCanRemove(t *testing.T) {
 		{"outgoing standby", func(_, s *Replica) { s.Status = Outgoing }, false},
 		{"lost standby", func(_, s *Replica) { s.IsLost = true }, false},
 		{"mirror's copy without a standby", func(r, s *Replica) { r.Role, s.IsLost = Mirror, true }, true},
-		{"mirror's tail without a standby", func(r, s *Replica) { r.Role, r.Content, s.IsLost = Mirror, LogOnly, true }, false},
+		{"tail without a standby", func(r, s *Replica) { r.Role, r.Content, s.IsLost = Mirror, LogOnly, true }, false},
 	} {
 		set := Set{Replicas: []Replica{
 			createReplica("a", Standby, Retired, Full), createReplica("b", Standby, Counted, Full),

@@ -48,7 +48,8 @@ func (s Set) CanRemove(replica *Replica) bool {
 		slices.ContainsFunc(s.Replicas, coversRemoteRanges)
 }
 
-// coversRemoteRanges reports whether r alone makes the group survive the loss of the owner's region.
+// coversRemoteRanges reports whether r alone makes the group survive the loss of the owner's
+// region.
 func coversRemoteRanges(r Replica) bool {
 	isPermanent := r.Status == Counted && !r.IsLost && !r.Progress.IsEvictable
 	return isPermanent && r.Integrity != Unverified && r.Progress.IsComplete && r.Progress.IsProtecting

@@ -51,7 +51,8 @@ func IsSteady(target Target, replicas replicaset.Set) bool {
 	return target.IsFinal && replicas.FindLast(isUncounted) == nil && len(SelectActions(target, replicas)) == 0
 }
 
-// member is an assignment of the target, with the status that it should have after this transaction.
+// member is an assignment of the target, with the status that it should have after this
+// transaction.
 type member struct {
 	replicaset.Assignment
 	status replicaset.Status
@@ -83,7 +84,8 @@ func hasCaughtUp(replacement *replicaset.Assignment, replicas replicaset.Set) bo
 	return learner.IsCaughtUp() && learner.Member == replacement.Member
 }
 
-// createMember keeps the copy of a mirror that is a repair source, which LogOnly content would free.
+// createMember keeps the copy of a mirror that is a repair source, which LogOnly content would
+// free.
 func createMember(assignment replicaset.Assignment, status replicaset.Status, replicas replicaset.Set) member {
 	replica := replicas.FindByNode(assignment.Node)
 	if assignment.Role == replicaset.Mirror && replica != nil && replica.IsRepairSource {

@@ -38,7 +38,8 @@ func (f *fixture) applyRandomChange(random *rand.Rand) {
 	changes[random.IntN(len(changes))]()
 }
 
-// checkTransaction returns an error if the change from previous to next violates a rule of membership.
+// checkTransaction returns an error if the change from previous to next violates a rule of
+// membership.
 func checkTransaction(previous, next replicaset.Set) error {
 	for _, before := range previous.Replicas {
 		after := next.FindByNode(before.Node)

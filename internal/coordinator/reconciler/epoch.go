@@ -2,10 +2,10 @@ package reconciler
 
 import "github.com/epochvol/epochvol/internal/replicaset"
 
-// SelectFailoverActions reassigns the followers after a remote one has become group.Owner. The former
-// owner becomes the standby, whose copy needs only what changes from now on. The follower in the third
-// region is the witness, and every other copy stays as a source. The recovery has ended all leases,
-// so a remote replica retires in one step.
+// SelectFailoverActions reassigns the followers after a remote one has become group.Owner. The
+// former owner becomes the standby, whose copy needs only what changes from now on. The follower in
+// the third region is the witness, and every other copy stays as a source. The recovery has ended
+// all leases, so a remote replica retires in one step.
 func SelectFailoverActions(group *Group, cluster ClusterView, formerOwnerNode string) (actions []replicaset.Action) {
 	p := &planner{Group: group, cluster: cluster}
 	for _, r := range group.Replicas.Replicas {

@@ -12,7 +12,8 @@ import (
 
 const nodeCountPerRegion = 3
 
-// fixture is one group, and implements ClusterView. Its placement takes the first node that qualifies.
+// fixture is one group, and implements ClusterView. Its placement takes the first node that
+// qualifies.
 type fixture struct {
 	Group
 	remoteRegions []string
@@ -21,7 +22,8 @@ type fixture struct {
 	lacksSpace, isCutOff map[string]bool
 }
 
-// newFixture returns a steady group: owner east-1, standby west-1, witness north-1 and mirror east-2.
+// newFixture returns a steady group: owner east-1, standby west-1, witness north-1 and mirror
+// east-2.
 func newFixture() *fixture {
 	f := &fixture{
 		remoteRegions: []string{"west", "north"},
@@ -52,7 +54,8 @@ func listNodeNames(region string) (names []string) {
 	return names
 }
 
-// addReplica replaces any replica on the node. The result is valid until the next change of the set.
+// addReplica replaces any replica on the node. The result is valid until the next change of the
+// set.
 func (f *fixture) addReplica(
 	name string, role replicaset.Role, status replicaset.Status, content replicaset.Content,
 ) *replicaset.Replica {

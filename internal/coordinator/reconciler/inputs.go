@@ -3,7 +3,7 @@
 //
 // One plan of a group has three stages, whose actions commit in one transaction:
 //
-//  1. SelectReleases applies what needs no decision: lost stores, and removals that the owner has read.
+//  1. SelectReleases handles lost stores, and the removals that the owner has read.
 //  2. ComputeTarget says which store should have each role. All policy is there.
 //  3. SelectActions moves each replica one step towards that target: add, catch up, count, stop
 //     counting, remove. All rules that protect data are there, so no target can violate them.
@@ -56,11 +56,13 @@ type Group struct {
 	UnconfirmedFork uint64
 	// IsDegraded means that the remote stores hold the whole group, but a failover would wait.
 	IsDegraded bool
-	// IsStandbyUnproven means that no owner has reported the standby as complete since it got its role.
+	// IsStandbyUnproven means that no owner has reported the standby as complete since it got its
+	// role.
 	IsStandbyUnproven bool
 	// HasRemoteHole means that synchronous flushes wait for a complete remote copy.
 	HasRemoteHole bool
-	// IsOptionalCopyNeeded means that an optional copy may hold sequences that no other remote store has.
+	// IsOptionalCopyNeeded means that an optional copy may hold sequences that no other remote store
+	// has.
 	IsOptionalCopyNeeded bool
 
 	// DataBytes and WriteBytesPerSecond are valid if IsMeasured is true.
@@ -167,7 +169,8 @@ type ClusterView interface {
 	HasNode(region string, isMatch func(Node) bool) bool
 	// ListRemoteRegions returns the regions that may have the group's remote followers, best first.
 	ListRemoteRegions() []string
-	// GetOwnerContactAge returns the time since the named node, which is up, had contact with the owner.
+	// GetOwnerContactAge returns the time since the named node, which is up, had contact with the
+	// owner.
 	GetOwnerContactAge(name string) time.Duration
 	// IsReachedByOwner reports whether the owner has had contact with the node within WitnessTimeout.
 	IsReachedByOwner(name string) bool

@@ -3,7 +3,8 @@ package reconciler
 import "github.com/epochvol/epochvol/internal/replicaset"
 
 // An absent mirror or old owner stays in the set as a retired mirror, with its copy. For
-// rebuild_delay the counted mirror then holds only the log. journal/disk-reuse.md gives the reasons.
+// rebuild_delay the counted mirror then holds only the log. journal/disk-reuse.md gives the
+// reasons.
 
 // computeMirrorSlot returns the part of the target in the owner's region.
 func (p *planner) computeMirrorSlot() Slot {
@@ -101,8 +102,8 @@ func (p *planner) fillMirrorSlot(slot *Slot) {
 	}
 }
 
-// chooseMirrorReplacement returns a new learner, or nil. A complete mirror that the group is leaving
-// is replaced through one, so that the group keeps a mirror that can be promoted.
+// chooseMirrorReplacement returns a new learner, or nil. A complete mirror that the group is
+// leaving is replaced through one, so that the group keeps a mirror that can be promoted.
 func (p *planner) chooseMirrorReplacement(slot Slot) *replicaset.Assignment {
 	isMovingCopy := p.isMirrorComplete(slot) && p.Policy.MirrorContent == replicaset.Full && p.IsServing
 	if isMovingCopy && p.getNode(slot.Holder).IsLeaving {
@@ -181,7 +182,8 @@ func (p *planner) chooseMirrorContent(slot Slot) replicaset.Content {
 	return replicaset.Full
 }
 
-// isAwaitingMirrorCopy reports whether an uncounted mirror has had a copy for less than rebuild_delay.
+// isAwaitingMirrorCopy reports whether an uncounted mirror has had a copy for less than
+// rebuild_delay.
 func (p *planner) isAwaitingMirrorCopy(slot Slot) bool {
 	hasCopy := slot.Replacement != nil || len(p.listReusableMirrors(slot)) > 0
 	return hasCopy && p.MirrorAbsence < p.Policy.RebuildDelay

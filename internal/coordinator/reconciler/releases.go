@@ -76,7 +76,8 @@ func (p *planner) selectRetirement(outgoing *replicaset.Replica) (replicaset.Act
 	return replicaset.Retire, FloorFork
 }
 
-// mayRenewLease reports whether replica is counted, remote, and either present or expected back soon.
+// mayRenewLease reports whether replica is counted, remote, and either present or expected back
+// soon.
 func (p *planner) mayRenewLease(replica *replicaset.Replica) bool {
 	if replica.Status != replicaset.Counted || replica.Role == replicaset.Mirror || replica.IsLost {
 		return false

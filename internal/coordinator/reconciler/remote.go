@@ -94,8 +94,8 @@ func (p *planner) hasReturned(suspended *replicaset.Replica) bool {
 }
 
 // isBlockingPromotion reports whether standby is absent while the mirror or the witness could be
-// promoted. Without the owner, a recovery must seal every counted remote follower, so such a standby
-// is suspended.
+// promoted. Without the owner, a recovery must seal every counted remote follower, so such a
+// standby is suspended.
 func (p *planner) isBlockingPromotion(standby *replicaset.Replica) bool {
 	node := p.cluster.GetNode(standby.Node)
 	mirror := p.Replicas.FindByRole(replicaset.Mirror, replicaset.Counted)
@@ -115,7 +115,8 @@ func (p *planner) getCountedNode(role replicaset.Role) Node {
 	return Node{}
 }
 
-// FindSuspendedStandby returns the uncounted standby that gets its role back when it returns, or nil.
+// FindSuspendedStandby returns the uncounted standby that gets its role back when it returns, or
+// nil.
 func FindSuspendedStandby(group *Group, cluster ClusterView) *replicaset.Replica {
 	p := &planner{Group: group, cluster: cluster}
 	return p.findSuspendedStandby(remoteTarget{
@@ -201,7 +202,8 @@ func (p *planner) isAwaitingNewStore(region string) bool {
 	}) != nil
 }
 
-// lacksSpaceForRebuild reports whether a retired copy in region needs a rebuild that fits on no node.
+// lacksSpaceForRebuild reports whether a retired copy in region needs a rebuild that fits on no
+// node.
 func (p *planner) lacksSpaceForRebuild(region string) bool {
 	absent := p.findRetiredCopy(func(n Node) bool { return n.Region == region && p.needsRebuild(n) })
 	return absent != nil && p.cluster.FindCopyNode(region) == "" && p.chooseCopyNode(region, absent.Node) == ""

@@ -103,7 +103,9 @@ func (p *planner) chooseRebuildNode(standby Node) string {
 		return name
 	}
 	canBeWitness := func(n Node) bool { return n.RegionState != RegionFailed && !n.IsDraining && !n.isTimedOut() }
-	canHaveWitness := func(region string) bool { return region != standby.Region && p.cluster.HasNode(region, canBeWitness) }
+	canHaveWitness := func(region string) bool {
+		return region != standby.Region && p.cluster.HasNode(region, canBeWitness)
+	}
 	if slices.ContainsFunc(p.cluster.ListRemoteRegions(), canHaveWitness) {
 		return ""
 	}
@@ -124,7 +126,8 @@ func (p *planner) chooseCopyNode(region, waitingNode string) string {
 	return name
 }
 
-// chooseSubstitute returns a retired copy in the region of absent, or else an interim standby, or nil.
+// chooseSubstitute returns a retired copy in the region of absent, or else an interim standby, or
+// nil.
 func (p *planner) chooseSubstitute(absent Node) *replicaset.Assignment {
 	// The former mirror of a region that has returned needs only the changes, so it waits for nobody.
 	if retired := p.findResumableCopy(absent.Region); retired != nil {

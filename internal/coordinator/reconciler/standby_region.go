@@ -63,8 +63,8 @@ func (p *planner) prefersFormerStandby(standby *replicaset.Assignment, former *r
 	return p.findReplica(standby).GetProgress().IsEvicted || isBetter && !p.isUnreachable(former)
 }
 
-// IsFormerStandbyExpected reports whether the replica that an optional standby replaces has returned,
-// or would get its role back if it did. group must have a counted standby.
+// IsFormerStandbyExpected reports whether the replica that an optional standby replaces has
+// returned, or would get its role back if it did. group must have a counted standby.
 func IsFormerStandbyExpected(group *Group, cluster ClusterView) bool {
 	p := &planner{Group: group, cluster: cluster}
 	standby := p.Replicas.FindByRole(replicaset.Standby, replicaset.Counted)
@@ -127,7 +127,8 @@ func (p *planner) canRevertMove(t remoteTarget) bool {
 		return false
 	}
 	node := p.getNode(t.getListedStandby())
-	// The first plan after the failure clears MoveRegion, even if the witness cannot take the role then.
+	// The first plan after the failure clears MoveRegion, even if the witness cannot take the role
+	// then.
 	isFirstCopyInterrupted := p.IsStandbyUnproven && node.RegionState == RegionFailed
 	return isFirstCopyInterrupted || node.RegionState != RegionActive && node.Region == p.Policy.MoveRegion
 }

@@ -2,8 +2,8 @@ package reconciler
 
 import "github.com/epochvol/epochvol/internal/replicaset"
 
-// assignSuccessor gives a group that is leaving its owner's node a mirror with a full copy, whatever
-// Policy.MirrorContent is. If that is not the present mirror, it begins as a learner.
+// assignSuccessor gives a group that is leaving its owner's node a mirror with a full copy,
+// whatever Policy.MirrorContent is. If that is not the present mirror, it begins as a learner.
 func (p *planner) assignSuccessor(slot *Slot) {
 	isNeeded := p.Policy.NeedsSuccessor && !p.IsReadyToMove && findSuccessor(*slot) == nil
 	// The placement prefers the present mirror, so it has to see any change of the slot first.

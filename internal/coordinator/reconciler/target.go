@@ -84,7 +84,8 @@ func (s Slot) findAssignment(name string) *replicaset.Assignment {
 	return nil
 }
 
-// createAssignment returns role with its default content on the named node, or nil if name is empty.
+// createAssignment returns role with its default content on the named node, or nil if name is
+// empty.
 func (p *planner) createAssignment(name string, role replicaset.Role) *replicaset.Assignment {
 	if name == "" {
 		return nil
@@ -98,7 +99,8 @@ func (p *planner) createAssignment(name string, role replicaset.Role) *replicase
 	return assignment
 }
 
-// getNode returns the node of assignment, or the zero value if assignment is nil or its store is lost.
+// getNode returns the node of assignment, or the zero value if assignment is nil or its store is
+// lost.
 func (p *planner) getNode(assignment *replicaset.Assignment) Node {
 	if assignment != nil {
 		if node := p.cluster.GetNode(assignment.Node); node.StoreID == assignment.StoreID {

@@ -9,8 +9,8 @@ import (
 	"github.com/epochvol/epochvol/internal/replicaset"
 )
 
-// transitionTest changes the state of newFixture, and lists the plans that follow. Between two plans
-// the owner reads the record, and every transfer finishes.
+// transitionTest changes the state of newFixture, and lists the plans that follow. Between two
+// plans the owner reads the record, and every transfer finishes.
 type transitionTest struct {
 	name          string
 	change        func(*fixture)
