@@ -25,7 +25,7 @@ The controller whose etcd member is the Raft leader is active. It calls each nod
 
 A starting node increments its incarnation on disk and then in the quorum before it serves. A disk that is empty, a file-level copy of an open store (`node/run_marker.go`), or behind the incarnation or the store position that the quorum or a peer has seen, gets a new store ID (`coordinator/registration.go`, `restore.go`). No record counts that store until it has been added as a new follower.
 
-A standby that is still reachable is replaced through a learner (`coordinator/standbys.go`). Both receive the log until the learner is complete, so the volume stays `protected`, and a failover has nothing more to fetch. When a move makes the witness the standby, the old standby likewise receives the log until the copy is complete. If either falls 2 s behind, the writers are slowed as for a lagging standby.
+A standby that is still reachable is replaced through a learner (`coordinator/reconciler`). Both receive the log until the learner is complete, so the volume stays `protected`, and a failover has nothing more to fetch. When a move makes the witness the standby, the old standby likewise receives the log until the copy is complete. If either falls 2 s behind, the writers are slowed as for a lagging standby.
 
 A remote follower is removed in two steps: the record marks it, the owner stops counting it, and the record then retires it and raises the floor. A retired follower keeps its data as a source for recovery until the standby is complete, and that data counts toward `degraded`.
 
