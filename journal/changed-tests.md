@@ -355,3 +355,9 @@ The reviewer wrote none of them, and read the diff of each test, script and muta
 `TestRandomFaultsOnFullNodes -seeds 3000` failed at 91abe14 too, because no seed reached "ranges unpinned". The default run does not require that path.
 By the code, the cause is 3f58d176: a standby now unpins only if its catch-up then fits with 512 KiB to spare, and a random volume has at most 96 KiB. That was not bisected.
 `TestRandomFaultsOnUnpinnedStandby` starts its random faults once a large group's standby has unpinned. 245 of 300 seeds check a replica in that state, and every run requires the path.
+
+## The reconciler
+
+Three tests called functions of the deleted planner. `TestLearnerIsRetiredWhenTheStandbyChangesRegion` moved to package `reconciler`, and asserts the whole plan. `TestUnreachableSuccessorThatIsNoPartnerIsRetriedLater` adds its successor with an action, and asserts that it is a learner instead of calling `canSucceed`. One line of `deleted_group_test.go` edits its record without `editFollower`.
+
+The expected failures `TestBlockedDrainOfWitnessDoesNotNameUnrelatedMove` and `TestAbandonedMoveWithoutChosenRegionRestoresProtectionDuringDrain` are now assertions.
