@@ -50,6 +50,7 @@ func newBenchCommand(app *application) *cobra.Command {
 	flags.StringVar(&f.set.StandbyRegion, "standby", "", "standby region (default: spread)")
 	flags.StringVar(&f.set.Mode, "mode", "async", "async or sync")
 	addLocalCopiesFlag(command, &f.set.LocalCopies)
+	addRemoteCopiesFlag(command, &f.set.RemoteCopies)
 	flags.StringVar(&f.set.Group, "group", "", "consistency group of all the volumes")
 	flags.IntVar(&f.set.ConnectionCount, "connections", 1, "connections to each volume")
 	flags.StringVar((*string)(&f.set.Workload), "workload", string(loadgen.WorkloadDatabase), fmt.Sprintf("one of %v", loadgen.Workloads))

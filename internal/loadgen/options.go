@@ -68,6 +68,8 @@ type VolumeSet struct {
 	Region, StandbyRegion string
 	// LocalCopies is 1 or 2. With 0, new volumes get the default and existing ones may have either.
 	LocalCopies uint32
+	// RemoteCopies is 1 or 2, or 0 with the same meaning as in LocalCopies.
+	RemoteCopies uint32
 	// Mode is "async" or "sync".
 	Mode  string
 	Group string

@@ -79,6 +79,10 @@ func (r *Run) addVolumes(set *VolumeSet, existing map[string]*epochvolv1.Volume)
 			return fmt.Errorf("volume %s exists with local_copies=%d, expected %d; choose another prefix",
 				name, listing.GetLocalCopies(), set.LocalCopies)
 		}
+		if listing != nil && set.RemoteCopies != 0 && listing.GetRemoteCopies() != set.RemoteCopies {
+			return fmt.Errorf("volume %s exists with remote_copies=%d, expected %d; choose another prefix",
+				name, listing.GetRemoteCopies(), set.RemoteCopies)
+		}
 		if listing != nil && (listing.GetSizeBytes() < set.SizeBytes || listing.GetMode() != set.Mode) {
 			return fmt.Errorf("volume %s exists with size=%d mode=%s, expected size=%d mode=%s; choose another prefix",
 				name, listing.GetSizeBytes(), listing.GetMode(), set.SizeBytes, set.Mode)
@@ -117,7 +121,7 @@ func (r *Run) createVolumes(ctx context.Context, set *VolumeSet) error {
 			// An interrupted call would leave it unknown whether the volumes exist, so only the client's timeout ends it.
 			if _, err := r.client.CreateVolumes(context.WithoutCancel(ctx), &epochvolv1.CreateVolumesRequest{
 				Names: names, SizeBytes: set.SizeBytes, Region: regions[regionIndex], StandbyRegion: set.StandbyRegion, Mode: set.Mode, Group: set.Group,
-				LocalCopies: set.LocalCopies,
+				LocalCopies: set.LocalCopies, RemoteCopies: set.RemoteCopies,
 			}); err != nil {
 				return err
 			}

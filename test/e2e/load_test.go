@@ -103,7 +103,19 @@ func (c *testCluster) startLoadWithOptions(options loadgen.Options) *testLoad {
 // startEastLoad starts a moderate load on volumes whose owner is in east, standby in west and witness in north.
 func (c *testCluster) startEastLoad() *testLoad {
 	c.t.Helper()
-	return c.startLoad(buildVolumeSets("east", "west", selectSize(8, 16, 100), selectSize(300.0, 800, 5000))...)
+	return c.startLoad(buildEastVolumeSets()...)
+}
+
+func buildEastVolumeSets() []loadgen.VolumeSet {
+	return buildVolumeSets("east", "west", selectSize(8, 16, 100), selectSize(300.0, 800, 5000))
+}
+
+// setOneRemoteCopy is for tests that need witnesses without data.
+func setOneRemoteCopy(sets []loadgen.VolumeSet) []loadgen.VolumeSet {
+	for index := range sets {
+		sets[index].RemoteCopies = 1
+	}
+	return sets
 }
 
 // startFleetLoad starts the same load in each region. The parameters are totals.

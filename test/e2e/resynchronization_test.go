@@ -37,7 +37,7 @@ func TestResynchronizationTransfersOnlyWhatChanged(t *testing.T) {
 	c := startCluster(t, "--capacity", "2GiB")
 	changedBytes := selectSize(10, 10, 50) * mebibyte
 	// East is only the witness of this load, so it receives none of its data.
-	load := c.startLoad(buildVolumeSets("north", "west", 4, 200)...)
+	load := c.startLoad(setOneRemoteCopy(buildVolumeSets("north", "west", 4, 200))...)
 	c.createVolume("db", "200GiB", "east", "--standby", "west")
 	c.writeRandomData(mebibyte, rand.Perm(sizeFactor*changedBytes/mebibyte))
 	c.runLocal("kill", "east")

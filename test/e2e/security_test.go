@@ -115,6 +115,7 @@ func TestQemuAndLibnbdConnectOverTLSOnlyAsTheTenant(t *testing.T) {
 	executeProgram(nil, "nbdcopy", "--flush", imagePath, uri+"?tls-certificates="+ownDirectory).requireOutput(t)
 	tryQemuIO(buildQemuTLSArguments(t, uri, ownDirectory), "read -P 1 0 1M", "write -P 2 0 4k", "flush").requireOutput(t)
 	c.runCommand("snapshot", "create", "acme-db", "first")
+	snapshotURI := c.getSnapshotURI("acme-db", "first")
 	listing := executeProgram(nil, "nbdinfo", "--list", strings.TrimSuffix(uri, "acme-db")+"?tls-certificates="+otherDirectory).requireOutput(t)
 	if strings.Contains(listing, "acme") || !strings.Contains(listing, "globex-db") {
 		t.Errorf("tenant globex lists %s", listing)
@@ -126,7 +127,7 @@ func TestQemuAndLibnbdConnectOverTLSOnlyAsTheTenant(t *testing.T) {
 		"a node":                  c.buildClientDirectory(new(security.GetFiles(c.config.Security.CertificateDirectory, security.Identity{Role: security.RoleNode, Name: "west-1"}))),
 		"a foreign administrator": c.buildClientDirectory(new(security.GetFiles(foreign.Security.CertificateDirectory, security.Identity{Role: security.RoleAdministrator, Name: "administrator"}))),
 	} {
-		for _, exportURI := range []string{uri, uri + "+first"} {
+		for _, exportURI := range []string{uri, snapshotURI} {
 			if result := tryQemuIO(append(buildQemuTLSArguments(t, exportURI, directory), "--read-only"), "read 0 4k"); result.err == nil {
 				t.Errorf("%s: %s", description, result)
 			}
@@ -136,7 +137,7 @@ func TestQemuAndLibnbdConnectOverTLSOnlyAsTheTenant(t *testing.T) {
 		}
 	}
 	executeProgram(nil, "nbdinfo", "--size", strings.Replace(uri, "nbds://", "nbd://", 1)).expectError(t, "TLS")
-	tryQemuIO(append(buildQemuTLSArguments(t, uri+"+first", ownDirectory), "--read-only"), "read -P 2 0 4k", "read -P 1 4k 4k").requireOutput(t)
+	tryQemuIO(append(buildQemuTLSArguments(t, snapshotURI, ownDirectory), "--read-only"), "read -P 2 0 4k", "read -P 1 4k 4k").requireOutput(t)
 }
 
 func TestTenantCannotAdministerOrActAsANode(t *testing.T) {

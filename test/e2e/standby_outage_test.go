@@ -43,7 +43,7 @@ func (l *testLoad) checkStandbyReturn() {
 
 func TestWritesContinueWhenTheStandbyRegionDies(t *testing.T) {
 	c := startCluster(t)
-	load := c.startEastLoad()
+	load := c.startLoad(setOneRemoteCopy(buildEastVolumeSets())...)
 	load.checkStandbyOutage("kill", "west")
 	c.runLocal("start", "west")
 	load.checkStandbyReturn()
@@ -52,7 +52,7 @@ func TestWritesContinueWhenTheStandbyRegionDies(t *testing.T) {
 
 func TestWritesContinueWhenTheLinkToTheStandbyIsCut(t *testing.T) {
 	c := startCluster(t)
-	load := c.startEastLoad()
+	load := c.startLoad(setOneRemoteCopy(buildEastVolumeSets())...)
 	load.checkStandbyOutage("partition", "east", "west")
 	c.expectRegionState("active", c.config.Regions...)
 	c.runLocal("heal")
@@ -80,7 +80,7 @@ func TestPromisesHoldWhenTheHomeRegionDiesAfterAStandbyOutage(t *testing.T) {
 func TestStandbyIsRebuiltInTheThirdRegionAfterRebuildDelay(t *testing.T) {
 	const rebuildDelay = 15 * time.Second
 	c := startCluster(t, "--rebuild-delay", rebuildDelay.String())
-	load := c.startEastLoad()
+	load := c.startLoad(setOneRemoteCopy(buildEastVolumeSets())...)
 	load.runFor(3 * time.Second)
 	killTime := time.Now()
 	load.injectFault("west", "wipe", "west")
