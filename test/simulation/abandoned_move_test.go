@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochvol/epochvol/internal/replication"
 	"github.com/epochvol/epochvol/internal/wire"
 	"github.com/epochvol/epochvol/test/knownissue"
 )
@@ -82,19 +83,25 @@ func TestAbandonedMoveWithoutChosenRegionRestoresProtectionDuringDrain(t *testin
 	})
 }
 
+// The former standby lags at the handover, so the new owner's log starts after that copy's end.
 func TestAbandonedMoveRestoresProtectionAfterHandoverUnderLoad(t *testing.T) {
-	var err error // Only some seeds leave a hole in the former standby's copy.
 	runScenario(t, 2, 3*time.Second, func(c *scenario) {
 		c.selectVolumeWithoutChosenRegion()
 		c.failMoveDestination(func() {
+			isCopyBlocked := c.network.isSessionBlocked
+			c.blockSessions(func(from *endpoint) bool {
+				isStandbyLog := from.lane == replication.LaneLog && from.node == c.owner && from.remote.node == c.standby
+				return isStandbyLog || isCopyBlocked(from)
+			})
 			c.startWriter(c.connection, 10*time.Millisecond, 5*time.Second)
 			c.task.SleepFor(time.Second)
 			c.drainNode(c.owner)
 			c.waitUntilEpoch(2)
 		})
+		var err error
 		if actual := c.fetchProtection(); actual != "protected" {
 			err = fmt.Errorf("the volume is %s, expected protected", actual)
 		}
+		knownissue.ExpectFailure(t, "An abandoned move is not always reverted", err)
 	})
-	knownissue.ExpectFailure(t, "An abandoned move is not always reverted", err)
 }
