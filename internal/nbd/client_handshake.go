@@ -253,13 +253,19 @@ func (h *clientHandshake) selectExport() error {
 	}
 	h.orderPosition = findOrderPosition(replies)
 	for _, reply := range replies {
-		if len(reply) == 12 && byteOrder.Uint16(reply) == infoExport {
+		if isExportInfo(reply) {
 			h.transmissionFlags = byteOrder.Uint16(reply[10:])
 			h.info = ExportInfo{SizeBytes: byteOrder.Uint64(reply[2:]), IsReadOnly: h.transmissionFlags&exportReadOnly != 0}
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: the reply to NBD_OPT_GO has no NBD_INFO_EXPORT", ErrProtocol)
+	return errNoExportInfo
+}
+
+var errNoExportInfo = fmt.Errorf("%w: the reply to NBD_OPT_GO has no NBD_INFO_EXPORT", ErrProtocol)
+
+func isExportInfo(reply []byte) bool {
+	return len(reply) == 12 && byteOrder.Uint16(reply) == infoExport
 }
 
 // requireOption fails if the server refuses a private option.

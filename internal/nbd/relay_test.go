@@ -3,6 +3,7 @@ package nbd_test
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -128,4 +129,24 @@ func TestRelayHandshakeLeavesSilentFormerServer(t *testing.T) {
 			nbdtest.RequireSuccess(t, connection.ReadData(t.Context(), make([]byte, 4096), 0))
 		})
 	}
+}
+
+func TestRelayAcceptsExportNameOption(t *testing.T) {
+	upstream := startFixture(t, nbd.ServerOptions{})
+	relay := fixture{Server: nbdtest.StartServer(t, nbd.ServerOptions{Relay: &nbd.Relay{
+		ExportNames:    []string{"local"},
+		FindExport:     func(context.Context) (string, *tls.Config, error) { return upstream.GetURI("disk"), nil, nil },
+		WaitUntilMoved: func(context.Context, string) bool { return false },
+	}})}
+	client := relay.dialRaw(t)
+	client.sendFields(encodeOption(1, "local"))
+	client.expectFields(uint64(volumeBytes))
+	client.receiveBytes(2)
+	client.sendFields(encodeRequest(0, 0, 0, 1))
+	client.expectSimpleReply(0)
+
+	client = relay.dialRaw(t)
+	client.sendFields(encodeOption(1, "disk"))
+	_, err := client.socket.Read(make([]byte, 1))
+	nbdtest.RequireError(t, err, io.EOF)
 }
