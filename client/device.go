@@ -87,6 +87,8 @@ type Device struct {
 	// uri, ownerName and epoch are the newest that the cluster has reported.
 	uri, ownerName string
 	epoch          uint64
+	// forks are those of the description that has set epoch.
+	forks []*epochvolv1.Fork
 	// maxIOPS and maxBandwidthBytes are those of the last listing.
 	maxIOPS, maxBandwidthBytes uint64
 	// sizeBytes is the largest size that a controller or an owner has reported.
@@ -214,6 +216,7 @@ func newDevice(c *Client, volume *epochvolv1.Volume) *Device {
 		uri:               volume.GetUri(),
 		ownerName:         volume.GetNode(),
 		epoch:             volume.GetEpoch(),
+		forks:             volume.GetForks(),
 		maxIOPS:           volume.GetMaxIops(),
 		maxBandwidthBytes: volume.GetMaxBandwidthBytes(),
 		ownClient:         ForwardedClient{confirmOpen: func(bool) (bool, error) { return true, nil }},

@@ -280,6 +280,9 @@ func (d *Device) applyVolume(volume *epochvolv1.Volume) {
 		// After a redirect, the connection already belongs to the next epoch.
 		isRedirected := d.connection != nil && volume.GetEpoch() == d.epoch+1 &&
 			volume.GetUri() != d.uri && volume.GetUri() == d.connection.GetURI()
+		if volume.GetEpoch() > d.epoch {
+			d.forks = volume.GetForks()
+		}
 		d.uri, d.ownerName, d.epoch = volume.GetUri(), volume.GetNode(), volume.GetEpoch()
 		if hasMoved && !isRedirected || hasGrown {
 			d.outageTime = time.Now()

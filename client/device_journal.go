@@ -59,6 +59,8 @@ type writeJournal struct {
 	records []writeRecord
 	// newestDiscarded is the discarded record with the highest sequence.
 	newestDiscarded writeRecord
+	// inherited is the argument of Device.InheritWrite. It belongs in no list of this device.
+	inherited writeRecord
 
 	lostWrites      []LostWrite
 	hasUnlistedLoss bool
@@ -101,7 +103,8 @@ func (j *writeJournal) hasWritten() bool {
 }
 
 func (j *writeJournal) hasLostWrite(forks []*epochvolv1.Fork) bool {
-	return j.newestDiscarded.isLost(forks) || slices.ContainsFunc(j.records, func(record writeRecord) bool { return record.isLost(forks) })
+	return j.inherited.isLost(forks) || j.newestDiscarded.isLost(forks) ||
+		slices.ContainsFunc(j.records, func(record writeRecord) bool { return record.isLost(forks) })
 }
 
 func (j *writeJournal) collectLostWrites(forks []*epochvolv1.Fork) {

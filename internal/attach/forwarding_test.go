@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -143,19 +141,8 @@ func checkWritesBeforeDisconnection(t *testing.T, isRemote bool, injectFault fun
 	for _, uri := range []string{owner.getURI(), proxy.URI} {
 		nbdtest.RequireSuccess(t, writeOnce(t.Context(), uri, time.Minute))
 	}
-	var socket net.Conn
-	_, err := nbd.DialExport(t.Context(), proxy.URI, nbd.DialOptions{AdoptConnection: func(connection net.Conn) (net.Conn, error) {
-		socket = connection
-		return connection, nil
-	}})
-	nbdtest.RequireSuccess(t, err)
-
-	// A header is magic(4) flags(2) command(2) cookie(8) offset(8) length(4).
-	zeroes := "\x25\x60\x95\x13\x00\x00\x00\x06" + strings.Repeat("\x00", 19) + "\x04"
-	disconnect := "\x25\x60\x95\x13\x00\x00\x00\x02" + strings.Repeat("\x00", 20)
 	owner.closeGate()
-	_, err = socket.Write([]byte(strings.Repeat(zeroes, writeCount) + disconnect))
-	nbdtest.RequireSuccess(t, errors.Join(err, socket.Close()))
+	nbdtest.SendZeroesAndDisconnect(t, proxy.URI, writeCount)
 	owner.waitUntilHeld()
 	injectFault(owner)
 	owner.openGate()

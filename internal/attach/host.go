@@ -98,12 +98,12 @@ func RunHost(ctx context.Context, opener *Opener, directory string, reportReady 
 	reportReady()
 	err = h.serveControl(ctx, listener)
 	for _, e := range h.entries {
-		e.cancel()
+		e.cancel(nil)
 	}
 	for _, e := range h.entries {
 		<-e.done
 	}
-	return errors.Join(err, h.saveJournals())
+	return errors.Join(err, h.saveJournals(), h.saveNewestWrites())
 }
 
 // reserveName excludes other changes of name until the caller calls releaseName.
@@ -151,7 +151,7 @@ func (h *Host) addAttachment(ctx context.Context, request AddRequest) (Status, e
 		if status.State != stateFailed {
 			return Status{}, fmt.Errorf("%s is %w", request.Name, ErrAlreadyAttached)
 		}
-		previous.cancel() // A failed snapshot still listens, to give its clients the reason.
+		previous.cancel(errRemoved) // A failed snapshot still listens, to give its clients the reason.
 		<-previous.done
 		if err := previous.disconnectDevice(); err != nil {
 			return Status{}, err
@@ -249,8 +249,7 @@ func (h *Host) disconnectClients(_ context.Context, request disconnectRequest) (
 }
 
 func (h *Host) deleteEntry(e *entry) error {
-	e.isRemoved.Store(true)
-	e.cancel()
+	e.cancel(errRemoved)
 	<-e.done
 	if err := e.disconnectDevice(); err != nil {
 		e.recordError(err, func() { e.Failure = err.Error() }) // The removal can be repeated.

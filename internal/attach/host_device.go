@@ -32,7 +32,7 @@ func (e *entry) serveDevice(ctx context.Context) error {
 	serverResult := make(chan error)
 	go func() { serverResult <- proxy.server.ServeConnections(serverContext, proxy.listener) }()
 	defer context.AfterFunc(ctx, func() {
-		if proxy.Device != nil && e.isRemoved.Load() {
+		if proxy.Device != nil && errors.Is(context.Cause(ctx), errRemoved) {
 			proxy.Device.SuspendAttachment() // Those replies then need no owner.
 		}
 	})()

@@ -41,6 +41,8 @@ type record struct {
 	DeviceID uint64 `json:"device_id,omitempty"`
 	// EndedGeneration has lost acknowledged writes, and must not be served again.
 	EndedGeneration uint64 `json:"ended_generation,omitempty"`
+	// NewestWrite is the last write that the host had acknowledged when it last stopped.
+	NewestWrite client.WritePosition `json:"newest_write,omitzero"`
 	// Failure is why the attachment has ended permanently, or empty.
 	Failure string `json:"failure,omitempty"`
 }

@@ -3,7 +3,6 @@ package attach
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -30,7 +29,7 @@ var errSameGeneration = errors.New("the volume lost acknowledged writes without 
 type entry struct {
 	record
 	host   *Host
-	cancel context.CancelFunc
+	cancel context.CancelCauseFunc
 	done   chan struct{}
 	// proxy is nil unless the entry is serving.
 	proxy *Proxy
@@ -41,14 +40,12 @@ type entry struct {
 	// deviceSizeBytes is 0 unless device is connected to proxy.
 	deviceSizeBytes uint64
 	firstResult     chan deviceResult
-	// isRemoved distinguishes a removal from the stop of the host, after cancel.
-	isRemoved atomic.Bool
 }
 
 // startEntry requires h.mutex. Without a proxy, the entry resumes its attachment. The state file must
 // have the entry's record, so that a crash leaves no device without one.
 func (h *Host) startEntry(e *entry) {
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancelCause(context.Background())
 	e.host, e.cancel, e.done, e.firstResult = h, cancel, make(chan struct{}), make(chan deviceResult, 1)
 	h.entries[e.Name] = e
 	go e.runProxies(ctx)
@@ -129,7 +126,7 @@ func (e *entry) serveProxy(ctx context.Context) error {
 		if proxy.Device != nil && proxy.Device.GetGeneration() <= e.EndedGeneration {
 			return errors.Join(errSameGeneration, proxy.Close())
 		}
-		if err := e.checkCachedGeneration(proxy); err != nil {
+		if err := errors.Join(e.checkCachedGeneration(proxy), e.checkNewestWrite(proxy)); err != nil {
 			return errors.Join(err, proxy.Close())
 		}
 		if proxy.Device != nil {

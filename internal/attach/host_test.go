@@ -49,7 +49,7 @@ func TestConcurrentChangesShareOneWriteOfTheState(t *testing.T) {
 
 func TestRemovalOfAttachingEntryRequiresForce(t *testing.T) {
 	waiting := &entry{record: record{Target: Target{Name: "db+nightly"}}, done: make(chan struct{})}
-	waiting.cancel = func() { close(waiting.done) }
+	waiting.cancel = func(error) { close(waiting.done) }
 	host := &Host{directory: t.TempDir(), entries: map[string]*entry{waiting.Name: waiting}, reservedNames: map[string]struct{}{}}
 	_, err := host.removeAttachment(t.Context(), RemoveRequest{Name: waiting.Name})
 	if err == nil || !strings.Contains(err.Error(), "--force") {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/attach"
 	"github.com/epochvol/epochvol/test/guest"
+	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // Linux 6.12 is the kernel whose change of a device's size waits for the pending requests.
@@ -210,4 +211,20 @@ func TestKernelDeviceSurvivesMemoryPressureWithXFSOnLUKS(t *testing.T) {
 	h.expectOutput("cat /run/result; systemctl show --value -p MainPID epochvol-attach", "0\n"+processID)
 	h.RunScript(`umount /mnt; mount /dev/mapper/db /mnt
 		[ "$(for _ in $(seq 96); do echo /run/block; done | xargs cat | md5sum)" = "$(md5sum </mnt/data)" ]`)
+}
+
+// The limit keeps requests pending for seconds, so the kill falls into the change of the size.
+func TestKernelDeviceSurvivesKillDuringResize(t *testing.T) {
+	c := startCluster(t, "--nodes-per-region", "1")
+	c.createVolume("db", "512MiB", "east")
+	h := c.startGuestHost(guest.Linux612)
+	path := h.addDevice("db")
+	c.runCommand("volume", "update", "db", "--max-iops", "2")
+	h.RunScript("for index in $(seq 16); do dd if=" + path + " of=/dev/null iflag=direct skip=${index}000 2>/dev/null & done")
+	processID := h.RunScript("systemctl show --value -p MainPID epochvol-attach")
+	c.runCommand("volume", "resize", "db", "--size", "640MiB")
+	h.RunScript(fmt.Sprintf("until grep -q freeze_queue /proc/%s/task/*/stack; do sleep 0.1; done; kill -KILL %[1]s", processID))
+	c.runCommand("volume", "update", "db", "--max-iops", "1000")
+	_, err := h.TryScript(fmt.Sprintf("timeout 20 sh -c 'while [ -e /proc/%s ]; do sleep 0.2; done'", processID))
+	knownissue.ExpectFailure(t, "A host that is killed during a resize hangs the NBD devices of Linux 6.12", err)
 }

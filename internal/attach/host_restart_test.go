@@ -1,0 +1,120 @@
+package attach
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
+	"github.com/epochvol/epochvol/test/knownissue"
+)
+
+// hostFixture is a host whose state file has one attachment, of the volume db.
+type hostFixture struct {
+	t              *testing.T
+	owner          *gatedOwner
+	directory, uri string
+}
+
+func createHostFixture(t *testing.T, isShared bool) hostFixture {
+	f := hostFixture{t: t, owner: startGatedOwner(t)}
+	var err error
+	// A socket's path has a limit of 108 bytes, which the name of a test can exceed.
+	f.directory, err = os.MkdirTemp("", "host")
+	nbdtest.RequireSuccess(t, err)
+	t.Cleanup(func() { nbdtest.RequireSuccess(t, os.RemoveAll(f.directory)) })
+	target := Target{Name: "db", Address: filepath.Join(f.directory, "db.sock")}
+	f.uri = nbd.URI{Address: target.Address, ExportName: "db@1", IsUnix: true}.String()
+	const unrecordedAttachmentID = 2 // nbdtest.Controller lists no attachments.
+	saved := record{Target: target, IsShared: isShared, AttachmentID: unrecordedAttachmentID}
+	nbdtest.RequireSuccess(t, saveRecords(f.directory, []record{saved}))
+	return f
+}
+
+// startHost returns once the attachment serves or has failed. failure is empty in the first case.
+func (f hostFixture) startHost() (stopHost func(), failure string) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	opener, result := createOpener(f.t, f.owner.controller), make(chan error, 1)
+	go func() { result <- RunHost(ctx, opener, f.directory, func() {}) }()
+	stopHost = sync.OnceFunc(func() {
+		cancel()
+		nbdtest.RequireSuccess(f.t, nbdtest.ReceiveValue(f.t, result))
+	})
+	f.t.Cleanup(stopHost)
+	nbdtest.WaitUntil(f.t, "the attachment serves or has failed", func() bool {
+		if connection, err := nbd.DialExport(ctx, f.uri, nbd.DialOptions{}); err == nil {
+			return connection.Close() == nil
+		}
+		failure = f.loadState()[0].Failure
+		return failure != ""
+	})
+	return stopHost, failure
+}
+
+func (f hostFixture) loadState() []record {
+	records, err := loadRecords(f.directory)
+	nbdtest.RequireSuccess(f.t, err)
+	return records
+}
+
+// restartAfterFork acknowledges two writes, and starts an epoch of the same generation at forkSequence
+// while the host is down. It returns the attachment's failure.
+func restartAfterFork(t *testing.T, forkSequence uint64, isKilled bool) string {
+	f := createHostFixture(t, false)
+	stopHost, _ := f.startHost()
+	requireWrite(t, dialWriter(t, f.uri))
+	stateBeforeStop := f.loadState()
+	stopHost()
+	if isKilled {
+		nbdtest.RequireSuccess(t, saveRecords(f.directory, stateBeforeStop))
+	}
+	stopHost, _ = f.startHost() // A run without a write must keep the position.
+	stopHost()
+	f.owner.controller.EditVolume("db", func(volume *epochvolv1.Volume) {
+		volume.Forks = []*epochvolv1.Fork{{Epoch: 2, Sequence: forkSequence, IsLossless: true}}
+	})
+	f.owner.moveVolume()
+	_, failure := f.startHost()
+	return failure
+}
+
+func TestRestartedHostNoticesLossWithinGeneration(t *testing.T) {
+	for forkSequence, expected := range map[uint64]string{1: errSameGeneration.Error(), 2: ""} {
+		if actual := restartAfterFork(t, forkSequence, false); actual != expected {
+			t.Errorf("forkSequence=%d: the failure is %q, expected %q", forkSequence, actual, expected)
+		}
+	}
+}
+
+func TestKilledHostNoticesLossWithinGeneration(t *testing.T) {
+	var err error
+	if restartAfterFork(t, 1, true) == "" {
+		err = errors.New("the host serves a volume that lacks one of its writes")
+	}
+	knownissue.ExpectFailure(t, "A killed host does not notice that a restored disk has lost its writes", err)
+}
+
+func TestStoppingHostFinishesWritesBeforeDisconnection(t *testing.T) {
+	const writeCount, ownerDelay = 3, 300 * time.Millisecond
+	for _, isShared := range []bool{false, true} {
+		t.Run(fmt.Sprint("isShared=", isShared), func(t *testing.T) {
+			f := createHostFixture(t, isShared)
+			stopHost, _ := f.startHost()
+			f.owner.closeGate()
+			nbdtest.SendZeroesAndDisconnect(t, f.uri, writeCount)
+			f.owner.waitUntilHeld()
+			time.AfterFunc(ownerDelay, f.owner.openGate)
+			stopHost()
+			if actual := f.owner.countZeroes(); actual != writeCount {
+				t.Errorf("the owner executed %d writes before the stop, expected %d", actual, writeCount)
+			}
+		})
+	}
+}
