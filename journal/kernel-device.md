@@ -56,7 +56,7 @@ In 6.12, a new size freezes the queue with the generic netlink lock held. If the
 - A stop ends the server only after the change of the size has returned.
 - An ended volume answers `EIO`, where other clients get a closed connection.
 
-A `SIGKILL` during the freeze remains, and was not provoked. The manual states it. A helper process for the resize does not help, since the next process needs the same lock.
+A `SIGKILL` during the freeze remains. `TestKernelDeviceSurvivesKillDuringResize` provokes it with 16 reads at 2 IOPS: the killed process still exists after 20 s. A helper process for the resize does not help, since the next process needs the same lock.
 A temporary netlink timeout would free the lock, but would fail the device in an ordinary stall.
 
 Eight resizes under fio with verification, four of them followed by a kill, reached the device 0.9 to 1.8 s after `volume resize` returned.
@@ -97,6 +97,10 @@ QEMU's user network has the subnet 127.0.0.0/24, so the guest reaches a local cl
 
 After a reset within one QEMU process, the second boot took 45 s instead of 15. Missing entropy was a wrong guess: a random number device changed nothing. A reboot now starts a new process.
 
-## Not done
+## A loss within one generation
 
-A host notices writes that were lost without a new generation, as after a restored disk, only while it runs. That holds for sockets too.
+A running host compares its writes with each new epoch's fork, which shows a restored disk that the cluster has missed. The next run had no writes to compare.
+So a stop saves each volume's newest write in the state file, and the next run inherits it. A device ignores it after a reboot, since nothing is cached.
+
+A killed host saves nothing, which is a known issue. A shared mapping of a file would survive the kill, but was not built: its page faults would put the host's
+filesystem into the path of each reply, and a full filesystem would raise `SIGBUS`.

@@ -32,14 +32,17 @@ func createHostFixture(t *testing.T, isShared bool) hostFixture {
 	t.Cleanup(func() { nbdtest.RequireSuccess(t, os.RemoveAll(f.directory)) })
 	target := Target{Name: "db", Address: filepath.Join(f.directory, "db.sock")}
 	f.uri = nbd.URI{Address: target.Address, ExportName: "db@1", IsUnix: true}.String()
-	const unrecordedAttachmentID = 2 // nbdtest.Controller lists no attachments.
-	saved := record{Target: target, IsShared: isShared, AttachmentID: unrecordedAttachmentID}
+	saved := record{Target: target, IsShared: isShared}
 	nbdtest.RequireSuccess(t, saveRecords(f.directory, []record{saved}))
 	return f
 }
 
 // startHost returns once the attachment serves or has failed. failure is empty in the first case.
 func (f hostFixture) startHost() (stopHost func(), failure string) {
+	const unrecordedAttachmentID = 2 // nbdtest.Controller lists no attachment that a host could resume.
+	records := f.loadState()
+	records[0].AttachmentID = unrecordedAttachmentID
+	nbdtest.RequireSuccess(f.t, saveRecords(f.directory, records))
 	ctx, cancel := context.WithCancel(f.t.Context())
 	opener, result := createOpener(f.t, f.owner.controller), make(chan error, 1)
 	go func() { result <- RunHost(ctx, opener, f.directory, func() {}) }()

@@ -15,3 +15,9 @@ and a failed reply after `DISC` cancels nothing. On real processes, all eight wr
 
 **Inherent.** The next owner does not know whether a successor wrote at the previous one, so the writes are discarded there, as those of a direct client are. Replicating the writers would not suffice, because a successor's read at the lost owner leaves no trace.
 `TestSharedAttachmentFinishesWriteBeforeDisconnectionAtNextOwner` is marked as expected to fail.
+
+## A stop of the proxy
+
+SIGTERM closed every connection at once, so 5 of 25 writes took effect at `--max-iops 5`. A proxy now waits for each client that has closed or sent `DISC`.
+The wait ends after 60 s: without an owner, systemd would kill the process before it has saved its unconfirmed writes. A removal does not wait, since it is
+refused while such a connection exists, unless it is forced. `TestStoppingHostFinishesWritesBeforeDisconnection` fails without the wait.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/epochvol/epochvol/client"
+	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
 	"github.com/epochvol/epochvol/test/knownissue"
 )
 
@@ -31,4 +33,23 @@ func TestQemuFailsAtOnceAfterLossyFailover(t *testing.T) {
 		err = fmt.Errorf("the read failed after %s, although the first reconnection was refused", duration)
 	}
 	knownissue.ExpectFailure(t, "QEMU waits for its reconnect-delay after a lossy failover", err)
+}
+
+func TestExclusiveAttachmentWaitsForWritesBeforeDisconnection(t *testing.T) {
+	const writeCount = 300 // They take a minute, so the attachment comes first on a busy machine too.
+	c := startCluster(t, "--nodes-per-region", "1")
+	nbdtest.SendZeroesAndDisconnect(t, c.createVolume("db", "1GiB", "east", "--max-iops", "5"), writeCount)
+	device, err := c.openClient().AttachDevice(t.Context(), "db", client.AttachOptions{})
+	requireSuccess(t, err)
+	defer device.Close()
+	completed := make(chan *client.Request, 1)
+	device.SubmitRequest(&client.Request{
+		Command: client.CommandWriteZeroes, Length: 1, OnComplete: func(request *client.Request) { completed <- request },
+	})
+	successor := <-completed
+	requireSuccess(t, successor.Err)
+	if successor.Sequence <= writeCount {
+		err = fmt.Errorf("the attachment's write has sequence %d, expected more than %d", successor.Sequence, writeCount)
+	}
+	knownissue.ExpectFailure(t, "An exclusive attachment discards the unanswered writes before a direct client's DISC", err)
 }

@@ -3604,6 +3604,22 @@
     - file: internal/quorum/omitted_voters.go
       old: "if !slices.ContainsFunc(stored, isUnchanged) {"
       new: "if false && !slices.ContainsFunc(stored, isUnchanged) {"
+- name: restarted-host-ignores-newest-write
+  rule: A restarted host refuses a volume that lacks its newest write
+  package: ./internal/attach
+  test: TestRestartedHostNoticesLossWithinGeneration
+  edits:
+    - file: client/write_position.go
+      old: "if d.journal.inherited.isLost(d.forks) {"
+      new: "if false {"
+- name: stopping-proxy-discards-writes-before-disc
+  rule: A proxy finishes the writes before a DISC before it stops
+  package: ./internal/attach
+  test: TestStoppingHostFinishesWritesBeforeDisconnection
+  edits:
+    - file: internal/attach/proxy.go
+      old: "if !errors.Is(context.Cause(ctx), errRemoved) {"
+      new: "if false {"
 - name: space-alarm-stays
   rule: The leader clears the space alarm of a database that is below its quota
   package: ./internal/quorum
