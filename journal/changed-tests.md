@@ -361,3 +361,10 @@ By the code, the cause is 3f58d176: a standby now unpins only if its catch-up th
 Three tests called functions of the deleted planner. `TestLearnerIsRetiredWhenTheStandbyChangesRegion` moved to package `reconciler`, and asserts the whole plan. `TestUnreachableSuccessorThatIsNoPartnerIsRetriedLater` adds its successor with an action, and asserts that it is a learner instead of calling `canSucceed`. One line of `deleted_group_test.go` edits its record without `editFollower`.
 
 The expected failures `TestBlockedDrainOfWitnessDoesNotNameUnrelatedMove` and `TestAbandonedMoveWithoutChosenRegionRestoresProtectionDuringDrain` are now assertions.
+
+An independent review found these tests as strict as before. It ran each mutation that moved to the reconciler, and its named test caught it.
+
+## One remote copy in the end-to-end tests
+
+Three tests in `standby_outage_test.go` and `TestResynchronizationTransfersOnlyWhatChanged` ask for one remote copy. An independent review found them as strict as at 91abe14, whose layout that is. They do not cover a standby's outage with two copies.
+`TestQemuAndLibnbdConnectOverTLSOnlyAsTheTenant` uses the snapshot's printed URI. That keeps it strict, since the plain name is now refused for every certificate.
