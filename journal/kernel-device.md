@@ -66,6 +66,9 @@ Eight resizes under fio with verification, four of them followed by a kill, reac
 `O_EXCL` detects a mount and a stacked device, but not a process that has the raw device open. A scan of `/proc` misses other PID namespaces.
 So a removal sets `DISCONNECT_ON_CLOSE`, opens and closes the device, and clears the flag if the device is still there after 5 s. The kernel's own count decides, and udev's short opens only delay it.
 
+A child process does that open, because the first one reads the partition table and waits uninterruptibly for a silent owner. A thread in that wait kept a killed
+process's sockets and its directory's lock, so no successor could start. A thread with its own descriptor table would lack the Go runtime's descriptors.
+
 ## Sector size
 
 The prototype used 4,096 bytes. A filesystem or a partition table that QEMU or a loop device created with 512 would not be usable on that, so the device has 512, and no option.

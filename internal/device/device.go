@@ -163,13 +163,7 @@ func (d *Device) DisconnectIfUnused(ctx context.Context) error {
 // waitForLastClose opens and closes the device, which is the last close unless another has it open.
 func (d *Device) waitForLastClose(ctx context.Context) error {
 	result := make(chan error, 1)
-	go func() { // Both calls can wait for I/O.
-		descriptor, err := unix.Open(d.GetPath(), unix.O_RDONLY|unix.O_EXCL|unix.O_CLOEXEC, 0)
-		if err == nil {
-			err = unix.Close(descriptor)
-		}
-		result <- err
-	}()
+	go func() { result <- openAndCloseInChild(d.GetPath()) }()
 	openError := fmt.Errorf("%s is %w", d.GetPath(), ErrOpen)
 	for !d.IsRemoved() {
 		select {

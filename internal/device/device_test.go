@@ -2,12 +2,18 @@ package device
 
 import (
 	"errors"
+	"fmt"
 	"math"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/fstest"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
 )
 
 // The identifiers are literal, because a later release must find the devices of this one.
@@ -43,4 +49,30 @@ func TestErrorNamesEachMissingCapability(t *testing.T) {
 	if !errors.Is(err, ErrUnsupported) || !strings.Contains(err.Error(), "lacks CAP_SYS_RESOURCE, CAP_IPC_LOCK:") {
 		t.Errorf("the error is %v, expected ErrUnsupported with the two missing capabilities", err)
 	}
+}
+
+// A FIFO without a writer blocks an open, like a device without a server.
+func TestBlockedOpenHoldsNoDescriptorOfThisProcess(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "fifo")
+	nbdtest.RequireError(t, openAndCloseInChild(path), unix.ENOENT)
+	nbdtest.RequireSuccess(t, unix.Mkfifo(path, 0o600))
+	lock, err := os.Open(filepath.Dir(path))
+	nbdtest.RequireSuccess(t, err)
+	defer lock.Close()
+	result := make(chan error, 1)
+	go func() { result <- openAndCloseInChild(path) }()
+	var childDirectory string
+	nbdtest.WaitUntil(t, "a child opens the path", func() bool {
+		commandPaths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+		return slices.ContainsFunc(commandPaths, func(commandPath string) bool {
+			content, _ := os.ReadFile(commandPath)
+			childDirectory = filepath.Dir(commandPath)
+			return string(content) == openerProgramName+"\x00"+path+"\x00"
+		})
+	})
+	if target, _ := os.Readlink(fmt.Sprint(childDirectory, "/fd/", lock.Fd())); target == lock.Name() {
+		t.Error("the child has inherited the directory's descriptor")
+	}
+	nbdtest.RequireSuccess(t, os.WriteFile(path, nil, 0))
+	nbdtest.RequireSuccess(t, nbdtest.ReceiveValue(t, result))
 }

@@ -228,3 +228,18 @@ func TestKernelDeviceSurvivesKillDuringResize(t *testing.T) {
 	_, err := h.TryScript(fmt.Sprintf("timeout 20 sh -c 'while [ -e /proc/%s ]; do sleep 0.2; done'", processID))
 	knownissue.ExpectFailure(t, "A host that is killed during a resize hangs the NBD devices of Linux 6.12", err)
 }
+
+// Without udev, the removal's open is the first one, and waits for the partition table.
+func TestKernelDeviceHostCanBeKilledAfterStalledRemoval(t *testing.T) {
+	c := startCluster(t, "--nodes-per-region", "1", "--node-timeout", "5m", "--region-timeout", "2m")
+	c.createVolume("db", "512MiB", "east")
+	h := c.startGuestHost(guest.Linux61)
+	h.RunScript("udevadm control --stop-exec-queue; epochvol attachment add db --device")
+	c.runLocal("pause", "east-1")
+	defer c.runLocal("resume", "east-1")
+	_, err := h.TryScript("epochvol attachment remove db")
+	knownissue.ExpectFailure(t, "An unused device counts as open while its owner is silent", err)
+	processID := h.RunScript("systemctl show --value -p MainPID epochvol-attach")
+	h.RunScript("kill -KILL " + processID)
+	h.waitForSuccess("[ ! -e /proc/" + processID + " ]")
+}
