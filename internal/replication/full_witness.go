@@ -21,6 +21,15 @@ func (p *peer) isFullForCopies() bool { return p.space != nil && p.space.FreeByt
 // needsLogForCopy reports whether the witness is to receive the log even if the standby is current.
 func (s *stream) needsLogForCopy() bool { return s.isFullWitness() && !s.peer.isFullForCopies() }
 
+// A full witness that falls LossWindow behind begins a new range, and slows no writer. Each range
+// enlarges its confirmations and retains versions, so maxFullWitnessRangeCount bounds their number.
+const maxFullWitnessRangeCount = 256
+
+// mustPaceWritersForCopy accepts a nil stream.
+func (s *stream) mustPaceWritersForCopy() bool {
+	return s.isFullWitness() && len(s.rangeBounds) >= 2*maxFullWitnessRangeCount
+}
+
 // describeFullWitness requires that status has its protection and its fetch time.
 func (o *owner) describeFullWitness(status *wire.GroupStatus, now time.Duration) {
 	s := o.witness

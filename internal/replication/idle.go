@@ -127,7 +127,7 @@ func (o *owner) isIdle(now time.Duration) bool {
 
 // isIdle reports whether the stream of an owner with an empty log has nothing to send or release.
 func (s *stream) isIdle() bool {
-	if s.isDivergent() || s.isFullWitness() && !(s.needsLogForCopy() && s.hasCopy()) {
+	if s.isDivergent() || s.isFullWitness() && (!s.needsLogForCopy() || !s.hasCopy()) {
 		return false
 	}
 	if s == s.owner.witness && !s.isFullWitness() {

@@ -99,11 +99,11 @@ func (o *owner) findCopyingLearner() *stream {
 	return o.learner
 }
 
-// findSecondCopy returns the learner, or else the former standby or full witness, if it receives
-// the log. Otherwise it returns nil.
+// findSecondCopy returns the learner, or else the former standby or a full witness with too many
+// holes, if it receives the log. Otherwise it returns nil.
 func (o *owner) findSecondCopy(now time.Duration) *stream {
 	s := o.findCopyingLearner()
-	if s == nil && (o.hasFormerStandby() || o.witness.isFullWitness()) {
+	if s == nil && (o.hasFormerStandby() || o.witness.mustPaceWritersForCopy()) {
 		s = o.witness
 	}
 	if !s.isReceiving(now) || s.isSlow() {

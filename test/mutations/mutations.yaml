@@ -2698,6 +2698,20 @@
     - file: internal/replication/remote_hole.go
       old: "if requiredSequence > c.end &&"
       new: "if false &&"
+- name: full-witness-paces-writers
+  rule: A slow link to a full witness slows no writer at first
+  test: TestSlowLinkToFullWitnessSlowsNoWriter
+  edits:
+    - file: internal/replication/full_witness.go
+      old: " && len(s.rangeBounds) >= 2*maxFullWitnessRangeCount"
+      new: ""
+- name: unheard-witness-copy-ignored
+  rule: An unheard second remote copy makes a group degraded and not exposed
+  test: TestCopyOfUnheardFullWitnessCounts
+  edits:
+    - file: internal/replication/status.go
+      old: "case o.appliedRecord.NeedsWitnessCopy() &&"
+      new: "case false &&"
 - name: flush-claim-ignores-earlier-mode
   rule: A report does not guarantee a lost asynchronous flush
   test: TestReportDoesNotGuaranteeAsynchronousFlushes

@@ -235,7 +235,8 @@ func (s *simulation) checkFollowers(g *groupModel, previous *wire.GroupRecord) {
 				}
 			} else if before.Role != follower.Role {
 				s.countPath("standby and witness exchange roles")
-			} else if before.IsFullWitness != follower.IsFullWitness {
+			}
+			if before.IsFullWitness != follower.IsFullWitness {
 				s.countPath(fmt.Sprint("is_full_witness becomes ", follower.IsFullWitness))
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/nbd"
+	"github.com/epochvol/epochvol/internal/store"
 	"github.com/epochvol/epochvol/internal/vfs"
 	"github.com/epochvol/epochvol/internal/wire"
 )
@@ -213,5 +214,39 @@ func TestFullNodeEvictsWitnessCopy(t *testing.T) {
 		c.waitUntilTrue("the witness is empty", func() bool { return c.witness.instance.getReplica(c.group).Ranges[0].End == 0 })
 		c.waitUntilWarning("the second remote copy waits, because no available node of region west has room")
 		c.applyToVolumes(c.group, nbd.CommandTrim, volumes)
+	})
+}
+
+// The writes need about 1 MB/s, and the witness's link carries slowBytesPerSecond.
+func TestSlowLinkToFullWitnessSlowsNoWriter(t *testing.T) {
+	runTwoCopyScenario(t, 1, untilEnd, func(c *scenario) {
+		const writeBytes, writeCount = 8 * store.BlockSizeBytes, 300
+		measureWrites := func() time.Duration {
+			startTime := c.now
+			for range writeCount {
+				write := c.submitRequest(c.connection, nbd.Request{Command: nbd.CommandWrite, Length: writeBytes})
+				c.task.SleepFor(30 * time.Millisecond)
+				c.requireSuccess(c.awaitOperation(c.task, write))
+			}
+			return c.now - startTime
+		}
+		expected := measureWrites()
+		c.network.slowHost = &c.witness.host
+		if actual := measureWrites(); actual > expected*3/2 {
+			c.reportFailure("the writes took %s, expected about %s", actual, expected)
+		}
+		c.network.slowHost = nil
+	})
+}
+
+func TestCopyOfUnheardFullWitnessCounts(t *testing.T) {
+	runTwoCopyScenario(t, 2, 10*time.Second, func(c *scenario) {
+		c.task.SleepFor(2 * lossWindow)
+		c.stopNode(c.standby)
+		c.task.SleepFor(8 * time.Second)
+		c.blockBackfills()
+		c.requireFailoverTo(c.witness)
+		c.task.SleepFor(lossWindow)
+		c.requireProtection("degraded")
 	})
 }
