@@ -15,7 +15,7 @@ With `remote_copies` 2, the witness holds a full copy too. It keeps its role, so
 | The full witness is down | It is replaced after 3 s by an ordinary witness, and gets the role back. A new copy starts after `rebuild_delay` | A setting of the record alone, without a mark on the follower: each reboot would start a whole copy |
 | Which copy does a failover promote? | The standby, if it lacks at most 256 sequences or 5 s of writes and needs no comparison | The higher end: a few writes in flight would scatter a tenant's volumes over two regions |
 | The witness's link is slower than the writes | The witness falls behind and backfills. Writers follow its pace only once it has 256 ranges | Pacing from the start, as for a learner. That was the first version: a link of 1 MB/s took a volume with a healthy standby from 20.2 to 2.0 commits/s |
-| The witness's node is full | Rebalancing moves the copy. Without room elsewhere the record drops the mark, one group every 3 s, and the owner releases the witness | Keeping it: a fourth copy would take the space of other volumes' writes |
+| The witness's node is full | Rebalancing moves the copy. Without room elsewhere the record drops the mark, one group every 3 s, and the owner releases the witness | Keeping it: a fourth copy would take the space of other volumes' writes. Evicting only once the node reports that it is full, as the first version did: new data is refused from about 91%, before that |
 
 A region does not wait for its witnesses' copies before it becomes `active`. They are compared afterwards, as mirrors' copies are, and their volumes are `degraded` until then.
 

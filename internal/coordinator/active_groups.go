@@ -25,7 +25,7 @@ func (c *Coordinator) trackSteadyNodes(now time.Duration) {
 	for _, n := range c.nodeList {
 		isLeaving := n.record.IsDraining || n.record.IsStopping() || n.isStopping() || n.isSlow()
 		hasReport := now-n.report.time < replyTimeout
-		isSteady := n.isUp(now) && n.region.isActive() && hasReport && !isLeaving && !n.status.IsFull
+		isSteady := n.isUp(now) && n.region.isActive() && hasReport && !isLeaving && !n.isEvictingWitnessCopies()
 		if n.isSteady && !isSteady {
 			maps.Copy(c.activeGroups, n.groups)
 		}

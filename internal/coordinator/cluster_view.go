@@ -43,6 +43,7 @@ func (v *clusterView) GetNode(name string) reconciler.Node {
 		IsStopping:          n.record.IsStopping(),
 		IsFull:              n.status.GetIsFull(),
 		IsCopyPaused:        n.status.GetIsFirstCopyPaused(),
+		IsEvictingWitnesses: n.isEvictingWitnessCopies(),
 		CanEvictWitnessCopy: v.now >= n.nextWitnessEvictionTime,
 		IsEvictingMirrors:   n.status.GetLiveBytes() > capacity.MirrorCopyLimit.GetBytes(n.status.GetCapacityBytes()),
 	}

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/wire"
 )
 
@@ -62,4 +63,11 @@ func (c *Coordinator) rankRemoteCopy(r *recovery, replica *sealedReplica) int {
 		return 2
 	}
 	return 1
+}
+
+// isEvictingWitnessCopies reports whether n needs the space of its witnesses' copies.
+// capacity.OptionalCopyLimit is below every fill at which a write can fail.
+func (n *node) isEvictingWitnessCopies() bool {
+	return n.status.GetIsFull() ||
+		n.status.GetLiveBytes() > capacity.OptionalCopyLimit.GetBytes(n.status.GetCapacityBytes())
 }

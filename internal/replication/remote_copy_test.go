@@ -23,3 +23,15 @@ func TestAbsentOldOwnerProvesNoCopyAfterForcedPromotion(t *testing.T) {
 		t.Error("the old owner's copy counts after a forced promotion")
 	}
 }
+
+// The standby has confirmed an empty replica, and no remote store has lost data.
+func TestCopyOfUnheardFullWitnessCounts(t *testing.T) {
+	o := startSharedNode(t).addOwners("", 1)[0]
+	record := o.appliedRecord
+	record.RemoteCopies, record.IsRemotePrefixWhole, o.confirmed = 2, true, 5
+	o.standby.peer.record = &wire.NodeRecord{StoreId: o.standby.storeID}
+	o.standby.hasConfirmation, o.standby.rangeBounds, o.standby.end = true, []uint64{0, 0, 5, 5}, 5
+	if actual := o.getProtection(0); actual != wire.Protection_PROTECTION_DEGRADED {
+		t.Errorf("the protection is %s, expected PROTECTION_DEGRADED", actual)
+	}
+}

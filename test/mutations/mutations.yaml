@@ -2707,11 +2707,19 @@
       new: ""
 - name: unheard-witness-copy-ignored
   rule: An unheard second remote copy makes a group degraded and not exposed
+  package: ./internal/replication
   test: TestCopyOfUnheardFullWitnessCounts
   edits:
     - file: internal/replication/status.go
       old: "case o.appliedRecord.NeedsWitnessCopy() &&"
       new: "case false &&"
+- name: witness-copy-evicted-late
+  rule: A witness copy is evicted before its node refuses writes
+  test: TestWitnessCopyIsEvictedBeforeItsNodeRefusesWrites
+  edits:
+    - file: internal/coordinator/remote_copies.go
+      old: "n.status.GetLiveBytes() >"
+      new: "false && n.status.GetLiveBytes() >"
 - name: flush-claim-ignores-earlier-mode
   rule: A report does not guarantee a lost asynchronous flush
   test: TestReportDoesNotGuaranteeAsynchronousFlushes

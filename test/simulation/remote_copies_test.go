@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
+	"github.com/epochvol/epochvol/internal/capacity"
 	"github.com/epochvol/epochvol/internal/coordinator"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/store"
@@ -239,14 +240,21 @@ func TestSlowLinkToFullWitnessSlowsNoWriter(t *testing.T) {
 	})
 }
 
-func TestCopyOfUnheardFullWitnessCounts(t *testing.T) {
-	runTwoCopyScenario(t, 2, 10*time.Second, func(c *scenario) {
-		c.task.SleepFor(2 * lossWindow)
-		c.stopNode(c.standby)
-		c.task.SleepFor(8 * time.Second)
-		c.blockBackfills()
-		c.requireFailoverTo(c.witness)
-		c.task.SleepFor(lossWindow)
-		c.requireProtection("degraded")
+func TestWitnessCopyIsEvictedBeforeItsNodeRefusesWrites(t *testing.T) {
+	runTwoCopyScenario(t, 1, untilEnd, func(c *scenario) {
+		volumes := c.useLargeGroup(15)
+		update := &epochvolv1.UpdateVolumeRequest{Name: "large", RemoteCopies: 2}
+		requireCommand(c, (*coordinator.Coordinator).UpdateVolume, update)
+		c.waitUntilRepaired()
+		c.fillNodeUntil(c.witness, 80)
+		for index := range volumes {
+			usage := c.witness.instance.store.GetUsage()
+			if usage.LiveBytes > capacity.OptionalCopyLimit.GetBytes(usage.UsableBytes) {
+				break
+			}
+			c.applyToVolumes(c.group, nbd.CommandWrite, volumes[index:index+1])
+		}
+		c.waitUntilTrue("a copy is evicted", func() bool { return c.pathCounts["is_full_witness becomes false"] > 0 })
+		c.applyToVolumes(c.group, nbd.CommandTrim, volumes)
 	})
 }

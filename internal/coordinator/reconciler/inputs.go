@@ -144,6 +144,8 @@ type Node struct {
 	IsFull, IsCopyPaused bool
 	// IsEvictingMirrors means that the node is too full to keep the copies of mirrors.
 	IsEvictingMirrors bool
+	// IsEvictingWitnesses means that the node is too full to keep the copies of witnesses.
+	IsEvictingWitnesses bool
 	// CanEvictWitnessCopy is false while the node may still be freeing the last evicted one.
 	CanEvictWitnessCopy bool
 }

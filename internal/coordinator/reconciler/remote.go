@@ -55,7 +55,7 @@ func (p *planner) isRemoteTargetFinal(t remoteTarget) bool {
 	if !p.isSlotFinal(t.standby) || !p.isSlotFinal(t.witness) {
 		return false
 	}
-	isWitnessCopyFinal := p.hasCompleteWitness() && !p.getNode(t.witness.Holder).IsFull
+	isWitnessCopyFinal := p.hasCompleteWitness() && !p.getNode(t.witness.Holder).IsEvictingWitnesses
 	if p.Policy.WitnessContent == replicaset.Full && !isWitnessCopyFinal {
 		return false
 	}

@@ -234,7 +234,7 @@ func TestFullWitnessTransitions(t *testing.T) {
 		{"return", retireFullWitness, []string{"add-counted north-1 full-witness, stop-counting north-2"}},
 		{"eviction", func(f *fixture) {
 			addFullWitness(f)
-			f.nodes["north-1"].IsFull, f.nodes["north-1"].CanEvictWitnessCopy = true, true
+			f.nodes["north-1"].IsEvictingWitnesses, f.nodes["north-1"].CanEvictWitnessCopy = true, true
 		}, []string{"reassign north-1 witness"}},
 		{"absent standby", func(f *fixture) {
 			addFullWitness(f)

@@ -65,7 +65,7 @@ func (p *planner) chooseWitnessCopy(t remoteTarget) *replicaset.Assignment {
 			holder = p.createAssignment(name, replicaset.Witness)
 			holder.Content = replicaset.Full
 		}
-	case node.IsFull && witness.ReceivesLog() && p.findReplica(t.standby.Holder).IsCaughtUp():
+	case node.IsEvictingWitnesses && witness.ReceivesLog() && p.findReplica(t.standby.Holder).IsCaughtUp():
 		if node.CanEvictWitnessCopy {
 			holder.Content = replicaset.LogOnly
 		}
@@ -130,7 +130,7 @@ func (p *planner) listReusableWitnessCopies(t remoteTarget) (names []string) {
 	standbyRegion := p.getNode(t.getListedStandby()).Region
 	for _, r := range p.Replicas.Replicas {
 		isInWitnessRegion := r.Region != p.Owner.Region && r.Region != standbyRegion
-		if isInWitnessRegion && r.IsPermanentRemoteCopy() && !p.cluster.GetNode(r.Node).IsFull {
+		if isInWitnessRegion && r.IsPermanentRemoteCopy() && !p.cluster.GetNode(r.Node).IsEvictingWitnesses {
 			names = append(names, r.Node)
 		}
 	}
