@@ -43,7 +43,9 @@ func (c *Coordinator) usesUncomparedCopy(r *recovery) bool {
 	if candidate == nil {
 		return false
 	}
-	fetchesWholeCopy := candidate.Role == wire.Role_ROLE_WITNESS || r.candidate.getCompleteEnd() == 0
+	// After a refusal for lack of space, an earlier attempt may have filled the witness from the standby.
+	hasOwnCopy := c.rankRemoteCopy(r, r.candidate) > 0 && len(r.group.spaceRefusals) == 0
+	fetchesWholeCopy := candidate.Role == wire.Role_ROLE_WITNESS && !hasOwnCopy || r.candidate.getCompleteEnd() == 0
 	return slices.ContainsFunc(r.record.Followers, func(follower *wire.Follower) bool {
 		isUncompared := c.needsComparison(r.record, follower) || isReferenceCopy(r.record, follower)
 		return (follower == candidate || fetchesWholeCopy) && isUncompared

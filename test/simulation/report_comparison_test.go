@@ -230,3 +230,14 @@ func TestEarlierDrainContinuesOnceTheReferenceHasMatched(t *testing.T) {
 		}
 	})
 }
+
+func TestFullWitnessIsNotReportedAsUncomparedForAbsentStandby(t *testing.T) {
+	runTwoCopyScenario(t, 1, 3*time.Second, func(c *scenario) {
+		c.returnStandbyUncompared()
+		c.writeAndFlush()
+		c.requireFailoverTo(c.witness)
+		if report := c.fetchReport(c.group.record.Epoch); report.IsStandbyUncompared {
+			c.reportFailure("the report is {%v}, expected is_standby_uncompared=false", report)
+		}
+	})
+}
