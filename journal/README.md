@@ -39,6 +39,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Slow nodes](slow-nodes.md)
 - [Successive failures and overload](successive-failures.md)
 - [Copies on full nodes, unreachable successors and busy peers](lost-copies.md)
+- [One reconciler for a group's followers](reconciler.md)
 
 ## Store and space
 
@@ -78,6 +79,7 @@ An entry describes the code of its time. The [manual](../README.md#documentation
 - [Memory for clients, and volume limits](client-memory.md)
 - [Exclusive attachments](exclusive-attachments.md)
 - [One process for a host's attachments](host-attachments.md)
+- [A block device of the kernel](kernel-device.md)
 - [Changed blocks between snapshots](changed-blocks.md)
 
 ## Speed

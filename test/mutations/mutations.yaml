@@ -3650,3 +3650,50 @@
     - file: internal/quorum/database_space.go
       old: "if server.isLeader() &&"
       new: "if false &&"
+- name: ended-incarnation-keeps-session
+  rule: A node closes a session that it has opened to an ended incarnation
+  package: ./internal/replication
+  test: TestSessionToEndedIncarnationIsClosed
+  edits:
+    - file: internal/replication/peer.go
+      old: "if p.incarnation < p.record.GetMinIncarnation() {"
+      new: "if false {"
+- name: conversion-keeps-incarnations
+  rule: The conversion of a stopped cluster ends every node's incarnation
+  test: TestStoppedClusterIsConvertedWithoutEveryProcess
+  edits:
+    - file: internal/coordinator/upgrade.go
+      old: "next.MinIncarnation = max(next.MinIncarnation, next.Incarnation+1)"
+      new: ""
+- name: node-accepts-unsupported-release
+  rule: A node refuses a controller whose format version cannot run beside it
+  package: ./internal/replication
+  test: TestRequestOfUnsupportedReleaseNamesUpgradePath
+  edits:
+    - file: internal/replication/control.go
+      old: "case request.FormatVersion < wire.MinLiveFormatVersion:"
+      new: "case false:"
+- name: omitted-addresses-not-saved
+  rule: A member stores the addresses of the omitted voters again after a restart
+  package: ./internal/quorum
+  test: TestAddressesOfOmittedVotersSurviveSecondRestart
+  edits:
+    - file: internal/quorum/peers.go
+      old: "writeObservations(observedIndexes, m.addresses)"
+      new: "writeObservations(observedIndexes, m.addresses[:len(m.options.Cluster.Controllers)])"
+- name: controller-starts-beside-unsupported-release
+  rule: A controller converts no records while a process of a release before 91abe14 runs
+  package: ./test/e2e
+  test: TestStoredDataOfEveryFormatOpensWhole
+  edits:
+    - file: internal/controller/upgrade_path.go
+      old: "return probes.Wait()"
+      new: "return nil"
+- name: store-converted-before-controller-calls
+  rule: A node leaves the store of a release before 91abe14 unchanged until an upgraded controller calls
+  package: ./test/e2e
+  test: TestStoredDataOfEveryFormatOpensWhole
+  edits:
+    - file: internal/node/upgrade_path.go
+      old: "if version == 0 || version >= minLiveStoreVersion {"
+      new: "if true || version >= minLiveStoreVersion {"
