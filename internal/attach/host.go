@@ -210,7 +210,7 @@ func (h *Host) removeAttachment(ctx context.Context, request RemoveRequest) (Sta
 	}
 	switch {
 	case request.IsForced:
-	case status.IsDevice && status.State == stateServing:
+	case status.Device != "" && status.State != stateAttaching:
 		if err := e.disconnectUnusedDevice(ctx); err != nil {
 			return Status{}, err
 		}

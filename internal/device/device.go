@@ -16,6 +16,8 @@ import (
 
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/epochvol/epochvol/internal/clock"
 )
 
 const (
@@ -154,10 +156,15 @@ func (d *Device) DisconnectIfUnused(ctx context.Context) error {
 			err = errors.Join(err, d.setClientFlags(0))
 		}
 	}
-	if errors.Is(err, ErrDisconnected) {
-		return nil
+	if !errors.Is(err, ErrDisconnected) {
+		return err
 	}
-	return err
+	for !d.IsRemoved() {
+		if !clock.SleepFor(ctx, closePollInterval) {
+			return fmt.Errorf("%s is %w", d.GetPath(), ErrOpen)
+		}
+	}
+	return nil
 }
 
 // waitForLastClose opens and closes the device, which is the last close unless another has it open.

@@ -243,3 +243,24 @@ func TestKernelDeviceHostCanBeKilledAfterStalledRemoval(t *testing.T) {
 	h.RunScript("kill -KILL " + processID)
 	h.waitForSuccess("[ ! -e /proc/" + processID + " ]")
 }
+
+func TestKernelDeviceIsProtectedWhileMounted(t *testing.T) {
+	c := startCluster(t, "--nodes-per-region", "1")
+	c.createVolume("db", "64MiB", "east")
+	h := c.startGuestHost(guest.Linux61)
+	path := h.addDevice("db")
+	h.RunScript("mkfs.ext4 -q " + path + "; mount " + path + " /mnt")
+	h.RunScript("epochvol attachment serve --dir /run/other --config /etc/epochvol/cluster.yaml >/dev/console 2>&1 &")
+	h.waitForSuccess("epochvol attachment list --dir /run/other")
+	h.RunScript("systemctl stop epochvol-attach")
+	var checkError error
+	if _, err := h.TryScript("epochvol attachment add db --listen /run/db.sock --dir /run/other"); err == nil {
+		checkError = fmt.Errorf("a second process has attached the volume of %s without --takeover", path)
+	}
+	knownissue.ExpectFailure(t, "Another process of the machine can take a stopped host's mounted volume", checkError)
+
+	h.controlService("start")
+	h.waitForState("db", "failed", "fenced")
+	h.expectError("epochvol attachment remove db", path+" is mounted or open")
+	h.RunScript("umount /mnt; epochvol attachment remove db")
+}
