@@ -368,3 +368,7 @@ An independent review found these tests as strict as before. It ran each mutatio
 
 Three tests in `standby_outage_test.go` and `TestResynchronizationTransfersOnlyWhatChanged` ask for one remote copy. An independent review found them as strict as at 91abe14, whose layout that is. They do not cover a standby's outage with two copies.
 `TestQemuAndLibnbdConnectOverTLSOnlyAsTheTenant` uses the snapshot's printed URI. That keeps it strict, since the plain name is now refused for every certificate.
+
+## The rebuilt standby stays in the third region
+
+A standby now returns to its chosen region, so `TestStandbyIsRebuiltInTheThirdRegionAfterRebuildDelay` failed over to west, and no longer used the rebuilt copies. It now runs `volume update --standby north` before west returns. Its faults and assertions are unchanged.

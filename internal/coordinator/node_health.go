@@ -76,6 +76,16 @@ func convertHealthSample(reported *wire.HealthSample, ownRegion string) *health.
 	return sample
 }
 
+// discardStallEvidence follows a stall of the whole region. The nodes that reported it first were
+// compared with samples from before the stall.
+func (r *region) discardStallEvidence() {
+	for _, n := range r.nodes {
+		if !n.isSlow() && n.health.sample.IsStalled() {
+			n.health.tracker.ResetEvidence()
+		}
+	}
+}
+
 // updateHealth evaluates the sample in the status of n if it is new, and commits a changed verdict.
 func (c *Coordinator) updateHealth(n *node, now time.Duration) {
 	h, reported := &n.health, n.status.HealthSample
@@ -96,6 +106,9 @@ func (c *Coordinator) updateHealth(n *node, now time.Duration) {
 		case other.health.sample != nil:
 			peers = append(peers, other.health.baseline.GetReference())
 		}
+	}
+	if health.IsRegionStalled(h.sample, peers) {
+		n.region.discardStallEvidence()
 	}
 	n.compareReadLimits(peers, now)
 	previous := health.Cause(n.record.SlowCause)

@@ -92,6 +92,9 @@ func TestStandbyIsRebuiltInTheThirdRegionAfterRebuildDelay(t *testing.T) {
 	t.Logf("protected again %.1f s after the loss of the standbys", time.Since(killTime).Seconds())
 	c.expectNoFailover()
 
+	for _, v := range c.listVolumes() { // The standbys would otherwise return to west.
+		c.runCommand("volume", "update", v.Name, "--standby", "north")
+	}
 	// West returns with empty disks, so the rebuilt copies are the only ones that can survive east.
 	c.runLocal("start", "west")
 	c.waitUntilActive("west")

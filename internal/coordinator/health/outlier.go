@@ -118,6 +118,14 @@ func getMedian[Value time.Duration | float64](peers []*Sample, getValue func(*Sa
 	return values[len(values)/2]
 }
 
+// IsStalled reports whether the process rarely ran. It accepts a nil sample.
+func (s *Sample) IsStalled() bool { return s != nil && s.RunShare < maxStarvedShare }
+
+// IsRegionStalled reports whether a node was stalled together with its peers.
+func IsRegionStalled(sample *Sample, peers []*Sample) bool {
+	return sample.IsStalled() && len(peers) > 0 && !isCPUStarved(sample, peers)
+}
+
 func isCPUStarved(sample *Sample, peers []*Sample) bool {
 	getShare := func(s *Sample) float64 { return s.RunShare }
 	return sample.RunShare < maxStarvedShare &&
