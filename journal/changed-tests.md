@@ -372,3 +372,7 @@ Three tests in `standby_outage_test.go` and `TestResynchronizationTransfersOnlyW
 ## The rebuilt standby stays in the third region
 
 A standby now returns to its chosen region, so `TestStandbyIsRebuiltInTheThirdRegionAfterRebuildDelay` failed over to west, and no longer used the rebuilt copies. It now runs `volume update --standby north` before west returns. Its faults and assertions are unchanged.
+
+## A deletion skips a waiting FUA write
+
+2 of 24,000 seeds reported an acknowledgement out of order. In both, a FUA write waited for a remote copy, and its volume's deletion ended it with the connection. The next write was then acknowledged. The check for synchronous replies forbids acknowledging the first, and the group's other volumes must continue. The order check therefore exempts exactly such a write, which stays in the log.
