@@ -32,5 +32,21 @@ An offer carries the time at which its oldest write is 5 s old, on the follower'
 
 **The first fix was incomplete.** Only a sealed mirror offered its tail. An independent test restarted an owner while the controllers were paused, and lost writes of 13 s. Sealing a follower on a mirror's offer was rejected, since a paused owner could then not resume without the quorum. Storing the records unsealed was rejected, since confirmations, the relay and drills would each have to omit them. A buffer in memory needs neither, and survives the loss of the home region.
 
+**An owner without a mirror is still open.** These options were considered:
+
+| Option | Result |
+|---|---|
+| Send the usual offers before the registration | Rejected on paper. The store has its peers' names but no addresses. A lease session would count as contact, and the offer of a copied store would seal the epoch of its running original |
+| Each follower of a silent owner opens a bulk session to it, on which the unregistered owner offers and serves only its tails | A prototype made the expected-failure scenario keep its write. It is not included, because its full verification was not finished |
+
+The prototype followed these rules, which come from reading the code:
+
+- Only one process appends to an epoch, so a restored or copied store holds a prefix of that epoch's log. That process may still run, so the follower buffers the tail and seals nothing.
+- A bulk session carries no heartbeat, so the node does not count as live. A follower opens none to a removed node, and closes that of a fenced incarnation.
+- The follower ignores the store ID and position on that session. An outdated ID would replace the position that exposes a restore.
+- The owner reads without repairs, since a mutation could make a restored store look current.
+- The owner cannot check a follower's incarnation yet, so it closes these sessions at its first assignment.
+- `isAcceptingSessions` in `internal/node` must change too, which the simulation does not cover.
+
 **Tests.** `TestSealsKeepNoWriteFromAReachableRegion` combines four changes of owner with five patterns of lost calls. Without the offers, 18 of its 20 cases lose the write, and 1 of 1,500 random seeds fails.
 On real processes, the reproduction lost writes of 5.5 to 5.9 s in 5 of 5 runs of 91abe14, and no write in 10 runs with the fix. Three clusters shared four cores.
