@@ -376,3 +376,15 @@ A standby now returns to its chosen region, so `TestStandbyIsRebuiltInTheThirdRe
 ## A deletion skips a waiting FUA write
 
 2 of 24,000 seeds reported an acknowledgement out of order. In both, a FUA write waited for a remote copy, and its volume's deletion ended it with the connection. The next write was then acknowledged. The check for synchronous replies forbids acknowledging the first, and the group's other volumes must continue. The order check therefore exempts exactly such a write, which stays in the log.
+
+## Review of the changes from 36113815 to 787a7c3c
+
+The reviewer wrote none of them. Two were weaker than necessary, and are repaired.
+
+| Change | Verdict |
+|---|---|
+| `needsAcknowledgement` | The old check was wrong, since it required a reply that the check for synchronous replies forbids. But the exemption also covered an asynchronous volume, whose FUA writes wait for no remote copy. It now requires a volume that has been synchronous. The two seeds were not rerun, and no directed scenario covers the exemption |
+| `TestStandbyIsRebuiltInTheThirdRegionAfterRebuildDelay` chooses north | As strict, by reading. The update follows the assertions about the automatic rebuild, and the failover must still use the rebuilt copies. `TestStandbyReturnsToChosenRegionAfterSubstitution` covers the return |
+| The path `is_full_witness becomes ...` also counted a change of role or state | Weaker. An exchange of roles satisfied the tests that require a dropped copy. The earlier condition is restored, and those tests pass with it |
+| The reconciler's eviction case sets `IsEvictingWitnesses` instead of `IsFull` | As strict. It follows the rule's new input, and expects the same plan |
+| The other four files | They only gain tests |

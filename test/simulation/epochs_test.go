@@ -227,16 +227,16 @@ func (s *simulation) checkFollowers(g *groupModel, previous *wire.GroupRecord) {
 			regions = append(regions, region)
 		}
 		if before := previous.FindFollower(follower.Member.Node); record.Epoch == previous.Epoch && before.GetNumber() == follower.Number {
-			if before.State != follower.State {
+			switch {
+			case before.State != follower.State:
 				s.countPath("follower becomes " + follower.State.String())
 				s.checkRetirement(g, follower)
 				if progress, exists := g.getCurrentEpoch().followers[follower.Number]; exists && follower.State == wire.FollowerState_FOLLOWER_STATE_COUNTED {
 					g.getCurrentEpoch().noteConfirmation(progress.end) // The learner's last confirmation may still be on its way.
 				}
-			} else if before.Role != follower.Role {
+			case before.Role != follower.Role:
 				s.countPath("standby and witness exchange roles")
-			}
-			if before.IsFullWitness != follower.IsFullWitness {
+			case before.IsFullWitness != follower.IsFullWitness:
 				s.countPath(fmt.Sprint("is_full_witness becomes ", follower.IsFullWitness))
 			}
 		}

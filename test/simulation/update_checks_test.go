@@ -17,6 +17,9 @@ import (
 
 // modeModel is the history of one volume's mode.
 type modeModel struct {
+	// hasBeenSynchronous stays true after an update to the asynchronous mode.
+	hasBeenSynchronous bool
+
 	// While isSynchronous is true, so is every operation with an ID above lastAsyncID.
 	isSynchronous bool
 	lastAsyncID   uint32
@@ -43,6 +46,7 @@ func (s *simulation) observeSettings(g *groupModel, previous *wire.GroupRecord) 
 		case record.Epoch != previous.Epoch:
 			mode.lastUnknownSequence = min(mode.lastUnknownSequence, record.GetFork())
 		}
+		mode.hasBeenSynchronous = mode.hasBeenSynchronous || volume.IsSynchronous
 		g.modes[volume.Id] = mode
 	}
 	if isFenced {
