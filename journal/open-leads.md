@@ -16,6 +16,7 @@ Independent tests of the fixes reported these. Each was seen once without a cont
 | Memory | Under a cap of 1 GiB, with the cluster and fio on three cores, one run of 8 s with 24 connections and large requests took 102 s | The backoff of a stock client's TCP after a pause has dropped input |
 | Removals | With 4,037 lossy reports, `node remove` of a dead node took 14.7 s instead of 0.6 s. More reports could exceed its timeout | `verifyRemainingArchives` starts again with each retry |
 | Drains | A waiting `node drain` did not notice `--cancel`, and timed out | `waitUntilRolesRemoved` |
+| Returns | After a failed region returned past `rebuild_delay`, a node's `epochvol_replicas` exceeded its roles for a whole wait of 70 s, also after the failback, and at 91abe14 too. The replica had about 1 KiB. A simulated loss of the home region left no such replica: four seeds each with one or two local and remote copies, with and without lost writes. A controller's crash after the return, an abandoned move and several volumes were not simulated | The former mirror of a volume with `--local-copies 1` |
 | Drills | Deleting the volume that a drill named ended the drill of its whole group | Unknown |
 
 Reviews found these tests less strict than they once were:
