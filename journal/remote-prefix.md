@@ -35,3 +35,9 @@ The first version took a deleted volume for an asynchronous one, so a deletion m
 The wait is the standby's first copy: by calculation 13 minutes for 200 GiB at the default `backfill_rate`. A node therefore copies such groups first, and pauses its other first copies from another region. In `TestSynchronousGroupIsCopiedFirst`, nine equal groups need 36 s together, and the synchronous one's flush succeeds within 20 s only with that rule. Catch-ups do not pause, since they bound other groups' recovery time.
 
 A disk loss that no running node has reported yet remains undetectable. A flush in that interval relies on the lost copy.
+
+## A relay status from before a reset
+
+A prototype with other timing made `TestRecordPrecedesResetOfDivergentStandby` answer a flush without a remote copy. The fault was not the prototype's. The reset cleared the witness's last status, but one in flight restored the standby's old end, and the record got its flag again.
+
+Clearing cannot order the messages of two senders. The relayed range now counts only once the standby has itself confirmed the log through the reset. `TestRelayStatusFromBeforeResetProvesNoRange` fails without that.

@@ -38,3 +38,9 @@ Of 1,000 seeds of `TestRandomFaultsOnFullNodes`, 10 evicted a copy, the random r
 and 161 unpinned ranges. At 0.5%, 300 seeds miss the path with a probability of 22%, and 3,000 with 3e-7.
 The requirement now starts at 3,000 seeds (`-seeds 30000`), and `TestRebuiltCopyGivesItsSpaceToWrites`
 checks the evicted replica in every run.
+
+## A quick tier, and the steps of CI side by side
+
+CI took 26 minutes on 32 cores. The simulation has one thread, but ran a second time under the race detector. It now runs once, with every seed, and the linters and packages run beside the tests. One run on 29 shared cores took 16 minutes, of which `test/e2e` took 15. More clusters at once were not tried, since their timeouts are real.
+
+`--quick` first took 192 s on four cores. It now also skips three fleet models and shortens the store's sweeps. The quorum's tests, which mostly wait, take 146 s.

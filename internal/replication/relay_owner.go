@@ -72,7 +72,11 @@ func (o *owner) getRelayStatus() *wire.RelayedGroup {
 }
 
 // getRelayedRange returns what the standby holds according to the witness, which has discarded it.
+// The witness may describe the time before a reset, so it counts only once that copy is rebuilt.
 func (o *owner) getRelayedRange() *wire.SequenceRange {
+	if o.standby != nil && o.standby.getCompleteEnd() < o.standby.resetEnd {
+		return &wire.SequenceRange{}
+	}
 	return &wire.SequenceRange{End: o.getRelayStatus().GetStandbyCompleteEnd()}
 }
 

@@ -43,5 +43,6 @@ func (s *stream) sendDueReset() {
 // finishReset counts the follower as empty from the batch that carries its reset on.
 func (s *stream) finishReset() {
 	s.minResetVersion, s.owner.relay.status = 0, nil
+	s.resetEnd = s.owner.appended
 	s.forgetRanges()
 }

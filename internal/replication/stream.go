@@ -58,6 +58,8 @@ type stream struct {
 	minReceivedBytes uint64
 	// minResetVersion is the first version of the record that permits the follower's reset, or 0.
 	minResetVersion uint64
+	// resetEnd is the last sequence that the follower can have held before its latest reset.
+	resetEnd store.Sequence
 
 	// The follower's last confirmation in this epoch.
 	hasConfirmation  bool
