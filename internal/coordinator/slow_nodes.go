@@ -12,14 +12,23 @@ import (
 
 // planSlowMirror returns record with its counted mirror retired if that is slow, and otherwise nil.
 // The owner waits for the mirror until it has read that record.
+//
+// The owner must first acknowledge the verdict. Its last status stays valid for replyTimeout after
+// a crash, and retiring the mirror in that interval would prevent the mirror's promotion.
 func (c *Coordinator) planSlowMirror(record *wire.GroupRecord) *wire.GroupRecord {
 	mirror := record.FindCountedFollower(wire.Role_ROLE_MIRROR)
-	if !c.findStore(mirror.GetMember()).isSlow() {
+	mirrorNode := c.findStore(mirror.GetMember())
+	if !mirrorNode.isSlow() || !c.findStore(record.Owner).hasAppliedRevision(mirrorNode.revision) {
 		return nil
 	}
 	edit := recordEdit{record: record}
 	edit.retireMirror(mirror)
 	return edit.record
+}
+
+// hasAppliedRevision reports whether n, which may be nil, has acknowledged the quorum's revision.
+func (n *node) hasAppliedRevision(revision int64) bool {
+	return n != nil && n.status.GetRevision() >= revision
 }
 
 // canLeaveSlowOwner reports whether the owner of g is slow and a healthy mirror can take over now.

@@ -432,6 +432,13 @@
     - file: internal/replication/owner.go
       old: "limit = min(limit, max(o.confirmed, o.mirror.end))"
       new: "if o.mirror.isResponsive(now) && !o.mirror.isSlow() { limit = min(limit, max(o.confirmed, o.mirror.end)) }"
+- name: retire-slow-mirror-of-crashed-owner
+  rule: A slow mirror is retired only after its owner has acknowledged the verdict
+  test: TestSlowMirrorIsPromotedIfOwnerCrashesBeforeVerdict
+  edits:
+    - file: internal/coordinator/slow_nodes.go
+      old: "return n != nil && n.status.GetRevision() >= revision"
+      new: "return true"
 - name: commit-to-missing-files
   rule: A commit counts only if the store's files are still in the data directory
   package: ./internal/node
