@@ -33,7 +33,7 @@ func (c *Source) ServeRequest(task *eventloop.Task, request *wire.SourceRequest,
 		c.isRereading = false
 		c.manager.options.StateChanged.NotifyWaiters()
 	}
-	CutToPiece(request, result)
+	cutToPiece(request, result)
 	return result
 }
 
