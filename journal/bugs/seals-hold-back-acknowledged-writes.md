@@ -37,7 +37,7 @@ An offer carries the time at which its oldest write is 5 s old, on the follower'
 | Option | Result |
 |---|---|
 | Send the usual offers before the registration | Rejected on paper. The store has its peers' names but no addresses. A lease session would count as contact, and the offer of a copied store would seal the epoch of its running original |
-| Each follower of a silent owner opens a bulk session to it, on which the unregistered owner offers and serves only its tails | A prototype made the expected-failure scenario keep its write. It is not included, because its full verification was not finished |
+| Each follower of a silent owner opens a bulk session to it, on which the unregistered owner offers and serves only its tails | The prototype b0ff2e9b made the expected-failure scenario keep its write. In one run on real processes, the oldest lost write was 0.52 s old instead of 13.6 s. It is reverted, because its rules for restored disks, removed nodes and fenced incarnations have no tests, and no fresh seeds were run. The one scenario that failed with it showed [another bug](../remote-prefix.md#a-relay-status-from-before-a-reset) |
 
 The prototype followed these rules, which come from reading the code:
 
