@@ -45,6 +45,10 @@ type AttachOptions struct {
 	VolumeID string
 	// Host replaces the kernel's host name.
 	Host string
+	// ServiceName, unless it is empty, identifies the service of this host that will resume the
+	// attachment if its process ends. Until the host reboots, a process with another ServiceName needs
+	// IsTakeover.
+	ServiceName string
 }
 
 // attachment is a Device's entry in its volume's attachments. The zero value is none.
@@ -61,9 +65,10 @@ type attachment struct {
 }
 
 // AttachDevice is OpenDevice with an attachment, which lasts until Device.Close or a takeover. It
-// replaces the attachments of this host's processes that have ended. Once it has returned, no write
-// of a client that it excludes takes effect. If ctx has no deadline, the wait for that ends after
-// DefaultOwnerTimeout, and that of a takeover after the retry timeout.
+// replaces the attachments of this host's processes that have ended, except those of another
+// AttachOptions.ServiceName. Once it has returned, no write of a client that it excludes takes
+// effect. If ctx has no deadline, the wait for that ends after DefaultOwnerTimeout, and that of a
+// takeover after the retry timeout.
 func (c *Client) AttachDevice(ctx context.Context, name string, options AttachOptions) (*Device, error) {
 	if options.IsResuming && options.ResumedID == 0 {
 		return nil, fmt.Errorf("attach volume %q: IsResuming requires ResumedID, from Device.GetAttachmentID", name)
@@ -154,7 +159,7 @@ func createAttachRequest(volume *epochvolv1.Volume, options AttachOptions) (*epo
 		Added: own, AttachmentVersion: volume.GetAttachmentVersion(),
 	}
 	keepHostName(volume, own, options.ResumedID)
-	replaced, err := listAbandoned(volume, own)
+	replaced, err := listAbandoned(volume, own, options.ResumedID)
 	if err == nil && options.IsResuming {
 		replaced, err = resumeAttachment(volume, replaced, own, options.ResumedID)
 	}

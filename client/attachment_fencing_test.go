@@ -143,3 +143,23 @@ func TestRenamedHostResumesAndReleasesItsAttachment(t *testing.T) {
 	_, err := f.client.AttachDevice(t.Context(), "db", options)
 	nbdtest.RequireError(t, err, ErrFenced)
 }
+
+func TestSuspendedAttachmentIsKeptForItsService(t *testing.T) {
+	suspended, err := createAttachment(AttachOptions{ServiceName: "first"})
+	nbdtest.RequireSuccess(t, err)
+	volume := &epochvolv1.Volume{Name: "db", Attachments: []*epochvolv1.Attachment{suspended}}
+	checkReplacement := func(options AttachOptions, expected bool) {
+		t.Helper()
+		request, err := createAttachRequest(volume, options)
+		if actual := len(request.GetRemovedIds()) > 0; err != nil || actual != expected {
+			t.Errorf("options=%+v: isReplaced=%t err=%v, expected %t", options, actual, err, expected)
+		}
+	}
+	checkReplacement(AttachOptions{}, false)
+	checkReplacement(AttachOptions{ServiceName: "second"}, false)
+	checkReplacement(AttachOptions{ServiceName: "first"}, true)
+	checkReplacement(AttachOptions{IsTakeover: true}, true)
+	checkReplacement(AttachOptions{ServiceName: "renamed", IsResuming: true, ResumedID: suspended.Id}, true)
+	suspended.BootId++
+	checkReplacement(AttachOptions{}, true)
+}

@@ -34,10 +34,14 @@ func createAttachment(options AttachOptions) (*epochvolv1.Attachment, error) {
 	if err := errors.Join(hostErr, machineErr, bootErr, namespaceErr); err != nil {
 		return nil, fmt.Errorf("identify this host: %w", err)
 	}
+	var serviceID uint64
+	if options.ServiceName != "" {
+		serviceID = hashIdentifier(options.ServiceName)
+	}
 	return &epochvolv1.Attachment{
 		Id: GenerateID(), Host: host, ProcessId: uint32(os.Getpid()), IsShared: options.IsShared,
 		MachineId: hashIdentifier(string(machineID)), BootId: hashIdentifier(string(bootID)),
-		NamespaceId: hashIdentifier(namespace),
+		NamespaceId: hashIdentifier(namespace), ServiceId: serviceID,
 	}, nil
 }
 
@@ -76,14 +80,24 @@ func isAbandoned(other, own *epochvolv1.Attachment) (bool, error) {
 	return false, probe.Close()
 }
 
-func listAbandoned(volume *epochvolv1.Volume, own *epochvolv1.Attachment) ([]*epochvolv1.Attachment, error) {
+// isKeptForOtherService reports whether clients, such as a mounted device, may wait for another
+// service than that of own to resume other.
+func isKeptForOtherService(other, own *epochvolv1.Attachment) bool {
+	isOtherService := other.GetServiceId() != 0 && other.GetServiceId() != own.GetServiceId()
+	return isOtherService && other.GetBootId() == own.GetBootId() && other.GetId() != reservationID
+}
+
+// listAbandoned returns the attachments that own may replace without a takeover. resumedID may be 0.
+func listAbandoned(
+	volume *epochvolv1.Volume, own *epochvolv1.Attachment, resumedID uint64,
+) ([]*epochvolv1.Attachment, error) {
 	var abandoned []*epochvolv1.Attachment
 	for _, other := range volume.GetAttachments() {
 		hasEnded, err := isAbandoned(other, own)
 		if err != nil {
 			return nil, err
 		}
-		if hasEnded {
+		if hasEnded && (!isKeptForOtherService(other, own) || other == findLineage(volume, resumedID)) {
 			abandoned = append(abandoned, other)
 		}
 	}

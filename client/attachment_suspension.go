@@ -76,8 +76,8 @@ func resumeAttachment(
 }
 
 // ReleaseSuspendedAttachments releases the attachment of the volume name that options could resume,
-// or without options.ResumedID every suspended one of this host. It also releases the reservation
-// that a rebuild of the quorum has left for this host.
+// or without options.ResumedID every one that options could replace. It also releases the
+// reservation that a rebuild of the quorum has left for this host.
 func (c *Client) ReleaseSuspendedAttachments(name string, options AttachOptions) error {
 	own, err := createAttachment(options)
 	if err != nil {
@@ -90,7 +90,7 @@ func (c *Client) ReleaseSuspendedAttachments(name string, options AttachOptions)
 	defer cancel()
 	err = c.releaseSelected(ctx, name, func(volume *epochvolv1.Volume) ([]*epochvolv1.Attachment, error) {
 		keepHostName(volume, own, options.ResumedID)
-		abandoned, err := listAbandoned(volume, own)
+		abandoned, err := listAbandoned(volume, own, options.ResumedID)
 		if listed := findLineage(volume, options.ResumedID); err == nil && listed != nil && !slices.Contains(abandoned, listed) {
 			err = fmt.Errorf("process %d on host %s may still use the attachment", listed.GetProcessId(), listed.GetHost())
 		}

@@ -122,6 +122,8 @@ type Device struct {
 	lastReplyTime time.Time
 	journal       writeJournal
 	failure       error
+	// notifyWrite is nil without WatchWrites.
+	notifyWrite func(WritePosition)
 }
 
 type deviceRequest struct {
@@ -395,6 +397,9 @@ func (r *deviceRequest) handleReply(attempt *Request) {
 	d.lastReplyTime = now
 	if attempt.Err == nil && attempt.Command.IsModification() {
 		d.journal.recordWrite(attempt, now)
+		if d.notifyWrite != nil {
+			d.notifyWrite(WritePosition{Generation: d.generation, Epoch: attempt.Epoch, Sequence: attempt.Sequence})
+		}
 	}
 	d.mutex.Unlock()
 	r.original.Data, r.original.Extents = attempt.Data, attempt.Extents

@@ -25,6 +25,15 @@ func (d *Device) GetNewestWrite() WritePosition {
 	return newest
 }
 
+// WatchWrites makes the device call notify before it acknowledges each write, trim or write-zeroes.
+// The calls are serialized, but their sequences can descend. notify must neither block nor call the
+// device.
+func (d *Device) WatchWrites(notify func(WritePosition)) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.notifyWrite = notify
+}
+
 // InheritWrite is for a caller whose cache has outlived an earlier device of the volume, and takes
 // that device's GetNewestWrite. A restored disk can lose the write without a new generation. If it
 // has, the result is ErrGenerationChanged. If it does later, the device ends with that error.

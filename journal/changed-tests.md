@@ -388,3 +388,8 @@ The reviewer wrote none of them. Two were weaker than necessary, and are repaire
 | The path `is_full_witness becomes ...` also counted a change of role or state | Weaker. An exchange of roles satisfied the tests that require a dropped copy. The earlier condition is restored, and those tests pass with it |
 | The reconciler's eviction case sets `IsEvictingWitnesses` instead of `IsFull` | As strict. It follows the rule's new input, and expects the same plan |
 | The other four files | They only gain tests |
+
+## A host's next run
+
+`TestKilledHostNoticesLossWithinGeneration` models a kill by undoing a stop. It now restores the position files too, kills both runs, and also requires that a lossless fork is served.
+`TestKernelDeviceIsProtectedWhileMounted` reaches its fenced state with `--takeover`, after it has checked the refusal and the resumption.

@@ -105,5 +105,14 @@ After a reset within one QEMU process, the second boot took 45 s instead of 15. 
 A running host compares its writes with each new epoch's fork, which shows a restored disk that the cluster has missed. The next run had no writes to compare.
 So a stop saves each volume's newest write in the state file, and the next run inherits it. A device ignores it after a reboot, since nothing is cached.
 
-A killed host saves nothing, which is a known issue. A shared mapping of a file would survive the kill, but was not built: its page faults would put the host's
-filesystem into the path of each reply, and a full filesystem would raise `SIGBUS`.
+A killed host saved nothing at first. A shared mapping of a file in its directory was rejected: its page faults would put the host's
+filesystem into the path of each reply, and a full filesystem would raise `SIGBUS`. A periodic save only narrows the gap.
+The mapped files are therefore preallocated in `/dev/shm`, behind the link `positions`. Each has the generation, epoch and sequence in 24 bytes, and takes one page.
+They last until a reboot, like a local client's cache. A client on another machine can outlive a crash of the host's machine, and is then not covered.
+Test: `TestKilledHostNoticesLossWithinGeneration`.
+
+## Another process of the machine
+
+An ended process's attachment counted as abandoned, although a mounted device waited for its restart. An attachment now has a `service_id`, which a host derives
+from its directory's inode. Within one boot, only that service or a resumption replaces it. A plain flag was rejected: a host that is killed between attaching and saving
+its state would lock itself out. A search for kernel devices would miss a waiting QEMU. Tests: `TestKernelDeviceIsProtectedWhileMounted`, `TestSuspendedAttachmentIsKeptForItsService`.

@@ -47,6 +47,10 @@ type Status struct {
 type Host struct {
 	opener    *Opener
 	directory string
+	// serviceName is client.AttachOptions.ServiceName.
+	serviceName string
+	// positionDirectory has a position file for each volume.
+	positionDirectory string
 	// saveMutex orders the versions of the state file. It is locked before mutex.
 	saveMutex sync.Mutex
 	// changeCount counts the calls of saveState. The state file covers savedChangeCount, which saveMutex guards.
@@ -69,6 +73,10 @@ func RunHost(ctx context.Context, opener *Opener, directory string, reportReady 
 		return err
 	}
 	defer lock.Close()
+	serviceName, err := getServiceName(lock)
+	if err != nil {
+		return err
+	}
 	records, err := loadRecords(directory)
 	if err != nil {
 		return err
@@ -84,10 +92,13 @@ func RunHost(ctx context.Context, opener *Opener, directory string, reportReady 
 		return err
 	}
 	h := &Host{
-		opener: opener, directory: directory,
+		opener: opener, directory: directory, serviceName: serviceName,
 		entries: map[string]*entry{}, reservedNames: map[string]struct{}{},
 	}
 	if err := h.restoreJournals(); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	if h.positionDirectory, err = openPositionDirectory(directory); err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	h.mutex.Lock()
@@ -159,10 +170,15 @@ func (h *Host) addAttachment(ctx context.Context, request AddRequest) (Status, e
 	}
 	options := client.AttachOptions{
 		IsShared: request.IsShared, IsTakeover: request.IsTakeover, Host: request.Host, VolumeID: request.VolumeID,
+		ServiceName: h.serviceName,
 	}
 	proxy, err := h.opener.OpenProxy(ctx, request.Target, options)
 	if err != nil {
 		return Status{}, err
+	}
+	// A failed attachment of this name, or a removal that was killed, can have left a position.
+	if err := removeIfPresent(h.getPositionPath(request.Name)); err != nil {
+		return Status{}, errors.Join(err, proxy.Close())
 	}
 	added := record{Target: proxy.target, IsShared: request.IsShared, Host: request.Host}
 	if proxy.Device != nil {
@@ -258,7 +274,7 @@ func (h *Host) deleteEntry(e *entry) error {
 	h.mutex.Lock()
 	delete(h.entries, e.Name)
 	h.mutex.Unlock()
-	return errors.Join(e.releaseVolume(), h.saveState())
+	return errors.Join(e.releaseVolume(), h.saveState(), removeIfPresent(h.getPositionPath(e.Name)))
 }
 
 func (h *Host) listAttachments(context.Context, struct{}) ([]Status, error) {

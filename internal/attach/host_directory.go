@@ -20,6 +20,7 @@ const (
 	controlSocketName = "control.sock"
 	stateFileName     = "attachments.json"
 	journalFileName   = "unconfirmed-writes.json"
+	positionLinkName  = "positions"
 )
 
 // Version 1 lacks record.AttachmentID, and the file of unconfirmed writes. Version 2 lacks devices.
@@ -47,8 +48,10 @@ type record struct {
 	Failure string `json:"failure,omitempty"`
 }
 
-func (r record) getResumeOptions() client.AttachOptions {
-	return client.AttachOptions{IsShared: r.IsShared, Host: r.Host, IsResuming: true, ResumedID: r.AttachmentID}
+func (e *entry) getResumeOptions() client.AttachOptions {
+	return client.AttachOptions{
+		IsShared: e.IsShared, Host: e.Host, ServiceName: e.host.serviceName, IsResuming: true, ResumedID: e.AttachmentID,
+	}
 }
 
 func (r record) isSnapshot() bool { return strings.Contains(r.Name, "+") }
@@ -63,7 +66,7 @@ func lockDirectory(path string) (*os.File, error) {
 	if err := unix.Stat(path, &status); err != nil {
 		return nil, fmt.Errorf("stat %s: %w", path, err)
 	}
-	if status.Mode&0o077 != 0 || int(status.Uid) != os.Geteuid() {
+	if !isPrivate(&status) {
 		return nil, fmt.Errorf("directory %s has mode %o and owner %d, expected mode 700 and owner %d",
 			path, status.Mode&0o777, status.Uid, os.Geteuid())
 	}
@@ -75,6 +78,19 @@ func lockDirectory(path string) (*os.File, error) {
 		return nil, errors.Join(fmt.Errorf("another process serves %s: %w", path, err), directory.Close())
 	}
 	return directory, nil
+}
+
+func isPrivate(status *unix.Stat_t) bool {
+	return status.Mode&0o077 == 0 && int(status.Uid) == os.Geteuid()
+}
+
+// getServiceName identifies a host by its directory's inode, since two containers can use one path.
+func getServiceName(directory *os.File) (string, error) {
+	var status unix.Stat_t
+	if err := unix.Fstat(int(directory.Fd()), &status); err != nil {
+		return "", fmt.Errorf("stat %s: %w", directory.Name(), err)
+	}
+	return fmt.Sprintf("attachment serve %d:%d", status.Dev, status.Ino), nil
 }
 
 func loadRecords(directory string) ([]record, error) {

@@ -119,6 +119,10 @@ func (e *entry) serveProxy(ctx context.Context) error {
 				return err
 			}
 		}
+		newestWrite, err := e.loadNewestWrite()
+		if err != nil {
+			return err
+		}
 		proxy, err := e.host.opener.OpenProxy(ctx, e.Target, e.getResumeOptions())
 		if err != nil {
 			return err
@@ -126,7 +130,7 @@ func (e *entry) serveProxy(ctx context.Context) error {
 		if proxy.Device != nil && proxy.Device.GetGeneration() <= e.EndedGeneration {
 			return errors.Join(errSameGeneration, proxy.Close())
 		}
-		if err := errors.Join(e.checkCachedGeneration(proxy), e.checkNewestWrite(proxy)); err != nil {
+		if err := errors.Join(e.checkCachedGeneration(proxy), e.checkNewestWrite(proxy, newestWrite)); err != nil {
 			return errors.Join(err, proxy.Close())
 		}
 		if proxy.Device != nil {
@@ -143,6 +147,12 @@ func (e *entry) serveProxy(ctx context.Context) error {
 	}
 	if e.proxy.Device != nil {
 		defer e.host.followEndedDevice(e.proxy.Device)
+		stopTracking, err := e.trackNewestWrite(e.proxy.Device)
+		if err != nil {
+			e.proxy.Device.SuspendAttachment()
+			return errors.Join(err, e.proxy.listener.Close())
+		}
+		defer stopTracking()
 	}
 	if e.IsDevice {
 		e.host.opener.logger.Info("serving a device", "attachment", e.Name)

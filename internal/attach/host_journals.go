@@ -65,24 +65,3 @@ func (h *Host) restoreJournals() error {
 	}
 	return nil
 }
-
-// saveNewestWrites requires that every entry has ended.
-func (h *Host) saveNewestWrites() error {
-	h.mutex.Lock()
-	for _, e := range h.entries {
-		if e.proxy != nil && e.proxy.Device != nil {
-			e.NewestWrite = e.proxy.Device.GetNewestWrite()
-		}
-	}
-	h.mutex.Unlock()
-	return h.saveState()
-}
-
-// checkNewestWrite refuses proxy if its volume lacks a write of an earlier run, in the same generation.
-func (e *entry) checkNewestWrite(proxy *Proxy) error {
-	hasNoCache := e.IsDevice && e.device == nil // The machine has rebooted.
-	if proxy.Device == nil || hasNoCache || proxy.Device.InheritWrite(e.NewestWrite) == nil {
-		return nil
-	}
-	return errSameGeneration
-}

@@ -2,7 +2,6 @@ package attach
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/internal/nbd"
 	"github.com/epochvol/epochvol/internal/nbd/nbdtest"
-	"github.com/epochvol/epochvol/test/knownissue"
 )
 
 // hostFixture is a host whose state file has one attachment, of the volume db.
@@ -67,19 +65,30 @@ func (f hostFixture) loadState() []record {
 	return records
 }
 
+// endRun calls stopHost. If isKilled is set, it then undoes the stop's changes of files.
+func (f hostFixture) endRun(stopHost func(), isKilled bool) {
+	stateBeforeStop, linkPath, backup := f.loadState(), filepath.Join(f.directory, positionLinkName), f.t.TempDir()
+	positionDirectory, err := os.Readlink(linkPath)
+	nbdtest.RequireSuccess(f.t, err)
+	nbdtest.RequireSuccess(f.t, os.CopyFS(backup, os.DirFS(positionDirectory)))
+	stopHost()
+	if isKilled {
+		nbdtest.RequireSuccess(f.t, saveRecords(f.directory, stateBeforeStop))
+		nbdtest.RequireSuccess(f.t, os.Mkdir(positionDirectory, 0o700))
+		nbdtest.RequireSuccess(f.t, os.CopyFS(positionDirectory, os.DirFS(backup)))
+		nbdtest.RequireSuccess(f.t, os.Symlink(positionDirectory, linkPath))
+	}
+}
+
 // restartAfterFork acknowledges two writes, and starts an epoch of the same generation at forkSequence
 // while the host is down. It returns the attachment's failure.
 func restartAfterFork(t *testing.T, forkSequence uint64, isKilled bool) string {
 	f := createHostFixture(t, false)
 	stopHost, _ := f.startHost()
 	requireWrite(t, dialWriter(t, f.uri))
-	stateBeforeStop := f.loadState()
-	stopHost()
-	if isKilled {
-		nbdtest.RequireSuccess(t, saveRecords(f.directory, stateBeforeStop))
-	}
+	f.endRun(stopHost, isKilled)
 	stopHost, _ = f.startHost() // A run without a write must keep the position.
-	stopHost()
+	f.endRun(stopHost, isKilled)
 	f.owner.controller.EditVolume("db", func(volume *epochvolv1.Volume) {
 		volume.Forks = []*epochvolv1.Fork{{Epoch: 2, Sequence: forkSequence, IsLossless: true}}
 	})
@@ -97,11 +106,11 @@ func TestRestartedHostNoticesLossWithinGeneration(t *testing.T) {
 }
 
 func TestKilledHostNoticesLossWithinGeneration(t *testing.T) {
-	var err error
-	if restartAfterFork(t, 1, true) == "" {
-		err = errors.New("the host serves a volume that lacks one of its writes")
+	for forkSequence, expected := range map[uint64]string{1: errSameGeneration.Error(), 2: ""} {
+		if actual := restartAfterFork(t, forkSequence, true); actual != expected {
+			t.Errorf("forkSequence=%d: the failure is %q, expected %q", forkSequence, actual, expected)
+		}
 	}
-	knownissue.ExpectFailure(t, "A killed host does not notice that a restored disk has lost its writes", err)
 }
 
 func TestStoppingHostFinishesWritesBeforeDisconnection(t *testing.T) {

@@ -262,7 +262,7 @@ func (c *Coordinator) changeAttachments(change *attachmentChange, volume *wire.V
 	volume.Attachments = append(volume.Attachments, &wire.AttachmentRecord{
 		Id: added.Id, Host: added.Host, ProcessId: added.ProcessId, IsShared: added.IsShared,
 		AttachUnixNanoseconds: c.getUnixNanoseconds(), IsAddedByTenant: change.tenant != "",
-		MachineId: added.MachineId, BootId: added.BootId, NamespaceId: added.NamespaceId,
+		MachineId: added.MachineId, BootId: added.BootId, NamespaceId: added.NamespaceId, ServiceId: added.ServiceId,
 	})
 	return nil
 }
@@ -280,6 +280,7 @@ func convertAttachments(records []*wire.AttachmentRecord) (attachments []*epochv
 			Id: record.Id, Host: record.Host, ProcessId: record.ProcessId, IsShared: record.IsShared,
 			AttachTime: wire.ConvertTime(record.AttachUnixNanoseconds),
 			MachineId:  record.MachineId, BootId: record.BootId, NamespaceId: record.NamespaceId,
+			ServiceId: record.ServiceId,
 		})
 	}
 	return attachments

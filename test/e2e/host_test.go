@@ -26,6 +26,11 @@ type testHost struct {
 
 func (c *testCluster) startHost() *testHost {
 	h := &testHost{t: c.t, cluster: c, directory: createSocketDirectory(c.t)}
+	c.t.Cleanup(func() { // A killed host leaves its position files in /dev/shm.
+		if path, err := os.Readlink(filepath.Join(h.directory, "positions")); err == nil {
+			requireSuccess(c.t, os.RemoveAll(path))
+		}
+	})
 	h.startProcess()
 	return h
 }

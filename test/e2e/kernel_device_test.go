@@ -253,12 +253,13 @@ func TestKernelDeviceIsProtectedWhileMounted(t *testing.T) {
 	h.RunScript("epochvol attachment serve --dir /run/other --config /etc/epochvol/cluster.yaml >/dev/console 2>&1 &")
 	h.waitForSuccess("epochvol attachment list --dir /run/other")
 	h.RunScript("systemctl stop epochvol-attach")
-	var checkError error
-	if _, err := h.TryScript("epochvol attachment add db --listen /run/db.sock --dir /run/other"); err == nil {
-		checkError = fmt.Errorf("a second process has attached the volume of %s without --takeover", path)
-	}
-	knownissue.ExpectFailure(t, "Another process of the machine can take a stopped host's mounted volume", checkError)
+	const addCommand = "epochvol attachment add db --listen /run/db.sock --dir /run/other"
+	h.expectError(addCommand, "--takeover fences that holder")
+	h.controlService("start")
+	h.RunScript("echo data >/mnt/file; sync /mnt/file")
 
+	h.RunScript("systemctl stop epochvol-attach")
+	h.RunScript(addCommand + " --takeover")
 	h.controlService("start")
 	h.waitForState("db", "failed", "fenced")
 	h.expectError("epochvol attachment remove db", path+" is mounted or open")

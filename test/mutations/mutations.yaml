@@ -2854,6 +2854,22 @@
     - file: client/attachment_suspension.go
       old: "resumedID == UnknownAttachmentID ||"
       new: "true ||"
+- name: client-replaces-other-service
+  rule: Another service's suspended attachment needs a takeover
+  package: ./client
+  test: TestSuspendedAttachmentIsKeptForItsService
+  edits:
+    - file: client/attachment_host.go
+      old: "return isOtherService &&"
+      new: "return false && isOtherService &&"
+- name: host-stores-no-position
+  rule: A host stores each write's position before its reply
+  package: ./internal/attach
+  test: TestKilledHostNoticesLossWithinGeneration
+  edits:
+    - file: internal/attach/host_positions.go
+      old: "volume.WatchWrites(position.advancePosition)"
+      new: "volume.WatchWrites(nil)"
 - name: client-refuses-unrecorded
   rule: A shared attachment from before an upgrade is resumed
   package: ./client

@@ -485,9 +485,12 @@ type Attachment struct {
 	// Set by the controller.
 	AttachTime *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=attach_time,json=attachTime,proto3" json:"attach_time,omitempty"`
 	// Digests by which a client recognizes its own machine, boot and network namespace.
-	MachineId     uint64 `protobuf:"fixed64,6,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
-	BootId        uint64 `protobuf:"fixed64,7,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	NamespaceId   uint64 `protobuf:"fixed64,8,opt,name=namespace_id,json=namespaceId,proto3" json:"namespace_id,omitempty"`
+	MachineId   uint64 `protobuf:"fixed64,6,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	BootId      uint64 `protobuf:"fixed64,7,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	NamespaceId uint64 `protobuf:"fixed64,8,opt,name=namespace_id,json=namespaceId,proto3" json:"namespace_id,omitempty"`
+	// A digest that identifies the service which will resume the attachment if its process ends, or 0.
+	// Until the machine reboots, its other processes need a takeover.
+	ServiceId     uint64 `protobuf:"fixed64,9,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,6 +577,13 @@ func (x *Attachment) GetBootId() uint64 {
 func (x *Attachment) GetNamespaceId() uint64 {
 	if x != nil {
 		return x.NamespaceId
+	}
+	return 0
+}
+
+func (x *Attachment) GetServiceId() uint64 {
+	if x != nil {
+		return x.ServiceId
 	}
 	return 0
 }
@@ -5528,7 +5538,7 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\f_lag_secondsB\x1d\n" +
 	"\x1b_estimated_recovery_secondsB\r\n" +
 	"\v_used_bytesB\x15\n" +
-	"\x13_attachment_version\"\x84\x02\n" +
+	"\x13_attachment_version\"\xa3\x02\n" +
 	"\n" +
 	"Attachment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -5541,7 +5551,9 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"machine_id\x18\x06 \x01(\x06R\tmachineId\x12\x17\n" +
 	"\aboot_id\x18\a \x01(\x06R\x06bootId\x12!\n" +
-	"\fnamespace_id\x18\b \x01(\x06R\vnamespaceId\"\xed\x01\n" +
+	"\fnamespace_id\x18\b \x01(\x06R\vnamespaceId\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\t \x01(\x06R\tserviceId\"\xed\x01\n" +
 	"\x10AttachmentChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tvolume_id\x18\x02 \x01(\tR\bvolumeId\x12\x1f\n" +

@@ -1,0 +1,156 @@
+package attach
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/epochvol/epochvol/client"
+)
+
+// A client's cache outlives the host's process, so the next run must know each volume's newest
+// acknowledged write. The host stores it before each reply in a mapped file on a tmpfs, which
+// survives SIGKILL and needs no I/O. A stop moves the positions to the state file, which survives
+// a reboot.
+
+const (
+	sharedMemoryDirectory   = "/dev/shm"
+	positionDirectoryPrefix = "epochvol-host-"
+)
+
+// sharedPosition is the layout of a position file, in the machine's byte order.
+type sharedPosition struct{ generation, epoch, sequence atomic.Uint64 }
+
+func (s *sharedPosition) loadPosition() client.WritePosition {
+	return client.WritePosition{Generation: s.generation.Load(), Epoch: s.epoch.Load(), Sequence: s.sequence.Load()}
+}
+
+// advancePosition ignores an older position of the same generation. The process can be killed
+// between any two stores: a later epoch of the generation has the previous sequence too.
+func (s *sharedPosition) advancePosition(position client.WritePosition) {
+	if position.Generation != s.generation.Load() {
+		s.sequence.Store(0)
+		s.generation.Store(position.Generation)
+	}
+	if position.Sequence > s.sequence.Load() {
+		s.epoch.Store(position.Epoch)
+		s.sequence.Store(position.Sequence)
+	}
+}
+
+// mapPosition creates the file at path if it does not exist. position is invalid after unmap.
+func mapPosition(path string) (position *sharedPosition, unmap func(), err error) {
+	const sizeBytes = int(unsafe.Sizeof(sharedPosition{}))
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	// A store to an unallocated page of a full tmpfs would raise SIGBUS.
+	if err := unix.Fallocate(int(file.Fd()), 0, 0, int64(sizeBytes)); err != nil {
+		return nil, nil, fmt.Errorf("allocate %s: %w", path, err)
+	}
+	memory, err := unix.Mmap(int(file.Fd()), 0, sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, nil, fmt.Errorf("map %s: %w", path, err)
+	}
+	unmap = func() { _ = unix.Munmap(memory) } // This fails only for a range that is not mapped.
+	return (*sharedPosition)(unsafe.Pointer(&memory[0])), unmap, nil
+}
+
+// openPositionDirectory returns the directory that a killed run has linked from hostDirectory, or
+// a new one. Its name is random, since any user can create files in sharedMemoryDirectory.
+func openPositionDirectory(hostDirectory string) (string, error) {
+	linkPath := filepath.Join(hostDirectory, positionLinkName)
+	if path, err := os.Readlink(linkPath); err == nil {
+		var status unix.Stat_t
+		if unix.Lstat(path, &status) == nil && isPrivate(&status) {
+			return path, nil
+		}
+	}
+	if err := removeIfPresent(linkPath); err != nil {
+		return "", err
+	}
+	path, err := os.MkdirTemp(sharedMemoryDirectory, positionDirectoryPrefix)
+	if err != nil {
+		return "", err
+	}
+	if err := os.Symlink(path, linkPath); err != nil {
+		return "", errors.Join(err, os.Remove(path))
+	}
+	return path, nil
+}
+
+func removeIfPresent(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// getPositionPath requires a name that ValidateName accepts.
+func (h *Host) getPositionPath(name string) string { return filepath.Join(h.positionDirectory, name) }
+
+// trackNewestWrite keeps the entry's position file current. The caller must end volume before it
+// calls stopTracking.
+func (e *entry) trackNewestWrite(volume *client.Device) (stopTracking func(), err error) {
+	position, unmap, err := mapPosition(e.host.getPositionPath(e.Name))
+	if err != nil {
+		return nil, err
+	}
+	position.advancePosition(volume.GetNewestWrite())
+	volume.WatchWrites(position.advancePosition)
+	return unmap, nil
+}
+
+// loadNewestWrite prefers the position file, which is never older than the state file.
+func (e *entry) loadNewestWrite() (client.WritePosition, error) {
+	position, unmap, err := mapPosition(e.host.getPositionPath(e.Name))
+	if err != nil {
+		return e.NewestWrite, err
+	}
+	defer unmap()
+	if newest := position.loadPosition(); newest.Sequence != 0 {
+		return newest, nil
+	}
+	return e.NewestWrite, nil
+}
+
+// checkNewestWrite refuses proxy if its volume lacks a write of an earlier run, in the same
+// generation.
+func (e *entry) checkNewestWrite(proxy *Proxy, newest client.WritePosition) error {
+	if proxy.Device == nil {
+		return nil
+	}
+	if hasNoCache := e.IsDevice && e.device == nil; hasNoCache { // The machine has rebooted.
+		e.host.mutex.Lock()
+		defer e.host.mutex.Unlock()
+		e.NewestWrite = client.WritePosition{}
+		return nil
+	}
+	if proxy.Device.InheritWrite(newest) != nil {
+		return errSameGeneration
+	}
+	return nil
+}
+
+// saveNewestWrites moves the positions to the state file. It requires that every entry has ended.
+func (h *Host) saveNewestWrites() error {
+	var loadErrors []error
+	h.mutex.Lock()
+	for _, e := range h.entries {
+		newest, err := e.loadNewestWrite()
+		e.NewestWrite, loadErrors = newest, append(loadErrors, err)
+	}
+	h.mutex.Unlock()
+	if err := errors.Join(errors.Join(loadErrors...), h.saveState()); err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(h.positionDirectory), os.Remove(filepath.Join(h.directory, positionLinkName)))
+}
