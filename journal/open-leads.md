@@ -23,3 +23,8 @@ Reviews found these tests less strict than they once were:
 
 - Some cases of `TestMixIsRarelyThrottledOnAHealthyLink` and `TestFewLightWritesAreThrottled` allow more throttling, which is the cost of the smaller budget.
 - `TestFailoverUsesAWitnessThatHoldsTheTrimmedGroup` does not check writes after the failover, which is a known issue.
+
+## Tail offers
+
+- The offer of a restarted node has no deadline. After a lossless failover from such a tail, the new owner therefore counted a breach of 15 to 19 s (one run). Until the seal the tail was only in the followers' memory, so the breach may be right.
+- Owner, standby and witness restarted while the controllers were paused, and the home region was then lost. Two volumes had no failover after 45 s, also with 91abe14 (one run each). The reason was not recorded.
