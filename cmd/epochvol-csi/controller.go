@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	spec "github.com/container-storage-interface/spec/lib/go/csi"
+	"github.com/spf13/cobra"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/client-go/kubernetes"
+	"k8s.io/client-go/tools/clientcmd"
+
+	"github.com/epochvol/epochvol/client"
+	"github.com/epochvol/epochvol/internal/csi"
+)
+
+// maxRequestsPerSecond lets one Kubernetes client delete the pods of a lost region within seconds.
+const maxRequestsPerSecond = 300
+
+func newControllerCommand(logger *slog.Logger) *cobra.Command {
+	command := &cobra.Command{
+		Use: "controller", Short: "Create, grow and delete volumes and snapshots for the CSI sidecars", Args: cobra.NoArgs,
+	}
+	configPath := addConfigFlag(command)
+	socketPath := command.Flags().String("socket", "/run/csi/socket", "`path` of the CSI socket")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		cluster, err := client.OpenClient(*configPath)
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		server := csi.NewServer(logger)
+		spec.RegisterControllerServer(server, csi.NewController(cluster, getClaimGroup))
+		return serveSockets(command.Context(), server, *socketPath)
+	}
+	return command
+}
+
+// openKubernetesClient uses $KUBECONFIG, or the pod's service account. Each client has its own rate limit.
+func openKubernetesClient() (*kubernetes.Clientset, error) {
+	rules := clientcmd.NewDefaultClientConfigLoadingRules()
+	settings, err := clientcmd.NewNonInteractiveDeferredLoadingClientConfig(rules, nil).ClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	settings.QPS, settings.Burst = maxRequestsPerSecond, maxRequestsPerSecond
+	return kubernetes.NewForConfig(settings)
+}
+
+// getClaimClient is first called for a request that names a claim. Other requests need no Kubernetes.
+var getClaimClient = sync.OnceValues(openKubernetesClient)
+
+func getClaimGroup(ctx context.Context, namespace, name string) (string, error) {
+	api, err := getClaimClient()
+	if err != nil {
+		return "", err
+	}
+	claim, err := api.CoreV1().PersistentVolumeClaims(namespace).Get(ctx, name, metav1.GetOptions{})
+	if err != nil {
+		return "", err
+	}
+	return claim.Annotations[csi.GroupAnnotation], nil
+}

@@ -1,0 +1,98 @@
+package e2e_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	spec "github.com/container-storage-interface/spec/lib/go/csi"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/epochvol/epochvol/internal/csi"
+	"github.com/epochvol/epochvol/test/guest"
+)
+
+func buildGuestProgram(t *testing.T, moduleDirectory, packagePath string) guest.File {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "program")
+	build := exec.Command("go", "build", "-C", moduleDirectory, "-buildvcs=false", "-trimpath", "-o", path, packagePath)
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("build %s: %v\n%s", packagePath, err, output)
+	}
+	content, err := os.ReadFile(path)
+	requireSuccess(t, err)
+	return guest.File{Content: content, Mode: 0o755}
+}
+
+func TestCSISanity(t *testing.T) {
+	c := startCluster(t)
+	h := c.startGuestHostWithFiles(guest.Linux61, map[string]guest.File{
+		"/usr/bin/epochvol-csi": buildGuestProgram(t, "../..", "./cmd/epochvol-csi"),
+		"/usr/bin/csi-sanity": buildGuestProgram(t, "../kubernetes/tools",
+			"github.com/kubernetes-csi/csi-test/v5/cmd/csi-sanity"),
+		"/parameters.yaml": {Content: []byte("region: east"), Mode: 0o644},
+	})
+	h.RunScript(`epochvol-csi controller --socket /run/controller.sock 2>/dev/console &
+		epochvol-csi node --node-name a --socket /run/node.sock --registration-socket /run/registry.sock 2>/dev/console &`)
+	h.waitForSuccess("[ -S /run/controller.sock ] && [ -S /run/node.sock ]")
+	for _, flags := range []string{"", "--csi.testvolumeaccesstype block --ginkgo.focus 'Node Service'"} {
+		output := h.RunScript(fmt.Sprintf("csi-sanity --ginkgo.no-color --csi.endpoint /run/node.sock "+
+			"--csi.controllerendpoint /run/controller.sock --csi.testvolumeparameters /parameters.yaml "+
+			"--csi.testvolumesize %d --csi.testvolumeexpandsize %d %s", 32<<20, 64<<20, flags))
+		summary := regexp.MustCompile(`SUCCESS! -- [1-9]\d+ Passed.*`).FindString(output)
+		if summary == "" {
+			t.Fatalf("csi-sanity %s passed fewer than 10 cases:\n%s", flags, output)
+		}
+		t.Log(summary)
+	}
+	h.expectOutput("epochvol attachment list --json", "[]")
+}
+
+func TestCSIKeepsVolumeUntilItsSnapshotIsDeleted(t *testing.T) {
+	c, ctx := startCluster(t), t.Context()
+	getClaimGroup := func(context.Context, string, string) (string, error) { return "orders", nil }
+	controller := csi.NewController(c.openClient(), getClaimGroup)
+	createVolume := func(name string) string {
+		response, err := controller.CreateVolume(ctx, &spec.CreateVolumeRequest{
+			Name: name,
+			Parameters: map[string]string{
+				"region": "east", "maxIOPS": "500", "csi.storage.k8s.io/pvc/name": name, "csi.storage.k8s.io/pvc/namespace": "shop",
+			},
+			VolumeCapabilities: []*spec.VolumeCapability{{
+				AccessType: &spec.VolumeCapability_Block{Block: &spec.VolumeCapability_BlockVolume{}},
+				AccessMode: &spec.VolumeCapability_AccessMode{Mode: spec.VolumeCapability_AccessMode_SINGLE_NODE_WRITER},
+			}},
+		})
+		requireSuccess(t, err)
+		return response.Volume.VolumeId
+	}
+	deleteVolume := func(handle string, expectedCode codes.Code, expectedVolumeCount int) {
+		t.Helper()
+		_, err := controller.DeleteVolume(ctx, &spec.DeleteVolumeRequest{VolumeId: handle})
+		if count := len(c.listVolumes()); status.Code(err) != expectedCode || count != expectedVolumeCount {
+			t.Fatalf("deleting %s returned %v and left %d volumes, expected %s and %d",
+				handle, err, count, expectedCode, expectedVolumeCount)
+		}
+	}
+	dataHandle, logHandle := createVolume("data"), createVolume("log")
+	if volume := c.getVolume("log"); volume.GetGroup() != "shop.orders" || volume.GetMaxIops() != 500 {
+		t.Fatalf("the volume is %v, expected the group shop.orders and max_iops=500", volume)
+	}
+	created, err := controller.CreateSnapshot(ctx, &spec.CreateSnapshotRequest{Name: "first", SourceVolumeId: dataHandle})
+	requireSuccess(t, err)
+	deleteVolume(dataHandle, codes.FailedPrecondition, 2)
+	deleteVolume(logHandle, codes.OK, 1)
+	_, err = controller.DeleteSnapshot(ctx, &spec.DeleteSnapshotRequest{SnapshotId: created.Snapshot.SnapshotId})
+	requireSuccess(t, err)
+	deleteVolume(dataHandle, codes.OK, 0)
+
+	t.Log("The old handle does not delete a later volume of the same name.")
+	createVolume("data")
+	deleteVolume(dataHandle, codes.OK, 1)
+}
