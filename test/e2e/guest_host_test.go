@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,6 +37,13 @@ type guestHost struct {
 
 func (c *testCluster) startGuestHost(kernel string, packages ...string) *guestHost {
 	c.t.Helper()
+	return c.startGuestHostWithFiles(kernel, nil, packages...)
+}
+
+func (c *testCluster) startGuestHostWithFiles(
+	kernel string, addedFiles map[string]guest.File, packages ...string,
+) *guestHost {
+	c.t.Helper()
 	staticBinaryPath, err := buildStaticBinary()
 	requireSuccess(c.t, err)
 	readFile := func(path string, mode os.FileMode) guest.File {
@@ -50,6 +58,7 @@ func (c *testCluster) startGuestHost(kernel string, packages ...string) *guestHo
 		"/usr/lib/sysusers.d/epochvol.conf":               readFile("../../packaging/systemd/sysusers.conf", 0o644),
 		"/usr/lib/udev/rules.d/60-epochvol.rules":         readFile("../../packaging/udev/60-epochvol.rules", 0o644),
 	}
+	maps.Copy(files, addedFiles)
 	options := guest.Options{Kernel: cmp.Or(*guestKernel, kernel), MemoryMiB: 512, Packages: packages, Files: files}
 	h := &guestHost{guest.StartGuest(c.t, options), c.t}
 	h.controlService("start")
