@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 
-	"connectrpc.com/connect"
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	epochvolv1 "github.com/epochvol/epochvol/api/epochvol/v1"
 	"github.com/epochvol/epochvol/client"
@@ -28,11 +30,13 @@ type Controller struct {
 	cluster       *client.Client
 	getClaimGroup GetClaimGroupFunc
 	locks         volumeLocks
+	restores      singleflight.Group
+	copyChunks    *semaphore.Weighted
 }
 
 // NewController requires that cluster has an administrator's certificate.
 func NewController(cluster *client.Client, getClaimGroup GetClaimGroupFunc) *Controller {
-	return &Controller{cluster: cluster, getClaimGroup: getClaimGroup}
+	return &Controller{cluster: cluster, getClaimGroup: getClaimGroup, copyChunks: semaphore.NewWeighted(maxCopyChunkCount)}
 }
 
 func (*Controller) ControllerGetCapabilities(
@@ -60,24 +64,44 @@ func (c *Controller) CreateVolume(
 	if err != nil {
 		return nil, err
 	}
-	_, creationError := c.cluster.CreateVolumes(ctx, creation)
-	if creationError != nil && connect.CodeOf(creationError) != connect.CodeAlreadyExists {
-		return nil, creationError
-	}
 	volume, err := c.cluster.GetVolume(ctx, creation.Names[0])
 	if isNotFound(err) {
-		return nil, cmp.Or(creationError, err) // A group may have the name.
-	} else if err != nil {
+		volume, err = c.createNewVolume(ctx, request, creation)
+	} else if err == nil {
+		err = checkExistingVolume(volume, creation, request.GetCapacityRange())
+	}
+	if err != nil {
 		return nil, err
 	}
-	if creationError != nil {
-		if err := checkExistingVolume(volume, creation, request.GetCapacityRange()); err != nil {
+	if isRestoring(volume) {
+		source, err := c.getSourceSnapshot(ctx, request, volume.SizeBytes)
+		if err != nil {
+			return nil, err
+		}
+		if err := c.waitForRestore(ctx, GetHandle(volume), source, creation); err != nil {
 			return nil, err
 		}
 	}
-	return &spec.CreateVolumeResponse{
-		Volume: &spec.Volume{VolumeId: GetHandle(volume).String(), CapacityBytes: int64(volume.GetSizeBytes())},
-	}, nil
+	return &spec.CreateVolumeResponse{Volume: &spec.Volume{
+		VolumeId: GetHandle(volume).String(), CapacityBytes: int64(volume.SizeBytes),
+		ContentSource: request.VolumeContentSource,
+	}}, nil
+}
+
+func (c *Controller) createNewVolume(
+	ctx context.Context, request *spec.CreateVolumeRequest, creation *epochvolv1.CreateVolumesRequest,
+) (*epochvolv1.Volume, error) {
+	if request.VolumeContentSource != nil {
+		if _, err := c.getSourceSnapshot(ctx, request, creation.SizeBytes); err != nil {
+			return nil, err
+		}
+		creation = proto.CloneOf(creation)
+		creation.MaxIops = new(uint64(restoringMaxIOPS))
+	}
+	if _, err := c.cluster.CreateVolumes(ctx, creation); err != nil {
+		return nil, err
+	}
+	return c.cluster.GetVolume(ctx, creation.Names[0])
 }
 
 func (c *Controller) planCreation(
@@ -87,8 +111,8 @@ func (c *Controller) planCreation(
 	if err := cmp.Or(requireField("name", request.GetName()), validateCapabilities(capabilities...)); err != nil {
 		return nil, err
 	}
-	if request.GetVolumeContentSource() != nil {
-		return nil, status.Error(codes.InvalidArgument, "a volume cannot be created from a snapshot or another volume")
+	if request.GetVolumeContentSource().GetVolume() != nil {
+		return nil, status.Error(codes.InvalidArgument, "a volume cannot be cloned: restore a snapshot of it")
 	}
 	if len(request.GetMutableParameters()) > 0 {
 		return nil, status.Error(codes.InvalidArgument, "mutable_parameters are not supported")
@@ -141,7 +165,7 @@ func checkExistingVolume(
 		{"standbyRegion", creation.StandbyRegion == "" || creation.StandbyRegion == volume.ChosenStandbyRegion},
 		{"localCopies", creation.LocalCopies == 0 || creation.LocalCopies == volume.LocalCopies},
 		{"remoteCopies", creation.RemoteCopies == 0 || creation.RemoteCopies == volume.RemoteCopies},
-		{"maxIOPS", creation.MaxIops == nil || *creation.MaxIops == volume.MaxIops},
+		{"maxIOPS", creation.MaxIops == nil || isRestoring(volume) || *creation.MaxIops == volume.MaxIops},
 		{"maxBandwidth", creation.MaxBandwidthBytes == nil || *creation.MaxBandwidthBytes == volume.MaxBandwidthBytes},
 	} {
 		if !setting.isSatisfied {

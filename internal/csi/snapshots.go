@@ -17,7 +17,7 @@ import (
 )
 
 // formatTarget selects a volume even if a group has the same name.
-func formatTarget(volumeName string) string { return "volume:" + volumeName }
+func formatTarget(volumeName string) string { return epochvolv1.VolumeTargetPrefix + volumeName }
 
 // listSnapshots returns the snapshots that Kubernetes may have: those of volumeName, or all if that is empty.
 func (c *Controller) listSnapshots(ctx context.Context, volumeName string) ([]*epochvolv1.Snapshot, error) {

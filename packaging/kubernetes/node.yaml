@@ -17,6 +17,7 @@ spec:
         - {name: state, hostPath: {path: /var/lib/epochvol-csi, type: DirectoryOrCreate}}
         - {name: kubelet, hostPath: {path: /var/lib/kubelet, type: Directory}}
         - {name: devices, hostPath: {path: /dev}}
+        - {name: shared-memory, hostPath: {path: /dev/shm}}
         - {name: modules, hostPath: {path: /lib/modules}}
         - {name: machine-id, hostPath: {path: /etc/machine-id, type: File}}
       initContainers:
@@ -41,6 +42,7 @@ spec:
             - {name: certificate, mountPath: /etc/epochvol/certificates/tenants/kubernetes}
             - {name: state, mountPath: /state}
             - {name: devices, mountPath: /dev}
+            - {name: shared-memory, mountPath: /dev/shm}
             - {name: machine-id, mountPath: /etc/machine-id, readOnly: true}
         - name: driver
           image: localhost/epochvol-csi

@@ -15,6 +15,7 @@ import (
 
 	"github.com/epochvol/epochvol/internal/csi"
 	"github.com/epochvol/epochvol/test/guest"
+	"github.com/epochvol/epochvol/test/prerequisites"
 )
 
 func buildGuestProgram(t *testing.T, moduleDirectory, packagePath string) guest.File {
@@ -54,13 +55,15 @@ func TestCSISanity(t *testing.T) {
 	h.expectOutput("epochvol attachment list --json", "[]")
 }
 
-func TestCSIKeepsVolumeUntilItsSnapshotIsDeleted(t *testing.T) {
+func TestCSIKeepsAndRestoresSnapshot(t *testing.T) {
+	prerequisites.RequirePrograms(t, "qemu-io")
 	c, ctx := startCluster(t), t.Context()
 	getClaimGroup := func(context.Context, string, string) (string, error) { return "orders", nil }
 	controller := csi.NewController(c.openClient(), getClaimGroup)
+	var source *spec.VolumeContentSource
 	createVolume := func(name string) string {
 		response, err := controller.CreateVolume(ctx, &spec.CreateVolumeRequest{
-			Name: name,
+			Name: name, VolumeContentSource: source,
 			Parameters: map[string]string{
 				"region": "east", "maxIOPS": "500", "csi.storage.k8s.io/pvc/name": name, "csi.storage.k8s.io/pvc/namespace": "shop",
 			},
@@ -84,10 +87,32 @@ func TestCSIKeepsVolumeUntilItsSnapshotIsDeleted(t *testing.T) {
 	if volume := c.getVolume("log"); volume.GetGroup() != "shop.orders" || volume.GetMaxIops() != 500 {
 		t.Fatalf("the volume is %v, expected the group shop.orders and max_iops=500", volume)
 	}
+	runQemuIO := func(name, command string) {
+		t.Helper()
+		executeProgram(nil, "qemu-io", "-f", "raw", "-c", command, c.getVolume(name).GetUri()).requireOutput(t)
+	}
+	c.waitUntilProtected()
+	runQemuIO("data", "write -P 7 4k 2500k")
 	created, err := controller.CreateSnapshot(ctx, &spec.CreateSnapshotRequest{Name: "first", SourceVolumeId: dataHandle})
 	requireSuccess(t, err)
+	runQemuIO("data", "write -P 8 4k 2500k")
 	deleteVolume(dataHandle, codes.FailedPrecondition, 2)
 	deleteVolume(logHandle, codes.OK, 1)
+
+	t.Log("A repeated call completes an interrupted restore, and leaves a complete one alone.")
+	source = &spec.VolumeContentSource{Type: &spec.VolumeContentSource_Snapshot{
+		Snapshot: &spec.VolumeContentSource_SnapshotSource{SnapshotId: created.Snapshot.SnapshotId},
+	}}
+	c.createVolume("interrupted", "1GiB", "east", "--group", "shop.orders", "--max-iops", "999999937")
+	for _, name := range []string{"restored", "interrupted"} {
+		createVolume(name)
+		runQemuIO(name, "read -P 7 4k 2500k")
+		runQemuIO(name, "write -P 9 4k 4k")
+		createVolume(name)
+		runQemuIO(name, "read -P 9 4k 4k")
+		c.runCommand("volume", "delete", name, "--yes")
+	}
+	source = nil
 	_, err = controller.DeleteSnapshot(ctx, &spec.DeleteSnapshotRequest{SnapshotId: created.Snapshot.SnapshotId})
 	requireSuccess(t, err)
 	deleteVolume(dataHandle, codes.OK, 0)

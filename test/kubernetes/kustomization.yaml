@@ -5,11 +5,8 @@ resources: [../../packaging/kubernetes, classes.yaml]
 patches:
   - target: {kind: Deployment}
     patch: |
-      - {op: replace, path: /spec/replicas, value: 2}
+      - {op: replace, path: /spec/replicas, value: 1}
       - {op: add, path: /spec/template/spec/hostNetwork, value: true} # `epochvol local` listens on 127.0.0.1.
-      - {op: add, path: /spec/strategy, value: {rollingUpdate: {maxSurge: 0, maxUnavailable: 1}}}
-  - target: {kind: Deployment, name: epochvol-controller}
-    patch: |
       - {op: replace, path: /spec/template/spec/containers/1/image, value: "localhost/tools:test"}
       - {op: add, path: /spec/template/spec/containers/1/command, value: [csi-provisioner]}
       - {op: replace, path: /spec/template/spec/containers/2/image, value: "localhost/tools:test"}
