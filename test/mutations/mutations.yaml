@@ -3756,3 +3756,11 @@
     - file: internal/node/upgrade_path.go
       old: "if version == 0 || version >= minLiveStoreVersion {"
       new: "if true || version >= minLiveStoreVersion {"
+- name: csi-formats-unknown-data
+  rule: The Kubernetes driver formats only a blank device
+  package: ./internal/csi
+  test: TestOnlyBlankDeviceIsFormatted
+  edits:
+    - file: internal/csi/filesystem.go
+      old: "if err != nil || !isBlank && !hasMarker {"
+      new: "if err != nil || false && !isBlank && !hasMarker {"
