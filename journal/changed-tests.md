@@ -397,3 +397,7 @@ The reviewer wrote none of them. Two were weaker than necessary, and are repaire
 ## The default of `backfill_rate`
 
 `TestLoadAppliesDefaultsAndResolvesPaths` expects no limit, which is the new default.
+
+## The search for leftover devices
+
+`TestKernelDeviceAdministration` searched `/dev` for leftover links, and found the running host's directory in `/dev/shm`. The search now stays on the filesystem of `/dev`, which holds the links. This change has had no independent review.

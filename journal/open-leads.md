@@ -28,3 +28,10 @@ Reviews found these tests less strict than they once were:
 
 - The offer of a restarted node has no deadline. After a lossless failover from such a tail, the new owner therefore counted a breach of 15 to 19 s (one run). Until the seal the tail was only in the followers' memory, so the breach may be right.
 - Owner, standby and witness restarted while the controllers were paused, and the home region was then lost. Two volumes had no failover after 45 s, also with 91abe14 (one run each). The reason was not recorded.
+
+## End-to-end tests on an overloaded machine
+
+Two tests failed once each at a load average of about 70 on 32 cores. The causes are inferred from their logs.
+
+- `TestResizeSurvivesAStandbyOutageAndAFailover`: one restarted node of the standby's region had not registered within `region_timeout`, and the full witness was promoted instead.
+- `TestOwnerNodeDestroyedWithItsDiskLosesNothing/replaced`: the writer did not make the expected progress before the partitioned owner stopped acknowledging.

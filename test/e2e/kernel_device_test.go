@@ -173,7 +173,7 @@ func TestKernelDeviceAdministration(t *testing.T) {
 	h.expectError("dd if=/srv/db/last iflag=direct", "Input/output error")
 	h.RunScript("umount /srv/db; rm /etc/fstab; systemctl daemon-reload")
 	h.RunScript("epochvol attachment add db --device; epochvol attachment remove db; udevadm settle")
-	h.expectOutput("find /sys/block/nbd*/ /dev -name backend -o -name 'epochvol-*'; epochvol attachment list --json", "[]")
+	h.expectOutput("find /sys/block/nbd*/ /dev -xdev -name backend -o -name 'epochvol-*'; epochvol attachment list --json", "[]")
 	if attachments := c.getVolume("db").GetAttachments(); len(attachments) > 0 {
 		t.Errorf("the volume has the attachments %v, expected none", attachments)
 	}

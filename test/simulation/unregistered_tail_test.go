@@ -90,6 +90,7 @@ func TestRestartedMirrorSuppliesTheTailOfAnAbsentOwner(t *testing.T) {
 				if name == "registered" {
 					isLogBlocked := c.network.isSessionBlocked
 					c.blockSessions(func(from *endpoint) bool { return isLogBlocked(from) || from.node == mirror })
+					c.network.areTailOffersLost = true
 					c.waitUntilTrue("the mirror's registration", func() bool {
 						return mirror.instance != nil && mirror.instance.engine.IsReady()
 					})
