@@ -394,10 +394,6 @@ The reviewer wrote none of them. Two were weaker than necessary, and are repaire
 `TestKilledHostNoticesLossWithinGeneration` models a kill by undoing a stop. It now restores the position files too, kills both runs, and also requires that a lossless fork is served.
 `TestKernelDeviceIsProtectedWhileMounted` reaches its fenced state with `--takeover`, after it has checked the refusal and the resumption.
 
-## The default of `backfill_rate`
-
-`TestLoadAppliesDefaultsAndResolvesPaths` expects no limit, which is the new default.
-
 ## The search for leftover devices
 
 `TestKernelDeviceAdministration` searched `/dev` for leftover links, and found the running host's directory in `/dev/shm`. The search now stays on the filesystem of `/dev`, which holds the links. This change has had no independent review.

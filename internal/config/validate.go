@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -257,10 +258,7 @@ func (v validator) checkLimits() error {
 			return fmt.Errorf("%s is %s: expected at least 1s", field.key, field.value)
 		}
 	}
-	if err := checkMinSize("backfill_rate", replication.BackfillRate, minRate); err != nil && replication.BackfillRate != 0 {
-		return err
-	}
-	return checkMinSize("scrub_rate", replication.ScrubRate, minRate)
+	return cmp.Or(checkMinSize("backfill_rate", replication.BackfillRate, minRate), checkMinSize("scrub_rate", replication.ScrubRate, minRate))
 }
 
 func checkMinSize(key string, size, minSize ByteSize) error {

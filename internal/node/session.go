@@ -58,20 +58,17 @@ func (i *instance) OpenSession(peer *wire.NodeRecord, lane replication.Lane) rep
 	return session
 }
 
-// isAcceptingSessions returns false until the engine is ready or has tails to offer.
-// The engine would close each session only after the peer's first messages,
-// which include a padded lease request, and a peer retries at every tick.
+// isAcceptingSessions returns false until the engine is ready. The engine would close each session only
+// after the peer's first messages, which include a padded lease request, and a peer retries at every tick.
 func (i *instance) isAcceptingSessions() bool {
 	if !i.wasEngineReady.Load() {
 		ctx, cancel := context.WithTimeout(i.ctx, probeTimeout)
 		defer cancel()
-		isAccepting, _ := callEngine(ctx, i, func(reply func(bool)) {
-			i.wasEngineReady.Store(i.engine.IsReady())
-			reply(i.engine.IsReady() || i.engine.HasUnregisteredTails())
-		})
-		return isAccepting
+		if isReady, _ := callEngine(ctx, i, func(reply func(bool)) { reply(i.engine.IsReady()) }); isReady {
+			i.wasEngineReady.Store(true)
+		}
 	}
-	return true
+	return i.wasEngineReady.Load()
 }
 
 func (i *instance) acceptSession(accepted *transport.Session) transport.Handler {

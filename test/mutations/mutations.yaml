@@ -540,34 +540,6 @@
     - file: internal/replication/tail_offer.go
       old: "if isPreviousEpoch &&"
       new: "if false && isPreviousEpoch &&"
-- name: unregistered-owner-not-contacted
-  rule: The followers of a silent owner connect to it, so that it can offer its tail without a controller
-  test: TestOwnerWithoutMirrorSuppliesItsTailWithoutAController
-  edits:
-    - file: internal/replication/unregistered_tail.go
-      old: "if !isSilent {"
-      new: "if true || !isSilent {"
-- name: unregistered-owner-seals
-  rule: The offer of an unregistered store, which may be a copy, seals nothing
-  test: TestUnsealedFollowerOnlyBuffersTheTailOfAnUnregisteredOwner
-  edits:
-    - file: internal/replication/tail_offer.go
-      old: " && !l.isSourceUnregistered"
-      new: ""
-- name: restarted-mirror-offers-nothing
-  rule: A restarted mirror offers the tail in its store
-  test: TestRestartedMirrorSuppliesTheTailOfAnAbsentOwner
-  edits:
-    - file: internal/replication/tail_offer.go
-      old: "if g.mirror.getEnd() < g.end {"
-      new: "if false {"
-- name: unregistered-mirror-not-contacted
-  rule: The followers of a silent owner connect to its mirror too
-  test: TestRestartedMirrorSuppliesTheTailOfAnAbsentOwner
-  edits:
-    - file: internal/replication/role_index.go
-      old: "{ownerName, mirrorName}"
-      new: "{ownerName, mirrorName[:0]}"
 - name: late-tail-counts-as-timely
   rule: A tail that arrives after the loss window is a breach
   test: TestTailThatArrivesLateCountsAsABreach
@@ -2677,35 +2649,12 @@
     - file: internal/replication/remote_hole.go
       old: " || !o.group.getCatalog().FindVolume(uint32(volume)).GetIsSynchronous()"
       new: ""
-- name: backfill-accepts-chunk-after-gap
-  rule: A chained chunk must start where the previous one has ended
-  package: ./internal/replication/transfer
-  test: TestBackfillRefusesAChunkAfterAGap
-  edits:
-    - file: internal/replication/transfer/chunk_reader.go
-      old: "if isChained && ("
-      new: "if false && isChained && ("
-- name: unverified-copy-supplies-backfill
-  rule: A copy that awaits its comparison supplies no backfill
-  package: ./internal/replication
-  test: TestDoubtfulCopySuppliesNoBackfill
-  edits:
-    - file: internal/replication/transfer_sources.go
-      old: "record.GetUnverifiedNodes()"
-      new: "[]string{}"
-- name: moved-standby-crosses-wan
-  rule: A backfill reads from a complete copy in its own region
-  test: TestMovedStandbyReadsFromItsOwnRegion
-  edits:
-    - file: internal/replication/transfer/source_selection.go
-      old: "g.sources.copies.GetSourceNodes()"
-      new: "[]string{}"
 - name: flushes-share-backfill-rate
   rule: A copy that flushes wait for precedes other first copies
   test: TestSynchronousGroupIsCopiedFirst
   edits:
     - file: internal/replication/transfer/backfill.go
-      old: "\tm.scheduleJobs(now)\n"
+      old: "\tm.prioritizeFlushes(now)\n"
       new: ""
 - name: full-witness-gets-no-log
   rule: A full witness receives the log beside a current standby

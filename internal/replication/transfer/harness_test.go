@@ -71,15 +71,11 @@ type testNode struct {
 	state    ReplicaState
 	pins     []*Pin
 
-	isLocal, isOnlyCopy bool
-	commitCount         uint64
-	requestCount        int
+	requestCount int
 	// The session ends during the request with the number failingRequestNumber.
 	failingRequestNumber int
 	// link carries the replies to this node. If it is nil, they arrive at once.
 	link *slowLink
-	// deliverReply replaces that delivery, unless it is nil.
-	deliverReply func(*Result)
 }
 
 // startNodePair returns an owner that has writeCount writes, and an empty standby.
@@ -161,15 +157,7 @@ func (*testNode) AwaitSpace(*eventloop.Task)         {}
 func (*testNode) AwaitReadTurn(*eventloop.Task, int) {}
 func (*testNode) CheckStoreError(err error) error    { return err }
 
-func (*testNode) IsReady() bool                           { return true }
-func (n *testNode) IsRemote() bool                        { return !n.isLocal }
-func (n *testNode) IsOnlyCopy() bool                      { return n.isOnlyCopy }
-func (*testNode) HasClients() bool                        { return false }
-func (n *testNode) GetNextCommitNumber() uint64           { return n.commitCount }
-func (n *testNode) AwaitCommitStart(task *eventloop.Task) { n.AwaitDurable(task) }
-
 func (n *testNode) AwaitDurable(*eventloop.Task) {
-	n.commitCount++
 	if _, err := n.store.CommitMutations(); err != nil {
 		n.t.Error(err)
 	}
@@ -191,10 +179,6 @@ func (n *testNode) SendRequest(request *wire.SourceRequest) {
 		result := n.other.source.ServeRequest(task, request, n.link.getQueuedBytes)
 		for _, version := range result.DecodedVersions {
 			result.DataBytes += len(version.Data)
-		}
-		if n.deliverReply != nil {
-			n.deliverReply(result)
-			return
 		}
 		if n.link != nil {
 			n.link.queueReply(result)

@@ -32,8 +32,7 @@ type Source struct {
 	isHedging     bool
 	bypassEndTime time.Duration
 
-	rate   rateMeter
-	window chunkWindow
+	rate rateMeter
 	// A recovery does not wait for relays or for copies of archives.
 	recoveryFetches, backgroundFetches FetchQueue
 }
