@@ -206,55 +206,63 @@ func findNode(status *epochvolv1.GetStatusResponse, name string) (*epochvolv1.No
 
 // WaitUntilDrained waits until the node name has no role in any group and other nodes serve its volumes, or ctx ends.
 func (c *Client) WaitUntilDrained(ctx context.Context, name string, reportProgress ProgressFunc) error {
-	if _, err := c.GetNode(ctx, name); err != nil {
-		return err
-	}
+	return c.WaitUntilNodesDrained(ctx, []string{name}, reportProgress)
+}
+
+// WaitUntilNodesDrained is WaitUntilDrained for several nodes.
+func (c *Client) WaitUntilNodesDrained(ctx context.Context, names []string, reportProgress ProgressFunc) error {
 	response, err := c.ListVolumes(ctx, &epochvolv1.ListVolumesRequest{})
 	if err != nil {
 		return err
 	}
 	var movingNames []string
 	for _, volume := range response.GetVolumes() {
-		if volume.GetNode() == name {
+		if slices.Contains(names, volume.GetNode()) {
 			movingNames = append(movingNames, volume.GetName())
 		}
 	}
-	if err := c.waitUntilRolesRemoved(ctx, name, reportProgress); err != nil {
+	if err := c.waitUntilRolesRemoved(ctx, names, reportProgress); err != nil {
 		return err
 	}
 	_, err = c.waitForVolumes(ctx, movingNames, reportProgress, c.ListExistingVolumes, (*epochvolv1.Volume).GetIsServing)
 	return err
 }
 
-func (c *Client) waitUntilRolesRemoved(ctx context.Context, name string, reportProgress ProgressFunc) error {
+func (c *Client) waitUntilRolesRemoved(ctx context.Context, names []string, reportProgress ProgressFunc) error {
 	maxRoleCount := 0
 	return pollUntilComplete(ctx, reportProgress, func() (Progress, error) {
 		status, err := c.GetStatus(ctx, &epochvolv1.GetStatusRequest{})
 		if err != nil {
 			return Progress{}, err
 		}
-		node, err := findNode(status, name)
-		if err != nil {
-			return Progress{}, err
+		progress, roleCount := Progress{TransferredBytes: status.GetBackfill().GetTransferredBytes()}, 0
+		for _, name := range names {
+			node, err := findNode(status, name)
+			if err != nil {
+				return Progress{}, err
+			}
+			if roleCount == 0 || node.GetBlockedReason() != "" {
+				progress.Detail = describeDrainingNode(node)
+			}
+			roleCount += int(node.GetOwnerCount() + node.GetStandbyCount() + node.GetWitnessCount() + node.GetMirrorCount())
+			roleCount += int(node.GetLostWriteListCount())
 		}
-		roleCount := int(node.GetOwnerCount() + node.GetStandbyCount() + node.GetWitnessCount() + node.GetMirrorCount())
-		roleCount += int(node.GetLostWriteListCount())
 		maxRoleCount = max(maxRoleCount, roleCount)
-		detail := fmt.Sprintf("%s has %d owner, %d standby, %d witness and %d mirror roles",
-			name, node.GetOwnerCount(), node.GetStandbyCount(), node.GetWitnessCount(), node.GetMirrorCount())
-		if listCount := node.GetLostWriteListCount(); listCount > 0 {
-			detail += fmt.Sprintf(", and the lost writes of %d groups", listCount)
-		}
-		if node.GetBlockedReason() != "" {
-			detail += ", and " + node.GetBlockedReason()
-		}
-		return Progress{
-			CompletedCount:   maxRoleCount - roleCount,
-			TotalCount:       maxRoleCount,
-			TransferredBytes: status.GetBackfill().GetTransferredBytes(),
-			Detail:           detail,
-		}, nil
+		progress.CompletedCount, progress.TotalCount = maxRoleCount-roleCount, maxRoleCount
+		return progress, nil
 	})
+}
+
+func describeDrainingNode(node *epochvolv1.Node) string {
+	detail := fmt.Sprintf("%s has %d owner, %d standby, %d witness and %d mirror roles",
+		node.GetName(), node.GetOwnerCount(), node.GetStandbyCount(), node.GetWitnessCount(), node.GetMirrorCount())
+	if listCount := node.GetLostWriteListCount(); listCount > 0 {
+		detail += fmt.Sprintf(", and the lost writes of %d groups", listCount)
+	}
+	if node.GetBlockedReason() != "" {
+		detail += ", and " + node.GetBlockedReason()
+	}
+	return detail
 }
 
 // pollUntilComplete calls pollOnce until it reports every item complete or fails, or ctx ends.

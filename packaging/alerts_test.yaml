@@ -81,3 +81,15 @@ tests:
         eval_time: 12m
         exp_samples: [{labels: '{alertname="EpochvolFailoverReportStaysOpen"}', value: 1}]
       - {expr: 'ALERTS', eval_time: 1460m, exp_samples: []}
+
+  - name: one reachable full copy raises an alert, and two do not
+    interval: 1m
+    input_series:
+      - {series: 'epochvol_controller_active{instance="east"}', values: 1x20}
+      - {series: 'epochvol_volumes_by_full_copies{instance="east",full_copy_count="1"}', values: 0x9 3x10}
+      - {series: 'epochvol_volumes_by_full_copies{instance="east",full_copy_count="2"}', values: 3x9 0x10}
+    promql_expr_test:
+      - {expr: 'ALERTS', eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples: [{labels: '{alertname="EpochvolTooFewFullCopies"}', value: 1}]

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -38,7 +39,7 @@ func newIncidentListCommand(app *application, request *epochvolv1.ListIncidentsR
 		header := []string{"ID", "BEGAN", "REASON", "FAILED", "MOVED", "WAITING", "LAST WRITABLE", "RETURNED"}
 		return app.printTable(header, formatRows(response.GetIncidents(), func(i *epochvolv1.Incident) []string {
 			return []string{
-				formatInteger(i.GetId()), formatTimestamp(i.GetStartTime()), i.GetReason(), cmp.Or(i.GetNode(), i.GetRegion()),
+				formatInteger(i.GetId()), formatTimestamp(i.GetStartTime()), i.GetReason(), formatFailedPart(i),
 				formatInteger(i.GetMovedVolumeCount()), formatInteger(i.GetWaitingVolumeCount()),
 				formatWritableTime(i.LastWritableSeconds), formatTimestamp(i.GetEndTime()),
 			}
@@ -74,6 +75,13 @@ func newIncidentShowCommand(app *application, request *epochvolv1.ListIncidentsR
 	return command
 }
 
+func formatFailedPart(incident *epochvolv1.Incident) string {
+	if nodeCount := len(incident.GetNodes()); nodeCount > 0 {
+		return fmt.Sprintf("%s (%d nodes)", incident.GetFailureDomain(), nodeCount)
+	}
+	return cmp.Or(incident.GetNode(), incident.GetRegion())
+}
+
 func getLastChangeTime(incident *epochvolv1.Incident) time.Time {
 	return cmp.Or(incident.GetEndTime(), incident.GetDetectedTime()).AsTime()
 }
@@ -90,7 +98,8 @@ func (a *application) printIncident(i *epochvolv1.Incident) error {
 		{"Incident", formatInteger(i.GetId())},
 		{"Reason", i.GetReason()},
 		{"Region", i.GetRegion()},
-		{"Node", i.GetNode()},
+		{"Failure domain", i.GetFailureDomain()},
+		{"Node", cmp.Or(strings.Join(i.GetNodes(), ", "), i.GetNode())},
 		{"Began", formatTimestamp(i.GetStartTime())},
 		{"Detected", formatTimestamp(i.GetDetectedTime())},
 		{"Returned", cmp.Or(formatTimestamp(i.GetEndTime()), "not yet")},

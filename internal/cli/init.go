@@ -67,7 +67,7 @@ func newInitCommand(app *application) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.outputDirectory, "dir", "", "`directory` for cluster.yaml and the certificates")
 	flags.StringArrayVar(&options.nodeHosts, "nodes", nil, "the storage hosts of one region, as `REGION=HOST,...`")
-	flags.StringArrayVar(&options.controllerHosts, "controllers", nil, "one or three controller hosts of one region, as `REGION=HOST,...` (default: its first storage host)")
+	flags.StringArrayVar(&options.controllerHosts, "controllers", nil, "one to three controller hosts of one region, as `REGION=HOST,...` (default: its first storage host)")
 	flags.IntVar(&options.nodesPerHost, "nodes-per-host", 1, "`count` of node processes on each storage host")
 	flags.StringArrayVar(&options.failureDomains, "failure-domain", nil,
 		"storage hosts that can fail together, as `DOMAIN=HOST,...` (default: each host is its own domain)")
@@ -241,6 +241,7 @@ func (a *application) printDeploymentSteps(cluster *config.Cluster, outputDirect
 
 	configPath := filepath.Join(outputDirectory, initConfigFileName)
 	a.printLine("Wrote %s: %d controllers and %d nodes.\n", configPath, len(cluster.Controllers), len(cluster.Nodes))
+	a.printFailureDomains(cluster)
 	a.printLine("1. Copy from %s to /etc/epochvol on each host, keeping these paths:", outputDirectory)
 	if err := a.printTable(nil, copyRows); err != nil {
 		return err

@@ -18,7 +18,7 @@ func TestInitAssignsFailureDomains(t *testing.T) {
 	} {
 		expectSetupOutput(t, commandLine+value, 1, expectedText)
 	}
-	expectSetupOutput(t, commandLine+"rack-1=127.0.0.2", 0, "--bootstrap")
+	expectSetupOutput(t, commandLine+"rack-1=127.0.0.2", 0, "east has 2 failure domains: 127.0.0.1, rack-1")
 	cluster, err := config.LoadFile(filepath.Join(directory, "cluster.yaml"))
 	if err != nil {
 		t.Fatal(err)

@@ -51,7 +51,7 @@ func TestInitRejectsBadInputWithoutWriting(t *testing.T) {
 		testInitHosts + " --nodes east":                    "invalid host",
 		testInitHosts + " --nodes east=host:80":            "no ports",
 		testInitHosts + " --controllers south=a":           "south",
-		testInitHosts + " --controllers east=a,b":          "one or three",
+		testInitHosts + " --controllers east=a,b":          "the loss of east stops the quorum",
 		testInitHosts + " --nodes-per-host 0":              "expected 1 to",
 		testInitHosts + " --peer-port 65535":               "1 to 65535",
 		testInitHosts + " --data-dir data":                 "absolute",

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -123,6 +125,7 @@ func summarizeClusterStatus(status *epochvolv1.GetStatusResponse) [][2]string {
 	return [][2]string{
 		{"Active controller", status.GetActiveController()},
 		{"Volumes", fmt.Sprintf("%d (%s)", status.GetVolumeCount(), strings.Join(protection, ", "))},
+		{"Full copies", formatFullCopyCounts(status.GetFullCopyCounts())},
 		{"Maximum lag", maxLag},
 		{"Lag breaches", formatInteger(status.GetLagBreachCount())},
 		{"Throttled volumes", formatInteger(status.GetThrottledVolumeCount())},
@@ -131,4 +134,15 @@ func summarizeClusterStatus(status *epochvolv1.GetStatusResponse) [][2]string {
 		{"Away from home", summarizeNames(status.GetAwayVolumes(), awayCount)},
 		{"Backfill", formatBackfill(status.GetBackfill())},
 	}
+}
+
+// formatFullCopyCounts returns, for example, "1 volume with 2, 40 volumes with 3".
+func formatFullCopyCounts(volumeCounts map[uint32]uint32) string {
+	var parts []string
+	for _, copyCount := range slices.Sorted(maps.Keys(volumeCounts)) {
+		if volumeCount := volumeCounts[copyCount]; volumeCount > 0 {
+			parts = append(parts, fmt.Sprintf("%s with %d", formatQuantity(volumeCount, "volume"), copyCount))
+		}
+	}
+	return strings.Join(parts, ", ")
 }

@@ -47,13 +47,15 @@ func newVolumeListCommand(app *application) *cobra.Command {
 			return app.printJSON(convertMessages(volumes))
 		}
 		return app.printTable(
-			[]string{"NAME", "SIZE", "MODE", "REGION", "NODE", "STANDBY", "EPOCH", "PROTECTION", "LAG", "STATE", "MAX IOPS", "MAX BANDWIDTH", "URI"},
+			[]string{"NAME", "SIZE", "MODE", "REGION", "NODE", "STANDBY", "EPOCH", "PROTECTION", "LAG", "STATE", "MAX IOPS", "MAX BANDWIDTH",
+				"FULL COPIES", "URI"},
 			formatRows(volumes, func(volume *epochvolv1.Volume) []string {
 				return []string{
 					volume.GetName(), humanize.IBytes(volume.GetSizeBytes()), volume.GetMode(), volume.GetRegion(), volume.GetNode(),
 					volume.GetStandbyRegion(), formatInteger(volume.GetEpoch()), volume.GetProtection(),
 					formatOptionalSeconds(volume.LagSeconds), formatVolumeState(volume),
-					formatIOPSLimit(volume.GetMaxIops()), formatSizeLimit(volume.GetMaxBandwidthBytes(), "/s"), volume.GetUri(),
+					formatIOPSLimit(volume.GetMaxIops()), formatSizeLimit(volume.GetMaxBandwidthBytes(), "/s"),
+					formatInteger(volume.GetFullCopyCount()), volume.GetUri(),
 				}
 			}))
 	})
@@ -124,6 +126,7 @@ func newVolumeShowCommand(app *application) *cobra.Command {
 			{"Mirror", formatMirror(volume)},
 			{"Local copies", formatInteger(volume.GetLocalCopies())},
 			{"Remote copies", formatInteger(max(volume.GetRemoteCopies(), 1))},
+			{"Full copies", formatInteger(volume.GetFullCopyCount())},
 			{"Protection", volume.GetProtection()},
 			{"Corrupt blocks", formatInteger(volume.GetCorruptBlockCount())},
 			{"Lag", formatOptionalSeconds(volume.LagSeconds)},

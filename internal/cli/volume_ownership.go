@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -86,15 +87,31 @@ func hasOwnerRestarted(previous, current *epochvolv1.Volume) bool {
 
 func newVolumePromoteCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
-		Use: "promote NAME", Short: "Fail a volume over to its standby now",
+		Use: "promote NAME | --blocked", Short: "Fail a volume over to its standby now",
 		Long: "Fences the owner and fails a volume, with its whole consistency group, over to its standby.\n" +
 			"If the owner is unreachable, the writes in the loss window are lost and reported.\n" +
 			"To move a healthy volume, use `epochvol volume switchover`.",
-		Args: requireNames("volume", 1, 1), ValidArgsFunction: app.completeVolumeNames,
+		ValidArgsFunction: app.completeVolumeNames,
 	}
 	isForced := command.Flags().Bool("force", false, "proceed although a follower is unreachable or confirmed writes are missing; shows the loss and asks first")
 	isPreconfirmed, isJSON, wait := addYesFlag(command), addJSONFlag(command), addWaitFlags(command)
+	selectsBlocked := command.Flags().Bool("blocked", false,
+		"promote every volume whose recovery is blocked, except those that need --force; shows the loss and asks first")
+	command.Args = func(command *cobra.Command, names []string) error {
+		switch {
+		case !*selectsBlocked:
+			return requireNames("volume", 1, 1)(command, names)
+		case *isForced:
+			return errors.New("--blocked excludes --force: force the promotion of each volume by its name")
+		case len(names) > 0:
+			return errors.New("expected either NAME or --blocked, not both")
+		}
+		return nil
+	}
 	command.RunE = app.createAdminRunner(func(ctx context.Context, admin *client.Client, names []string) error {
+		if *selectsBlocked {
+			return app.promoteBlockedVolumes(ctx, admin, wait, *isPreconfirmed, *isJSON)
+		}
 		name := names[0]
 		volume, err := admin.GetVolume(ctx, name)
 		if err != nil {

@@ -17,6 +17,8 @@ import (
 // RegionCount is the number of regions of every cluster.
 const RegionCount = 3
 
+const maxRegionControllerCount = 3
+
 const defaultHost = "127.0.0.1"
 
 // A size below these is a number whose unit is missing. minCapacity is that of the smallest store.
@@ -197,16 +199,16 @@ func (v validator) checkControllers() error {
 		}
 		controllerCounts[controller.Region]++
 	}
-	firstRegion := v.cluster.Regions[0]
+	for _, region := range v.cluster.Regions {
+		if count := controllerCounts[region]; count < 1 || count > maxRegionControllerCount {
+			return fmt.Errorf("region %s has %d controllers: expected one to three", region, count)
+		}
+	}
 	for _, region := range v.cluster.Regions {
 		count := controllerCounts[region]
-		if count != 1 && count != 3 {
-			return fmt.Errorf("region %s has %d controllers: expected one or three", region, count)
-		}
-		// With unequal counts, one region could hold a majority of the quorum.
-		if count != controllerCounts[firstRegion] {
-			return fmt.Errorf("region %s has %d controllers and region %s has %d: expected the same number in every region",
-				region, count, firstRegion, controllerCounts[firstRegion])
+		if otherCount := len(v.cluster.Controllers) - count; otherCount <= count {
+			return fmt.Errorf("region %s has %d controllers and the other regions have %d together: "+
+				"expected more in the other regions, or the loss of %[1]s stops the quorum", region, count, otherCount)
 		}
 	}
 	return nil

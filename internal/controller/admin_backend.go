@@ -24,6 +24,8 @@ func (b adminBackend) GetLeaderName() string { return b.controller.member.GetLea
 
 func (b adminBackend) CheckReady() error { return b.controller.member.CheckReady() }
 
+func (b adminBackend) ListQuorumWarnings() []string { return b.controller.member.ListSlackWarnings() }
+
 func (b adminBackend) ListControllers() (controllers []*epochvolv1.Controller) {
 	for _, settings := range b.controller.Cluster.Controllers {
 		described := &epochvolv1.Controller{Name: settings.Name, Region: settings.Region, State: "active"}

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,6 +33,10 @@ func (c clusterCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	for protection, count := range values.VolumeCounts {
 		addGauge("epochvol_volumes", "Volumes by protection state.", float64(count), prometheus.Labels{"protection": protection})
+	}
+	for copyCount, count := range values.FullCopyCounts {
+		addGauge("epochvol_volumes_by_full_copies", "Volumes by the number of their complete copies that are reachable.",
+			float64(count), prometheus.Labels{"full_copy_count": strconv.Itoa(int(copyCount))})
 	}
 	for state, count := range values.NodeCounts {
 		addGauge("epochvol_nodes", "Nodes by state.", float64(count), prometheus.Labels{"state": state})

@@ -76,34 +76,54 @@ func (c *Coordinator) findNode(name string) (*node, error) {
 	return nil, createError(connect.CodeNotFound, "node %q does not exist", name)
 }
 
-// requireOtherNode returns a transaction without changes that commits only while another node of n's region takes replicas.
-func requireOtherNode(n *node) (quorum.Transaction, error) {
+// requireOtherNode returns a transaction without changes that commits only while a node of n's
+// region takes replicas, other than n and leavingNames.
+func requireOtherNode(n *node, leavingNames ...string) (quorum.Transaction, error) {
 	for _, other := range n.region.nodes {
-		if other != n && !other.record.IsDraining {
+		if other != n && !other.record.IsDraining && !slices.Contains(leavingNames, other.record.Name) {
 			return quorum.Transaction{Conditions: []quorum.Condition{{Key: quorum.TableNodes.GetKey(other.record.Name), Revision: other.revision}}}, nil
 		}
+	}
+	if len(leavingNames) > 1 {
+		return quorum.Transaction{}, createError(connect.CodeFailedPrecondition,
+			"no other node of region %s takes replicas: add another node first", n.region.name)
 	}
 	return quorum.Transaction{}, createError(connect.CodeFailedPrecondition, "node %s is the last of region %s that takes replicas: add another node first", n.record.Name, n.region.name)
 }
 
 // DrainNode implements AdminService.
 func (c *Coordinator) DrainNode(task *eventloop.Task, request *epochvolv1.DrainNodeRequest) (*epochvolv1.DrainNodeResponse, error) {
+	names := slices.Compact(slices.Sorted(slices.Values(request.Names)))
+	if len(names) == 0 {
+		names = []string{request.Name}
+	} else if request.Name != "" {
+		return nil, createError(connect.CodeInvalidArgument, "exactly one of name and names must be set")
+	}
 	return &epochvolv1.DrainNodeResponse{}, c.applyRequest(task, request, func() ([]quorum.Transaction, error) {
-		n, err := c.findNode(request.Name)
-		var guard quorum.Transaction
-		if err == nil && !request.IsCancelled {
-			guard, err = requireOtherNode(n)
+		var groupChanges []quorum.Transaction
+		var nodeChanges quorum.Transaction
+		for _, name := range names {
+			n, err := c.findNode(name)
+			if err != nil {
+				return nil, err
+			}
+			next := proto.CloneOf(n.record)
+			next.IsDraining = !request.IsCancelled
+			nodeChanges = joinTransactions(nodeChanges, createPut(quorum.TableNodes.GetKey(name), n.revision, next))
+			if request.IsCancelled {
+				continue
+			}
+			guard, err := requireOtherNode(n, names...)
+			if err != nil {
+				return nil, err
+			}
+			abandoned, err := c.abandonReferenceCopies(n, request.Force)
+			if err != nil {
+				return nil, err
+			}
+			nodeChanges, groupChanges = joinTransactions(nodeChanges, guard), append(groupChanges, abandoned...)
 		}
-		var transactions []quorum.Transaction
-		if err == nil && !request.IsCancelled {
-			transactions, err = c.abandonReferenceCopies(n, request.Force)
-		}
-		if err != nil {
-			return nil, err
-		}
-		next := proto.CloneOf(n.record)
-		next.IsDraining = !request.IsCancelled
-		return append(transactions, joinTransactions(guard, createPut(quorum.TableNodes.GetKey(next.Name), n.revision, next))), nil
+		return append(groupChanges, nodeChanges), nil
 	})
 }
 

@@ -119,7 +119,7 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 	}
 	var firstBlocked *group
 	blockedReasons := map[string]string{} // By node.
-	unmirroredCount := uint32(0)
+	unmirroredCount, ownerlessGroupCount := uint32(0), 0
 	for _, g := range c.listGroups() {
 		record, status, volumeCount := g.record, c.getStatus(g, now), uint32(len(g.record.Volumes))
 		response.VolumeCount += volumeCount
@@ -139,6 +139,9 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 		if g.blockedReason != "" {
 			firstBlocked = g
 			blockedGroupCount++
+			if status == nil || status.IsSealed {
+				ownerlessGroupCount++
+			}
 			for _, name := range record.ListNodes() {
 				if n := c.nodes[name]; n != nil && n.record.IsDraining {
 					blockedReasons[name] = cmp.Or(g.getDrainBlockedReason(name, status), blockedReasons[name])
@@ -160,6 +163,10 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 	if firstBlocked != nil {
 		response.Warnings = append(response.Warnings, fmt.Sprintf("blocked groups: %d. For volume %s, %s", blockedGroupCount, firstBlocked.record.Volumes[0].Name, firstBlocked.blockedReason))
 	}
+	if ownerlessGroupCount > 1 {
+		response.Warnings = append(response.Warnings, fmt.Sprintf("groups whose recovery is blocked: %d. "+
+			"`epochvol volume promote --blocked` previews the promotion of all", ownerlessGroupCount))
+	}
 	if unmirroredCount > 0 {
 		response.Warnings = append(response.Warnings, fmt.Sprintf("volumes without a mirror: %d. The loss of their owner's disk can cost the loss window (5 s)", unmirroredCount))
 	}
@@ -170,6 +177,7 @@ func (c *Coordinator) summarizeCluster() (response *epochvolv1.GetStatusResponse
 	c.describeUnresolvedMismatches(response)
 	response.Warnings = append(response.Warnings, c.listUpgradeWarnings(now)...)
 	response.Warnings = append(response.Warnings, c.listDamageWarnings(blockedReasons, now)...)
+	c.describeFullCopies(response, now)
 	c.describeMirrorCopies(response, now)
 	c.describeNodes(response, blockedReasons, now)
 	c.describeUsage(response, now)

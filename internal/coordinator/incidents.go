@@ -22,7 +22,7 @@ func (c *Coordinator) describeFailure(report *wire.FailoverReport) *wire.Inciden
 		DetectedUnixNanoseconds: report.DetectedUnixNanoseconds, EndUnixNanoseconds: report.IncidentEndUnixNanoseconds,
 	}
 	if recoveryCause(report.Reason) != causeRegionLoss {
-		header.Node = report.OldOwner.Node
+		header.Node, header.FailureDomain = report.OldOwner.Node, c.getFailureDomain(report.OldOwner.Node)
 	}
 	if n := c.nodes[header.Node]; recoveryCause(report.Reason) == causeSlowOwner && n.isSlow() {
 		header.StartUnixNanoseconds = min(header.StartUnixNanoseconds, n.record.SlowStartUnixNanoseconds)
@@ -30,22 +30,34 @@ func (c *Coordinator) describeFailure(report *wire.FailoverReport) *wire.Inciden
 	return header
 }
 
-// listFailedNodes returns the node of header, or all of its region.
-func (c *Coordinator) listFailedNodes(header *wire.IncidentHeader) []*node {
-	if header.Node == "" {
-		return c.regions[header.Region].nodes
+// getFailureDomain returns the empty string if no node is called nodeName.
+func (c *Coordinator) getFailureDomain(nodeName string) string {
+	if n := c.nodes[nodeName]; n != nil {
+		return n.record.FailureDomain
 	}
-	if n := c.nodes[header.Node]; n != nil {
-		return []*node{n}
+	return ""
+}
+
+// listFailedNodes returns the absent nodes of incident, or all of its region.
+func (c *Coordinator) listFailedNodes(incident *incidents.Incident) (nodes []*node) {
+	if incident.Node == "" {
+		return c.regions[incident.Region].nodes
 	}
-	return nil
+	for _, name := range incident.ListAbsentNodes() {
+		if n := c.nodes[name]; n != nil {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
 }
 
 // openIncident returns the incident of a failure that lasts. A new one starts at the last contact with any failed node.
 func (c *Coordinator) openIncident(cause recoveryCause, regionName, nodeName string) *incidents.Incident {
-	header := &wire.IncidentHeader{Reason: string(cause), Region: regionName, Node: nodeName}
+	header := &wire.IncidentHeader{
+		Reason: string(cause), Region: regionName, Node: nodeName, FailureDomain: c.getFailureDomain(nodeName),
+	}
 	var contactTime time.Duration
-	for _, n := range c.listFailedNodes(header) {
+	for _, n := range c.listFailedNodes(&incidents.Incident{IncidentHeader: header}) {
 		contactTime = max(contactTime, n.remoteContactTime)
 	}
 	now := c.getTime()
@@ -103,17 +115,22 @@ func (c *Coordinator) updateIncidents(now time.Duration) {
 		}
 	}
 	for _, incident := range c.incidents.Incidents {
-		if incident.EndUnixNanoseconds == 0 && c.hasFailureEnded(incident, now) {
-			incident.EndIncident(c.getUnixNanoseconds())
+		if incident.EndUnixNanoseconds == 0 {
+			c.recordReturns(incident, now)
 		}
 	}
 }
 
-func (c *Coordinator) hasFailureEnded(incident *incidents.Incident, now time.Duration) bool {
-	if incident.Node == "" {
-		return !c.regions[incident.Region].isFailed()
+// recordReturns ends the failure of the incident's region, or of each of its nodes, that has returned.
+func (c *Coordinator) recordReturns(incident *incidents.Incident, now time.Duration) {
+	if incident.Node == "" && !c.regions[incident.Region].isFailed() {
+		incident.EndIncident(c.getUnixNanoseconds())
 	}
-	return c.nodes[incident.Node] == nil || c.nodes[incident.Node].isHealthy(now)
+	for _, name := range incident.ListAbsentNodes() {
+		if n := c.nodes[name]; n == nil || n.isHealthy(now) {
+			incident.EndNodeFailure(name, c.getUnixNanoseconds())
+		}
+	}
 }
 
 // noteReports queues g, which may be nil, for copyReports.
@@ -219,7 +236,7 @@ func (c *Coordinator) countWaitingVolumes(incident *incidents.Incident, tenant s
 	if hasEnded && incident != c.findLastRegionIncident(incident.Region) {
 		return 0
 	}
-	for _, n := range c.listFailedNodes(incident.IncidentHeader) {
+	for _, n := range c.listFailedNodes(incident) {
 		if hasEnded && !n.isLostWithRegion(c.getTime()) {
 			continue
 		}

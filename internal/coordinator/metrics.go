@@ -21,6 +21,8 @@ type Metrics struct {
 	MaxRecoveryTime time.Duration
 	// RecoveryCount is the number of epochs that this coordinator has committed.
 	RecoveryCount uint64
+	// FullCopyCounts is the number of volumes by Volume.full_copy_count.
+	FullCopyCounts map[uint32]uint32
 	// UnhealthyNodeCounts is by health.Cause.
 	UnhealthyNodeCounts map[string]int
 	// MoveCounts holds, by cause, how many of them changed the owner.
@@ -39,6 +41,7 @@ func (c *Coordinator) GetMetrics() Metrics {
 	metrics.PermanentlyOpenFailoverCount = int(status.PermanentlyOpenFailoverCount)
 	metrics.OpenFailoverCount = int(status.OpenFailoverCount) - metrics.PermanentlyOpenFailoverCount
 	metrics.MoveCounts = maps.Clone(c.moves.counts)
+	metrics.FullCopyCounts = maps.Clone(status.FullCopyCounts)
 	metrics.DisplacedVolumeCount = int(status.DisplacedVolumeCount)
 	metrics.IncompleteMirrorCount = int(status.IncompleteMirrorCount)
 	for name, count := range status.ProtectionCounts {

@@ -254,8 +254,12 @@ type IncidentHeader struct {
 	StartUnixNanoseconds    int64                  `protobuf:"varint,5,opt,name=start_unix_nanoseconds,json=startUnixNanoseconds,proto3" json:"start_unix_nanoseconds,omitempty"`
 	DetectedUnixNanoseconds int64                  `protobuf:"varint,6,opt,name=detected_unix_nanoseconds,json=detectedUnixNanoseconds,proto3" json:"detected_unix_nanoseconds,omitempty"`
 	EndUnixNanoseconds      int64                  `protobuf:"varint,7,opt,name=end_unix_nanoseconds,json=endUnixNanoseconds,proto3" json:"end_unix_nanoseconds,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The failure domain of node, even if no other node has failed.
+	FailureDomain string `protobuf:"bytes,8,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	// Empty unless several nodes have failed. It then includes node.
+	Nodes         []*IncidentNode `protobuf:"bytes,9,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IncidentHeader) Reset() {
@@ -337,6 +341,73 @@ func (x *IncidentHeader) GetEndUnixNanoseconds() int64 {
 	return 0
 }
 
+func (x *IncidentHeader) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
+	}
+	return ""
+}
+
+func (x *IncidentHeader) GetNodes() []*IncidentNode {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type IncidentNode struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// When the node returned or was removed, or 0.
+	EndUnixNanoseconds int64 `protobuf:"varint,2,opt,name=end_unix_nanoseconds,json=endUnixNanoseconds,proto3" json:"end_unix_nanoseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *IncidentNode) Reset() {
+	*x = IncidentNode{}
+	mi := &file_history_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncidentNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncidentNode) ProtoMessage() {}
+
+func (x *IncidentNode) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncidentNode.ProtoReflect.Descriptor instead.
+func (*IncidentNode) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *IncidentNode) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *IncidentNode) GetEndUnixNanoseconds() int64 {
+	if x != nil {
+		return x.EndUnixNanoseconds
+	}
+	return 0
+}
+
 // What an incident keeps of one failover report, which it outlasts. A time of 0 is unknown.
 type IncidentGroup struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -361,7 +432,7 @@ type IncidentGroup struct {
 
 func (x *IncidentGroup) Reset() {
 	*x = IncidentGroup{}
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +444,7 @@ func (x *IncidentGroup) String() string {
 func (*IncidentGroup) ProtoMessage() {}
 
 func (x *IncidentGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +457,7 @@ func (x *IncidentGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncidentGroup.ProtoReflect.Descriptor instead.
 func (*IncidentGroup) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{5}
+	return file_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IncidentGroup) GetGroupId() uint64 {
@@ -490,7 +561,7 @@ const file_history_proto_rawDesc = "" +
 	"\flast_evicted\x18\x01 \x01(\x03R\vlastEvicted\"}\n" +
 	"\x0eIncidentRecord\x125\n" +
 	"\x06header\x18\x01 \x01(\v2\x1d.epochvol.wire.IncidentHeaderR\x06header\x124\n" +
-	"\x06groups\x18\x02 \x03(\v2\x1c.epochvol.wire.IncidentGroupR\x06groups\"\x88\x02\n" +
+	"\x06groups\x18\x02 \x03(\v2\x1c.epochvol.wire.IncidentGroupR\x06groups\"\xe2\x02\n" +
 	"\x0eIncidentHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
@@ -498,7 +569,12 @@ const file_history_proto_rawDesc = "" +
 	"\x04node\x18\x04 \x01(\tR\x04node\x124\n" +
 	"\x16start_unix_nanoseconds\x18\x05 \x01(\x03R\x14startUnixNanoseconds\x12:\n" +
 	"\x19detected_unix_nanoseconds\x18\x06 \x01(\x03R\x17detectedUnixNanoseconds\x120\n" +
-	"\x14end_unix_nanoseconds\x18\a \x01(\x03R\x12endUnixNanoseconds\"\xa0\x04\n" +
+	"\x14end_unix_nanoseconds\x18\a \x01(\x03R\x12endUnixNanoseconds\x12%\n" +
+	"\x0efailure_domain\x18\b \x01(\tR\rfailureDomain\x121\n" +
+	"\x05nodes\x18\t \x03(\v2\x1b.epochvol.wire.IncidentNodeR\x05nodes\"T\n" +
+	"\fIncidentNode\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
+	"\x14end_unix_nanoseconds\x18\x02 \x01(\x03R\x12endUnixNanoseconds\"\xa0\x04\n" +
 	"\rIncidentGroup\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x1b\n" +
 	"\tnew_epoch\x18\x02 \x01(\x04R\bnewEpoch\x12\x16\n" +
@@ -527,24 +603,26 @@ func file_history_proto_rawDescGZIP() []byte {
 	return file_history_proto_rawDescData
 }
 
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_history_proto_goTypes = []any{
 	(*EventRecord)(nil),    // 0: epochvol.wire.EventRecord
 	(*StoredEvent)(nil),    // 1: epochvol.wire.StoredEvent
 	(*EvictionRecord)(nil), // 2: epochvol.wire.EvictionRecord
 	(*IncidentRecord)(nil), // 3: epochvol.wire.IncidentRecord
 	(*IncidentHeader)(nil), // 4: epochvol.wire.IncidentHeader
-	(*IncidentGroup)(nil),  // 5: epochvol.wire.IncidentGroup
+	(*IncidentNode)(nil),   // 5: epochvol.wire.IncidentNode
+	(*IncidentGroup)(nil),  // 6: epochvol.wire.IncidentGroup
 }
 var file_history_proto_depIdxs = []int32{
 	1, // 0: epochvol.wire.EventRecord.events:type_name -> epochvol.wire.StoredEvent
 	4, // 1: epochvol.wire.IncidentRecord.header:type_name -> epochvol.wire.IncidentHeader
-	5, // 2: epochvol.wire.IncidentRecord.groups:type_name -> epochvol.wire.IncidentGroup
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 2: epochvol.wire.IncidentRecord.groups:type_name -> epochvol.wire.IncidentGroup
+	5, // 3: epochvol.wire.IncidentHeader.nodes:type_name -> epochvol.wire.IncidentNode
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -558,7 +636,7 @@ func file_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

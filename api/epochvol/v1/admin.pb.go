@@ -83,6 +83,9 @@ type Volume struct {
 	LocalCopies uint32 `protobuf:"varint,30,opt,name=local_copies,json=localCopies,proto3" json:"local_copies,omitempty"`
 	// The mirror holds a full copy and every acknowledged write.
 	IsMirrorComplete bool `protobuf:"varint,31,opt,name=is_mirror_complete,json=isMirrorComplete,proto3" json:"is_mirror_complete,omitempty"`
+	// The complete copies that are reachable now, the owner's included. A copy counts once its owner
+	// has reported it complete, and not while it awaits a comparison.
+	FullCopyCount uint32 `protobuf:"varint,370,opt,name=full_copy_count,json=fullCopyCount,proto3" json:"full_copy_count,omitempty"`
 	// The number of full copies that other regions are to hold: 1, or 2 with the witness's.
 	RemoteCopies uint32 `protobuf:"varint,211,opt,name=remote_copies,json=remoteCopies,proto3" json:"remote_copies,omitempty"`
 	// remote_copies is 2, and the witness holds a full copy and receives the log.
@@ -372,6 +375,13 @@ func (x *Volume) GetIsMirrorComplete() bool {
 		return x.IsMirrorComplete
 	}
 	return false
+}
+
+func (x *Volume) GetFullCopyCount() uint32 {
+	if x != nil {
+		return x.FullCopyCount
+	}
+	return 0
 }
 
 func (x *Volume) GetRemoteCopies() uint32 {
@@ -3283,7 +3293,9 @@ type GetStatusResponse struct {
 	Links            []*Link                `protobuf:"bytes,4,rep,name=links,proto3" json:"links,omitempty"`
 	VolumeCount      uint32                 `protobuf:"varint,5,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
 	// By Volume.protection.
-	ProtectionCounts     map[string]uint32 `protobuf:"bytes,6,rep,name=protection_counts,json=protectionCounts,proto3" json:"protection_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	ProtectionCounts map[string]uint32 `protobuf:"bytes,6,rep,name=protection_counts,json=protectionCounts,proto3" json:"protection_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The number of volumes by Volume.full_copy_count.
+	FullCopyCounts       map[uint32]uint32 `protobuf:"bytes,370,rep,name=full_copy_counts,json=fullCopyCounts,proto3" json:"full_copy_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	ThrottledVolumeCount uint32            `protobuf:"varint,7,opt,name=throttled_volume_count,json=throttledVolumeCount,proto3" json:"throttled_volume_count,omitempty"`
 	// Over the volumes whose lag is known.
 	MaxLagSeconds  float64 `protobuf:"fixed64,8,opt,name=max_lag_seconds,json=maxLagSeconds,proto3" json:"max_lag_seconds,omitempty"`
@@ -3380,6 +3392,13 @@ func (x *GetStatusResponse) GetVolumeCount() uint32 {
 func (x *GetStatusResponse) GetProtectionCounts() map[string]uint32 {
 	if x != nil {
 		return x.ProtectionCounts
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetFullCopyCounts() map[uint32]uint32 {
+	if x != nil {
+		return x.FullCopyCounts
 	}
 	return nil
 }
@@ -4437,7 +4456,9 @@ type DrainNodeRequest struct {
 	// A random value that the caller keeps across retries of one request.
 	RequestId uint64 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Abandon the node's copies that are kept for a comparison with a promoted standby.
-	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
+	// Instead of name: nodes that change in one transaction, so that no role moves between them.
+	Names         []string `protobuf:"bytes,5,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4498,6 +4519,13 @@ func (x *DrainNodeRequest) GetForce() bool {
 		return x.Force
 	}
 	return false
+}
+
+func (x *DrainNodeRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
 }
 
 type DrainNodeResponse struct {
@@ -5475,7 +5503,7 @@ var File_epochvol_v1_admin_proto protoreflect.FileDescriptor
 
 const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x90\x0f\n" +
+	"\x17epochvol/v1/admin.proto\x12\vepochvol.v1\x1a\x18epochvol/v1/events.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb9\x0f\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uri\x18\x02 \x01(\tR\x03uri\x12\x16\n" +
@@ -5519,7 +5547,8 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x1c \x01(\tR\x02id\x12A\n" +
 	"\x1aestimated_recovery_seconds\x18\x1d \x01(\x01H\x01R\x18estimatedRecoverySeconds\x88\x01\x01\x12!\n" +
 	"\flocal_copies\x18\x1e \x01(\rR\vlocalCopies\x12,\n" +
-	"\x12is_mirror_complete\x18\x1f \x01(\bR\x10isMirrorComplete\x12$\n" +
+	"\x12is_mirror_complete\x18\x1f \x01(\bR\x10isMirrorComplete\x12'\n" +
+	"\x0ffull_copy_count\x18\xf2\x02 \x01(\rR\rfullCopyCount\x12$\n" +
 	"\rremote_copies\x18\xd3\x01 \x01(\rR\fremoteCopies\x12/\n" +
 	"\x13is_witness_complete\x18\xd4\x01 \x01(\bR\x11isWitnessComplete\x12A\n" +
 	"\x10witness_backfill\x18\xd5\x01 \x01(\v2\x15.epochvol.v1.BackfillR\x0fwitnessBackfill\x12\x19\n" +
@@ -5794,14 +5823,16 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\x05is_up\x18\x03 \x01(\bR\x04isUp\x121\n" +
 	"\x12round_trip_seconds\x18\x04 \x01(\x01H\x00R\x10roundTripSeconds\x88\x01\x01B\x15\n" +
 	"\x13_round_trip_seconds\"\x12\n" +
-	"\x10GetStatusRequest\"\xed\b\n" +
+	"\x10GetStatusRequest\"\x8f\n" +
+	"\n" +
 	"\x11GetStatusResponse\x12+\n" +
 	"\x11active_controller\x18\x01 \x01(\tR\x10activeController\x12-\n" +
 	"\aregions\x18\x02 \x03(\v2\x13.epochvol.v1.RegionR\aregions\x12'\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x11.epochvol.v1.NodeR\x05nodes\x12'\n" +
 	"\x05links\x18\x04 \x03(\v2\x11.epochvol.v1.LinkR\x05links\x12!\n" +
 	"\fvolume_count\x18\x05 \x01(\rR\vvolumeCount\x12a\n" +
-	"\x11protection_counts\x18\x06 \x03(\v24.epochvol.v1.GetStatusResponse.ProtectionCountsEntryR\x10protectionCounts\x124\n" +
+	"\x11protection_counts\x18\x06 \x03(\v24.epochvol.v1.GetStatusResponse.ProtectionCountsEntryR\x10protectionCounts\x12]\n" +
+	"\x10full_copy_counts\x18\xf2\x02 \x03(\v22.epochvol.v1.GetStatusResponse.FullCopyCountsEntryR\x0efullCopyCounts\x124\n" +
 	"\x16throttled_volume_count\x18\a \x01(\rR\x14throttledVolumeCount\x12&\n" +
 	"\x0fmax_lag_seconds\x18\b \x01(\x01R\rmaxLagSeconds\x12(\n" +
 	"\x10lag_breach_count\x18\t \x01(\x04R\x0elagBreachCount\x121\n" +
@@ -5819,6 +5850,9 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\flag_breaches\x18\x17 \x03(\v2\x16.epochvol.v1.LagBreachR\vlagBreaches\x1aC\n" +
 	"\x15ProtectionCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aA\n" +
+	"\x13FullCopyCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"h\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
@@ -5901,13 +5935,14 @@ const file_epochvol_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x06 \x01(\x04R\trequestId\x12%\n" +
 	"\x0efailure_domain\x18\a \x01(\tR\rfailureDomain\"\x11\n" +
-	"\x0fAddNodeResponse\"~\n" +
+	"\x0fAddNodeResponse\"\x94\x01\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fis_cancelled\x18\x02 \x01(\bR\visCancelled\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x14\n" +
-	"\x05force\x18\x04 \x01(\bR\x05force\"\x13\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\x12\x14\n" +
+	"\x05names\x18\x05 \x03(\tR\x05names\"\x13\n" +
 	"\x11DrainNodeResponse\"v\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
@@ -6032,7 +6067,7 @@ func file_epochvol_v1_admin_proto_rawDescGZIP() []byte {
 	return file_epochvol_v1_admin_proto_rawDescData
 }
 
-var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_epochvol_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*Volume)(nil),                    // 0: epochvol.v1.Volume
 	(*Attachment)(nil),                // 1: epochvol.v1.Attachment
@@ -6105,12 +6140,13 @@ var file_epochvol_v1_admin_proto_goTypes = []any{
 	(*DeleteTenantResponse)(nil),      // 68: epochvol.v1.DeleteTenantResponse
 	nil,                               // 69: epochvol.v1.DeleteVolumesRequest.IdsEntry
 	nil,                               // 70: epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	nil,                               // 71: epochvol.v1.UpdateDrillResponse.UrisEntry
-	(*timestamppb.Timestamp)(nil),     // 72: google.protobuf.Timestamp
-	(*ListEventsRequest)(nil),         // 73: epochvol.v1.ListEventsRequest
-	(*ListIncidentsRequest)(nil),      // 74: epochvol.v1.ListIncidentsRequest
-	(*ListEventsResponse)(nil),        // 75: epochvol.v1.ListEventsResponse
-	(*ListIncidentsResponse)(nil),     // 76: epochvol.v1.ListIncidentsResponse
+	nil,                               // 71: epochvol.v1.GetStatusResponse.FullCopyCountsEntry
+	nil,                               // 72: epochvol.v1.UpdateDrillResponse.UrisEntry
+	(*timestamppb.Timestamp)(nil),     // 73: google.protobuf.Timestamp
+	(*ListEventsRequest)(nil),         // 74: epochvol.v1.ListEventsRequest
+	(*ListIncidentsRequest)(nil),      // 75: epochvol.v1.ListIncidentsRequest
+	(*ListEventsResponse)(nil),        // 76: epochvol.v1.ListEventsResponse
+	(*ListIncidentsResponse)(nil),     // 77: epochvol.v1.ListIncidentsResponse
 }
 var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: epochvol.v1.Volume.backfill:type_name -> epochvol.v1.Backfill
@@ -6118,7 +6154,7 @@ var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	7,  // 2: epochvol.v1.Volume.witness_backfill:type_name -> epochvol.v1.Backfill
 	7,  // 3: epochvol.v1.Volume.mirror_backfill:type_name -> epochvol.v1.Backfill
 	1,  // 4: epochvol.v1.Volume.attachments:type_name -> epochvol.v1.Attachment
-	72, // 5: epochvol.v1.Attachment.attach_time:type_name -> google.protobuf.Timestamp
+	73, // 5: epochvol.v1.Attachment.attach_time:type_name -> google.protobuf.Timestamp
 	1,  // 6: epochvol.v1.AttachmentChange.added:type_name -> epochvol.v1.Attachment
 	2,  // 7: epochvol.v1.UpdateAttachmentsRequest.changes:type_name -> epochvol.v1.AttachmentChange
 	3,  // 8: epochvol.v1.UpdateAttachmentsResponse.results:type_name -> epochvol.v1.AttachmentResult
@@ -6129,93 +6165,94 @@ var file_epochvol_v1_admin_proto_depIdxs = []int32{
 	24, // 13: epochvol.v1.PromoteVolumeRequest.accepted_outcome:type_name -> epochvol.v1.PromotionOutcome
 	25, // 14: epochvol.v1.PromoteVolumeResponse.failover:type_name -> epochvol.v1.Failover
 	24, // 15: epochvol.v1.PromoteVolumeResponse.outcome:type_name -> epochvol.v1.PromotionOutcome
-	72, // 16: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	72, // 17: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
-	72, // 18: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
-	72, // 19: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
-	72, // 20: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
-	72, // 21: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
-	72, // 22: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
+	73, // 16: epochvol.v1.Failover.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	73, // 17: epochvol.v1.Failover.last_contact_time:type_name -> google.protobuf.Timestamp
+	73, // 18: epochvol.v1.Failover.detected_time:type_name -> google.protobuf.Timestamp
+	73, // 19: epochvol.v1.Failover.sealed_time:type_name -> google.protobuf.Timestamp
+	73, // 20: epochvol.v1.Failover.fetched_time:type_name -> google.protobuf.Timestamp
+	73, // 21: epochvol.v1.Failover.survived_before_time:type_name -> google.protobuf.Timestamp
+	73, // 22: epochvol.v1.Failover.acknowledged_until_time:type_name -> google.protobuf.Timestamp
 	25, // 23: epochvol.v1.ListFailoversResponse.failovers:type_name -> epochvol.v1.Failover
-	72, // 24: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
-	72, // 25: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
+	73, // 24: epochvol.v1.LostWrite.time:type_name -> google.protobuf.Timestamp
+	73, // 25: epochvol.v1.LostWrite.old_owner_time:type_name -> google.protobuf.Timestamp
 	28, // 26: epochvol.v1.ListLostWritesResponse.lost_writes:type_name -> epochvol.v1.LostWrite
 	28, // 27: epochvol.v1.AddLostWritesRequest.lost_writes:type_name -> epochvol.v1.LostWrite
 	33, // 28: epochvol.v1.GetStatusResponse.regions:type_name -> epochvol.v1.Region
 	34, // 29: epochvol.v1.GetStatusResponse.nodes:type_name -> epochvol.v1.Node
 	35, // 30: epochvol.v1.GetStatusResponse.links:type_name -> epochvol.v1.Link
 	70, // 31: epochvol.v1.GetStatusResponse.protection_counts:type_name -> epochvol.v1.GetStatusResponse.ProtectionCountsEntry
-	7,  // 32: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
-	40, // 33: epochvol.v1.GetStatusResponse.busiest_volumes:type_name -> epochvol.v1.VolumeActivity
-	40, // 34: epochvol.v1.GetStatusResponse.slowest_volumes:type_name -> epochvol.v1.VolumeActivity
-	38, // 35: epochvol.v1.GetStatusResponse.controllers:type_name -> epochvol.v1.Controller
-	39, // 36: epochvol.v1.GetStatusResponse.lag_breaches:type_name -> epochvol.v1.LagBreach
-	72, // 37: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
-	72, // 38: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
-	41, // 39: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
-	71, // 40: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
-	72, // 41: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
-	0,  // 42: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
-	60, // 43: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
-	8,  // 44: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
-	10, // 45: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
-	12, // 46: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
-	14, // 47: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
-	58, // 48: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
-	4,  // 49: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
-	16, // 50: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
-	19, // 51: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
-	22, // 52: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
-	26, // 53: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
-	29, // 54: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
-	31, // 55: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
-	36, // 56: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
-	73, // 57: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
-	74, // 58: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
-	42, // 59: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
-	44, // 60: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
-	46, // 61: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
-	48, // 62: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
-	61, // 63: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
-	63, // 64: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
-	65, // 65: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
-	67, // 66: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
-	50, // 67: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
-	52, // 68: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
-	54, // 69: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
-	56, // 70: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
-	9,  // 71: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
-	11, // 72: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
-	13, // 73: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
-	15, // 74: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
-	59, // 75: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
-	5,  // 76: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
-	17, // 77: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
-	21, // 78: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
-	23, // 79: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
-	27, // 80: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
-	30, // 81: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
-	32, // 82: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
-	37, // 83: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
-	75, // 84: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
-	76, // 85: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
-	43, // 86: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
-	45, // 87: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
-	47, // 88: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
-	49, // 89: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
-	62, // 90: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
-	64, // 91: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
-	66, // 92: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
-	68, // 93: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
-	51, // 94: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
-	53, // 95: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
-	55, // 96: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
-	57, // 97: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
-	71, // [71:98] is the sub-list for method output_type
-	44, // [44:71] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	71, // 32: epochvol.v1.GetStatusResponse.full_copy_counts:type_name -> epochvol.v1.GetStatusResponse.FullCopyCountsEntry
+	7,  // 33: epochvol.v1.GetStatusResponse.backfill:type_name -> epochvol.v1.Backfill
+	40, // 34: epochvol.v1.GetStatusResponse.busiest_volumes:type_name -> epochvol.v1.VolumeActivity
+	40, // 35: epochvol.v1.GetStatusResponse.slowest_volumes:type_name -> epochvol.v1.VolumeActivity
+	38, // 36: epochvol.v1.GetStatusResponse.controllers:type_name -> epochvol.v1.Controller
+	39, // 37: epochvol.v1.GetStatusResponse.lag_breaches:type_name -> epochvol.v1.LagBreach
+	73, // 38: epochvol.v1.LagBreach.time:type_name -> google.protobuf.Timestamp
+	73, // 39: epochvol.v1.Snapshot.create_time:type_name -> google.protobuf.Timestamp
+	41, // 40: epochvol.v1.ListSnapshotsResponse.snapshots:type_name -> epochvol.v1.Snapshot
+	72, // 41: epochvol.v1.UpdateDrillResponse.uris:type_name -> epochvol.v1.UpdateDrillResponse.UrisEntry
+	73, // 42: epochvol.v1.UpdateDrillResponse.last_surviving_write_time:type_name -> google.protobuf.Timestamp
+	0,  // 43: epochvol.v1.UpdateVolumeResponse.volumes:type_name -> epochvol.v1.Volume
+	60, // 44: epochvol.v1.ListTenantsResponse.tenants:type_name -> epochvol.v1.Tenant
+	8,  // 45: epochvol.v1.AdminService.CreateVolumes:input_type -> epochvol.v1.CreateVolumesRequest
+	10, // 46: epochvol.v1.AdminService.ListVolumes:input_type -> epochvol.v1.ListVolumesRequest
+	12, // 47: epochvol.v1.AdminService.DeleteVolumes:input_type -> epochvol.v1.DeleteVolumesRequest
+	14, // 48: epochvol.v1.AdminService.ResizeVolume:input_type -> epochvol.v1.ResizeVolumeRequest
+	58, // 49: epochvol.v1.AdminService.UpdateVolume:input_type -> epochvol.v1.UpdateVolumeRequest
+	4,  // 50: epochvol.v1.AdminService.UpdateAttachments:input_type -> epochvol.v1.UpdateAttachmentsRequest
+	16, // 51: epochvol.v1.AdminService.VerifyVolume:input_type -> epochvol.v1.VerifyVolumeRequest
+	19, // 52: epochvol.v1.AdminService.MoveVolumes:input_type -> epochvol.v1.MoveVolumesRequest
+	22, // 53: epochvol.v1.AdminService.PromoteVolume:input_type -> epochvol.v1.PromoteVolumeRequest
+	26, // 54: epochvol.v1.AdminService.ListFailovers:input_type -> epochvol.v1.ListFailoversRequest
+	29, // 55: epochvol.v1.AdminService.ListLostWrites:input_type -> epochvol.v1.ListLostWritesRequest
+	31, // 56: epochvol.v1.AdminService.AddLostWrites:input_type -> epochvol.v1.AddLostWritesRequest
+	36, // 57: epochvol.v1.AdminService.GetStatus:input_type -> epochvol.v1.GetStatusRequest
+	74, // 58: epochvol.v1.AdminService.ListEvents:input_type -> epochvol.v1.ListEventsRequest
+	75, // 59: epochvol.v1.AdminService.ListIncidents:input_type -> epochvol.v1.ListIncidentsRequest
+	42, // 60: epochvol.v1.AdminService.CreateSnapshot:input_type -> epochvol.v1.CreateSnapshotRequest
+	44, // 61: epochvol.v1.AdminService.ListSnapshots:input_type -> epochvol.v1.ListSnapshotsRequest
+	46, // 62: epochvol.v1.AdminService.DeleteSnapshot:input_type -> epochvol.v1.DeleteSnapshotRequest
+	48, // 63: epochvol.v1.AdminService.UpdateDrill:input_type -> epochvol.v1.UpdateDrillRequest
+	61, // 64: epochvol.v1.AdminService.CreateTenant:input_type -> epochvol.v1.CreateTenantRequest
+	63, // 65: epochvol.v1.AdminService.ListTenants:input_type -> epochvol.v1.ListTenantsRequest
+	65, // 66: epochvol.v1.AdminService.UpdateTenant:input_type -> epochvol.v1.UpdateTenantRequest
+	67, // 67: epochvol.v1.AdminService.DeleteTenant:input_type -> epochvol.v1.DeleteTenantRequest
+	50, // 68: epochvol.v1.AdminService.AddNode:input_type -> epochvol.v1.AddNodeRequest
+	52, // 69: epochvol.v1.AdminService.DrainNode:input_type -> epochvol.v1.DrainNodeRequest
+	54, // 70: epochvol.v1.AdminService.RemoveNode:input_type -> epochvol.v1.RemoveNodeRequest
+	56, // 71: epochvol.v1.AdminService.RebuildQuorum:input_type -> epochvol.v1.RebuildQuorumRequest
+	9,  // 72: epochvol.v1.AdminService.CreateVolumes:output_type -> epochvol.v1.CreateVolumesResponse
+	11, // 73: epochvol.v1.AdminService.ListVolumes:output_type -> epochvol.v1.ListVolumesResponse
+	13, // 74: epochvol.v1.AdminService.DeleteVolumes:output_type -> epochvol.v1.DeleteVolumesResponse
+	15, // 75: epochvol.v1.AdminService.ResizeVolume:output_type -> epochvol.v1.ResizeVolumeResponse
+	59, // 76: epochvol.v1.AdminService.UpdateVolume:output_type -> epochvol.v1.UpdateVolumeResponse
+	5,  // 77: epochvol.v1.AdminService.UpdateAttachments:output_type -> epochvol.v1.UpdateAttachmentsResponse
+	17, // 78: epochvol.v1.AdminService.VerifyVolume:output_type -> epochvol.v1.VerifyVolumeResponse
+	21, // 79: epochvol.v1.AdminService.MoveVolumes:output_type -> epochvol.v1.MoveVolumesResponse
+	23, // 80: epochvol.v1.AdminService.PromoteVolume:output_type -> epochvol.v1.PromoteVolumeResponse
+	27, // 81: epochvol.v1.AdminService.ListFailovers:output_type -> epochvol.v1.ListFailoversResponse
+	30, // 82: epochvol.v1.AdminService.ListLostWrites:output_type -> epochvol.v1.ListLostWritesResponse
+	32, // 83: epochvol.v1.AdminService.AddLostWrites:output_type -> epochvol.v1.AddLostWritesResponse
+	37, // 84: epochvol.v1.AdminService.GetStatus:output_type -> epochvol.v1.GetStatusResponse
+	76, // 85: epochvol.v1.AdminService.ListEvents:output_type -> epochvol.v1.ListEventsResponse
+	77, // 86: epochvol.v1.AdminService.ListIncidents:output_type -> epochvol.v1.ListIncidentsResponse
+	43, // 87: epochvol.v1.AdminService.CreateSnapshot:output_type -> epochvol.v1.CreateSnapshotResponse
+	45, // 88: epochvol.v1.AdminService.ListSnapshots:output_type -> epochvol.v1.ListSnapshotsResponse
+	47, // 89: epochvol.v1.AdminService.DeleteSnapshot:output_type -> epochvol.v1.DeleteSnapshotResponse
+	49, // 90: epochvol.v1.AdminService.UpdateDrill:output_type -> epochvol.v1.UpdateDrillResponse
+	62, // 91: epochvol.v1.AdminService.CreateTenant:output_type -> epochvol.v1.CreateTenantResponse
+	64, // 92: epochvol.v1.AdminService.ListTenants:output_type -> epochvol.v1.ListTenantsResponse
+	66, // 93: epochvol.v1.AdminService.UpdateTenant:output_type -> epochvol.v1.UpdateTenantResponse
+	68, // 94: epochvol.v1.AdminService.DeleteTenant:output_type -> epochvol.v1.DeleteTenantResponse
+	51, // 95: epochvol.v1.AdminService.AddNode:output_type -> epochvol.v1.AddNodeResponse
+	53, // 96: epochvol.v1.AdminService.DrainNode:output_type -> epochvol.v1.DrainNodeResponse
+	55, // 97: epochvol.v1.AdminService.RemoveNode:output_type -> epochvol.v1.RemoveNodeResponse
+	57, // 98: epochvol.v1.AdminService.RebuildQuorum:output_type -> epochvol.v1.RebuildQuorumResponse
+	72, // [72:99] is the sub-list for method output_type
+	45, // [45:72] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_epochvol_v1_admin_proto_init() }
@@ -6238,7 +6275,7 @@ func file_epochvol_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_epochvol_v1_admin_proto_rawDesc), len(file_epochvol_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   72,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

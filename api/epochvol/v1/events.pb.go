@@ -395,8 +395,11 @@ type Incident struct {
 	// "region_loss", "node_loss", "disk_loss" or "slow_node".
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	Region string `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
-	// Empty for the loss of a region.
+	// Empty for the loss of a region. Of several nodes, the first whose failure was detected.
 	Node string `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	// Both are set if several nodes of one failure domain have failed together.
+	FailureDomain string   `protobuf:"bytes,15,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	Nodes         []string `protobuf:"bytes,16,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The last contact with the region or node, or else detected_time.
 	StartTime    *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	DetectedTime *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=detected_time,json=detectedTime,proto3" json:"detected_time,omitempty"`
@@ -474,6 +477,20 @@ func (x *Incident) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *Incident) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
+	}
+	return ""
+}
+
+func (x *Incident) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
 }
 
 func (x *Incident) GetStartTime() *timestamppb.Timestamp {
@@ -794,12 +811,14 @@ const file_epochvol_v1_events_proto_rawDesc = "" +
 	"\x12ListEventsResponse\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.epochvol.v1.EventR\x06events\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
-	"nextCursor\"\xd8\x05\n" +
+	"nextCursor\"\x95\x06\n" +
 	"\bIncident\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\tR\x04node\x129\n" +
+	"\x04node\x18\x04 \x01(\tR\x04node\x12%\n" +
+	"\x0efailure_domain\x18\x0f \x01(\tR\rfailureDomain\x12\x14\n" +
+	"\x05nodes\x18\x10 \x03(\tR\x05nodes\x129\n" +
 	"\n" +
 	"start_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12?\n" +
 	"\rdetected_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\fdetectedTime\x125\n" +

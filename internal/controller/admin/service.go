@@ -34,6 +34,8 @@ type Controller interface {
 	CheckReady() error
 	// ListControllers describes every controller. Only the active controller calls it.
 	ListControllers() []*epochvolv1.Controller
+	// ListQuorumWarnings says which single failure would stop the quorum.
+	ListQuorumWarnings() []string
 }
 
 // Options configures NewHandler.
@@ -146,6 +148,7 @@ func (s *service) GetStatus(
 	response, err := dispatchCall(ctx, s, request, (*coordinator.Coordinator).GetStatus, adminClient.GetStatus)
 	if err == nil && response.ActiveController == s.ControllerName {
 		response.Controllers = s.Controller.ListControllers()
+		response.Warnings = append(s.Controller.ListQuorumWarnings(), response.Warnings...)
 	}
 	return response, err
 }

@@ -17,6 +17,9 @@ func (i *Incident) SummarizeGroups(tenant string) *epochvolv1.Incident {
 		DetectedTime: wire.ConvertTime(i.DetectedUnixNanoseconds),
 		EndTime:      wire.ConvertTime(i.EndUnixNanoseconds),
 	}
+	for _, n := range i.Nodes {
+		summary.FailureDomain, summary.Nodes = i.FailureDomain, append(summary.Nodes, n.Name)
+	}
 	groupsByTenant := map[string][]*wire.IncidentGroup{}
 	var writableSeconds []float64 // One for each volume.
 	for _, p := range i.parts {

@@ -1,4 +1,5 @@
-// Package incidents keeps one record for each failure of a region or a node, and sums its failovers.
+// Package incidents keeps one record for each failure of a region, a failure domain or a node, and
+// sums its failovers.
 //
 // The active controller changes the table in memory, and then stores it. The next controller derives
 // what was not stored yet again: each failover report names its incident.
@@ -64,8 +65,10 @@ func (i *Incident) ensurePart(key string) *part {
 // EndIncident records that the region or node has returned.
 func (i *Incident) EndIncident(unixNanoseconds int64) {
 	i.EndUnixNanoseconds = unixNanoseconds
-	i.ensurePart(i.formatKey("")).isChanged = true
+	i.markHeaderChanged()
 }
+
+func (i *Incident) markHeaderChanged() { i.ensurePart(i.formatKey("")).isChanged = true }
 
 // EditGroup calls edit with the entry of one failover, which is empty at first.
 func (i *Incident) EditGroup(groupID uint64, report *wire.FailoverReport, edit func(*wire.IncidentGroup)) {
@@ -101,8 +104,8 @@ func (t *Table) FindIncident(id uint64) *Incident {
 	return nil
 }
 
-// OpenIncident returns the first incident of the header's region and node that had not
-// ended when this failure was detected. Otherwise it adds one with the next ID.
+// OpenIncident returns the first incident of the header's region and node or failure domain that
+// had not ended when this failure was detected. Otherwise it adds one with the next ID.
 func (t *Table) OpenIncident(header *wire.IncidentHeader) *Incident {
 	return t.OpenIncidentAfter(header, 0)
 }
@@ -113,18 +116,18 @@ func (t *Table) OpenIncidentAfter(header *wire.IncidentHeader, arrivalUnixNanose
 	header.Id = t.lastEvictedID + 1
 	for _, i := range t.Incidents {
 		header.Id = max(header.Id, i.Id+1)
-		hadEnded := i.EndUnixNanoseconds != 0 && i.EndUnixNanoseconds < header.DetectedUnixNanoseconds
-		if i.Region != header.Region || i.Node != header.Node || hadEnded {
+		if !i.coversFailure(header) {
 			continue
 		}
 		if i.DetectedUnixNanoseconds >= arrivalUnixNanoseconds {
+			i.addNode(header.Node)
 			return i
 		}
 		header.StartUnixNanoseconds = max(header.StartUnixNanoseconds, arrivalUnixNanoseconds)
 	}
 	header.DetectedUnixNanoseconds = max(header.DetectedUnixNanoseconds, arrivalUnixNanoseconds)
 	opened := t.EnsureIncident(header)
-	opened.ensurePart(opened.formatKey("")).isChanged = true
+	opened.markHeaderChanged()
 	return opened
 }
 
@@ -137,6 +140,7 @@ func (t *Table) EnsureIncident(header *wire.IncidentHeader) *Incident {
 	if !exists {
 		t.Incidents = slices.Insert(t.Incidents, index, &Incident{header, map[string]*part{}})
 	}
+	t.Incidents[index].addNode(header.Node)
 	return t.Incidents[index]
 }
 
@@ -161,6 +165,10 @@ func (t *Table) ApplyEvent(event quorum.Event) error {
 		return nil
 	}
 	incident.EndUnixNanoseconds = cmp.Or(incident.EndUnixNanoseconds, record.Header.EndUnixNanoseconds)
+	for _, stored := range record.Header.Nodes {
+		n := incident.ensureNode(stored.Name)
+		n.EndUnixNanoseconds = cmp.Or(n.EndUnixNanoseconds, stored.EndUnixNanoseconds)
+	}
 	p := incident.ensurePart(event.Key)
 	p.revision = event.Revision
 	for _, stored := range record.Groups {

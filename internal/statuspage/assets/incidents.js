@@ -35,7 +35,8 @@ function createIncident(incident) {
     facts.push(["Writable after", ["first", "median", "last"].map(describeRank).join(" · ")]);
   }
   if (losses) facts.push(["Lost writes", describeLosses(losses)]);
-  const title = `Incident ${incident.id}: ${incident.reason.replaceAll("_", " ")}, ${incident.node ?? incident.region} `;
+  const subject = incident.failureDomain ? `${incident.failureDomain} (${incident.nodes.length} nodes)` : incident.node ?? incident.region;
+  const title = `Incident ${incident.id}: ${incident.reason.replaceAll("_", " ")}, ${subject} `;
   return createElement("section", { className: incident.endTime ? "" : "ongoing" },
     createElement("h2", {}, title, createBadge(incident.endTime ? "ended" : "ongoing")), createFacts(facts));
 }

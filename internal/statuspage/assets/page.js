@@ -32,6 +32,7 @@ const isUp = (node) => ["up", "draining"].includes(node.state);
 // A region stays active for region_timeout after its last node has stopped answering.
 const isUnreachable = (region, nodes) => region.state !== "failed" && !nodes.some((node) => node.region === region.name && isUp(node));
 const isUnprotected = (volume) => volume.protection !== "protected";
+const hasTooFewCopies = (volume) => (volume.fullCopyCount ?? 0) < 2;
 const getUrgency = (volume) => 8 * !volume.isServing + 4 * (volume.protection === "exposed") + 2 * isUnprotected(volume) + Number(volume.isThrottled ?? false);
 
 function describeVolumeActivity(volume) {
@@ -49,6 +50,7 @@ const volumeListing = new Listing(getElement("volumes"), {
   subsets: {
     All: () => true,
     Unprotected: isUnprotected,
+    "Under 2 copies": hasTooFewCopies,
     Throttled: (volume) => volume.isThrottled,
     "Not serving": (volume) => !volume.isServing,
     Resynchronizing: (volume) => volume.backfill,
@@ -74,6 +76,10 @@ const volumeListing = new Listing(getElement("volumes"), {
     { title: "Mode", render: (volume) => volume.mode },
     { title: "Size", className: "number", render: (volume) => formatBytes(volume.sizeBytes) },
     { title: "Epoch", className: "number", render: (volume) => volume.epoch },
+    {
+      title: "Full copies", className: "number",
+      render: (volume) => createText(hasTooFewCopies(volume) ? "bad" : "", formatCount(volume.fullCopyCount)),
+    },
     { title: "Activity", className: "wrap", render: describeVolumeActivity },
     { title: "URI", className: "uri", render: (volume) => volume.uri },
   ],
@@ -155,9 +161,11 @@ function renderSummary(status) {
   const { protected: protectedCount = 0, ...otherCounts } = status?.protectionCounts ?? {};
   const otherStates = Object.entries(otherCounts).filter(([, count]) => count).sort().map(([state, count]) => `${formatCount(count)} ${state}`);
   const worstLag = getWorstLag(status);
+  const copyCounts = status?.fullCopyCounts ?? {};
   updateChildren(getElement("summary"),
     createCountTile("Volumes", status?.volumeCount, "", `${formatCount(protectedCount)} protected`),
     createCountTile("Unprotected", (status?.volumeCount ?? 0) - protectedCount, otherCounts.exposed ? "bad" : "warning", otherStates.join(", ") || "volumes"),
+    createCountTile("Under 2 copies", (copyCounts[0] ?? 0) + (copyCounts[1] ?? 0), "bad", "full and reachable"),
     createTile("Worst lag", status?.volumeCount ? formatSeconds(worstLag) : "–", getLagSeverity(worstLag),
       otherCounts.unknown ? `unknown for ${formatCount(otherCounts.unknown)} of ${formatCount(status.volumeCount)}` : "over all volumes"),
     createCountTile("Throttled", status?.throttledVolumeCount, "warning", "volumes"),
