@@ -22,9 +22,9 @@ func (c *testCluster) setFailureDomain(domain string, nodeNames ...string) {
 	}
 }
 
-func (c *testCluster) waitForFullCopies(name string, expectedCount uint32) *volume {
+func (c *testCluster) waitForFullCopies(name string, expectedCount uint32) {
 	c.t.Helper()
-	return c.waitForVolume(name, fmt.Sprint("full_copy_count ", expectedCount), func(v *volume) bool {
+	c.waitForVolume(name, fmt.Sprint("full_copy_count ", expectedCount), func(v *volume) bool {
 		return v.GetFullCopyCount() == expectedCount
 	})
 }
