@@ -397,3 +397,13 @@ The reviewer wrote none of them. Two were weaker than necessary, and are repaire
 ## The search for leftover devices
 
 `TestKernelDeviceAdministration` searched `/dev` for leftover links, and found the running host's directory in `/dev/shm`. The search now stays on the filesystem of `/dev`, which holds the links. This change has had no independent review.
+
+## Unequal controllers and the output of `init`
+
+A model that wrote none of these changes compared each with its earlier form.
+
+| Change | Verdict |
+|---|---|
+| `TestLoadNamesTheCauseOfEachError` expects another message for 3, 1 and 1 controllers | As strict: the same input is refused. No case covered the limit of three in a region, so one with four is added |
+| `TestInitRejectsBadInputWithoutWriting` expects another message for 2, 1 and 1 controllers | As strict: the same input is refused |
+| `TestInitAssignsFailureDomains` expects the list of domains instead of `--bootstrap` | As strict: `init_test.go` still requires `--bootstrap`, with the controller's name |
