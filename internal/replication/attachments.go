@@ -19,6 +19,8 @@ type attachmentState struct {
 	tenant string
 	// fencedSequences holds each volume's last write before a change of its clients, until that is acknowledged.
 	fencedSequences map[store.VolumeID]store.Sequence
+	// drainingCounts holds each volume's number of draining handles, unless that is 0.
+	drainingCounts map[store.VolumeID]int
 	// The NBD server's limits on requests in flight bound deferredReads.
 	deferredReads []deferredRead
 }
@@ -47,6 +49,46 @@ func (o *owner) noteAttachments(catalog *wire.ExportCatalog) {
 		}
 	}
 	a.version, a.tenant = version, catalog.Tenant
+}
+
+// SetDrainCheck is that of nbd.Drainer.
+func (h *Handle) SetDrainCheck(isDraining func() bool) { h.isClientDraining = isDraining }
+
+// startDrainIfExcluded lets a direct client that has disconnected before an exclusive attachment
+// finish its writes. The volume accepts no connection until they are readable.
+func (h *Handle) startDrainIfExcluded() {
+	isDirect := h.connection.AttachmentID == 0 && h.connection.SessionID == 0
+	if h.owner == nil || h.isClosed || h.isDraining || !isDirect || h.isClientDraining == nil {
+		return
+	}
+	isHeld := h.group.metadata.Record != nil && h.group.getCatalog().FindVolume(uint32(h.volume)).IsHeld()
+	if !isHeld || !h.isClientDraining() {
+		return
+	}
+	a := &h.owner.attachments
+	if a.drainingCounts == nil {
+		a.drainingCounts = map[store.VolumeID]int{}
+	}
+	a.drainingCounts[h.volume]++
+	h.isDraining = true
+}
+
+// endDrain follows the close of a draining handle, which can leave unacknowledged writes.
+func (o *owner) endDrain(volumeID store.VolumeID) {
+	a := &o.attachments
+	a.drainingCounts[volumeID]--
+	if a.drainingCounts[volumeID] == 0 {
+		delete(a.drainingCounts, volumeID)
+	}
+	if a.fencedSequences == nil {
+		a.fencedSequences = map[store.VolumeID]store.Sequence{}
+	}
+	for sequence := o.acknowledged + 1; !o.isFenced && sequence <= o.appended; sequence++ {
+		if o.getEntry(sequence).record.Volume == volumeID {
+			a.fencedSequences[volumeID] = max(a.fencedSequences[volumeID], sequence)
+		}
+	}
+	o.engine.stateChanged.NotifyWaiters()
 }
 
 // endFencedWrite follows the acknowledgement of each record of the volume.

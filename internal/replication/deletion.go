@@ -73,6 +73,7 @@ func (h *Handle) isRevoked() bool {
 	}
 	catalog := h.group.getCatalog()
 	isForeign := h.clientTenant != "" && h.clientTenant != catalog.Tenant
-	isExcluded := h.owner != nil && !catalog.FindVolume(uint32(h.volume)).AdmitsClient(h.connection.AttachmentID)
+	isExcluded := !h.isDraining &&
+		h.owner != nil && !catalog.FindVolume(uint32(h.volume)).AdmitsClient(h.connection.AttachmentID)
 	return isForeign || isExcluded || !catalog.HasExport(uint32(h.volume), h.snapshotID)
 }

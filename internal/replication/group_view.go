@@ -20,6 +20,8 @@ type GroupView struct {
 	IsRecovering bool
 	// FencedSequences has the volumes of which a fenced client's write is not yet readable.
 	FencedSequences map[store.VolumeID]store.Sequence
+	// DrainingCounts has, by volume, the excluded clients whose writes before NBD_CMD_DISC continue.
+	DrainingCounts map[store.VolumeID]int
 	// OwnerNode is nil if the owner is not among the node's peers.
 	OwnerNode       *wire.NodeRecord
 	IsOwnerInRegion bool
@@ -68,6 +70,7 @@ func (g *group) createView() *GroupView {
 	if g.owner != nil {
 		view.CanServe = g.owner.canServe(e.getTime())
 		view.FencedSequences = g.owner.attachments.fencedSequences
+		view.DrainingCounts = g.owner.attachments.drainingCounts
 		view.IsRecovering = !view.CanServe
 	} else {
 		view.IsRecovering = g.isSealed() || record.Owner.Node == e.options.NodeName

@@ -51,6 +51,10 @@ type Handle struct {
 	notifySequence func(sequence uint64)
 	// noticeSequence is the last argument of notifySequence.
 	noticeSequence store.Sequence
+	// isClientDraining is nil without SetDrainCheck.
+	isClientDraining func() bool
+	// isDraining means that attachmentState.drainingCounts includes the handle.
+	isDraining bool
 
 	// owner serves a live volume. It is nil for a read-only handle of pinnedSequence.
 	owner          *owner
@@ -126,6 +130,7 @@ func (h *Handle) closeEarlierConnections() error {
 // closeInvalidHandles disconnects the clients of a fenced epoch, a revoked export or a released pin.
 func (g *group) closeInvalidHandles() {
 	for _, h := range slices.Clone(g.handles) {
+		h.startDrainIfExcluded()
 		if g.engine.isStopped || h.isRevoked() || !h.isSourceHeld() {
 			h.closeConnection()
 		}
@@ -153,6 +158,9 @@ func (h *Handle) Close() {
 	h.limiter.cancelRequest(h)
 	if h.hasSubmittedWrite {
 		h.owner.cancelWrites(h)
+	}
+	if h.isDraining {
+		h.owner.endDrain(h.volume)
 	}
 }
 

@@ -49,7 +49,6 @@ func TestExclusiveAttachmentWaitsForWritesBeforeDisconnection(t *testing.T) {
 	successor := <-completed
 	requireSuccess(t, successor.Err)
 	if successor.Sequence <= writeCount {
-		err = fmt.Errorf("the attachment's write has sequence %d, expected more than %d", successor.Sequence, writeCount)
+		t.Errorf("the attachment's write has sequence %d, expected more than %d", successor.Sequence, writeCount)
 	}
-	knownissue.ExpectFailure(t, "An exclusive attachment discards the unanswered writes before a direct client's DISC", err)
 }

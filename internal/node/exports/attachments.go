@@ -34,5 +34,6 @@ func checkAttachment(client Client, target replication.Target, catalog *wire.Exp
 // hasFencedWrite reports whether name is a live volume that a fenced client's write has yet to change.
 func hasFencedWrite(name string, group *replication.GroupView) bool {
 	volumeID := store.VolumeID(group.Record.FindVolume(wire.GetVolumeName(name)).GetId())
-	return group.FencedSequences[volumeID] != 0 && !strings.Contains(name, "+")
+	hasWrite := group.FencedSequences[volumeID] != 0 || group.DrainingCounts[volumeID] != 0
+	return hasWrite && !strings.Contains(name, "+")
 }

@@ -48,6 +48,11 @@ func (x *Export) ListBases() []nbd.Base { return x.bases }
 // Close implements nbd.Export.
 func (x *Export) Close() { x.loop.PostCallback(x.handle.Close) }
 
+// SetDrainCheck implements nbd.Drainer.
+func (x *Export) SetDrainCheck(isDraining func() bool) {
+	x.loop.PostCallback(func() { x.handle.SetDrainCheck(isDraining) })
+}
+
 // WatchSequences implements nbd.SequenceWatcher.
 func (x *Export) WatchSequences(notify func(sequence uint64)) {
 	x.loop.PostCallback(func() { x.handle.WatchSequences(notify) })
