@@ -394,6 +394,14 @@ The reviewer wrote none of them. Two were weaker than necessary, and are repaire
 `TestKilledHostNoticesLossWithinGeneration` models a kill by undoing a stop. It now restores the position files too, kills both runs, and also requires that a lossless fork is served.
 `TestKernelDeviceIsProtectedWhileMounted` reaches its fenced state with `--takeover`, after it has checked the refusal and the resumption.
 
+A model that wrote none of these changes has reviewed them:
+
+| Change | Verdict |
+|---|---|
+| `TestKilledHostNoticesLossWithinGeneration` | Stricter. It asserts the exact failure, and none after a lossless fork. It copies the files before the stop, so it depends on nothing that a stop saves |
+| `TestKernelDeviceIsProtectedWhileMounted` | Stricter. It asserts the refusal and a write after the resumption, and keeps its later checks |
+| `TestExclusiveAttachmentWaitsForWritesBeforeDisconnection` | Stricter. The expected failure is an assertion, with the same workload |
+
 ## The search for leftover devices
 
 `TestKernelDeviceAdministration` searched `/dev` for leftover links, and found the running host's directory in `/dev/shm`. The search now stays on the filesystem of `/dev`, which holds the links. This change has had no independent review.

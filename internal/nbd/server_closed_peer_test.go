@@ -138,3 +138,18 @@ func TestNewReadersDoNotDisconnectARemoteWriter(t *testing.T) {
 		nbdtest.RequireSuccess(t, writer.WriteData(t.Context(), []byte("one"), 0))
 	}
 }
+
+func TestDrainDoesNotWaitForAClosedClientsRead(t *testing.T) {
+	f := startRemoteFixture(t, nbd.ServerOptions{})
+	client, held := f.dialRawExport(t, "disk"), f.volume.HoldRequests()
+	client.sendFields(encodeRequest(0, 0, 0, 3), disconnectRequest)
+	read := nbdtest.ReceiveValue(t, held)
+	defer f.volume.ExecuteRequest(read)
+	nbdtest.RequireSuccess(t, client.socket.Close())
+	drained := make(chan struct{}, 1)
+	go func() {
+		f.DrainDisconnectedClients(t.Context())
+		drained <- struct{}{}
+	}()
+	nbdtest.ReceiveValue(t, drained)
+}

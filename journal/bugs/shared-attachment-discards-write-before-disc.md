@@ -21,3 +21,13 @@ and a failed reply after `DISC` cancels nothing. On real processes, all eight wr
 SIGTERM closed every connection at once, so 5 of 25 writes took effect at `--max-iops 5`. A proxy now waits for each client that has closed or sent `DISC`.
 The wait ends after 60 s: without an owner, systemd would kill the process before it has saved its unconfirmed writes. A removal does not wait, since it is
 refused while such a connection exists, unless it is forced. `TestStoppingHostFinishesWritesBeforeDisconnection` fails without the wait.
+
+## A stopping proxy waited for a read
+
+With every node paused, a closed client's `READ` made SIGTERM take 64.6 s instead of 5.0 s, in one run. The proxy now waits only for a connection with unread input or an unanswered modification.
+Test: `TestDrainDoesNotWaitForAClosedClientsRead`.
+
+## An exclusive attachment fenced a direct client
+
+The fence closed the client's handle, with the writes that a limit had delayed. The owner now keeps the handle of a client that has closed or sent `DISC`, and accepts no connection to the volume until
+its writes are readable. That input is finite, but the volume's limits set the length of the wait. Test: `TestExclusiveAttachmentWaitsForWritesBeforeDisconnection`.

@@ -2870,6 +2870,22 @@
     - file: internal/attach/host_positions.go
       old: "volume.WatchWrites(position.advancePosition)"
       new: "volume.WatchWrites(nil)"
+- name: attachment-skips-drain
+  rule: An exclusive attachment waits for the writes before a direct client's DISC
+  package: ./test/e2e
+  test: TestExclusiveAttachmentWaitsForWritesBeforeDisconnection
+  edits:
+    - file: internal/replication/attachments.go
+      old: "if !isHeld ||"
+      new: "if true || !isHeld ||"
+- name: drain-waits-for-read
+  rule: A stopping proxy waits for no read of a closed client
+  package: ./internal/nbd
+  test: TestDrainDoesNotWaitForAClosedClientsRead
+  edits:
+    - file: internal/nbd/server_closed_peer.go
+      old: "return c.unansweredWriteCount.Load() > 0"
+      new: "return true"
 - name: client-refuses-unrecorded
   rule: A shared attachment from before an upgrade is resumed
   package: ./client
