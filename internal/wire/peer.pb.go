@@ -1329,6 +1329,7 @@ type StreamCommand struct {
 	// The next fragment continues its record after this prefix, which the follower has reported.
 	SkippedPrefix   *RecordPrefix    `protobuf:"bytes,170,opt,name=skipped_prefix,json=skippedPrefix,proto3" json:"skipped_prefix,omitempty"`
 	WitnessBackfill *WitnessBackfill `protobuf:"bytes,270,opt,name=witness_backfill,json=witnessBackfill,proto3" json:"witness_backfill,omitempty"`
+	CompleteCopies  *CompleteCopies  `protobuf:"bytes,370,opt,name=complete_copies,json=completeCopies,proto3" json:"complete_copies,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1426,6 +1427,120 @@ func (x *StreamCommand) GetWitnessBackfill() *WitnessBackfill {
 	return nil
 }
 
+func (x *StreamCommand) GetCompleteCopies() *CompleteCopies {
+	if x != nil {
+		return x.CompleteCopies
+	}
+	return nil
+}
+
+// CompleteCopies tells a follower with holes which other followers have a complete, reachable copy.
+type CompleteCopies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FollowerCount uint32                 `protobuf:"varint,1,opt,name=follower_count,json=followerCount,proto3" json:"follower_count,omitempty"`
+	// Those that may supply the holes instead of the owner.
+	SourceNodes   []string `protobuf:"bytes,2,rep,name=source_nodes,json=sourceNodes,proto3" json:"source_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompleteCopies) Reset() {
+	*x = CompleteCopies{}
+	mi := &file_peer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompleteCopies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompleteCopies) ProtoMessage() {}
+
+func (x *CompleteCopies) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompleteCopies.ProtoReflect.Descriptor instead.
+func (*CompleteCopies) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CompleteCopies) GetFollowerCount() uint32 {
+	if x != nil {
+		return x.FollowerCount
+	}
+	return 0
+}
+
+func (x *CompleteCopies) GetSourceNodes() []string {
+	if x != nil {
+		return x.SourceNodes
+	}
+	return nil
+}
+
+// ScanCursor is a position in the order of volumes and blocks.
+type ScanCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volume        uint32                 `protobuf:"varint,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Block         uint64                 `protobuf:"varint,2,opt,name=block,proto3" json:"block,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanCursor) Reset() {
+	*x = ScanCursor{}
+	mi := &file_peer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanCursor) ProtoMessage() {}
+
+func (x *ScanCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanCursor.ProtoReflect.Descriptor instead.
+func (*ScanCursor) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ScanCursor) GetVolume() uint32 {
+	if x != nil {
+		return x.Volume
+	}
+	return 0
+}
+
+func (x *ScanCursor) GetBlock() uint64 {
+	if x != nil {
+		return x.Block
+	}
+	return 0
+}
+
 // The data of a large record that a follower has kept from an earlier session.
 type RecordPrefix struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1440,7 +1555,7 @@ type RecordPrefix struct {
 
 func (x *RecordPrefix) Reset() {
 	*x = RecordPrefix{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1567,7 @@ func (x *RecordPrefix) String() string {
 func (*RecordPrefix) ProtoMessage() {}
 
 func (x *RecordPrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1580,7 @@ func (x *RecordPrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordPrefix.ProtoReflect.Descriptor instead.
 func (*RecordPrefix) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecordPrefix) GetGroupId() uint64 {
@@ -1521,7 +1636,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1648,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1661,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogBatch) GetCommands() []*StreamCommand {
@@ -1601,7 +1716,7 @@ type LogReply struct {
 
 func (x *LogReply) Reset() {
 	*x = LogReply{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1728,7 @@ func (x *LogReply) String() string {
 func (*LogReply) ProtoMessage() {}
 
 func (x *LogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1741,7 @@ func (x *LogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReply.ProtoReflect.Descriptor instead.
 func (*LogReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogReply) GetConfirmations() []uint64 {
@@ -1693,14 +1808,17 @@ type SourceRequest struct {
 	// If present, the reader accepts a large first record in pieces, and has this many bytes of its data.
 	RecordOffset *uint32 `protobuf:"varint,170,opt,name=record_offset,json=recordOffset,proto3,oneof" json:"record_offset,omitempty"`
 	// A scan returns `extents` instead of `versions`. An earlier release ignores this.
-	ListsExtents  bool `protobuf:"varint,270,opt,name=lists_extents,json=listsExtents,proto3" json:"lists_extents,omitempty"`
+	ListsExtents bool `protobuf:"varint,270,opt,name=lists_extents,json=listsExtents,proto3" json:"lists_extents,omitempty"`
+	// Present in the scans of a backfill. Chunk 0 starts at the cursor, and each further chunk where
+	// the previous one has ended. A reader sends those only after a reply with chunk_start.
+	ChunkIndex    *uint32 `protobuf:"varint,370,opt,name=chunk_index,json=chunkIndex,proto3,oneof" json:"chunk_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SourceRequest) Reset() {
 	*x = SourceRequest{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1830,7 @@ func (x *SourceRequest) String() string {
 func (*SourceRequest) ProtoMessage() {}
 
 func (x *SourceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1843,7 @@ func (x *SourceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceRequest.ProtoReflect.Descriptor instead.
 func (*SourceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SourceRequest) GetRequestNumber() uint64 {
@@ -1833,6 +1951,13 @@ func (x *SourceRequest) GetListsExtents() bool {
 	return false
 }
 
+func (x *SourceRequest) GetChunkIndex() uint32 {
+	if x != nil && x.ChunkIndex != nil {
+		return *x.ChunkIndex
+	}
+	return 0
+}
+
 type BlockVersion struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId   uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -1847,7 +1972,7 @@ type BlockVersion struct {
 
 func (x *BlockVersion) Reset() {
 	*x = BlockVersion{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1984,7 @@ func (x *BlockVersion) String() string {
 func (*BlockVersion) ProtoMessage() {}
 
 func (x *BlockVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1997,7 @@ func (x *BlockVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockVersion.ProtoReflect.Descriptor instead.
 func (*BlockVersion) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BlockVersion) GetVolumeId() uint32 {
@@ -1922,7 +2047,7 @@ type WitnessBackfill struct {
 
 func (x *WitnessBackfill) Reset() {
 	*x = WitnessBackfill{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2059,7 @@ func (x *WitnessBackfill) String() string {
 func (*WitnessBackfill) ProtoMessage() {}
 
 func (x *WitnessBackfill) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2072,7 @@ func (x *WitnessBackfill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessBackfill.ProtoReflect.Descriptor instead.
 func (*WitnessBackfill) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WitnessBackfill) GetStart() uint64 {
@@ -1978,7 +2103,7 @@ type VersionExtent struct {
 
 func (x *VersionExtent) Reset() {
 	*x = VersionExtent{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2115,7 @@ func (x *VersionExtent) String() string {
 func (*VersionExtent) ProtoMessage() {}
 
 func (x *VersionExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2128,7 @@ func (x *VersionExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionExtent.ProtoReflect.Descriptor instead.
 func (*VersionExtent) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VersionExtent) GetVolume() uint32 {
@@ -2065,15 +2190,17 @@ type SourceReply struct {
 	// A piece of one record's data, from record_offset. With the last piece, `records` has that record without data.
 	RecordPiece []byte `protobuf:"bytes,170,opt,name=record_piece,json=recordPiece,proto3" json:"record_piece,omitempty"`
 	// With omits_data: the data in the owner's replica. 0 in an earlier release.
-	StoredBytes   uint64           `protobuf:"varint,40,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	Extents       []*VersionExtent `protobuf:"bytes,270,rep,name=extents,proto3" json:"extents,omitempty"`
+	StoredBytes uint64           `protobuf:"varint,40,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	Extents     []*VersionExtent `protobuf:"bytes,270,rep,name=extents,proto3" json:"extents,omitempty"`
+	// Where the scan of a request with chunk_index has started. Absent in an earlier release.
+	ChunkStart    *ScanCursor `protobuf:"bytes,370,opt,name=chunk_start,json=chunkStart,proto3" json:"chunk_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SourceReply) Reset() {
 	*x = SourceReply{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2212,7 @@ func (x *SourceReply) String() string {
 func (*SourceReply) ProtoMessage() {}
 
 func (x *SourceReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2225,7 @@ func (x *SourceReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceReply.ProtoReflect.Descriptor instead.
 func (*SourceReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SourceReply) GetRequestNumber() uint64 {
@@ -2220,6 +2347,13 @@ func (x *SourceReply) GetExtents() []*VersionExtent {
 	return nil
 }
 
+func (x *SourceReply) GetChunkStart() *ScanCursor {
+	if x != nil {
+		return x.ChunkStart
+	}
+	return nil
+}
+
 // A standby's answer to an offer.
 type RelayReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2232,7 +2366,7 @@ type RelayReport struct {
 
 func (x *RelayReport) Reset() {
 	*x = RelayReport{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2378,7 @@ func (x *RelayReport) String() string {
 func (*RelayReport) ProtoMessage() {}
 
 func (x *RelayReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2391,7 @@ func (x *RelayReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayReport.ProtoReflect.Descriptor instead.
 func (*RelayReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RelayReport) GetGroups() []*RelayProgress {
@@ -2293,7 +2427,7 @@ type RelayProgress struct {
 
 func (x *RelayProgress) Reset() {
 	*x = RelayProgress{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2439,7 @@ func (x *RelayProgress) String() string {
 func (*RelayProgress) ProtoMessage() {}
 
 func (x *RelayProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2452,7 @@ func (x *RelayProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayProgress.ProtoReflect.Descriptor instead.
 func (*RelayProgress) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RelayProgress) GetGroupId() uint64 {
@@ -2378,7 +2512,7 @@ type RelayStatus struct {
 
 func (x *RelayStatus) Reset() {
 	*x = RelayStatus{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2524,7 @@ func (x *RelayStatus) String() string {
 func (*RelayStatus) ProtoMessage() {}
 
 func (x *RelayStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2537,7 @@ func (x *RelayStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayStatus.ProtoReflect.Descriptor instead.
 func (*RelayStatus) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RelayStatus) GetGroups() []*RelayedGroup {
@@ -2450,7 +2584,7 @@ type RelayedGroup struct {
 
 func (x *RelayedGroup) Reset() {
 	*x = RelayedGroup{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2596,7 @@ func (x *RelayedGroup) String() string {
 func (*RelayedGroup) ProtoMessage() {}
 
 func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2609,7 @@ func (x *RelayedGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedGroup.ProtoReflect.Descriptor instead.
 func (*RelayedGroup) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RelayedGroup) GetGroupId() uint64 {
@@ -2531,7 +2665,7 @@ type FinalReplyMark struct {
 
 func (x *FinalReplyMark) Reset() {
 	*x = FinalReplyMark{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2677,7 @@ func (x *FinalReplyMark) String() string {
 func (*FinalReplyMark) ProtoMessage() {}
 
 func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2690,7 @@ func (x *FinalReplyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalReplyMark.ProtoReflect.Descriptor instead.
 func (*FinalReplyMark) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FinalReplyMark) GetGroupId() uint64 {
@@ -2680,7 +2814,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x0foverdue_through\x18\x14 \x01(\x04R\x0eoverdueThrough\x12!\n" +
 	"\tconfirmed\x18Z \x01(\x04H\x00R\tconfirmed\x88\x01\x01B\f\n" +
 	"\n" +
-	"_confirmed\"\xb4\x03\n" +
+	"_confirmed\"\xfd\x03\n" +
 	"\rStreamCommand\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -2690,8 +2824,16 @@ const file_peer_proto_rawDesc = "" +
 	"\bis_reset\x18\x06 \x01(\bR\aisReset\x122\n" +
 	"\x06record\x18\x14 \x01(\v2\x1a.epochvol.wire.GroupRecordR\x06record\x12C\n" +
 	"\x0eskipped_prefix\x18\xaa\x01 \x01(\v2\x1b.epochvol.wire.RecordPrefixR\rskippedPrefix\x12J\n" +
-	"\x10witness_backfill\x18\x8e\x02 \x01(\v2\x1e.epochvol.wire.WitnessBackfillR\x0fwitnessBackfillB\x0f\n" +
-	"\r_pin_sequence\"\xa3\x01\n" +
+	"\x10witness_backfill\x18\x8e\x02 \x01(\v2\x1e.epochvol.wire.WitnessBackfillR\x0fwitnessBackfill\x12G\n" +
+	"\x0fcomplete_copies\x18\xf2\x02 \x01(\v2\x1d.epochvol.wire.CompleteCopiesR\x0ecompleteCopiesB\x0f\n" +
+	"\r_pin_sequence\"Z\n" +
+	"\x0eCompleteCopies\x12%\n" +
+	"\x0efollower_count\x18\x01 \x01(\rR\rfollowerCount\x12!\n" +
+	"\fsource_nodes\x18\x02 \x03(\tR\vsourceNodes\":\n" +
+	"\n" +
+	"ScanCursor\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\rR\x06volume\x12\x14\n" +
+	"\x05block\x18\x02 \x01(\x04R\x05block\"\xa3\x01\n" +
 	"\fRecordPrefix\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -2713,7 +2855,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vsaved_bytes\x18\x05 \x01(\x04R\n" +
 	"savedBytes\x12A\n" +
 	"\rheld_prefixes\x18\xaa\x01 \x03(\v2\x1b.epochvol.wire.RecordPrefixR\fheldPrefixes\x122\n" +
-	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"\xba\x04\n" +
+	"\x05space\x18\x03 \x01(\v2\x1c.epochvol.wire.FollowerSpaceR\x05space\"\xf1\x04\n" +
 	"\rSourceRequest\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12<\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1e.epochvol.wire.SourceOperationR\toperation\x12\x19\n" +
@@ -2732,8 +2874,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x16accepts_unpinned_range\x18\f \x01(\bR\x14acceptsUnpinnedRange\x12!\n" +
 	"\fpin_sequence\x18\r \x01(\x04R\vpinSequence\x12)\n" +
 	"\rrecord_offset\x18\xaa\x01 \x01(\rH\x00R\frecordOffset\x88\x01\x01\x12$\n" +
-	"\rlists_extents\x18\x8e\x02 \x01(\bR\flistsExtentsB\x10\n" +
-	"\x0e_record_offsetJ\x04\b\x0e\x10\x0f\"\x9c\x01\n" +
+	"\rlists_extents\x18\x8e\x02 \x01(\bR\flistsExtents\x12%\n" +
+	"\vchunk_index\x18\xf2\x02 \x01(\rH\x01R\n" +
+	"chunkIndex\x88\x01\x01B\x10\n" +
+	"\x0e_record_offsetB\x0e\n" +
+	"\f_chunk_indexJ\x04\b\x0e\x10\x0f\"\x9c\x01\n" +
 	"\fBlockVersion\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\x04R\x05block\x12\x1f\n" +
@@ -2751,7 +2896,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vblock_count\x18\x03 \x01(\x04R\n" +
 	"blockCount\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x19\n" +
-	"\bhas_data\x18\x05 \x01(\bR\ahasData\"\xa0\x05\n" +
+	"\bhas_data\x18\x05 \x01(\bR\ahasData\"\xdd\x05\n" +
 	"\vSourceReply\x12%\n" +
 	"\x0erequest_number\x18\x01 \x01(\x04R\rrequestNumber\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x127\n" +
@@ -2773,7 +2918,9 @@ const file_peer_proto_rawDesc = "" +
 	"protection\x12\"\n" +
 	"\frecord_piece\x18\xaa\x01 \x01(\fR\vrecordPiece\x12!\n" +
 	"\fstored_bytes\x18( \x01(\x04R\vstoredBytes\x127\n" +
-	"\aextents\x18\x8e\x02 \x03(\v2\x1c.epochvol.wire.VersionExtentR\aextentsJ\x04\b\x0f\x10\x10\"m\n" +
+	"\aextents\x18\x8e\x02 \x03(\v2\x1c.epochvol.wire.VersionExtentR\aextents\x12;\n" +
+	"\vchunk_start\x18\xf2\x02 \x01(\v2\x19.epochvol.wire.ScanCursorR\n" +
+	"chunkStartJ\x04\b\x0f\x10\x10\"m\n" +
 	"\vRelayReport\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.epochvol.wire.RelayProgressR\x06groups\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\xdb\x01\n" +
@@ -2823,7 +2970,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_peer_proto_goTypes = []any{
 	(SourceOperation)(0),      // 0: epochvol.wire.SourceOperation
 	(*PeerMessage)(nil),       // 1: epochvol.wire.PeerMessage
@@ -2840,73 +2987,77 @@ var file_peer_proto_goTypes = []any{
 	(*GrowthShare)(nil),       // 12: epochvol.wire.GrowthShare
 	(*StreamStart)(nil),       // 13: epochvol.wire.StreamStart
 	(*StreamCommand)(nil),     // 14: epochvol.wire.StreamCommand
-	(*RecordPrefix)(nil),      // 15: epochvol.wire.RecordPrefix
-	(*LogBatch)(nil),          // 16: epochvol.wire.LogBatch
-	(*LogReply)(nil),          // 17: epochvol.wire.LogReply
-	(*SourceRequest)(nil),     // 18: epochvol.wire.SourceRequest
-	(*BlockVersion)(nil),      // 19: epochvol.wire.BlockVersion
-	(*WitnessBackfill)(nil),   // 20: epochvol.wire.WitnessBackfill
-	(*VersionExtent)(nil),     // 21: epochvol.wire.VersionExtent
-	(*SourceReply)(nil),       // 22: epochvol.wire.SourceReply
-	(*RelayReport)(nil),       // 23: epochvol.wire.RelayReport
-	(*RelayProgress)(nil),     // 24: epochvol.wire.RelayProgress
-	(*RelayStatus)(nil),       // 25: epochvol.wire.RelayStatus
-	(*RelayedGroup)(nil),      // 26: epochvol.wire.RelayedGroup
-	(*FinalReplyMark)(nil),    // 27: epochvol.wire.FinalReplyMark
-	(*FetchRequest)(nil),      // 28: epochvol.wire.FetchRequest
-	(*ExportCatalog)(nil),     // 29: epochvol.wire.ExportCatalog
-	(*GroupRecord)(nil),       // 30: epochvol.wire.GroupRecord
-	(*BackfillProgress)(nil),  // 31: epochvol.wire.BackfillProgress
-	(*SnapshotPin)(nil),       // 32: epochvol.wire.SnapshotPin
-	(Protection)(0),           // 33: epochvol.wire.Protection
-	(*ReplyMark)(nil),         // 34: epochvol.wire.ReplyMark
+	(*CompleteCopies)(nil),    // 15: epochvol.wire.CompleteCopies
+	(*ScanCursor)(nil),        // 16: epochvol.wire.ScanCursor
+	(*RecordPrefix)(nil),      // 17: epochvol.wire.RecordPrefix
+	(*LogBatch)(nil),          // 18: epochvol.wire.LogBatch
+	(*LogReply)(nil),          // 19: epochvol.wire.LogReply
+	(*SourceRequest)(nil),     // 20: epochvol.wire.SourceRequest
+	(*BlockVersion)(nil),      // 21: epochvol.wire.BlockVersion
+	(*WitnessBackfill)(nil),   // 22: epochvol.wire.WitnessBackfill
+	(*VersionExtent)(nil),     // 23: epochvol.wire.VersionExtent
+	(*SourceReply)(nil),       // 24: epochvol.wire.SourceReply
+	(*RelayReport)(nil),       // 25: epochvol.wire.RelayReport
+	(*RelayProgress)(nil),     // 26: epochvol.wire.RelayProgress
+	(*RelayStatus)(nil),       // 27: epochvol.wire.RelayStatus
+	(*RelayedGroup)(nil),      // 28: epochvol.wire.RelayedGroup
+	(*FinalReplyMark)(nil),    // 29: epochvol.wire.FinalReplyMark
+	(*FetchRequest)(nil),      // 30: epochvol.wire.FetchRequest
+	(*ExportCatalog)(nil),     // 31: epochvol.wire.ExportCatalog
+	(*GroupRecord)(nil),       // 32: epochvol.wire.GroupRecord
+	(*BackfillProgress)(nil),  // 33: epochvol.wire.BackfillProgress
+	(*SnapshotPin)(nil),       // 34: epochvol.wire.SnapshotPin
+	(Protection)(0),           // 35: epochvol.wire.Protection
+	(*ReplyMark)(nil),         // 36: epochvol.wire.ReplyMark
 }
 var file_peer_proto_depIdxs = []int32{
 	4,  // 0: epochvol.wire.PeerMessage.hello:type_name -> epochvol.wire.Hello
 	5,  // 1: epochvol.wire.PeerMessage.lease_request:type_name -> epochvol.wire.LeaseRequest
 	8,  // 2: epochvol.wire.PeerMessage.lease_grant:type_name -> epochvol.wire.LeaseGrant
-	16, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
-	17, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
-	18, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
-	22, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
-	28, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
+	18, // 3: epochvol.wire.PeerMessage.log_batch:type_name -> epochvol.wire.LogBatch
+	19, // 4: epochvol.wire.PeerMessage.log_reply:type_name -> epochvol.wire.LogReply
+	20, // 5: epochvol.wire.PeerMessage.source_request:type_name -> epochvol.wire.SourceRequest
+	24, // 6: epochvol.wire.PeerMessage.source_reply:type_name -> epochvol.wire.SourceReply
+	30, // 7: epochvol.wire.PeerMessage.offer:type_name -> epochvol.wire.FetchRequest
 	10, // 8: epochvol.wire.PeerMessage.fork_request:type_name -> epochvol.wire.ForkList
 	10, // 9: epochvol.wire.PeerMessage.fork_reply:type_name -> epochvol.wire.ForkList
-	23, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
-	25, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
-	27, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
+	25, // 10: epochvol.wire.PeerMessage.relay_report:type_name -> epochvol.wire.RelayReport
+	27, // 11: epochvol.wire.PeerMessage.relay_status:type_name -> epochvol.wire.RelayStatus
+	29, // 12: epochvol.wire.PeerMessage.final_reply_mark:type_name -> epochvol.wire.FinalReplyMark
 	2,  // 13: epochvol.wire.PeerMessage.tail_offer:type_name -> epochvol.wire.TailList
 	2,  // 14: epochvol.wire.PeerMessage.tail_reply:type_name -> epochvol.wire.TailList
 	3,  // 15: epochvol.wire.TailList.tails:type_name -> epochvol.wire.GroupTail
 	6,  // 16: epochvol.wire.LeaseRequest.confirmation_bound:type_name -> epochvol.wire.ConfirmationBound
-	29, // 17: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
+	31, // 17: epochvol.wire.GroupSeal.catalog:type_name -> epochvol.wire.ExportCatalog
 	7,  // 18: epochvol.wire.LeaseGrant.seals:type_name -> epochvol.wire.GroupSeal
 	11, // 19: epochvol.wire.LeaseGrant.space:type_name -> epochvol.wire.FollowerSpace
 	9,  // 20: epochvol.wire.ForkList.forks:type_name -> epochvol.wire.GroupFork
 	12, // 21: epochvol.wire.FollowerSpace.growth_shares:type_name -> epochvol.wire.GrowthShare
-	30, // 22: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
+	32, // 22: epochvol.wire.StreamStart.record:type_name -> epochvol.wire.GroupRecord
 	13, // 23: epochvol.wire.StreamCommand.start:type_name -> epochvol.wire.StreamStart
-	30, // 24: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
-	15, // 25: epochvol.wire.StreamCommand.skipped_prefix:type_name -> epochvol.wire.RecordPrefix
-	20, // 26: epochvol.wire.StreamCommand.witness_backfill:type_name -> epochvol.wire.WitnessBackfill
-	14, // 27: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
-	31, // 28: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
-	15, // 29: epochvol.wire.LogReply.held_prefixes:type_name -> epochvol.wire.RecordPrefix
-	11, // 30: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
-	0,  // 31: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
-	19, // 32: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
-	16, // 33: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
-	32, // 34: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
-	33, // 35: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
-	21, // 36: epochvol.wire.SourceReply.extents:type_name -> epochvol.wire.VersionExtent
-	24, // 37: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
-	26, // 38: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
-	34, // 39: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	32, // 24: epochvol.wire.StreamCommand.record:type_name -> epochvol.wire.GroupRecord
+	17, // 25: epochvol.wire.StreamCommand.skipped_prefix:type_name -> epochvol.wire.RecordPrefix
+	22, // 26: epochvol.wire.StreamCommand.witness_backfill:type_name -> epochvol.wire.WitnessBackfill
+	15, // 27: epochvol.wire.StreamCommand.complete_copies:type_name -> epochvol.wire.CompleteCopies
+	14, // 28: epochvol.wire.LogBatch.commands:type_name -> epochvol.wire.StreamCommand
+	33, // 29: epochvol.wire.LogReply.backfills:type_name -> epochvol.wire.BackfillProgress
+	17, // 30: epochvol.wire.LogReply.held_prefixes:type_name -> epochvol.wire.RecordPrefix
+	11, // 31: epochvol.wire.LogReply.space:type_name -> epochvol.wire.FollowerSpace
+	0,  // 32: epochvol.wire.SourceRequest.operation:type_name -> epochvol.wire.SourceOperation
+	21, // 33: epochvol.wire.SourceReply.versions:type_name -> epochvol.wire.BlockVersion
+	18, // 34: epochvol.wire.SourceReply.records:type_name -> epochvol.wire.LogBatch
+	34, // 35: epochvol.wire.SourceReply.pins:type_name -> epochvol.wire.SnapshotPin
+	35, // 36: epochvol.wire.SourceReply.protection:type_name -> epochvol.wire.Protection
+	23, // 37: epochvol.wire.SourceReply.extents:type_name -> epochvol.wire.VersionExtent
+	16, // 38: epochvol.wire.SourceReply.chunk_start:type_name -> epochvol.wire.ScanCursor
+	26, // 39: epochvol.wire.RelayReport.groups:type_name -> epochvol.wire.RelayProgress
+	28, // 40: epochvol.wire.RelayStatus.groups:type_name -> epochvol.wire.RelayedGroup
+	36, // 41: epochvol.wire.FinalReplyMark.mark:type_name -> epochvol.wire.ReplyMark
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2935,14 +3086,14 @@ func file_peer_proto_init() {
 	}
 	file_peer_proto_msgTypes[12].OneofWrappers = []any{}
 	file_peer_proto_msgTypes[13].OneofWrappers = []any{}
-	file_peer_proto_msgTypes[17].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
