@@ -68,7 +68,7 @@ type Timeouts struct {
 type Replication struct {
 	// Mirror names a mirror for each group whose owner's region has another node.
 	Mirror bool `yaml:"mirror"`
-	// BackfillRate bounds the bytes per second that one node receives by backfill.
+	// BackfillRate bounds the bytes per second that one node receives by backfill. 0 is no limit.
 	BackfillRate ByteSize `yaml:"backfill_rate"`
 	// ScrubRate is the bytes per second of a scrub, unless ScrubPeriod requires more.
 	ScrubRate ByteSize `yaml:"scrub_rate"`
@@ -106,7 +106,7 @@ func NewCluster() *Cluster {
 			NodeTimeout:   30 * time.Second,
 			RebuildDelay:  10 * time.Minute,
 		},
-		Replication: Replication{Mirror: true, BackfillRate: 256 * MiB, ScrubRate: 8 * MiB, ScrubPeriod: 14 * 24 * time.Hour},
+		Replication: Replication{Mirror: true, ScrubRate: 8 * MiB, ScrubPeriod: 14 * 24 * time.Hour},
 	}
 }
 

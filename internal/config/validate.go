@@ -1,7 +1,6 @@
 package config
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -260,7 +259,10 @@ func (v validator) checkLimits() error {
 			return fmt.Errorf("%s is %s: expected at least 1s", field.key, field.value)
 		}
 	}
-	return cmp.Or(checkMinSize("backfill_rate", replication.BackfillRate, minRate), checkMinSize("scrub_rate", replication.ScrubRate, minRate))
+	if err := checkMinSize("backfill_rate", replication.BackfillRate, minRate); err != nil && replication.BackfillRate != 0 {
+		return err
+	}
+	return checkMinSize("scrub_rate", replication.ScrubRate, minRate)
 }
 
 func checkMinSize(key string, size, minSize ByteSize) error {

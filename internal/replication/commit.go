@@ -12,12 +12,15 @@ type commitState struct {
 	isRunning          bool
 	startTime, endTime time.Duration
 	durablePosition    store.Position
+	startCount         uint64
 
 	// What waits for the next commit.
 	pendingBytes int
 	owners       []*owner
 	receivers    []*receiver
 	callbacks    []func()
+	// startCallbacks run once the next commit has started.
+	startCallbacks []func()
 	// hasDeferredWrite means that a large write waits for the commit after the next, and
 	// takesDeferredWrite that the next commit is that one.
 	hasDeferredWrite, takesDeferredWrite bool
@@ -54,7 +57,7 @@ func (e *Engine) isDiskStalled(now time.Duration) bool {
 // resetForStart empties what waits, since the commit that starts at time now has taken it.
 func (c *commitState) resetForStart(now time.Duration) {
 	*c = commitState{
-		isRunning: true, startTime: now, durablePosition: c.durablePosition,
+		isRunning: true, startTime: now, startCount: c.startCount + 1, durablePosition: c.durablePosition,
 		owners: make([]*owner, 0, len(c.owners)), follower: c.follower,
 		takesDeferredWrite: c.hasDeferredWrite,
 	}
@@ -72,6 +75,9 @@ func (e *Engine) startCommit(now time.Duration) {
 	c.follower.recordCommitStart(len(c.owners) > 0, now)
 	owners, receivers, callbacks := c.owners, c.receivers, c.callbacks
 	mirrorBytes := c.mirrorBytes
+	for _, callback := range c.startCallbacks {
+		e.scheduler.PostCallback(callback)
+	}
 	c.resetForStart(now)
 	for _, o := range owners {
 		o.isAwaitingCommit, o.committing = false, o.appended

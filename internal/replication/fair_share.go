@@ -53,6 +53,8 @@ type sharingState struct {
 	endTickCount uint64
 	// Before writerEndTickCount, a client may be waiting for the next commit.
 	writerEndTickCount uint64
+	// Before clientEndTickCount, transfers leave most of the disk to clients.
+	clientEndTickCount uint64
 }
 
 func (g *group) recordWrite() {

@@ -146,6 +146,7 @@ func (g *group) appendRecord(record *store.Record) {
 	g.transfer.NotePlaceholders(record)
 	g.engine.store.AppendRecord(g.id, record)
 	g.countLoggedBytes(len(record.Data))
+	g.engine.recordClientActivity()
 	g.end = record.Sequence
 }
 

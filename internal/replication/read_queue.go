@@ -36,6 +36,7 @@ type queuedRead struct {
 
 func (g *group) queueRead(costBytes int, start func()) {
 	e := g.engine
+	e.recordClientActivity()
 	g.readFlow.openFlow(&e.reads.waiting, g.summary.tenant).PushItem(queuedRead{g, costBytes, start})
 	e.startQueuedReads()
 }

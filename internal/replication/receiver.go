@@ -133,8 +133,10 @@ func (r *receiver) findGroup(id store.GroupID, epoch store.Epoch) *group {
 func (r *receiver) applyCommand(command *wire.StreamCommand) {
 	switch g := r.findGroup(store.GroupID(command.GroupId), store.Epoch(command.Epoch)); {
 	case command.Start != nil:
-		r.startStream(command.Start)
+		r.startStream(command.Start, command.CompleteCopies)
 	case g == nil:
+	case command.CompleteCopies != nil:
+		g.transfer.SetCompleteCopies(command.CompleteCopies)
 	case command.SkippedPrefix != nil:
 		g.applySkippedPrefix(command.SkippedPrefix)
 	case command.Record != nil:
@@ -179,7 +181,7 @@ func (r *receiver) applyFragment(fragment *receivedFragment) {
 	}
 }
 
-func (r *receiver) startStream(start *wire.StreamStart) {
+func (r *receiver) startStream(start *wire.StreamStart, copies *wire.CompleteCopies) {
 	record := start.Record
 	if len(record.GetHistory()) == 0 || !r.link.isFromOwner(record) {
 		return
@@ -189,6 +191,7 @@ func (r *receiver) startStream(start *wire.StreamStart) {
 		return
 	}
 	g.inbound = inboundStream{receiver: r, isFlowing: !start.IsProbe}
+	g.transfer.SetCompleteCopies(copies)
 	g.endProof.applyStart(start)
 	g.inbound.requiredThrough = store.Sequence(start.RequiredThrough)
 	g.inbound.overdueThrough = store.Sequence(start.OverdueThrough)

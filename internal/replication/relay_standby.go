@@ -14,6 +14,9 @@ import (
 // A hole is relayed beside its backfill only if the witness may be relayAdvantage times as fast.
 const relayAdvantage = 2
 
+// maxExpectedRelayBytesPerSecond keeps a relay from starting beside a fast backfill without a rate limit.
+const maxExpectedRelayBytesPerSecond = 256 << 20
+
 // peerRelay is the relay's state for one peer, in each role that the peer can have.
 type peerRelay struct {
 	// The peer is a standby, and this node a witness.
@@ -91,7 +94,8 @@ func (g *group) isSuppliedByOwner(witness *peer) bool {
 		return true
 	}
 	witnessRate := cmp.Or(witness.source.GetBytesPerSecond(), math.MaxUint64)
-	return ownerRate >= min(witnessRate, g.engine.options.BackfillBytesPerSecond)/relayAdvantage
+	maxRate := cmp.Or(g.engine.options.BackfillBytesPerSecond, maxExpectedRelayBytesPerSecond)
+	return ownerRate >= min(witnessRate, maxRate)/relayAdvantage
 }
 
 // isRelayEnding reports whether a relay runs that the witness's next offer will end.

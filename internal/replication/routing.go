@@ -62,6 +62,7 @@ func (o *owner) updateStreams(now time.Duration) {
 			s.setActive(true)
 		}
 		s.sendDueReset()
+		s.sendCompleteCopies(now)
 		// An inactive stream carries no data, and a full witness needs it to release its ranges.
 		if s.isStopped && (!s.isActive || s.isMirror() || s.needsRestart(now)) && now-s.stopTime >= flow.StallTimeout {
 			s.isStopped, s.retriedEnd = false, s.end

@@ -49,6 +49,8 @@ type stream struct {
 	unconfirmedBytes uint64
 	// sentRecord has the volumes and sizes that the stream has carried last.
 	sentRecord *wire.GroupRecord
+	// sentCopies is the last list that sendCompleteCopies or the stream's start has sent.
+	sentCopies *wire.CompleteCopies
 	// commands precede the next record.
 	commands    []*wire.StreamCommand
 	releaseTime time.Duration
@@ -232,7 +234,8 @@ func (s *stream) appendEntries(b *batch, quantumBytes int) (hasMore bool) {
 			s.position = horizon
 		}
 		s.isStarted, s.sentHorizon, s.sentRecord = true, 0, o.group.metadata.Record
-		appendCommand(&wire.StreamCommand{Start: &wire.StreamStart{
+		s.sentCopies = s.listOtherCopies(now)
+		appendCommand(&wire.StreamCommand{CompleteCopies: s.sentCopies, Start: &wire.StreamStart{
 			Record: o.group.metadata.Record, FollowerNumber: s.follower.Number,
 			Position: uint64(s.position), OwnerEnd: uint64(o.appended), IsProbe: !s.isActive,
 			RequiredThrough: uint64(s.getRequiredEnd(now)), OverdueThrough: uint64(s.getMarginEnd(now)), Confirmed: new(uint64(o.confirmed)),

@@ -24,6 +24,22 @@ func (n transferNode) AwaitDurable(task *eventloop.Task)  { n.engine.awaitDurabl
 func (n transferNode) AwaitLogSpace(task *eventloop.Task) { n.engine.awaitSpace(task) }
 func (n transferNode) CheckStoreError(err error) error    { return n.engine.checkStoreError(err) }
 
+func (n transferNode) IsReady() bool { return n.engine.IsReady() }
+func (n transferNode) HasClients() bool {
+	return n.engine.tickCount < n.engine.sharing.clientEndTickCount
+}
+func (n transferNode) GetNextCommitNumber() uint64 { return n.engine.commit.startCount }
+
+func (n transferNode) AwaitCommitStart(task *eventloop.Task) {
+	task.AwaitCallback(func(resumeTask func()) {
+		n.engine.commit.startCallbacks = append(n.engine.commit.startCallbacks, resumeTask)
+		n.engine.callWhenDurable(func() {})
+	})
+}
+
+// recordClientActivity follows a client's read, and a write that the node stores in any role.
+func (e *Engine) recordClientActivity() { e.sharing.clientEndTickCount = e.tickCount + sharedTickCount }
+
 func (n transferNode) AwaitReadTurn(task *eventloop.Task, costBytes int) {
 	n.engine.awaitReadTurn(task, costBytes)
 }
@@ -43,6 +59,7 @@ func (n transferNode) FindGroup(id store.GroupID) *transfer.Group {
 type transferPeer struct{ *peer }
 
 func (p transferPeer) CanConnect() bool { return p.record != nil && p.engine.IsReady() }
+func (p transferPeer) IsRemote() bool   { return p.isRemote() }
 func (p transferPeer) CloseSession()    { p.engine.closeLink(p.sourceLink) }
 
 func (p transferPeer) SendRequest(request *wire.SourceRequest) {

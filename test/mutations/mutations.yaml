@@ -2654,7 +2654,7 @@
   test: TestSynchronousGroupIsCopiedFirst
   edits:
     - file: internal/replication/transfer/backfill.go
-      old: "\tm.prioritizeFlushes(now)\n"
+      old: "\tm.scheduleJobs(now)\n"
       new: ""
 - name: full-witness-gets-no-log
   rule: A full witness receives the log beside a current standby

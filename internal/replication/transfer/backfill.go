@@ -12,33 +12,35 @@ import (
 )
 
 // A standby that lacks history receives the live log at once, in a new range, and fills the holes
-// between its ranges from the owner's index. First copy, catch-up and resynchronization are all this.
+// between its ranges from the index of a complete copy.
+// First copy, catch-up and resynchronization are all this.
 
 type backfillState struct {
 	// groups are the standbys and mirrors that have holes.
-	groups    []*Group
-	taskCount int
-	// nextRequestTime enforces the node's rate limit.
-	nextRequestTime time.Duration
-	// isInserting holds back further data once pendingBytes fills a piece, until that is committed.
+	groups                   []*Group
+	taskCount                int
+	isAdvanceScheduled       bool
+	remoteLimit, mirrorLimit rateLimit
+	// bufferedBytes is the sum of the sources' chunkWindow.usedBytes.
+	bufferedBytes int
+	// pendingBytes is what the transfers have added to the commit with the number commitNumber.
 	pendingBytes int
-	isInserting  bool
-	insertDone   eventloop.Signal
+	commitNumber uint64
+	// Until secondCopyDeadline, the node supplies a mirror of a group that has no other copy.
+	secondCopyDeadline time.Duration
 	// Until unpinnedPriorityDeadline, only replicas with unpinned ranges scan their holes.
 	unpinnedPriorityDeadline time.Duration
-	// hasAwaitedScan means that synchronous flushes wait for a scan that can make progress.
-	hasAwaitedScan bool
 	// fetchReservedBytes is the sum of the groups' fetchReservation.
 	fetchReservedBytes int64
-	// The backfills of mirrors stay within the region, and have their own limits.
-	mirrorTaskCount       int
-	nextMirrorRequestTime time.Duration
 }
 
 type groupBackfill struct {
 	isListed, isRunning bool
-	retryTime           time.Duration
-	totalBytes          uint64
+	// scheduleJobs sets priority, and isDeferred while more urgent backfills run.
+	priority   jobPriority
+	isDeferred bool
+	retryTime  time.Duration
+	totalBytes uint64
 	// The progress of the holes that are open now.
 	startTime        time.Duration
 	transferredBytes uint64
@@ -112,12 +114,7 @@ func (g *Group) GetBackfillProgress() *wire.BackfillProgress {
 	b, damage := &g.backfill, g.GetDamage()
 	switch {
 	case len(g.getHoles()) > 0:
-		estimatedBytes := b.transferredBytes
-		for _, hole := range g.getHoles() {
-			if !hole.IsScanned {
-				estimatedBytes += hole.RemainingBytes
-			}
-		}
+		estimatedBytes := b.transferredBytes + g.getRemainingBytes()
 		return &wire.BackfillProgress{
 			TotalTransferredBytes: b.totalBytes, TransferredBytes: b.transferredBytes,
 			EstimatedTotalBytes: estimatedBytes, ElapsedNanoseconds: int64(max(1, g.manager.getTime()-b.startTime)),
@@ -137,10 +134,10 @@ func (m *Manager) AdvanceBackfills() {
 	m.backfill.groups = slices.DeleteFunc(m.backfill.groups, func(g *Group) bool {
 		g.CloseHoles()
 		g.updateSpaceShortage()
-		g.backfill.isListed = len(g.getHoles()) > 0
+		g.backfill.isListed = len(g.getHoles()) > 0 && g.getRecord() != nil
 		return !g.backfill.isListed
 	})
-	m.prioritizeFlushes(now)
+	m.scheduleJobs(now)
 	next := 0
 	takeGroup := func() *Group {
 		for ; next < len(m.backfill.groups); next++ {
@@ -154,17 +151,34 @@ func (m *Manager) AdvanceBackfills() {
 		m.backfill.taskCount++
 		m.options.Scheduler.SpawnTask(func(task *eventloop.Task) {
 			for g := takeGroup(); g != nil; g = takeGroup() {
+				hasSlot := g.backfill.priority.remainingBytes > 0
 				g.runBackfill(task)
+				if hasSlot {
+					m.scheduleAdvance()
+				}
 			}
 			m.backfill.taskCount--
 		})
 	}
 }
 
+// scheduleAdvance passes on the slots of finished backfills before the next periodic call.
+func (m *Manager) scheduleAdvance() {
+	if m.backfill.isAdvanceScheduled {
+		return
+	}
+	m.backfill.isAdvanceScheduled = true
+	m.options.Scheduler.PostAfter(advanceDelay, func() {
+		m.backfill.isAdvanceScheduled = false
+		if m.node.IsReady() {
+			m.AdvanceBackfills()
+		}
+	})
+}
+
 func (g *Group) canStartBackfill(now time.Duration) bool {
 	hasWork := g.findUnscannedHole() != nil || g.needsUnpinning()
-	return !g.backfill.isRunning && g.backfill.retryTime <= now && hasWork && !g.replica.IsRelayEnding(now) &&
-		(!g.replica.GetState().IsMirror || g.manager.backfill.mirrorTaskCount < maxMirrorBackfillCount)
+	return !g.backfill.isRunning && g.backfill.retryTime <= now && hasWork && !g.replica.IsRelayEnding(now)
 }
 
 // findUnscannedHole returns nil unless the owner's stream is flowing, since a scan needs the owner, and the store has space.
@@ -176,7 +190,7 @@ func (g *Group) findUnscannedHole() *wire.Hole {
 	if g.getRecord().FindFollower(g.manager.options.NodeName).GetAwaitedNode() != "" {
 		return nil // That node is expected to return with the older blocks.
 	}
-	if g.mustYieldToFlushes() {
+	if g.backfill.isDeferred {
 		return nil
 	}
 	return g.getHoles()[index]
@@ -186,10 +200,6 @@ func (g *Group) runBackfill(task *eventloop.Task) {
 	m := g.manager
 	g.backfill.isRunning = true
 	defer func() { g.backfill.isRunning = false }()
-	if g.replica.GetState().IsMirror {
-		m.backfill.mirrorTaskCount++
-		defer func() { m.backfill.mirrorTaskCount-- }()
-	}
 	var err error
 	if g.needsUnpinning() {
 		err = g.unpinAndTrim(task)
@@ -214,11 +224,9 @@ func (g *Group) runBackfill(task *eventloop.Task) {
 
 // backfillHole scans hole to its end, or until the owner's stream stops.
 func (g *Group) backfillHole(task *eventloop.Task, hole *wire.Hole) error {
-	requestBytes := minSourceBytes
-	requestNext := func(task *eventloop.Task, cursor store.Cursor) (*Result, error) {
-		return g.requestPacedScan(task, hole, cursor, &requestBytes)
-	}
-	return g.scanHole(task, hole, requestNext, func(result *Result) { g.recordProgress(hole, result) })
+	reader := &chunkReader{group: g, hole: hole}
+	defer reader.releaseWindow()
+	return g.scanHole(task, hole, reader.readChunk, func(result *Result) { g.recordProgress(hole, result) })
 }
 
 // scanRequester reads the versions from cursor on. It returns no result to end the scan early.
@@ -249,45 +257,6 @@ func (g *Group) scanHole(task *eventloop.Task, hole *wire.Hole, requestNext scan
 		}
 		received, cursor = next, store.Cursor{Volume: store.VolumeID(next.CursorVolume), Block: next.CursorBlock}
 	}
-}
-
-// requestPacedScan waits for the node's rate limit, and adapts requestBytes to the reply's latency.
-// It returns no result if hole is no longer the one to scan.
-func (g *Group) requestPacedScan(task *eventloop.Task, hole *wire.Hole, cursor store.Cursor, requestBytes *int) (*Result, error) {
-	m := g.manager
-	rate := float64(max(m.options.BackfillBytesPerSecond, store.BlockSizeBytes))
-	getTransferTime := func(byteCount int) time.Duration {
-		return time.Duration(float64(byteCount) / rate * float64(time.Second))
-	}
-	nextRequestTime := &m.backfill.nextRequestTime
-	if g.replica.GetState().IsMirror {
-		nextRequestTime = &m.backfill.nextMirrorRequestTime
-	}
-	// The request's size is reserved from the rate limit, and what it leaves unused is returned.
-	maxBytes := min(*requestBytes, int(rate/4), max(minSourceBytes, 2*MaxSourceBytes/m.backfill.taskCount))
-	now := m.getTime()
-	startTime := max(*nextRequestTime, now)
-	*nextRequestTime = startTime + getTransferTime(maxBytes)
-	if startTime > now {
-		task.SleepFor(startTime - now)
-	}
-	if g.findUnscannedHole() != hole {
-		return nil, nil
-	}
-	if relayCursor := getHoleCursor(hole); isCursorAhead(relayCursor, cursor) {
-		cursor = relayCursor
-	}
-	result, err := g.requestScan(task, g.getRecord().Owner.Node, createScanRequest(hole, cursor, maxBytes))
-	if err != nil {
-		return nil, err
-	}
-	*nextRequestTime -= getTransferTime(maxBytes - result.DataBytes)
-	if m.getTime()-startTime < time.Second {
-		*requestBytes = min(2*maxBytes, MaxSourceBytes)
-	} else {
-		*requestBytes = max(maxBytes/2, minSourceBytes)
-	}
-	return result, nil
 }
 
 func (g *Group) recordProgress(hole *wire.Hole, result *Result) {
@@ -360,14 +329,27 @@ func (g *Group) applyScan(task *eventloop.Task, hole *wire.Hole, result *Result)
 
 var errStoreFull = errors.New("the store is full")
 
+// getFreeCommitBytes returns what the transfers may still add to the next commit.
+func (m *Manager) getFreeCommitBytes() int {
+	b := &m.backfill
+	if number := m.node.GetNextCommitNumber(); number != b.commitNumber {
+		b.commitNumber, b.pendingBytes = number, 0
+	}
+	if m.node.HasClients() {
+		return BackfillCommitBytes - b.pendingBytes
+	}
+	return idleCommitBytes - b.pendingBytes
+}
+
 // insertVersions adds versions to the replica's holes, a small piece in each commit.
 func (g *Group) insertVersions(task *eventloop.Task, versions []store.Version) error {
 	m, changeCount := g.manager, g.getChangeCount()
-	b := &m.backfill
 	mayReclaim := false // Only inserted data permits a reclaimSpace, so a full store refuses at once.
 	for len(versions) > 0 {
-		if g.replica.AwaitSpace(task); b.isInserting {
-			task.WaitUntil(&b.insertDone, SourceTimeout, func() bool { return !b.isInserting })
+		g.replica.AwaitSpace(task)
+		commitBytes := m.getFreeCommitBytes()
+		if commitBytes <= 0 {
+			m.node.AwaitCommitStart(task)
 			continue
 		}
 		maxPieceBytes := BackfillCommitBytes // Zeroed runs alone may free space.
@@ -387,17 +369,12 @@ func (g *Group) insertVersions(task *eventloop.Task, versions []store.Version) e
 		case maxPieceBytes == 0:
 			return errStoreFull
 		}
-		piece, rest, pieceBytes := g.takePiece(versions, maxPieceBytes)
+		piece, rest, pieceBytes := g.takePiece(versions, min(maxPieceBytes, commitBytes))
 		versions, mayReclaim = rest, hasData
 		g.noteDamage(listPlaceholders(piece), nil)
 		m.store.InsertVersions(g.id, piece)
 		m.metrics.BackfilledBytes += uint64(pieceBytes - len(piece)*versionOverheadBytes)
-		if b.pendingBytes += pieceBytes; b.pendingBytes >= BackfillCommitBytes {
-			b.isInserting = true
-			m.node.AwaitDurable(task)
-			b.isInserting, b.pendingBytes = false, 0
-			b.insertDone.NotifyWaiters()
-		}
+		m.backfill.pendingBytes += pieceBytes
 	}
 	if mayReclaim { // A backfill that the last piece has paused would request no further reply.
 		if err := g.reclaimSpace(task, changeCount); err != nil {

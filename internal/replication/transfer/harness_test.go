@@ -71,6 +71,8 @@ type testNode struct {
 	state    ReplicaState
 	pins     []*Pin
 
+	hasClients   bool
+	commitCount  uint64
 	requestCount int
 	// The session ends during the request with the number failingRequestNumber.
 	failingRequestNumber int
@@ -157,7 +159,15 @@ func (*testNode) AwaitSpace(*eventloop.Task)         {}
 func (*testNode) AwaitReadTurn(*eventloop.Task, int) {}
 func (*testNode) CheckStoreError(err error) error    { return err }
 
+func (*testNode) IsReady() bool                           { return true }
+func (*testNode) IsRemote() bool                          { return true }
+func (*testNode) IsOnlyCopy() bool                        { return false }
+func (n *testNode) HasClients() bool                      { return n.hasClients }
+func (n *testNode) GetNextCommitNumber() uint64           { return n.commitCount }
+func (n *testNode) AwaitCommitStart(task *eventloop.Task) { n.AwaitDurable(task) }
+
 func (n *testNode) AwaitDurable(*eventloop.Task) {
+	n.commitCount++
 	if _, err := n.store.CommitMutations(); err != nil {
 		n.t.Error(err)
 	}

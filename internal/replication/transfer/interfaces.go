@@ -15,6 +15,14 @@ type Node interface {
 	GetSource(nodeName string) *Source
 	// AwaitDurable returns once every earlier mutation of the store is committed.
 	AwaitDurable(task *eventloop.Task)
+	// GetNextCommitNumber identifies the commit that will take the present mutations.
+	GetNextCommitNumber() uint64
+	// AwaitCommitStart requests that commit, and returns once it has started.
+	AwaitCommitStart(task *eventloop.Task)
+	// HasClients reports whether the node has recently served a read, or stored a write in any role.
+	HasClients() bool
+	// IsReady is false before the node has its assignment, and after it has stopped.
+	IsReady() bool
 	// AwaitLogSpace returns once the store accepts more unconfirmed log, which may use the reserve.
 	AwaitLogSpace(task *eventloop.Task)
 	// AwaitReadTurn returns once the share of background work permits a read of costBytes.
@@ -27,6 +35,8 @@ type Node interface {
 type Peer interface {
 	// CanConnect reports whether SendRequest may be called.
 	CanConnect() bool
+	// IsRemote reports whether the peer is in another region.
+	IsRemote() bool
 	// SendRequest opens a session if there is none. Source.ApplyReply or Source.FailCalls follows.
 	SendRequest(request *wire.SourceRequest)
 	// CloseSession does nothing if there is no session.
@@ -109,6 +119,8 @@ type ReplicaReader interface {
 	GetScanHorizon(end store.Sequence) store.Sequence
 	// GetKnownProtection assumes nothing of a standby without a confirmation. It requires an owner.
 	GetKnownProtection() wire.Protection
+	// IsOnlyCopy reports whether the replica is an owner without a complete, reachable follower.
+	IsOnlyCopy() bool
 	// IsOwnerSuspected reports whether the owner's silence makes a failover likely.
 	IsOwnerSuspected(now time.Duration) bool
 	// PlanVerification may wait for the standby. It returns nil unless the node serves the group.

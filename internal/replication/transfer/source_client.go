@@ -32,7 +32,8 @@ type Source struct {
 	isHedging     bool
 	bypassEndTime time.Duration
 
-	rate rateMeter
+	rate   rateMeter
+	window chunkWindow
 	// A recovery does not wait for relays or for copies of archives.
 	recoveryFetches, backgroundFetches FetchQueue
 }

@@ -58,8 +58,12 @@ func (m *Manager) readSource(task *eventloop.Task, reader *Source, request *wire
 	var err error
 	switch request.Operation {
 	case wire.SourceOperation_SOURCE_OPERATION_SCAN:
+		scan := g.scanVersions
+		if request.ChunkIndex != nil {
+			scan = g.serveChunk
+		}
 		if err = g.checkScanIsPinned(request); err == nil {
-			err = g.scanVersions(task, reader, span, cursor, maxBytes, request, result)
+			err = scan(task, reader, span, cursor, maxBytes, request, result)
 		}
 	case wire.SourceOperation_SOURCE_OPERATION_RECORDS:
 		result.DecodedRecords, err = g.readRecords(task, span, maxBytes)

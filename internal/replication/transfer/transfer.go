@@ -21,14 +21,16 @@ const (
 	minSourceBytes = 256 << 10
 	// SourceTimeout is how long a Source's session stays open without progress.
 	SourceTimeout = 20 * time.Second
-	// BackfillCommitBytes is the backfilled data of one commit, so that commits stay short.
+	// BackfillCommitBytes bounds the backfilled data of a commit for which a client may wait, and
+	// idleCommitBytes that of any other commit.
 	BackfillCommitBytes = 512 << 10
+	idleCommitBytes     = 4 << 20
 	// versionOverheadBytes is the weight of a version in a commit besides its data.
 	versionOverheadBytes = 64
 
 	maxBackfillTaskCount = 64
-	// maxMirrorBackfillCount leaves most of maxBackfillTaskCount to the standbys.
-	maxMirrorBackfillCount = maxBackfillTaskCount / 4
+	// advanceDelay collects the backfills that end together, since each pass sorts all of them.
+	advanceDelay = 10 * time.Millisecond
 	// A backfill yields to the live log once that queues for backfillQueueDelay on the same link.
 	backfillQueueDelay = 50 * time.Millisecond
 	retryInterval      = 250 * time.Millisecond
@@ -44,7 +46,8 @@ type Options struct {
 	// StateChanged is notified periodically, and after a replica adopts a record.
 	StateChanged *eventloop.Signal
 
-	NodeName               string
+	NodeName string
+	// BackfillBytesPerSecond is 0 for no limit.
 	BackfillBytesPerSecond uint64
 }
 
@@ -72,7 +75,11 @@ type Manager struct {
 
 // NewManager starts no work. The caller runs AdvanceBackfills periodically.
 func NewManager(options Options) *Manager {
-	return &Manager{options: options, node: options.Node, store: options.Store}
+	limit := rateLimit{bytesPerSecond: options.BackfillBytesPerSecond}
+	return &Manager{
+		options: options, node: options.Node, store: options.Store,
+		backfill: backfillState{remoteLimit: limit, mirrorLimit: limit},
+	}
 }
 
 // GetMetrics returns the present values.
@@ -87,6 +94,8 @@ type Group struct {
 	replica Replica
 
 	backfill        groupBackfill
+	sources         groupSources
+	servedChunks    map[*Source]*servedChunk
 	witnessBackfill witnessBackfill
 	fetch           groupFetch
 	tail            tailFetch
