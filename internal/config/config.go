@@ -69,7 +69,7 @@ type Replication struct {
 	// Mirror names a mirror for each group whose owner's region has another node.
 	Mirror bool `yaml:"mirror"`
 	// BackfillRate bounds the bytes per second that one node receives by backfill. 0 is no limit.
-	BackfillRate ByteSize `yaml:"backfill_rate"`
+	BackfillRate ByteSize `yaml:"backfill_rate,omitempty"`
 	// ScrubRate is the bytes per second of a scrub, unless ScrubPeriod requires more.
 	ScrubRate ByteSize `yaml:"scrub_rate"`
 	// ScrubPeriod is the time in which each node reads all its data once to find corruption.

@@ -22,6 +22,17 @@ func (s *Store) ScanVersions(group GroupID, r Range, cursor Cursor, maxBytes int
 	return s.runScan(versionScan{group: group, sequences: r, cursor: cursor, remainingBytes: maxBytes})
 }
 
+// ScanChunk is ScanVersions, but calls onPlanned with the next cursor before it reads the data,
+// unless the scan is done. If a block moves during the read, it calls onPlanned again and may return
+// another cursor.
+func (s *Store) ScanChunk(
+	group GroupID, r Range, cursor Cursor, maxBytes int, onPlanned func(next Cursor),
+) ([]Version, Cursor, bool, error) {
+	return s.runScan(versionScan{
+		group: group, sequences: r, cursor: cursor, remainingBytes: maxBytes, onPlanned: onPlanned,
+	})
+}
+
 // ScanZeroRuns is ScanVersions without the versions that have data. It reads only the index.
 func (s *Store) ScanZeroRuns(group GroupID, r Range, cursor Cursor, maxBytes int) ([]Version, Cursor, bool, error) {
 	return s.runScan(versionScan{
@@ -58,6 +69,7 @@ type versionScan struct {
 	plan           *readPlan
 	versions       []Version
 	isDone         bool
+	onPlanned      func(next Cursor)
 }
 
 func (v *versionScan) includesSequence(sequence Sequence) bool {
@@ -97,6 +109,9 @@ func (v *versionScan) scanReplica(view *replicaView) error {
 	}
 	if v.readsOnlyIndex {
 		return nil
+	}
+	if v.onPlanned != nil && !v.isDone {
+		v.onPlanned(v.cursor)
 	}
 	v.plan.allocateBuffer(len(v.plan.reads))
 	data := v.plan.buffer

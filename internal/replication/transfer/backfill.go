@@ -26,6 +26,9 @@ type backfillState struct {
 	// pendingBytes is what the transfers have added to the commit with the number commitNumber.
 	pendingBytes int
 	commitNumber uint64
+	// readCount is the number of chunks that the node is reading for its peers.
+	readCount int
+	readDone  eventloop.Signal
 	// Until secondCopyDeadline, the node supplies a mirror of a group that has no other copy.
 	secondCopyDeadline time.Duration
 	// Until unpinnedPriorityDeadline, only replicas with unpinned ranges scan their holes.

@@ -78,6 +78,8 @@ type testNode struct {
 	failingRequestNumber int
 	// link carries the replies to this node. If it is nil, they arrive at once.
 	link *slowLink
+	// deliverReply replaces that delivery, unless it is nil.
+	deliverReply func(*Result)
 }
 
 // startNodePair returns an owner that has writeCount writes, and an empty standby.
@@ -189,6 +191,10 @@ func (n *testNode) SendRequest(request *wire.SourceRequest) {
 		result := n.other.source.ServeRequest(task, request, n.link.getQueuedBytes)
 		for _, version := range result.DecodedVersions {
 			result.DataBytes += len(version.Data)
+		}
+		if n.deliverReply != nil {
+			n.deliverReply(result)
+			return
 		}
 		if n.link != nil {
 			n.link.queueReply(result)

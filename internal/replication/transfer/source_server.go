@@ -58,12 +58,12 @@ func (m *Manager) readSource(task *eventloop.Task, reader *Source, request *wire
 	var err error
 	switch request.Operation {
 	case wire.SourceOperation_SOURCE_OPERATION_SCAN:
-		scan := g.scanVersions
-		if request.ChunkIndex != nil {
-			scan = g.serveChunk
-		}
-		if err = g.checkScanIsPinned(request); err == nil {
-			err = scan(task, reader, span, cursor, maxBytes, request, result)
+		scan := servedScan{reader: reader, request: request, span: span, cursor: cursor, maxBytes: maxBytes}
+		err = g.checkScanIsPinned(request)
+		if err == nil && request.ChunkIndex != nil {
+			err = g.serveChunk(task, scan, result)
+		} else if err == nil {
+			err = g.scanVersions(task, scan, result)
 		}
 	case wire.SourceOperation_SOURCE_OPERATION_RECORDS:
 		result.DecodedRecords, err = g.readRecords(task, span, maxBytes)
@@ -94,10 +94,20 @@ func (g *Group) checkIndexed(span store.Range) error {
 	return nil
 }
 
-func (g *Group) scanVersions(task *eventloop.Task, reader *Source, span store.Range, cursor store.Cursor, maxBytes int,
-	request *wire.SourceRequest, result *Result,
-) error {
-	m := g.manager
+// servedScan is a peer's request for versions.
+type servedScan struct {
+	reader   *Source
+	request  *wire.SourceRequest
+	span     store.Range
+	cursor   store.Cursor
+	maxBytes int
+	// onPlanned may be nil. store.ScanChunk calls it outside the event loop.
+	onPlanned func(next store.Cursor)
+}
+
+func (g *Group) scanVersions(task *eventloop.Task, served servedScan, result *Result) error {
+	m, reader, request := g.manager, served.reader, served.request
+	span, cursor, maxBytes := served.span, served.cursor, served.maxBytes
 	if err := g.checkIndexed(span); err != nil {
 		return err
 	}
@@ -114,19 +124,21 @@ func (g *Group) scanVersions(task *eventloop.Task, reader *Source, span store.Ra
 	if !isUrgent {
 		m.node.AwaitReadTurn(task, maxBytes)
 	}
-	scan := m.store.ScanVersions
 	describesOwner := request.OmitsData && g.replica.GetState().IsOwner
 	if describesOwner {
-		scan, result.Protection = m.store.ScanZeroRuns, g.replica.GetKnownProtection()
+		result.Protection = g.replica.GetKnownProtection()
 	}
 	var next store.Cursor
 	err := g.ReadForCopy(task, func() (err error) {
-		if request.ListsExtents {
+		switch {
+		case request.ListsExtents:
 			var extents []store.VersionExtent
 			extents, next, result.IsDone, err = m.store.ScanExtents(g.id, span, cursor, maxBytes)
 			result.Extents = encodeExtents(extents)
-		} else {
-			result.DecodedVersions, next, result.IsDone, err = scan(g.id, span, cursor, maxBytes)
+		case describesOwner:
+			result.DecodedVersions, next, result.IsDone, err = m.store.ScanZeroRuns(g.id, span, cursor, maxBytes)
+		default:
+			result.DecodedVersions, next, result.IsDone, err = m.store.ScanChunk(g.id, span, cursor, maxBytes, served.onPlanned)
 		}
 		if err == nil && cursor == (store.Cursor{}) && !result.IsDone {
 			result.EstimatedBytes, err = m.store.EstimateScanBytes(g.id, span)

@@ -1,0 +1,82 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/epochvol/epochvol/internal/replication"
+	"github.com/epochvol/epochvol/internal/store"
+	"github.com/epochvol/epochvol/internal/vfs"
+	"github.com/epochvol/epochvol/internal/wire"
+)
+
+func TestRebuildCompletesAFewGroupsAtATime(t *testing.T) {
+	runScenario(t, 1, time.Minute, func(c *scenario) {
+		const addedGroupCount, minCompleteCount = 8, 3
+		c.mode, c.callFaultPercent = "async", 0
+		for _, name := range c.listVolumeNames("async", 50)[:addedGroupCount] {
+			c.requireSuccess(c.createVolume(name))
+		}
+		c.waitUntilRepaired()
+		for _, c.group = range c.groups {
+			c.connectToOwner()
+			c.writeBlocks(0, 1, 2, 3, 4, 5, 6, 7)
+		}
+		c.task.SleepFor(2 * lossWindow)
+		// Each group then takes 4 s, and all together 36 s.
+		c.backfillRate = 2 * store.BlockSizeBytes
+		c.restoreBackup(c.standby, vfs.NewMemory())
+		c.task.SleepFor(24 * time.Second)
+		completeCount := 0
+		for _, c.group = range c.groups {
+			if c.hasWholeLog(c.standby) {
+				completeCount++
+			}
+		}
+		if completeCount < minCompleteCount || completeCount == len(c.groups) {
+			c.reportFailure("completeCount=%d, expected at least %d, but not all", completeCount, minCompleteCount)
+		}
+	})
+}
+
+// moveStandby drains the standby's node, and returns the bytes that the owner has sent on its bulk
+// sessions until the new standby is complete.
+func (c *scenario) moveStandby(blocksOldStandby bool) (ownerBytes int) {
+	c.writeBlocks(0, 1, 2, 3, 4, 5, 6, 7)
+	c.task.SleepFor(2 * lossWindow)
+	c.blockSessions(func(from *endpoint) bool {
+		if from.isClosed || from.lane != replication.LaneBulk {
+			return false
+		}
+		if from.node == c.owner {
+			ownerBytes += len(from.inFlight[0].data)
+		}
+		return blocksOldStandby && from.node == c.standby
+	})
+	c.drainNode(c.standby)
+	c.waitUntilTrue("another standby is complete", func() bool {
+		return slices.ContainsFunc(c.group.record.Followers, func(follower *wire.Follower) bool {
+			n := c.findNode(follower.Member.Node)
+			return follower.Role == wire.Role_ROLE_STANDBY && n != c.standby && c.hasWholeLog(n)
+		})
+	})
+	c.blockSessions(nil)
+	return ownerBytes
+}
+
+func TestMovedStandbyReadsFromItsOwnRegion(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		if ownerBytes := c.moveStandby(false); ownerBytes >= store.BlockSizeBytes {
+			c.reportFailure("ownerBytes=%d, expected less than one block", ownerBytes)
+		}
+	})
+}
+
+func TestMovedStandbyReadsFromTheOwnerIfTheNearCopyIsSilent(t *testing.T) {
+	runScenario(t, 2, time.Minute, func(c *scenario) {
+		if ownerBytes := c.moveStandby(true); ownerBytes < 8*store.BlockSizeBytes {
+			c.reportFailure("ownerBytes=%d, expected at least 8 blocks", ownerBytes)
+		}
+	})
+}
