@@ -89,9 +89,10 @@ type jobSlots struct {
 	longJobCounts map[bool]int
 }
 
-// takeSlot reports whether a further backfill may read from source, and counts it if so.
-func (s *jobSlots) takeSlot(source *Source, job jobPriority) bool {
-	windowBytes := uint64(source.window.getSizeBytes())
+// takeSlot reports whether the backfill of g may run beside the admitted ones, and counts it if so.
+func (s *jobSlots) takeSlot(g *Group) bool {
+	source, job := g.manager.node.GetSource(g.selectBackfillSource()), g.backfill.priority
+	windowBytes := uint64(g.getRateLimit().limitRequestBytes(source.window.getSizeBytes()))
 	// A slow source leaves the node's capacity unused, so it must not delay the other sources.
 	isLong := job.remainingBytes > windowBytes && !source.isSlow()
 	isSourceBusy := s.jobCounts[source] >= minSourceJobCount && s.remainingBytes[source] >= windowBytes
@@ -126,7 +127,7 @@ func (m *Manager) scheduleJobs(now time.Duration) {
 		if areFlushesWaiting && job.yieldsToFlushes() {
 			g.backfill.isDeferred = true
 		} else if job.remainingBytes > 0 {
-			g.backfill.isDeferred = !slots.takeSlot(m.node.GetSource(g.selectBackfillSource()), job)
+			g.backfill.isDeferred = !slots.takeSlot(g)
 		}
 	}
 }
