@@ -1,7 +1,9 @@
 package store
 
 import (
+	"fmt"
 	"math"
+	"slices"
 
 	"github.com/epochvol/epochvol/internal/store/index"
 	"github.com/epochvol/epochvol/internal/store/log"
@@ -55,4 +57,67 @@ func (s *Store) ComputeDigestAfter(group GroupID, after, at Sequence, cursor Cur
 		return Digest{}, err
 	}
 	return digest, nil
+}
+
+// ComputeDigests is one step of ComputeDigest, without reading data, for all of states in one walk of
+// the index. states must be sorted and pinned, and must not exceed the horizon.
+func (s *Store) ComputeDigests(group GroupID, states []Sequence, cursor Cursor) (digests []Digest, err error) {
+	requirement := requireState(states[len(states)-1])
+	requirement.foldedThrough = requirement.stateAt
+	err = s.readReplica(group, requirement, func(view *replicaView, _ *readPlan) (err error) {
+		if requirement.stateAt > view.horizon {
+			return fmt.Errorf("compute digests: group=%d state=%d exceeds horizon=%d", group, requirement.stateAt, view.horizon)
+		}
+		digests, err = sumIndexedStates(view, states, cursor)
+		return err
+	})
+	return digests, err
+}
+
+func sumIndexedStates(view *replicaView, states []Sequence, cursor Cursor) ([]Digest, error) {
+	limits := make([]Sequence, len(states))
+	for stateIndex, at := range states {
+		limits[stateIndex] = view.getIndexLimit(at)
+	}
+	// Each element is a state's difference from the previous one, so each version is hashed once.
+	changes := make([]Digest, len(states)+1)
+	addBlocks := func(firstIndex, endIndex int, sum, blockCount uint64) {
+		changes[firstIndex].Sum += sum
+		changes[firstIndex].BlockCount += blockCount
+		changes[endIndex].Sum -= sum
+		changes[endIndex].BlockCount -= blockCount
+	}
+	walk := index.Walk{Blocks: index.MakeRange(cursor.Block, maxBlockCount), MaxLeafCount: denseStepLeafCount}
+	walk.IncludesSubtree = func(summary index.Summary, bounds index.Range) bool {
+		return summary.DataCount > 0 && (!isSummaryCurrent(summary, limits[0]) || bounds.Start < cursor.Block)
+	}
+	walk.VisitSkipped = func(summary index.Summary) { addBlocks(0, len(states), summary.Digest, summary.VisibleCount) }
+	walk.VisitLeaf = func(versions []index.Version, bounds index.Range) uint64 {
+		for len(versions) > 0 {
+			extent, endIndex := index.GetFirstExtent(versions), len(states)
+			versions = versions[len(extent):]
+			for _, version := range extent { // The newest is first.
+				firstIndex, _ := slices.BinarySearch(limits[:endIndex], version.Sequence)
+				if version.HasData() {
+					sum := index.HashBlock(cursor.Volume, version.Block, version.Sequence, version.GetReference().Checksum)
+					addBlocks(firstIndex, endIndex, sum, 1)
+				}
+				endIndex = firstIndex
+			}
+		}
+		return bounds.End
+	}
+	if containsVolume(view.deletedVolumes, cursor.Volume) {
+		walk.Blocks.Start = maxBlockCount
+	} else if err := view.reader.WalkTree(view.applied.findTree(cursor.Volume), &walk); err != nil {
+		return nil, err
+	}
+	digests := make([]Digest, len(states))
+	total := Digest{Next: Cursor{cursor.Volume, walk.Blocks.Start}, IsDone: walk.Blocks.Start >= maxBlockCount}
+	for stateIndex := range digests {
+		total.Sum += changes[stateIndex].Sum
+		total.BlockCount += changes[stateIndex].BlockCount
+		digests[stateIndex] = total
+	}
+	return digests, nil
 }

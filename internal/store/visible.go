@@ -70,7 +70,7 @@ func listIndexedBlocks(view *replicaView, q visibleQuery, tail []*entry) (visibl
 	}
 	walk := index.Walk{Blocks: q.blocks, MaxLeafCount: denseStepLeafCount, VisitSkipped: q.visitSummary}
 	walk.IncludesSubtree = func(summary index.Summary, bounds index.Range) bool {
-		isCurrent := !summary.IsStale && summary.PendingBlockCount == 0 && summary.MaxSequence <= limit
+		isCurrent := isSummaryCurrent(summary, limit)
 		isWhole := bounds.Start >= q.blocks.Start && bounds.End <= q.blocks.End
 		isSummarized := q.visitSummary != nil && isCurrent && isWhole && !overlapsAny(changedRanges, bounds)
 		return summary.DataCount > 0 && !isSummarized
@@ -98,6 +98,11 @@ func listIndexedBlocks(view *replicaView, q visibleQuery, tail []*entry) (visibl
 	}
 	err = view.reader.WalkTree(view.applied.findTree(q.volume), &walk)
 	return visible, walk.Blocks.Start, err
+}
+
+// isSummaryCurrent reports whether summary describes the versions that are visible at limit.
+func isSummaryCurrent(summary index.Summary, limit Sequence) bool {
+	return !summary.IsStale && summary.PendingBlockCount == 0 && summary.MaxSequence <= limit
 }
 
 // listChangedRanges returns the blocks that entries change, with both starts and ends in order.

@@ -2650,14 +2650,13 @@
       old: " || !o.group.getCatalog().FindVolume(uint32(volume)).GetIsSynchronous()"
       new: ""
 - name: backfill-accepts-chunk-after-gap
-  rule: A chained chunk must start where the previous one has ended.
+  rule: A chained chunk must start where the previous one has ended
   package: ./internal/replication/transfer
   test: TestBackfillRefusesAChunkAfterAGap
   edits:
     - file: internal/replication/transfer/chunk_reader.go
       old: "if isChained && ("
       new: "if false && isChained && ("
-
 - name: flushes-share-backfill-rate
   rule: A copy that flushes wait for precedes other first copies
   test: TestSynchronousGroupIsCopiedFirst

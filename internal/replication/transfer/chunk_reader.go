@@ -187,6 +187,7 @@ func (r *chunkReader) takeChunk(cursor store.Cursor) (*Result, error) {
 	if isChained && (start == nil || start.Volume != uint32(cursor.Volume) || start.Block != cursor.Block) {
 		return nil, fmt.Errorf("a chunk of node %s starts at {%v}, expected %+v", r.node, start, cursor)
 	}
+	r.hole.RemainingBytes = max(r.hole.RemainingBytes, call.result.EstimatedBytes)
 	r.group.adoptPins(call.result, r.hole.End)
 	return call.result, nil
 }

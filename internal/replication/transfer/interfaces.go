@@ -153,7 +153,8 @@ type Pin struct {
 	// readerCount is the number of digests that a follower is computing at the pin.
 	readerCount int
 	// isForDigest is true from the owner's request for the pin until its request to release it.
-	isForDigest bool
+	isForDigest  bool
+	digestPasses map[store.VolumeID]*digestPass
 }
 
 // PinSet is the set of states that a replica retains.

@@ -87,10 +87,7 @@ type digestRequest struct {
 func (g *Group) computeDigest(task *eventloop.Task, pin *Pin, request digestRequest) (digest store.Digest, err error) {
 	pin.Expiry = g.manager.getTime() + digestPinLifetime
 	span := request.span
-	_, err = g.readWithRepair(task, func() (err error) {
-		digest, err = g.manager.store.ComputeDigestAfter(g.id, span.Start, span.End, request.cursor, request.readsData)
-		return err
-	})
+	digest, err = g.readDigestStep(task, pin, request)
 	switch {
 	case err != nil:
 	case !g.hasPin(pin) || g.replica.IsVolumeDeleted(request.cursor.Volume):
